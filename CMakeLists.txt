@@ -1,0 +1,93 @@
+cmake_minimum_required(VERSION 3.28)
+project(pg_mpp VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_CXX_VISIBILITY_PRESET hidden)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
+set(CMAKE_CXX_FLAGS_RELEASE "-O3 -g1 -DNDEBUG")
+
+option(BUILD_TESTING "Build the unit tests" ON)
+set(MPP_SANITIZE "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
+
+# Floating-point contraction would make float8 results differ from the host's.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
+if(MPP_SANITIZE)
+  add_compile_options(-fsanitize=${MPP_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${MPP_SANITIZE})
+endif()
+
+find_package(absl REQUIRED)
+find_package(FastFloat REQUIRED)
+find_package(fmt REQUIRED)
+find_package(hwy REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(roaring REQUIRED)
+find_package(Threads REQUIRED)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(CODECS REQUIRED IMPORTED_TARGET libxxhash liblz4 libzstd)
+find_path(ASIO_INCLUDE_DIRECTORY asio.hpp REQUIRED)
+find_path(BOOST_INCLUDE_DIRECTORY boost/pfr.hpp REQUIRED)
+
+find_program(PG_CONFIG pg_config REQUIRED)
+foreach(name bindir includedir-server pkglibdir sharedir)
+  string(MAKE_C_IDENTIFIER "PG_${name}" variable)
+  string(TOUPPER ${variable} variable)
+  execute_process(COMMAND ${PG_CONFIG} --${name} OUTPUT_VARIABLE ${variable}
+                  OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+endforeach()
+
+if(BUILD_TESTING)
+  enable_testing()
+  find_package(GTest REQUIRED)
+endif()
+
+# Defines mpp_NAME from src/NAME, and NAME_test from its *_test.cc files.
+function(add_layer name type)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cc)
+  set(test_sources ${sources})
+  list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+  file(CONFIGURE OUTPUT empty.cc CONTENT "")
+  add_library(mpp_${name} ${type} ${sources} ${CMAKE_BINARY_DIR}/empty.cc)
+  target_link_libraries(mpp_${name} PUBLIC ${ARGN})
+  if(BUILD_TESTING AND test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE mpp_${name} GTest::gtest_main GTest::gmock)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+  endif()
+endfunction()
+
+# Layers without PostgreSQL headers.
+add_layer(common STATIC fmt::fmt hwy::hwy PkgConfig::CODECS Threads::Threads FastFloat::fast_float
+          absl::flat_hash_map absl::flat_hash_set absl::btree absl::inlined_vector absl::strings
+          absl::cleanup absl::function_ref absl::any_invocable absl::time)
+target_include_directories(mpp_common PUBLIC src)
+target_include_directories(mpp_common SYSTEM PUBLIC ${ASIO_INCLUDE_DIRECTORY}
+                           ${BOOST_INCLUDE_DIRECTORY})
+add_layer(network STATIC mpp_common OpenSSL::SSL)
+add_layer(transaction STATIC mpp_common)
+add_layer(storage STATIC mpp_transaction roaring::roaring)
+add_layer(execution STATIC mpp_storage mpp_network)
+add_layer(planner STATIC mpp_execution)
+add_layer(engine STATIC mpp_planner)
+
+# Layers that run inside the server.
+add_library(postgres_headers INTERFACE)
+target_include_directories(postgres_headers SYSTEM INTERFACE ${PG_INCLUDEDIR_SERVER})
+target_compile_options(postgres_headers INTERFACE -fno-strict-aliasing -fwrapv)
+set(host_layers host datanode coordinator extension)
+foreach(name IN LISTS host_layers)
+  add_layer(${name} OBJECT mpp_engine postgres_headers)
+endforeach()
+list(TRANSFORM host_layers PREPEND mpp_)
+add_library(pg_mpp MODULE)
+target_link_libraries(pg_mpp PRIVATE ${host_layers})
+set_target_properties(pg_mpp PROPERTIES PREFIX "")
+
+add_subdirectory(src/extension/sql)
+add_subdirectory(tools)

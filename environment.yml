@@ -1,0 +1,40 @@
+name: pg_mpp
+channels:
+  - conda-forge
+  - nodefaults
+dependencies:
+  # Host
+  - postgresql=18.6
+  # Toolchain
+  - gcc_linux-64=15.2
+  - gxx_linux-64=15.2
+  - clang-tools=22.1.0
+  - cmake=4.4.4
+  - ninja=1.13.2
+  - ccache=4.14
+  - pkg-config=0.29.2
+  # Libraries
+  - asio=1.36.0
+  - cli11=2.7.2
+  - croaring=4.7.0
+  - fast_float=8.1.0
+  - fmt=12.2.0
+  - gtest=1.18.0
+  - libabseil=20260526.0
+  - libboost-headers=1.91.0
+  - libhwy=1.4.0
+  - lz4-c=1.10.0
+  - nlohmann_json=3.12.0
+  - openssl=3
+  - tomlplusplus=3.3.0
+  - xxhash=0.8.3
+  - zstd=1.5.7
+  # Tests and benchmarks
+  - python=3.11
+  - psycopg=3.3.3
+  - psycopg-c=3.3.3
+  - python-duckdb=1.5.1
+  - pytest=9.1.1
+  - pytest-xdist=3.8.0
+  - mypy=2.3.0
+  - ruff=0.16.9

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/vector.h"
+
+namespace mpp {
+
+// Appends the self-describing encoding of `batch` that messages and spill files use. Integers are
+// narrowed to their range, and small dictionaries stay dictionaries.
+void encode_batch(const Batch& batch, std::string& output);
+
+// The result does not refer to `bytes`. Throws Error on malformed input.
+Batch decode_batch(std::string_view bytes);
+
+}  // namespace mpp

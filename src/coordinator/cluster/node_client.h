@@ -1,0 +1,65 @@
+#pragma once
+
+// A session's connection to the data nodes, through the dispatcher. All functions throw Error or
+// HostError. Waits are interruptible, and fail with an error that names the node if it goes down.
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "engine/protocol.h"
+#include "network/stream.h"
+
+namespace mpp {
+
+[[nodiscard]] uint32_t get_node_count();
+// Returns a node that is up, if any is; the choice rotates between calls.
+[[nodiscard]] NodeIndex choose_available_node();
+
+// A request in flight. Destroying it discards the reply, and does not throw.
+class PendingReply {
+ public:
+  PendingReply(NodeIndex node_index, ControlBody request);
+  PendingReply(PendingReply&& other) noexcept;
+  PendingReply& operator=(PendingReply&& other) noexcept;
+  ~PendingReply();
+
+  // Waits for the reply; throws if it is an ErrorInfo. May be called once.
+  ControlBody await_body();
+  template <typename Reply>
+  Reply await() {
+    return std::get<Reply>(await_body());
+  }
+
+ private:
+  uint64_t request_id_ = 0;
+};
+
+// Sends one notification to each of the nodes. Throws if one of them is down.
+void notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notification);
+
+// Receives the messages of one query from its construction on. The destructor sends CancelQuery to
+// the nodes that have not finished and closes the query's streams; it does not throw or wait.
+class QueryRegistration {
+ public:
+  explicit QueryRegistration(std::vector<NodeIndex> node_indexes);
+  QueryRegistration(const QueryRegistration&) = delete;
+  QueryRegistration& operator=(const QueryRegistration&) = delete;
+  ~QueryRegistration();
+
+  [[nodiscard]] QueryId get_query_id() const { return query_id_; }
+  // Throws the first error that a node reported, or an error for a node that went down.
+  void check_for_errors() const;
+  [[nodiscard]] bool have_all_nodes_finished() const;
+  [[nodiscard]] const std::vector<OperatorStatistics>& get_statistics() const;
+
+ private:
+  QueryId query_id_;
+};
+
+StreamManager& get_session_streams();
+
+// Sends queued messages, then waits until at least one message or node event has been handled.
+void wait_for_messages();
+
+}  // namespace mpp

@@ -1,0 +1,37 @@
+#pragma once
+
+// The current transaction's part in the distributed snapshot and in two-phase commit. All functions
+// throw Error or HostError.
+
+#include <functional>
+#include <span>
+
+#include "common/types.h"
+#include "host/server.h"
+#include "transaction/snapshot.h"
+
+extern "C" {
+#include "utils/snapshot.h"
+}
+
+namespace mpp {
+
+// Returns the context for reading at the MVCC `snapshot`, which stays protected from cleanup for as
+// long as the host keeps it registered or active. Refuses SERIALIZABLE.
+TransactionContext make_read_context(Snapshot snapshot);
+
+// Returns the context for a write or row lock, and makes the nodes participants of the commit.
+// Assigns the gxid and makes it durable first.
+TransactionContext make_write_context(std::span<const NodeIndex> node_indexes, CommandId command_id,
+                                      SubTransactionId subtransaction_id);
+
+// Waits in the host's lock manager, without an admission grant, until `gxid` has finished. Then
+// sends its outcome to the node, ahead of the caller's retry. Returns false without waiting if
+// `is_conditional` and the transaction is still running.
+bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional = false);
+
+// Sets the function that sends buffered writes and waits for their acknowledgement. It runs before
+// every read context is made, and before phase one.
+void set_write_flush_callback(void (*flush_writes)());
+
+}  // namespace mpp

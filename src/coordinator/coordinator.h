@@ -1,0 +1,11 @@
+#pragma once
+
+namespace mpp {
+
+// Called from _PG_init on the coordinator, in this order. Each defines its settings and installs
+// its hooks, shared memory and background workers. They report errors with ereport.
+void initialize_cluster();
+void initialize_tables();
+void initialize_queries();
+
+}  // namespace mpp

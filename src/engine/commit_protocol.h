@@ -1,0 +1,86 @@
+#pragma once
+
+// Messages of two-phase commit, recovery and cleanup.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "transaction/snapshot.h"
+
+namespace mpp {
+
+// One run of the coordinator, and a durable transaction id within it.
+struct EpochPosition {
+  uint64_t epoch_id = 0;
+  Gxid position = kInvalidGxid;
+};
+
+// The first request on every connection from the dispatcher. The node cancels the queries of the
+// previous connection, and serves no session until ActivateNode.
+struct GetNodeState {};
+
+struct GetNodeStateReply {
+  // Random and non-zero; changes at every start of the engine.
+  uint64_t incarnation = 0;
+  // Flushed. Increases with every vote and with every synchronization that follows a settle.
+  uint64_t vote_number = 0;
+  // The newest that the node has stored; zero on a new disk.
+  EpochPosition epoch;
+};
+
+// Sent if the state shows that neither side has an old disk. The node stores `epoch` durably.
+struct ActivateNode {
+  EpochPosition epoch;
+};
+
+// Phase one. Sent after every write of the transaction to this node has been acknowledged. Makes
+// them durable. An error reply is a no vote.
+struct PrepareTransaction {
+  TransactionContext transaction;
+};
+
+struct PrepareTransactionReply {
+  uint64_t vote_number = 0;
+};
+
+struct TransactionOutcome {
+  Gxid gxid = kInvalidGxid;
+  bool is_committed = false;
+};
+
+// Phase two; a notification. Idempotent. Also releases the transactions' row locks.
+struct SettleTransactions {
+  std::vector<TransactionOutcome> outcomes;
+};
+
+// Notification that drops the writes and locks of transaction.aborted_subtransactions at once.
+struct RollbackSubtransactions {
+  TransactionContext transaction;
+};
+
+// Data node to dispatcher, as a notification, when a snapshot shows a prepared transaction as
+// finished. The dispatcher answers with SettleTransactions.
+struct RequestOutcomes {
+  std::vector<Gxid> gxids;
+};
+
+// Dispatcher to data node, about once a second.
+struct SynchronizeNode {
+  EpochPosition epoch;
+  LiveSnapshots live_snapshots;
+};
+
+struct UndecidedTransaction {
+  Gxid gxid = kInvalidGxid;
+  // The host's TimestampTz of the vote, or 0 if the node has not voted.
+  int64_t prepared_at = 0;
+};
+
+// Sent after a flush: every transaction that is not listed is durably settled on the node.
+struct SynchronizeNodeReply {
+  uint64_t vote_number = 0;
+  std::vector<UndecidedTransaction> undecided_transactions;
+};
+
+}  // namespace mpp

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "engine/commit_protocol.h"
+#include "engine/query_manager.h"
+#include "network/mesh.h"
+#include "storage/durable_store.h"
+
+namespace mpp {
+
+struct EngineOptions {
+  MeshOptions mesh;
+  QueryManagerOptions queries;
+  // Exists, and holds only segment files.
+  std::filesystem::path segment_directory;
+  // A statement that writes at least this many rows to the node writes a segment file.
+  uint32_t segment_file_min_rows = 16384;
+  // Makes the main thread call run_main_thread_work() soon. Called from any thread.
+  std::function<void()> wake_main_thread;
+};
+
+// Everything that a data node does, apart from the host calls behind the two interfaces. All
+// methods are for the main thread. The destructor stops and joins the other threads.
+class Engine {
+ public:
+  // Recovers the state from `store`, then starts the threads and opens the port.
+  static std::unique_ptr<Engine> create(EngineOptions options, DurableStore& store,
+                                        HostEvaluator& host_evaluator);
+  virtual ~Engine() = default;
+
+  // Applies queued writes and votes with one group commit. Returns the longest time that the caller
+  // may sleep unless it is woken. If it throws, the process must exit and recover.
+  virtual std::chrono::milliseconds run_main_thread_work() = 0;
+  [[nodiscard]] virtual std::vector<UndecidedTransaction> get_undecided_transactions() const = 0;
+};
+
+}  // namespace mpp

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <variant>
+
+#include "common/error.h"
+#include "engine/commit_protocol.h"
+#include "engine/query_protocol.h"
+#include "engine/write_protocol.h"
+#include "network/message.h"
+
+namespace mpp {
+
+// The reply to a request that has no reply type of its own.
+struct EmptyReply {};
+
+// Request X is answered by XReply, EmptyReply or ErrorInfo.
+using ControlBody =
+    std::variant<EmptyReply, ErrorInfo, StartQuery, CancelQuery, QueryFinished, WriteRows,
+                 WriteRowsReply, AcquireRowLocks, AcquireRowLocksReply, FindKeys, FindKeysReply,
+                 CompactStorage, GetStorageSizes, GetStorageSizesReply, DropStorages, GetNodeState,
+                 GetNodeStateReply, ActivateNode, PrepareTransaction, PrepareTransactionReply,
+                 SettleTransactions, RollbackSubtransactions, RequestOutcomes, SynchronizeNode,
+                 SynchronizeNodeReply>;
+
+// The payload of every Channel::kControl message. A node applies the requests of one transaction in
+// the order of their arrival.
+struct ControlMessage {
+  // Repeated in the reply; 0 for a notification, which has none.
+  uint64_t request_id = 0;
+  ControlBody body;
+};
+
+// These are the only instantiations of the serialization templates for ControlMessage.
+Message encode_control_message(Address destination, const ControlMessage& control);
+ControlMessage decode_control_message(const Message& message);
+
+}  // namespace mpp

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "engine/query_protocol.h"
+#include "network/mesh.h"
+
+namespace mpp {
+
+using TableSnapshots = std::map<StorageId, std::shared_ptr<const TableSnapshot>>;
+
+// Captures the tables for a statement, first asking the coordinator for unknown outcomes. Does not
+// block. Calls `done` once, on any thread and possibly before it returns.
+using CaptureTables =
+    std::function<void(const TransactionContext& transaction, std::vector<StorageId> storage_ids,
+                       std::function<void(TableSnapshots, std::optional<ErrorInfo>)> done)>;
+
+struct QueryManagerOptions {
+  size_t thread_count = 1;
+  size_t memory_limit_bytes = size_t{256} << 20;
+  std::filesystem::path spill_directory;
+  StreamOptions streams;
+};
+
+// A data node's running queries, with their executor threads and streams. The methods do not block
+// and are called on the network thread. The destructor cancels all queries and joins the threads.
+class QueryManager {
+ public:
+  static std::unique_ptr<QueryManager> create(const MeshOptions& mesh_options, Mesh& mesh,
+                                              QueryManagerOptions options,
+                                              HostEvaluator& host_evaluator,
+                                              CaptureTables capture_tables);
+  virtual ~QueryManager() = default;
+
+  virtual void start_query(StartQuery request) = 0;
+  virtual void cancel_query(QueryId query_id) = 0;
+  virtual void handle_stream_message(Message message) = 0;
+  // Fails the queries that exchange rows with that node; all of them for kCoordinatorIndex.
+  virtual void handle_disconnect(NodeIndex node_index, const std::string& reason) = 0;
+};
+
+}  // namespace mpp

@@ -1,0 +1,40 @@
+#pragma once
+
+// Control messages that start and end queries.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/error.h"
+#include "execution/query_execution.h"
+#include "transaction/snapshot.h"
+
+namespace mpp {
+
+// Session to every data node that is a sender of an exchange. Answered by one QueryFinished.
+struct StartQuery {
+  QueryId query_id;
+  TransactionContext transaction;
+  // serialize(QueryPlan).
+  std::string plan;
+  SessionSettings settings;
+  // Requests OperatorStatistics.
+  bool is_analyzed = false;
+};
+
+// Session or dispatcher to data node. Stops the query, which still sends its QueryFinished.
+// Sequence 0 stands for all queries of the session.
+struct CancelQuery {
+  QueryId query_id;
+};
+
+// Data node to session, when its slices have ended or at the first error. It may overtake rows. A
+// slice that fails sends no end marker.
+struct QueryFinished {
+  QueryId query_id;
+  std::optional<ErrorInfo> error;
+  std::vector<OperatorStatistics> statistics;
+};
+
+}  // namespace mpp

@@ -1,0 +1,132 @@
+#pragma once
+
+// Requests that read or change rows by identity. Rows are encode_batch() bytes with the columns of
+// the TableSchema. Each request is applied completely or not at all.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storage/schema.h"
+#include "transaction/snapshot.h"
+
+namespace mpp {
+
+// Deletes row versions, then inserts rows. A storage comes into existence with its first write.
+struct WriteRows {
+  TransactionContext transaction;
+  TableSchema schema;
+  // The transaction has locked these rows with AcquireRowLocks (on node 0, for a replicated table).
+  std::vector<RowId> deleted_row_ids;
+  // As deleted_row_ids, for rows whose new version is on another node or in another table.
+  std::vector<RowId> moved_row_ids;
+  std::string rows;
+  // Empty, or per row the origin of the version that it replaces (kInvalidRowId for a new row).
+  std::vector<RowId> origins;
+  // Replicated tables: node 0 numbers the rows in order and checks the keys; the other nodes are
+  // then sent its first_row_id, and check nothing.
+  bool is_replicated = false;
+  RowId first_row_id = kInvalidRowId;
+  // More rows of this statement follow, so the node may buffer them to build large segments. The
+  // last request to that node, which may have no rows, clears it. Key conflicts among buffered rows
+  // may be reported by a later request; the rows then stay buffered.
+  bool has_more_rows = false;
+};
+
+struct DuplicateKey {
+  uint32_t key_id = 0;
+  std::vector<Value> key_values;
+};
+
+struct WriteRowsReply {
+  // Nothing was applied, because the outcome depends on this undecided transaction. Wait for it and
+  // send the request again.
+  Gxid blocking_gxid = kInvalidGxid;
+  // Nothing was applied.
+  std::optional<DuplicateKey> duplicate_key;
+  RowId first_row_id = kInvalidRowId;
+};
+
+// In the order of the host's LockTupleMode, with its conflict table.
+enum class RowLockMode : uint8_t { kKeyShare, kShare, kNoKeyExclusive, kExclusive };
+
+// Locks each row that has no conflict, until the transaction or subtransaction ends. Never waits.
+struct AcquireRowLocks {
+  TransactionContext transaction;
+  TableSchema schema;
+  std::vector<RowId> row_ids;
+  // nullopt only reads the rows.
+  std::optional<RowLockMode> mode;
+  // If a committed transaction updated the row, act on its newest version instead.
+  bool is_newest_version_requested = false;
+};
+
+enum class RowStatus : uint8_t {
+  kOk,
+  kBlocked,       // `gxid` holds a conflicting lock, or has changed the row and is undecided.
+  kUpdated,       // By the committed `gxid`.
+  kDeleted,       // By the committed `gxid`.
+  kMoved,         // By the committed `gxid`.
+  kSelfModified,  // Updated or deleted by this transaction, in `command_id`.
+};
+
+struct RowResult {
+  RowStatus status = RowStatus::kOk;
+  // The version that the status describes.
+  RowId row_id = kInvalidRowId;
+  RowId origin = kInvalidRowId;
+  Gxid gxid = kInvalidGxid;
+  uint32_t command_id = 0;
+  // The transaction that created the version, or one with the same visibility.
+  Gxid creator_gxid = kInvalidGxid;
+};
+
+struct AcquireRowLocksReply {
+  // Both have one entry per requested row, in order, whatever its status.
+  std::vector<RowResult> results;
+  std::string rows;
+};
+
+// Finds the current holder of each key, regardless of the snapshot (for ON CONFLICT).
+struct FindKeys {
+  TransactionContext transaction;
+  TableSchema schema;
+  uint32_t key_id = 0;
+  // encode_batch() of the key columns.
+  std::string keys;
+};
+
+struct FindKeysReply {
+  // One per key: kOk with the live version, kBlocked, or kDeleted if there is none.
+  std::vector<RowResult> results;
+};
+
+// Starts compaction and cleanup of the storage, and replies when nothing more can be done (VACUUM).
+struct CompactStorage {
+  TableSchema schema;
+};
+
+struct GetStorageSizes {};
+
+struct StorageSize {
+  StorageId storage_id = 0;
+  // Rows of committed transactions, less those that committed transactions deleted.
+  uint64_t row_count = 0;
+  uint64_t byte_count = 0;
+  uint64_t segment_count = 0;
+  // Rows that are deleted but not yet removed.
+  uint64_t dead_row_count = 0;
+};
+
+struct GetStorageSizesReply {
+  std::vector<StorageSize> storages;
+};
+
+// A transactional drop: the data is removed once the transaction has committed and no live snapshot
+// precedes it. Until then it stays readable.
+struct DropStorages {
+  TransactionContext transaction;
+  std::vector<StorageId> storage_ids;
+};
+
+}  // namespace mpp

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/types.h"
+#include "common/value.h"
+
+namespace mpp {
+
+// Identifies a column within one plan. Each column is defined by exactly one operator.
+using ColumnId = uint32_t;
+
+enum class ExpressionKind : uint8_t {
+  kColumn,    // `column_id`.
+  kConstant,  // `value`.
+  // `comparison` of two arguments whose types satisfy are_comparable(). Text compares by bytes.
+  kCompare,
+  kAnd,     // Any number of arguments.
+  kOr,      // Any number of arguments.
+  kNot,     // One argument.
+  kIsNull,  // One argument.
+  // Whether the first argument equals any of the others, which are comparable constants.
+  kInList,
+  // (condition, result)... followed by the ELSE result. Branches run only for rows that reach them.
+  kCase,
+  kCoalesce,  // Arguments run only for rows that reach them.
+  kGreatest,
+  kLeast,
+  // The native kernel `text`, named by the pg_proc.prosrc of the host function that it reproduces
+  // (int4pl, numeric_mul, timestamp_trunc). See has_native_function().
+  kFunction,
+  // The serialized host expression `text`, applied to the arguments by the HostEvaluator.
+  kHostCall,
+};
+
+enum class Comparison : uint8_t { kEqual, kNotEqual, kLess, kLessEqual, kGreater, kGreaterEqual };
+
+struct Expression {
+  ExpressionKind kind = ExpressionKind::kConstant;
+  Type type;
+  ColumnId column_id = 0;
+  Value value;
+  Comparison comparison = Comparison::kEqual;
+  std::string text;
+  // kHostCall only: depends on the coordinator's catalog or session.
+  bool is_coordinator_only = false;
+  // kHostCall only: must be evaluated exactly once per row. Implies is_coordinator_only.
+  bool is_volatile = false;
+  std::vector<Expression> arguments;
+
+  bool operator==(const Expression&) const = default;
+};
+
+inline Expression make_column(ColumnId column_id, Type type) {
+  return {.kind = ExpressionKind::kColumn, .type = type, .column_id = column_id};
+}
+
+inline Expression make_constant(Value value, Type type) {
+  return {.kind = ExpressionKind::kConstant, .type = type, .value = std::move(value)};
+}
+
+inline Expression make_operation(ExpressionKind kind, Type type,
+                                 std::vector<Expression> arguments) {
+  return {.kind = kind, .type = type, .arguments = std::move(arguments)};
+}
+
+inline Expression make_comparison(Comparison comparison, Expression left, Expression right) {
+  return {.kind = ExpressionKind::kCompare,
+          .type = {TypeId::kBool},
+          .comparison = comparison,
+          .arguments = {std::move(left), std::move(right)}};
+}
+
+inline Expression make_function(std::string name, Type type, std::vector<Expression> arguments) {
+  return {.kind = ExpressionKind::kFunction,
+          .type = type,
+          .text = std::move(name),
+          .arguments = std::move(arguments)};
+}
+
+// Calls `visit` for `expression` and all its descendants, parents first.
+template <typename ExpressionType, typename Visitor>
+void visit_expression(ExpressionType& expression, Visitor&& visit) {
+  visit(expression);
+  for (auto& argument : expression.arguments) visit_expression(argument, visit);
+}
+
+}  // namespace mpp

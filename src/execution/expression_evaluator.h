@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/vector.h"
+#include "execution/expression.h"
+
+namespace mpp {
+
+// The session's settings that expressions depend on, such as TimeZone and DateStyle.
+using SessionSettings = std::vector<std::pair<std::string, std::string>>;
+
+struct EvaluationContext;
+
+// Runs kHostCall expressions: in the session itself on the coordinator, and in the evaluator
+// processes on a data node.
+class HostEvaluator {
+ public:
+  virtual ~HostEvaluator() = default;
+  // Returns one row per row of `arguments`, whose columns are the values of call.arguments. Blocks.
+  // Throws the host's error, or kQueryCanceled soon after the context is cancelled.
+  virtual Vector evaluate(const Expression& call, const Batch& arguments,
+                          const EvaluationContext& context) = 0;
+};
+
+struct EvaluationContext {
+  HostEvaluator* host_evaluator = nullptr;
+  SessionSettings settings;
+  std::atomic<bool> is_cancelled = false;
+};
+
+// Returns whether `call`, of kind kFunction, has a kernel that gives exactly the host's results and
+// errors for its argument types and constant arguments. Callers offer collation-sensitive functions
+// only with a collation that orders by bytes.
+bool has_native_function(const Expression& call, const SessionSettings& settings);
+
+// Returns whether evaluating `expression` can raise an error for some input.
+bool can_raise_error(const Expression& expression);
+
+// A compiled expression. Not thread-safe: each task creates its own.
+class ExpressionEvaluator {
+ public:
+  // Batches will have the columns `input_columns`, in that order.
+  static std::unique_ptr<ExpressionEvaluator> create(const Expression& expression,
+                                                     std::span<const ColumnId> input_columns,
+                                                     const EvaluationContext& context);
+  virtual ~ExpressionEvaluator() = default;
+
+  // The result may have any layout.
+  virtual Vector evaluate(const Batch& input) = 0;
+  // Replaces `row_indexes` with the ascending indexes of the rows for which the result is true.
+  virtual void select(const Batch& input, std::vector<uint32_t>& row_indexes) = 0;
+};
+
+}  // namespace mpp

@@ -1,0 +1,238 @@
+#pragma once
+
+// The operator tree. The binder produces it without exchanges; the optimizer reorders it and adds
+// them; every participant receives the whole tree and runs the slices that it is a sender of.
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "execution/expression.h"
+#include "storage/schema.h"
+
+namespace mpp {
+
+struct NamedExpression {
+  ColumnId column_id = 0;
+  Expression expression;
+};
+
+struct ScanColumn {
+  ColumnId column_id = 0;
+  ColumnSchema schema;
+};
+
+// No children. Reads this node's part of a table.
+struct ScanOperator {
+  StorageId storage_id = 0;
+  // Index of the table in the optimizer's input and in EXPLAIN.
+  uint32_t table_index = 0;
+  // Includes the columns that only the filters read.
+  std::vector<ScanColumn> columns;
+  // Conjuncts. Those that can raise an error run last, in the given order.
+  std::vector<Expression> filters;
+};
+
+// No children. Constant rows.
+struct ValuesOperator {
+  std::vector<ColumnId> columns;
+  std::vector<std::vector<Value>> rows;
+};
+
+// No children. Coordinator only: rows of a host plan, from QueryEnvironment::external_sources.
+struct ExternalScanOperator {
+  uint32_t source_index = 0;
+  std::vector<ColumnId> columns;
+};
+
+struct FilterOperator {
+  // Conjuncts, evaluated in order.
+  std::vector<Expression> filters;
+};
+
+// Adds columns to those of its child. The expressions read only the child's columns.
+struct ProjectOperator {
+  std::vector<NamedExpression> expressions;
+};
+
+// children[0] is the left and probe side; children[1] is the right and build side.
+enum class JoinKind : uint8_t {
+  kInner,
+  kLeft,
+  kRight,
+  kFull,
+  kSemi,       // Left rows with a match.
+  kAnti,       // Left rows without a match.
+  kRightSemi,  // Right rows with a match.
+  kRightAnti,  // Right rows without a match.
+  kSingle,     // kLeft, but a second match raises kCardinalityViolation.
+  kMark,       // Every left row, with `mark_column`.
+};
+
+// Two rows match if their keys are equal and all conditions are true. Without keys it is a nested
+// loop. The binder sets only `conditions`; the optimizer extracts the keys.
+struct JoinOperator {
+  JoinKind kind = JoinKind::kInner;
+  std::vector<ColumnId> left_keys;
+  std::vector<ColumnId> right_keys;
+  std::vector<Expression> conditions;
+  // kMark: true if a right row matches, else false (EXISTS).
+  ColumnId mark_column = 0;
+  // kMark, optional: a (left, right) pair of comparable columns. The mark is then the three-valued
+  // result of `left IN (right values of the matching rows)`.
+  std::optional<std::pair<ColumnId, ColumnId>> in_columns;
+};
+
+enum class AggregateFunction : uint8_t {
+  kCountRows,  // No argument.
+  kCount,
+  kSum,  // Integers, numeric and floats; the result has the type of `column_id`.
+  kMin,  // Any comparable type.
+  kMax,
+  kAnyValue,  // Any type.
+};
+
+// Every function can be combined across nodes by another of these functions. The binder expresses
+// avg, bool_and, variance and the like with them and a projection.
+struct Aggregate {
+  ColumnId column_id = 0;
+  AggregateFunction function = AggregateFunction::kCountRows;
+  std::optional<ColumnId> argument;
+  // A boolean column; rows for which it is not true are skipped.
+  std::optional<ColumnId> filter;
+  // Only in the optimizer's input, which rewrites it as nested aggregation.
+  bool is_distinct = false;
+};
+
+// Emits the keys and the aggregates. Without keys it emits exactly one row.
+struct AggregateOperator {
+  std::vector<ColumnId> keys;
+  std::vector<Aggregate> aggregates;
+  // A later aggregation combines the output, so a group may be emitted more than once.
+  bool is_partial = false;
+  // Only in the optimizer's input: subsets of `keys`, with ExpandOperator's meaning. The operator
+  // then emits `set_keys` in place of `keys`, and `set_index_column`.
+  std::vector<std::vector<ColumnId>> grouping_sets;
+  std::vector<ColumnId> set_keys;
+  ColumnId set_index_column = 0;
+};
+
+// Emits every input row once per set. set_keys[i] is keys[i] if the set contains it, else NULL;
+// set_index_column is the kInt32 index of the set. The child's columns remain available.
+struct ExpandOperator {
+  std::vector<ColumnId> keys;
+  std::vector<std::vector<ColumnId>> sets;
+  std::vector<ColumnId> set_keys;
+  ColumnId set_index_column = 0;
+};
+
+struct SortKey {
+  ColumnId column_id = 0;
+  bool is_descending = false;
+  bool are_nulls_first = false;
+};
+
+// Filter, project and limit operators above it in the same slice preserve its order.
+struct SortOperator {
+  std::vector<SortKey> keys;
+  // Emits only the first rows (top-N).
+  std::optional<int64_t> row_limit;
+};
+
+struct LimitOperator {
+  std::optional<int64_t> row_limit;
+  int64_t offset = 0;
+};
+
+enum class FrameUnit : uint8_t { kRows, kRange, kGroups };
+enum class FrameBoundKind : uint8_t { kUnbounded, kCurrentRow, kPreceding, kFollowing };
+
+struct FrameBound {
+  FrameBoundKind kind = FrameBoundKind::kUnbounded;
+  // kPreceding and kFollowing: non-negative. With kRange the one order key is an integer or a date.
+  int64_t offset = 0;
+};
+
+enum class WindowFunctionKind : uint8_t {
+  kAggregate,
+  kRowNumber,
+  kRank,
+  kDenseRank,
+  kPercentRank,
+  kCumeDist,
+  kNtile,
+  kLag,
+  kLead,
+  kFirstValue,
+  kLastValue,
+  kNthValue,
+};
+
+struct WindowFunction {
+  ColumnId column_id = 0;
+  WindowFunctionKind kind = WindowFunctionKind::kRowNumber;
+  AggregateFunction aggregate_function = AggregateFunction::kCountRows;
+  // The SQL function's arguments, in order.
+  std::vector<ColumnId> arguments;
+  std::optional<ColumnId> filter;
+};
+
+// Sorts its input and adds columns to it.
+struct WindowOperator {
+  std::vector<ColumnId> partition_keys;
+  std::vector<SortKey> order_keys;
+  FrameUnit frame_unit = FrameUnit::kRange;
+  FrameBound frame_start;
+  FrameBound frame_end{FrameBoundKind::kCurrentRow};
+  std::vector<WindowFunction> functions;
+};
+
+// UNION ALL: columns[i] is child_columns[child index][i], which has the same TypeId.
+struct AppendOperator {
+  std::vector<ColumnId> columns;
+  std::vector<std::vector<ColumnId>> child_columns;
+};
+
+enum class ExchangeKind : uint8_t { kGather, kRepartition, kBroadcast };
+
+// The child is a slice that runs on `senders`. Does not preserve order.
+struct ExchangeOperator {
+  ExchangeKind kind = ExchangeKind::kGather;
+  // kRepartition: a row goes to receivers[get_node_for_hash(hash of the keys, receivers.size())].
+  std::vector<ColumnId> keys;
+  // Data nodes, or only kCoordinatorIndex for the session.
+  std::vector<NodeIndex> senders;
+  std::vector<NodeIndex> receivers;
+};
+
+using Operator =
+    std::variant<ScanOperator, ValuesOperator, ExternalScanOperator, FilterOperator,
+                 ProjectOperator, JoinOperator, AggregateOperator, ExpandOperator, SortOperator,
+                 LimitOperator, WindowOperator, AppendOperator, ExchangeOperator>;
+
+struct PlanNode {
+  Operator operation;
+  std::vector<PlanNode> children;
+  // The columns of the emitted batches, in order: any of those that the operator defines or passes
+  // through. The optimizer sets it; in its input only the root's matters, and may have duplicates.
+  std::vector<ColumnId> output_columns;
+  // Unique within the plan.
+  uint32_t id = 0;
+  // Over all nodes.
+  double estimated_row_count = 0;
+};
+
+struct QueryPlan {
+  // Runs in the session.
+  PlanNode root;
+  // Indexed by ColumnId.
+  std::vector<Type> column_types;
+
+  ColumnId add_column(Type type) {
+    column_types.push_back(type);
+    return static_cast<ColumnId>(column_types.size() - 1);
+  }
+};
+
+}  // namespace mpp

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "common/vector.h"
+#include "execution/expression_evaluator.h"
+#include "execution/memory_budget.h"
+#include "execution/plan.h"
+#include "network/stream.h"
+#include "storage/table_snapshot.h"
+
+namespace mpp {
+
+// One plan node's counters in one process.
+struct OperatorStatistics {
+  uint32_t plan_node_id = 0;
+  uint64_t row_count = 0;
+  uint64_t sent_byte_count = 0;
+  uint64_t spilled_byte_count = 0;
+  uint64_t scanned_row_group_count = 0;
+  uint64_t pruned_row_group_count = 0;
+  // Time spent in this operator; measured only for EXPLAIN ANALYZE.
+  uint64_t nanoseconds = 0;
+};
+
+// Sets the next batch of an ExternalScanOperator, with all its `columns`; returns false at the end.
+using ExternalSource = std::function<bool(Batch&)>;
+
+// What one process supplies to run its slices of a query. Pointers outlive the execution.
+struct QueryEnvironment {
+  QueryId query_id;
+  NodeIndex node_index = kCoordinatorIndex;
+  StreamManager* streams = nullptr;
+  MemoryBudget* memory_budget = nullptr;
+  std::filesystem::path spill_directory;
+  HostEvaluator* host_evaluator = nullptr;
+  SessionSettings settings;
+  bool is_timed = false;
+  std::map<StorageId, std::shared_ptr<const TableSnapshot>> tables;
+  std::vector<ExternalSource> external_sources;
+};
+
+enum class FetchResult {
+  kBatch,     // The batch is set and has rows.
+  kYielded,   // Work was done; check for interrupts and call again.
+  kBlocked,   // Wait for a message, pass it to the StreamManager and call again.
+  kFinished,  // The root has emitted all its rows.
+};
+
+// The session's slices of a query, run on the calling thread. The destructor stops them.
+class RootExecution {
+ public:
+  static std::unique_ptr<RootExecution> create(std::shared_ptr<const QueryPlan> plan,
+                                               QueryEnvironment environment);
+  virtual ~RootExecution() = default;
+
+  // Batches have plan.root.output_columns. Throws the first error of a local operator.
+  virtual FetchResult fetch(Batch& batch) = 0;
+  [[nodiscard]] virtual std::vector<OperatorStatistics> get_statistics() const = 0;
+};
+
+}  // namespace mpp

@@ -1,0 +1,28 @@
+#include "coordinator/coordinator.h"
+#include "datanode/datanode.h"
+#include "host/settings.h"
+
+#include "host/server.h"
+
+extern "C" {
+#include "utils/guc.h"
+
+PG_MODULE_MAGIC;
+
+void _PG_init() {
+  if (!process_shared_preload_libraries_in_progress) {
+    ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+            errmsg("pg_mpp must be loaded by shared_preload_libraries"));
+  }
+  mpp::define_cluster_settings();
+  if (mpp::get_node_role() == mpp::NodeRole::kData) {
+    mpp::initialize_data_node();
+  } else if (mpp::get_node_role() == mpp::NodeRole::kCoordinator) {
+    mpp::initialize_cluster();
+    mpp::initialize_tables();
+    mpp::initialize_queries();
+    // Only the coordinator defines every setting, and all servers share one configuration.
+    MarkGUCPrefixReserved("mpp");
+  }
+}
+}

@@ -1,0 +1,148 @@
+#include "host/settings.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "common/fault_point.h"
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "utils/guc.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr size_t kMinSecretLength = 16;
+constexpr config_enum_entry kRoleOptions[] = {
+    {"none", static_cast<int>(NodeRole::kNone), false},
+    {"coordinator", static_cast<int>(NodeRole::kCoordinator), false},
+    {"data", static_cast<int>(NodeRole::kData), false},
+    {nullptr, 0, false}};
+
+int role;
+int node_index;
+char* data_node_list;
+char* listen_address;
+char* secret_file;
+char* fault_directory;
+int peer_timeout_ms;
+int memory_limit_kb;
+int exchange_memory_kb;
+int stream_window_bytes;
+int executor_thread_count;
+std::vector<Endpoint> data_nodes;
+
+std::vector<Endpoint> parse_data_nodes(std::string_view list) {
+  std::vector<Endpoint> endpoints;
+  for (std::string_view entry : absl::StrSplit(list, ',', absl::SkipWhitespace())) {
+    entry = absl::StripAsciiWhitespace(entry);
+    const size_t equals = entry.find('=');
+    const size_t colon = entry.rfind(':');
+    uint32_t port = 0;
+    if (equals == entry.npos || colon == entry.npos || colon < equals ||
+        !absl::SimpleAtoi(entry.substr(colon + 1), &port) || port == 0 || port > UINT16_MAX) {
+      throw_error(sqlstate::kInvalidParameterValue,
+                  "entry \"{}\" of mpp.data_nodes does not have the form NAME=HOST:PORT", entry);
+    }
+    endpoints.push_back({std::string(entry.substr(0, equals)),
+                         std::string(entry.substr(equals + 1, colon - equals - 1)),
+                         static_cast<uint16_t>(port)});
+  }
+  if (get_node_role() != NodeRole::kNone &&
+      (endpoints.size() <= static_cast<size_t>(node_index) || endpoints.size() > kMaxNodeCount)) {
+    throw_error(sqlstate::kInvalidParameterValue,
+                "mpp.data_nodes has {} entries, but must have between {} and {}", endpoints.size(),
+                node_index + 1, kMaxNodeCount);
+  }
+  return endpoints;
+}
+
+std::string read_secret() {
+  namespace fs = std::filesystem;
+  std::ifstream file(secret_file);
+  std::string secret;
+  if (!std::getline(file, secret) || secret.size() < kMinSecretLength) {
+    throw_error(sqlstate::kInvalidParameterValue,
+                "could not read a secret of at least {} bytes from mpp.secret_file \"{}\"",
+                kMinSecretLength, secret_file);
+  }
+  if ((fs::status(secret_file).permissions() & (fs::perms::group_all | fs::perms::others_all)) !=
+      fs::perms::none) {
+    throw_error(sqlstate::kInvalidParameterValue,
+                "mpp.secret_file \"{}\" is accessible to other users; its mode must be 0600",
+                secret_file);
+  }
+  return secret;
+}
+
+void define_string(const char* name, const char* description, char** value, const char* initial) {
+  DefineCustomStringVariable(name, description, nullptr, value, initial, PGC_POSTMASTER,
+                             GUC_SUPERUSER_ONLY, nullptr, nullptr, nullptr);
+}
+
+void define_integer(const char* name, const char* description, int* value, int initial, int min,
+                    int flags) {
+  DefineCustomIntVariable(name, description, nullptr, value, initial, min, INT_MAX, PGC_POSTMASTER,
+                          flags, nullptr, nullptr, nullptr);
+}
+
+}  // namespace
+
+void define_cluster_settings() {
+  DefineCustomEnumVariable("mpp.role", "Role of this server in the cluster.", nullptr, &role,
+                           static_cast<int>(NodeRole::kNone), kRoleOptions, PGC_POSTMASTER, 0,
+                           nullptr, nullptr, nullptr);
+  define_integer("mpp.node_index", "Index of this data node in mpp.data_nodes.", &node_index, 0, 0,
+                 0);
+  define_string("mpp.data_nodes", "Comma-separated NAME=HOST:PORT of every data node's engine.",
+                &data_node_list, "");
+  define_string("mpp.listen_address", "Interface on which a data node's engine listens.",
+                &listen_address, "127.0.0.1");
+  define_string("mpp.secret_file", "File whose first line authenticates the nodes to each other.",
+                &secret_file, "mpp_secret");
+  define_string("mpp.fault_directory", "Directory that arms fault points; for tests only.",
+                &fault_directory, "");
+  define_integer("mpp.peer_timeout", "Silence after which another node counts as down.",
+                 &peer_timeout_ms, 5000, 100, GUC_UNIT_MS);
+  define_integer("mpp.memory_limit", "Memory for the joins, aggregates and sorts of a data node.",
+                 &memory_limit_kb, 256 << 10, 64, GUC_UNIT_KB);
+  define_integer("mpp.exchange_memory", "Memory for received rows that are not yet consumed.",
+                 &exchange_memory_kb, 64 << 10, 1, GUC_UNIT_KB);
+  define_integer("mpp.stream_window", "Initial credit of every stream.", &stream_window_bytes,
+                 32 << 10, 1, GUC_UNIT_BYTE);
+  define_integer("mpp.executor_threads", "Number of executor threads on a data node.",
+                 &executor_thread_count, 1, 1, 0);
+  call_cpp([] {
+    data_nodes = parse_data_nodes(data_node_list);
+    set_fault_directory(fault_directory);
+  });
+}
+
+NodeRole get_node_role() { return static_cast<NodeRole>(role); }
+
+const std::vector<Endpoint>& get_data_nodes() { return data_nodes; }
+
+MeshOptions load_mesh_options() {
+  const bool is_data_node = get_node_role() == NodeRole::kData;
+  return {.node_index = is_data_node ? static_cast<NodeIndex>(node_index) : kCoordinatorIndex,
+          .data_nodes = data_nodes,
+          .listen_host = listen_address,
+          .secret = read_secret(),
+          .peer_timeout = std::chrono::milliseconds(peer_timeout_ms)};
+}
+
+StreamOptions get_stream_options() {
+  return {.budget_bytes = static_cast<size_t>(exchange_memory_kb) << 10,
+          .initial_window_bytes = static_cast<size_t>(stream_window_bytes)};
+}
+
+size_t get_memory_limit_bytes() { return static_cast<size_t>(memory_limit_kb) << 10; }
+
+size_t get_executor_thread_count() { return executor_thread_count; }
+
+}  // namespace mpp

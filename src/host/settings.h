@@ -1,0 +1,26 @@
+#pragma once
+
+#include "network/mesh.h"
+#include "network/stream.h"
+
+namespace mpp {
+
+// The settings that describe the cluster. Other settings are defined by the code that reads them.
+
+enum class NodeRole { kNone, kCoordinator, kData };
+
+// Called once, from _PG_init.
+void define_cluster_settings();
+
+NodeRole get_node_role();
+// Indexed by NodeIndex.
+const std::vector<Endpoint>& get_data_nodes();
+// Reads the cluster secret. Throws Error if its file is missing or accessible to other users.
+MeshOptions load_mesh_options();
+StreamOptions get_stream_options();
+// mpp.memory_limit: what the operators of one data node may hold together.
+size_t get_memory_limit_bytes();
+// mpp.executor_threads: the executor thread count of one data node.
+size_t get_executor_thread_count();
+
+}  // namespace mpp

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "network/message.h"
+
+namespace mpp {
+
+struct Endpoint {
+  std::string name;
+  std::string host;
+  uint16_t port = 0;
+};
+
+struct MeshOptions {
+  NodeIndex node_index = kCoordinatorIndex;
+  std::vector<Endpoint> data_nodes;
+  // Data nodes only: the interface on which data_nodes[node_index].port is opened.
+  std::string listen_host;
+  std::string secret;
+  // A peer that is silent for this long is disconnected.
+  std::chrono::milliseconds peer_timeout{5000};
+};
+
+// All callbacks run on the network thread and must not block.
+struct MeshCallbacks {
+  std::function<void(Message)> on_message;
+  std::function<void(NodeIndex)> on_connect;
+  std::function<void(NodeIndex, const std::string& reason)> on_disconnect;
+};
+
+// One authenticated TCP connection to every other node, with heartbeats and reconnection. The
+// coordinator connects to the data nodes and does not listen.
+class Mesh : public Transport {
+ public:
+  // Throws Error if the port cannot be opened.
+  static std::unique_ptr<Mesh> create(MeshOptions options, MeshCallbacks callbacks);
+
+  // Starts the network thread; the destructor stops and joins it.
+  virtual void start() = 0;
+  [[nodiscard]] virtual bool is_connected(NodeIndex node_index) const = 0;
+};
+
+}  // namespace mpp

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "network/message.h"
+
+namespace mpp {
+
+// Never reused. `sequence` increases within a session.
+struct QueryId {
+  uint64_t session_id = 0;
+  uint64_t sequence = 0;
+
+  auto operator<=>(const QueryId&) const = default;
+};
+
+// One exchange: a stream from every sender to every receiver.
+struct ExchangeId {
+  QueryId query_id;
+  uint32_t plan_node_id = 0;
+
+  auto operator<=>(const ExchangeId&) const = default;
+};
+
+// Called, on any thread and with no stream lock held, when a blocked call may now make progress.
+using WakeCallback = std::function<void()>;
+
+enum class SendResult { kSent, kBlocked, kReceiverClosed };
+
+// The sending ends of one exchange in this process. Thread-safe.
+class StreamSender {
+ public:
+  virtual ~StreamSender() = default;
+  // Moves from `payload` only for kSent. A payload of any size is sent while credit is positive.
+  [[nodiscard]] virtual SendResult send(size_t receiver_index, std::string& payload,
+                                        uint32_t row_count) = 0;
+  // Sends the end marker and row count to every receiver. Needs no credit.
+  virtual void finish() = 0;
+};
+
+enum class ReceiveResult { kPayload, kBlocked, kFinished };
+
+// The receiving ends of one exchange in this process. Thread-safe.
+class StreamReceiver {
+ public:
+  // Tells unfinished senders that this receiver is closed.
+  virtual ~StreamReceiver() = default;
+  // Takes a payload of any sender and returns its credit. Returns kFinished only after the end
+  // marker of every sender; throws Error if a marker's row count differs from the rows received.
+  [[nodiscard]] virtual ReceiveResult receive(std::string& payload) = 0;
+};
+
+struct StreamOptions {
+  // Bounds the received, unconsumed bytes of this process, apart from the initial windows.
+  size_t budget_bytes = size_t{64} << 20;
+  // Credit that each stream starts with. Must be the same on all nodes.
+  size_t initial_window_bytes = size_t{32} << 10;
+};
+
+// Credit-based flow control for all streams of a process. Does no I/O and starts no thread.
+// Thread-safe. A lost connection is handled by the owner, which fails the affected queries.
+class StreamManager {
+ public:
+  static std::unique_ptr<StreamManager> create(Transport& transport, StreamOptions options);
+  virtual ~StreamManager() = default;
+
+  virtual std::unique_ptr<StreamSender> open_sender(ExchangeId id, std::vector<Address> receivers,
+                                                    WakeCallback wake) = 0;
+  virtual std::unique_ptr<StreamReceiver> open_receiver(ExchangeId id, std::vector<Address> senders,
+                                                        WakeCallback wake) = 0;
+  // Takes kStreamData and kStreamCredit messages. Those that precede open_* are kept for it.
+  virtual void handle_message(Message message) = 0;
+  // Frees the state of the query and drops its later messages.
+  virtual void close_query(QueryId query_id) = 0;
+};
+
+}  // namespace mpp

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/types.h"
+#include "common/value.h"
+
+namespace mpp {
+
+// Identifies one physical incarnation of a table. TRUNCATE and rewrites assign a new id.
+using StorageId = uint64_t;
+
+// The host's attribute number, or one of the hidden kInt64 columns below.
+using ColumnNumber = int16_t;
+// Identifies a row version within a storage on one node, for ever. Equal on all replicas.
+inline constexpr ColumnNumber kRowIdColumn = -1;
+// The row id of the row's first version on this node; it survives UPDATE.
+inline constexpr ColumnNumber kOriginColumn = -2;
+// Not stored: scans return make_row_locator(node index, row id).
+inline constexpr ColumnNumber kRowLocatorColumn = -3;
+
+using RowId = int64_t;
+inline constexpr int kRowIdBits = 37;
+inline constexpr RowId kInvalidRowId = 0;
+
+constexpr int64_t make_row_locator(NodeIndex node_index, RowId row_id) {
+  return (int64_t{node_index} << kRowIdBits) | row_id;
+}
+
+struct ColumnSchema {
+  ColumnNumber column_number = 0;
+  Type type;
+  // The value in segments that lack the column because it was added later.
+  Value missing_value;
+};
+
+struct UniqueKey {
+  // Identifies the constraint in error reports.
+  uint32_t key_id = 0;
+  std::vector<ColumnNumber> columns;
+  bool are_nulls_distinct = true;
+};
+
+// Nodes have no catalog, so every write carries the schema.
+struct TableSchema {
+  StorageId storage_id = 0;
+  // Ascending by column number, without dropped columns.
+  std::vector<ColumnSchema> columns;
+  std::vector<ColumnNumber> order_by;
+  std::vector<UniqueKey> unique_keys;
+};
+
+}  // namespace mpp

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/vector.h"
+#include "storage/schema.h"
+
+namespace mpp {
+
+inline constexpr uint32_t kMaxSegmentRowCount = 1 << 20;
+
+// Returns the bytes of a segment that holds `rows` in their given order; rows.columns[i] is stored
+// as column_numbers[i]. Columns in `lookup_columns` get an index if min/max cannot locate their
+// values. A hidden column whose values are consecutive, or equal to the row id, takes no space.
+// Precondition: 0 < rows.row_count <= kMaxSegmentRowCount.
+std::string encode_segment(std::span<const ColumnNumber> column_numbers, const Batch& rows,
+                           std::span<const ColumnNumber> lookup_columns);
+
+// An immutable, checksummed set of encoded columns. Thread-safe. A position is a row's index in the
+// segment. Corruption is reported as Error(kDataCorrupted) by the first read of the affected part.
+class Segment {
+ public:
+  // Reads nothing before the first access. Holds no file descriptor. The file must exist for as
+  // long as the segment does.
+  static std::shared_ptr<const Segment> open_file(std::filesystem::path path);
+  static std::shared_ptr<const Segment> from_bytes(std::string bytes);
+  virtual ~Segment() = default;
+
+  [[nodiscard]] virtual uint32_t get_row_count() const = 0;
+  // The stored columns, including hidden ones.
+  [[nodiscard]] virtual std::vector<ColumnSchema> get_columns() const = 0;
+  // Precondition: `positions` is ascending. The result may keep the segment's bytes alive.
+  [[nodiscard]] virtual Vector read_rows(const ColumnSchema& column,
+                                         std::span<const uint32_t> positions) const = 0;
+  [[nodiscard]] virtual Vector read_column(const ColumnSchema& column) const = 0;
+  // Returns the ascending positions at which `column` equals a non-NULL row of `keys`. Returns at
+  // once if the bounds of the column exclude keys.range.
+  [[nodiscard]] virtual std::vector<uint32_t> find_rows(const ColumnSchema& column,
+                                                        const Vector& keys) const = 0;
+};
+
+}  // namespace mpp
