@@ -8,6 +8,7 @@ dependencies:
   # Toolchain
   - gcc_linux-64=15.2
   - gxx_linux-64=15.2
+  - sysroot_linux-64=2.17
   - clang-tools=22.1.0
   - cmake=4.4.4
   - ninja=1.13.2
