@@ -25,6 +25,9 @@ std::string format_decimal(Decimal decimal);
 // Returns the row at its display scale. Precondition: `vector` is a flat, scaled kNumeric.
 Decimal get_decimal(const Vector& vector, uint32_t row_index);
 
+// Removes the trailing zeros of the fraction from a string in the host's numeric output format.
+std::string_view trim_fraction(std::string_view text);
+
 // Compares two strings in the host's numeric output format; NaN is the greatest value.
 int compare_numeric_text(std::string_view left, std::string_view right);
 

@@ -16,6 +16,7 @@ class VectorBuilder {
  public:
   explicit VectorBuilder(TypeId type_id);
 
+  void reserve_rows(size_t additional_row_count);
   void append_null();
   // Precondition for these four: the type is not kNumeric, and has the matching physical type.
   void append_int64(int64_t value);
@@ -38,9 +39,9 @@ class VectorBuilder {
  private:
   template <typename T>
   void push_value(T value);
-  void reserve_rows(size_t additional_row_count);
   void allocate_nulls();
-  void widen_numeric(PhysicalType physical_type, int scale);
+  void append_flat(const Vector& source);
+  Vector align_numeric(Vector source);
 
   Vector vector_;
   uint32_t capacity_ = 0;
