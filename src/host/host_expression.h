@@ -6,9 +6,12 @@
 
 namespace mpp {
 
+// The `text` of a kHostCall is nodeToString() of a host expression in which the external parameter
+// $N stands for argument N.
+
 // Returns an evaluator that runs kHostCall expressions in this process, on the calling thread,
-// which must be the main thread and inside a transaction. It ignores context.settings, and caches
-// compiled expressions until it is destroyed.
+// which must be the main thread and inside a transaction. It reads only `text` and `is_volatile` of
+// a call, ignores the context, and caches compiled expressions until it is destroyed.
 std::unique_ptr<HostEvaluator> make_local_host_evaluator();
 
 }  // namespace mpp

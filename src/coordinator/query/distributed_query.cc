@@ -1,0 +1,195 @@
+#include "coordinator/query/distributed_query.h"
+
+#include <algorithm>
+#include <numeric>
+#include <optional>
+
+#include "common/serialization.h"
+#include "coordinator/cluster/admission.h"
+#include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/transaction.h"
+#include "coordinator/query/query_settings.h"
+#include "coordinator/table/table_descriptor.h"
+#include "host/error_boundary.h"
+#include "host/host_expression.h"
+#include "planner/optimizer.h"
+
+extern "C" {
+#include "common/pg_prng.h"
+}
+
+namespace mpp {
+namespace {
+
+// The server removes the files of this directory at startup, and base backups skip it.
+constexpr const char* kSpillDirectory = "base/pgsql_tmp";
+
+struct PlanSummary {
+  std::vector<bool> is_participant;
+  double processed_row_count = 0;
+};
+
+void summarize_plan(const PlanNode& node, PlanSummary& summary) {
+  summary.processed_row_count += node.estimated_row_count;
+  if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
+    for (const NodeIndex sender : exchange->senders) {
+      if (sender != kCoordinatorIndex) summary.is_participant[sender] = true;
+    }
+  }
+  for (const PlanNode& child : node.children) summarize_plan(child, summary);
+}
+
+class RunningQuery final : public DistributedQuery {
+ public:
+  RunningQuery(std::shared_ptr<const QueryPlan> plan, Snapshot snapshot,
+               std::vector<ExternalSource> external_sources, bool is_analyzed)
+      : is_analyzed_(is_analyzed) {
+    const uint32_t node_count = get_node_count();
+    PlanSummary summary{std::vector<bool>(node_count)};
+    summarize_plan(plan->root, summary);
+    for (NodeIndex index = 0; index < node_count; ++index) {
+      if (summary.is_participant[index]) node_indexes_.push_back(index);
+    }
+    TransactionContext transaction = make_read_context(snapshot);
+    grant_.emplace(
+        AdmissionRequest{estimate_node_memory(*plan, node_count), summary.processed_row_count});
+    registration_.emplace(node_indexes_);
+    SessionSettings settings = capture_session_settings();
+    if (!node_indexes_.empty()) {
+      notify_nodes(node_indexes_, StartQuery{registration_->get_query_id(), std::move(transaction),
+                                             serialize(*plan), settings, is_analyzed});
+    }
+    execution_ =
+        RootExecution::create(std::move(plan), {.query_id = registration_->get_query_id(),
+                                                .streams = &get_session_streams(),
+                                                .memory_budget = &memory_budget_,
+                                                .spill_directory = kSpillDirectory,
+                                                .host_evaluator = host_evaluator_.get(),
+                                                .settings = std::move(settings),
+                                                .is_timed = is_analyzed,
+                                                .external_sources = std::move(external_sources)});
+  }
+
+  bool fetch_batch(Batch& batch) override {
+    while (execution_) {
+      check_for_interrupts();
+      switch (execution_->fetch(batch)) {
+        case FetchResult::kBatch:
+          return true;
+        case FetchResult::kYielded:
+          registration_->check_for_errors();
+          break;
+        case FetchResult::kBlocked:
+          registration_->check_for_errors();
+          wait_for_messages();
+          break;
+        case FetchResult::kFinished:
+          stop_execution();
+          break;
+      }
+    }
+    return false;
+  }
+
+  std::vector<OperatorStatistics> collect_statistics() override {
+    if (execution_) stop_execution();
+    return statistics_;
+  }
+
+ private:
+  void stop_execution() {
+    if (is_analyzed_) statistics_ = execution_->get_statistics();
+    // This closes the session's receivers, which ends the slices that are still running.
+    execution_.reset();
+    if (is_analyzed_) collect_node_statistics();
+    registration_.reset();
+    grant_.reset();
+  }
+
+  void collect_node_statistics() {
+    if (!registration_->have_all_nodes_finished()) {
+      notify_nodes(node_indexes_, CancelQuery{registration_->get_query_id()});
+    }
+    while (!registration_->have_all_nodes_finished()) {
+      try {
+        registration_->check_for_errors();
+      } catch (const Error& error) {
+        if (error.get_info().sqlstate != sqlstate::kQueryCanceled) throw;
+      }
+      wait_for_messages();
+    }
+    const std::vector<OperatorStatistics>& node_statistics = registration_->get_statistics();
+    statistics_.insert(statistics_.end(), node_statistics.begin(), node_statistics.end());
+  }
+
+  const bool is_analyzed_;
+  std::vector<NodeIndex> node_indexes_;
+  std::vector<OperatorStatistics> statistics_;
+  MemoryBudget memory_budget_{get_session_memory_limit_bytes()};
+  std::unique_ptr<HostEvaluator> host_evaluator_ = make_local_host_evaluator();
+  std::optional<AdmissionGrant> grant_;
+  std::optional<QueryRegistration> registration_;
+  std::unique_ptr<RootExecution> execution_;
+};
+
+// Returns a predicate that holds for about `fraction` of the row locators. Multiplying by the
+// modulus over the golden ratio spreads the sample evenly, also over periodic data.
+Expression make_sample_filter(ColumnId locator_column, double fraction) {
+  constexpr int64_t kModulus = 2147483647;
+  constexpr int64_t kMultiplier = 1327217885;
+  const Type type{TypeId::kInt64};
+  const auto apply = [&](const char* function, Expression left, int64_t right) {
+    return make_function(function, type, {std::move(left), make_constant(right, type)});
+  };
+  Expression position = apply("int8pl", make_column(locator_column, type),
+                              int64_t{pg_prng_uint32(&pg_global_prng_state)});
+  position = apply("int8mul", apply("int8mod", std::move(position), kModulus), kMultiplier);
+  return make_comparison(Comparison::kLess, apply("int8mod", std::move(position), kModulus),
+                         make_constant(static_cast<int64_t>(fraction * kModulus) + 1, type));
+}
+
+}  // namespace
+
+std::unique_ptr<DistributedQuery> DistributedQuery::start(
+    std::shared_ptr<const QueryPlan> plan, Snapshot snapshot,
+    std::vector<ExternalSource> external_sources, bool is_analyzed) {
+  return std::make_unique<RunningQuery>(std::move(plan), snapshot, std::move(external_sources),
+                                        is_analyzed);
+}
+
+std::unique_ptr<DistributedQuery> DistributedQuery::start_table_scan(
+    Relation relation, Snapshot snapshot, std::vector<ColumnSchema> columns,
+    double sample_fraction) {
+  check_storage_is_visible(relation, snapshot);
+  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
+  auto plan = std::make_shared<QueryPlan>();
+  ScanOperator scan{.storage_id = table->schema.storage_id};
+  std::vector<ColumnId> output_columns;
+  std::optional<ColumnId> locator_column;
+  for (ColumnSchema& column : columns) {
+    output_columns.push_back(plan->add_column(column.type));
+    if (column.column_number == kRowLocatorColumn) locator_column = output_columns.back();
+    scan.columns.push_back({output_columns.back(), std::move(column)});
+  }
+  if (sample_fraction < 1) {
+    if (!locator_column) {
+      locator_column = plan->add_column({TypeId::kInt64});
+      scan.columns.push_back({*locator_column, {kRowLocatorColumn, {TypeId::kInt64}}});
+    }
+    scan.filters.push_back(make_sample_filter(*locator_column, sample_fraction));
+  }
+
+  ExchangeOperator gather{.receivers = {kCoordinatorIndex}};
+  if (table->placement == Placement::kReplicated) {
+    gather.senders = {choose_available_node()};
+  } else {
+    gather.senders.resize(get_node_count());
+    std::iota(gather.senders.begin(), gather.senders.end(), 0);
+  }
+  const double row_count = std::max<double>(relation->rd_rel->reltuples, 1) * sample_fraction;
+  plan->root = {std::move(gather), {}, output_columns, 0, row_count};
+  plan->root.children.push_back({std::move(scan), {}, output_columns, 1, row_count});
+  return start(std::move(plan), snapshot);
+}
+
+}  // namespace mpp

@@ -1,0 +1,56 @@
+#include "coordinator/query/query_settings.h"
+
+#include <algorithm>
+
+#include "host/error_boundary.h"
+#include "host/settings.h"
+
+extern "C" {
+#include "utils/guc.h"
+#include "utils/plancache.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr const char* kForwardedSettings[] = {
+    "TimeZone",   "DateStyle", "IntervalStyle", "extra_float_digits",    "bytea_output",
+    "lc_numeric", "lc_time",   "lc_monetary",   "timezone_abbreviations"};
+
+bool enable_query_pushdown = true;
+int session_memory_limit_kb;
+
+void invalidate_cached_plans(bool new_value, void* /*extra*/) {
+  if (new_value != enable_query_pushdown) ResetPlanCache();
+}
+
+}  // namespace
+
+void define_query_settings() {
+  DefineCustomBoolVariable(
+      "mpp.enable_query_pushdown", "Runs joins, aggregates and sorts on the data nodes.",
+      "When off, the data nodes only scan and filter.", &enable_query_pushdown, true, PGC_USERSET,
+      GUC_EXPLAIN, nullptr, invalidate_cached_plans, nullptr);
+  DefineCustomIntVariable(
+      "mpp.session_memory_limit",
+      "Memory for the joins, aggregates and sorts of a query on the coordinator.",
+      "mpp.memory_limit applies if it is lower.", &session_memory_limit_kb, 64 << 10, 64, INT_MAX,
+      PGC_USERSET, GUC_UNIT_KB, nullptr, nullptr, nullptr);
+}
+
+bool is_query_pushdown_enabled() { return enable_query_pushdown; }
+
+size_t get_session_memory_limit_bytes() {
+  return std::min(static_cast<size_t>(session_memory_limit_kb) << 10, get_memory_limit_bytes());
+}
+
+SessionSettings capture_session_settings() {
+  SessionSettings settings;
+  settings.reserve(std::size(kForwardedSettings));
+  for (const char* name : kForwardedSettings) {
+    settings.emplace_back(name, call_host([&] { return GetConfigOption(name, false, false); }));
+  }
+  return settings;
+}
+
+}  // namespace mpp

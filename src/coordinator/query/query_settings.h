@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstddef>
+
+#include "execution/expression_evaluator.h"
+
+namespace mpp {
+
+// Called once, from _PG_init.
+void define_query_settings();
+
+// mpp.enable_query_pushdown: whether joins, aggregates and sorts may run in the engine.
+bool is_query_pushdown_enabled();
+
+// What the operators of one query may hold together in the session.
+size_t get_session_memory_limit_bytes();
+
+// Returns the current values of the settings that functions on the data nodes may read.
+SessionSettings capture_session_settings();
+
+}  // namespace mpp

@@ -1,0 +1,142 @@
+#include "host/host_expression.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "host/datum_conversion.h"
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "executor/executor.h"
+#include "nodes/nodeFuncs.h"
+#include "nodes/params.h"
+#include "utils/memutils.h"
+}
+
+namespace mpp {
+namespace {
+
+bool collect_parameters(Node* node, void* parameters) {
+  if (node == nullptr) return false;
+  if (IsA(node, Param)) {
+    auto** list = static_cast<List**>(parameters);
+    *list = lappend(*list, node);
+  }
+  return expression_tree_walker_impl(node, collect_parameters, parameters);
+}
+
+struct MemoryContextDeleter {
+  void operator()(MemoryContext context) const { MemoryContextDelete(context); }
+};
+
+class CompiledCall {
+ public:
+  CompiledCall(const std::string& text, size_t argument_count) : converters_(argument_count) {
+    Node* expression = nullptr;
+    List* parameters = NIL;
+    MemoryContext caller_context = CurrentMemoryContext;
+    call_host([&] {
+      // The executor's contexts may be deleted before this object is, so the parent is the root.
+      memory_.reset(AllocSetContextCreate(TopMemoryContext, "mpp call", ALLOCSET_SMALL_SIZES));
+      MemoryContextSwitchTo(memory_.get());
+      expression = static_cast<Node*>(stringToNode(text.c_str()));
+      collect_parameters(expression, &parameters);
+      state_ = ExecInitExpr(reinterpret_cast<Expr*>(expression), nullptr);
+      context_ = CreateStandaloneExprContext();
+      context_->ecxt_param_list_info = makeParamList(static_cast<int>(argument_count));
+      MemoryContextSwitchTo(caller_context);
+    });
+    foreach_node(Param, parameter, parameters) {
+      const auto index = static_cast<size_t>(parameter->paramid - 1);
+      if (index >= argument_count) {
+        throw_error(sqlstate::kProtocolViolation, "host expression uses ${} but has {} arguments",
+                    parameter->paramid, argument_count);
+      }
+      context_->ecxt_param_list_info->params[index] = {.ptype = parameter->paramtype};
+      converters_[index].emplace(get_engine_type(parameter->paramtype, -1));
+    }
+    result_type_ = get_engine_type(exprType(expression), -1);
+    result_converter_.emplace(result_type_);
+  }
+
+  Vector evaluate(const Batch& arguments) {
+    VectorBuilder builder(result_type_.id);
+    MemoryContext caller_context = CurrentMemoryContext;
+    call_host([&] {
+      MemoryContextSwitchTo(context_->ecxt_per_tuple_memory);
+      for (uint32_t row_index = 0; row_index < arguments.row_count; ++row_index) {
+        CHECK_FOR_INTERRUPTS();
+        ResetExprContext(context_);
+        for (size_t index = 0; index < converters_.size(); ++index) {
+          if (!converters_[index]) continue;
+          ParamExternData& parameter = context_->ecxt_param_list_info->params[index];
+          parameter.value =
+              converters_[index]->to_datum(arguments.columns[index], row_index, parameter.isnull);
+        }
+        bool is_null = false;
+        const Datum result = ExecEvalExpr(state_, context_, &is_null);
+        result_converter_->append_datum(builder, result, is_null);
+      }
+      MemoryContextSwitchTo(caller_context);
+    });
+    return builder.finish();
+  }
+
+  // Evaluates each referenced entry of a single dictionary argument once.
+  Vector evaluate_distinct_codes(const Vector& argument) {
+    absl::flat_hash_map<uint32_t, uint32_t> result_index_by_code;
+    std::vector<uint32_t> distinct_codes;
+    std::vector<uint32_t> result_indexes(argument.row_count);
+    for (uint32_t row_index = 0; row_index < argument.row_count; ++row_index) {
+      const uint32_t code = argument.codes[row_index];
+      const auto [entry, is_new] = result_index_by_code.try_emplace(code, distinct_codes.size());
+      if (is_new) distinct_codes.push_back(code);
+      result_indexes[row_index] = entry->second;
+    }
+    const Batch distinct_arguments{{select_rows(*argument.dictionary, distinct_codes)},
+                                   static_cast<uint32_t>(distinct_codes.size())};
+    return select_rows(evaluate(distinct_arguments), result_indexes);
+  }
+
+ private:
+  std::unique_ptr<MemoryContextData, MemoryContextDeleter> memory_;
+  ExprState* state_ = nullptr;
+  ExprContext* context_ = nullptr;
+  std::vector<std::optional<DatumConverter>> converters_;
+  Type result_type_;
+  std::optional<DatumConverter> result_converter_;
+};
+
+class LocalHostEvaluator final : public HostEvaluator {
+ public:
+  Vector evaluate(const Expression& call, const Batch& arguments,
+                  const EvaluationContext& /*context*/) override {
+    // An exception must not leave a context current that the destructor deletes.
+    const ContextRestorer restorer;
+    std::unique_ptr<CompiledCall>& compiled = calls_[call.text];
+    if (!compiled) compiled = std::make_unique<CompiledCall>(call.text, arguments.columns.size());
+    if (!call.is_volatile && arguments.columns.size() == 1 &&
+        arguments.columns[0].layout == Layout::kDictionary) {
+      return compiled->evaluate_distinct_codes(arguments.columns[0]);
+    }
+    return compiled->evaluate(arguments);
+  }
+
+ private:
+  struct ContextRestorer {
+    MemoryContext context = CurrentMemoryContext;
+    ~ContextRestorer() { MemoryContextSwitchTo(context); }
+  };
+
+  absl::flat_hash_map<std::string, std::unique_ptr<CompiledCall>> calls_;
+};
+
+}  // namespace
+
+std::unique_ptr<HostEvaluator> make_local_host_evaluator() {
+  return std::make_unique<LocalHostEvaluator>();
+}
+
+}  // namespace mpp
