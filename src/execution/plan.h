@@ -49,6 +49,9 @@ struct ExternalScanOperator {
 struct FilterOperator {
   // Conjuncts, evaluated in order.
   std::vector<Expression> filters;
+  // Only in the optimizer's input: no expression from above that could reveal its arguments, by an
+  // error or a host call, runs on the rows that this operator or its child removes.
+  bool is_barrier = false;
 };
 
 // Adds columns to those of its child. The expressions read only the child's columns.

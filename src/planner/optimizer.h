@@ -56,6 +56,6 @@ struct OptimizerInput {
 QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input);
 
 // Returns the estimated peak bytes that the optimized plan holds on one data node.
-size_t estimate_node_memory(const QueryPlan& plan, uint32_t node_count);
+size_t estimate_node_memory(const QueryPlan& plan);
 
 }  // namespace mpp

@@ -1,0 +1,258 @@
+#include "planner/join_order.h"
+
+#include <absl/container/node_hash_map.h>
+
+#include <bit>
+#include <deque>
+#include <limits>
+
+#include "common/error.h"
+#include "planner/join_placement.h"
+#include "planner/join_step.h"
+
+namespace mpp {
+namespace {
+
+constexpr size_t kMaxExhaustiveRelationCount = 8;
+constexpr size_t kGreedyTargetCount = 6;
+constexpr size_t kMaxCandidateCount = 3;
+// The greedy search's estimate of what later joins will spend on one output row.
+constexpr double kLaterRowCost = 10;
+
+// One way to compute a set of relations.
+struct Candidate {
+  RelationSet relations = 0;
+  // Including the inputs.
+  JoinPlacement placement;
+  // In the order of the JoinStep; null for a single relation.
+  const Candidate* inputs[2] = {};
+  bool is_swapped = false;
+};
+
+struct RelationGroup {
+  RowVolume rows;
+  // The cheapest first; their distributions differ.
+  absl::InlinedVector<const Candidate*, kMaxCandidateCount + 1> candidates;
+};
+
+// Prefers the columns by which the side is already partitioned.
+ColumnList choose_keys(const JoinStep& step, size_t side, const Distribution& distribution) {
+  ColumnList keys;
+  for (const KeyPair& key : step.keys) {
+    keys.push_back(key.columns[side][0]);
+    for (const ColumnList& equal_columns : distribution.hash_keys) {
+      const auto match = std::ranges::find_first_of(key.columns[side], equal_columns);
+      if (match != key.columns[side].end()) keys.back() = *match;
+    }
+  }
+  return keys;
+}
+
+class JoinOrderSearch {
+ public:
+  JoinOrderSearch(JoinGraph& graph, QueryPlan& plan, CardinalityEstimator& estimator,
+                  const CostModel& costs, const ExchangeBuilder& exchanges)
+      : graph_(graph), plan_(plan), estimator_(estimator), costs_(costs), exchanges_(exchanges) {}
+
+  Subplan choose_order() {
+    std::vector<RelationSet> components;
+    for (const JoinRelation& relation : graph_.relations) {
+      const RelationSet set = components.emplace_back(RelationSet{1} << components.size());
+      groups_[set] = {{relation.subplan.get_row_count(), estimate_row_bytes(set)},
+                      {&candidates_.emplace_back(
+                          Candidate{set, {.distribution = relation.subplan.distribution}})}};
+    }
+    const RelationSet all_relations = (components.back() << 1) - 1;
+    if (components.size() > kMaxExhaustiveRelationCount) {
+      while (components.size() > kGreedyTargetCount) {
+        if (!merge_cheapest_pair(components, false) && !merge_cheapest_pair(components, true))
+          break;
+      }
+    }
+    for (const bool allows_cross_products : {false, true}) {
+      search_exhaustively(components, allows_cross_products);
+      if (groups_.contains(all_relations))
+        return build_subplan(*groups_[all_relations].candidates[0]);
+    }
+    throw_error(sqlstate::kInternalError, "no valid order exists for a join of {} relations",
+                graph_.relations.size());
+  }
+
+ private:
+  double estimate_row_bytes(RelationSet relations) {
+    double byte_count = 0;
+    for (const auto& [column, consumers] : graph_.column_consumers) {
+      if (is_subset(column.relation, relations) && !is_subset(consumers, relations)) {
+        byte_count += estimator_.get_column(column.column_id).byte_count;
+      }
+    }
+    return byte_count;
+  }
+
+  void add_candidate(RelationGroup& group, Candidate candidate) {
+    const double cost = candidate.placement.cost;
+    auto& candidates = group.candidates;
+    if (candidates.size() == kMaxCandidateCount && candidates.back()->placement.cost <= cost)
+      return;
+    const auto rival = std::ranges::find_if(candidates, [&](const Candidate* other) {
+      return other->placement.distribution == candidate.placement.distribution;
+    });
+    if (rival != candidates.end()) {
+      if ((*rival)->placement.cost <= cost) return;
+      candidates.erase(rival);
+    }
+    const auto position = std::ranges::find_if(
+        candidates, [&](const Candidate* other) { return other->placement.cost > cost; });
+    candidates.insert(position, &candidates_.emplace_back(std::move(candidate)));
+    if (candidates.size() > kMaxCandidateCount) candidates.pop_back();
+  }
+
+  void add_placements(const JoinStep& step, const Candidate& left, const Candidate& right,
+                      RelationGroup& group) {
+    const auto make_side = [&](size_t side, const Candidate& input) {
+      const Distribution& distribution = input.placement.distribution;
+      return JoinSide{distribution, groups_[input.relations].rows,
+                      choose_keys(step, side, distribution)};
+    };
+    const JoinSide sides[] = {make_side(0, left), make_side(1, right)};
+    for (const bool is_swapped : {false, true}) {
+      const std::optional<JoinKind> kind = is_swapped ? get_swapped_kind(step.kind) : step.kind;
+      if (!kind) continue;
+      const JoinInput input{*kind,
+                            {sides[is_swapped], sides[!is_swapped]},
+                            group.rows.row_count,
+                            step.is_coordinator_only()};
+      enumerate_join_placements(input, costs_, [&](JoinPlacement placement) {
+        placement.cost += left.placement.cost + right.placement.cost;
+        add_candidate(
+            group,
+            {left.relations | right.relations, std::move(placement), {&left, &right}, is_swapped});
+      });
+    }
+  }
+
+  // Adds the ways to join the two sets to their union's group. Returns false if there are none.
+  bool join_groups(RelationSet left, RelationSet right, bool allows_cross_products) {
+    if (!groups_.contains(left) || !groups_.contains(right)) return false;
+    std::optional<JoinStep> step = make_join_step(graph_, left, right);
+    if (!step) {
+      std::swap(left, right);
+      step = make_join_step(graph_, left, right);
+    }
+    if (!step || (step->is_cross_product() && !allows_cross_products)) return false;
+    RelationGroup& group = groups_[left | right];
+    if (group.candidates.empty()) {
+      group.rows = {estimate_join_row_count(graph_, estimator_, *step, groups_[left].rows.row_count,
+                                            groups_[right].rows.row_count),
+                    estimate_row_bytes(left | right)};
+    }
+    for (const Candidate* left_input : groups_[left].candidates) {
+      for (const Candidate* right_input : groups_[right].candidates) {
+        add_placements(*step, *left_input, *right_input, group);
+      }
+    }
+    return true;
+  }
+
+  bool merge_cheapest_pair(std::vector<RelationSet>& components, bool allows_cross_products) {
+    const auto get_cost = [&](RelationSet set) {
+      return groups_[set].candidates[0]->placement.cost;
+    };
+    double best_score = std::numeric_limits<double>::infinity();
+    RelationSet best_set = 0;
+    for (const RelationSet left : components) {
+      for (const RelationSet right : components) {
+        const RelationSet set = left | right;
+        if (left >= right ||
+            (!groups_.contains(set) && !join_groups(left, right, allows_cross_products))) {
+          continue;
+        }
+        const RelationGroup& group = groups_[set];
+        const double score =
+            get_cost(set) - get_cost(left) - get_cost(right) +
+            kLaterRowCost * costs_.get_local_rows(group.rows.row_count,
+                                                  group.candidates[0]->placement.distribution);
+        if (score < best_score) std::tie(best_score, best_set) = std::pair(score, set);
+      }
+    }
+    if (best_set == 0) return false;
+    std::erase_if(components, [&](RelationSet set) { return is_subset(set, best_set); });
+    components.push_back(best_set);
+    return true;
+  }
+
+  void search_exhaustively(const std::vector<RelationSet>& components, bool allows_cross_products) {
+    // Indexed by a set of components.
+    std::vector<RelationSet> unions(size_t{1} << components.size());
+    for (size_t subset = 1; subset < unions.size(); ++subset) {
+      const size_t rest = subset & (subset - 1);
+      unions[subset] = unions[rest] | components[std::countr_zero(subset)];
+      for (size_t part = rest; part != 0; part = (part - 1) & rest) {
+        join_groups(unions[subset ^ part], unions[part], allows_cross_products);
+      }
+    }
+  }
+
+  Subplan build_subplan(const Candidate& candidate) {
+    if (candidate.inputs[0] == nullptr) {
+      return std::move(graph_.relations[std::countr_zero(candidate.relations)].subplan);
+    }
+    const JoinStep step =
+        *make_join_step(graph_, candidate.inputs[0]->relations, candidate.inputs[1]->relations);
+    JoinOperator join{.kind = candidate.is_swapped ? *get_swapped_kind(step.kind) : step.kind};
+    for (const JoinPredicate* condition : step.conditions)
+      join.conditions.push_back(condition->expression);
+    PlanNode children[2];
+    for (const size_t side : {0, 1}) {
+      const size_t child_index = side ^ candidate.is_swapped;
+      Subplan input = build_subplan(*candidate.inputs[side]);
+      const ColumnList keys = choose_keys(step, side, input.distribution);
+      (child_index == 0 ? join.left_keys : join.right_keys).assign(keys.begin(), keys.end());
+      std::vector<NamedExpression> projection;
+      for (const KeyPair& key : step.keys) {
+        if (key.expressions[side] != nullptr) {
+          projection.push_back({key.columns[side][0], *key.expressions[side]});
+        }
+      }
+      if (const JoinRelation* relation = step.dependent_relation;
+          relation != nullptr && side == 0) {
+        join.mark_column = relation->mark_column;
+        if (const auto& operands = relation->in_operands) {
+          join.in_columns = {define_column(plan_, operands->first, projection), operands->second};
+        }
+      }
+      const Motion& motion = candidate.placement.motions[child_index];
+      if (motion.kind == Motion::Kind::kBroadcast) {
+        exchanges_.broadcast_rows(input, candidate.placement.distribution);
+      }
+      input.node = add_projection(std::move(input.node), std::move(projection));
+      if (motion.kind == Motion::Kind::kRepartition)
+        exchanges_.repartition_rows(input, motion.keys);
+      children[child_index] = std::move(input.node);
+    }
+    PlanNode node = make_node(std::move(join), std::move(children[0]), std::move(children[1]));
+    node.estimated_row_count = groups_[candidate.relations].rows.row_count;
+    std::vector<Expression> filters;
+    for (const JoinPredicate* filter : step.filters) filters.push_back(filter->expression);
+    return {.node = add_filter(std::move(node), std::move(filters)),
+            .distribution = candidate.placement.distribution,
+            .domain_row_count = groups_[candidate.relations].rows.row_count};
+  }
+
+  JoinGraph& graph_;
+  QueryPlan& plan_;
+  CardinalityEstimator& estimator_;
+  const CostModel& costs_;
+  const ExchangeBuilder& exchanges_;
+  std::deque<Candidate> candidates_;
+  absl::node_hash_map<RelationSet, RelationGroup> groups_;
+};
+
+}  // namespace
+
+Subplan choose_join_order(JoinGraph& graph, QueryPlan& plan, CardinalityEstimator& estimator,
+                          const CostModel& costs, const ExchangeBuilder& exchanges) {
+  return JoinOrderSearch(graph, plan, estimator, costs, exchanges).choose_order();
+}
+
+}  // namespace mpp

@@ -1,0 +1,136 @@
+#include "planner/join_placement.h"
+
+#include "planner/plan_tree.h"
+
+namespace mpp {
+namespace {
+
+// Returns whether the join emits a row of `side` only together with a row of the other side. Only
+// then may every node have a copy of it.
+bool can_copy_side(JoinKind kind, size_t side) {
+  using enum JoinKind;
+  const bool is_right_kind = kind == kRight || kind == kRightSemi || kind == kRightAnti;
+  return kind == kInner || (kind != kFull && is_right_kind == (side == 0));
+}
+
+class PlacementEnumerator {
+ public:
+  PlacementEnumerator(const JoinInput& join, const CostModel& costs,
+                      absl::FunctionRef<void(JoinPlacement)> visit)
+      : join_(join), costs_(costs), visit_(visit) {}
+
+  void enumerate_placements() {
+    if (!join_.is_coordinator_only) {
+      if (is_colocated())
+        return emit_placement({}, get_partitioned_result(0, get_side(0).distribution));
+      for (const size_t side : {0, 1}) {
+        broadcast_side(side);
+        repartition_side(side);
+      }
+      repartition_both_sides();
+    }
+    const Motion gather{Motion::Kind::kBroadcast};
+    emit_placement({gather, gather}, make_single_distribution(kCoordinatorIndex));
+  }
+
+ private:
+  [[nodiscard]] const JoinSide& get_side(size_t side) const { return join_.sides[side]; }
+
+  // Returns the keys of the other side that correspond to the hash key of `side`, or nothing.
+  [[nodiscard]] ColumnList match_hash_keys(size_t side) const {
+    const ColumnList& keys = get_side(side).keys;
+    ColumnList other_keys;
+    for (const ColumnList& equal_columns : get_side(side).distribution.hash_keys) {
+      const auto key = std::ranges::find_first_of(keys, equal_columns);
+      if (key == keys.end()) return {};
+      other_keys.push_back(get_side(1 - side).keys[key - keys.begin()]);
+    }
+    return other_keys;
+  }
+
+  [[nodiscard]] bool is_colocated() const {
+    const ColumnList right_keys = match_hash_keys(0);
+    return !right_keys.empty() &&
+           std::ranges::equal(get_side(1).distribution.hash_keys, right_keys,
+                              [](const ColumnList& equal_columns, ColumnId key) {
+                                return contains(equal_columns, key);
+                              });
+  }
+
+  // Returns the distribution of the output when it is that of `side`. A column may name the hash
+  // key only if the join emits it and never replaces it by NULL.
+  [[nodiscard]] Distribution get_partitioned_result(size_t side, Distribution result) const {
+    if (join_.kind == JoinKind::kFull) result.hash_keys.clear();
+    for (ColumnList& equal_columns : result.hash_keys) {
+      ColumnList other_columns;
+      for (size_t index = 0; index < get_side(side).keys.size(); ++index) {
+        if (contains(equal_columns, get_side(side).keys[index])) {
+          other_columns.push_back(get_side(1 - side).keys[index]);
+        }
+      }
+      if (join_.kind == JoinKind::kInner) {
+        for (const ColumnId column_id : other_columns) append_unique(equal_columns, column_id);
+      } else if (can_copy_side(join_.kind, side)) {
+        equal_columns = other_columns;
+      }
+    }
+    return result;
+  }
+
+  void broadcast_side(size_t side) {
+    const Distribution& target = get_side(1 - side).distribution;
+    if (target.is_partitioned() && !can_copy_side(join_.kind, side)) return;
+    if (target.locus == Locus::kConstant && get_side(side).distribution != target) return;
+    std::array<Motion, 2> motions;
+    motions[side].kind = Motion::Kind::kBroadcast;
+    emit_placement(motions, get_partitioned_result(1 - side, target));
+  }
+
+  void repartition_side(size_t side) {
+    std::array<Motion, 2> motions;
+    motions[side] = {Motion::Kind::kRepartition, match_hash_keys(1 - side)};
+    if (motions[side].keys.empty()) return;
+    emit_placement(motions, get_partitioned_result(1 - side, get_side(1 - side).distribution));
+  }
+
+  void repartition_both_sides() {
+    if (get_side(0).keys.empty()) return;
+    emit_placement({Motion{Motion::Kind::kRepartition, get_side(0).keys},
+                    Motion{Motion::Kind::kRepartition, get_side(1).keys}},
+                   get_partitioned_result(0, make_hash_distribution(get_side(0).keys)));
+  }
+
+  void emit_placement(const std::array<Motion, 2>& motions, Distribution distribution) {
+    double cost = 0;
+    std::array<RowVolume, 2> local_rows;
+    for (const size_t side : {0, 1}) {
+      const auto& [source, rows, keys] = get_side(side);
+      local_rows[side] = rows;
+      if (motions[side].kind == Motion::Kind::kBroadcast) {
+        cost += costs_.get_broadcast_cost(rows, source, distribution);
+        continue;
+      }
+      local_rows[side].row_count = costs_.get_local_rows(rows.row_count, distribution);
+      if (motions[side].kind == Motion::Kind::kRepartition) {
+        cost += costs_.get_repartition_cost(rows, source);
+      }
+    }
+    cost += CostModel::get_join_cost(local_rows[0].row_count, local_rows[1],
+                                     costs_.get_local_rows(join_.output_row_count, distribution),
+                                     !get_side(0).keys.empty());
+    visit_({motions, std::move(distribution), cost});
+  }
+
+  const JoinInput& join_;
+  const CostModel& costs_;
+  absl::FunctionRef<void(JoinPlacement)> visit_;
+};
+
+}  // namespace
+
+void enumerate_join_placements(const JoinInput& join, const CostModel& costs,
+                               absl::FunctionRef<void(JoinPlacement)> visit) {
+  PlacementEnumerator(join, costs, visit).enumerate_placements();
+}
+
+}  // namespace mpp

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <array>
+
+#include "planner/distribution.h"
+
+namespace mpp {
+
+struct JoinSide {
+  const Distribution& distribution;
+  RowVolume rows;
+  // In the same order on both sides.
+  ColumnList keys;
+};
+
+struct JoinInput {
+  JoinKind kind = JoinKind::kInner;
+  // The probe side, then the build side.
+  std::array<JoinSide, 2> sides;
+  double output_row_count = 0;
+  bool is_coordinator_only = false;
+};
+
+// How one side reaches the nodes of the join.
+struct Motion {
+  enum class Kind : uint8_t { kNone, kBroadcast, kRepartition };
+  Kind kind = Kind::kNone;
+  ColumnList keys;
+};
+
+struct JoinPlacement {
+  std::array<Motion, 2> motions;
+  // Where the join runs; also the target of a broadcast.
+  Distribution distribution;
+  double cost = 0;
+};
+
+// Calls `visit` for every way to bring the matching rows together; there is at least one.
+void enumerate_join_placements(const JoinInput& join, const CostModel& costs,
+                               absl::FunctionRef<void(JoinPlacement)> visit);
+
+}  // namespace mpp

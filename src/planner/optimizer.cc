@@ -1,0 +1,88 @@
+#include "planner/optimizer.h"
+
+#include "planner/aggregate_lowering.h"
+#include "planner/column_pruning.h"
+#include "planner/filter_pushdown.h"
+#include "planner/physical_planner.h"
+#include "planner/plan_tree.h"
+
+namespace mpp {
+namespace {
+
+std::vector<ColumnId> remove_duplicates(const std::vector<ColumnId>& columns) {
+  std::vector<ColumnId> unique_columns;
+  for (const ColumnId column_id : columns) append_unique(unique_columns, column_id);
+  return unique_columns;
+}
+
+void assign_node_ids(PlanNode& node, uint32_t& next_id) {
+  node.id = next_id++;
+  for (PlanNode& child : node.children) assign_node_ids(child, next_id);
+}
+
+// Makes the root emit `expected`, given that it emits their equivalents `actual`.
+PlanNode restore_output_columns(const QueryPlan& plan, PlanNode root,
+                                const std::vector<ColumnId>& expected,
+                                const std::vector<ColumnId>& actual) {
+  if (root.output_columns == expected) return root;
+  ProjectOperator project;
+  for (size_t index = 0; index < expected.size(); ++index) {
+    if (expected[index] != actual[index] && std::ranges::count(project.expressions, expected[index],
+                                                               &NamedExpression::column_id) == 0) {
+      project.expressions.push_back({expected[index], make_column(plan, actual[index])});
+    }
+  }
+  root = make_node(std::move(project), std::move(root));
+  root.output_columns = expected;
+  return root;
+}
+
+// `share` is the fraction of the node's estimated rows that one data node holds.
+double estimate_held_bytes(const PlanNode& node, double share) {
+  constexpr double kColumnBytes = 12;
+  constexpr double kHashEntryBytes = 16;
+  constexpr double kStreamBytes = 32 << 10;
+  const auto estimate_table_bytes = [&](const PlanNode& rows) {
+    const auto* exchange = std::get_if<ExchangeOperator>(&rows.operation);
+    const bool is_copied = exchange != nullptr && exchange->kind == ExchangeKind::kBroadcast;
+    return rows.estimated_row_count * (is_copied && share > 0 ? 1 : share) *
+           (kHashEntryBytes + kColumnBytes * static_cast<double>(rows.output_columns.size()));
+  };
+  double byte_count = 0;
+  if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
+    const auto sender_count = static_cast<double>(exchange->senders.size());
+    byte_count = share > 0 ? kStreamBytes * sender_count : 0;
+    share = exchange->senders[0] == kCoordinatorIndex ? 0 : 1 / sender_count;
+  } else if (std::holds_alternative<JoinOperator>(node.operation)) {
+    byte_count = estimate_table_bytes(node.children[1]);
+  } else if (std::holds_alternative<AggregateOperator>(node.operation) ||
+             std::holds_alternative<SortOperator>(node.operation) ||
+             std::holds_alternative<WindowOperator>(node.operation)) {
+    byte_count = estimate_table_bytes(node);
+  }
+  for (const PlanNode& child : node.children) byte_count += estimate_held_bytes(child, share);
+  return byte_count;
+}
+
+}  // namespace
+
+QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input) {
+  PlanNode root = std::move(plan.root);
+  const std::vector<ColumnId> expected_columns = root.output_columns;
+  lower_aggregates(plan, root);
+  const std::vector<ColumnId> columns = remove_column_aliases(root, expected_columns);
+  root = push_down_filters(plan, std::move(root));
+  prune_columns(root, remove_duplicates(columns));
+  root = distribute_plan(plan, std::move(root), input);
+  prune_columns(root, remove_duplicates(columns));
+  plan.root = restore_output_columns(plan, std::move(root), expected_columns, columns);
+  uint32_t next_id = 0;
+  assign_node_ids(plan.root, next_id);
+  return plan;
+}
+
+size_t estimate_node_memory(const QueryPlan& plan) {
+  return static_cast<size_t>(std::min(estimate_held_bytes(plan.root, 0), 1e15));
+}
+
+}  // namespace mpp

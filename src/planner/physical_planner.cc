@@ -1,0 +1,404 @@
+#include "planner/physical_planner.h"
+
+#include <limits>
+
+#include "common/error.h"
+#include "common/hash.h"
+#include "planner/aggregate_lowering.h"
+#include "planner/join_order.h"
+#include "planner/predicates.h"
+
+namespace mpp {
+namespace {
+
+// What the consumer of a subplan needs.
+struct Requirement {
+  bool is_order_preserved = false;
+  // No more rows than this are read.
+  std::optional<int64_t> row_limit;
+};
+
+// The columns of a scan, which a unique key among them determines.
+struct FunctionalDependency {
+  std::vector<ColumnId> key;
+  std::vector<ColumnId> columns;
+};
+
+// Returns nothing if the scan does not read all of the columns.
+std::vector<ColumnId> find_scan_columns(const ScanOperator& scan,
+                                        std::span<const ColumnNumber> column_numbers) {
+  std::vector<ColumnId> column_ids;
+  for (const ColumnNumber number : column_numbers) {
+    const auto column = std::ranges::find(
+        scan.columns, number, [](const ScanColumn& column) { return column.schema.column_number; });
+    if (column == scan.columns.end()) return {};
+    column_ids.push_back(column->column_id);
+  }
+  return column_ids;
+}
+
+// Returns the only node that can hold rows which pass the filters, if they fix the whole key.
+std::optional<NodeIndex> find_key_node(const ScanOperator& scan, std::span<const ColumnId> key,
+                                       uint32_t node_count) {
+  std::vector<Vector> key_values;
+  for (const ColumnId column_id : key) {
+    const auto filter = std::ranges::find_if(scan.filters, [&](const Expression& filter) {
+      return is_equality(filter) && is_constant_comparison(filter) &&
+             filter.arguments[0].column_id == column_id;
+    });
+    if (filter == scan.filters.end()) return std::nullopt;
+    const Expression& constant = filter->arguments[1];
+    key_values.push_back(make_constant_vector(constant.type.id, constant.value, 1));
+  }
+  if (key_values.empty()) return std::nullopt;
+  uint64_t hash = 0;
+  hash_keys(key_values, {&hash, 1});
+  return get_node_for_hash(hash, node_count);
+}
+
+class PhysicalPlanner {
+ public:
+  PhysicalPlanner(QueryPlan& plan, const OptimizerInput& input)
+      : plan_(plan),
+        input_(input),
+        estimator_(plan, input),
+        costs_(input.node_count),
+        exchanges_(input.node_count, input.preferred_node) {}
+
+  PlanNode plan_root(PlanNode root) {
+    Subplan subplan = plan_node(std::move(root), {.is_order_preserved = true});
+    exchanges_.gather_to_coordinator(subplan);
+    assign_receivers(subplan.node, {kCoordinatorIndex});
+    return std::move(subplan.node);
+  }
+
+ private:
+  Subplan plan_node(PlanNode node, Requirement requirement = {}) {
+    std::vector<ColumnId> output_columns = node.output_columns;
+    Subplan subplan =
+        std::visit([&](auto& operation) { return plan_operator(operation, node, requirement); },
+                   node.operation);
+    subplan.node.output_columns = std::move(output_columns);
+    return subplan;
+  }
+
+  static void add_operator(Subplan& subplan, Operator operation, double row_count) {
+    subplan.node = make_node(std::move(operation), std::move(subplan.node));
+    subplan.node.estimated_row_count = std::max(row_count, 1.0);
+  }
+
+  Subplan plan_operator(ScanOperator& scan, PlanNode& /*node*/, Requirement /*requirement*/) {
+    const TableInfo& table = input_.tables.at(scan.table_index);
+    Subplan subplan{.domain_row_count = std::max(table.row_count, 1.0)};
+    subplan.node.estimated_row_count = estimator_.describe_scan(scan);
+    const std::vector<ColumnId> key = find_scan_columns(scan, table.distribution_columns);
+    if (input_.node_count == 1) {
+      subplan.distribution = make_single_distribution(0);
+    } else if (table.placement == Placement::kReplicated) {
+      subplan.distribution = {Locus::kReplicated};
+    } else if (table.placement == Placement::kHash) {
+      const std::optional<NodeIndex> key_node = find_key_node(scan, key, input_.node_count);
+      subplan.distribution =
+          key_node ? make_single_distribution(*key_node) : make_hash_distribution(key);
+    }
+    subplan.node.operation = std::move(scan);
+    for (const std::vector<ColumnNumber>& column_numbers : table.unique_keys) {
+      std::vector<ColumnId> unique_key =
+          find_scan_columns(std::get<ScanOperator>(subplan.node.operation), column_numbers);
+      if (unique_key.empty()) continue;
+      dependencies_.push_back({unique_key, get_defined_columns(subplan.node.operation)});
+      subplan.unique_keys.push_back(std::move(unique_key));
+    }
+    return subplan;
+  }
+
+  Subplan plan_leaf(PlanNode& node, double row_count, Distribution distribution) {
+    node.estimated_row_count = row_count = std::max(row_count, 1.0);
+    for (const ColumnId column_id : get_defined_columns(node.operation)) {
+      estimator_.describe_column(column_id, row_count);
+    }
+    return {std::move(node), std::move(distribution), {}, row_count};
+  }
+
+  Subplan plan_operator(ValuesOperator& values, PlanNode& node, Requirement /*requirement*/) {
+    // The plan travels to every node, so long lists are cheaper to send as rows.
+    constexpr size_t kMaxReplicatedRowCount = 1000;
+    const size_t row_count = values.rows.size();
+    return plan_leaf(node, static_cast<double>(row_count),
+                     row_count <= kMaxReplicatedRowCount
+                         ? Distribution{Locus::kConstant}
+                         : make_single_distribution(kCoordinatorIndex));
+  }
+
+  Subplan plan_operator(ExternalScanOperator& /*scan*/, PlanNode& node,
+                        Requirement /*requirement*/) {
+    return plan_leaf(node, node.estimated_row_count, make_single_distribution(kCoordinatorIndex));
+  }
+
+  Subplan plan_operator(FilterOperator& filter, PlanNode& node, Requirement requirement) {
+    Subplan subplan = plan_node(std::move(node.children[0]), {requirement.is_order_preserved});
+    // The conjuncts that the nodes can evaluate reduce the rows before the others need a gather.
+    const auto rest =
+        std::ranges::stable_partition(filter.filters, std::not_fn(is_coordinator_only));
+    for (const std::span<Expression> part :
+         {std::span(filter.filters.begin(), rest.begin()), std::span(rest)}) {
+      if (part.empty()) continue;
+      if (is_coordinator_only(part[0])) exchanges_.gather_to_coordinator(subplan);
+      add_operator(subplan, FilterOperator{{part.begin(), part.end()}},
+                   subplan.get_row_count() * estimator_.estimate_selectivity(part));
+    }
+    return subplan;
+  }
+
+  void add_expressions(Subplan& subplan, ProjectOperator project) {
+    const double row_count = subplan.get_row_count();
+    for (const auto& [column_id, expression] : project.expressions) {
+      estimator_.describe_expression(column_id, expression, row_count);
+      if (is_coordinator_only(expression)) exchanges_.gather_to_coordinator(subplan);
+    }
+    add_operator(subplan, std::move(project), row_count);
+  }
+
+  Subplan plan_operator(ProjectOperator& project, PlanNode& node, Requirement requirement) {
+    Subplan subplan = plan_node(std::move(node.children[0]), requirement);
+    add_expressions(subplan, std::move(project));
+    return subplan;
+  }
+
+  Subplan plan_operator(JoinOperator& /*join*/, PlanNode& node, Requirement /*requirement*/) {
+    JoinGraph graph = build_join_graph(plan_, estimator_, std::move(node), [&](PlanNode relation) {
+      return plan_node(std::move(relation));
+    });
+    Subplan subplan = choose_join_order(graph, plan_, estimator_, costs_, exchanges_);
+    for (Operator& operation : graph.deferred_operators) {
+      add_expressions(subplan, std::get<ProjectOperator>(std::move(operation)));
+    }
+    return subplan;
+  }
+
+  // Brings the rows that are equal in `keys` to the same process.
+  void group_rows(Subplan& subplan, std::span<const ColumnId> keys, double row_bytes) {
+    if (subplan.distribution.is_grouped_by(keys)) return;
+    if (keys.empty() || costs_.is_gather_cheaper({subplan.get_row_count(), row_bytes})) {
+      return exchanges_.gather_to_coordinator(subplan);
+    }
+    // One key with enough values spreads the rows, is cheaper to hash, and suits later operators.
+    constexpr double kMinValuesPerNode = 1000;
+    const auto widest_key = std::ranges::max_element(
+        keys, {}, [&](ColumnId key) { return estimator_.get_column(key).distinct_count; });
+    const ColumnEstimate& estimate = estimator_.get_column(*widest_key);
+    if (estimate.distinct_count >= kMinValuesPerNode * input_.node_count &&
+        estimate.null_fraction < 0.01) {
+      keys = {widest_key, 1};
+    }
+    exchanges_.repartition_rows(subplan, keys);
+  }
+
+  // Turns the keys that a unique key among them determines into aggregates. Returns the projection
+  // that gives them their column ids back.
+  ProjectOperator remove_dependent_keys(AggregateOperator& grouping) {
+    ProjectOperator renames;
+    for (const auto& [key, columns] : dependencies_) {
+      if (!contains_all(grouping.keys, key)) continue;
+      std::erase_if(grouping.keys, [&](ColumnId column_id) {
+        if (contains(key, column_id) || !contains(columns, column_id)) return false;
+        const ColumnId value = plan_.add_column(plan_.column_types[column_id]);
+        estimator_.get_column(value) = ColumnEstimate(estimator_.get_column(column_id));
+        grouping.aggregates.push_back({value, AggregateFunction::kAnyValue, column_id});
+        renames.expressions.push_back({column_id, make_column(plan_, value)});
+        return true;
+      });
+    }
+    return renames;
+  }
+
+  Subplan plan_operator(AggregateOperator& grouping, PlanNode& node, Requirement /*requirement*/) {
+    Subplan subplan = plan_node(std::move(node.children[0]));
+    const double row_count = subplan.get_row_count();
+    const double group_count = estimator_.estimate_group_count(grouping.keys, row_count);
+    const double row_bytes = estimator_.estimate_row_bytes(node.output_columns);
+    for (const Aggregate& aggregate : grouping.aggregates) {
+      estimator_.describe_column(aggregate.column_id, group_count);
+      // Replicas can differ in row order, which decides these results.
+      if (aggregate.function == AggregateFunction::kAnyValue ||
+          is_float(plan_.column_types[aggregate.column_id].id)) {
+        exchanges_.restrict_to_one_node(subplan);
+      }
+    }
+    const double partial_count =
+        subplan.distribution.is_grouped_by(grouping.keys)
+            ? group_count
+            : input_.node_count *
+                  estimator_.estimate_group_count(grouping.keys, row_count / input_.node_count);
+    if (grouping.is_partial) {
+      add_operator(subplan, std::move(grouping), partial_count);
+      subplan.unique_keys.clear();
+      return subplan;
+    }
+    ProjectOperator renames = remove_dependent_keys(grouping);
+    if (!subplan.distribution.is_grouped_by(grouping.keys)) {
+      AggregateOperator partial{.keys = grouping.keys, .is_partial = true};
+      for (Aggregate& aggregate : grouping.aggregates) {
+        partial.aggregates.push_back(split_aggregate(plan_, aggregate));
+      }
+      add_operator(subplan, std::move(partial), partial_count);
+      group_rows(subplan, grouping.keys, row_bytes);
+    }
+    subplan.unique_keys = {grouping.keys};
+    subplan.domain_row_count = group_count;
+    add_operator(subplan, std::move(grouping), group_count);
+    subplan.node = add_projection(std::move(subplan.node), std::move(renames.expressions));
+    return subplan;
+  }
+
+  Subplan plan_operator(ExpandOperator& expand, PlanNode& node, Requirement /*requirement*/) {
+    Subplan subplan = plan_node(std::move(node.children[0]));
+    const auto set_count = static_cast<double>(expand.sets.size());
+    for (size_t index = 0; index < expand.keys.size(); ++index) {
+      estimator_.get_column(expand.set_keys[index]) =
+          ColumnEstimate(estimator_.get_column(expand.keys[index]));
+      estimator_.get_column(expand.set_keys[index]).null_fraction = 1 / set_count;
+    }
+    estimator_.describe_column(expand.set_index_column, set_count);
+    add_operator(subplan, std::move(expand), subplan.get_row_count() * set_count);
+    subplan.unique_keys.clear();
+    return subplan;
+  }
+
+  static double limit_row_count(const Subplan& subplan, std::optional<int64_t> row_limit,
+                                double process_count) {
+    if (!row_limit) return subplan.get_row_count();
+    return std::min(subplan.get_row_count(), static_cast<double>(*row_limit) * process_count);
+  }
+
+  Subplan plan_operator(SortOperator& sort, PlanNode& node, Requirement requirement) {
+    Subplan subplan = plan_node(std::move(node.children[0]));
+    if (!requirement.is_order_preserved && !sort.row_limit) return subplan;
+    if (!sort.row_limit) sort.row_limit = requirement.row_limit;
+    if (sort.row_limit && !subplan.distribution.is_on_coordinator()) {
+      add_operator(subplan, sort, limit_row_count(subplan, sort.row_limit, input_.node_count));
+    }
+    exchanges_.gather_to_coordinator(subplan);
+    add_operator(subplan, sort, limit_row_count(subplan, sort.row_limit, 1));
+    return subplan;
+  }
+
+  Subplan plan_operator(LimitOperator& limit, PlanNode& node, Requirement requirement) {
+    if (!limit.row_limit && limit.offset == 0)
+      return plan_node(std::move(node.children[0]), requirement);
+    std::optional<int64_t> input_limit;
+    if (limit.row_limit && *limit.row_limit <= std::numeric_limits<int64_t>::max() - limit.offset) {
+      input_limit = *limit.row_limit + limit.offset;
+    }
+    Subplan subplan = plan_node(std::move(node.children[0]), {true, input_limit});
+    exchanges_.restrict_to_one_node(subplan);
+    if (subplan.distribution.is_partitioned()) {
+      if (input_limit) {
+        add_operator(subplan, LimitOperator{input_limit},
+                     limit_row_count(subplan, input_limit, input_.node_count));
+      }
+      exchanges_.gather_to_coordinator(subplan);
+    }
+    add_operator(subplan, limit, limit_row_count(subplan, limit.row_limit, 1));
+    return subplan;
+  }
+
+  Subplan plan_operator(WindowOperator& window, PlanNode& node, Requirement /*requirement*/) {
+    Subplan subplan = plan_node(std::move(node.children[0]));
+    exchanges_.restrict_to_one_node(subplan);
+    group_rows(subplan, window.partition_keys,
+               estimator_.estimate_row_bytes(subplan.node.output_columns));
+    add_operator(subplan, std::move(window), subplan.get_row_count());
+    return subplan;
+  }
+
+  // Returns the hash distribution that all children have in the same output columns, if any.
+  static Distribution get_common_distribution(const AppendOperator& append,
+                                              const std::vector<Subplan>& children) {
+    std::vector<ColumnId> keys;
+    for (size_t position = 0; position < children[0].distribution.hash_keys.size(); ++position) {
+      for (size_t column = 0; column < append.columns.size() && keys.size() == position; ++column) {
+        bool is_common = true;
+        for (size_t index = 0; index < children.size(); ++index) {
+          const auto& hash_keys = children[index].distribution.hash_keys;
+          is_common = is_common && hash_keys.size() == children[0].distribution.hash_keys.size() &&
+                      contains(hash_keys[position], append.child_columns[index][column]);
+        }
+        if (is_common) keys.push_back(append.columns[column]);
+      }
+      if (keys.size() == position) return {};
+    }
+    return make_hash_distribution(keys);
+  }
+
+  Subplan plan_operator(AppendOperator& append, PlanNode& node, Requirement /*requirement*/) {
+    std::vector<Subplan> children;
+    double row_count = 0;
+    double node_row_count = 0;
+    for (PlanNode& child : node.children) {
+      const Subplan& subplan = children.emplace_back(plan_node(std::move(child)));
+      row_count += subplan.get_row_count();
+      if (!subplan.distribution.is_on_coordinator()) node_row_count += subplan.get_row_count();
+    }
+    for (size_t column = 0; column < append.columns.size(); ++column) {
+      ColumnEstimate widest;
+      for (const std::vector<ColumnId>& columns : append.child_columns) {
+        const ColumnEstimate estimate = estimator_.get_column(columns[column]);
+        if (estimate.distinct_count > widest.distinct_count) widest = estimate;
+      }
+      widest.table_index.reset();
+      widest.distinct_count = std::max(widest.distinct_count, static_cast<double>(children.size()));
+      estimator_.get_column(append.columns[column]) = widest;
+    }
+
+    const auto is_partitioned = [](const Subplan& child) {
+      return child.distribution.is_partitioned();
+    };
+    const auto is_location = [&](const Subplan& location) {
+      return std::ranges::all_of(children, [&](const Subplan& child) {
+        return child.distribution.is_complete_at(location.distribution);
+      });
+    };
+    Distribution distribution = make_single_distribution(kCoordinatorIndex);
+    if (std::ranges::all_of(children, is_partitioned)) {
+      distribution = get_common_distribution(append, children);
+    } else if (const auto child = std::ranges::find_if(children, is_location);
+               child != children.end()) {
+      distribution = child->distribution;
+    } else if (std::ranges::any_of(children, is_partitioned) &&
+               !costs_.is_gather_cheaper(
+                   {node_row_count, estimator_.estimate_row_bytes(append.columns)})) {
+      distribution = {};
+    }
+    for (size_t index = 0; index < children.size(); ++index) {
+      if (!distribution.is_partitioned()) {
+        exchanges_.broadcast_rows(children[index], distribution);
+      } else if (!is_partitioned(children[index])) {
+        exchanges_.repartition_rows(children[index], {});
+      }
+      node.children[index] = std::move(children[index].node);
+    }
+    node.estimated_row_count = row_count;
+    return {std::move(node), std::move(distribution), {}, row_count};
+  }
+
+  static Subplan plan_operator(ExchangeOperator& /*exchange*/, PlanNode& /*node*/,
+                               Requirement /*requirement*/) {
+    throw_error(sqlstate::kInternalError, "the optimizer's input contains an exchange");
+  }
+
+  QueryPlan& plan_;
+  const OptimizerInput& input_;
+  CardinalityEstimator estimator_;
+  CostModel costs_;
+  ExchangeBuilder exchanges_;
+  std::vector<FunctionalDependency> dependencies_;
+};
+
+}  // namespace
+
+PlanNode distribute_plan(QueryPlan& plan, PlanNode root, const OptimizerInput& input) {
+  return PhysicalPlanner(plan, input).plan_root(std::move(root));
+}
+
+}  // namespace mpp

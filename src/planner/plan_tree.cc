@@ -1,0 +1,215 @@
+#include "planner/plan_tree.h"
+
+#include <absl/functional/overload.h>
+
+namespace mpp {
+namespace {
+
+class ReferenceVisitor {
+ public:
+  explicit ReferenceVisitor(absl::FunctionRef<void(ColumnId&)> visit) : visit_(visit) {}
+
+  template <typename... Fields>
+  void visit_all(Fields&... fields) {
+    (visit(fields), ...);
+  }
+
+ private:
+  void visit(ColumnId& column_id) { visit_(column_id); }
+  void visit(Expression& root) {
+    visit_expression(root, [&](Expression& expression) {
+      if (expression.kind == ExpressionKind::kColumn) visit_(expression.column_id);
+    });
+  }
+  void visit(NamedExpression& named) { visit(named.expression); }
+  void visit(SortKey& key) { visit(key.column_id); }
+  void visit(Aggregate& aggregate) { visit_all(aggregate.argument, aggregate.filter); }
+  void visit(WindowFunction& function) { visit_all(function.arguments, function.filter); }
+  void visit(std::pair<ColumnId, ColumnId>& pair) { visit_all(pair.first, pair.second); }
+  template <typename T>
+  void visit(std::optional<T>& optional) {
+    if (optional) visit(*optional);
+  }
+  template <typename T>
+  void visit(std::vector<T>& elements) {
+    for (T& element : elements) visit(element);
+  }
+
+  absl::FunctionRef<void(ColumnId&)> visit_;
+};
+
+template <typename Elements>
+std::vector<ColumnId> get_column_ids(const Elements& elements) {
+  std::vector<ColumnId> column_ids;
+  for (const auto& element : elements) column_ids.push_back(element.column_id);
+  return column_ids;
+}
+
+void collect_available_columns(const PlanNode& node, ColumnSet& columns) {
+  for (const ColumnId column_id : get_defined_columns(node.operation)) columns.insert(column_id);
+  if (const auto* aggregate = std::get_if<AggregateOperator>(&node.operation)) {
+    columns.insert(aggregate->keys.begin(), aggregate->keys.end());
+  }
+  for (size_t index = 0; index < node.children.size(); ++index) {
+    if (passes_child_columns(node.operation, index)) {
+      collect_available_columns(node.children[index], columns);
+    }
+  }
+}
+
+template <typename Predicate>
+bool has_subexpression(const Expression& expression, Predicate predicate) {
+  return predicate(expression) ||
+         std::ranges::any_of(expression.arguments, [&](const Expression& argument) {
+           return has_subexpression(argument, predicate);
+         });
+}
+
+}  // namespace
+
+PlanNode make_node(Operator operation, PlanNode child) {
+  PlanNode node{.operation = std::move(operation),
+                .estimated_row_count = child.estimated_row_count};
+  node.children.push_back(std::move(child));
+  return node;
+}
+
+PlanNode make_node(Operator operation, PlanNode left, PlanNode right) {
+  PlanNode node = make_node(std::move(operation), std::move(left));
+  node.children.push_back(std::move(right));
+  return node;
+}
+
+PlanNode add_filter(PlanNode child, std::vector<Expression> filters) {
+  if (filters.empty()) return child;
+  return make_node(FilterOperator{std::move(filters)}, std::move(child));
+}
+
+PlanNode add_projection(PlanNode child, std::vector<NamedExpression> expressions) {
+  if (expressions.empty()) return child;
+  return make_node(ProjectOperator{std::move(expressions)}, std::move(child));
+}
+
+ColumnId define_column(QueryPlan& plan, Expression expression,
+                       std::vector<NamedExpression>& projection) {
+  if (expression.kind == ExpressionKind::kColumn) return expression.column_id;
+  const auto existing = std::ranges::find(projection, expression, &NamedExpression::expression);
+  if (existing != projection.end() && !is_volatile(expression)) return existing->column_id;
+  const ColumnId column_id = plan.add_column(expression.type);
+  projection.push_back({column_id, std::move(expression)});
+  return column_id;
+}
+
+Expression make_column(const QueryPlan& plan, ColumnId column_id) {
+  return make_column(column_id, plan.column_types[column_id]);
+}
+
+void visit_column_references(Operator& operation, absl::FunctionRef<void(ColumnId&)> visit) {
+  ReferenceVisitor visitor(visit);
+  std::visit(
+      absl::Overload{
+          [&](ScanOperator& scan) { visitor.visit_all(scan.filters); },
+          [&](FilterOperator& filter) { visitor.visit_all(filter.filters); },
+          [&](ProjectOperator& project) { visitor.visit_all(project.expressions); },
+          [&](JoinOperator& join) {
+            visitor.visit_all(join.left_keys, join.right_keys, join.conditions, join.in_columns);
+          },
+          [&](AggregateOperator& grouping) {
+            visitor.visit_all(grouping.keys, grouping.aggregates);
+          },
+          [&](ExpandOperator& expand) { visitor.visit_all(expand.keys, expand.sets); },
+          [&](SortOperator& sort) { visitor.visit_all(sort.keys); },
+          [&](WindowOperator& window) {
+            visitor.visit_all(window.partition_keys, window.order_keys, window.functions);
+          },
+          [&](AppendOperator& append) { visitor.visit_all(append.child_columns); },
+          [&](ExchangeOperator& exchange) { visitor.visit_all(exchange.keys); }, [](auto&) {}},
+      operation);
+}
+
+void visit_column_references(const Expression& expression,
+                             absl::FunctionRef<void(ColumnId)> visit) {
+  visit_expression(expression, [&](const Expression& node) {
+    if (node.kind == ExpressionKind::kColumn) visit(node.column_id);
+  });
+}
+
+std::vector<ColumnId> get_defined_columns(const Operator& operation) {
+  using Columns = std::vector<ColumnId>;
+  return std::visit(
+      absl::Overload{
+          [](const ScanOperator& scan) { return get_column_ids(scan.columns); },
+          [](const ValuesOperator& values) { return values.columns; },
+          [](const ExternalScanOperator& scan) { return scan.columns; },
+          [](const ProjectOperator& project) { return get_column_ids(project.expressions); },
+          [](const JoinOperator& join) {
+            return join.kind == JoinKind::kMark ? Columns{join.mark_column} : Columns{};
+          },
+          [](const AggregateOperator& grouping) { return get_column_ids(grouping.aggregates); },
+          [](const ExpandOperator& expand) {
+            Columns columns = expand.set_keys;
+            columns.push_back(expand.set_index_column);
+            return columns;
+          },
+          [](const WindowOperator& window) { return get_column_ids(window.functions); },
+          [](const AppendOperator& append) { return append.columns; },
+          [](const auto&) { return Columns{}; }},
+      operation);
+}
+
+bool passes_child_columns(const Operator& operation, size_t child_index) {
+  if (const auto* join = std::get_if<JoinOperator>(&operation)) {
+    using enum JoinKind;
+    return child_index == 0 ? join->kind != kRightSemi && join->kind != kRightAnti
+                            : join->kind != kSemi && join->kind != kAnti && join->kind != kMark;
+  }
+  return !std::holds_alternative<AggregateOperator>(operation) &&
+         !std::holds_alternative<AppendOperator>(operation);
+}
+
+ColumnSet get_available_columns(const PlanNode& node) {
+  ColumnSet columns;
+  collect_available_columns(node, columns);
+  return columns;
+}
+
+bool reads_only(const Expression& expression, const ColumnSet& columns) {
+  return !has_subexpression(expression, [&](const Expression& node) {
+    return node.kind == ExpressionKind::kColumn && !columns.contains(node.column_id);
+  });
+}
+
+bool is_volatile(const Expression& expression) {
+  return has_subexpression(expression, [](const Expression& node) { return node.is_volatile; });
+}
+
+bool is_coordinator_only(const Expression& expression) {
+  return has_subexpression(expression, [](const Expression& node) {
+    return node.is_coordinator_only || node.is_volatile;
+  });
+}
+
+void substitute_columns(Expression& expression, const ColumnDefinitions& definitions) {
+  if (expression.kind != ExpressionKind::kColumn) {
+    for (Expression& argument : expression.arguments) substitute_columns(argument, definitions);
+  } else if (const auto entry = definitions.find(expression.column_id);
+             entry != definitions.end()) {
+    const Type type = expression.type;
+    expression = entry->second;
+    // A reference carries the host type that its consumer expects, such as text for a varchar.
+    if (expression.kind == ExpressionKind::kColumn) expression.type = type;
+  }
+}
+
+std::optional<JoinKind> get_swapped_kind(JoinKind kind) {
+  using enum JoinKind;
+  constexpr std::pair<JoinKind, JoinKind> kPairs[] = {
+      {kInner, kInner}, {kFull, kFull}, {kLeft, kRight}, {kSemi, kRightSemi}, {kAnti, kRightAnti}};
+  for (const auto& [first, second] : kPairs) {
+    if (kind == first) return second;
+    if (kind == second) return first;
+  }
+  return std::nullopt;
+}
+
+}  // namespace mpp

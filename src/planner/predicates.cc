@@ -1,0 +1,162 @@
+#include "planner/predicates.h"
+
+#include "execution/expression_evaluator.h"
+
+namespace mpp {
+namespace {
+
+using enum ExpressionKind;
+
+Comparison commute_comparison(Comparison comparison) {
+  using enum Comparison;
+  constexpr Comparison kCommuted[] = {kEqual,        kNotEqual, kGreater,
+                                      kGreaterEqual, kLess,     kLessEqual};
+  return kCommuted[static_cast<size_t>(comparison)];
+}
+
+Expression combine_operands(ExpressionKind kind, std::vector<Expression> operands) {
+  if (operands.size() == 1) return std::move(operands[0]);
+  return make_operation(kind, kBoolType, std::move(operands));
+}
+
+std::vector<Expression> get_conjuncts(Expression filter) {
+  std::vector<Expression> conjuncts;
+  append_conjuncts(std::move(filter), conjuncts);
+  return conjuncts;
+}
+
+void append_factored_disjunction(Expression filter, std::vector<Expression>& conjuncts) {
+  std::vector<std::vector<Expression>> branches;
+  for (Expression& branch : filter.arguments) branches.push_back(get_conjuncts(std::move(branch)));
+  for (const Expression& conjunct : std::vector(branches[0])) {
+    const auto has_conjunct = [&](const auto& branch) { return contains(branch, conjunct); };
+    if (!std::ranges::all_of(branches, has_conjunct)) continue;
+    for (auto& branch : branches) std::erase(branch, conjunct);
+    append_unique(conjuncts, conjunct);
+  }
+  std::vector<Expression> remainders;
+  for (auto& branch : branches) {
+    if (branch.empty()) return;
+    remainders.push_back(combine_operands(kAnd, std::move(branch)));
+  }
+  append_unique(conjuncts, combine_operands(kOr, std::move(remainders)));
+}
+
+// The host functions with these name prefixes are all strict.
+bool is_strict_function(std::string_view name) {
+  constexpr std::string_view kPrefixes[] = {"numeric", "int",      "float",    "date",
+                                            "extract", "textlike", "timestamp"};
+  return std::ranges::any_of(kPrefixes, [&](auto prefix) { return name.starts_with(prefix); });
+}
+
+bool is_null_if_columns_are(const Expression& expression, const ColumnSet& columns) {
+  const auto is_null = [&](const Expression& argument) {
+    return is_null_if_columns_are(argument, columns);
+  };
+  switch (expression.kind) {
+    case kColumn:
+      return columns.contains(expression.column_id);
+    case kInList:
+      return expression.arguments.size() > 1 && is_null(expression.arguments[0]);
+    case kFunction:
+      return is_strict_function(expression.text) &&
+             std::ranges::any_of(expression.arguments, is_null);
+    case kCompare:
+    case kNot:
+      return std::ranges::any_of(expression.arguments, is_null);
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+void append_conjuncts(Expression filter, std::vector<Expression>& conjuncts) {
+  if (filter.kind == kAnd) {
+    for (Expression& argument : filter.arguments) append_conjuncts(std::move(argument), conjuncts);
+  } else if (is_volatile(filter)) {
+    conjuncts.push_back(std::move(filter));
+  } else if (filter.kind == kOr && !filter.arguments.empty()) {
+    append_factored_disjunction(std::move(filter), conjuncts);
+  } else if (filter.kind != kConstant || filter.value != Value(int64_t{1})) {
+    if (filter.kind == kCompare && filter.arguments[0].kind == kConstant) {
+      std::swap(filter.arguments[0], filter.arguments[1]);
+      filter.comparison = commute_comparison(filter.comparison);
+    }
+    append_unique(conjuncts, std::move(filter));
+  }
+}
+
+bool is_constant_comparison(const Expression& filter) {
+  return (filter.kind == kInList ||
+          (filter.kind == kCompare && filter.arguments[1].kind == kConstant)) &&
+         filter.arguments[0].kind == kColumn;
+}
+
+bool is_equality(const Expression& filter) {
+  return filter.kind == kCompare && filter.comparison == Comparison::kEqual;
+}
+
+bool is_column_equality(const Expression& filter) {
+  return is_equality(filter) && filter.arguments[0].kind == kColumn &&
+         filter.arguments[1].kind == kColumn;
+}
+
+bool is_null_rejecting(const Expression& filter, const ColumnSet& columns) {
+  const auto is_rejecting = [&](const Expression& argument) {
+    return is_null_rejecting(argument, columns);
+  };
+  if (filter.kind == kAnd) return std::ranges::any_of(filter.arguments, is_rejecting);
+  if (filter.kind == kOr) return std::ranges::all_of(filter.arguments, is_rejecting);
+  if (filter.kind == kNot && filter.arguments[0].kind == kIsNull) {
+    return is_null_if_columns_are(filter.arguments[0].arguments[0], columns);
+  }
+  return is_null_if_columns_are(filter, columns);
+}
+
+std::optional<Expression> derive_disjunction(const Expression& filter, const ColumnSet& columns) {
+  if (filter.kind != kOr) return std::nullopt;
+  std::vector<Expression> branches;
+  for (const Expression& branch : filter.arguments) {
+    std::vector<Expression> implied;
+    for (Expression& conjunct : get_conjuncts(branch)) {
+      if (reads_only(conjunct, columns) && !can_raise_error(conjunct) &&
+          !is_coordinator_only(conjunct)) {
+        implied.push_back(std::move(conjunct));
+      } else if (std::optional<Expression> nested = derive_disjunction(conjunct, columns)) {
+        implied.push_back(std::move(*nested));
+      }
+    }
+    if (implied.empty()) return std::nullopt;
+    append_unique(branches, combine_operands(kAnd, std::move(implied)));
+  }
+  return combine_operands(kOr, std::move(branches));
+}
+
+std::vector<Expression> derive_constant_comparisons(std::span<const Expression* const> facts) {
+  std::vector<const Expression*> equalities;
+  for (const Expression* fact : facts) {
+    if (is_column_equality(*fact)) equalities.push_back(fact);
+  }
+  std::vector<Expression> derived;
+  for (const Expression* fact : facts) {
+    if (!is_constant_comparison(*fact)) continue;
+    std::vector<ColumnId> equal_columns{fact->arguments[0].column_id};
+    for (size_t index = 0; index < equal_columns.size(); ++index) {
+      for (const Expression* equality : equalities) {
+        for (const size_t side : {0, 1}) {
+          const Expression& other = equality->arguments[1 - side];
+          if (equality->arguments[side].column_id != equal_columns[index] ||
+              contains(equal_columns, other.column_id)) {
+            continue;
+          }
+          equal_columns.push_back(other.column_id);
+          derived.emplace_back(*fact).arguments[0] = other;
+        }
+      }
+    }
+  }
+  return derived;
+}
+
+}  // namespace mpp

@@ -1,0 +1,30 @@
+#pragma once
+
+// Logical reasoning about filter expressions.
+
+#include <optional>
+#include <vector>
+
+#include "planner/plan_tree.h"
+
+namespace mpp {
+
+// Appends the conjuncts of `filter` that `conjuncts` lacks. Conjuncts common to all branches of an
+// OR are factored out, and a constant operand of a comparison is moved to the right.
+void append_conjuncts(Expression filter, std::vector<Expression>& conjuncts);
+
+// Returns whether `filter` compares its first argument, a column, with constants.
+bool is_constant_comparison(const Expression& filter);
+bool is_equality(const Expression& filter);
+bool is_column_equality(const Expression& filter);
+
+// Returns whether `filter` cannot be true if all of `columns` are NULL.
+bool is_null_rejecting(const Expression& filter, const ColumnSet& columns);
+
+// Returns an error-free filter on `columns` that the OR `filter` implies, if there is one.
+std::optional<Expression> derive_disjunction(const Expression& filter, const ColumnSet& columns);
+
+// Returns the constant comparisons that follow from `facts` by their column equalities.
+std::vector<Expression> derive_constant_comparisons(std::span<const Expression* const> facts);
+
+}  // namespace mpp
