@@ -52,7 +52,7 @@ class RunningQuery final : public DistributedQuery {
     }
     TransactionContext transaction = make_read_context(snapshot);
     grant_.emplace(
-        AdmissionRequest{estimate_node_memory(*plan, node_count), summary.processed_row_count});
+        AdmissionRequest{estimate_node_memory(*plan), summary.processed_row_count});
     registration_.emplace(node_indexes_);
     SessionSettings settings = capture_session_settings();
     if (!node_indexes_.empty()) {
