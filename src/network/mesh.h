@@ -24,6 +24,8 @@ struct MeshOptions {
   std::string secret;
   // A peer that is silent for this long is disconnected.
   std::chrono::milliseconds peer_timeout{5000};
+  // Connections between machines always use TLS; this extends it to loopback connections.
+  bool is_loopback_encrypted = false;
 };
 
 // All callbacks run on the network thread and must not block.
@@ -31,10 +33,16 @@ struct MeshCallbacks {
   std::function<void(Message)> on_message;
   std::function<void(NodeIndex)> on_connect;
   std::function<void(NodeIndex, const std::string& reason)> on_disconnect;
+  // Optional. An attempt to connect to the node failed; it is repeated.
+  std::function<void(NodeIndex, const std::string& reason)> on_connect_failure;
 };
 
 // One authenticated TCP connection to every other node, with heartbeats and reconnection. The
 // coordinator connects to the data nodes and does not listen.
+//
+// A message between two data nodes that are not connected waits for the connection; if there is
+// none within peer_timeout, it is dropped and on_disconnect is called. A message from or to the
+// coordinator never waits, so that no reply outlives the connection of its request.
 class Mesh : public Transport {
  public:
   // Throws Error if the port cannot be opened.

@@ -39,6 +39,18 @@ class Transport {
   // one channel arrive in order. A message is lost only together with its connection, which both
   // ends then report. The destination may be the sender itself. Thread-safe on data nodes.
   virtual void send(Message message) = 0;
+  // Returns whether `address` is this process, so that streams can bypass send().
+  [[nodiscard]] virtual bool is_local(const Address& /*address*/) const { return false; }
+};
+
+// While an instance exists, this thread's messages to other processes are only queued. The
+// outermost destructor writes them with one system call per connection.
+class SendBatch {
+ public:
+  SendBatch();
+  SendBatch(const SendBatch&) = delete;
+  SendBatch& operator=(const SendBatch&) = delete;
+  ~SendBatch();
 };
 
 }  // namespace mpp

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <compare>
 #include <cstdint>
 #include <functional>
@@ -28,7 +29,11 @@ struct ExchangeId {
 };
 
 // Called, on any thread and with no stream lock held, when a blocked call may now make progress.
+// A call may overlap the destruction of its stream, so the function must own what it uses.
 using WakeCallback = std::function<void()>;
+
+// Appended to every payload; spare capacity of this size avoids a reallocation.
+inline constexpr size_t kStreamTrailerBytes = 37;
 
 enum class SendResult { kSent, kBlocked, kReceiverClosed };
 
@@ -37,9 +42,11 @@ class StreamSender {
  public:
   virtual ~StreamSender() = default;
   // Moves from `payload` only for kSent. A payload of any size is sent while credit is positive.
+  // With `is_last`, the message is also the end marker of that stream.
   [[nodiscard]] virtual SendResult send(size_t receiver_index, std::string& payload,
-                                        uint32_t row_count) = 0;
-  // Sends the end marker and row count to every receiver. Needs no credit.
+                                        uint32_t row_count, bool is_last = false) = 0;
+  // Sends the end marker and row count to every receiver that has none yet. Needs no credit.
+  // Precondition, also of `is_last`: every other send() on the stream has returned.
   virtual void finish() = 0;
 };
 
@@ -60,7 +67,14 @@ struct StreamOptions {
   size_t budget_bytes = size_t{64} << 20;
   // Credit that each stream starts with. Must be the same on all nodes.
   size_t initial_window_bytes = size_t{32} << 10;
+  // At least this many closed queries are remembered, to tell late messages from early ones.
+  size_t closed_query_count = size_t{16} << 10;
+  // Messages of a query that opens no stream for this long are dropped, and the query is closed.
+  std::chrono::milliseconds early_message_timeout = std::chrono::minutes(10);
 };
+
+// Returns the query of a kStreamData or kStreamCredit message. Throws Error if it is malformed.
+QueryId get_stream_query_id(const Message& message);
 
 // Credit-based flow control for all streams of a process. Does no I/O and starts no thread.
 // Thread-safe. A lost connection is handled by the owner, which fails the affected queries.
@@ -74,9 +88,12 @@ class StreamManager {
   virtual std::unique_ptr<StreamReceiver> open_receiver(ExchangeId id, std::vector<Address> senders,
                                                         WakeCallback wake) = 0;
   // Takes kStreamData and kStreamCredit messages. Those that precede open_* are kept for it.
+  // Throws Error if the message is malformed.
   virtual void handle_message(Message message) = 0;
   // Frees the state of the query and drops its later messages.
   virtual void close_query(QueryId query_id) = 0;
+  // Returns the bytes of the payloads that were received and not yet consumed.
+  [[nodiscard]] virtual size_t get_buffered_bytes() const = 0;
 };
 
 }  // namespace mpp

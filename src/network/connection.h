@@ -1,0 +1,88 @@
+#pragma once
+
+#include <asio/generic/stream_protocol.hpp>
+#include <asio/io_context.hpp>
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "network/frame.h"
+#include "network/tls_session.h"
+
+namespace mpp {
+
+// Frames on an established socket. The socket is always read, and sending never blocks. Except for
+// send() and flush(), the methods and the callbacks run on the thread of the io_context.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  using Socket =
+      asio::basic_stream_socket<asio::generic::stream_protocol, asio::io_context::executor_type>;
+
+  struct Callbacks {
+    // An exception closes the connection.
+    std::function<void(const FrameHeader&, std::string payload)> on_frame;
+    // Called once; no frame follows it.
+    std::function<void(const std::string& reason)> on_close;
+  };
+
+  struct Activity {
+    bool has_received_bytes = false;
+    bool has_sent_frame = false;
+    // A frame other than a heartbeat was, or is being, sent or received.
+    bool has_carried_message = false;
+  };
+
+  // `tls` is null, or has completed its handshake.
+  Connection(Socket socket, std::unique_ptr<TlsSession> tls, Callbacks callbacks);
+
+  void start();
+  void close(const std::string& reason);
+  // Returns what happened since the previous call.
+  Activity take_activity();
+
+  // Frames of other kinds overtake the queued frames of kind kStreamData. Thread-safe.
+  void send(const FrameHeader& header, std::string payload);
+  // Writes as much as the socket takes, and leaves the rest to the io_context. Thread-safe.
+  void flush();
+
+ private:
+  // Whole frames. A large payload is not copied: it is `tail`, and its header ends `head`.
+  struct FrameGroup {
+    std::string head;
+    std::string tail;
+  };
+
+  void read_next();
+  void handle_received_bytes(size_t byte_count);
+  void decode(size_t byte_count);
+  void wait_until_writable();
+  // The next three require mutex_.
+  void fill_write_buffers();
+  void append_write_buffer(std::string bytes);
+  void write_buffers();
+
+  Socket socket_;
+  const Callbacks callbacks_;
+  FrameDecoder decoder_;
+  std::unique_ptr<char[]> ciphertext_buffer_;
+  Activity receive_activity_;
+
+  std::mutex mutex_;
+  const std::unique_ptr<TlsSession> tls_;
+  std::deque<FrameGroup> control_queue_;
+  std::deque<FrameGroup> data_queue_;
+  // Bytes whose order on the wire is fixed.
+  std::deque<std::string> write_buffers_;
+  size_t write_offset_ = 0;
+  Activity send_activity_;
+  bool is_flush_scheduled_ = false;
+  // The io_context continues the writing, or closes the connection.
+  bool is_write_blocked_ = false;
+  // Written only by the thread of the io_context.
+  bool is_closed_ = false;
+};
+
+}  // namespace mpp

@@ -1,0 +1,141 @@
+#include "network/handshake.h"
+
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+#include <asio/read.hpp>
+#include <asio/use_awaitable.hpp>
+#include <asio/write.hpp>
+
+#include "common/error.h"
+#include "common/serialization.h"
+
+namespace mpp {
+namespace {
+
+using asio::use_awaitable;
+using asio::ip::tcp;
+
+constexpr std::array<char, 4> kMagic = {'P', 'M', 'P', 'P'};
+
+// The size and the first two fields are the same in all versions.
+struct Hello {
+  std::array<char, 4> magic = kMagic;
+  uint32_t version = kProtocolVersion;
+  NodeIndex node_index = 0;
+  uint16_t node_count = 0;
+  bool is_encryption_required = false;
+  Digest nonce{};
+};
+
+std::string describe_node(NodeIndex node_index) {
+  return node_index == kCoordinatorIndex ? "the coordinator"
+                                         : fmt::format("data node {}", node_index);
+}
+
+Hello make_hello(const tcp::socket& socket, const MeshOptions& options) {
+  Hello hello{.node_index = options.node_index,
+              .node_count = static_cast<uint16_t>(options.data_nodes.size()),
+              .is_encryption_required = options.is_loopback_encrypted ||
+                                        !socket.remote_endpoint().address().is_loopback()};
+  if (RAND_bytes(hello.nonce.data(), hello.nonce.size()) != 1) {
+    throw_error(sqlstate::kInternalError, "could not generate a random nonce");
+  }
+  return hello;
+}
+
+void validate_hello(const Hello& peer, const Hello& own, std::optional<NodeIndex> expected_index) {
+  constexpr std::string_view kCode = sqlstate::kProtocolViolation;
+  if (peer.magic != kMagic) throw_error(kCode, "the peer is not a pg_mpp node");
+  if (peer.version != own.version) {
+    throw_error(kCode, "the peer has protocol version {}, but this node has version {}",
+                peer.version, own.version);
+  }
+  if (peer.node_count != own.node_count) {
+    throw_error(kCode, "mpp.data_nodes has {} entries on the peer, but {} on this node",
+                peer.node_count, own.node_count);
+  }
+  if (expected_index && peer.node_index != *expected_index) {
+    throw_error(kCode, "the peer is {}, but {} was expected at its address",
+                describe_node(peer.node_index), describe_node(*expected_index));
+  }
+  const bool may_connect = peer.node_index == kCoordinatorIndex ||
+                           (peer.node_index > own.node_index && peer.node_index < own.node_count);
+  if (!expected_index && !may_connect) {
+    throw_error(kCode, "the peer is {}, which does not connect to {}",
+                describe_node(peer.node_index), describe_node(own.node_index));
+  }
+}
+
+// Each purpose gives an unrelated value, so one side's proof cannot be reflected as the other's.
+Digest derive_digest(const std::string& secret, std::string_view purpose,
+                     const std::string& transcript) {
+  const std::string input = std::string(purpose) + transcript;
+  Digest digest{};
+  if (HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
+           reinterpret_cast<const unsigned char*>(input.data()), input.size(), digest.data(),
+           nullptr) == nullptr) {
+    throw_error(sqlstate::kInternalError, "could not compute HMAC-SHA-256");
+  }
+  return digest;
+}
+
+// The client proves first, and the server answers a wrong proof with zeros. So a client without the
+// secret receives nothing that is derived from it.
+asio::awaitable<void> exchange_proofs(tcp::socket& socket, const std::string& secret,
+                                      const std::string& transcript, bool is_client) {
+  Digest own_proof = derive_digest(secret, is_client ? "client" : "server", transcript);
+  const Digest expected_proof = derive_digest(secret, is_client ? "server" : "client", transcript);
+  Digest peer_proof{};
+  if (is_client) co_await asio::async_write(socket, asio::buffer(own_proof), use_awaitable);
+  co_await asio::async_read(socket, asio::buffer(peer_proof), use_awaitable);
+  const bool is_valid =
+      CRYPTO_memcmp(peer_proof.data(), expected_proof.data(), peer_proof.size()) == 0;
+  if (!is_client) {
+    if (!is_valid) own_proof = {};
+    co_await asio::async_write(socket, asio::buffer(own_proof), use_awaitable);
+  }
+  if (!is_valid) {
+    throw_error(sqlstate::kInvalidAuthorization,
+                "authentication failed: the peer has another cluster secret (mpp.secret_file)");
+  }
+}
+
+asio::awaitable<void> run_tls_handshake(tcp::socket& socket, TlsSession& tls) {
+  std::array<char, 4096> buffer{};
+  while (true) {
+    const bool is_complete = tls.continue_handshake();
+    const std::string ciphertext = tls.take_ciphertext();
+    co_await asio::async_write(socket, asio::buffer(ciphertext), use_awaitable);
+    if (is_complete) co_return;
+    const size_t byte_count = co_await socket.async_read_some(asio::buffer(buffer), use_awaitable);
+    tls.add_received_ciphertext({buffer.data(), byte_count});
+  }
+}
+
+}  // namespace
+
+asio::awaitable<HandshakeResult> run_handshake(tcp::socket& socket, const MeshOptions& options,
+                                               std::optional<NodeIndex> expected_peer_index) {
+  const bool is_client = expected_peer_index.has_value();
+  const Hello own = make_hello(socket, options);
+  const std::string own_bytes = serialize(own);
+  std::string peer_bytes(own_bytes.size(), '\0');
+  co_await asio::async_write(socket, asio::buffer(own_bytes), use_awaitable);
+  co_await asio::async_read(socket, asio::buffer(peer_bytes), use_awaitable);
+  const auto peer = deserialize<Hello>(peer_bytes);
+  validate_hello(peer, own, expected_peer_index);
+
+  const std::string transcript = is_client ? own_bytes + peer_bytes : peer_bytes + own_bytes;
+  co_await exchange_proofs(socket, options.secret, transcript, is_client);
+
+  HandshakeResult result{.peer_index = peer.node_index};
+  if (own.is_encryption_required || peer.is_encryption_required) {
+    result.tls = std::make_unique<TlsSession>(derive_digest(options.secret, "tlskey", transcript),
+                                              is_client);
+    co_await run_tls_handshake(socket, *result.tls);
+  }
+  co_return result;
+}
+
+}  // namespace mpp

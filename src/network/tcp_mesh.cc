@@ -1,0 +1,334 @@
+#include "network/tcp_mesh.h"
+
+#include <netinet/tcp.h>
+
+#include <asio/as_tuple.hpp>
+#include <asio/co_spawn.hpp>
+#include <asio/connect.hpp>
+#include <asio/detached.hpp>
+#include <asio/use_awaitable.hpp>
+
+#include "common/error.h"
+#include "common/log.h"
+#include "common/thread.h"
+
+namespace mpp {
+namespace {
+
+using asio::use_awaitable;
+using asio::ip::tcp;
+using std::chrono::milliseconds;
+
+constexpr auto kWithErrorCode = asio::as_tuple(use_awaitable);
+constexpr int kTicksPerTimeout = 8;
+// A connection between data nodes has heartbeats only for this long after a message, since N nodes
+// have N * (N - 1) / 2 of them. That is long enough for the sender to notice a lost message.
+constexpr int kMonitoredTickCount = 4 * kTicksPerTimeout;
+constexpr milliseconds kMinReconnectDelay{10};
+constexpr milliseconds kMaxCoordinatorReconnectDelay{100};
+constexpr milliseconds kMaxDataNodeReconnectDelay{500};
+// Unauthenticated connections beyond one per node; the oldest is closed to make room.
+constexpr size_t kSpareAcceptedSocketCount = 32;
+
+void configure_socket(tcp::socket& socket) {
+  socket.set_option(tcp::no_delay(true));
+  // Unsent data stays in our queue, where control frames can overtake it. This is only an
+  // optimization, so a kernel that lacks the option is accepted.
+  constexpr int kUnsentBytes = 128 << 10;
+  constexpr int kNotSentLowWatermarkOption = 25;  // TCP_NOTSENT_LOWAT; not in old C libraries.
+  setsockopt(socket.native_handle(), IPPROTO_TCP, kNotSentLowWatermarkOption, &kUnsentBytes,
+             sizeof kUnsentBytes);
+}
+
+asio::awaitable<void> connect_socket(tcp::socket& socket, const Endpoint& endpoint) {
+  asio::error_code error;
+  const auto address = asio::ip::make_address(endpoint.host, error);
+  if (!error) {
+    co_await socket.async_connect({address, endpoint.port}, use_awaitable);
+    co_return;
+  }
+  // Asio's resolver thread inherits the blocked signals of the network thread.
+  tcp::resolver resolver(socket.get_executor());
+  const auto addresses =
+      co_await resolver.async_resolve(endpoint.host, std::to_string(endpoint.port), use_awaitable);
+  co_await asio::async_connect(socket, addresses, use_awaitable);
+}
+
+void close_socket(const std::weak_ptr<tcp::socket>& reference) {
+  asio::error_code ignored;
+  if (const auto socket = reference.lock()) socket->close(ignored);
+}
+
+}  // namespace
+
+std::unique_ptr<Mesh> Mesh::create(MeshOptions options, MeshCallbacks callbacks) {
+  return std::make_unique<TcpMesh>(std::move(options), std::move(callbacks));
+}
+
+TcpMesh::TcpMesh(MeshOptions options, MeshCallbacks callbacks)
+    : options_(std::move(options)), callbacks_(std::move(callbacks)) {
+  for (size_t index = 0; index < options_.data_nodes.size(); ++index) {
+    peers_.emplace_back(io_context_, static_cast<NodeIndex>(index));
+  }
+  peers_.emplace_back(io_context_, kCoordinatorIndex);
+  if (options_.node_index != kCoordinatorIndex) open_port();
+}
+
+void TcpMesh::open_port() {
+  const uint16_t port = options_.data_nodes.at(options_.node_index).port;
+  try {
+    const std::string host = options_.listen_host == "*" ? "0.0.0.0" : options_.listen_host;
+    const tcp::endpoint endpoint = *tcp::resolver(io_context_)
+                                        .resolve(host, std::to_string(port), tcp::resolver::passive)
+                                        .begin();
+    acceptor_.open(endpoint.protocol());
+    acceptor_.set_option(tcp::acceptor::reuse_address(true));
+    acceptor_.bind(endpoint);
+    acceptor_.listen(kMaxNodeCount);
+  } catch (const asio::system_error& error) {
+    throw_error(sqlstate::kConnectionFailure, "could not listen on host \"{}\", port {}: {}",
+                options_.listen_host, port, error.code().message());
+  }
+}
+
+void TcpMesh::start() {
+  if (acceptor_.is_open()) asio::co_spawn(io_context_, accept_connections(), asio::detached);
+  for (Peer& peer : peers_) {
+    if (peer.node_index < options_.node_index) {
+      asio::co_spawn(io_context_, keep_connected(peer), asio::detached);
+    }
+  }
+  asio::co_spawn(io_context_, run_ticks(), asio::detached);
+  thread_ = start_thread("mpp network", [this] { io_context_.run(); });
+}
+
+void TcpMesh::stop() {
+  io_context_.stop();
+  if (thread_.joinable()) thread_.join();
+}
+
+TcpMesh::Peer& TcpMesh::get_peer(NodeIndex node_index) {
+  return node_index == kCoordinatorIndex ? peers_.back() : peers_.at(node_index);
+}
+
+bool TcpMesh::is_coordinator_link(const Peer& peer) const {
+  return options_.node_index == kCoordinatorIndex || peer.node_index == kCoordinatorIndex;
+}
+
+bool TcpMesh::is_local(const Address& address) const {
+  return address == Address{options_.node_index, 0};
+}
+
+bool TcpMesh::is_connected(NodeIndex node_index) const {
+  if (node_index == options_.node_index) return true;
+  const Peer& peer = node_index == kCoordinatorIndex ? peers_.back() : peers_.at(node_index);
+  const std::lock_guard lock(peer.mutex);
+  return peer.connection != nullptr;
+}
+
+void TcpMesh::send(Message message) {
+  message.source.node_index = options_.node_index;
+  if (message.destination.node_index == options_.node_index) {
+    asio::post(io_context_, [this, message = std::move(message)]() mutable {
+      callbacks_.on_message(std::move(message));
+    });
+    return;
+  }
+  Peer& peer = get_peer(message.destination.node_index);
+  const std::lock_guard lock(peer.mutex);
+  if (peer.connection) {
+    send_frame(*peer.connection, std::move(message));
+  } else if (!is_coordinator_link(peer)) {
+    if (peer.held_messages.empty()) {
+      asio::post(io_context_, [&peer] {
+        if (!peer.connection) peer.reconnect_timer.cancel();
+      });
+    }
+    peer.held_messages.push_back(std::move(message));
+  }
+}
+
+void TcpMesh::send_frame(Connection& connection, Message message) const {
+  const Address& coordinator_end =
+      options_.node_index == kCoordinatorIndex ? message.source : message.destination;
+  connection.send(
+      {.kind = get_frame_kind(message.channel), .session_id = coordinator_end.session_id},
+      std::move(message.payload));
+}
+
+void TcpMesh::receive_frame(const Peer& peer, const FrameHeader& header,
+                            std::string payload) const {
+  if (!has_channel(header.kind)) {
+    throw_error(sqlstate::kProtocolViolation, "received an unexpected frame of kind {}",
+                static_cast<int>(header.kind));
+  }
+  const auto make_address = [&](NodeIndex node_index) {
+    return Address{node_index, node_index == kCoordinatorIndex ? header.session_id : 0};
+  };
+  callbacks_.on_message({.source = make_address(peer.node_index),
+                         .destination = make_address(options_.node_index),
+                         .channel = get_channel(header.kind),
+                         .payload = std::move(payload)});
+}
+
+asio::awaitable<void> TcpMesh::accept_connections() {
+  asio::steady_timer retry_timer(io_context_);
+  while (true) {
+    auto socket = std::make_shared<Socket>(io_context_);
+    if (const auto [error] = co_await acceptor_.async_accept(*socket, kWithErrorCode); error) {
+      write_log(fmt::format("could not accept a connection: {}", error.message()));
+      retry_timer.expires_after(kMaxDataNodeReconnectDelay);
+      co_await retry_timer.async_wait(kWithErrorCode);
+      continue;
+    }
+    std::erase_if(accepted_sockets_, [](const auto& reference) { return reference.expired(); });
+    if (accepted_sockets_.size() >= peers_.size() + kSpareAcceptedSocketCount) {
+      close_socket(accepted_sockets_.front());
+      accepted_sockets_.pop_front();
+    }
+    accepted_sockets_.push_back(socket);
+    asio::error_code ignored;
+    asio::co_spawn(
+        io_context_, establish_connection(socket, nullptr),
+        [this, address = socket->remote_endpoint(ignored).address()](std::exception_ptr failure) {
+          try {
+            if (failure) std::rethrow_exception(failure);
+          } catch (const std::exception& error) {
+            // A misconfigured peer retries several times a second.
+            const std::string rejection =
+                fmt::format("rejected a connection from {}: {}", address.to_string(), error.what());
+            if (std::exchange(last_rejection_, rejection) != rejection) write_log(rejection);
+          }
+        });
+  }
+}
+
+asio::awaitable<void> TcpMesh::keep_connected(Peer& peer) {
+  const milliseconds max_delay =
+      is_coordinator_link(peer) ? kMaxCoordinatorReconnectDelay : kMaxDataNodeReconnectDelay;
+  milliseconds delay = kMinReconnectDelay;
+  while (true) {
+    try {
+      co_await establish_connection(std::make_shared<Socket>(io_context_), &peer);
+      delay = kMinReconnectDelay;
+    } catch (const std::exception& error) {
+      peer.last_error = error.what();
+      if (callbacks_.on_connect_failure) {
+        callbacks_.on_connect_failure(peer.node_index, peer.last_error);
+      }
+      delay = std::min(2 * delay, max_delay);
+    }
+    while (peer.connection) {
+      peer.reconnect_timer.expires_at(asio::steady_timer::time_point::max());
+      co_await peer.reconnect_timer.async_wait(kWithErrorCode);
+    }
+    peer.reconnect_timer.expires_after(delay);
+    co_await peer.reconnect_timer.async_wait(kWithErrorCode);
+  }
+}
+
+asio::awaitable<void> TcpMesh::establish_connection(std::shared_ptr<Socket> socket, Peer* peer) {
+  asio::steady_timer deadline(io_context_, options_.peer_timeout);
+  deadline.async_wait([reference = std::weak_ptr(socket)](const asio::error_code& error) {
+    if (!error) close_socket(reference);
+  });
+  HandshakeResult handshake;
+  try {
+    std::optional<NodeIndex> expected_peer_index;
+    if (peer != nullptr) {
+      expected_peer_index = peer->node_index;
+      co_await connect_socket(*socket, options_.data_nodes[peer->node_index]);
+    }
+    configure_socket(*socket);
+    handshake = co_await run_handshake(*socket, options_, expected_peer_index);
+    if (!socket->is_open()) throw asio::system_error(asio::error::operation_aborted);
+  } catch (const asio::system_error& error) {
+    if (std::chrono::steady_clock::now() >= deadline.expiry()) {
+      throw_error(sqlstate::kConnectionFailure,
+                  "the node did not answer within mpp.peer_timeout ({} ms)",
+                  options_.peer_timeout.count());
+    }
+    throw Error(sqlstate::kConnectionFailure,
+                error.code() == asio::error::eof ? "the peer closed the connection in the handshake"
+                                                 : error.code().message());
+  }
+  install_connection(std::move(*socket), std::move(handshake));
+}
+
+void TcpMesh::install_connection(Socket socket, HandshakeResult handshake) {
+  Peer& peer = get_peer(handshake.peer_index);
+  disconnect(peer.node_index, "the peer opened a new connection");
+  const asio::generic::stream_protocol protocol(socket.local_endpoint().protocol());
+  const auto connection = std::make_shared<Connection>(
+      Connection::Socket(io_context_, protocol, socket.release()), std::move(handshake.tls),
+      Connection::Callbacks{
+          .on_frame = [this, &peer](
+                          const FrameHeader& header,
+                          std::string payload) { receive_frame(peer, header, std::move(payload)); },
+          .on_close = [this, &peer](const std::string& reason) { handle_close(peer, reason); }});
+  {
+    const std::lock_guard lock(peer.mutex);
+    peer.connection = connection;
+    for (Message& message : std::exchange(peer.held_messages, {})) {
+      send_frame(*connection, std::move(message));
+    }
+  }
+  peer.silent_tick_count = 0;
+  peer.holding_tick_count = 0;
+  if (callbacks_.on_connect) callbacks_.on_connect(peer.node_index);
+  connection->start();
+}
+
+void TcpMesh::disconnect(NodeIndex node_index, const std::string& reason) {
+  if (const auto connection = get_peer(node_index).connection) connection->close(reason);
+}
+
+void TcpMesh::handle_close(Peer& peer, const std::string& reason) {
+  {
+    const std::lock_guard lock(peer.mutex);
+    peer.connection = nullptr;
+  }
+  peer.last_error = reason;
+  peer.reconnect_timer.cancel();
+  if (callbacks_.on_disconnect) callbacks_.on_disconnect(peer.node_index, reason);
+}
+
+asio::awaitable<void> TcpMesh::run_ticks() {
+  asio::steady_timer timer(io_context_);
+  while (true) {
+    timer.expires_after(options_.peer_timeout / kTicksPerTimeout);
+    co_await timer.async_wait(kWithErrorCode);
+    for (Peer& peer : peers_) peer.connection ? check_connection(peer) : expire_held_messages(peer);
+  }
+}
+
+void TcpMesh::check_connection(Peer& peer) {
+  const Connection::Activity activity = peer.connection->take_activity();
+  if (activity.has_carried_message || is_coordinator_link(peer)) {
+    peer.remaining_monitored_tick_count = kMonitoredTickCount;
+  }
+  if (peer.remaining_monitored_tick_count == 0) {
+    peer.silent_tick_count = 0;
+    return;
+  }
+  --peer.remaining_monitored_tick_count;
+  peer.silent_tick_count = activity.has_received_bytes ? 0 : peer.silent_tick_count + 1;
+  if (peer.silent_tick_count >= kTicksPerTimeout) {
+    disconnect(peer.node_index, fmt::format("nothing was received for mpp.peer_timeout ({} ms)",
+                                            options_.peer_timeout.count()));
+  } else if (!activity.has_sent_frame) {
+    peer.connection->send({.kind = FrameKind::kHeartbeat}, {});
+  }
+}
+
+void TcpMesh::expire_held_messages(Peer& peer) {
+  {
+    const std::lock_guard lock(peer.mutex);
+    if (peer.held_messages.empty() || ++peer.holding_tick_count < kTicksPerTimeout) return;
+    peer.holding_tick_count = 0;
+    peer.held_messages.clear();
+  }
+  if (callbacks_.on_disconnect) callbacks_.on_disconnect(peer.node_index, peer.last_error);
+}
+
+}  // namespace mpp

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <asio/awaitable.hpp>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/steady_timer.hpp>
+
+#include <deque>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "network/connection.h"
+#include "network/handshake.h"
+#include "network/mesh.h"
+
+namespace mpp {
+
+// The implementation of Mesh. The dispatcher uses it directly, so that its sessions' sockets share
+// the network thread. Each node connects to the nodes of lower index.
+class TcpMesh : public Mesh {
+ public:
+  TcpMesh(MeshOptions options, MeshCallbacks callbacks);
+  ~TcpMesh() override { stop(); }
+
+  void start() override;
+  // On the coordinator, message.source.session_id is kept.
+  void send(Message message) override;
+  [[nodiscard]] bool is_local(const Address& address) const override;
+  [[nodiscard]] bool is_connected(NodeIndex node_index) const override;
+
+  // Joins the network thread; no callback runs afterwards.
+  void stop();
+  // Closes the connection, which is then established again. For the network thread.
+  void disconnect(NodeIndex node_index, const std::string& reason);
+  asio::io_context& get_io_context() { return io_context_; }
+
+ private:
+  using Socket = asio::ip::tcp::socket;
+
+  struct Peer {
+    Peer(asio::io_context& io_context, NodeIndex index)
+        : node_index(index), reconnect_timer(io_context) {}
+
+    const NodeIndex node_index;
+    mutable std::mutex mutex;
+    // Written only by the network thread, with `mutex`.
+    std::shared_ptr<Connection> connection;
+    // Guarded by `mutex`: the messages that wait for a connection.
+    std::vector<Message> held_messages;
+
+    // The rest belongs to the network thread. Timeouts count ticks instead of reading a clock, so
+    // that a process does not blame its peers after it was paused itself.
+    asio::steady_timer reconnect_timer;
+    std::string last_error = "the node has not connected";
+    int silent_tick_count = 0;
+    int holding_tick_count = 0;
+    int remaining_monitored_tick_count = 0;
+  };
+
+  void open_port();
+  Peer& get_peer(NodeIndex node_index);
+  [[nodiscard]] bool is_coordinator_link(const Peer& peer) const;
+  void send_frame(Connection& connection, Message message) const;
+  void receive_frame(const Peer& peer, const FrameHeader& header, std::string payload) const;
+
+  asio::awaitable<void> accept_connections();
+  asio::awaitable<void> keep_connected(Peer& peer);
+  // Connects `socket` first if `peer` is set.
+  asio::awaitable<void> establish_connection(std::shared_ptr<Socket> socket, Peer* peer);
+  void install_connection(Socket socket, HandshakeResult handshake);
+  void handle_close(Peer& peer, const std::string& reason);
+
+  asio::awaitable<void> run_ticks();
+  void check_connection(Peer& peer);
+  void expire_held_messages(Peer& peer);
+
+  const MeshOptions options_;
+  const MeshCallbacks callbacks_;
+  asio::io_context io_context_{1};
+  asio::ip::tcp::acceptor acceptor_{io_context_};
+  // The data nodes by index, then the coordinator.
+  std::deque<Peer> peers_;
+  // Accepted and not yet authenticated, oldest first.
+  std::list<std::weak_ptr<Socket>> accepted_sockets_;
+  std::string last_rejection_;
+  std::thread thread_;
+};
+
+}  // namespace mpp
