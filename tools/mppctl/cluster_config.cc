@@ -1,0 +1,231 @@
+#include "mppctl/cluster_config.h"
+
+#include <absl/strings/ascii.h>
+#include <arpa/inet.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <set>
+#include <sstream>
+
+#include "common/types.h"
+
+namespace mppctl {
+namespace {
+
+constexpr int kMaxPort = 65535;
+constexpr size_t kMinSecretLength = 16;
+constexpr char kLoopbackAddress[] = "127.0.0.1";
+constexpr std::string_view kDerivedSettings[] = {"port",     "data_directory", "mpp.data_nodes",
+                                                 "mpp.role", "mpp.node_index", "mpp.secret_file"};
+
+bool is_identifier(std::string_view text, std::string_view punctuation) {
+  return !text.empty() && text.size() < 256 && absl::ascii_isalnum(text[0]) &&
+         std::ranges::all_of(text, [&](char character) {
+           return absl::ascii_isalnum(character) || punctuation.find(character) != text.npos;
+         });
+}
+
+void check_keys(const toml::table& table, const std::set<std::string_view>& known_keys) {
+  for (const auto& [key, value] : table) {
+    if (!known_keys.contains(key.str())) {
+      throw_error("unknown key \"{}\" in line {}", key.str(), value.source().begin.line);
+    }
+  }
+}
+
+template <typename T>
+T get_value(const toml::table& table, std::string_view key, std::optional<T> fallback = {}) {
+  const toml::node* node = table.get(key);
+  if (node == nullptr && fallback) return *fallback;
+  if (node == nullptr) {
+    throw_error("the table in line {} lacks the key \"{}\"", table.source().begin.line, key);
+  }
+  if (const std::optional<T> value = node->value<T>()) return *value;
+  throw_error("\"{}\" in line {} must be {}", key, node->source().begin.line,
+              std::is_integral_v<T> ? "an integer" : "a string");
+}
+
+const toml::table& require_table(const toml::node* node, std::string_view key) {
+  if (node == nullptr || !node->is_table()) throw_error("\"{}\" must be a table", key);
+  return *node->as_table();
+}
+
+// TOML reads an unquoted name such as mpp.memory_limit as a nested table.
+void add_settings(const toml::node* node, const std::string& prefix, Settings& settings) {
+  if (node == nullptr) return;
+  for (const auto& [key, value] : require_table(node, "settings")) {
+    const std::string name = prefix + std::string(key.str());
+    if (value.is_table()) {
+      add_settings(&value, name + ".", settings);
+    } else if (value.is_string()) {
+      add_setting(settings, name, value.as_string()->get());
+    } else {
+      std::ostringstream text;
+      text << toml::node_view(value);
+      add_setting(settings, name, text.str());
+    }
+  }
+}
+
+NodeConfig parse_node(const toml::table& table, std::string default_name, bool is_coordinator) {
+  check_keys(table, {"name", "host", "listen_address", "port", "settings",
+                     is_coordinator ? "port" : "engine_port"});
+  NodeConfig node{.name = get_value<std::string>(table, "name", std::move(default_name)),
+                  .host = get_value<std::string>(table, "host"),
+                  .port = get_value<int>(table, "port", is_coordinator ? 5432 : 5433)};
+  const bool is_loopback = node.host.starts_with("127.");
+  node.listen_address = get_value<std::string>(
+      table, "listen_address",
+      is_loopback ? node.host : (node.host == "localhost" ? kLoopbackAddress : "0.0.0.0"));
+  if (!is_coordinator) {
+    node.engine_port = get_value<int>(table, "engine_port", std::min(node.port, kMaxPort) + 1);
+    if (node.engine_port == 0) throw_error("engine_port of node \"{}\" must not be 0", node.name);
+  }
+  add_settings(table.get("settings"), "", node.settings);
+  return node;
+}
+
+std::string read_credential(const toml::table& table, const std::string& key,
+                            const fs::path& config_path) {
+  const auto file_name = get_value<std::string>(table, key + "_file", "");
+  auto credential = get_value<std::string>(table, key, "");
+  if (file_name.empty() && credential.empty()) return "";
+  const fs::path path = file_name.empty() ? config_path : config_path.parent_path() / file_name;
+  if (!file_name.empty()) {
+    const std::optional<std::string> content = read_file(path);
+    if (!content) throw_error("could not read {}_file \"{}\"", key, path.string());
+    credential = content->substr(0, content->find_first_of("\r\n"));
+  }
+  if ((fs::status(path).permissions() & (fs::perms::group_all | fs::perms::others_all)) !=
+      fs::perms::none) {
+    throw_error("\"{}\" holds the {} but is accessible to other users; its mode must be 0600",
+                path.string(), key);
+  }
+  const size_t min_length = key == "secret" ? kMinSecretLength : 1;
+  if (credential.size() < min_length || std::ranges::any_of(credential, absl::ascii_iscntrl)) {
+    throw_error("the {} must be one line of at least {} characters", key, min_length);
+  }
+  return credential;
+}
+
+void validate_nodes(const std::vector<NodeConfig>& nodes) {
+  if (nodes.size() < 2 || nodes.size() - 1 > mpp::kMaxNodeCount) {
+    throw_error("a cluster must have between 1 and {} data nodes", mpp::kMaxNodeCount);
+  }
+  std::set<std::string> names = {"logs", "runtime", "lock", "secret", "pgpass", "password"};
+  std::set<std::pair<std::string, int>> endpoints;
+  for (const NodeConfig& node : nodes) {
+    if (!is_identifier(node.name, "_-") || !names.insert(node.name).second) {
+      throw_error("node name \"{}\" is invalid, reserved or used twice", node.name);
+    }
+    if (!is_identifier(node.host, "_-.")) throw_error("host \"{}\" is invalid", node.host);
+    if (in_addr address; inet_pton(AF_INET, node.listen_address.c_str(), &address) != 1) {
+      throw_error("listen_address \"{}\" is not an IPv4 address", node.listen_address);
+    }
+    for (const int port :
+         node.is_coordinator() ? std::vector{node.port} : std::vector{node.port, node.engine_port}) {
+      if (port < 1 || port > kMaxPort) {
+        throw_error("port {} of node \"{}\" is not between 1 and {}", port, node.name, kMaxPort);
+      }
+      if (!endpoints.emplace(node.host, port).second) {
+        throw_error("port {} is used twice on host \"{}\"", port, node.host);
+      }
+    }
+  }
+}
+
+ClusterConfig parse_config(const toml::table& table, const fs::path& path) {
+  check_keys(table, {"directory", "local_host", "secret", "secret_file", "password",
+                     "password_file", "settings", "coordinator", "data"});
+  ClusterConfig config{.local_host = get_value<std::string>(table, "local_host", ""),
+                       .secret = read_credential(table, "secret", path),
+                       .password = read_credential(table, "password", path)};
+  if (table.contains("directory")) {
+    config.directory = path.parent_path() / get_value<std::string>(table, "directory");
+  }
+  add_settings(table.get("settings"), "", config.settings);
+  config.nodes.push_back(
+      parse_node(require_table(table.get("coordinator"), "coordinator"), "coordinator", true));
+  if (const toml::array* data_nodes = table["data"].as_array()) {
+    for (const toml::node& node : *data_nodes) {
+      config.nodes.push_back(parse_node(require_table(&node, "data"),
+                                        fmt::format("data{}", config.nodes.size() - 1), false));
+    }
+  }
+  validate_nodes(config.nodes);
+  return config;
+}
+
+void insert_settings(toml::table& table, const Settings& settings) {
+  if (settings.empty()) return;
+  toml::table entries;
+  for (const auto& [name, value] : settings) entries.insert(name, value);
+  table.insert("settings", std::move(entries));
+}
+
+}  // namespace
+
+ClusterConfig make_local_config(int data_node_count, int port) {
+  ClusterConfig config{.local_host = kLoopbackAddress};
+  config.nodes.push_back({"coordinator", kLoopbackAddress, kLoopbackAddress, port});
+  for (int index = 0; index < data_node_count; ++index) {
+    config.nodes.push_back({fmt::format("data{}", index), kLoopbackAddress, kLoopbackAddress,
+                            port + 2 * index + 1, port + 2 * index + 2});
+  }
+  validate_nodes(config.nodes);
+  return config;
+}
+
+ClusterConfig read_config(const fs::path& path) {
+  const std::optional<std::string> content = read_file(path);
+  if (!content) throw_error("could not read \"{}\"", path.string());
+  try {
+    return parse_config(toml::parse(*content), fs::absolute(path));
+  } catch (const toml::parse_error& error) {
+    // The parser's description quotes the input, which may be a secret.
+    throw_error("{}: invalid TOML in line {}, column {}", path.string(), error.source().begin.line,
+                error.source().begin.column);
+  } catch (const std::runtime_error& error) {
+    throw_error("{}: {}", path.string(), error.what());
+  }
+}
+
+std::string serialize_config(const ClusterConfig& config) {
+  toml::table root{{"local_host", config.local_host}};
+  insert_settings(root, config.settings);
+  toml::array data_nodes;
+  for (const NodeConfig& node : config.nodes) {
+    toml::table table{{"name", node.name},
+                      {"host", node.host},
+                      {"listen_address", node.listen_address},
+                      {"port", node.port}};
+    insert_settings(table, node.settings);
+    if (node.is_coordinator()) {
+      root.insert("coordinator", std::move(table));
+    } else {
+      table.insert("engine_port", node.engine_port);
+      data_nodes.push_back(std::move(table));
+    }
+  }
+  root.insert("data", std::move(data_nodes));
+  std::ostringstream text;
+  text << root << '\n';
+  return text.str();
+}
+
+void add_setting(Settings& settings, std::string_view name, std::string_view value) {
+  const std::string lower_name = absl::AsciiStrToLower(name);
+  if (!is_identifier(name, "_.") || lower_name.starts_with("include")) {
+    throw_error("\"{}\" is not a valid setting name", name);
+  }
+  if (std::ranges::count(kDerivedSettings, lower_name) > 0) {
+    throw_error("setting \"{}\" follows from the cluster's layout and cannot be set", name);
+  }
+  if (std::ranges::any_of(value, absl::ascii_iscntrl)) {
+    throw_error("the value of setting \"{}\" contains a control character", name);
+  }
+  settings[lower_name] = value;
+}
+
+}  // namespace mppctl

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "mppctl/files.h"
+
+namespace mppctl {
+
+// Server settings by lower-case name.
+using Settings = std::map<std::string, std::string>;
+
+struct NodeConfig {
+  std::string name;
+  std::string host;
+  // The IPv4 address on which the node listens.
+  std::string listen_address;
+  int port = 0;
+  // The port of a data node's engine; 0 for the coordinator.
+  int engine_port = 0;
+  Settings settings;
+
+  [[nodiscard]] bool is_coordinator() const { return engine_port == 0; }
+};
+
+struct ClusterConfig {
+  // The coordinator, then the data nodes in the order of their indexes.
+  std::vector<NodeConfig> nodes;
+  Settings settings;
+  // The host whose nodes run on this machine.
+  std::string local_host;
+  // These three are never serialized, and are empty unless the file gives them.
+  fs::path directory;
+  std::string secret;
+  std::string password;
+
+  [[nodiscard]] size_t get_data_node_count() const { return nodes.size() - 1; }
+};
+
+// A cluster on loopback that uses the ports from `port` to `port` + 2 * `data_node_count`.
+ClusterConfig make_local_config(int data_node_count, int port);
+// Throws for an unknown key, a bad value, or a secret that other users can read.
+ClusterConfig read_config(const fs::path& path);
+std::string serialize_config(const ClusterConfig& config);
+
+// Validates the name and the value, which must fit on one line of a configuration file.
+void add_setting(Settings& settings, std::string_view name, std::string_view value);
+
+}  // namespace mppctl

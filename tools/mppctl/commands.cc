@@ -1,0 +1,88 @@
+#include "mppctl/commands.h"
+
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+
+namespace mppctl {
+namespace {
+
+ClusterConfig read_stored_config(const fs::path& directory) {
+  if (!fs::exists(directory / kConfigFileName)) {
+    throw_error("there is no cluster in \"{}\"", directory.string());
+  }
+  return read_config(directory / kConfigFileName);
+}
+
+}  // namespace
+
+fs::path get_cluster_directory(const Options& options) {
+  fs::path directory = options.directory;
+  if (directory.empty() && !options.config_path.empty()) {
+    directory = read_config(options.config_path).directory;
+    if (directory.empty()) directory = fs::path(options.config_path).replace_extension(".data");
+  }
+  if (directory.empty()) throw_error("--dir or --config is required");
+  return fs::weakly_canonical(fs::absolute(directory));
+}
+
+std::vector<Server> select_servers(const ClusterConfig& config, const fs::path& directory,
+                                   const std::vector<std::string>& node_names) {
+  for (const std::string& name : node_names) {
+    const auto node = std::ranges::find(config.nodes, name, &NodeConfig::name);
+    if (node == config.nodes.end()) throw_error("the cluster has no node \"{}\"", name);
+    if (node->host != config.local_host) {
+      throw_error("node \"{}\" runs on host \"{}\", not on \"{}\"", name, node->host,
+                  config.local_host);
+    }
+  }
+  std::vector<Server> servers;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.host == config.local_host &&
+        (node_names.empty() || std::ranges::count(node_names, node.name) > 0)) {
+      servers.emplace_back(node, directory);
+    }
+  }
+  if (servers.empty()) throw_error("the cluster has no node on host \"{}\"", config.local_host);
+  return servers;
+}
+
+void stop_cluster(const Options& options) {
+  const fs::path directory = get_cluster_directory(options);
+  const ClusterConfig config = read_stored_config(directory);
+  const FileDescriptor lock = lock_directory(directory);
+  const std::vector<Server> servers = select_servers(config, directory, options.node_names);
+  // The coordinator stops first, so that its last transactions find the data nodes running.
+  for (const bool is_coordinator : {true, false}) {
+    const auto deadline = Clock::now() + std::chrono::seconds(options.timeout_seconds);
+    run_in_parallel(servers.size(), [&](size_t index) {
+      if (servers[index].get_node().is_coordinator() != is_coordinator) return;
+      servers[index].stop(options.is_immediate, deadline);
+    });
+  }
+}
+
+void print_status(const Options& options) {
+  const fs::path directory = get_cluster_directory(options);
+  const ClusterConfig config = read_stored_config(directory);
+  constexpr char kRowFormat[] = "{:<14} {:<12} {:<16} {:>5} {:>8}  {}\n";
+  std::string table = fmt::format(kRowFormat, "NAME", "ROLE", "HOST", "PORT", "PID", "STATE");
+  auto list = nlohmann::ordered_json::array();
+  for (const Server& server : select_servers(config, directory, options.node_names)) {
+    const NodeConfig& node = server.get_node();
+    const ServerStatus status = server.get_status();
+    const char* role = node.is_coordinator() ? "coordinator" : "data";
+    table += fmt::format(kRowFormat, node.name, role, node.host, node.port,
+                         status.pid ? std::to_string(*status.pid) : "-", status.state);
+    list.push_back({{"name", node.name},
+                    {"role", role},
+                    {"host", node.host},
+                    {"port", node.port},
+                    {"data_directory", server.get_data_directory().string()},
+                    {"pid", status.pid ? nlohmann::ordered_json(*status.pid) : nullptr},
+                    {"state", status.state}});
+  }
+  fmt::print("{}", options.is_json ? list.dump(2) + "\n" : table);
+}
+
+}  // namespace mppctl

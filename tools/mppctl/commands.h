@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "mppctl/server.h"
+
+namespace mppctl {
+
+// The cluster's description, in its directory.
+inline constexpr char kConfigFileName[] = "cluster.toml";
+
+struct Options {
+  fs::path directory;
+  fs::path config_path;
+  std::string host;
+  std::vector<std::string> node_names;
+  std::optional<int> data_node_count;
+  std::optional<int> port;
+  // NAME=VALUE.
+  std::vector<std::string> settings;
+  std::string user_name;
+  int timeout_seconds = 120;
+  bool is_immediate = false;
+  bool is_json = false;
+};
+
+// Returns the absolute directory that --dir or the configuration file names.
+fs::path get_cluster_directory(const Options& options);
+// Returns the servers of this machine; only those of `node_names` unless that is empty.
+std::vector<Server> select_servers(const ClusterConfig& config, const fs::path& directory,
+                                   const std::vector<std::string>& node_names);
+
+void start_cluster(const Options& options);
+void stop_cluster(const Options& options);
+void print_status(const Options& options);
+
+}  // namespace mppctl

@@ -1,0 +1,92 @@
+#include "mppctl/data_directory.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace mppctl {
+namespace {
+
+void set_owner(const fs::path& path, std::optional<Account> account) {
+  if (!account) return;
+  check_system_call(lchown(path.c_str(), account->user_id, account->group_id),
+                    "change the owner of", path);
+}
+
+void run_initdb(const fs::path& directory, const LaunchContext& context,
+                const std::string& password) {
+  fs::remove_all(directory);
+  fs::create_directory(directory);
+  set_owner(directory, context.account);
+  // The builtin provider makes collation and case mapping independent of each machine's libc.
+  Command command = context.make_command(
+      "initdb", directory,
+      {"--username=postgres", "--auth=scram-sha-256", "--pwfile=/dev/stdin", "--encoding=UTF8",
+       "--locale=C.UTF-8", "--locale-provider=builtin", "--no-sync", "--no-instructions"});
+  command.input = password + "\n";
+  const CommandResult result = run_command(command);
+  if (!result.is_success) throw_error("initdb failed:\n{}", result.output);
+  const auto append_line = [&](const char* file_name, std::string_view line) {
+    const fs::path path = directory / file_name;
+    write_file(path, fmt::format("{}{}\n", read_file(path).value(), line), 0600, context.account);
+  };
+  append_line("postgresql.conf", fmt::format("include '{}'", kSettingsFileName));
+  // listen_addresses decides who can reach the server.
+  append_line("pg_hba.conf", "host all all all scram-sha-256");
+}
+
+// A directory changes its owner last, so that the account cannot interfere with root's copy.
+void copy_tree(const fs::path& source, const fs::path& target, std::optional<Account> account) {
+  fs::create_directory(target, source);
+  for (const auto& entry : fs::directory_iterator(source)) {
+    const fs::path path = target / entry.path().filename();
+    if (entry.is_symlink()) throw_error("\"{}\" is a symbolic link", entry.path().string());
+    if (entry.is_directory()) {
+      copy_tree(entry.path(), path, account);
+    } else {
+      fs::copy_file(entry.path(), path);
+      set_owner(path, account);
+    }
+  }
+  set_owner(target, account);
+}
+
+fs::path get_staging_directory(const fs::path& data_directory) {
+  return data_directory.string() + ".tmp";
+}
+
+}  // namespace
+
+void create_data_directories(const std::vector<Server>& servers, const LaunchContext& context,
+                             const std::string& password, bool is_durable) {
+  std::vector<fs::path> directories;
+  for (const Server& server : servers) {
+    if (server.has_data_directory()) continue;
+    // A symbolic link may put a node on another file system.
+    directories.push_back(fs::weakly_canonical(server.get_data_directory()));
+  }
+  if (directories.empty()) return;
+  const absl::Cleanup remove_staging_directories = [&] {
+    std::error_code error;
+    for (const fs::path& path : directories) fs::remove_all(get_staging_directory(path), error);
+  };
+  const fs::path source = get_staging_directory(directories[0]);
+  run_initdb(source, context, password);
+  run_in_parallel(directories.size() - 1, [&](size_t index) {
+    const fs::path target = get_staging_directory(directories[index + 1]);
+    fs::remove_all(target);
+    copy_tree(source, target, context.account);
+  });
+  run_in_parallel(is_durable ? directories.size() : 0, [&](size_t index) {
+    const fs::path path = get_staging_directory(directories[index]);
+    check_system_call(syncfs(FileDescriptor(path, O_RDONLY).get()), "sync", path);
+  });
+  for (const fs::path& path : directories) {
+    fs::rename(get_staging_directory(path), path);
+    sync_path(path.parent_path());
+  }
+}
+
+}  // namespace mppctl

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "mppctl/server.h"
+
+namespace mppctl {
+
+// Holds the settings of mppctl; postgresql.conf includes it.
+inline constexpr char kSettingsFileName[] = "mpp.conf";
+
+// Creates the data directories that are absent or empty, by copying the result of one initdb. An
+// interruption leaves no partial directory.
+void create_data_directories(const std::vector<Server>& servers, const LaunchContext& context,
+                             const std::string& password, bool is_durable);
+
+}  // namespace mppctl

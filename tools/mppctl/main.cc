@@ -1,0 +1,93 @@
+#include <unistd.h>
+#include <CLI/CLI.hpp>
+
+#include "common/types.h"
+#include "mppctl/commands.h"
+
+namespace mppctl {
+namespace {
+
+CLI::App* add_cluster_command(CLI::App& application, const char* name, const char* description,
+                              void (*run_command)(const Options&), Options& options) {
+  CLI::App* command = application.add_subcommand(name, description);
+  command->add_option("--dir", options.directory, "Directory of the cluster on this machine");
+  CLI::Option* config = command->add_option("--config", options.config_path,
+                                            "TOML file that describes a cluster on several hosts");
+  CLI::Option* host =
+      command->add_option("--host", options.host, "This machine's name in the --config file");
+  host->needs(config);
+  command->add_option("--node", options.node_names, "Act only on this node")
+      ->allow_extra_args(false);
+  command->callback([run_command, &options] { run_command(options); });
+  return command;
+}
+
+void add_commands(CLI::App& application, Options& options) {
+  CLI::App* start = add_cluster_command(
+      application, "start", "Create the cluster if it is absent, and start it", start_cluster,
+      options);
+  CLI::Option* config = start->get_option("--config")->needs(start->get_option("--host"));
+  start->add_option("--nodes", options.data_node_count, "Number of data nodes (default: 4)")
+      ->check(CLI::Range(1, mpp::kMaxNodeCount))
+      ->excludes(config);
+  start
+      ->add_option("--port", options.port,
+                   "Port of the coordinator (default: 5432); each data node takes the next two")
+      ->check(CLI::Range(1, 65535))
+      ->excludes(config);
+  start->add_option("--set", options.settings, "Setting for all servers; kept for later starts")
+      ->type_name("NAME=VALUE")
+      ->allow_extra_args(false);
+  start->add_option("--user", options.user_name, "User of the servers, when started as root");
+
+  CLI::App* stop =
+      add_cluster_command(application, "stop", "Stop the servers", stop_cluster, options);
+  stop->add_flag("--immediate", options.is_immediate, "Exit without a checkpoint");
+  for (CLI::App* command : {start, stop}) {
+    command->add_option("--timeout", options.timeout_seconds, "Seconds to wait")
+        ->check(CLI::Range(1, 86400))
+        ->capture_default_str();
+  }
+
+  add_cluster_command(application, "status", "Show the servers", print_status, options)
+      ->add_flag("--json", options.is_json, "Print a JSON list");
+
+  CLI::App* copy = application.add_subcommand(
+      "copy-runtime", "Copy the programs, libraries and time zones to a relocatable directory");
+  copy->add_option("directory", options.directory, "Output directory")->required();
+  copy->callback([&options] {
+    const fs::path prefix = get_cluster_directory(options);
+    copy_runtime(find_runtime(), prefix);
+  });
+}
+
+// libpq and the server would take defaults, such as PGSERVICE and PGTZ, from these variables.
+void clear_client_environment() {
+  std::vector<std::string> names;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view variable = *entry;
+    if (variable.starts_with("PG")) names.emplace_back(variable.substr(0, variable.find('=')));
+  }
+  for (const std::string& name : names) unsetenv(name.c_str());
+}
+
+}  // namespace
+}  // namespace mppctl
+
+int main(int argument_count, char** arguments) {
+  mppctl::clear_client_environment();
+  CLI::App application("Starts, stops and inspects a pg_mpp cluster.", "mppctl");
+  application.set_version_flag("--version", MPP_VERSION);
+  application.require_subcommand(1);
+  mppctl::Options options;
+  mppctl::add_commands(application, options);
+  try {
+    application.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return application.exit(error);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "mppctl: error: {}\n", error.what());
+    return 1;
+  }
+  return 0;
+}

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "mppctl/files.h"
+
+namespace mppctl {
+
+using Clock = std::chrono::steady_clock;
+
+struct Command {
+  // The first is the path of the program.
+  std::vector<std::string> arguments;
+  // Entered before the account is changed, so the account need not be able to reach it.
+  fs::path working_directory = "/";
+  std::optional<Account> account;
+  std::string input;
+};
+
+struct CommandResult {
+  bool is_success = false;
+  // Standard output and standard error.
+  std::string output;
+};
+
+// Starts the command in a new session, without the caller's file descriptors.
+pid_t spawn_process(const Command& command, const FileDescriptor& output);
+CommandResult run_command(const Command& command);
+
+// Returns the account for servers: nullopt unless the caller is root, otherwise `user_name` or, if
+// that is empty, the first that exists of pg_mpp, postgres and nobody.
+std::optional<Account> choose_server_account(const std::string& user_name);
+// Returns whether the account (or the caller) can read all the paths.
+bool can_read_paths(std::optional<Account> account, const std::vector<fs::path>& paths);
+
+// Returns the state letter of /proc/PID/stat if `pid` is a live postgres process of the directory.
+std::optional<char> get_server_process_state(pid_t pid, const fs::path& data_directory);
+std::vector<pid_t> find_server_processes(const fs::path& data_directory);
+
+// Returns false if `condition` is still false at the deadline.
+bool wait_until(const std::function<bool()>& condition, Clock::time_point deadline);
+// Calls `function` for each index on its own thread, then rethrows the first exception.
+void run_in_parallel(size_t count, const std::function<void(size_t)>& function);
+
+}  // namespace mppctl

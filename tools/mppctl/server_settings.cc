@@ -1,0 +1,128 @@
+#include "mppctl/server_settings.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <span>
+
+namespace mppctl {
+namespace {
+
+// The rest is for write buffers, sessions and the page cache, from which segments are scanned.
+constexpr uint64_t kOperatorMemoryPercent = 35;
+constexpr uint64_t kExchangeMemoryPercent = 5;
+
+// The physical memory, or the lowest limit of this process's control groups.
+uint64_t get_memory_megabytes() {
+  uint64_t byte_count = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  const std::string groups = read_file("/proc/self/cgroup").value_or("");
+  for (const std::string_view line : absl::StrSplit(groups, '\n', absl::SkipEmpty())) {
+    for (fs::path group = fs::path(line.substr(line.rfind(':') + 1)).relative_path();;
+         group = group.parent_path()) {
+      for (const fs::path& path : {"/sys/fs/cgroup" / group / "memory.max",
+                                   "/sys/fs/cgroup/memory" / group / "memory.limit_in_bytes"}) {
+        if (uint64_t limit = 0; absl::SimpleAtoi(read_file(path).value_or(""), &limit)) {
+          byte_count = std::min(byte_count, limit);
+        }
+      }
+      if (group.empty()) break;
+    }
+  }
+  return byte_count >> 20;
+}
+
+size_t get_core_count() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores)
+                                                         : sysconf(_SC_NPROCESSORS_ONLN);
+}
+
+std::string format_megabytes(uint64_t count) { return fmt::format("{}MB", count); }
+
+void add_resource_settings(const ClusterConfig& config, const NodeConfig& node,
+                           Settings& settings) {
+  // The coordinator admits queries by a data node's limits, and assumes a machine like its own.
+  const std::string& host = node.is_coordinator() ? config.nodes[1].host : node.host;
+  const size_t server_count = std::ranges::count(config.nodes, host, &NodeConfig::host);
+  const size_t data_node_count = server_count - (config.nodes[0].host == host ? 1 : 0);
+  const uint64_t megabytes = get_memory_megabytes();
+  const uint64_t share = megabytes / server_count;
+  settings["mpp.memory_limit"] =
+      format_megabytes(std::max<uint64_t>(share * kOperatorMemoryPercent / 100, 16));
+  settings["mpp.exchange_memory"] =
+      format_megabytes(std::clamp<uint64_t>(share * kExchangeMemoryPercent / 100, 8, 256));
+  settings["mpp.executor_threads"] =
+      std::to_string(std::max<size_t>(get_core_count() / data_node_count, 1));
+  // A data node's buffers hold only the catalog and the record table.
+  settings["shared_buffers"] = format_megabytes(
+      node.is_coordinator() ? std::clamp<uint64_t>(megabytes / 32, 64, 512) : 32);
+}
+
+}  // namespace
+
+Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
+                          const Runtime& runtime) {
+  const std::string data_nodes = absl::StrJoin(
+      std::span(config.nodes).subspan(1), ",", [](std::string* text, const NodeConfig& entry) {
+        *text += fmt::format("{}={}:{}", entry.name, entry.host, entry.engine_port);
+      });
+  Settings settings = {{"cluster_name", node.name},
+                       {"listen_addresses", node.listen_address},
+                       {"port", std::to_string(node.port)},
+                       {"unix_socket_directories", ""},
+                       {"timezone", "UTC"},
+                       {"log_timezone", "UTC"},
+                       {"jit", "off"},
+                       {"max_worker_processes", "40"},
+                       {"shared_preload_libraries", "pg_mpp"},
+                       {"mpp.data_nodes", data_nodes},
+                       {"mpp.listen_address", node.listen_address}};
+  if (runtime.extension_prefix != runtime.server_prefix) {
+    settings["dynamic_library_path"] = (runtime.extension_prefix / "lib").string() + ":$libdir";
+    settings["extension_control_path"] = (runtime.extension_prefix / "share").string() + ":$system";
+  }
+  if (node.is_coordinator()) {
+    settings.insert({{"mpp.role", "coordinator"},
+                     {"max_connections", "1200"},
+                     {"default_table_access_method", "mpp"}});
+  } else {
+    settings.insert({{"mpp.role", "data"},
+                     {"mpp.node_index", std::to_string(&node - &config.nodes[1])},
+                     {"max_connections", "20"},
+                     {"max_files_per_process", "200"},
+                     {"io_method", "sync"},
+                     {"max_logical_replication_workers", "0"},
+                     {"autovacuum_naptime", "10s"},
+                     {"min_wal_size", "32MB"},
+                     {"max_wal_size", "256MB"},
+                     {"log_checkpoints", "off"},
+                     // Above this level, every segment file is written a second time, to the WAL.
+                     {"wal_level", "minimal"},
+                     {"max_wal_senders", "0"}});
+  }
+  add_resource_settings(config, node, settings);
+  for (const Settings* overrides : {&config.settings, &node.settings}) {
+    for (const auto& [name, value] : *overrides) settings[name] = value;
+  }
+  std::string& libraries = settings["shared_preload_libraries"];
+  if (libraries.find("pg_mpp") == libraries.npos) {
+    libraries += libraries.empty() ? "pg_mpp" : ",pg_mpp";
+  }
+  return settings;
+}
+
+std::string format_settings(const Settings& settings) {
+  std::string text = "# mppctl rewrites this file at every start; use its option --set.\n";
+  for (const auto& [name, value] : settings) {
+    text += fmt::format("{} = '{}'\n", name,
+                        absl::StrReplaceAll(value, {{"'", "''"}, {"\\", "\\\\"}, {"\n", "\\n"}}));
+  }
+  return text;
+}
+
+}  // namespace mppctl

@@ -1,0 +1,265 @@
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <openssl/rand.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <csignal>
+#include <set>
+
+#include "mppctl/commands.h"
+#include "mppctl/connection.h"
+#include "mppctl/data_directory.h"
+#include "mppctl/server_settings.h"
+
+namespace mppctl {
+namespace {
+
+constexpr int kDefaultDataNodeCount = 4;
+constexpr int kDefaultPort = 5432;
+constexpr char kExtensionMarkerName[] = "mpp_extension_created";
+
+void check_same_nodes(const ClusterConfig& stored, const ClusterConfig& config) {
+  if (stored.get_data_node_count() != config.get_data_node_count()) {
+    throw_error("the cluster was created with {} data nodes and cannot be started with {}",
+                stored.get_data_node_count(), config.get_data_node_count());
+  }
+  if (!std::ranges::equal(stored.nodes, config.nodes, {}, &NodeConfig::name, &NodeConfig::name)) {
+    throw_error("the names or the order of the nodes differ from those of the existing cluster");
+  }
+}
+
+// Combines the options with the description of the existing cluster, if there is one.
+ClusterConfig resolve_config(const Options& options, const std::optional<ClusterConfig>& stored) {
+  ClusterConfig config;
+  if (!options.config_path.empty()) {
+    config = read_config(options.config_path);
+    config.local_host = options.host;
+  } else if (stored && !options.data_node_count && !options.port) {
+    config = *stored;
+  } else {
+    config = make_local_config(
+        options.data_node_count.value_or(stored ? stored->get_data_node_count()
+                                                : kDefaultDataNodeCount),
+        options.port.value_or(stored ? stored->nodes[0].port : kDefaultPort));
+    if (stored) {
+      check_same_nodes(*stored, config);
+      if (config.nodes[0].port == stored->nodes[0].port) config = *stored;
+      config.settings = stored->settings;
+    }
+  }
+  if (stored) check_same_nodes(*stored, config);
+  for (const std::string_view setting : options.settings) {
+    const size_t equals = setting.find('=');
+    if (equals == setting.npos) throw_error("--set {} does not have the form NAME=VALUE", setting);
+    add_setting(config.settings, setting.substr(0, equals), setting.substr(equals + 1));
+  }
+  return config;
+}
+
+// Sets `credential` to the stored one or a new one, unless the configuration gives it.
+void resolve_credential(const ClusterConfig& config, const fs::path& path,
+                        std::string& credential) {
+  if (credential.empty()) {
+    const std::string content = read_file(path).value_or("");
+    credential = content.substr(0, content.find('\n'));
+  }
+  if (!credential.empty()) return;
+  if (std::ranges::count(config.nodes, config.local_host, &NodeConfig::host) <
+      std::ssize(config.nodes)) {
+    throw_error("a cluster on several hosts needs \"{0}_file\" or \"{0}\" in its configuration",
+                path.filename().string());
+  }
+  std::string bytes(24, '\0');
+  if (RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size()) != 1) {
+    throw_error("could not generate a random {}", path.filename().string());
+  }
+  credential = absl::BytesToHexString(bytes);
+}
+
+void store_config(const ClusterConfig& config, const fs::path& directory) {
+  std::set<int> ports;
+  for (const NodeConfig& node : config.nodes) ports.insert(node.port);
+  std::string entries;
+  for (const int port : ports) {
+    entries += fmt::format("*:{}:*:postgres:{}\n", port,
+                           absl::StrReplaceAll(config.password, {{"\\", "\\\\"}, {":", "\\:"}}));
+  }
+  write_file(directory / "pgpass", entries);
+  write_file(directory / "password", config.password + "\n");
+  write_file(directory / "secret", config.secret + "\n");
+  write_file(directory / kConfigFileName, serialize_config(config));
+}
+
+std::optional<Account> resolve_account(const std::vector<Server>& servers,
+                                       const std::string& user_name) {
+  const std::optional<Account> account = choose_server_account(user_name);
+  if (!account || !user_name.empty()) return account;
+  for (const Server& server : servers) {
+    struct stat status;
+    if (stat(server.get_data_directory().c_str(), &status) == 0 && status.st_uid != 0) {
+      return Account{status.st_uid, status.st_gid};
+    }
+  }
+  return account;
+}
+
+// Lets the server parse the settings. It runs as a coordinator, which defines every mpp setting,
+// and only warns about an unknown or invalid one.
+void validate_settings(const Server& server, Settings settings, const LaunchContext& context) {
+  settings["mpp.role"] = "coordinator";
+  settings["log_min_messages"] = "warning";
+  settings["logging_collector"] = "off";
+  const fs::path path = server.get_data_directory() / "mpp_validation.conf";
+  write_file(path, format_settings(settings), 0600, context.account);
+  Command command = context.make_command("postgres", server.get_data_directory(), {});
+  command.arguments.insert(
+      command.arguments.end(),
+      {"-C", "shared_memory_size", "--config_file=" + (command.arguments[2] / path.filename()).string()});
+  const CommandResult result = run_command(command);
+  fs::remove(path);
+  if (!result.is_success || result.output.find("WARNING:") != std::string::npos) {
+    throw_error("the server rejects the settings:\n{}",
+                result.output.substr(0, result.output.find_last_not_of("0123456789\n") + 1));
+  }
+}
+
+void create_extension(const Server& server, const ClusterConfig& config,
+                      const LaunchContext& context) {
+  const fs::path marker = server.get_data_directory() / kExtensionMarkerName;
+  if (fs::exists(marker)) return;
+  for (const char* database : {"template1", "postgres"}) {
+    Connection(server.get_node(), config.password, database)
+        .execute_statement("SET synchronous_commit = on; CREATE EXTENSION IF NOT EXISTS pg_mpp");
+  }
+  write_file(marker, "", 0600, context.account);
+}
+
+// Waits until the coordinator, if it runs here, can use the data nodes that it should be able to.
+void wait_for_data_nodes(const ClusterConfig& config, const fs::path& directory,
+                         const Options& options, Clock::time_point deadline) {
+  const Server coordinator(config.nodes[0], directory);
+  if (coordinator.get_status().state != "running") return;
+  const auto is_selected = [&](const NodeConfig& node) {
+    return options.node_names.empty() || std::ranges::count(options.node_names, node.name) > 0;
+  };
+  std::set<std::string> expected_names;
+  for (const NodeConfig& node : config.nodes) {
+    if (is_selected(node) ||
+        (is_selected(config.nodes[0]) && Server(node, directory).get_status().state == "running")) {
+      expected_names.insert(node.name);
+    }
+  }
+  Connection connection(config.nodes[0], config.password, "postgres");
+  if (connection.execute_statement("SELECT to_regclass('mpp.nodes')")[0][0].empty()) return;
+  std::string problems;
+  const auto are_all_up = [&] {
+    problems.clear();
+    bool is_refused = false;
+    for (const auto& row : connection.execute_statement(
+             "SELECT name, state, to_jsonb(nodes) ->> 'detail' FROM mpp.nodes WHERE state <> 'up'")) {
+      if (!expected_names.contains(row[0])) continue;
+      problems += fmt::format("\n  node \"{}\" is {}: {}", row[0], row[1], row[2]);
+      is_refused |= row[1] == "refused";
+    }
+    if (is_refused) throw_error("the coordinator is running, but cannot use all nodes:{}", problems);
+    return problems.empty();
+  };
+  if (!wait_until(are_all_up, deadline)) {
+    throw_error("the coordinator is running, but did not reach all nodes within --timeout ({} s):{}",
+                options.timeout_seconds, problems);
+  }
+}
+
+// Servers inherit the limit. The dispatcher has a socket per session, an engine a file per segment.
+void raise_file_limit() {
+  rlimit limit;
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void configure_servers(const ClusterConfig& config, const std::vector<Server>& servers,
+                       const LaunchContext& context) {
+  for (const Server& server : servers) {
+    const fs::path path = server.get_data_directory() / kSettingsFileName;
+    if (server.get_status().pid) continue;
+    write_file(path, format_settings(compute_settings(config, server.get_node(), context.runtime)),
+               0600, context.account);
+    write_file(server.get_data_directory() / "mpp_secret", config.secret + "\n", 0600,
+               context.account);
+  }
+}
+
+}  // namespace
+
+void start_cluster(const Options& options) {
+  const fs::path directory = get_cluster_directory(options);
+  fs::create_directories(directory);
+  const FileDescriptor lock = lock_directory(directory);
+  std::optional<ClusterConfig> stored;
+  if (fs::exists(directory / kConfigFileName)) stored = read_config(directory / kConfigFileName);
+  if (!stored && !options.node_names.empty() && options.config_path.empty()) {
+    throw_error("there is no cluster in \"{}\"", directory.string());
+  }
+  ClusterConfig config = resolve_config(options, stored);
+  const std::vector<Server> local_servers = select_servers(config, directory, {});
+  const std::vector<Server> servers = select_servers(config, directory, options.node_names);
+  resolve_credential(config, directory / "secret", config.secret);
+  resolve_credential(config, directory / "password", config.password);
+  raise_file_limit();
+  const std::optional<Account> account = resolve_account(local_servers, options.user_name);
+  const LaunchContext context{prepare_runtime(account, directory), account,
+                              Clock::now() + std::chrono::seconds(options.timeout_seconds)};
+
+  const auto is_started = [](const Server& server) { return server.get_status().pid.has_value(); };
+  std::vector<Server> stopped_servers = servers;
+  std::erase_if(stopped_servers, is_started);
+  const bool has_changed = !stored || serialize_config(*stored) != serialize_config(config);
+  if (stored && has_changed && options.node_names.empty() &&
+      std::ranges::any_of(local_servers, is_started)) {
+    throw_error("the cluster is running with other ports or settings; stop it first");
+  }
+  for (const Server& server : stopped_servers) server.clean_up_after_crash(context.deadline);
+  for (const Server& server : stopped_servers) server.check_ports();
+
+  // The password is in the data directories from here on, even if the settings are rejected.
+  write_file(directory / "password", config.password + "\n");
+  const bool is_durable = !config.settings.contains("fsync") || config.settings["fsync"] != "off";
+  create_data_directories(stopped_servers, context, config.password, is_durable);
+  if (has_changed) {
+    if (stopped_servers.empty()) throw_error("the node is running; stop it to change settings");
+    for (const Server& server : stopped_servers) {
+      if (&server != &stopped_servers[0] && server.get_node().settings.empty()) continue;
+      validate_settings(server, compute_settings(config, server.get_node(), context.runtime),
+                        context);
+    }
+  }
+  store_config(config, directory);
+  configure_servers(config, stopped_servers, context);
+
+  try {
+    run_in_parallel(servers.size(), [&](size_t index) {
+      servers[index].start(context);
+      create_extension(servers[index], config, context);
+    });
+  } catch (const std::exception&) {
+    // A server that is only slow continues its recovery.
+    if (Clock::now() < context.deadline) {
+      for (const Server& server : stopped_servers) server.stop(true, context.deadline);
+    }
+    throw;
+  }
+  wait_for_data_nodes(config, directory, options, context.deadline);
+  if (servers[0].get_node().is_coordinator()) {
+    fmt::print(
+        "The cluster has {} data nodes. Connect with:\n"
+        "  PGPASSFILE={} {} -h {} -p {} -U postgres\n",
+        config.get_data_node_count(), (directory / "pgpass").string(),
+        (find_runtime().extension_prefix / "bin/psql").string(), config.nodes[0].host,
+        config.nodes[0].port);
+  }
+}
+
+}  // namespace mppctl
