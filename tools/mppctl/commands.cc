@@ -65,7 +65,7 @@ void stop_cluster(const Options& options) {
 void print_status(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
   const ClusterConfig config = read_stored_config(directory);
-  constexpr char kRowFormat[] = "{:<14} {:<12} {:<16} {:>5} {:>8}  {}\n";
+  static constexpr char kRowFormat[] = "{:<14} {:<12} {:<16} {:>5} {:>8}  {}\n";
   std::string table = fmt::format(kRowFormat, "NAME", "ROLE", "HOST", "PORT", "PID", "STATE");
   auto list = nlohmann::ordered_json::array();
   for (const Server& server : select_servers(config, directory, options.node_names)) {

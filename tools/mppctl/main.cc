@@ -55,10 +55,7 @@ void add_commands(CLI::App& application, Options& options) {
   CLI::App* copy = application.add_subcommand(
       "copy-runtime", "Copy the programs, libraries and time zones to a relocatable directory");
   copy->add_option("directory", options.directory, "Output directory")->required();
-  copy->callback([&options] {
-    const fs::path prefix = get_cluster_directory(options);
-    copy_runtime(find_runtime(), prefix);
-  });
+  copy->callback([&options] { copy_runtime(find_runtime(), get_cluster_directory(options)); });
 }
 
 // libpq and the server would take defaults, such as PGSERVICE and PGTZ, from these variables.

@@ -184,7 +184,13 @@ void configure_servers(const ClusterConfig& config, const std::vector<Server>& s
                        const LaunchContext& context) {
   for (const Server& server : servers) {
     const fs::path path = server.get_data_directory() / kSettingsFileName;
-    if (server.get_status().pid) continue;
+    const fs::path name_path = server.get_data_directory() / "mpp_node_name";
+    const std::string& name = server.get_node().name;
+    if (const std::string stored_name = read_file(name_path).value_or(name); stored_name != name) {
+      throw_error("the data directory \"{}\" belongs to node \"{}\", not to node \"{}\"",
+                  server.get_data_directory().string(), stored_name, name);
+    }
+    write_file(name_path, name, 0600, context.account);
     write_file(path, format_settings(compute_settings(config, server.get_node(), context.runtime)),
                0600, context.account);
     write_file(server.get_data_directory() / "mpp_secret", config.secret + "\n", 0600,

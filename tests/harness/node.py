@@ -1,0 +1,112 @@
+import os
+import signal
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from harness.waiting import wait_until
+
+# Relative to each data directory, so that a fault point is armed on one node only.
+FAULT_DIRECTORY_NAME = "mpp_faults"
+
+
+def is_process_alive(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] not in "ZX"
+    except OSError:
+        return False
+
+
+def send_signal(pids: list[int], signal_number: int) -> None:
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
+
+
+@dataclass(frozen=True)
+class Node:
+    """The processes and files of one server."""
+
+    name: str
+    port: int
+    data_directory: Path
+    log_path: Path
+
+    def get_pid(self) -> int | None:
+        """Returns the pid of the postmaster, or None if it is not running."""
+        with suppress(OSError, ValueError):
+            pid = int((self.data_directory / "postmaster.pid").read_text().partition("\n")[0])
+            if is_process_alive(pid) and Path(f"/proc/{pid}/comm").read_text() == "postgres\n":
+                return pid
+        return None
+
+    def get_process_titles(self) -> dict[int, str]:
+        """Returns the title of the postmaster and of each of its children, by pid."""
+        postmaster_pid = self.get_pid()
+        titles = {}
+        for directory in Path("/proc").glob("[0-9]*") if postmaster_pid else ():
+            with suppress(OSError):
+                parent_pid = int((directory / "stat").read_text().rpartition(")")[2].split()[1])
+                if postmaster_pid in (parent_pid, int(directory.name)):
+                    titles[int(directory.name)] = (directory / "cmdline").read_text()
+        return titles
+
+    def get_worker_pids(self, worker_name: str) -> list[int]:
+        """Waits for processes whose title contains `worker_name`, such as "pg_mpp engine"."""
+        return wait_until(
+            lambda: [
+                pid
+                for pid, title in self.get_process_titles().items()
+                if title.startswith("postgres: ") and worker_name in title
+            ]
+        )
+
+    def kill(self, worker_name: str | None = None, signal_number: int = signal.SIGKILL) -> None:
+        """Signals all processes of the node, or the named workers, and waits for their exit.
+
+        SIGKILL of a worker makes its server restart every process; SIGTERM restarts only it.
+        """
+        if worker_name is None and (postmaster_pid := self.get_pid()):
+            # A running postmaster could fork a child that the list misses.
+            send_signal([postmaster_pid], signal.SIGSTOP)
+        pids = self._select_pids(worker_name)
+        send_signal(pids, signal_number)
+        send_signal(pids, signal.SIGCONT)
+        wait_until(lambda: not any(map(is_process_alive, pids)))
+
+    @contextmanager
+    def pause(self, worker_name: str | None = None) -> Iterator[None]:
+        """Stops all processes of the node, or the named workers, until the block ends."""
+        pids = self._select_pids(worker_name)
+        send_signal(pids, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            send_signal(pids, signal.SIGCONT)
+
+    def read_log(self) -> str:
+        return self.log_path.read_text(errors="replace") if self.log_path.exists() else ""
+
+    def arm_fault(self, point_name: str, action: Literal["crash", "error", "pause"]) -> None:
+        """Makes hit_fault_point(point_name) perform `action`; a pause lasts until disarm_fault."""
+        directory = self.data_directory / FAULT_DIRECTORY_NAME
+        directory.mkdir(exist_ok=True)
+        owner = self.data_directory.stat()
+        os.chown(directory, owner.st_uid, owner.st_gid)
+        (directory / f"{point_name}.hit").unlink(missing_ok=True)
+        temporary_path = directory / f"{point_name}.tmp"
+        temporary_path.write_text(action)
+        os.chown(temporary_path, owner.st_uid, owner.st_gid)
+        temporary_path.rename(directory / point_name)
+
+    def disarm_fault(self, point_name: str) -> None:
+        (self.data_directory / FAULT_DIRECTORY_NAME / point_name).unlink(missing_ok=True)
+
+    def wait_for_fault(self, point_name: str) -> None:
+        """Waits until a process has reached the armed fault point."""
+        wait_until((self.data_directory / FAULT_DIRECTORY_NAME / f"{point_name}.hit").exists)
+
+    def _select_pids(self, worker_name: str | None) -> list[int]:
+        return self.get_worker_pids(worker_name) if worker_name else list(self.get_process_titles())

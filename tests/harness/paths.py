@@ -1,0 +1,5 @@
+import os
+from pathlib import Path
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+BIN_DIRECTORY = Path(os.environ.get("MPP_BIN_DIRECTORY", REPOSITORY_DIRECTORY / "build" / "bin"))
