@@ -152,13 +152,12 @@ void wait_for_data_nodes(const ClusterConfig& config, const fs::path& directory,
     }
   }
   Connection connection(config.nodes[0], config.password, "postgres");
-  if (connection.execute_statement("SELECT to_regclass('mpp.nodes')")[0][0].empty()) return;
   std::string problems;
   const auto are_all_up = [&] {
     problems.clear();
     bool is_refused = false;
     for (const auto& row : connection.execute_statement(
-             "SELECT name, state, to_jsonb(nodes) ->> 'detail' FROM mpp.nodes WHERE state <> 'up'")) {
+             "SELECT name, state, last_error FROM mpp.nodes WHERE state <> 'up'")) {
       if (!expected_names.contains(row[0])) continue;
       problems += fmt::format("\n  node \"{}\" is {}: {}", row[0], row[1], row[2]);
       is_refused |= row[1] == "refused";
@@ -184,13 +183,6 @@ void configure_servers(const ClusterConfig& config, const std::vector<Server>& s
                        const LaunchContext& context) {
   for (const Server& server : servers) {
     const fs::path path = server.get_data_directory() / kSettingsFileName;
-    const fs::path name_path = server.get_data_directory() / "mpp_node_name";
-    const std::string& name = server.get_node().name;
-    if (const std::string stored_name = read_file(name_path).value_or(name); stored_name != name) {
-      throw_error("the data directory \"{}\" belongs to node \"{}\", not to node \"{}\"",
-                  server.get_data_directory().string(), stored_name, name);
-    }
-    write_file(name_path, name, 0600, context.account);
     write_file(path, format_settings(compute_settings(config, server.get_node(), context.runtime)),
                0600, context.account);
     write_file(server.get_data_directory() / "mpp_secret", config.secret + "\n", 0600,

@@ -1,0 +1,92 @@
+// The background worker that holds the engine.
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "datanode/engine_status.h"
+#include "datanode/evaluator_pool.h"
+#include "datanode/heap_store.h"
+#include "datanode/worker.h"
+#include "engine/engine.h"
+#include "host/error_boundary.h"
+#include "host/settings.h"
+
+extern "C" {
+#include "pgstat.h"
+#include "postmaster/interrupt.h"
+#include "storage/fd.h"
+#include "storage/ipc.h"
+#include "storage/latch.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr std::chrono::milliseconds kStatisticsInterval{1000};
+
+// Static destructors would run under the engine's threads. Joining the threads first is no
+// alternative, since FATAL can strike while the main thread holds one of their mutexes; and the
+// engine needs no orderly stop, because it recovers from its durable state.
+void exit_without_destructors(int exit_code, Datum /*argument*/) { _exit(exit_code); }
+
+// The engine's descriptors bypass the host's accounting. If they exhausted the limit, the host
+// would PANIC when it opens the next WAL file.
+void raise_file_limit() {
+  rlimit limit;
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void prepare_directories() {
+  std::filesystem::remove_all(kTemporaryDirectory);
+  std::filesystem::create_directory(kTemporaryDirectory);
+  std::filesystem::create_directory(kSegmentDirectory);
+  call_host([] { fsync_fname(".", true); });
+}
+
+EngineOptions make_engine_options() {
+  const auto spill_directory = std::filesystem::path(kTemporaryDirectory) / "spill";
+  std::filesystem::create_directory(spill_directory);
+  return {.mesh = load_mesh_options(),
+          .queries = {.thread_count = get_executor_thread_count(),
+                      .memory_limit_bytes = get_memory_limit_bytes(),
+                      .spill_directory = spill_directory,
+                      .streams = get_stream_options()},
+          .segment_directory = kSegmentDirectory,
+          .segment_file_min_rows = get_segment_file_min_rows(),
+          .wake_main_thread = [latch = MyLatch] { SetLatch(latch); }};
+}
+
+void run_engine() {
+  raise_file_limit();
+  prepare_directories();
+  // Never destroyed; see exit_without_destructors().
+  DurableStore& store = *open_heap_store().release();
+  Engine& engine = *Engine::create(make_engine_options(), store, *new EvaluatorPool).release();
+  auto next_report_time = std::chrono::steady_clock::now();
+  while (!ShutdownRequestPending) {
+    const std::chrono::milliseconds timeout = engine.run_main_thread_work();
+    answer_status_requests(engine);
+    // Autovacuum learns of the record table's dead rows only from these reports.
+    if (const auto now = std::chrono::steady_clock::now(); now >= next_report_time) {
+      call_host([] { pgstat_report_stat(true); });
+      next_report_time = now + kStatisticsInterval;
+    }
+    if (!ShutdownRequestPending) wait_for_event(std::min(timeout, kStatisticsInterval));
+  }
+}
+
+}  // namespace
+}  // namespace mpp
+
+extern "C" PGDLLEXPORT void mpp_run_engine_worker(Datum /*argument*/) {
+  pqsignal(SIGTERM, SignalHandlerForShutdownRequest);
+  // A cancelled host call would leave the durable state unknown.
+  pqsignal(SIGINT, SIG_IGN);
+  mpp::connect_worker();
+  on_proc_exit(mpp::exit_without_destructors, 0);
+  mpp::call_cpp(mpp::run_engine);
+  // The postmaster does not restart a worker that exits with 0.
+  proc_exit(1);
+}

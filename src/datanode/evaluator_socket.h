@@ -1,0 +1,59 @@
+#pragma once
+
+// The connection between an engine thread and an evaluator process. The engine listens; an
+// evaluator connects when it is ready, and serves one request at a time. The engine cancels a
+// request by closing the connection.
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string>
+#include <utility>
+#include <variant>
+
+#include "common/error.h"
+#include "execution/expression_evaluator.h"
+
+namespace mpp {
+
+struct EvaluationRequest {
+  std::string expression_text;
+  SessionSettings settings;
+  // encode_batch() of the arguments.
+  std::string arguments;
+};
+
+// encode_batch() of the result column, or the host's error.
+using EvaluationReply = std::variant<std::string, ErrorInfo>;
+
+// A non-blocking Unix socket that carries length-prefixed frames.
+class EvaluatorSocket {
+ public:
+  // Blocks until `descriptor` may be readable or writable. May throw to abandon the transfer.
+  using WaitFunction = absl::FunctionRef<void(int descriptor, bool is_writing)>;
+
+  static EvaluatorSocket open_listener();
+  // These two return nullopt if there is no peer.
+  static std::optional<EvaluatorSocket> connect_to_engine();
+  [[nodiscard]] std::optional<EvaluatorSocket> accept_evaluator() const;
+
+  EvaluatorSocket(EvaluatorSocket&& other) noexcept
+      : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  ~EvaluatorSocket();
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+  // Async-signal-safe.
+  [[nodiscard]] bool is_peer_closed() const;
+  // These two return false and nullopt if the peer has closed the connection.
+  [[nodiscard]] bool send_frame(std::string_view payload, WaitFunction wait) const;
+  [[nodiscard]] std::optional<std::string> receive_frame(WaitFunction wait) const;
+
+ private:
+  explicit EvaluatorSocket(int descriptor) : descriptor_(descriptor) {}
+  static EvaluatorSocket create_socket();
+  bool transfer_bytes(char* bytes, size_t byte_count, bool is_writing, WaitFunction wait) const;
+
+  int descriptor_;
+};
+
+}  // namespace mpp
