@@ -81,7 +81,8 @@ std::vector<UndecidedTransaction> get_local_undecided_transactions() {
   while (status->answered_count < request_number) {
     if (std::chrono::steady_clock::now() > deadline) {
       throw_error(sqlstate::kObjectNotInPrerequisiteState,
-                  "the engine of this data node did not answer within {} s", kAnswerTimeout.count());
+                  "the engine of this data node did not answer within {} s",
+                  kAnswerTimeout.count());
     }
     if (Latch* latch = status->engine_latch) SetLatch(latch);
     wait_for_event(std::chrono::milliseconds(2));

@@ -17,7 +17,7 @@ void check_cancellation(const EvaluationContext& context) {
 }  // namespace
 
 Vector EvaluatorPool::evaluate(const Expression& call, const Batch& arguments,
-                                        const EvaluationContext& context) {
+                               const EvaluationContext& context) {
   EvaluationRequest request{call.text, context.settings};
   encode_batch(arguments, request.arguments);
   const auto wait = [&](int descriptor, bool is_writing) {

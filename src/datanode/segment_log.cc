@@ -106,8 +106,8 @@ uint64_t log_segment_write(std::string_view file_name, uint64_t offset, std::str
   uint64_t position = 0;
   size_t start = 0;
   do {
-    position =
-        insert_record(kWriteRecord, file_name, offset + start, bytes.substr(start, kMaxRecordBytes));
+    position = insert_record(kWriteRecord, file_name, offset + start,
+                             bytes.substr(start, kMaxRecordBytes));
     start += kMaxRecordBytes;
   } while (start < bytes.size());
   return position;

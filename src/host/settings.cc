@@ -35,6 +35,7 @@ int memory_limit_kb;
 int exchange_memory_kb;
 int stream_window_bytes;
 int executor_thread_count;
+int segment_file_min_rows;
 std::vector<Endpoint> data_nodes;
 
 std::vector<Endpoint> parse_data_nodes(std::string_view list) {
@@ -117,6 +118,8 @@ void define_cluster_settings() {
                  32 << 10, 1, GUC_UNIT_BYTE);
   define_integer("mpp.executor_threads", "Number of executor threads on a data node.",
                  &executor_thread_count, 1, 1, 0);
+  define_integer("mpp.segment_file_min_rows", "Rows from which a write to a data node is a file.",
+                 &segment_file_min_rows, 16384, 1, 0);
   call_cpp([] {
     data_nodes = parse_data_nodes(data_node_list);
     set_fault_directory(fault_directory);
@@ -144,5 +147,7 @@ StreamOptions get_stream_options() {
 size_t get_memory_limit_bytes() { return static_cast<size_t>(memory_limit_kb) << 10; }
 
 size_t get_executor_thread_count() { return executor_thread_count; }
+
+uint32_t get_segment_file_min_rows() { return segment_file_min_rows; }
 
 }  // namespace mpp

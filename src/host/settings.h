@@ -22,5 +22,7 @@ StreamOptions get_stream_options();
 size_t get_memory_limit_bytes();
 // mpp.executor_threads: the executor thread count of one data node.
 size_t get_executor_thread_count();
+// mpp.segment_file_min_rows: see EngineOptions.
+uint32_t get_segment_file_min_rows();
 
 }  // namespace mpp

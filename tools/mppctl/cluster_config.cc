@@ -21,9 +21,11 @@ constexpr std::string_view kDerivedSettings[] = {"port",     "data_directory", "
 
 bool is_identifier(std::string_view text, std::string_view punctuation) {
   return !text.empty() && text.size() < 256 && absl::ascii_isalnum(text[0]) &&
-         std::ranges::all_of(text, [&](char character) {
-           return absl::ascii_isalnum(character) || punctuation.find(character) != text.npos;
-         });
+         std::ranges::all_of(
+             text,
+             [&](char character) {
+               return absl::ascii_isalnum(character) || punctuation.find(character) != text.npos;
+             });
 }
 
 void check_keys(const toml::table& table, const std::set<std::string_view>& known_keys) {
@@ -123,8 +125,8 @@ void validate_nodes(const std::vector<NodeConfig>& nodes) {
     if (in_addr address; inet_pton(AF_INET, node.listen_address.c_str(), &address) != 1) {
       throw_error("listen_address \"{}\" is not an IPv4 address", node.listen_address);
     }
-    for (const int port :
-         node.is_coordinator() ? std::vector{node.port} : std::vector{node.port, node.engine_port}) {
+    for (const int port : node.is_coordinator() ? std::vector{node.port}
+                                                : std::vector{node.port, node.engine_port}) {
       if (port < 1 || port > kMaxPort) {
         throw_error("port {} of node \"{}\" is not between 1 and {}", port, node.name, kMaxPort);
       }

@@ -23,9 +23,9 @@ CLI::App* add_cluster_command(CLI::App& application, const char* name, const cha
 }
 
 void add_commands(CLI::App& application, Options& options) {
-  CLI::App* start = add_cluster_command(
-      application, "start", "Create the cluster if it is absent, and start it", start_cluster,
-      options);
+  CLI::App* start =
+      add_cluster_command(application, "start", "Create the cluster if it is absent, and start it",
+                          start_cluster, options);
   CLI::Option* config = start->get_option("--config")->needs(start->get_option("--host"));
   start->add_option("--nodes", options.data_node_count, "Number of data nodes (default: 4)")
       ->check(CLI::Range(1, mpp::kMaxNodeCount))

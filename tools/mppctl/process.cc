@@ -15,9 +15,8 @@ namespace mppctl {
 namespace {
 
 bool switch_account(std::optional<Account> account) {
-  return !account ||
-         (setgroups(0, nullptr) == 0 && setgid(account->group_id) == 0 &&
-          setuid(account->user_id) == 0);
+  return !account || (setgroups(0, nullptr) == 0 && setgid(account->group_id) == 0 &&
+                      setuid(account->user_id) == 0);
 }
 
 bool wait_for_success(pid_t pid) {

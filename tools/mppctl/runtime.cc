@@ -122,10 +122,10 @@ void copy_runtime(const Runtime& source, const fs::path& prefix) {
     const fs::path target = prefix / relative_path;
     create_public_directories(target.parent_path());
     if (relative_path == kServerProgram && fs::exists(source.server_prefix / kTimeZoneDirectory)) {
-      write_file(target,
-                 replace_time_zone_directory(read_file(source_path).value(),
-                                             prefix / kTimeZoneDirectory),
-                 0755);
+      write_file(
+          target,
+          replace_time_zone_directory(read_file(source_path).value(), prefix / kTimeZoneDirectory),
+          0755);
       continue;
     }
     const auto modification_time = fs::last_write_time(source_path);
@@ -135,7 +135,8 @@ void copy_runtime(const Runtime& source, const fs::path& prefix) {
     }
     const fs::path temporary_path = target.string() + ".tmp";
     fs::copy_file(source_path, temporary_path, fs::copy_options::overwrite_existing);
-    fs::permissions(temporary_path, *relative_path.begin() == "share" ? kDataMode : kExecutableMode);
+    fs::permissions(temporary_path,
+                    *relative_path.begin() == "share" ? kDataMode : kExecutableMode);
     fs::last_write_time(temporary_path, modification_time);
     fs::rename(temporary_path, target);
   }
@@ -153,10 +154,10 @@ Runtime prepare_runtime(std::optional<Account> account, const fs::path& cluster_
     paths.push_back(runtime.extension_prefix / "share/extension/pg_mpp.control");
   }
   if (!has_moved && (!account || can_read_paths(account, paths))) return runtime;
-  const fs::path prefix =
-      account ? fs::path(kCacheDirectory) /
-                    fmt::format("{:016x}", std::hash<std::string>{}(source_prefix))
-              : cluster_directory / "runtime";
+  const fs::path prefix = account
+                              ? fs::path(kCacheDirectory) /
+                                    fmt::format("{:016x}", std::hash<std::string>{}(source_prefix))
+                              : cluster_directory / "runtime";
   copy_runtime(runtime, prefix);
   return {prefix, prefix};
 }

@@ -59,8 +59,8 @@ void add_resource_settings(const ClusterConfig& config, const NodeConfig& node,
   settings["mpp.executor_threads"] =
       std::to_string(std::max<size_t>(get_core_count() / data_node_count, 1));
   // A data node's buffers hold only the catalog and the record table.
-  settings["shared_buffers"] = format_megabytes(
-      node.is_coordinator() ? std::clamp<uint64_t>(megabytes / 32, 64, 512) : 32);
+  settings["shared_buffers"] =
+      format_megabytes(node.is_coordinator() ? std::clamp<uint64_t>(megabytes / 32, 64, 512) : 32);
 }
 
 }  // namespace

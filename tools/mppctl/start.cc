@@ -39,10 +39,10 @@ ClusterConfig resolve_config(const Options& options, const std::optional<Cluster
   } else if (stored && !options.data_node_count && !options.port) {
     config = *stored;
   } else {
-    config = make_local_config(
-        options.data_node_count.value_or(stored ? stored->get_data_node_count()
-                                                : kDefaultDataNodeCount),
-        options.port.value_or(stored ? stored->nodes[0].port : kDefaultPort));
+    config =
+        make_local_config(options.data_node_count.value_or(stored ? stored->get_data_node_count()
+                                                                  : kDefaultDataNodeCount),
+                          options.port.value_or(stored ? stored->nodes[0].port : kDefaultPort));
     if (stored) {
       check_same_nodes(*stored, config);
       if (config.nodes[0].port == stored->nodes[0].port) config = *stored;
@@ -114,9 +114,9 @@ void validate_settings(const Server& server, Settings settings, const LaunchCont
   const fs::path path = server.get_data_directory() / "mpp_validation.conf";
   write_file(path, format_settings(settings), 0600, context.account);
   Command command = context.make_command("postgres", server.get_data_directory(), {});
-  command.arguments.insert(
-      command.arguments.end(),
-      {"-C", "shared_memory_size", "--config_file=" + (command.arguments[2] / path.filename()).string()});
+  command.arguments.insert(command.arguments.end(),
+                           {"-C", "shared_memory_size",
+                            "--config_file=" + (command.arguments[2] / path.filename()).string()});
   const CommandResult result = run_command(command);
   fs::remove(path);
   if (!result.is_success || result.output.find("WARNING:") != std::string::npos) {
@@ -162,12 +162,14 @@ void wait_for_data_nodes(const ClusterConfig& config, const fs::path& directory,
       problems += fmt::format("\n  node \"{}\" is {}: {}", row[0], row[1], row[2]);
       is_refused |= row[1] == "refused";
     }
-    if (is_refused) throw_error("the coordinator is running, but cannot use all nodes:{}", problems);
+    if (is_refused)
+      throw_error("the coordinator is running, but cannot use all nodes:{}", problems);
     return problems.empty();
   };
   if (!wait_until(are_all_up, deadline)) {
-    throw_error("the coordinator is running, but did not reach all nodes within --timeout ({} s):{}",
-                options.timeout_seconds, problems);
+    throw_error(
+        "the coordinator is running, but did not reach all nodes within --timeout ({} s):{}",
+        options.timeout_seconds, problems);
   }
 }
 
