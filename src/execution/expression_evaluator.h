@@ -38,6 +38,10 @@ struct EvaluationContext {
 // only with a collation that orders by bytes.
 bool has_native_function(const Expression& call, const SessionSettings& settings);
 
+// Names the directory from which the host reads its time zone files. Without it only UTC has
+// kernels. Call it before any thread starts.
+void set_time_zone_directory(std::string directory);
+
 // Returns whether evaluating `expression` can raise an error for some input.
 bool can_raise_error(const Expression& expression);
 

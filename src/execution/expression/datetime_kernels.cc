@@ -1,0 +1,294 @@
+// Arithmetic, casts and cross-type comparisons of dates, timestamps and intervals.
+
+#include <array>
+#include <bit>
+
+#include "execution/expression/calendar.h"
+#include "execution/expression/comparison.h"
+#include "execution/expression/integer_arithmetic.h"
+#include "execution/expression/kernel.h"
+
+namespace mpp {
+namespace {
+
+using enum ValueClass;
+
+constexpr IntegerRange kDateLimits{kMinDate, kEndDate - 1};
+
+[[noreturn]] void throw_datetime_overflow(std::string message) {
+  throw Error(sqlstate::kDatetimeFieldOverflow, std::move(message));
+}
+
+IntervalValue to_interval(Int128 bits) { return std::bit_cast<IntervalValue>(bits); }
+
+Int128 make_infinite_interval(int sign) {
+  return std::bit_cast<Int128>(sign < 0 ? IntervalValue{INT64_MIN, INT32_MIN, INT32_MIN}
+                                        : IntervalValue{INT64_MAX, INT32_MAX, INT32_MAX});
+}
+
+Int128 make_finite_interval(Int128 microseconds, int64_t days, int64_t months) {
+  const IntervalValue interval{static_cast<int64_t>(microseconds), static_cast<int32_t>(days),
+                               static_cast<int32_t>(months)};
+  if (interval.microseconds != microseconds || interval.days != days || interval.months != months ||
+      get_infinity_sign(interval) != 0) {
+    throw_datetime_overflow("interval out of range");
+  }
+  return std::bit_cast<Int128>(interval);
+}
+
+// Returns the infinite sum of two values whose infinity signs are not both 0.
+Int128 add_infinities(int left_sign, int right_sign) {
+  if (left_sign + right_sign == 0) throw_datetime_overflow("interval out of range");
+  return make_infinite_interval(left_sign + right_sign);
+}
+
+// Returns left + sign * right.
+Int128 add_intervals(IntervalValue left, IntervalValue right, int sign) {
+  if (get_infinity_sign(left) != 0 || get_infinity_sign(right) != 0) {
+    return add_infinities(get_infinity_sign(left), sign * get_infinity_sign(right));
+  }
+  return make_finite_interval(left.microseconds + Int128{sign} * right.microseconds,
+                              left.days + int64_t{sign} * right.days,
+                              left.months + int64_t{sign} * right.months);
+}
+
+IntervalValue apply_sign(Int128 interval, int sign) {
+  return to_interval(sign > 0 ? interval : add_intervals({}, to_interval(interval), -1));
+}
+
+int get_timestamp_infinity_sign(int64_t timestamp) {
+  return static_cast<int>(timestamp == INT64_MAX) - static_cast<int>(timestamp == INT64_MIN);
+}
+
+Int128 subtract_timestamps(int64_t left, int64_t right) {
+  if (!is_finite_timestamp(left) || !is_finite_timestamp(right)) {
+    return add_infinities(get_timestamp_infinity_sign(left), -get_timestamp_infinity_sign(right));
+  }
+  const int64_t span = to_interval(make_finite_interval(Int128{left} - right, 0, 0)).microseconds;
+  return make_finite_interval(span % kMicrosecondsPerDay, span / kMicrosecondsPerDay, 0);
+}
+
+// Replaces the local date of `timestamp` with `move_date(date)`, and keeps its local time of day.
+template <typename Function>
+int64_t move_local_date(int64_t timestamp, const TimeZone& zone, Function move_date) {
+  const int64_t local_time = timestamp + zone.get_offset(timestamp);
+  const Int128 date = move_date(divide_down(local_time, kMicrosecondsPerDay));
+  return check_timestamp(zone.convert_to_utc(
+      date * kMicrosecondsPerDay + get_positive_remainder(local_time, kMicrosecondsPerDay)));
+}
+
+int64_t add_interval(int64_t timestamp, IntervalValue interval, const TimeZone& zone) {
+  if (const int sign = get_infinity_sign(interval)) {
+    if (get_timestamp_infinity_sign(timestamp) == -sign) {
+      throw_datetime_overflow("timestamp out of range");
+    }
+    return sign < 0 ? INT64_MIN : INT64_MAX;
+  }
+  if (!is_finite_timestamp(timestamp)) return timestamp;
+  if (interval.months != 0) {
+    timestamp = move_local_date(timestamp, zone, [&](int64_t date) {
+      CivilDate civil = get_civil_date(date);
+      civil.month += interval.months;
+      return std::min(get_day_number(civil), get_day_number({civil.year, civil.month + 1, 0}));
+    });
+  }
+  if (interval.days != 0) {
+    timestamp =
+        move_local_date(timestamp, zone, [&](int64_t date) { return date + interval.days; });
+  }
+  return check_timestamp(Int128{timestamp} + interval.microseconds);
+}
+
+// Unchecked. A finite date that is too late for a timestamp orders just before infinity.
+int64_t widen_date(int64_t date) {
+  if (!is_finite_date(date)) return date < 0 ? INT64_MIN : INT64_MAX;
+  return date >= kEndTimestampDate ? INT64_MAX - 1 : date * kMicrosecondsPerDay;
+}
+
+// Unchecked. A result outside the valid range still orders correctly against valid timestamps.
+int64_t convert_local_time(int64_t local_time, const TimeZone& zone) {
+  return is_valid_timestamp(local_time) ? static_cast<int64_t>(zone.convert_to_utc(local_time))
+                                        : local_time;
+}
+
+int64_t convert_date_to_timestamp(int64_t date, const TimeZone& zone) {
+  const int64_t timestamp = convert_local_time(widen_date(date), zone);
+  if (is_finite_date(date) && !is_valid_timestamp(timestamp)) {
+    throw_datetime_overflow("date out of range for timestamp");
+  }
+  return timestamp;
+}
+
+int64_t convert_timestamp_to_date(int64_t timestamp, const TimeZone& zone) {
+  if (!is_finite_timestamp(timestamp)) return timestamp < 0 ? INT32_MIN : INT32_MAX;
+  return divide_down(timestamp + zone.get_offset(timestamp), kMicrosecondsPerDay);
+}
+
+Vector add_days(ArithmeticOperator operation, TypeId type_id, Arguments arguments) {
+  if (is_within_limits(arguments[0], kDateLimits)) {
+    auto result = compute_unchecked(operation, type_id, arguments[0], arguments[1], kDateLimits);
+    if (result) return std::move(*result);
+  }
+  return map_rows(type_id, arguments, [=](int64_t date, int64_t days) {
+    if (!is_finite_date(date)) return date;
+    date += operation == ArithmeticOperator::kAdd ? days : -days;
+    if (date < kMinDate || date >= kEndDate) throw_datetime_overflow("date out of range");
+    return date;
+  });
+}
+
+Vector subtract_dates(TypeId type_id, Arguments arguments) {
+  if (is_within_limits(arguments[0], kDateLimits) && is_within_limits(arguments[1], kDateLimits)) {
+    return *compute_unchecked(ArithmeticOperator::kSubtract, type_id, arguments[0], arguments[1],
+                              kInt64Limits);
+  }
+  return map_rows(type_id, arguments, [](int64_t left, int64_t right) {
+    if (!is_finite_date(left) || !is_finite_date(right)) {
+      throw_datetime_overflow("cannot subtract infinite dates");
+    }
+    return left - right;
+  });
+}
+
+// Registers the row function `make_function(zone)`. The zone is the session's if the result or an
+// argument is a timestamptz, and UTC otherwise.
+template <typename Factory>
+void add_zoned_function(KernelRegistry& registry, KernelRegistry::Names names,
+                        const std::vector<ValueClass>& signature, KernelTraits traits,
+                        Factory make_function) {
+  registry.add_factory(names, signature, traits,
+                       [=](const Expression& call, const SessionSettings& settings) -> Kernel {
+                         const std::optional<TimeZone> zone = find_call_time_zone(call, settings);
+                         return zone ? make_row_kernel(call.type.id, make_function(*zone))
+                                     : nullptr;
+                       });
+}
+
+void register_casts(KernelRegistry& registry) {
+  add_zoned_function(registry, {"date_timestamp", "date_timestamptz"}, {kInteger}, kExpensive,
+                     [](TimeZone zone) {
+                       return [=](int64_t date) { return convert_date_to_timestamp(date, zone); };
+                     });
+  add_zoned_function(registry, {"timestamp_date", "timestamptz_date"}, {kInteger},
+                     kExpensiveAndTotal, [](TimeZone zone) {
+                       return [=](int64_t timestamp) {
+                         return convert_timestamp_to_date(timestamp, zone);
+                       };
+                     });
+  add_zoned_function(registry, {"timestamp_timestamptz"}, {kInteger}, kExpensive,
+                     [](TimeZone zone) {
+                       return [=](int64_t local_time) {
+                         if (!is_finite_timestamp(local_time)) return local_time;
+                         return check_timestamp(zone.convert_to_utc(local_time));
+                       };
+                     });
+  add_zoned_function(registry, {"timestamptz_timestamp"}, {kInteger}, kExpensive,
+                     [](TimeZone zone) {
+                       return [=](int64_t instant) {
+                         if (!is_finite_timestamp(instant)) return instant;
+                         return check_timestamp(instant + zone.get_offset(instant));
+                       };
+                     });
+  // AT TIME ZONE, which is one of the two casts above with the named zone as the session's.
+  for (const auto& [name, cast_name] : {std::pair{"timestamp_zone", "timestamp_timestamptz"},
+                                        std::pair{"timestamptz_zone", "timestamptz_timestamp"}}) {
+    registry.add_factory(
+        {name}, {kString, kInteger}, kExpensive,
+        [cast_name](const Expression& call, const SessionSettings&) -> Kernel {
+          const auto* zone_name = get_constant<std::string>(call.arguments[0]);
+          if (zone_name == nullptr) return nullptr;
+          const Expression cast =
+              make_function(cast_name, call.type, {make_column(0, call.arguments[1].type)});
+          const Kernel kernel =
+              KernelRegistry::find_entry(cast)->factory(cast, {{"TimeZone", *zone_name}});
+          if (!kernel) return nullptr;
+          return [kernel](Arguments arguments) { return kernel(arguments.subspan(1)); };
+        });
+  }
+}
+
+void register_arithmetic(KernelRegistry& registry) {
+  registry.add_vector_function({"date_pli"}, {kInteger, kInteger}, kCheap,
+                               std::bind_front(add_days, ArithmeticOperator::kAdd));
+  registry.add_vector_function({"date_mii"}, {kInteger, kInteger}, kCheap,
+                               std::bind_front(add_days, ArithmeticOperator::kSubtract));
+  registry.add_vector_function({"date_mi"}, {kInteger, kInteger}, kCheap, subtract_dates);
+  registry.add_row_function({"timestamp_mi"}, kExpensive, [](int64_t left, int64_t right) {
+    return subtract_timestamps(left, right);
+  });
+  registry.add_row_function({"datetime_timestamp"}, kExpensive, [](int64_t date, int64_t time) {
+    const int64_t midnight = convert_date_to_timestamp(date, {});
+    return is_finite_date(date) ? check_timestamp(midnight + time) : midnight;
+  });
+  registry.add_row_function({"interval_um"}, kExpensive, [](Int128 interval) {
+    return add_intervals({}, to_interval(interval), -1);
+  });
+  for (const int sign : {1, -1}) {
+    const std::string_view verb = sign > 0 ? "pl" : "mi";
+    registry.add_row_function({fmt::format("interval_{}", verb)}, kExpensive,
+                              [sign](Int128 left, Int128 right) {
+                                return add_intervals(to_interval(left), to_interval(right), sign);
+                              });
+    registry.add_row_function({fmt::format("date_{}_interval", verb)}, kExpensive,
+                              [sign](int64_t date, Int128 interval) {
+                                const int64_t midnight = convert_date_to_timestamp(date, {});
+                                return add_interval(midnight, apply_sign(interval, sign), {});
+                              });
+    add_zoned_function(
+        registry,
+        {fmt::format("timestamp_{}_interval", verb), fmt::format("timestamptz_{}_interval", verb)},
+        {kInteger, kWideInteger}, kExpensive, [sign](TimeZone zone) {
+          return [=](int64_t timestamp, Int128 interval) {
+            return add_interval(timestamp, apply_sign(interval, sign), zone);
+          };
+        });
+  }
+}
+
+// Returns `operand` as timestamps in `zone` that order as the operand's values do.
+Vector make_comparable(const Vector& operand, const TimeZone& zone) {
+  if (operand.type_id == TypeId::kTimestampTz) return operand;
+  const bool is_date = operand.type_id == TypeId::kDate;
+  return map_rows(TypeId::kTimestampTz, {&operand, 1}, [&](int64_t value) {
+    return convert_local_time(is_date ? widen_date(value) : value, zone);
+  });
+}
+
+void register_comparisons(KernelRegistry& registry) {
+  constexpr std::array kTypeNames{"date", "timestamp", "timestamptz"};
+  constexpr std::array<std::pair<const char*, Comparison>, 6> kOperators{
+      {{"eq", Comparison::kEqual},
+       {"ne", Comparison::kNotEqual},
+       {"lt", Comparison::kLess},
+       {"le", Comparison::kLessEqual},
+       {"gt", Comparison::kGreater},
+       {"ge", Comparison::kGreaterEqual}}};
+  for (const auto& [operator_name, comparison] : kOperators) {
+    const KernelFactory factory = [comparison](const Expression& call,
+                                               const SessionSettings& settings) -> Kernel {
+      const std::optional<TimeZone> zone = find_call_time_zone(call, settings);
+      if (!zone) return nullptr;
+      return [=](Arguments arguments) {
+        return compare_vectors(comparison, make_comparable(arguments[0], *zone),
+                               make_comparable(arguments[1], *zone));
+      };
+    };
+    for (const std::string_view left : kTypeNames) {
+      for (const std::string_view right : kTypeNames) {
+        if (left == right) continue;
+        registry.add_factory({fmt::format("{}_{}_{}", left, operator_name, right)},
+                             {kInteger, kInteger}, kExpensiveAndTotal, factory);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void register_datetime_kernels(KernelRegistry& registry) {
+  register_casts(registry);
+  register_arithmetic(registry);
+  register_comparisons(registry);
+}
+
+}  // namespace mpp

@@ -1,0 +1,241 @@
+#include <algorithm>
+
+#include "execution/expression/comparison.h"
+#include "execution/expression/kernel.h"
+#include "execution/expression/node.h"
+
+namespace mpp {
+namespace {
+
+class ColumnNode final : public ExpressionNode {
+ public:
+  explicit ColumnNode(size_t column_index) : column_index_(column_index) {}
+  Vector evaluate(const Batch& input) override { return input.columns[column_index_]; }
+
+ private:
+  size_t column_index_;
+};
+
+class ConstantNode final : public ExpressionNode {
+ public:
+  explicit ConstantNode(const Expression& constant)
+      : vector_(make_constant_vector(constant.type.id, constant.value, 1)) {}
+  Vector evaluate(const Batch& input) override {
+    vector_.row_count = input.row_count;
+    return vector_;
+  }
+
+ private:
+  Vector vector_;
+};
+
+class KernelNode final : public ExpressionNode {
+ public:
+  KernelNode(Kernel kernel, std::vector<NodePointer> children)
+      : kernel_(std::move(kernel)), children_(std::move(children)) {}
+
+  Vector evaluate(const Batch& input) override {
+    std::vector<Vector> arguments;
+    arguments.reserve(children_.size());
+    bool is_constant = true;
+    for (const NodePointer& child : children_) {
+      arguments.push_back(decode_dictionary(child->evaluate(input)));
+      is_constant &= arguments.back().layout == Layout::kConstant;
+    }
+    if (!is_constant) return kernel_(arguments);
+    for (Vector& argument : arguments) argument.row_count = 1;
+    Vector result = decode_dictionary(kernel_(arguments));
+    result.layout = Layout::kConstant;
+    result.row_count = input.row_count;
+    return result;
+  }
+
+ private:
+  Kernel kernel_;
+  std::vector<NodePointer> children_;
+};
+
+class IsNullNode final : public ExpressionNode {
+ public:
+  explicit IsNullNode(NodePointer child) : child_(std::move(child)) {}
+  Vector evaluate(const Batch& input) override {
+    const Mask nulls = get_null_mask(child_->evaluate(input));
+    if (!nulls) return make_constant_vector(TypeId::kBool, int64_t{0}, input.row_count);
+    return generate_vector<int64_t>(TypeId::kBool, input.row_count,
+                                    [is_null = nulls.get()](size_t row) { return is_null[row]; });
+  }
+
+ private:
+  NodePointer child_;
+};
+
+class HostCallNode final : public ExpressionNode {
+ public:
+  HostCallNode(const Expression& call, const CompilationScope& scope)
+      : call_(call), context_(scope.context), children_(compile_arguments(call, scope)) {}
+
+  Vector evaluate(const Batch& input) override {
+    if (context_.host_evaluator == nullptr) {
+      throw Error(sqlstate::kInternalError, "the evaluation context has no host evaluator");
+    }
+    Batch arguments{.row_count = input.row_count};
+    for (const NodePointer& child : children_) arguments.columns.push_back(child->evaluate(input));
+    return context_.host_evaluator->evaluate(call_, arguments, context_);
+  }
+
+ private:
+  Expression call_;
+  const EvaluationContext& context_;
+  std::vector<NodePointer> children_;
+};
+
+Vector negate_booleans(Arguments arguments) {
+  Vector result = generate_vector<int64_t>(
+      TypeId::kBool, arguments[0].row_count,
+      [values = arguments[0].get_values<int64_t>()](size_t row) { return values[row] == 0; });
+  result.nulls = arguments[0].nulls;
+  return result;
+}
+
+// GREATEST and LEAST ignore NULL arguments, and keep the first of equal ones.
+Vector select_extremum(Comparison is_better, Arguments arguments) {
+  Vector best = arguments[0];
+  for (const Vector& candidate : arguments.subspan(1)) {
+    Mask replaces = get_boolean_mask(compare_vectors(is_better, candidate, best), true);
+    if (const Mask nulls = get_null_mask(best)) {
+      for_each_row(best.row_count, [output = replaces.get(), is_null = nulls.get()](size_t row) {
+        output[row] |= is_null[row];
+      });
+    }
+    best = blend_vectors(replaces.get(), candidate, std::move(best));
+  }
+  return best;
+}
+
+Kernel make_kernel(const Expression& expression, const SessionSettings& settings) {
+  switch (expression.kind) {
+    case ExpressionKind::kCompare:
+      return [comparison = expression.comparison](Arguments arguments) {
+        return compare_vectors(comparison, arguments[0], arguments[1]);
+      };
+    case ExpressionKind::kNot:
+      return negate_booleans;
+    case ExpressionKind::kGreatest:
+      return std::bind_front(select_extremum, Comparison::kGreater);
+    case ExpressionKind::kLeast:
+      return std::bind_front(select_extremum, Comparison::kLess);
+    default:
+      break;
+  }
+  const KernelEntry* entry = KernelRegistry::find_entry(expression);
+  if (Kernel kernel = entry != nullptr ? entry->factory(expression, settings) : nullptr) {
+    return kernel;
+  }
+  throw_error(sqlstate::kInternalError, "function \"{}\" has no native kernel for its arguments",
+              expression.text);
+}
+
+class CompiledExpression final : public ExpressionEvaluator {
+ public:
+  CompiledExpression(TypeId type_id, NodePointer root)
+      : type_id_(type_id), root_(std::move(root)) {}
+
+  Vector evaluate(const Batch& input) override {
+    return input.row_count == 0 ? make_flat_vector(type_id_, 0) : root_->evaluate(input);
+  }
+
+  void select(const Batch& input, std::vector<uint32_t>& row_indexes) override {
+    collect_set_rows(get_boolean_mask(evaluate(input), true).get(), input.row_count, row_indexes);
+  }
+
+ private:
+  TypeId type_id_;
+  NodePointer root_;
+};
+
+}  // namespace
+
+size_t CompilationScope::get_column_index(ColumnId column_id) const {
+  const auto position = std::ranges::find(input_columns, column_id);
+  if (position == input_columns.end()) {
+    throw_error(sqlstate::kInternalError, "column {} is not an input of the expression", column_id);
+  }
+  return position - input_columns.begin();
+}
+
+ExpressionProperties analyze_expression(const Expression& expression) {
+  ExpressionProperties properties;
+  visit_expression(expression, [&](const Expression& node) {
+    if (node.kind == ExpressionKind::kColumn) properties.columns.push_back(node.column_id);
+    if (node.kind == ExpressionKind::kInList) {
+      properties.is_expensive |= node.arguments.size() > kMaxComparedListLength + 1;
+    }
+    if (node.kind == ExpressionKind::kFunction || node.kind == ExpressionKind::kHostCall) {
+      const bool is_host_call = node.kind == ExpressionKind::kHostCall;
+      const KernelEntry* entry = is_host_call ? nullptr : KernelRegistry::find_entry(node);
+      const KernelTraits traits = entry != nullptr ? entry->traits : kExpensive;
+      properties.can_raise_error |= traits.can_raise_error;
+      properties.is_expensive |= traits.is_expensive;
+      properties.has_host_call |= is_host_call;
+      properties.is_volatile |= node.is_volatile;
+    }
+  });
+  std::ranges::sort(properties.columns);
+  const auto duplicates = std::ranges::unique(properties.columns);
+  properties.columns.erase(duplicates.begin(), duplicates.end());
+  return properties;
+}
+
+std::vector<NodePointer> compile_arguments(const Expression& expression,
+                                           const CompilationScope& scope) {
+  std::vector<NodePointer> nodes;
+  nodes.reserve(expression.arguments.size());
+  for (const Expression& argument : expression.arguments) {
+    nodes.push_back(compile_expression(argument, scope));
+  }
+  return nodes;
+}
+
+NodePointer compile_expression(const Expression& expression, const CompilationScope& scope) {
+  if (!expression.arguments.empty() && !scope.is_memoized) {
+    const ExpressionProperties properties = analyze_expression(expression);
+    if (properties.columns.size() == 1 && !properties.is_volatile) {
+      return compile_memoized(expression, properties, scope);
+    }
+  }
+  switch (expression.kind) {
+    case ExpressionKind::kColumn:
+      return std::make_unique<ColumnNode>(scope.get_column_index(expression.column_id));
+    case ExpressionKind::kConstant:
+      return std::make_unique<ConstantNode>(expression);
+    case ExpressionKind::kAnd:
+    case ExpressionKind::kOr:
+      return compile_connective(expression, scope);
+    case ExpressionKind::kIsNull:
+      return std::make_unique<IsNullNode>(compile_expression(expression.arguments.at(0), scope));
+    case ExpressionKind::kInList:
+      return compile_in_list(expression, scope);
+    case ExpressionKind::kCase:
+      return compile_case(expression, scope);
+    case ExpressionKind::kCoalesce:
+      return compile_coalesce(expression, scope);
+    case ExpressionKind::kHostCall:
+      return std::make_unique<HostCallNode>(expression, scope);
+    default:
+      return std::make_unique<KernelNode>(make_kernel(expression, scope.context.settings),
+                                          compile_arguments(expression, scope));
+  }
+}
+
+bool can_raise_error(const Expression& expression) {
+  return analyze_expression(expression).can_raise_error;
+}
+
+std::unique_ptr<ExpressionEvaluator> ExpressionEvaluator::create(
+    const Expression& expression, std::span<const ColumnId> input_columns,
+    const EvaluationContext& context) {
+  return std::make_unique<CompiledExpression>(
+      expression.type.id, compile_expression(expression, {input_columns, context}));
+}
+
+}  // namespace mpp
