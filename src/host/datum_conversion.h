@@ -12,6 +12,11 @@ namespace mpp {
 // A domain maps to the TypeId and host_oid of its base type.
 Type get_engine_type(Oid type_oid, int32 type_modifier);
 
+// Returns a varlena datum with the given content.
+Datum make_varlena(std::string_view payload);
+
+// A kOpaque value is the content of a varlena without its header, or else the type's typlen bytes.
+//
 // Converts the datums of one type; caches its catalog properties.
 class DatumConverter {
  public:
@@ -25,6 +30,15 @@ class DatumConverter {
   [[nodiscard]] Datum to_datum(const Value& value) const;
 
  private:
+  template <typename Sink>
+  void convert_datum(Datum datum, Sink& sink) const;
+  template <typename Sink>
+  void convert_varlena(Datum datum, Sink& sink) const;
+  [[nodiscard]] Datum convert_integer(int64_t value) const;
+  [[nodiscard]] Datum convert_int128(Int128 value) const;
+  [[nodiscard]] Datum convert_double(double value) const;
+  [[nodiscard]] Datum convert_string(std::string_view value) const;
+
   Type type_;
   int16 type_length_ = 0;
   bool is_passed_by_value_ = false;

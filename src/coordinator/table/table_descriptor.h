@@ -7,6 +7,7 @@
 #include "host/server.h"
 #include "planner/optimizer.h"
 #include "storage/schema.h"
+#include "transaction/snapshot.h"
 
 extern "C" {
 #include "storage/itemptr.h"
@@ -20,7 +21,15 @@ struct TableDescriptor {
   TableSchema schema;
   Placement placement = Placement::kRoundRobin;
   std::vector<ColumnNumber> distribution_columns;
+  // The table that the user sees: the original, if this one is the target of its rewrite.
+  Oid relation_oid = InvalidOid;
+
+  // Returns the index of the column in schema.columns.
+  [[nodiscard]] size_t get_column_index(ColumnNumber column_number) const;
 };
+
+// The `mpp` access method.
+const TableAmRoutine* get_access_method();
 
 // Returns whether the relation uses the mpp access method. Does not throw.
 bool is_distributed_table(Relation relation);
@@ -28,8 +37,15 @@ bool is_distributed_table(Relation relation);
 // Cached until the relation's relcache entry is invalidated. Throws Error or HostError.
 std::shared_ptr<const TableDescriptor> describe_table(Relation relation);
 
-// Throws kSerializationFailure if the relation was truncated or rewritten after `snapshot`.
+// Returns the columns that are not dropped. Throws Error or HostError.
+std::vector<ColumnSchema> describe_columns(TupleDesc tuple_descriptor);
+
+// Throws kSerializationFailure if the relation was created, truncated or rewritten after
+// `snapshot`.
 void check_storage_is_visible(Relation relation, Snapshot snapshot);
+
+// Returns whether `snapshot` sees the transaction as finished, or it is the current transaction.
+bool is_finished_in_snapshot(Gxid gxid, Snapshot snapshot);
 
 // A row's ctid encodes its kRowLocatorColumn.
 ItemPointerData make_item_pointer(int64_t row_locator);

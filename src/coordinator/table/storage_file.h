@@ -1,0 +1,31 @@
+#pragma once
+
+// On the coordinator, the file of a distributed table has one page, which holds its storage id. The
+// host therefore makes the id follow every TRUNCATE, rewrite and rollback. All functions throw
+// Error or HostError.
+
+#include <vector>
+
+#include "host/server.h"
+#include "storage/schema.h"
+#include "transaction/snapshot.h"
+
+extern "C" {
+#include "utils/rel.h"
+}
+
+namespace mpp {
+
+// Returns an id that no other committed or node-visible storage has ever had.
+StorageId allocate_storage_id();
+Gxid get_creator_gxid(StorageId storage_id);
+
+void create_storage_file(const RelFileLocator& locator, char persistence, StorageId storage_id);
+// Not transactional. Precondition: the file was created in the current subtransaction.
+void overwrite_storage_file(Relation relation, StorageId storage_id);
+StorageId read_storage_id(Relation relation);
+
+// Reads the files of a database to which this session need not be connected.
+std::vector<StorageId> list_database_storages(Oid database_oid);
+
+}  // namespace mpp
