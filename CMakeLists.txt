@@ -65,7 +65,7 @@ function(add_layer name type)
 endfunction()
 
 # Layers without PostgreSQL headers.
-add_layer(common STATIC fmt::fmt hwy::hwy PkgConfig::CODECS Threads::Threads FastFloat::fast_float
+add_layer(common STATIC fmt::fmt hwy::hwy hwy::hwy_contrib PkgConfig::CODECS Threads::Threads FastFloat::fast_float
           absl::flat_hash_map absl::flat_hash_set absl::btree absl::inlined_vector absl::strings
           absl::cleanup absl::function_ref absl::any_invocable absl::time)
 target_include_directories(mpp_common PUBLIC src)

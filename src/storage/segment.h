@@ -11,6 +11,8 @@
 
 namespace mpp {
 
+class EncodedColumn;
+
 inline constexpr uint32_t kMaxSegmentRowCount = 1 << 20;
 
 // Returns the bytes of a segment that holds `rows` in their given order; rows.columns[i] is stored
@@ -31,16 +33,19 @@ class Segment {
   virtual ~Segment() = default;
 
   [[nodiscard]] virtual uint32_t get_row_count() const = 0;
-  // The stored columns, including hidden ones.
+  // The stored columns, including hidden ones. Only their numbers and TypeIds are set.
   [[nodiscard]] virtual std::vector<ColumnSchema> get_columns() const = 0;
+  // Returns null if the segment lacks the column, whose rows are then its missing_value.
+  [[nodiscard]] virtual const EncodedColumn* find_column(const ColumnSchema& column) const = 0;
+
   // Precondition: `positions` is ascending. The result may keep the segment's bytes alive.
-  [[nodiscard]] virtual Vector read_rows(const ColumnSchema& column,
-                                         std::span<const uint32_t> positions) const = 0;
-  [[nodiscard]] virtual Vector read_column(const ColumnSchema& column) const = 0;
+  [[nodiscard]] Vector read_rows(const ColumnSchema& column,
+                                 std::span<const uint32_t> positions) const;
+  [[nodiscard]] Vector read_column(const ColumnSchema& column) const;
   // Returns the ascending positions at which `column` equals a non-NULL row of `keys`. Returns at
   // once if the bounds of the column exclude keys.range.
-  [[nodiscard]] virtual std::vector<uint32_t> find_rows(const ColumnSchema& column,
-                                                        const Vector& keys) const = 0;
+  [[nodiscard]] std::vector<uint32_t> find_rows(const ColumnSchema& column,
+                                                const Vector& keys) const;
 };
 
 }  // namespace mpp

@@ -1,0 +1,204 @@
+#include <absl/container/flat_hash_map.h>
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "common/decimal.h"
+#include "storage/encoding/column_format.h"
+#include "storage/encoding/integer_stream.h"
+#include "storage/encoding/order_key.h"
+#include "storage/encoding/value_streams.h"
+
+namespace mpp {
+namespace {
+
+constexpr uint32_t kMaxDictionaryEntryCount = 1 << 16;
+// Fewer rows are cheaper to read than to prune, or to decode through a dictionary.
+constexpr uint32_t kMinSummarizedRowCount = 16;
+// Fewer rows are searched without an index.
+constexpr uint32_t kMinIndexedRowCount = 512;
+constexpr double kMaxExaminedRowCount = 16384;
+
+struct Dictionary {
+  Vector entries;
+  // Has the NULLs of the column.
+  Vector codes;
+};
+
+template <typename T>
+std::optional<Dictionary> try_build_dictionary(const Vector& flat) {
+  const size_t max_entry_count = std::min(kMaxDictionaryEntryCount, flat.row_count / 2);
+  Vector codes = make_flat_vector(TypeId::kInt64, flat.row_count);
+  codes.nulls = flat.nulls;
+  absl::flat_hash_map<T, uint32_t> codes_by_value;
+  std::vector<uint32_t> entry_rows;
+  for (uint32_t row = 0; row < flat.row_count; ++row) {
+    if (flat.nulls && flat.nulls[row] != 0) continue;
+    const auto [entry, is_new] =
+        codes_by_value.try_emplace(flat.get_values<T>()[row], entry_rows.size());
+    codes.get_values<int64_t>()[row] = entry->second;
+    if (!is_new) continue;
+    if (entry_rows.size() == max_entry_count) return std::nullopt;
+    entry_rows.push_back(row);
+  }
+  if (entry_rows.empty()) return std::nullopt;
+  Vector entries = select_rows(flat, entry_rows);
+  entries.nulls = nullptr;
+  return Dictionary{std::move(entries), std::move(codes)};
+}
+
+// Integers stay plain unless their first row group is too wide for the 32-bit kernels.
+bool has_wide_integers(const Vector& flat) {
+  if (flat.range && get_span(*flat.range) <= UINT32_MAX) return false;
+  std::vector<int64_t> buffer;
+  const auto values =
+      get_non_null_values(flat, 0, std::min(flat.row_count, kRowGroupRowCount), buffer);
+  std::string bytes;
+  if (!values.empty()) encode_integers(values, bytes);
+  return bytes.size() * 8 > values.size() * kMaxNarrowBitWidth;
+}
+
+std::optional<Dictionary> choose_dictionary(const Vector& flat) {
+  if (flat.row_count < kMinSummarizedRowCount || flat.type_id == TypeId::kNumeric) {
+    return std::nullopt;
+  }
+  switch (flat.physical_type) {
+    case PhysicalType::kString:
+      return try_build_dictionary<std::string_view>(flat);
+    case PhysicalType::kInt128:
+      return try_build_dictionary<Int128>(flat);
+    case PhysicalType::kInt64:
+      return has_wide_integers(flat) ? try_build_dictionary<int64_t>(flat) : std::nullopt;
+    default:
+      return std::nullopt;
+  }
+}
+
+// Estimates the rows that a lookup examines, from the bounds of each block of 64 rows.
+bool needs_index(const Vector& flat) {
+  if (flat.row_count < kMinIndexedRowCount) return false;
+  if (flat.physical_type != PhysicalType::kInt64 || flat.type_id == TypeId::kNumeric) return true;
+  std::vector<int64_t> buffer;
+  IntegerRange bounds{INT64_MAX, INT64_MIN};
+  double weighted_span = 0;
+  for (uint32_t row = 0; row < flat.row_count; row += 64) {
+    const auto values = get_non_null_values(flat, row, std::min(row + 64, flat.row_count), buffer);
+    if (values.empty()) continue;
+    const IntegerRange block_bounds = compute_bounds(values);
+    weighted_span += static_cast<double>(get_span(block_bounds)) * 64;
+    bounds = unite_ranges(bounds, block_bounds);
+  }
+  return weighted_span > kMaxExaminedRowCount * static_cast<double>(get_span(bounds));
+}
+
+Vector build_index(const Vector& flat) {
+  std::vector<int64_t> entries = KeyIndexLayout(flat.row_count).get_first_entries(flat);
+  for (uint32_t position = 0; position < flat.row_count; ++position) entries[position] |= position;
+  hwy::VQSort(entries.data(), entries.size(), hwy::SortAscending());
+  Vector index = make_flat_vector(TypeId::kInt64, flat.row_count);
+  std::ranges::copy(entries, index.get_values<int64_t>());
+  return index;
+}
+
+Vector narrow_numeric(Vector flat) {
+  if (flat.type_id != TypeId::kNumeric || flat.physical_type != PhysicalType::kInt128) return flat;
+  return convert_numeric(flat, PhysicalType::kInt64, flat.scale).value_or(flat);
+}
+
+void write_validity(const uint8_t* nulls, uint32_t row_count, std::string& output) {
+  uint64_t words[kRowGroupWordCount];
+  pack_flags(nulls, row_count, words);
+  for (uint32_t word = 0; word < get_word_count(row_count); ++word) words[word] = ~words[word];
+  if (row_count % 64 != 0) words[row_count / 64] &= (uint64_t{1} << row_count % 64) - 1;
+  output.append(reinterpret_cast<const char*>(words), get_packed_byte_count(row_count, 1));
+}
+
+void write_display_scales(const Vector& flat, uint32_t begin_row, uint32_t end_row,
+                          std::string& output) {
+  int64_t scales[kRowGroupRowCount];
+  std::copy(&flat.display_scales[begin_row], &flat.display_scales[end_row], scales);
+  for (uint32_t row = begin_row; flat.nulls && row < end_row; ++row) {
+    if (flat.nulls[row] != 0) scales[row - begin_row] = flat.scale;
+  }
+  encode_integers_with_bounds({scales, end_row - begin_row}, output);
+}
+
+class ColumnWriter {
+ public:
+  explicit ColumnWriter(bool has_checksums) : has_checksums_(has_checksums) {}
+
+  void write_column(const Vector& flat, const Dictionary* dictionary, const Vector* index,
+                    std::string& output) {
+    const Vector& stored = dictionary != nullptr ? dictionary->codes : flat;
+    has_bounds_ = stored.physical_type == PhysicalType::kInt64 ||
+                  (has_order_keys(flat.type_id, flat.physical_type) &&
+                   flat.row_count >= kMinSummarizedRowCount);
+    directory_.push_back(static_cast<char>(
+        static_cast<uint8_t>(flat.physical_type) | (has_bounds_ ? kHasBoundsFlag : 0) |
+        (flat.display_scales ? kHasDisplayScalesFlag : 0) |
+        (dictionary != nullptr ? kHasDictionaryFlag : 0) | (index != nullptr ? kHasIndexFlag : 0)));
+    if (flat.type_id == TypeId::kNumeric) directory_.push_back(static_cast<char>(flat.scale));
+    if (dictionary != nullptr) {
+      write_varint(dictionary->entries.row_count, directory_);
+      write_nested_column(dictionary->entries);
+    }
+    if (index != nullptr) write_nested_column(*index);
+    visit_physical_type(stored.physical_type, [&]<typename T>() {
+      std::vector<T> buffer;
+      for (uint32_t row = 0; row < stored.row_count; row += kRowGroupRowCount) {
+        write_chunk(stored, row, std::min(row + kRowGroupRowCount, stored.row_count), buffer);
+      }
+    });
+    write_varint(directory_.size(), output);
+    if (has_checksums_) write_uint32(compute_checksum(directory_), output);
+    output += directory_;
+    output += data_;
+  }
+
+ private:
+  void write_nested_column(const Vector& flat) {
+    const size_t begin_offset = data_.size();
+    ColumnWriter(has_checksums_).write_column(flat, nullptr, nullptr, data_);
+    write_varint(data_.size() - begin_offset, directory_);
+  }
+
+  template <typename T>
+  void write_chunk(const Vector& flat, uint32_t begin_row, uint32_t end_row,
+                   std::vector<T>& buffer) {
+    const std::span<const T> values = get_non_null_values(flat, begin_row, end_row, buffer);
+    const uint32_t row_count = end_row - begin_row;
+    write_varint(row_count - values.size(), directory_);
+    if (values.empty()) return;
+    const size_t begin_offset = data_.size();
+    if (values.size() < row_count) write_validity(&flat.nulls[begin_row], row_count, data_);
+    if (flat.display_scales) write_display_scales(flat, begin_row, end_row, data_);
+    if constexpr (std::is_same_v<T, int64_t>) {
+      write_range(encode_integers(values, data_), directory_);
+    } else {
+      encode_values(values, data_);
+      if (has_bounds_) write_range(compute_order_key_bounds(flat.type_id, values), directory_);
+    }
+    const std::string_view bytes = std::string_view(data_).substr(begin_offset);
+    write_varint(bytes.size(), directory_);
+    if (has_checksums_) write_uint32(compute_checksum(bytes), directory_);
+  }
+
+  const bool has_checksums_;
+  bool has_bounds_ = false;
+  std::string directory_;
+  std::string data_;
+};
+
+}  // namespace
+
+void encode_column(const Vector& column, ColumnOptions options, std::string& output) {
+  const Vector flat = narrow_numeric(flatten_vector(column));
+  const std::optional<Dictionary> dictionary = choose_dictionary(flat);
+  std::optional<Vector> index;
+  if (options.is_lookup_column && needs_index(flat)) index = build_index(flat);
+  ColumnWriter(options.has_checksums)
+      .write_column(flat, dictionary ? &*dictionary : nullptr, index ? &*index : nullptr, output);
+}
+
+}  // namespace mpp

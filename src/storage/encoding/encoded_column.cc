@@ -1,0 +1,298 @@
+#include "storage/encoding/encoded_column.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "common/decimal.h"
+#include "storage/encoding/column_format.h"
+#include "storage/encoding/integer_stream.h"
+#include "storage/encoding/order_key.h"
+#include "storage/encoding/value_streams.h"
+
+namespace mpp {
+namespace {
+
+// Moves the `value_count` leading values to the positions of the non-NULL rows.
+template <typename T>
+void spread_values(T* values, uint32_t value_count, std::span<const uint8_t> nulls, T null_value) {
+  size_t row = nulls.size();
+  for (uint32_t remaining_count = value_count; remaining_count > 0;) {
+    const uint8_t is_null = nulls[--row];
+    const T choices[] = {values[remaining_count - 1], null_value};
+    values[row] = choices[is_null];
+    remaining_count -= is_null ^ 1;
+  }
+  std::fill_n(values, row, null_value);
+}
+
+// A nested column has neither a dictionary nor an index, which bounds the recursion.
+std::string_view read_nested_column(CompactReader& directory, CompactReader& data,
+                                    bool has_checksums) {
+  const std::string_view bytes = data.read_bytes(directory.read_varint());
+  CompactReader nested(bytes, data.get_source_name());
+  nested.read_varint();
+  if (has_checksums) nested.read_uint32();
+  nested.require((nested.read_byte() & (kHasDictionaryFlag | kHasIndexFlag)) == 0,
+                 "a nested column has nested columns");
+  return bytes;
+}
+
+}  // namespace
+
+// Verifies a chunk and reads the parts that precede its values.
+class EncodedColumn::ChunkReader {
+ public:
+  ChunkReader(const EncodedColumn& column, uint32_t group_index, const RowSelection& selection)
+      : ChunkReader(column, column.chunks_[group_index], group_index, selection) {}
+
+  // Of the selected non-NULL rows.
+  [[nodiscard]] const RowSelection& get_values(const RowSelection& selection) const {
+    return summary.null_count > 0 ? values : selection;
+  }
+
+  const Summary& summary;
+  CompactReader reader;
+  std::optional<IntegerStream> display_scales;
+  // These two are set only if the chunk has NULLs.
+  uint64_t validity[kRowGroupWordCount];
+  RowSelection values;
+
+ private:
+  ChunkReader(const EncodedColumn& column, const Chunk& chunk, uint32_t group_index,
+              const RowSelection& selection)
+      : summary(chunk.summary), reader(chunk.bytes, column.source_->get_name()) {
+    if (!chunk.is_verified.load(std::memory_order_relaxed)) {
+      if (compute_checksum(chunk.bytes) != chunk.checksum) {
+        throw_corruption(reader.get_source_name(),
+                         fmt::format("checksum mismatch in row group {} at offset {}", group_index,
+                                     chunk.bytes.data() - column.source_->get_bytes().data()));
+      }
+      chunk.is_verified.store(true, std::memory_order_relaxed);
+    }
+    const uint32_t row_count = summary.value_count + summary.null_count;
+    if (summary.null_count > 0) {
+      read_validity(row_count);
+      values.select_values(selection, validity);
+    }
+    if (column.has_display_scales_ && summary.value_count > 0) {
+      const IntegerRange bounds = display_scales.emplace(reader, row_count).get_bounds();
+      reader.require(bounds.min >= 0 && bounds.max <= column.scale_,
+                     "a display scale exceeds the scale");
+    }
+  }
+
+  void read_validity(uint32_t row_count) {
+    const uint32_t word_count = get_word_count(row_count);
+    if (summary.value_count == 0) {
+      std::fill_n(validity, word_count, 0);
+      return;
+    }
+    const std::string_view bytes = reader.read_bytes(get_packed_byte_count(row_count, 1));
+    validity[word_count - 1] = 0;
+    std::memcpy(validity, bytes.data(), bytes.size());
+    reader.require(count_set_bits(validity, word_count) == summary.value_count,
+                   "a validity bitmap contradicts the NULL count");
+  }
+};
+
+EncodedColumn::EncodedColumn(std::shared_ptr<const SegmentBytes> source, std::string_view bytes,
+                             TypeId type_id, uint32_t row_count, bool has_checksums)
+    : source_(std::move(source)), bytes_(bytes), type_id_(type_id), row_count_(row_count) {
+  CompactReader data(bytes, source_->get_name());
+  const uint64_t directory_byte_count = data.read_varint();
+  const uint32_t checksum = has_checksums ? data.read_uint32() : 0;
+  CompactReader directory(data.read_bytes(directory_byte_count), source_->get_name());
+  data.require(!has_checksums || compute_checksum(directory.get_remaining_bytes()) == checksum,
+               "checksum mismatch in the directory of a column");
+
+  const uint8_t flags = directory.read_byte();
+  physical_type_ = static_cast<PhysicalType>(flags & kPhysicalTypeMask);
+  has_display_scales_ = (flags & kHasDisplayScalesFlag) != 0;
+  if (type_id == TypeId::kNumeric) scale_ = directory.read_count(kMaxDecimalDigits);
+  data.require(type_id == TypeId::kNumeric
+                   ? physical_type_ != PhysicalType::kDouble && (flags & kHasDictionaryFlag) == 0
+                   : physical_type_ == mpp::get_physical_type(type_id) && !has_display_scales_,
+               "the flags of a column contradict its type");
+  if ((flags & kHasDictionaryFlag) != 0) {
+    const uint32_t entry_count = directory.read_count(row_count);
+    data.require(entry_count > 0, "a dictionary is empty");
+    dictionary_column_ =
+        std::make_unique<EncodedColumn>(source_, read_nested_column(directory, data, has_checksums),
+                                        type_id, entry_count, has_checksums);
+  }
+  if ((flags & kHasIndexFlag) != 0) {
+    index_column_ =
+        std::make_unique<EncodedColumn>(source_, read_nested_column(directory, data, has_checksums),
+                                        TypeId::kInt64, row_count, has_checksums);
+  }
+  read_chunk_entries(directory, data, (flags & kHasBoundsFlag) != 0, has_checksums);
+  data.require(!has_dictionary() || (summary_.bounds.min >= 0 &&
+                                     summary_.bounds.max < dictionary_column_->row_count_),
+               "a dictionary code is out of range");
+}
+
+void EncodedColumn::read_chunk_entries(CompactReader& directory, CompactReader& data,
+                                       bool has_bounds, bool has_checksums) {
+  chunks_ = std::make_unique<Chunk[]>(get_row_group_count(row_count_));
+  for (uint32_t group_index = 0; group_index < get_row_group_count(row_count_); ++group_index) {
+    Chunk& chunk = chunks_[group_index];
+    Summary& summary = chunk.summary;
+    summary.null_count = directory.read_count(get_group_row_count(group_index));
+    summary.value_count = get_group_row_count(group_index) - summary.null_count;
+    summary_.null_count += summary.null_count;
+    chunk.is_verified.store(!has_checksums || summary.value_count == 0, std::memory_order_relaxed);
+    if (summary.value_count == 0) {
+      chunk.bytes = data.read_bytes(0);
+      continue;
+    }
+    summary.bounds = has_bounds ? directory.read_range() : kFullRange;
+    chunk.bytes = data.read_bytes(directory.read_varint());
+    if (has_checksums) chunk.checksum = directory.read_uint32();
+    summary_.bounds =
+        summary_.value_count > 0 ? unite_ranges(summary_.bounds, summary.bounds) : summary.bounds;
+    summary_.value_count += summary.value_count;
+  }
+}
+
+const std::shared_ptr<const Vector>& EncodedColumn::get_dictionary() const {
+  return dictionary_.get_or_create([this] {
+    const Vector entries = dictionary_column_->read_all_rows();
+    ColumnCollector collector(type_id_, entries.row_count + 1);
+    collector.append_vector(entries);
+    if (summary_.null_count > 0) {
+      collector.append_vector(slice_rows(entries, 0, 1));
+      *collector.get_nulls() = 1;
+    }
+    return std::make_unique<std::shared_ptr<const Vector>>(
+        std::make_shared<Vector>(collector.finish()));
+  });
+}
+
+Match EncodedColumn::Summary::match(const IntegerPredicate& predicate, bool accepts_null) const {
+  const Match null_match = accepts_null ? Match::kAll : Match::kNone;
+  if (value_count == 0) return null_match;
+  const Match value_match = predicate.match_range(bounds);
+  return null_count == 0 || value_match == null_match ? value_match : Match::kSome;
+}
+
+Match EncodedColumn::match_column(const IntegerPredicate& predicate, bool accepts_null) const {
+  return summary_.match(predicate, accepts_null);
+}
+
+Match EncodedColumn::match_group(uint32_t group_index, const IntegerPredicate& predicate,
+                                 bool accepts_null) const {
+  return chunks_[group_index].summary.match(predicate, accepts_null);
+}
+
+void EncodedColumn::filter_group(uint32_t group_index, const IntegerPredicate& predicate,
+                                 bool accepts_null, RowSelection& selection) const {
+  ChunkReader chunk(*this, group_index, selection);
+  const bool has_nulls = chunk.summary.null_count > 0;
+  RowSelection& values = has_nulls ? chunk.values : selection;
+  if (!values.is_empty()) {
+    IntegerStream(chunk.reader, chunk.summary.value_count, chunk.summary.bounds)
+        .filter(predicate, values);
+  }
+  if (has_nulls) selection.retain_values(values, chunk.validity, accepts_null);
+}
+
+void EncodedColumn::read_codes(ChunkReader& chunk, const RowSelection& selection,
+                               ColumnCollector& collector) const {
+  const RowSelection& values = chunk.get_values(selection);
+  const uint32_t row_count = selection.get_row_count();
+  uint32_t codes[kRowGroupRowCount + kOutputPaddingCount];
+  if (!values.is_empty()) {
+    IntegerStream(chunk.reader, chunk.summary.value_count, chunk.summary.bounds)
+        .decode_narrow(values, codes);
+  }
+  if (values.get_row_count() < row_count) {
+    uint8_t nulls[kRowGroupRowCount + 64];
+    selection.get_nulls(chunk.validity, nulls);
+    spread_values(codes, values.get_row_count(), {nulls, row_count},
+                  dictionary_column_->row_count_);
+  }
+  collector.append_codes(get_dictionary(), {codes, row_count});
+}
+
+template <typename T>
+void EncodedColumn::read_values(ChunkReader& chunk, const RowSelection& selection,
+                                ColumnCollector& collector) const {
+  const RowSelection& values = chunk.get_values(selection);
+  const uint32_t row_count = selection.get_row_count();
+  const uint32_t value_count = chunk.summary.value_count;
+  auto* output = static_cast<T*>(collector.append_rows(physical_type_, scale_, row_count));
+  T null_value{};
+  if constexpr (std::is_same_v<T, int64_t>) {
+    null_value = value_count > 0 ? chunk.summary.bounds.min : summary_.bounds.min;
+    collector.add_range(value_count > 0 ? chunk.summary.bounds
+                                        : IntegerRange{null_value, null_value});
+    if (!values.is_empty()) {
+      IntegerStream(chunk.reader, value_count, chunk.summary.bounds).decode(values, output);
+    }
+  } else if constexpr (std::is_same_v<T, std::string_view>) {
+    null_value = type_id_ == TypeId::kNumeric ? "0" : "";
+    StringArena& arena = collector.retain_strings(source_);
+    if (!values.is_empty()) decode_values(chunk.reader, value_count, values, output, arena);
+  } else if (!values.is_empty()) {
+    decode_values(chunk.reader, value_count, values, output);
+  }
+  if (values.get_row_count() < row_count) {
+    // get_nulls() of the selection writes past its rows, which must stay 0 in the collector.
+    uint8_t nulls[kRowGroupRowCount + 64];
+    selection.get_nulls(chunk.validity, nulls);
+    spread_values(output, values.get_row_count(), {nulls, row_count}, null_value);
+    std::copy_n(nulls, row_count, collector.get_nulls());
+  }
+  if (chunk.display_scales) {
+    uint32_t scales[kRowGroupRowCount + kOutputPaddingCount];
+    chunk.display_scales->decode_narrow(selection, scales);
+    std::copy_n(scales, row_count, collector.get_display_scales());
+  }
+}
+
+void EncodedColumn::read_group(uint32_t group_index, const RowSelection& selection,
+                               ColumnCollector& collector) const {
+  ChunkReader chunk(*this, group_index, selection);
+  if (has_dictionary()) return read_codes(chunk, selection, collector);
+  visit_physical_type(physical_type_,
+                      [&]<typename T>() { read_values<T>(chunk, selection, collector); });
+}
+
+Vector EncodedColumn::read_rows(std::span<const uint32_t> positions) const {
+  if (!positions.empty() && positions.back() >= row_count_) {
+    throw_corruption(source_->get_name(), fmt::format("position {} exceeds its row count {}",
+                                                      positions.back(), row_count_));
+  }
+  ColumnCollector collector(type_id_, positions.size());
+  RowSelection selection;
+  while (!positions.empty()) {
+    const uint32_t group_index = positions.front() / kRowGroupRowCount;
+    // A selection cannot hold a position twice, so a repetition starts the next one.
+    size_t count = 1;
+    while (count < positions.size() && positions[count] > positions[count - 1] &&
+           positions[count] / kRowGroupRowCount == group_index) {
+      ++count;
+    }
+    selection.select_positions(positions.first(count));
+    read_group(group_index, selection, collector);
+    positions = positions.subspan(count);
+  }
+  return collector.finish();
+}
+
+Vector EncodedColumn::read_all_rows() const {
+  ColumnCollector collector(type_id_, row_count_);
+  RowSelection selection;
+  for (uint32_t group_index = 0; group_index < get_row_group_count(row_count_); ++group_index) {
+    selection.select_all(get_group_row_count(group_index));
+    read_group(group_index, selection, collector);
+  }
+  return collector.finish();
+}
+
+void EncodedColumn::prefetch_groups(uint32_t begin_group, uint32_t end_group) const {
+  const std::string_view last_bytes = chunks_[end_group - 1].bytes;
+  source_->prefetch({chunks_[begin_group].bytes.data(), last_bytes.data() + last_bytes.size()});
+}
+
+}  // namespace mpp

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/vector.h"
+#include "storage/encoding/column_collector.h"
+#include "storage/encoding/compact_bytes.h"
+#include "storage/encoding/integer_predicate.h"
+#include "storage/encoding/lazy_pointer.h"
+#include "storage/encoding/row_selection.h"
+#include "storage/encoding/segment_bytes.h"
+
+namespace mpp {
+
+// One column of a segment, with one chunk per row group. Thread-safe. The constructor verifies the
+// directory; each chunk is verified when it is first read.
+//
+// The stored keys of a column are its dictionary codes if it has a dictionary, else its integers if
+// it is kInt64, else the order keys of its values.
+class EncodedColumn {
+ public:
+  EncodedColumn(std::shared_ptr<const SegmentBytes> source, std::string_view bytes, TypeId type_id,
+                uint32_t row_count, bool has_checksums);
+
+  [[nodiscard]] TypeId get_type_id() const { return type_id_; }
+  [[nodiscard]] PhysicalType get_physical_type() const { return physical_type_; }
+  [[nodiscard]] uint8_t get_scale() const { return scale_; }
+  [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
+  [[nodiscard]] uint32_t get_group_row_count(uint32_t group_index) const {
+    return std::min(kRowGroupRowCount, row_count_ - group_index * kRowGroupRowCount);
+  }
+  [[nodiscard]] size_t get_byte_count() const { return bytes_.size(); }
+  // Of the stored keys.
+  [[nodiscard]] IntegerRange get_bounds() const { return summary_.bounds; }
+  [[nodiscard]] bool has_dictionary() const { return dictionary_column_ != nullptr; }
+  // Ends with a NULL entry if the column has NULLs. Precondition: has_dictionary().
+  [[nodiscard]] const std::shared_ptr<const Vector>& get_dictionary() const;
+  // Returns null if the column has no key index; see KeyIndexLayout.
+  [[nodiscard]] const EncodedColumn* get_index() const { return index_column_.get(); }
+
+  // Compare the bounds of the stored keys, in the column or in a row group, with `predicate`.
+  [[nodiscard]] Match match_column(const IntegerPredicate& predicate, bool accepts_null) const;
+  [[nodiscard]] Match match_group(uint32_t group_index, const IntegerPredicate& predicate,
+                                  bool accepts_null) const;
+  // Precondition: the stored keys are codes or integers.
+  void filter_group(uint32_t group_index, const IntegerPredicate& predicate, bool accepts_null,
+                    RowSelection& selection) const;
+  // Precondition: `selection` is not empty.
+  void read_group(uint32_t group_index, const RowSelection& selection,
+                  ColumnCollector& collector) const;
+
+  // Precondition: `positions` is ascending.
+  [[nodiscard]] Vector read_rows(std::span<const uint32_t> positions) const;
+  [[nodiscard]] Vector read_all_rows() const;
+  // Starts reading the chunks of row groups [begin_group, end_group) from disk.
+  void prefetch_groups(uint32_t begin_group, uint32_t end_group) const;
+
+ private:
+  struct Summary {
+    IntegerRange bounds;
+    uint32_t value_count = 0;
+    uint32_t null_count = 0;
+
+    [[nodiscard]] Match match(const IntegerPredicate& predicate, bool accepts_null) const;
+  };
+  struct Chunk {
+    Summary summary;
+    std::string_view bytes;
+    uint32_t checksum = 0;
+    mutable std::atomic<bool> is_verified = false;
+  };
+  class ChunkReader;
+
+  void read_chunk_entries(CompactReader& directory, CompactReader& data, bool has_bounds,
+                          bool has_checksums);
+  void read_codes(ChunkReader& chunk, const RowSelection& selection,
+                  ColumnCollector& collector) const;
+  template <typename T>
+  void read_values(ChunkReader& chunk, const RowSelection& selection,
+                   ColumnCollector& collector) const;
+
+  std::shared_ptr<const SegmentBytes> source_;
+  std::string_view bytes_;
+  TypeId type_id_;
+  PhysicalType physical_type_ = PhysicalType::kInt64;
+  uint8_t scale_ = 0;
+  bool has_display_scales_ = false;
+  uint32_t row_count_;
+  Summary summary_;
+  std::unique_ptr<Chunk[]> chunks_;
+  std::unique_ptr<EncodedColumn> dictionary_column_;
+  std::unique_ptr<EncodedColumn> index_column_;
+  LazyPointer<std::shared_ptr<const Vector>> dictionary_;
+};
+
+}  // namespace mpp

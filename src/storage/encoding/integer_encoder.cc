@@ -1,0 +1,160 @@
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+#include "common/simd.h"
+#include "storage/encoding/integer_stream.h"
+
+namespace mpp {
+namespace {
+
+using Encoding = IntegerStream::Encoding;
+
+// Keeps the slope arithmetic of a block within 64 bits.
+constexpr uint32_t kMaxLinearBitWidth = 54;
+
+// Writes (value - base) / divisor by multiplying with the modular inverse, and returns the largest
+// result. A value that is not divisible gives a result above UINT64_MAX / divisor.
+MPP_VECTORIZED uint64_t divide_exactly(std::span<const int64_t> values, int64_t base,
+                                       uint64_t divisor, uint64_t* __restrict codes) {
+  const int shift = std::countr_zero(divisor);
+  const uint64_t odd_factor = divisor >> shift;
+  uint64_t inverse = odd_factor;
+  for (int iteration = 0; iteration < 5; ++iteration) inverse *= 2 - odd_factor * inverse;
+  uint64_t max_code = 0;
+  for (size_t index = 0; index < values.size(); ++index) {
+    const uint64_t product = get_span({base, values[index]}) * inverse;
+    const uint64_t code = product >> shift | product << (-shift & 63);
+    codes[index] = code;
+    max_code = code > max_code ? code : max_code;
+  }
+  return max_code;
+}
+
+// Writes (value - bounds.min) / divisor, and returns that greatest common divisor.
+uint64_t compute_codes(std::span<const int64_t> values, IntegerRange bounds, uint64_t* codes) {
+  uint64_t divisor = get_span(bounds);
+  for (size_t index = 0; index < values.size() && divisor > 1; index += 1 + index / 2) {
+    divisor = std::gcd(divisor, get_span({bounds.min, values[index]}));
+  }
+  while (divide_exactly(values, bounds.min, divisor, codes) > get_span(bounds) / divisor) {
+    const uint64_t max_code = get_span(bounds) / divisor;
+    const uint64_t* indivisible =
+        std::find_if(codes, codes + values.size(), [&](uint64_t code) { return code > max_code; });
+    divisor = std::gcd(divisor, get_span({bounds.min, values[indivisible - codes]}));
+  }
+  return divisor;
+}
+
+bool is_sequence(std::span<const uint64_t> codes) {
+  for (size_t index = 0; index < codes.size(); ++index) {
+    if (codes[index] != index) return false;
+  }
+  return true;
+}
+
+// Returns the narrower of two fits: the line through the end points, and the horizontal line.
+MPP_VECTORIZED LinearBlock fit_block(std::span<const uint64_t> codes) {
+  const auto fit_slope = [&](int64_t slope) {
+    int64_t min = INT64_MAX;
+    int64_t max = INT64_MIN;
+    for (int64_t index = 0; index < static_cast<int64_t>(codes.size()); ++index) {
+      const int64_t distance = static_cast<int64_t>(codes[index]) - (slope * index >> 6);
+      min = distance < min ? distance : min;
+      max = distance > max ? distance : max;
+    }
+    return LinearBlock{static_cast<uint64_t>(min),
+                       static_cast<uint64_t>(slope),
+                       {nullptr, static_cast<uint32_t>(std::bit_width(get_span({min, max})))}};
+  };
+  const LinearBlock horizontal = fit_slope(0);
+  if (horizontal.residuals.bit_width == 0) return horizontal;
+  const LinearBlock sloped = fit_slope(static_cast<int64_t>(codes.back() - codes.front()) * 64 /
+                                       static_cast<int64_t>(codes.size() - 1));
+  return sloped.residuals.bit_width < horizontal.residuals.bit_width ? sloped : horizontal;
+}
+
+std::span<const uint64_t> get_block_codes(std::span<const uint64_t> codes, size_t block_index) {
+  return codes.subspan(block_index * 64, std::min<size_t>(64, codes.size() - block_index * 64));
+}
+
+void write_block_field(std::span<int64_t> values, std::string& output) {
+  const IntegerRange bounds = compute_bounds(values);
+  const std::span offsets(reinterpret_cast<uint64_t*>(values.data()), values.size());
+  for (uint64_t& offset : offsets) offset -= bounds.min;
+  write_range(bounds, output);
+  pack_codes(offsets, get_bit_width(get_span(bounds)), output);
+}
+
+// Decodes more slowly than plain bit packing, so it is used only if it saves 30%.
+bool try_encode_piecewise_linear(std::span<const uint64_t> codes, uint32_t bit_width,
+                                 std::string& output) {
+  const uint32_t block_count = get_word_count(codes.size());
+  if (block_count < 2 || bit_width > kMaxLinearBitWidth) return false;
+  const auto is_worthwhile = [&](uint64_t bit_count, uint64_t code_count) {
+    return bit_count * 10 <= code_count * bit_width * 7;
+  };
+  uint32_t min_sample_width = 64;
+  for (uint32_t sample = 0; sample < 4; ++sample) {
+    const LinearBlock block = fit_block(get_block_codes(codes, (block_count - 1) * sample / 4));
+    min_sample_width = std::min(min_sample_width, block.residuals.bit_width);
+  }
+  if (!is_worthwhile(min_sample_width, 1)) return false;
+
+  int64_t intercepts[kRowGroupWordCount];
+  int64_t slopes[kRowGroupWordCount];
+  int64_t residual_offsets[kRowGroupWordCount + 1] = {0};
+  const size_t begin_offset = output.size();
+  std::string residual_bytes;
+  for (uint32_t index = 0; index < block_count; ++index) {
+    const auto block_codes = get_block_codes(codes, index);
+    const LinearBlock block = fit_block(block_codes);
+    intercepts[index] = static_cast<int64_t>(block.intercept);
+    slopes[index] = static_cast<int64_t>(block.slope);
+    residual_offsets[index + 1] = residual_offsets[index] + block.residuals.bit_width;
+    if (block.residuals.bit_width == 0) continue;
+    uint64_t residuals[64] = {};
+    for (uint32_t row = 0; row < block_codes.size(); ++row) {
+      residuals[row] = block_codes[row] - block.get_line_value(row);
+    }
+    pack_codes(residuals, block.residuals.bit_width, residual_bytes);
+  }
+  write_block_field({intercepts, block_count}, output);
+  write_block_field({slopes, block_count}, output);
+  write_block_field({residual_offsets, block_count + 1}, output);
+  output += residual_bytes;
+  if (is_worthwhile((output.size() - begin_offset) * 8, codes.size())) return true;
+  output.resize(begin_offset);
+  return false;
+}
+
+void encode_within_bounds(std::span<const int64_t> values, IntegerRange bounds,
+                          std::string& output) {
+  if (bounds.min == bounds.max) return;
+  uint64_t code_buffer[kRowGroupRowCount];
+  const uint64_t divisor = compute_codes(values, bounds, code_buffer);
+  const std::span<const uint64_t> codes(code_buffer, values.size());
+  const uint32_t bit_width = get_bit_width(get_span(bounds) / divisor);
+  write_varint(divisor, output);
+  if (is_sequence(codes)) return output.push_back(static_cast<char>(Encoding::kSequence));
+  output.push_back(static_cast<char>(Encoding::kPiecewiseLinear));
+  if (try_encode_piecewise_linear(codes, bit_width, output)) return;
+  output.back() = static_cast<char>(Encoding::kPacked);
+  pack_codes(codes, bit_width, output);
+}
+
+}  // namespace
+
+IntegerRange encode_integers(std::span<const int64_t> values, std::string& output) {
+  const IntegerRange bounds = compute_bounds(values);
+  encode_within_bounds(values, bounds, output);
+  return bounds;
+}
+
+void encode_integers_with_bounds(std::span<const int64_t> values, std::string& output) {
+  const IntegerRange bounds = compute_bounds(values);
+  write_range(bounds, output);
+  encode_within_bounds(values, bounds, output);
+}
+
+}  // namespace mpp

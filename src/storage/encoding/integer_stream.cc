@@ -1,0 +1,162 @@
+#include "storage/encoding/integer_stream.h"
+
+#include <algorithm>
+
+#include "common/simd.h"
+
+namespace mpp {
+namespace {
+
+PackedArray read_packed_array(CompactReader& reader, uint32_t code_count, uint64_t max_code) {
+  const uint32_t bit_width = get_bit_width(max_code);
+  const std::string_view bytes = reader.read_bytes(get_packed_byte_count(code_count, bit_width));
+  return {reinterpret_cast<const uint8_t*>(bytes.data()), bit_width};
+}
+
+MPP_VECTORIZED void map_narrow_codes(CodeMapping mapping, std::span<uint32_t> codes) {
+  const auto base = static_cast<uint32_t>(mapping.base);
+  const auto multiplier = static_cast<uint32_t>(mapping.multiplier);
+  const auto max_code = static_cast<uint32_t>(mapping.max_code);
+  for (uint32_t& code : codes) code = base + (code < max_code ? code : max_code) * multiplier;
+}
+
+MPP_VECTORIZED void fill_values(std::span<int64_t> values, int64_t value) {
+  for (int64_t& element : values) element = value;
+}
+
+}  // namespace
+
+IntegerStream::IntegerStream(CompactReader& reader, uint32_t value_count, IntegerRange bounds)
+    : bounds_(bounds),
+      mapping_{static_cast<uint64_t>(bounds.min), 1, get_span(bounds)},
+      source_name_(reader.get_source_name()) {
+  if (bounds.min == bounds.max) return;
+  mapping_.multiplier = reader.read_varint();
+  reader.require(mapping_.multiplier > 0, "the divisor of an integer stream is 0");
+  if (mapping_.multiplier > 1) mapping_.max_code /= mapping_.multiplier;
+  encoding_ = static_cast<Encoding>(reader.read_byte());
+  reader.require(encoding_ < Encoding::kConstant, "an integer stream has an unknown encoding");
+  if (encoding_ == Encoding::kPacked) {
+    codes_ = read_packed_array(reader, value_count, mapping_.max_code);
+    return;
+  }
+  if (encoding_ == Encoding::kPiecewiseLinear) {
+    const uint32_t block_count = get_word_count(value_count);
+    intercepts_ = read_block_field(reader, block_count);
+    slopes_ = read_block_field(reader, block_count);
+    residual_offsets_ = read_block_field(reader, block_count + 1);
+    residual_word_count_ = residual_offsets_.get_value(block_count);
+    reader.require(residual_word_count_ <= kRowGroupRowCount, "the residuals are too long");
+  }
+  codes_.data =
+      reinterpret_cast<const uint8_t*>(reader.read_bytes(residual_word_count_ * 8).data());
+}
+
+IntegerStream::BlockField IntegerStream::read_block_field(CompactReader& reader,
+                                                          uint32_t value_count) {
+  const IntegerRange bounds = reader.read_range();
+  return {static_cast<uint64_t>(bounds.min),
+          read_packed_array(reader, value_count, get_span(bounds))};
+}
+
+inline LinearBlock IntegerStream::get_block(uint32_t block_index) const {
+  if (encoding_ == Encoding::kSequence) return {block_index * uint64_t{64}, 64, codes_};
+  // 64 residuals of w bits take w words, so consecutive offsets also give the bit width.
+  const uint64_t begin_word = residual_offsets_.get_value(block_index);
+  const uint64_t end_word = residual_offsets_.get_value(block_index + 1);
+  if (begin_word > end_word || end_word - begin_word > 56 || end_word > residual_word_count_) {
+    throw_corruption(source_name_, "the offset of a block is out of range");
+  }
+  return {intercepts_.get_value(block_index),
+          slopes_.get_value(block_index),
+          {codes_.data + begin_word * 8, static_cast<uint32_t>(end_word - begin_word)}};
+}
+
+inline IntegerRange IntegerStream::get_block_bounds(const LinearBlock& block) const {
+  const auto first = static_cast<int64_t>(block.intercept);
+  const auto last = static_cast<int64_t>(block.get_line_value(63));
+  const uint64_t max_code = std::max(first, last) + block.residuals.get_code_mask();
+  const uint64_t min_code = std::max<int64_t>(0, std::min(first, last));
+  return {mapping_.get_value(std::min(min_code, max_code)), mapping_.get_value(max_code)};
+}
+
+int64_t IntegerStream::get_value(uint32_t index) const {
+  if (encoding_ == Encoding::kConstant) return bounds_.min;
+  if (encoding_ == Encoding::kPacked) return mapping_.get_value(codes_.get_code(index));
+  const LinearBlock block = get_block(index / 64);
+  return mapping_.get_value(block.get_line_value(index % 64) +
+                            block.residuals.get_code(index % 64));
+}
+
+void IntegerStream::decode(const RowSelection& selection, int64_t* values) const {
+  if (encoding_ == Encoding::kPacked) return unpack_values(codes_, mapping_, selection, values);
+  if (encoding_ == Encoding::kConstant) {
+    return fill_values({values, selection.get_row_count()}, bounds_.min);
+  }
+  for (uint32_t word = selection.get_begin_word(); word < selection.get_end_word(); ++word) {
+    const uint64_t mask = selection.get_words()[word];
+    if (mask != 0) values += unpack_block(get_block(word), mapping_, mask, values);
+  }
+}
+
+void IntegerStream::decode_narrow(const RowSelection& selection, uint32_t* values) const {
+  if (encoding_ == Encoding::kPacked) {
+    unpack_codes(codes_, selection, values);
+    return map_narrow_codes(mapping_, {values, selection.get_row_count()});
+  }
+  int64_t wide_values[kRowGroupRowCount + kOutputPaddingCount];
+  decode(selection, wide_values);
+  std::copy_n(wide_values, selection.get_row_count(), values);
+}
+
+// Translates the predicate to codes, so that the values are not decoded.
+bool IntegerStream::try_filter_packed(const IntegerPredicate& predicate,
+                                      RowSelection& selection) const {
+  const uint64_t divisor = mapping_.multiplier;
+  const bool is_bitmap = predicate.get_kind() == IntegerPredicate::Kind::kBitmap && divisor == 1;
+  if (encoding_ != Encoding::kPacked || codes_.bit_width > kMaxNarrowBitWidth ||
+      !(is_bitmap || predicate.get_kind() == IntegerPredicate::Kind::kRange)) {
+    return false;
+  }
+  const IntegerRange accepted = predicate.get_bounds();
+  const int64_t min_value = std::max(accepted.min, bounds_.min);
+  const uint64_t min_distance = get_span({bounds_.min, min_value});
+  const uint64_t min_code = min_distance / divisor + (min_distance % divisor != 0);
+  const uint64_t max_code = get_span({bounds_.min, std::min(accepted.max, bounds_.max)}) / divisor;
+  if (min_code > max_code) {
+    selection.clear();
+  } else if (is_bitmap) {
+    filter_code_bitmap(codes_, min_code, max_code, predicate.get_bitmap(),
+                       get_span({accepted.min, min_value}), selection);
+  } else {
+    filter_code_range(codes_, min_code, max_code, selection);
+  }
+  return true;
+}
+
+void IntegerStream::skip_blocks(const IntegerPredicate& predicate, RowSelection& selection) const {
+  uint64_t* words = selection.get_mutable_words();
+  for (uint32_t word = selection.get_begin_word(); word < selection.get_end_word(); ++word) {
+    if (words[word] != 0 &&
+        predicate.match_range(get_block_bounds(get_block(word))) == Match::kNone) {
+      words[word] = 0;
+    }
+  }
+  selection.finish_update();
+}
+
+void IntegerStream::filter(const IntegerPredicate& predicate, RowSelection& selection) const {
+  const Match match = predicate.match_range(bounds_);
+  if (match == Match::kNone) return selection.clear();
+  if (match == Match::kAll || try_filter_packed(predicate, selection)) return;
+  if (encoding_ == Encoding::kSequence || encoding_ == Encoding::kPiecewiseLinear) {
+    skip_blocks(predicate, selection);
+  }
+  int64_t values[kRowGroupRowCount + kOutputPaddingCount];
+  uint8_t flags[kRowGroupRowCount + 64];
+  decode(selection, values);
+  predicate.test_values({values, selection.get_row_count()}, flags);
+  selection.retain_flags(flags);
+}
+
+}  // namespace mpp

@@ -1,0 +1,66 @@
+#pragma once
+
+// The encoding of up to kRowGroupRowCount integers, on which all other encodings are built.
+
+#include <span>
+#include <string>
+
+#include "storage/encoding/compact_bytes.h"
+#include "storage/encoding/integer_predicate.h"
+#include "storage/encoding/packed_kernels.h"
+
+namespace mpp {
+
+// Appends `values` without their bounds, which it returns. Precondition: `values` is not empty.
+IntegerRange encode_integers(std::span<const int64_t> values, std::string& output);
+// Appends the bounds and then the values.
+void encode_integers_with_bounds(std::span<const int64_t> values, std::string& output);
+
+// A view of encoded integers. Every decoded value lies within the bounds, also for corrupt input.
+// Precondition for all methods: the selected rows are below `value_count`.
+class IntegerStream {
+ public:
+  IntegerStream(CompactReader& reader, uint32_t value_count, IntegerRange bounds);
+  // Reads the output of encode_integers_with_bounds().
+  IntegerStream(CompactReader& reader, uint32_t value_count)
+      : IntegerStream(reader, value_count, reader.read_range()) {}
+
+  [[nodiscard]] IntegerRange get_bounds() const { return bounds_; }
+  [[nodiscard]] int64_t get_value(uint32_t index) const;
+  // The outputs need kOutputPaddingCount elements of padding.
+  void decode(const RowSelection& selection, int64_t* values) const;
+  // Precondition: the bounds fit in 32 unsigned bits.
+  void decode_narrow(const RowSelection& selection, uint32_t* values) const;
+  void filter(const IntegerPredicate& predicate, RowSelection& selection) const;
+
+  // Values are part of the segment format, except kConstant, which the bounds imply.
+  enum class Encoding : uint8_t { kPacked, kSequence, kPiecewiseLinear, kConstant };
+
+ private:
+  struct BlockField {
+    uint64_t base = 0;
+    PackedArray offsets;
+
+    [[nodiscard]] uint64_t get_value(uint32_t index) const {
+      return base + offsets.get_code(index);
+    }
+  };
+
+  static BlockField read_block_field(CompactReader& reader, uint32_t value_count);
+  [[nodiscard]] LinearBlock get_block(uint32_t block_index) const;
+  [[nodiscard]] IntegerRange get_block_bounds(const LinearBlock& block) const;
+  [[nodiscard]] bool try_filter_packed(const IntegerPredicate& predicate,
+                                       RowSelection& selection) const;
+  void skip_blocks(const IntegerPredicate& predicate, RowSelection& selection) const;
+
+  Encoding encoding_ = Encoding::kConstant;
+  IntegerRange bounds_;
+  CodeMapping mapping_;
+  // kPacked: the codes. Otherwise `data` is the start of the residuals.
+  PackedArray codes_;
+  BlockField intercepts_, slopes_, residual_offsets_;
+  uint64_t residual_word_count_ = 0;
+  std::string_view source_name_;
+};
+
+}  // namespace mpp

@@ -1,0 +1,86 @@
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+
+#include "common/simd.h"
+#include "storage/encoding/integer_stream.h"
+#include "storage/encoding/value_streams.h"
+
+namespace mpp {
+namespace {
+
+constexpr std::array kPowersOfTen = {1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9};
+// In place of a decimal exponent: the integers are the IEEE 754 bits.
+constexpr uint8_t kRawBitsExponent = 0xFF;
+
+// Returns whether dividing `unscaled` by `power` restores `value` bit for bit.
+bool try_scale(double value, double power, int64_t& unscaled) {
+  const double product = value * power;
+  if (!(std::fabs(product) < 0x1p51)) return false;
+  unscaled = static_cast<int64_t>(product + std::copysign(0.5, product));
+  return std::bit_cast<uint64_t>(static_cast<double>(unscaled) / power) ==
+         std::bit_cast<uint64_t>(value);
+}
+
+uint8_t scale_to_integers(std::span<const double> values, int64_t* integers) {
+  for (uint8_t exponent = 0; exponent < kPowersOfTen.size(); ++exponent) {
+    size_t index = 0;
+    while (index < values.size() &&
+           try_scale(values[index], kPowersOfTen[exponent], integers[index])) {
+      ++index;
+    }
+    if (index == values.size()) return exponent;
+  }
+  std::memcpy(integers, values.data(), values.size_bytes());
+  return kRawBitsExponent;
+}
+
+MPP_VECTORIZED void divide_integers(std::span<const int64_t> integers, double power,
+                                    double* __restrict values) {
+  for (const int64_t integer : integers) *values++ = static_cast<double>(integer) / power;
+}
+
+}  // namespace
+
+void encode_values(std::span<const Int128> values, std::string& output) {
+  int64_t halves[kRowGroupRowCount];
+  for (const int shift : {64, 0}) {
+    std::ranges::transform(values, halves,
+                           [shift](Int128 value) { return static_cast<int64_t>(value >> shift); });
+    encode_integers_with_bounds({halves, values.size()}, output);
+  }
+}
+
+void decode_values(CompactReader& reader, uint32_t value_count, const RowSelection& selection,
+                   Int128* values) {
+  int64_t high_halves[kRowGroupRowCount + kOutputPaddingCount];
+  int64_t low_halves[kRowGroupRowCount + kOutputPaddingCount];
+  IntegerStream(reader, value_count).decode(selection, high_halves);
+  IntegerStream(reader, value_count).decode(selection, low_halves);
+  for (uint32_t index = 0; index < selection.get_row_count(); ++index) {
+    values[index] = Int128{high_halves[index]} << 64 | static_cast<uint64_t>(low_halves[index]);
+  }
+}
+
+void encode_values(std::span<const double> values, std::string& output) {
+  int64_t integers[kRowGroupRowCount];
+  output.push_back(static_cast<char>(scale_to_integers(values, integers)));
+  encode_integers_with_bounds({integers, values.size()}, output);
+}
+
+void decode_values(CompactReader& reader, uint32_t value_count, const RowSelection& selection,
+                   double* values) {
+  const uint8_t exponent = reader.read_byte();
+  reader.require(exponent == kRawBitsExponent || exponent < kPowersOfTen.size(),
+                 "a decimal exponent is out of range");
+  int64_t integers[kRowGroupRowCount + kOutputPaddingCount];
+  IntegerStream(reader, value_count).decode(selection, integers);
+  if (exponent == kRawBitsExponent) {
+    std::memcpy(values, integers, selection.get_row_count() * sizeof(double));
+  } else {
+    divide_integers({integers, selection.get_row_count()}, kPowersOfTen[exponent], values);
+  }
+}
+
+}  // namespace mpp

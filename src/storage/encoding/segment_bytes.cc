@@ -1,0 +1,83 @@
+#include "storage/encoding/segment_bytes.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "storage/encoding/compact_bytes.h"
+#include "storage/encoding/packed_kernels.h"
+
+namespace mpp {
+namespace {
+
+// Smaller files are copied, which is faster and saves entries of vm.max_map_count.
+constexpr size_t kMinMappedByteCount = size_t{32} << 10;
+
+[[noreturn]] void throw_io_error(std::string_view action, std::string_view name) {
+  throw_error(sqlstate::kIoError, "could not {} {}: {}", action, name,
+              std::generic_category().message(errno));
+}
+
+}  // namespace
+
+SegmentBytes::SegmentBytes(std::string bytes) : buffer_(std::move(bytes)) {
+  const size_t byte_count = buffer_.size();
+  buffer_.resize(byte_count + kPackedPaddingBytes);
+  buffer_.shrink_to_fit();
+  bytes_ = {buffer_.data(), byte_count};
+}
+
+SegmentBytes::SegmentBytes(const std::filesystem::path& path)
+    : name_(fmt::format("segment file \"{}\"", path.native())) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) throw_io_error("open", name_);
+  const absl::Cleanup close_file = [descriptor] { close(descriptor); };
+  struct stat status{};
+  if (fstat(descriptor, &status) != 0) throw_io_error("stat", name_);
+  const auto byte_count = static_cast<size_t>(status.st_size);
+  byte_count < kMinMappedByteCount ? read_file(descriptor, byte_count)
+                                   : map_file(descriptor, byte_count);
+}
+
+SegmentBytes::~SegmentBytes() {
+  if (mapped_byte_count_ > 0) munmap(const_cast<char*>(bytes_.data()), mapped_byte_count_);
+}
+
+void SegmentBytes::read_file(int descriptor, size_t byte_count) {
+  buffer_.resize(byte_count + kPackedPaddingBytes);
+  for (size_t offset = 0; offset < byte_count;) {
+    const ssize_t count = read(descriptor, buffer_.data() + offset, byte_count - offset);
+    if (count < 0 && errno != EINTR) throw_io_error("read", name_);
+    if (count == 0) throw_corruption(name_, "it was truncated while it was read");
+    if (count > 0) offset += count;
+  }
+  bytes_ = {buffer_.data(), byte_count};
+}
+
+void SegmentBytes::map_file(int descriptor, size_t byte_count) {
+  // Pages wholly past the end of a file raise SIGBUS, so anonymous memory supplies the padding.
+  const size_t padded_byte_count = byte_count + kPackedPaddingBytes;
+  void* address = mmap(nullptr, padded_byte_count, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) throw_io_error("map", name_);
+  absl::Cleanup unmap = [&] { munmap(address, padded_byte_count); };
+  if (mmap(address, byte_count, PROT_READ, MAP_SHARED | MAP_FIXED, descriptor, 0) == MAP_FAILED) {
+    throw_io_error("map", name_);
+  }
+  std::move(unmap).Cancel();
+  bytes_ = {static_cast<const char*>(address), byte_count};
+  mapped_byte_count_ = padded_byte_count;
+}
+
+void SegmentBytes::prefetch(std::string_view section) const {
+  if (mapped_byte_count_ == 0 || section.empty()) return;
+  const size_t page_offset = reinterpret_cast<uintptr_t>(section.data()) % getpagesize();
+  madvise(const_cast<char*>(section.data()) - page_offset, section.size() + page_offset,
+          MADV_WILLNEED);
+}
+
+}  // namespace mpp

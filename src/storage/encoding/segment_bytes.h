@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace mpp {
+
+// The bytes of a segment, followed by at least kPackedPaddingBytes of readable memory.
+class SegmentBytes {
+ public:
+  explicit SegmentBytes(std::string bytes);
+  // Maps the file, or reads it if it is small. Throws Error if it cannot be opened.
+  explicit SegmentBytes(const std::filesystem::path& path);
+  SegmentBytes(const SegmentBytes&) = delete;
+  SegmentBytes& operator=(const SegmentBytes&) = delete;
+  ~SegmentBytes();
+
+  [[nodiscard]] std::string_view get_bytes() const { return bytes_; }
+  // For error messages.
+  [[nodiscard]] std::string_view get_name() const {
+    return name_.empty() ? std::string_view("a segment held in memory") : name_;
+  }
+  // Starts reading `section`, a part of get_bytes(), from disk unless it is cached.
+  void prefetch(std::string_view section) const;
+
+ private:
+  void map_file(int descriptor, size_t byte_count);
+  void read_file(int descriptor, size_t byte_count);
+
+  std::string name_;
+  std::string buffer_;
+  std::string_view bytes_;
+  size_t mapped_byte_count_ = 0;
+};
+
+}  // namespace mpp

@@ -1,0 +1,142 @@
+#include <algorithm>
+#include <charconv>
+
+#include "storage/encoding/integer_stream.h"
+#include "storage/encoding/value_streams.h"
+
+namespace mpp {
+namespace {
+
+// Values are part of the segment format.
+enum class StringEncoding : uint8_t { kPlain, kPrefixAndNumber };
+
+constexpr uint32_t kMaxDigitCount = 18;
+constexpr uint32_t kMaxPrefixLength = 255;
+
+bool is_digit(char character) { return character >= '0' && character <= '9'; }
+
+// Every string must be `prefix` followed by a number, zero-padded to `min_digit_count` digits.
+bool try_parse_numbers(std::span<const std::string_view> values, std::string_view prefix,
+                       size_t min_digit_count, int64_t* numbers) {
+  for (std::string_view value : values) {
+    if (!value.starts_with(prefix)) return false;
+    value.remove_prefix(prefix.size());
+    if (value.empty() || value.size() > kMaxDigitCount ||
+        (value.size() > min_digit_count && value[0] == '0')) {
+      return false;
+    }
+    uint64_t number = 0;
+    bool has_only_digits = true;
+    for (const char character : value) {
+      has_only_digits &= is_digit(character);
+      number = number * 10 + (character - '0');
+    }
+    if (!has_only_digits) return false;
+    *numbers++ = static_cast<int64_t>(number);
+  }
+  return true;
+}
+
+bool try_encode_numbers(std::span<const std::string_view> values, std::string& output) {
+  if (values.size() < 2) return false;
+  std::string_view prefix = std::ranges::min(values, {}, &std::string_view::size);
+  const size_t max_length = std::ranges::max(values, {}, &std::string_view::size).size();
+  size_t min_digit_count = 0;
+  while (!prefix.empty() && is_digit(prefix.back()) &&
+         max_length - prefix.size() < kMaxDigitCount) {
+    prefix.remove_suffix(1);
+    ++min_digit_count;
+  }
+  int64_t numbers[kRowGroupRowCount];
+  if (min_digit_count == 0 || prefix.size() > kMaxPrefixLength ||
+      !try_parse_numbers(values, prefix, min_digit_count, numbers)) {
+    return false;
+  }
+  output.push_back(static_cast<char>(StringEncoding::kPrefixAndNumber));
+  write_varint(min_digit_count, output);
+  write_varint(prefix.size(), output);
+  output += prefix;
+  encode_integers_with_bounds({numbers, values.size()}, output);
+  return true;
+}
+
+void decode_numbers(CompactReader& reader, uint32_t value_count, const RowSelection& selection,
+                    std::string_view* values, StringArena& arena) {
+  const size_t min_digit_count = reader.read_count(kMaxDigitCount);
+  const std::string_view prefix = reader.read_bytes(reader.read_count(kMaxPrefixLength));
+  int64_t numbers[kRowGroupRowCount + kOutputPaddingCount];
+  IntegerStream(reader, value_count).decode(selection, numbers);
+  constexpr size_t kMaxNumberLength = 20;
+  char* text = arena.allocate((prefix.size() + kMaxNumberLength) * selection.get_row_count());
+  // The digits follow a run of zeros, so that one fixed-size copy also writes their padding.
+  char digits[3 * kMaxNumberLength];
+  std::ranges::fill(digits, '0');
+  char* const first_digit = digits + kMaxNumberLength;
+  for (uint32_t index = 0; index < selection.get_row_count(); ++index) {
+    const char* end = std::to_chars(first_digit, std::end(digits), numbers[index]).ptr;
+    const size_t digit_count = std::max<size_t>(end - first_digit, min_digit_count);
+    std::memcpy(text, prefix.data(), prefix.size());
+    std::memcpy(text + prefix.size(), end - digit_count, kMaxNumberLength);
+    values[index] = {text, prefix.size() + digit_count};
+    text += prefix.size() + digit_count;
+  }
+}
+
+// Writes the end offset of each string, then the concatenated strings.
+void write_concatenation(std::span<const std::string_view> values, std::string& output) {
+  int64_t end_offsets[kRowGroupRowCount];
+  int64_t end_offset = 0;
+  for (size_t index = 0; index < values.size(); ++index) {
+    end_offsets[index] = end_offset += static_cast<int64_t>(values[index].size());
+  }
+  encode_integers_with_bounds({end_offsets, values.size()}, output);
+  for (const std::string_view value : values) output += value;
+}
+
+void read_concatenation(CompactReader& reader, uint32_t value_count, const RowSelection& selection,
+                        std::string_view* values) {
+  const IntegerStream end_offsets(reader, value_count);
+  reader.require(end_offsets.get_bounds().min >= 0, "a string offset is negative");
+  const char* bytes = reader.read_bytes(end_offsets.get_bounds().max).data();
+  const auto get_string = [bytes](int64_t begin, int64_t end) {
+    return std::string_view(bytes + begin, std::max<int64_t>(0, end - begin));
+  };
+  const auto get_begin = [&](uint32_t row) { return row > 0 ? end_offsets.get_value(row - 1) : 0; };
+  if (selection.is_sparse()) {
+    for (const uint32_t row : selection.get_row_indexes()) {
+      *values++ = get_string(get_begin(row), end_offsets.get_value(row));
+    }
+    return;
+  }
+  const uint32_t first_row = selection.get_begin_word() * 64;
+  RowSelection all_rows;
+  all_rows.select_range(selection.get_begin_word(),
+                        std::min(value_count, selection.get_end_word() * 64));
+  int64_t offsets[1 + kRowGroupRowCount + kOutputPaddingCount];
+  offsets[0] = get_begin(first_row);
+  end_offsets.decode(all_rows, offsets + 1);
+  for (const uint32_t row : selection.get_row_indexes()) {
+    *values++ = get_string(offsets[row - first_row], offsets[row - first_row + 1]);
+  }
+}
+
+}  // namespace
+
+void encode_values(std::span<const std::string_view> values, std::string& output) {
+  if (try_encode_numbers(values, output)) return;
+  output.push_back(static_cast<char>(StringEncoding::kPlain));
+  write_concatenation(values, output);
+}
+
+void decode_values(CompactReader& reader, uint32_t value_count, const RowSelection& selection,
+                   std::string_view* values, StringArena& arena) {
+  switch (static_cast<StringEncoding>(reader.read_byte())) {
+    case StringEncoding::kPlain:
+      return read_concatenation(reader, value_count, selection, values);
+    case StringEncoding::kPrefixAndNumber:
+      return decode_numbers(reader, value_count, selection, values, arena);
+  }
+  reader.require(false, "a string stream has an unknown encoding");
+}
+
+}  // namespace mpp

@@ -1,0 +1,144 @@
+#include "storage/segment_lookup.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <algorithm>
+
+#include "common/hash.h"
+#include "storage/encoding/column_format.h"
+#include "storage/encoding/order_key.h"
+
+namespace mpp {
+namespace {
+
+// Calls visit(group index, selection) for each row group with stored keys that satisfy `predicate`.
+template <typename Visitor>
+void visit_matches(const EncodedColumn& column, const IntegerPredicate& predicate,
+                   const Visitor& visit) {
+  if (column.match_column(predicate, false) == Match::kNone) return;
+  RowSelection selection;
+  for (uint32_t group = 0; group < get_row_group_count(column.get_row_count()); ++group) {
+    if (column.match_group(group, predicate, false) == Match::kNone) continue;
+    selection.select_all(column.get_group_row_count(group));
+    column.filter_group(group, predicate, false, selection);
+    if (!selection.is_empty()) visit(group, selection);
+  }
+}
+
+std::vector<uint32_t> find_matches(const EncodedColumn& column, const IntegerPredicate& predicate) {
+  std::vector<uint32_t> positions;
+  visit_matches(column, predicate, [&](uint32_t group, const RowSelection& selection) {
+    for (const uint32_t row : selection.get_row_indexes()) {
+      positions.push_back(group * kRowGroupRowCount + row);
+    }
+  });
+  return positions;
+}
+
+// The result may include positions whose value only shares hash bits with a key.
+std::vector<uint32_t> search_index(const EncodedColumn& index, const Vector& keys) {
+  const KeyIndexLayout layout(index.get_row_count());
+  std::vector<int64_t> first_entries = layout.get_first_entries(keys);
+  if (first_entries.size() > 1) {
+    hwy::VQSort(first_entries.data(), first_entries.size(), hwy::SortAscending());
+  }
+  IntervalSet intervals;
+  intervals.reserve(first_entries.size());
+  for (const int64_t entry : first_entries) {
+    intervals.push_back({entry, entry | layout.get_position_mask()});
+  }
+  std::vector<uint32_t> positions;
+  visit_matches(
+      index, IntegerPredicate::from_intervals(merge_intervals(std::move(intervals))),
+      [&](uint32_t group, const RowSelection& selection) {
+        ColumnCollector collector(TypeId::kInt64, selection.get_row_count());
+        index.read_group(group, selection, collector);
+        const Vector entries = collector.finish();
+        for (uint32_t row = 0; row < entries.row_count; ++row) {
+          positions.push_back(entries.get_values<int64_t>()[row] & layout.get_position_mask());
+        }
+      });
+  std::ranges::sort(positions);
+  return positions;
+}
+
+std::vector<uint32_t> retain_equal_positions(const EncodedColumn& column,
+                                             std::span<const uint32_t> positions,
+                                             const Vector& keys) {
+  if (positions.empty()) return {};
+  std::vector<uint32_t> matches = select_equal_rows(column.read_rows(positions), keys);
+  for (uint32_t& match : matches) match = positions[match];
+  return matches;
+}
+
+// Returns whether the bounds of a column without a dictionary exclude all keys.
+bool excludes_keys(const EncodedColumn& column, const Vector& flat_keys) {
+  if (column.has_dictionary() || column.get_type_id() == TypeId::kNumeric ||
+      !has_order_keys(column.get_type_id(), column.get_physical_type())) {
+    return false;
+  }
+  const IntegerRange bounds =
+      flat_keys.range ? *flat_keys.range
+                      : visit_physical_type(flat_keys.physical_type, [&]<typename T>() {
+                          return compute_order_key_bounds<T>(
+                              flat_keys.type_id, {flat_keys.get_values<T>(), flat_keys.row_count});
+                        });
+  return column.match_column(IntegerPredicate::from_range(bounds), false) == Match::kNone;
+}
+
+std::vector<uint32_t> find_integers(const EncodedColumn& column, const Vector& flat_keys) {
+  std::vector<int64_t> buffer;
+  const std::span<const int64_t> keys =
+      get_non_null_values(flat_keys, 0, flat_keys.row_count, buffer);
+  const IntegerRange bounds = column.get_bounds();
+  std::vector<int64_t> candidate_keys;
+  std::ranges::copy_if(keys, std::back_inserter(candidate_keys),
+                       [bounds](int64_t key) { return key >= bounds.min && key <= bounds.max; });
+  const IntegerPredicate predicate = IntegerPredicate::from_values(candidate_keys);
+  const std::vector<uint32_t> positions = find_matches(column, predicate);
+  return predicate.is_exact() ? positions : retain_equal_positions(column, positions, flat_keys);
+}
+
+}  // namespace
+
+std::vector<uint32_t> select_equal_rows(const Vector& candidates, const Vector& keys) {
+  const Vector flat_candidates = flatten_vector(normalize_keys(candidates));
+  const Vector flat_keys = flatten_vector(normalize_keys(keys));
+  std::vector<uint32_t> matches;
+  visit_physical_type(flat_keys.physical_type, [&]<typename T>() {
+    // Normalized floats are equal exactly if their bits are, which also holds for NaN.
+    using Key = std::conditional_t<std::is_same_v<T, double>, int64_t, T>;
+    std::vector<T> buffer;
+    absl::flat_hash_set<Key> key_set;
+    for (const T key : get_non_null_values(flat_keys, 0, flat_keys.row_count, buffer)) {
+      key_set.insert(std::bit_cast<Key>(key));
+    }
+    for (uint32_t row = 0; row < flat_candidates.row_count; ++row) {
+      if (key_set.contains(std::bit_cast<Key>(flat_candidates.get_values<T>()[row])) &&
+          !flat_candidates.is_null(row)) {
+        matches.push_back(row);
+      }
+    }
+  });
+  return matches;
+}
+
+std::vector<uint32_t> find_positions(const EncodedColumn& column, const Vector& keys) {
+  if (keys.row_count == 0) return {};
+  const Vector flat_keys = flatten_vector(keys);
+  if (excludes_keys(column, flat_keys)) return {};
+  if (const EncodedColumn* index = column.get_index()) {
+    return retain_equal_positions(column, search_index(*index, flat_keys), flat_keys);
+  }
+  if (column.has_dictionary()) {
+    const std::vector<uint32_t> codes = select_equal_rows(*column.get_dictionary(), flat_keys);
+    return find_matches(column, IntegerPredicate::from_codes(codes));
+  }
+  if (column.get_physical_type() == PhysicalType::kInt64 && keys.type_id != TypeId::kNumeric) {
+    return find_integers(column, flat_keys);
+  }
+  return select_equal_rows(column.read_all_rows(), flat_keys);
+}
+
+}  // namespace mpp

@@ -1,0 +1,205 @@
+#include "storage/segment.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <functional>
+#include <set>
+
+#include "common/error.h"
+#include "common/serialization.h"
+#include "storage/encoding/column_format.h"
+#include "storage/encoding/encoded_column.h"
+#include "storage/segment_lookup.h"
+#include "storage/test_columns.h"
+
+namespace mpp {
+namespace {
+
+constexpr ColumnNumber kColumnNumbers[] = {1};
+
+std::string encode_one_column(const Vector& column, bool is_lookup_column = false) {
+  return encode_segment(kColumnNumbers, {{column}, column.row_count},
+                        std::span(kColumnNumbers, is_lookup_column ? 1 : 0));
+}
+
+void expect_identical_rows(const Vector& actual, const Vector& expected) {
+  ASSERT_EQ(actual.row_count, expected.row_count);
+  for (uint32_t row = 0; row < expected.row_count; ++row) {
+    ASSERT_EQ(serialize(actual.get_value(row)), serialize(expected.get_value(row))) << row;
+  }
+  const Vector flat = flatten_vector(actual);
+  for (uint32_t row = 0; flat.range && row < flat.row_count; ++row) {
+    ASSERT_GE(flat.get_values<int64_t>()[row], flat.range->min);
+    ASSERT_LE(flat.get_values<int64_t>()[row], flat.range->max);
+  }
+}
+
+std::vector<uint32_t> draw_positions(std::mt19937_64& random, uint32_t row_count) {
+  const uint64_t period = std::array{1, 2, 5, 30, 3000}[random() % 5];
+  std::vector<uint32_t> positions;
+  for (uint32_t row = 0; row < row_count; ++row) {
+    if (random() % period == 0) positions.push_back(row);
+  }
+  return positions;
+}
+
+uint32_t draw_row_count(std::mt19937_64& random) {
+  return std::array<uint32_t, 8>{1, 2, 64, 65, 700, 3000, 8192, 20001}[random() % 8];
+}
+
+Vector make_integers(uint32_t row_count, const std::function<int64_t(uint32_t)>& get_value) {
+  Vector column = make_flat_vector(TypeId::kInt64, row_count);
+  for (uint32_t row = 0; row < row_count; ++row) column.get_values<int64_t>()[row] = get_value(row);
+  return column;
+}
+
+// Runs each test once per instruction set that this CPU supports.
+class SegmentTargetTest : public testing::TestWithParam<int64_t> {
+  void SetUp() override { hwy::DisableTargets(GetParam() - 1); }
+  void TearDown() override { hwy::DisableTargets(0); }
+};
+
+TEST_P(SegmentTargetTest, ReadsTheRowsThatWereEncoded) {
+  for (int seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed + GetParam());
+    const Vector column =
+        make_shaped_column(random, seed % kColumnShapeCount, draw_row_count(random));
+    const auto segment = Segment::from_bytes(encode_one_column(column));
+    const ColumnSchema schema{1, {column.type_id}};
+    expect_identical_rows(segment->read_column(schema), column);
+    const std::vector<uint32_t> positions = draw_positions(random, column.row_count);
+    expect_identical_rows(segment->read_rows(schema, positions), select_rows(column, positions));
+  }
+}
+
+TEST_P(SegmentTargetTest, FindsExactlyTheEqualRows) {
+  for (int seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed + GetParam());
+    const Vector all_rows =
+        make_shaped_column(random, seed % kColumnShapeCount, draw_row_count(random) + 10);
+    const Vector column = slice_rows(all_rows, 0, all_rows.row_count - 10);
+    std::vector<uint32_t> key_rows(std::array{1, 3, 20, 300}[random() % 4]);
+    for (uint32_t& row : key_rows) row = random() % all_rows.row_count;
+    const auto is_less = [&](const Value& left, const Value& right) {
+      return compare_values(column.type_id, left, right) < 0;
+    };
+    std::set<Value, decltype(is_less)> keys(is_less);
+    for (const uint32_t row : key_rows) {
+      if (!all_rows.is_null(row)) keys.insert(all_rows.get_value(row));
+    }
+    std::vector<uint32_t> expected;
+    for (uint32_t row = 0; row < column.row_count; ++row) {
+      if (!column.is_null(row) && keys.contains(column.get_value(row))) expected.push_back(row);
+    }
+    const auto segment = Segment::from_bytes(encode_one_column(column, random() % 2 == 0));
+    ASSERT_EQ(segment->find_rows({1, {column.type_id}}, select_rows(all_rows, key_rows)), expected);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Targets, SegmentTargetTest, testing::ValuesIn([] {
+                           std::vector<int64_t> targets;
+                           for (const int64_t target :
+                                {HWY_AVX3_DL, HWY_AVX3, HWY_AVX2, HWY_STATIC_TARGET}) {
+                             if ((hwy::SupportedTargets() & target) != 0) targets.push_back(target);
+                           }
+                           return targets;
+                         }()));
+
+TEST(SegmentTest, MissingColumnHasItsMissingValue) {
+  const auto segment = Segment::from_bytes(encode_one_column(make_integers(3, std::identity())));
+  const ColumnSchema added{2, {TypeId::kText}, "none"};
+  const Vector expected = make_constant_vector(TypeId::kText, "none", 3);
+  expect_identical_rows(segment->read_column(added), expected);
+  EXPECT_THAT(segment->find_rows(added, expected), testing::ElementsAre(0, 1, 2));
+  EXPECT_THAT(segment->find_rows(added, make_constant_vector(TypeId::kText, "other", 1)),
+              testing::IsEmpty());
+}
+
+TEST(SegmentTest, ConsecutiveAndRepeatedColumnsTakeAlmostNoSpace) {
+  const Vector row_ids = make_integers(100000, [](uint32_t row) { return 5000 + row; });
+  const ColumnNumber numbers[] = {kRowIdColumn, kOriginColumn};
+  const std::string bytes = encode_segment(numbers, {{row_ids, row_ids}, 100000}, numbers);
+  EXPECT_LT(bytes.size(), 256);
+  expect_identical_rows(Segment::from_bytes(bytes)->read_column({kOriginColumn}), row_ids);
+}
+
+TEST(SegmentTest, OnlyUnclusteredKeysGetAnIndex) {
+  std::mt19937_64 random(1);
+  const auto has_index = [](const Vector& keys) {
+    return Segment::from_bytes(encode_one_column(keys, true))->find_column({1})->get_index() !=
+           nullptr;
+  };
+  EXPECT_FALSE(
+      has_index(make_integers(50000, [&](uint32_t row) { return row * 8 + random() % 8; })));
+  EXPECT_TRUE(has_index(make_integers(50000, [&](uint32_t) { return random(); })));
+}
+
+TEST(SegmentTest, StoresHugeOpaqueValues) {
+  std::mt19937_64 random(1);
+  std::string huge(5'000'000, '\0');
+  std::ranges::generate(huge, std::ref(random));
+  const Vector column = make_vector(TypeId::kOpaque, std::vector<Value>{huge, {}, "", huge + "x"});
+  const auto segment = Segment::from_bytes(encode_one_column(column));
+  expect_identical_rows(segment->read_column({1, {TypeId::kOpaque}}), column);
+}
+
+TEST(SegmentTest, DamagedFileGivesAnErrorThatNamesIt) {
+  const std::string path = fmt::format("{}segment_{}", testing::TempDir(), getpid());
+  std::mt19937_64 random(1);
+  for (int iteration = 0; iteration < 200; ++iteration) {
+    const Vector column = make_integers(draw_row_count(random), [&](uint32_t) { return random(); });
+    std::string bytes = encode_one_column(column);
+    std::ofstream(path) << bytes;
+    expect_identical_rows(Segment::open_file(path)->read_column({1}), column);
+    const size_t offset = random() % (iteration % 4 == 0 ? 20 : bytes.size());
+    iteration % 3 == 0 ? bytes.resize(offset) : void(bytes[offset] ^= 1 << random() % 8);
+    std::ofstream(path) << bytes;
+    EXPECT_THAT([&] { return Segment::open_file(path)->read_column({1}); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr(path + "\" is corrupt")));
+  }
+  std::filesystem::remove(path);
+  EXPECT_THAT([&] { return Segment::open_file(path)->get_row_count(); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr(path)));
+}
+
+// Without checksums the mutations reach the decoders, which must stay within their buffers.
+TEST(SegmentTest, DecodersRejectOrSurviveMutatedColumns) {
+  int rejected_count = 0;
+  for (int seed = 0; seed < 160; ++seed) {
+    std::mt19937_64 random(seed);
+    const Vector column =
+        make_shaped_column(random, seed % kColumnShapeCount, draw_row_count(random) / 2 + 1);
+    std::string original;
+    encode_column(column, {.has_checksums = false, .is_lookup_column = seed % 3 == 0}, original);
+    for (int iteration = 0; iteration < 100; ++iteration) {
+      std::string bytes = original;
+      for (uint64_t count = 1 + random() % 3; count > 0; --count) {
+        bytes[random() % std::min<size_t>(bytes.size(), 16 << random() % 12)] = random();
+      }
+      const auto source = std::make_shared<SegmentBytes>(std::move(bytes));
+      try {
+        const EncodedColumn encoded(source, source->get_bytes(), column.type_id, column.row_count,
+                                    false);
+        const Vector rows = flatten_vector(encoded.read_all_rows());
+        EXPECT_EQ(rows.row_count, column.row_count);
+        for (uint32_t row = 0; rows.string_owner && row < rows.row_count; ++row) {
+          compute_checksum(rows.get_values<std::string_view>()[row]);
+        }
+        if (column.type_id != TypeId::kNumeric) find_positions(encoded, slice_rows(column, 0, 1));
+      } catch (const Error& error) {
+        EXPECT_EQ(error.get_info().sqlstate, sqlstate::kDataCorrupted);
+        ++rejected_count;
+      }
+    }
+  }
+  EXPECT_GT(rejected_count, 1000);
+}
+
+}  // namespace
+}  // namespace mpp
