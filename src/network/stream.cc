@@ -173,6 +173,10 @@ class CreditStreamManager : public StreamManager {
     void finish() override {
       for (const Address& receiver : receivers_) manager_.send_end_marker(*exchange_, receiver);
     }
+    bool is_receiver_closed(size_t receiver_index) const override {
+      const std::lock_guard lock(manager_.mutex_);
+      return exchange_->outbound_streams[make_key(receivers_[receiver_index])].is_receiver_closed;
+    }
 
    private:
     CreditStreamManager& manager_;
@@ -313,6 +317,7 @@ class CreditStreamManager : public StreamManager {
         OutboundStream& stream = exchange->outbound_streams[make_key(source)];
         stream.granted_bytes = std::max(stream.granted_bytes, trailer.total);
         stream.is_receiver_closed |= trailer.event == StreamEvent::kReceiverClosed;
+        waiter->is_blocked |= stream.is_receiver_closed;
       } else {
         if (exchange->is_receiver_closed) return;
         if (!accept_data(*exchange, source, trailer, std::move(payload))) return;

@@ -1,0 +1,307 @@
+#include "engine/query_manager.h"
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+#include "common/fault_point.h"
+#include "common/serialization.h"
+#include "engine/protocol.h"
+#include "execution/runtime/executor_pool.h"
+#include "execution/runtime/plan_validation.h"
+#include "execution/runtime/query_runtime.h"
+
+namespace mpp {
+namespace {
+
+// What the slices of one node depend on.
+struct QueryDependencies {
+  std::vector<StorageId> storage_ids;
+  // Indexed by data node: whether this node exchanges rows with it.
+  std::vector<bool> is_peer;
+};
+
+void collect_dependencies(const PlanNode& node, NodeIndex node_index, bool is_local,
+                          QueryDependencies& dependencies) {
+  const auto add_peers = [&](const std::vector<NodeIndex>& peers) {
+    for (const NodeIndex peer : peers) {
+      if (peer != kCoordinatorIndex && peer != node_index) dependencies.is_peer[peer] = true;
+    }
+  };
+  if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
+    if (is_local) add_peers(exchange->senders);
+    is_local = std::ranges::count(exchange->senders, node_index) > 0;
+    if (is_local) add_peers(exchange->receivers);
+  }
+  const auto* scan = std::get_if<ScanOperator>(&node.operation);
+  if (is_local && scan != nullptr &&
+      std::ranges::count(dependencies.storage_ids, scan->storage_id) == 0) {
+    dependencies.storage_ids.push_back(scan->storage_id);
+  }
+  for (const PlanNode& child : node.children) {
+    collect_dependencies(child, node_index, is_local, dependencies);
+  }
+}
+
+class NodeQueryManager final : public QueryManager {
+ public:
+  NodeQueryManager(const MeshOptions& mesh_options, Mesh& mesh, QueryManagerOptions options,
+                   HostEvaluator& host_evaluator, CaptureTables capture_tables)
+      : data_nodes_(mesh_options.data_nodes),
+        node_index_(mesh_options.node_index),
+        mesh_(mesh),
+        options_(std::move(options)),
+        host_evaluator_(host_evaluator),
+        capture_tables_(std::move(capture_tables)),
+        memory_budget_(options_.memory_limit_bytes),
+        streams_(StreamManager::create(mesh, options_.streams)),
+        pool_(std::make_shared<ExecutorPool>(options_.thread_count)) {}
+  ~NodeQueryManager() override;
+
+  void start_query(StartQuery request) override;
+  void cancel_query(QueryId query_id) override;
+  void handle_stream_message(Message message) override {
+    streams_->handle_message(std::move(message));
+  }
+  void handle_disconnect(NodeIndex node_index, const std::string& reason) override;
+
+ private:
+  class Query;
+
+  // Returns the queries whose ids are in [first, last].
+  std::vector<std::shared_ptr<Query>> get_queries(QueryId first = {},
+                                                  QueryId last = {UINT64_MAX, UINT64_MAX});
+  void finish_query(QueryFinished result);
+  [[nodiscard]] Error make_disconnect_error(NodeIndex peer, const std::string& reason) const {
+    return {sqlstate::kConnectionFailure,
+            fmt::format("data node \"{}\" has no connection to {}", data_nodes_[node_index_].name,
+                        peer == kCoordinatorIndex
+                            ? "the coordinator"
+                            : fmt::format("data node \"{}\"", data_nodes_[peer].name)),
+            reason};
+  }
+
+  const std::vector<Endpoint> data_nodes_;
+  const NodeIndex node_index_;
+  Mesh& mesh_;
+  const QueryManagerOptions options_;
+  HostEvaluator& host_evaluator_;
+  const CaptureTables capture_tables_;
+  MemoryBudget memory_budget_;
+  const std::unique_ptr<StreamManager> streams_;
+  // Shared with the queries, because a capture may complete after this object is destroyed.
+  const std::shared_ptr<ExecutorPool> pool_;
+
+  std::mutex mutex_;
+  std::map<QueryId, std::shared_ptr<Query>> queries_;
+};
+
+// Only run() uses the manager, so the other methods are safe after the pool has stopped.
+class NodeQueryManager::Query final : public ExecutorPool::Job,
+                                      public std::enable_shared_from_this<Query> {
+ public:
+  Query(NodeQueryManager& manager, StartQuery request)
+      : manager_(manager), pool_(manager.pool_), request_(std::move(request)) {}
+
+  bool run(TaskClock::time_point deadline) override {
+    std::unique_lock lock(mutex_);
+    if (state_ == State::kReceived) prepare(lock);
+    if (state_ == State::kCaptured && !error_) create_runtime();
+    if (error_ && (state_ == State::kCapturing || state_ == State::kCaptured)) {
+      state_ = State::kFailed;
+      tables_.clear();
+      lock.unlock();
+      finish(error_, {});
+      return false;
+    }
+    if (state_ != State::kRunning) return false;
+    lock.unlock();
+    return runtime_->run_tasks(deadline);
+  }
+
+  void cancel(const Error& error) {
+    std::unique_lock lock(mutex_);
+    const bool is_running = state_ == State::kRunning;
+    if (!is_running && !error_) error_ = std::make_exception_ptr(error);
+    lock.unlock();
+    if (is_running) runtime_->cancel(std::make_exception_ptr(error));
+    pool_->schedule(shared_from_this(), true);
+  }
+
+  // Until the plan is decoded, any node may have sent rows for it.
+  [[nodiscard]] bool has_peer(NodeIndex node_index) {
+    const std::lock_guard lock(mutex_);
+    return node_index == kCoordinatorIndex || is_peer_.empty() || is_peer_[node_index];
+  }
+
+ private:
+  enum class State { kReceived, kPreparing, kCapturing, kCaptured, kRunning, kFailed };
+
+  void prepare(std::unique_lock<std::mutex>& lock) {
+    state_ = State::kPreparing;
+    lock.unlock();
+    std::exception_ptr error;
+    try {
+      decode_plan_and_capture();
+    } catch (...) {
+      error = std::current_exception();
+    }
+    lock.lock();
+    if (!error_) error_ = error;
+    state_ = is_capture_done_ ? State::kCaptured : State::kCapturing;
+  }
+
+  void decode_plan_and_capture() {
+    hit_fault_point("query_start");
+    plan_ = std::make_shared<QueryPlan>(deserialize<QueryPlan>(std::exchange(request_.plan, {})));
+    validate_plan(*plan_, manager_.data_nodes_.size());
+    QueryDependencies dependencies{.is_peer = std::vector<bool>(manager_.data_nodes_.size())};
+    collect_dependencies(plan_->root, manager_.node_index_, false, dependencies);
+    {
+      const std::lock_guard lock(mutex_);
+      is_peer_ = dependencies.is_peer;
+    }
+    manager_.capture_tables_(
+        request_.transaction, std::move(dependencies.storage_ids),
+        [weak_query = weak_from_this()](TableSnapshots tables, std::optional<ErrorInfo> error) {
+          if (const auto query = weak_query.lock()) {
+            query->complete_capture(std::move(tables), std::move(error));
+          }
+        });
+  }
+
+  void complete_capture(TableSnapshots tables, std::optional<ErrorInfo> error) {
+    {
+      const std::lock_guard lock(mutex_);
+      tables_ = std::move(tables);
+      is_capture_done_ = true;
+      if (error && !error_) error_ = std::make_exception_ptr(Error(std::move(*error)));
+      if (state_ != State::kCapturing) return;
+      state_ = State::kCaptured;
+    }
+    pool_->schedule(shared_from_this(), false);
+  }
+
+  // Called with mutex_ held.
+  void create_runtime() {
+    try {
+      runtime_ = QueryRuntime::create(
+          std::move(plan_),
+          {.query_id = request_.query_id,
+           .node_index = manager_.node_index_,
+           .streams = manager_.streams_.get(),
+           .memory_budget = &manager_.memory_budget_,
+           .spill_directory = manager_.options_.spill_directory,
+           .host_evaluator = &manager_.host_evaluator_,
+           .settings = std::move(request_.settings),
+           .is_timed = request_.is_analyzed,
+           .tables = std::move(tables_)},
+          manager_.options_.thread_count,
+          {.on_ready =
+               [weak_query = weak_from_this()] {
+                 if (const auto query = weak_query.lock()) query->pool_->schedule(query, false);
+               },
+           .on_finished =
+               [this](const QueryRuntime& runtime, const std::exception_ptr& error) {
+                 finish(error, request_.is_analyzed ? runtime.get_statistics()
+                                                    : std::vector<OperatorStatistics>());
+               }});
+      state_ = State::kRunning;
+    } catch (...) {
+      error_ = std::current_exception();
+    }
+  }
+
+  void finish(const std::exception_ptr& error, std::vector<OperatorStatistics> statistics) {
+    QueryFinished result{.query_id = request_.query_id, .statistics = std::move(statistics)};
+    try {
+      if (error) std::rethrow_exception(error);
+    } catch (...) {
+      result.error = describe_current_exception();
+    }
+    manager_.finish_query(std::move(result));
+  }
+
+  NodeQueryManager& manager_;
+  const std::shared_ptr<ExecutorPool> pool_;
+  StartQuery request_;
+  std::shared_ptr<const QueryPlan> plan_;
+
+  std::mutex mutex_;
+  State state_ = State::kReceived;
+  std::vector<bool> is_peer_;
+  bool is_capture_done_ = false;
+  TableSnapshots tables_;
+  // The first error before kRunning.
+  std::exception_ptr error_;
+  // Constant from kRunning on.
+  std::shared_ptr<QueryRuntime> runtime_;
+};
+
+NodeQueryManager::~NodeQueryManager() {
+  for (const auto& query : get_queries()) {
+    query->cancel(
+        Error(sqlstate::kConnectionFailure,
+              fmt::format("data node \"{}\" is shutting down", data_nodes_[node_index_].name)));
+  }
+  pool_->stop();
+  // Releases the operators while the streams and the memory budget exist.
+  for (const auto& query : get_queries()) query->run(TaskClock::now());
+}
+
+std::vector<std::shared_ptr<NodeQueryManager::Query>> NodeQueryManager::get_queries(QueryId first,
+                                                                                    QueryId last) {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<Query>> queries;
+  for (auto entry = queries_.lower_bound(first); entry != queries_.end() && entry->first <= last;
+       ++entry) {
+    queries.push_back(entry->second);
+  }
+  return queries;
+}
+
+void NodeQueryManager::start_query(StartQuery request) {
+  const QueryId query_id = request.query_id;
+  auto query = std::make_shared<Query>(*this, std::move(request));
+  {
+    const std::lock_guard lock(mutex_);
+    if (!queries_.try_emplace(query_id, query).second) return;
+  }
+  pool_->schedule(std::move(query), false);
+}
+
+void NodeQueryManager::cancel_query(QueryId query_id) {
+  const QueryId last = query_id.sequence == 0 ? QueryId{query_id.session_id, UINT64_MAX} : query_id;
+  for (const auto& query : get_queries(query_id, last)) {
+    query->cancel(Error(sqlstate::kQueryCanceled, "the query was cancelled by its session"));
+  }
+}
+
+void NodeQueryManager::handle_disconnect(NodeIndex node_index, const std::string& reason) {
+  for (const auto& query : get_queries()) {
+    if (query->has_peer(node_index)) query->cancel(make_disconnect_error(node_index, reason));
+  }
+}
+
+void NodeQueryManager::finish_query(QueryFinished result) {
+  const QueryId query_id = result.query_id;
+  streams_->close_query(query_id);
+  {
+    const std::lock_guard lock(mutex_);
+    queries_.erase(query_id);
+  }
+  mesh_.send(encode_control_message({kCoordinatorIndex, query_id.session_id},
+                                    {.body = std::move(result)}));
+}
+
+}  // namespace
+
+std::unique_ptr<QueryManager> QueryManager::create(const MeshOptions& mesh_options, Mesh& mesh,
+                                                   QueryManagerOptions options,
+                                                   HostEvaluator& host_evaluator,
+                                                   CaptureTables capture_tables) {
+  return std::make_unique<NodeQueryManager>(mesh_options, mesh, std::move(options), host_evaluator,
+                                            std::move(capture_tables));
+}
+
+}  // namespace mpp

@@ -1,0 +1,117 @@
+#include "common/batch_codec.h"
+#include "common/error.h"
+#include "execution/exchange/exchange.h"
+#include "execution/exchange/local_queue.h"
+#include "execution/operators/operators.h"
+
+namespace mpp {
+namespace {
+
+// Emits the output_columns of the exchange. The destructor closes its streams.
+class ReceiverSource final : public Source {
+ public:
+  ReceiverSource(const SliceContext& slice, const PlanNode& node)
+      : type_ids_(slice.query.get_type_ids(node.output_columns)), plan_node_id_(node.id) {
+    const QueryEnvironment& environment = slice.query.environment;
+    std::vector<Address> senders =
+        get_remote_addresses(environment, std::get<ExchangeOperator>(node.operation).senders);
+    if (!senders.empty()) {
+      stream_ = environment.streams->open_receiver({environment.query_id, node.id},
+                                                   std::move(senders), slice.wake);
+    }
+    const auto queue = slice.query.local_queues.find(node.id);
+    if (queue != slice.query.local_queues.end()) local_queue_ = queue->second;
+  }
+  ~ReceiverSource() override {
+    if (local_queue_) local_queue_->close();
+  }
+
+  [[nodiscard]] size_t get_max_reader_count() const override { return SIZE_MAX; }
+  std::unique_ptr<SourceReader> create_reader() override { return std::make_unique<Reader>(*this); }
+
+ private:
+  // Splits messages into batches that fit the cache.
+  class Reader final : public SourceReader {
+   public:
+    explicit Reader(ReceiverSource& source) : source_(source) {}
+
+    ReadResult read(Batch& batch) override {
+      if (offset_ == message_.row_count) {
+        message_ = {};
+        offset_ = 0;
+        const ReadResult result = source_.receive(message_);
+        if (result != ReadResult::kBatch) return result;
+      }
+      const uint32_t remaining_count = message_.row_count - offset_;
+      const uint32_t count =
+          remaining_count < 2 * kBatchRowCount ? remaining_count : kBatchRowCount;
+      batch = slice_rows(message_, offset_, count);
+      offset_ += count;
+      return ReadResult::kBatch;
+    }
+
+   private:
+    ReceiverSource& source_;
+    Batch message_;
+    uint32_t offset_ = 0;
+  };
+
+  ReadResult receive(Batch& batch) {
+    // Remote senders go first, because their credit takes a round trip to return.
+    std::string payload;
+    const ReceiveResult remote = stream_ ? stream_->receive(payload) : ReceiveResult::kFinished;
+    if (remote == ReceiveResult::kPayload) {
+      batch = decode_batch(payload);
+      check_types(batch);
+      return ReadResult::kBatch;
+    }
+    const ReceiveResult local =
+        local_queue_ ? local_queue_->receive(batch) : ReceiveResult::kFinished;
+    if (local == ReceiveResult::kPayload) return ReadResult::kBatch;
+    return remote == ReceiveResult::kFinished && local == ReceiveResult::kFinished
+               ? ReadResult::kFinished
+               : ReadResult::kBlocked;
+  }
+
+  void check_types(const Batch& batch) const {
+    const auto has_type = [](const Vector& column, TypeId type_id) {
+      return get_physical_type(column.type_id) == get_physical_type(type_id) &&
+             (column.type_id == TypeId::kNumeric) == (type_id == TypeId::kNumeric);
+    };
+    if (!std::ranges::equal(batch.columns, type_ids_, has_type)) {
+      throw_error(sqlstate::kProtocolViolation,
+                  "exchange {} received a batch whose columns do not match the plan",
+                  plan_node_id_);
+    }
+  }
+
+  std::vector<TypeId> type_ids_;
+  uint32_t plan_node_id_;
+  std::unique_ptr<StreamReceiver> stream_;
+  std::shared_ptr<LocalQueue> local_queue_;
+};
+
+}  // namespace
+
+std::vector<Address> get_remote_addresses(const QueryEnvironment& environment,
+                                          std::span<const NodeIndex> node_indexes) {
+  std::vector<Address> addresses;
+  for (const NodeIndex node_index : node_indexes) {
+    if (node_index == environment.node_index) continue;
+    addresses.push_back(
+        {node_index, node_index == kCoordinatorIndex ? environment.query_id.session_id : 0});
+  }
+  return addresses;
+}
+
+std::unique_ptr<PhysicalOperator> make_exchange_receiver(const SliceContext& slice,
+                                                         const PlanNode& node, Demand demand) {
+  return make_source_operator(std::make_shared<ReceiverSource>(slice, node),
+                              slice.get_counters(node), node.output_columns, demand.columns);
+}
+
+void close_exchange_receiver(const SliceContext& slice, const PlanNode& node) {
+  const ReceiverSource source(slice, node);
+}
+
+}  // namespace mpp

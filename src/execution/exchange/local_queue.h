@@ -1,0 +1,37 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+
+#include "common/vector.h"
+#include "network/stream.h"
+
+namespace mpp {
+
+// The stream of an exchange from a process to itself: a bounded queue of batches that are never
+// encoded. It blocks, closes and ends like a network stream. Thread-safe.
+class LocalQueue {
+ public:
+  LocalQueue(WakeCallback wake_sender, WakeCallback wake_receiver)
+      : wake_sender_(std::move(wake_sender)), wake_receiver_(std::move(wake_receiver)) {}
+
+  // Moves from `batch` only for kSent.
+  [[nodiscard]] SendResult send(Batch& batch);
+  void finish();
+  [[nodiscard]] ReceiveResult receive(Batch& batch);
+  void close();
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+
+ private:
+  static constexpr size_t kMaxBatchCount = 4;
+
+  const WakeCallback wake_sender_;
+  const WakeCallback wake_receiver_;
+  std::mutex mutex_;
+  std::deque<Batch> batches_;
+  bool is_finished_ = false;
+  std::atomic<bool> is_closed_ = false;
+};
+
+}  // namespace mpp

@@ -1,0 +1,302 @@
+#include "execution/join/hash_join.h"
+
+#include <mutex>
+
+#include "execution/join/join_prober.h"
+#include "execution/join/spilled_join.h"
+#include "execution/operators/operators.h"
+
+namespace mpp {
+namespace {
+
+// A smaller table is built at once, because scheduling its jobs would take longer.
+constexpr uint32_t kMinRowsForBuildTasks = 1 << 15;
+
+// Returns the columns of the child at `child_index` that the output or a condition reads.
+std::vector<ColumnId> list_payload_columns(const PlanNode& node, size_t child_index,
+                                           std::vector<ColumnId> output_columns) {
+  for (const Expression& condition : std::get<JoinOperator>(node.operation).conditions) {
+    add_referenced_columns(output_columns, condition);
+  }
+  return intersect_columns(output_columns, node.children[child_index].output_columns);
+}
+
+JoinLayout make_layout(const QueryContext& query, const PlanNode& node,
+                       const std::vector<ColumnId>& output_columns) {
+  const auto& join = std::get<JoinOperator>(node.operation);
+  JoinLayout layout{*query.plan, join, output_columns,
+                    list_payload_columns(node, 0, output_columns),
+                    list_payload_columns(node, 1, output_columns)};
+  BuildLayout& build = layout.build;
+  build.is_payload.assign(layout.build_columns.size(), true);
+  add_columns(layout.probe_columns, join.left_keys);
+  add_columns(layout.build_columns, join.right_keys);
+  if (join.in_columns) {
+    add_columns(layout.probe_columns, std::span(&join.in_columns->first, 1));
+    add_columns(layout.build_columns, std::span(&join.in_columns->second, 1));
+    build.in_column_index = find_column_index(layout.build_columns, join.in_columns->second);
+  }
+  build.is_payload.resize(layout.build_columns.size());
+  build.type_ids = query.get_type_ids(layout.build_columns);
+  build.key_indexes = find_column_indexes(layout.build_columns, join.right_keys);
+  for (const ColumnId key : join.left_keys) {
+    build.needs_filter.push_back(!needs_unmatched_probe_rows(join.kind) &&
+                                 can_apply_join_filter(node.children[0], key));
+  }
+  build.has_null_row = extends_probe_rows(join.kind);
+  return layout;
+}
+
+// Runs jobs, each on one reader, and emits no rows.
+class JobSource final : public Source {
+ public:
+  explicit JobSource(std::vector<BuildJob> jobs) : jobs_(std::move(jobs)) {}
+
+  [[nodiscard]] size_t get_max_reader_count() const override { return jobs_.size(); }
+  std::unique_ptr<SourceReader> create_reader() override { return std::make_unique<Reader>(*this); }
+
+ private:
+  struct Reader final : SourceReader {
+    explicit Reader(JobSource& source) : source(source) {}
+    ReadResult read(Batch& /*batch*/) override {
+      if (!job_index) job_index = source.next_job_index_++;
+      if (*job_index >= source.jobs_.size()) return ReadResult::kFinished;
+      if (source.jobs_[*job_index]()) job_index.reset();
+      return ReadResult::kBatch;
+    }
+    JobSource& source;
+    std::optional<size_t> job_index;
+  };
+
+  std::vector<BuildJob> jobs_;
+  std::atomic<size_t> next_job_index_ = 0;
+};
+
+class DiscardingWriter final : public PipelineWriter {
+ public:
+  void write(Batch /*batch*/) override {}
+  void finish() override {}
+};
+
+// The build rows before a table is made of them. Thread-safe.
+class BuildBuffer {
+ public:
+  explicit BuildBuffer(MemoryReservation& reservation) : reservation_(reservation) {}
+
+  void add_batch(Batch batch) {
+    batch = detach_small_batch(std::move(batch));
+    const size_t byte_count = JoinTable::estimate_byte_count(batch);
+    const std::lock_guard lock(mutex_);
+    batches_.push_back(std::move(batch));
+    if (!reservation_.resize(reservation_.get_byte_count() + byte_count)) is_spilling_ = true;
+  }
+
+  // Removes a batch if the join is spilling.
+  std::optional<Batch> take_spilled_batch() {
+    if (!is_spilling_) return std::nullopt;
+    const std::lock_guard lock(mutex_);
+    if (batches_.empty()) return std::nullopt;
+    Batch batch = std::move(batches_.back());
+    batches_.pop_back();
+    reservation_.resize(reservation_.get_byte_count() - JoinTable::estimate_byte_count(batch));
+    return batch;
+  }
+
+  [[nodiscard]] bool is_spilling() const { return is_spilling_; }
+  // Precondition: all writers have finished.
+  std::vector<Batch> take_batches() { return std::move(batches_); }
+
+ private:
+  std::mutex mutex_;
+  MemoryReservation& reservation_;
+  std::vector<Batch> batches_;
+  std::atomic<bool> is_spilling_ = false;
+};
+
+class BuildWriter final : public PipelineWriter {
+ public:
+  BuildWriter(BuildBuffer& buffer, SpilledSide& spilled_side, const EvaluationContext& evaluation)
+      : buffer_(buffer), spill_writer_(spilled_side), evaluation_(evaluation) {}
+
+  void write(Batch batch) override {
+    if (buffer_.is_spilling()) return spill_writer_.write(std::move(batch));
+    buffer_.add_batch(std::move(batch));
+    while (std::optional<Batch> spilled_batch = buffer_.take_spilled_batch()) {
+      if (evaluation_.is_cancelled) return;
+      spill_writer_.write(std::move(*spilled_batch));
+    }
+  }
+  void finish() override { spill_writer_.flush(); }
+
+ private:
+  BuildBuffer& buffer_;
+  SpilledSide::Writer spill_writer_;
+  const EvaluationContext& evaluation_;
+};
+
+class ProbeSpillWriter final : public PipelineWriter {
+ public:
+  explicit ProbeSpillWriter(SpilledSide& side) : writer_(side) {}
+  void write(Batch batch) override { writer_.write(std::move(batch)); }
+  void finish() override { writer_.flush(); }
+
+ private:
+  SpilledSide::Writer writer_;
+};
+
+class HashJoin final : public PhysicalOperator {
+ public:
+  HashJoin(const SliceContext& slice, const PlanNode& node, Demand demand)
+      : slice_(slice),
+        context_(slice.get_operator_context(node)),
+        counters_(slice.get_counters(node)),
+        probe_input_(slice, node.children[0]),
+        build_input_(slice, node.children[1]),
+        layout_(make_layout(slice.query, node, demand.columns)),
+        reservation_(context_.memory_budget),
+        build_buffer_(reservation_),
+        spilled_build_(context_, layout_.build.key_indexes, 0) {
+    Demand build_demand{layout_.build_columns};
+    for (JoinFilter& filter : demand.join_filters) {
+      const bool is_on_probe = contains_column(node.children[0].output_columns, filter.column_id);
+      (is_on_probe ? probe_filters_ : build_demand.join_filters).push_back(std::move(filter));
+    }
+    build_input_.open(std::move(build_demand));
+  }
+
+  std::optional<Pipeline> get_next_pipeline() override {
+    if (!is_build_finished_) {
+      if (std::optional<Pipeline> pipeline = get_next_build_pipeline()) return pipeline;
+      is_build_finished_ = true;
+      open_probe_input();
+    }
+    if (std::optional<Pipeline> pipeline = probe_input_.get_next_pipeline()) {
+      if (!pipeline->has_sink()) add_probe(*pipeline);
+      return pipeline;
+    }
+    if (std::exchange(is_probe_finished_, true)) return std::nullopt;
+    if (spilled_probe_) {
+      return make_pipeline(make_spilled_join(context_, layout_, spilled_build_, *spilled_probe_),
+                           counters_);
+    }
+    if (build_matches_.empty()) return std::nullopt;
+    return make_pipeline(make_build_row_source(), counters_);
+  }
+
+ private:
+  std::optional<Pipeline> get_next_build_pipeline() {
+    if (std::optional<Pipeline> pipeline = build_input_.get_next_pipeline()) {
+      if (pipeline->has_sink()) return pipeline;
+      set_sink(*pipeline, counters_, [this] {
+        return std::make_unique<BuildWriter>(build_buffer_, spilled_build_, context_.evaluation);
+      });
+      return pipeline;
+    }
+    if (build_buffer_.is_spilling()) return std::nullopt;
+    if (!new_table_) {
+      new_table_ = std::make_shared<JoinTable>(layout_.build, build_buffer_.take_batches(),
+                                               slice_.query.max_task_count);
+    }
+    for (auto jobs = new_table_->get_next_jobs(); !jobs.empty();
+         jobs = new_table_->get_next_jobs()) {
+      if (new_table_->get_row_count() >= kMinRowsForBuildTasks) {
+        Pipeline pipeline = make_pipeline(std::make_shared<JobSource>(std::move(jobs)), counters_);
+        set_sink(pipeline, counters_, [] { return std::make_unique<DiscardingWriter>(); });
+        return pipeline;
+      }
+      for (const BuildJob& job : jobs) {
+        while (!job()) {
+        }
+      }
+    }
+    table_ = std::move(new_table_);
+    reservation_.resize(table_->get_byte_count());
+    return std::nullopt;
+  }
+
+  void open_probe_input() {
+    const JoinOperator& join = layout_.join;
+    if (!table_) {
+      spilled_probe_.emplace(context_, find_column_indexes(layout_.probe_columns, join.left_keys),
+                             0);
+      return probe_input_.open({layout_.probe_columns, std::move(probe_filters_)});
+    }
+    if (tracks_build_matches(join.kind)) build_matches_ = BuildMatches(table_->get_row_count());
+    const KeyIndex& index = table_->get_index(JoinTable::kKeys);
+    if (index.is_empty() && !needs_unmatched_probe_rows(join.kind)) return probe_input_.close();
+
+    bool is_filter_exact = false;
+    for (size_t key_index = 0; key_index < join.left_keys.size(); ++key_index) {
+      std::shared_ptr<const KeyFilter> filter = table_->get_filter(key_index);
+      if (!filter) continue;
+      is_filter_exact = join.left_keys.size() == 1 && filter->is_exact();
+      probe_filters_.push_back({join.left_keys[key_index], std::move(filter)});
+    }
+    is_replaced_by_filter_ =
+        is_filter_exact && join.conditions.empty() &&
+        (join.kind == JoinKind::kSemi ||
+         (join.kind == JoinKind::kInner && index.is_unique() && !layout_.build.is_payload.front()));
+    if (is_replaced_by_filter_) {
+      table_.reset();
+      reservation_.resize(0);
+    }
+    probe_input_.open({is_replaced_by_filter_ ? layout_.output_columns : layout_.probe_columns,
+                       std::move(probe_filters_)});
+  }
+
+  void add_probe(Pipeline& pipeline) {
+    if (spilled_probe_) {
+      set_sink(pipeline, counters_,
+               [this] { return std::make_unique<ProbeSpillWriter>(*spilled_probe_); });
+    } else if (!is_replaced_by_filter_) {
+      add_transform(pipeline, counters_, [this] { return create_prober(); });
+    }
+  }
+
+  std::unique_ptr<JoinProber> create_prober() {
+    return std::make_unique<JoinProber>(layout_, *table_, build_matches_, context_.evaluation);
+  }
+
+  std::shared_ptr<Source> make_build_row_source() {
+    const size_t row_count = build_matches_.size();
+    return make_function_source(
+        1 + row_count / kMinRowsForBuildTasks,
+        [this, row_count, prober = std::shared_ptr(create_prober())](Batch& batch) {
+          const size_t begin = next_build_row_.fetch_add(kBatchRowCount);
+          if (begin >= row_count) return ReadResult::kFinished;
+          batch = prober->emit_build_rows(begin, std::min(begin + kBatchRowCount, row_count));
+          return ReadResult::kBatch;
+        });
+  }
+
+  const SliceContext& slice_;
+  const OperatorContext context_;
+  PlanNodeCounters& counters_;
+  PlanInput probe_input_;
+  PlanInput build_input_;
+  const JoinLayout layout_;
+  std::vector<JoinFilter> probe_filters_;
+
+  MemoryReservation reservation_;
+  BuildBuffer build_buffer_;
+  SpilledSide spilled_build_;
+  std::optional<SpilledSide> spilled_probe_;
+  std::shared_ptr<JoinTable> new_table_;
+  std::shared_ptr<const JoinTable> table_;
+  BuildMatches build_matches_;
+  std::atomic<size_t> next_build_row_ = 0;
+
+  bool is_build_finished_ = false;
+  bool is_probe_finished_ = false;
+  // The scan's filter already selects exactly the rows that the join would emit.
+  bool is_replaced_by_filter_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<PhysicalOperator> make_hash_join(const SliceContext& slice, const PlanNode& node,
+                                                 Demand demand) {
+  return std::make_unique<HashJoin>(slice, node, std::move(demand));
+}
+
+}  // namespace mpp

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "common/vector.h"
+#include "execution/join/join_layout.h"
+#include "execution/join/key_index.h"
+#include "storage/key_filter.h"
+
+namespace mpp {
+
+// The build side of a join in memory. Immutable once built.
+class JoinTable {
+ public:
+  enum IndexKind : size_t {
+    kKeys,
+    // These two exist only with BuildLayout::in_column_index.
+    kKeysAndInColumn,
+    kKeysOfNullInRows,
+  };
+
+  // Returns the memory that the rows of `batch` need while a table is built.
+  static size_t estimate_byte_count(const Batch& batch);
+
+  JoinTable(BuildLayout layout, std::vector<Batch> batches, size_t max_task_count);
+  // Returns the jobs of the next build phase, which may run concurrently; none after the last.
+  std::vector<BuildJob> get_next_jobs();
+
+  // Excludes the NULL row, whose index it is.
+  [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] const KeyIndex& get_index(IndexKind kind) const { return *indexes_[kind]; }
+  // Returns null if the filter was not requested or is not available.
+  [[nodiscard]] std::shared_ptr<const KeyFilter> get_filter(size_t key_index) const {
+    return filters_[key_index];
+  }
+  // Returns the given rows of a payload column without copying their values.
+  [[nodiscard]] Vector gather_column(size_t column_index, const std::shared_ptr<uint32_t[]>& rows,
+                                     uint32_t row_count) const;
+
+ private:
+  // Row i is values[codes[i]], or values[i] if there are no codes.
+  struct Column {
+    std::shared_ptr<const Vector> values;
+    std::shared_ptr<uint32_t[]> codes;
+  };
+
+  BuildJob make_column_job(size_t column_index);
+  [[nodiscard]] Vector get_flat_column(size_t column_index) const;
+  void create_indexes(std::vector<BuildJob>& jobs);
+  void finish_build();
+
+  const BuildLayout layout_;
+  const size_t max_task_count_;
+  std::vector<Batch> batches_;
+  uint32_t row_count_ = 0;
+  size_t byte_count_ = 0;
+  bool are_columns_started_ = false;
+  std::vector<Column> columns_;
+  std::vector<std::unique_ptr<KeyIndex>> indexes_;
+  std::vector<std::shared_ptr<const KeyFilter>> filters_;
+};
+
+}  // namespace mpp

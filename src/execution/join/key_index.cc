@@ -1,0 +1,307 @@
+#include "execution/join/key_index.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "common/decimal.h"
+#include "common/hash.h"
+#include "common/simd.h"
+
+namespace mpp {
+namespace {
+
+constexpr uint32_t kRowsPerStep = 1 << 16;
+// An array is used if it is about as small as the hash table, or is cheap to fill anyway.
+constexpr uint64_t kArrayElementsPerRow = 8;
+constexpr uint64_t kFreeArrayElements = 1 << 18;
+constexpr size_t kPrefetchDistance = 16;
+
+// Returns a job that calls `process(begin, end)` on consecutive parts of [begin, end).
+BuildJob make_range_job(uint32_t begin, uint32_t end,
+                        std::function<void(uint32_t, uint32_t)> process) {
+  return [begin, end, process = std::move(process)]() mutable {
+    const uint32_t step_end = begin + std::min(end - begin, kRowsPerStep);
+    process(begin, step_end);
+    begin = step_end;
+    return begin == end;
+  };
+}
+
+std::optional<int64_t> rescale_numeric(const Vector& flat, uint32_t row_index, int scale) {
+  std::optional<Decimal> decimal =
+      flat.physical_type == PhysicalType::kString
+          ? parse_decimal(trim_fraction(flat.get_values<std::string_view>()[row_index]))
+          : get_decimal(flat, row_index);
+  if (!decimal) return std::nullopt;
+  for (; decimal->scale > scale; --decimal->scale, decimal->unscaled /= 10) {
+    if (decimal->unscaled % 10 != 0) return std::nullopt;
+  }
+  int64_t result = 0;
+  const Int128 factor = get_power_of_ten(scale - decimal->scale);
+  if (__builtin_mul_overflow(decimal->unscaled, factor, &result)) return std::nullopt;
+  return result;
+}
+
+// A numeric that is no int64 at `scale` cannot equal one that is, and becomes NULL.
+Vector convert_to_integers(Vector flat, int scale) {
+  if (flat.physical_type == PhysicalType::kInt64 && flat.scale == scale) return flat;
+  Vector result = make_flat_vector(TypeId::kInt64, flat.row_count);
+  result.nulls = allocate_array<uint8_t>(flat.row_count);
+  for (uint32_t index = 0; index < flat.row_count; ++index) {
+    const std::optional<int64_t> value =
+        flat.is_null(index) ? std::nullopt : rescale_numeric(flat, index, scale);
+    result.get_values<int64_t>()[index] = value.value_or(0);
+    result.nulls[index] = !value;
+  }
+  return result;
+}
+
+bool are_keys_equal(std::span<const Vector> left, uint32_t left_row, std::span<const Vector> right,
+                    uint32_t right_row) {
+  for (size_t index = 0; index < left.size(); ++index) {
+    const bool is_equal = visit_physical_type(left[index].physical_type, [&]<typename T>() {
+      using Bits = std::conditional_t<std::is_same_v<T, double>, int64_t, T>;
+      return std::bit_cast<Bits>(left[index].get_values<T>()[left_row]) ==
+             std::bit_cast<Bits>(right[index].get_values<T>()[right_row]);
+    });
+    if (!is_equal) return false;
+  }
+  return true;
+}
+
+// Keys outside the array get `limit_value`.
+MPP_VECTORIZED void compute_offsets(const int64_t* keys, size_t count, uint64_t min_key,
+                                    uint64_t array_size, uint32_t limit_value,
+                                    uint32_t* __restrict offsets) {
+  for (size_t index = 0; index < count; ++index) {
+    const uint64_t offset = static_cast<uint64_t>(keys[index]) - min_key;
+    offsets[index] = offset < array_size ? offset : limit_value;
+  }
+}
+
+MPP_VECTORIZED void clear_null_rows(const uint8_t* nulls, size_t count, uint32_t* __restrict rows) {
+  for (size_t index = 0; index < count; ++index) {
+    rows[index] = nulls[index] != 0 ? kNoRow : rows[index];
+  }
+}
+
+}  // namespace
+
+KeyIndex::KeyIndex(std::vector<Vector> keys, uint32_t row_count,
+                   std::shared_ptr<uint8_t[]> is_included, size_t max_task_count)
+    : keys_(std::move(keys)),
+      row_count_(row_count),
+      is_included_(std::move(is_included)),
+      max_task_count_(max_task_count) {}
+
+Vector KeyIndex::normalize_key(size_t key_index, const Vector& key) const {
+  const int scale = integer_scales_[key_index];
+  Vector result = scale >= 0 ? convert_to_integers(flatten_vector(key), scale)
+                             : flatten_vector(normalize_keys(key));
+  // These types are hashed as they are.
+  constexpr TypeId kPlainTypes[] = {TypeId::kInt64, TypeId::kUuid, TypeId::kFloat64, TypeId::kText};
+  result.type_id = kPlainTypes[static_cast<size_t>(result.physical_type)];
+  return result;
+}
+
+void KeyIndex::choose_representation() {
+  for (size_t index = 0; index < keys_.size(); ++index) {
+    Vector& key = keys_[index];
+    const bool is_scaled =
+        key.type_id == TypeId::kNumeric && key.physical_type == PhysicalType::kInt64;
+    integer_scales_.push_back(is_scaled ? key.scale : -1);
+    key = normalize_key(index, key);
+    if (!key.nulls) continue;
+    const std::shared_ptr<uint8_t[]> is_included = allocate_array<uint8_t>(row_count_);
+    for (uint32_t row = 0; row < row_count_; ++row) {
+      is_included[row] = is_row_included(row) && key.nulls[row] == 0;
+    }
+    is_included_ = is_included;
+  }
+  next_rows_ = allocate_array<uint32_t>(row_count_);
+  is_hash_exact_ = keys_.size() == 1 && keys_[0].physical_type == PhysicalType::kInt64;
+  const IntegerRange range =
+      is_hash_exact_ ? compute_range(keys_[0]).value_or(IntegerRange{}) : IntegerRange{};
+  const uint64_t span = static_cast<uint64_t>(range.max) - range.min;
+  is_array_ =
+      keys_.empty() ||
+      (is_hash_exact_ &&
+       span < std::min<uint64_t>(kFreeArrayElements + kArrayElementsPerRow * row_count_, kNoRow));
+  if (is_array_) {
+    min_key_ = range.min;
+    array_size_ = span + 1;
+    array_ = allocate_array<uint32_t>(array_size_ + 1);
+    std::fill_n(array_.get(), array_size_ + 1, kNoRow);
+  } else {
+    hashes_ = allocate_array<uint64_t>(row_count_);
+    partitions_.resize(std::bit_ceil(std::min<size_t>(max_task_count_, row_count_ / kRowsPerStep)));
+  }
+}
+
+std::vector<BuildJob> KeyIndex::get_next_jobs() {
+  std::vector<BuildJob> jobs;
+  const int phase = phase_++;
+  if (phase == 0) {
+    jobs.emplace_back([this] {
+      choose_representation();
+      return true;
+    });
+  } else if (phase == 1 && is_array_) {
+    jobs.push_back(
+        make_range_job(0, row_count_, std::bind_front(&KeyIndex::insert_into_array, this)));
+  } else if (phase == 1) {
+    for (uint64_t index = 0; index < partitions_.size(); ++index) {
+      jobs.push_back(make_range_job(row_count_ * index / partitions_.size(),
+                                    row_count_ * (index + 1) / partitions_.size(),
+                                    std::bind_front(&KeyIndex::hash_rows, this)));
+    }
+  } else if (phase == 2 && !is_array_) {
+    for (size_t index = 0; index < partitions_.size(); ++index) {
+      jobs.push_back(make_range_job(
+          0, row_count_, std::bind_front(&KeyIndex::insert_into_partition, this, index)));
+    }
+  } else {
+    release_build_state();
+  }
+  return jobs;
+}
+
+void KeyIndex::insert_into_array(uint32_t begin, uint32_t end) {
+  const int64_t* keys = keys_.empty() ? nullptr : keys_[0].get_values<int64_t>();
+  uint32_t inserted_count = 0;
+  uint32_t combined_next_rows = kNoRow;
+  for (uint32_t row = begin; row < end; ++row) {
+    if (!is_row_included(row)) continue;
+    uint32_t& first_row = array_[keys == nullptr ? 0 : keys[row] - min_key_];
+    combined_next_rows &= next_rows_[row] = first_row;
+    first_row = row;
+    ++inserted_count;
+  }
+  if (inserted_count > 0) has_rows_ = true;
+  if (combined_next_rows != kNoRow) has_duplicates_ = true;
+}
+
+void KeyIndex::hash_rows(uint32_t begin, uint32_t end) {
+  std::vector<Vector> keys;
+  for (const Vector& key : keys_) keys.push_back(slice_rows(key, begin, end - begin));
+  hash_keys(keys, {hashes_.get() + begin, end - begin});
+}
+
+// Returns the slot of the key, or else the empty slot at which it would be inserted.
+template <typename Predicate>
+KeyIndex::Slot& KeyIndex::find_slot(const Partition& partition, uint64_t hash, Predicate is_match) {
+  for (uint64_t position = partition.get_position(hash);;) {
+    Slot& slot = partition.slots[position];
+    if ((slot.hash == hash && (slot.row == kNoRow || is_match(slot.row))) || slot.row == kNoRow) {
+      return slot;
+    }
+    if (++position == partition.capacity) position = 0;
+  }
+}
+
+void KeyIndex::insert_into_partition(size_t partition_index, uint32_t begin, uint32_t end) {
+  Partition& partition = partitions_[partition_index];
+  const uint64_t* hashes = hashes_.get();
+  if (begin == 0) {
+    const uint64_t count = std::count_if(hashes, hashes + row_count_, [&](uint64_t hash) {
+      return get_partition_index(hash) == partition_index;
+    });
+    // A table that fits the cache is kept sparse, because collisions are mispredicted branches.
+    partition.capacity = 1 + std::max(count * 2, std::min<uint64_t>(count * 4, 1 << 15));
+    partition.slots = allocate_array<Slot>(partition.capacity);
+    std::memset(partition.slots.get(), 0xFF, partition.capacity * sizeof(Slot));
+  }
+  const std::shared_ptr<uint32_t[]> rows = allocate_array<uint32_t>(end - begin);
+  size_t count = 0;
+  for (uint32_t row = begin; row < end; ++row) {
+    rows[count] = row;
+    count += get_partition_index(hashes[row]) == partition_index && is_row_included(row) ? 1 : 0;
+  }
+  uint32_t combined_next_rows = kNoRow;
+  for (size_t index = 0; index < count; ++index) {
+    const uint64_t later_hash = hashes[rows[std::min(index + kPrefetchDistance, count - 1)]];
+    __builtin_prefetch(&partition.slots[partition.get_position(later_hash)], 1);
+    const uint32_t row = rows[index];
+    Slot& slot = find_slot(partition, hashes[row], [&](uint32_t other_row) {
+      return is_hash_exact_ || are_keys_equal(keys_, row, keys_, other_row);
+    });
+    combined_next_rows &= next_rows_[row] = slot.row;
+    slot = {hashes[row], row};
+  }
+  if (count > 0) has_rows_ = true;
+  if (combined_next_rows != kNoRow) has_duplicates_ = true;
+}
+
+void KeyIndex::release_build_state() {
+  hashes_.reset();
+  is_included_.reset();
+  if (is_unique()) next_rows_.reset();
+  if (is_array_ || is_hash_exact_) keys_.clear();
+  if (array_ && is_hash_exact_ && array_size_ == row_count_) {
+    uint32_t offset = 0;
+    while (offset < row_count_ && array_[offset] == offset) ++offset;
+    if (offset == row_count_) array_.reset();
+  }
+}
+
+void KeyIndex::find_rows(std::span<const Vector> keys, std::span<uint32_t> rows) const {
+  if (keys.empty()) {
+    std::ranges::fill(rows, array_[0]);
+    return;
+  }
+  absl::InlinedVector<Vector, 2> normalized_keys;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    normalized_keys.push_back(normalize_key(index, keys[index]));
+  }
+  if (is_array_) {
+    const uint32_t* array = array_.get();
+    compute_offsets(normalized_keys[0].get_values<int64_t>(), rows.size(), min_key_, array_size_,
+                    array != nullptr ? array_size_ : kNoRow, rows.data());
+    if (array != nullptr) {
+#pragma GCC unroll 8
+      for (uint32_t& row : rows) row = array[row];
+    }
+  } else {
+    find_in_hash_table(normalized_keys, rows);
+  }
+  for (const Vector& key : normalized_keys) {
+    if (key.nulls) clear_null_rows(key.nulls.get(), rows.size(), rows.data());
+  }
+}
+
+void KeyIndex::find_in_hash_table(std::span<const Vector> keys, std::span<uint32_t> rows) const {
+  const size_t count = rows.size();
+  const std::shared_ptr<uint64_t[]> hash_array =
+      allocate_array<uint64_t>(count + kPrefetchDistance);
+  uint64_t* hashes = hash_array.get();
+  hash_keys(keys, {hashes, count});
+  std::fill_n(hashes + count, kPrefetchDistance, 0);
+  for (size_t index = 0; index < count; ++index) {
+    const uint64_t later_hash = hashes[index + kPrefetchDistance];
+    const Partition& later_partition = partitions_[get_partition_index(later_hash)];
+    __builtin_prefetch(&later_partition.slots[later_partition.get_position(later_hash)]);
+    const uint64_t hash = hashes[index];
+    rows[index] =
+        find_slot(partitions_[get_partition_index(hash)], hash, [](uint32_t) { return true; }).row;
+  }
+  if (is_hash_exact_) return;
+  // Keys are compared in a pass of their own, so that its cache misses overlap.
+  for (size_t index = 0; index < count; ++index) {
+    const auto is_match = [&](uint32_t row) { return are_keys_equal(keys, index, keys_, row); };
+    if (rows[index] == kNoRow || is_match(rows[index])) continue;
+    rows[index] =
+        find_slot(partitions_[get_partition_index(hashes[index])], hashes[index], is_match).row;
+  }
+}
+
+size_t KeyIndex::get_byte_count() const {
+  size_t byte_count =
+      ((array_ ? array_size_ : 0) + (next_rows_ ? row_count_ : 0)) * sizeof(uint32_t);
+  for (const Partition& partition : partitions_) byte_count += partition.capacity * sizeof(Slot);
+  return byte_count + keys_.size() * row_count_ * sizeof(std::string_view);
+}
+
+}  // namespace mpp

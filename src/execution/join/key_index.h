@@ -1,0 +1,94 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/vector.h"
+
+namespace mpp {
+
+inline constexpr uint32_t kNoRow = UINT32_MAX;
+
+// A resumable piece of work: does about a millisecond of it and returns whether it is complete.
+using BuildJob = std::function<bool()>;
+
+// Maps a key to the rows that have it. One integer key with a small range is an array lookup; other
+// keys use a hash table of the distinct keys. Rows with equal keys form a linked list. A key with a
+// NULL matches nothing; without key columns every row matches. Immutable once built.
+class KeyIndex {
+ public:
+  // Rows for which the optional `is_included` is 0 are left out.
+  KeyIndex(std::vector<Vector> keys, uint32_t row_count, std::shared_ptr<uint8_t[]> is_included,
+           size_t max_task_count);
+
+  // Returns the jobs of the next build phase, which may run concurrently; none after the last.
+  std::vector<BuildJob> get_next_jobs();
+
+  // Sets each element of `rows` to the first row with that row's key, or to kNoRow.
+  void find_rows(std::span<const Vector> keys, std::span<uint32_t> rows) const;
+  // Precondition: !is_unique().
+  [[nodiscard]] uint32_t get_next_row(uint32_t row) const { return next_rows_[row]; }
+  [[nodiscard]] bool is_unique() const { return !has_duplicates_; }
+  [[nodiscard]] bool is_empty() const { return !has_rows_; }
+  [[nodiscard]] size_t get_byte_count() const;
+
+ private:
+  struct [[gnu::packed, gnu::aligned(4)]] Slot {
+    uint64_t hash;
+    uint32_t row;
+  };
+  // A table with linear probing. Each is filled by one job.
+  struct Partition {
+    std::shared_ptr<Slot[]> slots;
+    uint64_t capacity = 0;
+
+    [[nodiscard]] uint64_t get_position(uint64_t hash) const {
+      return static_cast<uint32_t>(hash) * capacity >> 32;
+    }
+  };
+
+  [[nodiscard]] Vector normalize_key(size_t key_index, const Vector& key) const;
+  [[nodiscard]] bool is_row_included(uint32_t row) const {
+    return !is_included_ || is_included_[row];
+  }
+  [[nodiscard]] size_t get_partition_index(uint64_t hash) const {
+    return (hash >> 32) & (partitions_.size() - 1);
+  }
+  template <typename Predicate>
+  static Slot& find_slot(const Partition& partition, uint64_t hash, Predicate is_match);
+
+  void choose_representation();
+  void insert_into_array(uint32_t begin, uint32_t end);
+  void hash_rows(uint32_t begin, uint32_t end);
+  void insert_into_partition(size_t partition_index, uint32_t begin, uint32_t end);
+  void release_build_state();
+  void find_in_hash_table(std::span<const Vector> keys, std::span<uint32_t> rows) const;
+
+  // Normalized and flat. Dropped after the build unless lookups must compare them.
+  std::vector<Vector> keys_;
+  // By key: the scale at which a numeric is an int64, or -1.
+  std::vector<int> integer_scales_;
+  const uint32_t row_count_;
+  std::shared_ptr<uint8_t[]> is_included_;
+  const size_t max_task_count_;
+  int phase_ = 0;
+  std::atomic<bool> has_duplicates_ = false;
+  std::atomic<bool> has_rows_ = false;
+  std::shared_ptr<uint32_t[]> next_rows_;
+
+  // The array has one element per key from min_key_, then kNoRow. It is dropped if element i is i.
+  bool is_array_ = false;
+  int64_t min_key_ = 0;
+  uint64_t array_size_ = 0;
+  std::shared_ptr<uint32_t[]> array_;
+
+  // hash_integer() is a bijection, so for one integer key equal hashes imply equal keys.
+  bool is_hash_exact_ = false;
+  std::shared_ptr<uint64_t[]> hashes_;
+  std::vector<Partition> partitions_;
+};
+
+}  // namespace mpp

@@ -1,0 +1,130 @@
+#include "execution/operators/batch_buffer.h"
+
+#include <utility>
+
+#include "common/hash.h"
+
+namespace mpp {
+namespace {
+
+constexpr uint32_t kUnknownCode = UINT32_MAX;
+// With more distinct strings, lookups miss the cache; they go on only while most find a duplicate.
+constexpr size_t kMinEntriesForSampling = 8192;
+
+Vector concatenate_column(std::span<const Batch> batches, size_t column_index, uint32_t row_count) {
+  const Vector& first = batches.front().columns[column_index];
+  if (first.layout != Layout::kFlat && get_physical_type(first.type_id) == PhysicalType::kString) {
+    StringDictionaryBuilder builder(first.type_id, row_count);
+    for (const Batch& batch : batches) builder.append_vector(batch.columns[column_index]);
+    return builder.finish();
+  }
+  VectorBuilder builder(first.type_id);
+  builder.reserve_rows(row_count);
+  for (const Batch& batch : batches) builder.append_vector(batch.columns[column_index]);
+  return builder.finish();
+}
+
+}  // namespace
+
+StringDictionaryBuilder::StringDictionaryBuilder(TypeId type_id, uint32_t row_count)
+    : type_id_(type_id), codes_(allocate_array<uint32_t>(row_count)) {}
+
+uint32_t StringDictionaryBuilder::encode_row(const Vector& flat_source, uint32_t row_index) {
+  if (flat_source.nulls && flat_source.nulls[row_index] != 0) {
+    if (!null_code_) {
+      null_code_ = entries_.size();
+      entries_.emplace_back("");
+    }
+    return *null_code_;
+  }
+  const std::string_view text = flat_source.get_values<std::string_view>()[row_index];
+  if (!is_deduplicating_) {
+    entries_.push_back(arena_->copy_string(text));
+    return entries_.size() - 1;
+  }
+  const auto add_entry = [&](const auto& construct) {
+    entries_.push_back(arena_->copy_string(text));
+    construct(entries_.back(), entries_.size() - 1);
+  };
+  return codes_by_entry_.lazy_emplace(text, add_entry)->second;
+}
+
+void StringDictionaryBuilder::append_vector(const Vector& source) {
+  uint32_t* codes = codes_.get() + row_count_;
+  if (source.layout == Layout::kConstant) {
+    std::fill_n(codes, source.row_count, encode_row(source, 0));
+  } else if (source.layout == Layout::kFlat) {
+    for (uint32_t index = 0; index < source.row_count; ++index) {
+      codes[index] = encode_row(source, index);
+    }
+  } else if (source.dictionary == source_dictionary_ ||
+             source.dictionary->row_count / 16 <= source.row_count) {
+    if (std::exchange(source_dictionary_, source.dictionary) != source.dictionary) {
+      source_codes_.assign(source.dictionary->row_count, kUnknownCode);
+    }
+    for (uint32_t index = 0; index < source.row_count; ++index) {
+      uint32_t& code = source_codes_[source.codes[index]];
+      if (code == kUnknownCode) code = encode_row(*source.dictionary, source.codes[index]);
+      codes[index] = code;
+    }
+  } else {
+    for (uint32_t index = 0; index < source.row_count; ++index) {
+      codes[index] = encode_row(*source.dictionary, source.codes[index]);
+    }
+  }
+  row_count_ += source.row_count;
+  if (entries_.size() > kMinEntriesForSampling && entries_.size() > size_t{row_count_} * 7 / 8) {
+    is_deduplicating_ = false;
+  }
+}
+
+Vector StringDictionaryBuilder::finish() {
+  Vector dictionary = make_flat_vector(type_id_, entries_.size());
+  std::ranges::copy(entries_, dictionary.get_values<std::string_view>());
+  dictionary.string_owner = std::move(arena_);
+  if (null_code_) {
+    dictionary.nulls = allocate_array<uint8_t>(entries_.size());
+    std::fill_n(dictionary.nulls.get(), entries_.size(), 0);
+    dictionary.nulls[*null_code_] = 1;
+  }
+  return make_dictionary_vector(std::make_shared<Vector>(std::move(dictionary)), std::move(codes_),
+                                row_count_);
+}
+
+Batch detach_small_batch(Batch batch) {
+  if (batch.row_count >= kBatchRowCount / 8) return batch;
+  return concatenate_batches(std::span(&batch, 1));
+}
+
+void BatchBuffer::append_batch(Batch batch) {
+  row_count_ += batch.row_count;
+  // Constant columns and batches without columns must also fill the buffer.
+  byte_count_ += std::max(batch.get_byte_count(), batch.row_count * (batch.columns.size() + 1)) +
+                 batch.columns.size() * sizeof(Vector);
+  batches_.push_back(std::move(batch));
+  if (batches_.size() > 1) batches_.back() = detach_small_batch(std::move(batches_.back()));
+}
+
+Batch BatchBuffer::take_rows() {
+  Batch result{.row_count = static_cast<uint32_t>(row_count_)};
+  if (batches_.size() == 1) {
+    result = std::move(batches_.front());
+  } else {
+    for (size_t index = 0; index < batches_.front().columns.size(); ++index) {
+      result.columns.push_back(concatenate_column(batches_, index, result.row_count));
+    }
+  }
+  batches_.clear();
+  row_count_ = byte_count_ = 0;
+  return result;
+}
+
+std::vector<uint64_t> hash_batch(const Batch& batch, std::span<const size_t> key_indexes) {
+  std::vector<Vector> keys;
+  for (const size_t index : key_indexes) keys.push_back(batch.columns[index]);
+  std::vector<uint64_t> hashes(batch.row_count);
+  hash_keys(keys, hashes);
+  return hashes;
+}
+
+}  // namespace mpp

@@ -1,0 +1,91 @@
+#pragma once
+
+// Merging of small batches and hash partitioning, for exchanges and spill files.
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <numeric>
+#include <span>
+#include <vector>
+
+#include "common/vector.h"
+#include "common/vector_builder.h"
+
+namespace mpp {
+
+// Accumulates string rows as a dictionary vector. It stops looking for duplicates when they are
+// rare, so the dictionary may have some.
+class StringDictionaryBuilder {
+ public:
+  // Exactly `row_count` rows will be appended. Precondition: `type_id` is stored as kString.
+  StringDictionaryBuilder(TypeId type_id, uint32_t row_count);
+
+  void append_vector(const Vector& source);
+  Vector finish();
+
+ private:
+  uint32_t encode_row(const Vector& flat_source, uint32_t row_index);
+
+  TypeId type_id_;
+  std::shared_ptr<uint32_t[]> codes_;
+  uint32_t row_count_ = 0;
+  std::shared_ptr<StringArena> arena_ = std::make_shared<StringArena>();
+  std::vector<std::string_view> entries_;
+  absl::flat_hash_map<std::string_view, uint32_t> codes_by_entry_;
+  std::optional<uint32_t> null_code_;
+  bool is_deduplicating_ = true;
+  // The codes of the entries of the last source dictionary that were used so far.
+  std::shared_ptr<const Vector> source_dictionary_;
+  std::vector<uint32_t> source_codes_;
+};
+
+// Collects batches and returns them as one. Strings that arrive as dictionaries stay dictionaries.
+class BatchBuffer {
+ public:
+  void append_batch(Batch batch);
+  // Empties the buffer. Precondition: it has rows.
+  Batch take_rows();
+  [[nodiscard]] size_t get_row_count() const { return row_count_; }
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+
+ private:
+  std::vector<Batch> batches_;
+  size_t row_count_ = 0;
+  size_t byte_count_ = 0;
+};
+
+// Returns `batch` with its own arrays if it is small. Such a batch may be a slice or a selection
+// that keeps far more memory alive than get_byte_count() reports.
+Batch detach_small_batch(Batch batch);
+
+// Returns hash_keys() of the columns at `key_indexes`.
+std::vector<uint64_t> hash_batch(const Batch& batch, std::span<const size_t> key_indexes);
+
+struct RowPartitions {
+  // Grouped by partition, and ascending within each.
+  std::vector<uint32_t> row_indexes;
+  // One per partition, followed by the row count.
+  std::vector<uint32_t> offsets;
+
+  [[nodiscard]] std::span<const uint32_t> get_rows(size_t partition_index) const {
+    return {row_indexes.data() + offsets[partition_index],
+            row_indexes.data() + offsets[partition_index + 1]};
+  }
+};
+
+// Groups the rows by `get_partition(hash)`, which is below `partition_count`.
+template <typename Function>
+RowPartitions partition_rows(std::vector<uint64_t> hashes, size_t partition_count,
+                             Function get_partition) {
+  RowPartitions result{std::vector<uint32_t>(hashes.size()),
+                       std::vector<uint32_t>(partition_count + 1)};
+  for (uint64_t& hash : hashes) ++result.offsets[hash = get_partition(hash)];
+  std::partial_sum(result.offsets.begin(), result.offsets.end(), result.offsets.begin());
+  for (size_t index = hashes.size(); index-- > 0;) {
+    result.row_indexes[--result.offsets[hashes[index]]] = index;
+  }
+  return result;
+}
+
+}  // namespace mpp

@@ -1,0 +1,42 @@
+#pragma once
+
+// Factories of the physical operators that need no file of their own. Each emits demand.columns.
+
+#include <memory>
+
+#include "execution/runtime/columns.h"
+#include "execution/runtime/pipeline.h"
+
+namespace mpp {
+
+// Scan, values and external scan.
+std::unique_ptr<PhysicalOperator> make_leaf_operator(const SliceContext& slice,
+                                                     const PlanNode& node, Demand demand);
+// Aggregate, sort and window.
+std::unique_ptr<PhysicalOperator> make_blocking_operator(const SliceContext& slice,
+                                                         const PlanNode& node, Demand demand);
+// Filter, project, expand and limit.
+std::unique_ptr<PhysicalOperator> make_streaming_operator(const SliceContext& slice,
+                                                          const PlanNode& node, Demand demand);
+std::unique_ptr<PhysicalOperator> make_append_operator(const SliceContext& slice,
+                                                       const PlanNode& node, Demand demand);
+
+// Yields one pipeline, which reads `output_columns` from a source that emits `source_columns`.
+std::unique_ptr<PhysicalOperator> make_source_operator(std::shared_ptr<Source> source,
+                                                       PlanNodeCounters& counters,
+                                                       std::span<const ColumnId> source_columns,
+                                                       std::span<const ColumnId> output_columns);
+
+// Adds a transform to `pipeline` unless the two lists are equal.
+void add_column_selection(Pipeline& pipeline, PlanNodeCounters& counters,
+                          std::span<const ColumnId> input_columns,
+                          std::span<const ColumnId> output_columns);
+
+// Returns the child's column that the project's output column `column_id` is a copy of, if any.
+std::optional<ColumnId> find_projected_column(const ProjectOperator& project, ColumnId column_id);
+
+// A source with at most `max_reader_count` readers that all call `read`.
+std::shared_ptr<Source> make_function_source(size_t max_reader_count,
+                                             std::function<ReadResult(Batch&)> read);
+
+}  // namespace mpp

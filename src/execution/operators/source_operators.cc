@@ -1,0 +1,180 @@
+// Operators that start a pipeline.
+
+#include <utility>
+
+#include "common/error.h"
+#include "common/vector_builder.h"
+#include "execution/operators/operators.h"
+
+namespace mpp {
+namespace {
+
+class FunctionSource final : public Source {
+ public:
+  FunctionSource(size_t max_reader_count, std::function<ReadResult(Batch&)> read)
+      : max_reader_count_(max_reader_count), read_(std::move(read)) {}
+
+  [[nodiscard]] size_t get_max_reader_count() const override { return max_reader_count_; }
+  std::unique_ptr<SourceReader> create_reader() override { return std::make_unique<Reader>(*this); }
+
+ private:
+  struct Reader final : SourceReader {
+    explicit Reader(FunctionSource& source) : source(source) {}
+    ReadResult read(Batch& batch) override { return source.read_(batch); }
+    FunctionSource& source;
+  };
+
+  size_t max_reader_count_;
+  std::function<ReadResult(Batch&)> read_;
+};
+
+class SourceOperator final : public PhysicalOperator {
+ public:
+  explicit SourceOperator(Pipeline pipeline) : pipeline_(std::move(pipeline)) {}
+  std::optional<Pipeline> get_next_pipeline() override {
+    return std::exchange(pipeline_, std::nullopt);
+  }
+
+ private:
+  std::optional<Pipeline> pipeline_;
+};
+
+std::shared_ptr<Source> make_values_source(const ValuesOperator& values,
+                                           std::vector<TypeId> type_ids) {
+  return make_function_source(
+      1, [&values, type_ids = std::move(type_ids), row_index = size_t{0}](Batch& batch) mutable {
+        BatchBuilder builder(type_ids);
+        for (; row_index < values.rows.size() && builder.get_row_count() < kBatchRowCount;
+             ++row_index) {
+          for (size_t index = 0; index < type_ids.size(); ++index) {
+            builder.get_column(index).append_value(values.rows[row_index][index]);
+          }
+          builder.end_row();
+        }
+        if (builder.get_row_count() == 0) return ReadResult::kFinished;
+        batch = builder.finish();
+        return ReadResult::kBatch;
+      });
+}
+
+std::shared_ptr<Source> make_external_source(const ExternalScanOperator& scan,
+                                             const QueryEnvironment& environment) {
+  if (scan.source_index >= environment.external_sources.size()) {
+    throw_error(sqlstate::kInternalError, "external source {} does not exist", scan.source_index);
+  }
+  return make_function_source(
+      1, [&source = environment.external_sources[scan.source_index]](Batch& batch) {
+        return source(batch) ? ReadResult::kBatch : ReadResult::kFinished;
+      });
+}
+
+class TableScan final : public PhysicalOperator {
+ public:
+  TableScan(const SliceContext& slice, const PlanNode& node, Demand demand)
+      : context_(slice.get_operator_context(node)) {
+    const StorageId storage_id = std::get<ScanOperator>(node.operation).storage_id;
+    const auto table = slice.query.environment.tables.find(storage_id);
+    if (table == slice.query.environment.tables.end()) {
+      throw_error(sqlstate::kInternalError, "storage {} was not captured", storage_id);
+    }
+    std::vector<ColumnId> columns;
+    add_columns(columns, demand.columns);
+    scan_ = make_source_operator(
+        make_scan(context_, table->second, std::move(demand.join_filters), columns),
+        slice.get_counters(node), columns, demand.columns);
+  }
+
+  std::optional<Pipeline> get_next_pipeline() override { return scan_->get_next_pipeline(); }
+
+ private:
+  const OperatorContext context_;
+  std::unique_ptr<PhysicalOperator> scan_;
+};
+
+class BlockingWriter final : public PipelineWriter {
+ public:
+  explicit BlockingWriter(std::unique_ptr<SinkWriter> writer) : writer_(std::move(writer)) {}
+  void write(Batch batch) override { writer_->write(std::move(batch)); }
+  void finish() override { writer_->finish(); }
+
+ private:
+  std::unique_ptr<SinkWriter> writer_;
+};
+
+class PipelineBreaker final : public PhysicalOperator {
+ public:
+  PipelineBreaker(const SliceContext& slice, const PlanNode& node, Demand demand)
+      : context_(slice.get_operator_context(node)),
+        counters_(slice.get_counters(node)),
+        input_(slice, node.children[0]),
+        columns_(std::move(demand.columns)) {
+    input_.open({node.children[0].output_columns, std::move(demand.join_filters)});
+    if (std::holds_alternative<AggregateOperator>(node.operation)) {
+      operator_ = make_aggregate(context_);
+    } else if (std::holds_alternative<SortOperator>(node.operation)) {
+      operator_ = make_sort(context_);
+    } else {
+      operator_ = make_window(context_);
+    }
+  }
+
+  std::optional<Pipeline> get_next_pipeline() override {
+    if (std::optional<Pipeline> pipeline = input_.get_next_pipeline()) {
+      if (pipeline->has_sink()) return pipeline;
+      has_writer_ = true;
+      set_sink(*pipeline, counters_,
+               [this] { return std::make_unique<BlockingWriter>(operator_->create_writer()); });
+      return pipeline;
+    }
+    if (!operator_) return std::nullopt;
+    if (!has_writer_) operator_->create_writer()->finish();
+    Pipeline pipeline = make_pipeline(std::move(operator_), counters_);
+    add_column_selection(pipeline, counters_, context_.node.output_columns, columns_);
+    return pipeline;
+  }
+
+ private:
+  const OperatorContext context_;
+  PlanNodeCounters& counters_;
+  PlanInput input_;
+  std::vector<ColumnId> columns_;
+  std::unique_ptr<BlockingOperator> operator_;
+  bool has_writer_ = false;
+};
+
+}  // namespace
+
+std::shared_ptr<Source> make_function_source(size_t max_reader_count,
+                                             std::function<ReadResult(Batch&)> read) {
+  return std::make_shared<FunctionSource>(max_reader_count, std::move(read));
+}
+
+std::unique_ptr<PhysicalOperator> make_source_operator(std::shared_ptr<Source> source,
+                                                       PlanNodeCounters& counters,
+                                                       std::span<const ColumnId> source_columns,
+                                                       std::span<const ColumnId> output_columns) {
+  Pipeline pipeline = make_pipeline(std::move(source), counters);
+  add_column_selection(pipeline, counters, source_columns, output_columns);
+  return std::make_unique<SourceOperator>(std::move(pipeline));
+}
+
+std::unique_ptr<PhysicalOperator> make_leaf_operator(const SliceContext& slice,
+                                                     const PlanNode& node, Demand demand) {
+  if (const auto* values = std::get_if<ValuesOperator>(&node.operation)) {
+    return make_source_operator(
+        make_values_source(*values, slice.query.get_type_ids(values->columns)),
+        slice.get_counters(node), values->columns, demand.columns);
+  }
+  if (const auto* scan = std::get_if<ExternalScanOperator>(&node.operation)) {
+    return make_source_operator(make_external_source(*scan, slice.query.environment),
+                                slice.get_counters(node), scan->columns, demand.columns);
+  }
+  return std::make_unique<TableScan>(slice, node, std::move(demand));
+}
+
+std::unique_ptr<PhysicalOperator> make_blocking_operator(const SliceContext& slice,
+                                                         const PlanNode& node, Demand demand) {
+  return std::make_unique<PipelineBreaker>(slice, node, std::move(demand));
+}
+
+}  // namespace mpp

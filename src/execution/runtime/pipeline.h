@@ -1,0 +1,169 @@
+#pragma once
+
+// The run-time form of a slice: a tree of physical operators that yields a sequence of pipelines.
+
+#include <absl/container/node_hash_map.h>
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "execution/operator.h"
+#include "execution/query_execution.h"
+
+namespace mpp {
+
+enum class TransformResult {
+  kNeedsInput,     // The input is consumed.
+  kHasMoreOutput,  // Call again with the same input.
+  kFinished,       // The output is the last one that any task will get from this operator.
+};
+
+// One task's state of a streaming operator.
+class Transform {
+ public:
+  virtual ~Transform() = default;
+  // `input` has rows, and may be moved from. `output` is initially empty and may stay so.
+  virtual TransformResult transform(Batch& input, Batch& output) = 0;
+  // Called after the task's last input, until it returns false, to emit the rows held back.
+  virtual bool flush(Batch& /*output*/) { return false; }
+};
+
+enum class SinkState {
+  kReady,
+  kBlocked,  // The task is suspended until the slice is woken.
+};
+
+// A writer whose consumer can apply backpressure.
+class PipelineWriter : public SinkWriter {
+ public:
+  // Delivers what write() and finish() have queued. They are called only after kReady.
+  virtual SinkState flush() { return SinkState::kReady; }
+};
+
+struct PlanNodeCounters : OperatorCounters {
+  std::atomic<uint64_t> nanoseconds = 0;
+};
+
+// The plan nodes to which one step of a pipeline is attributed.
+struct StepCounters {
+  PlanNodeCounters* time_owner = nullptr;
+  // Several if operators were eliminated; none if the step does not emit a plan node's output.
+  std::vector<PlanNodeCounters*> row_owners;
+};
+
+struct Pipeline {
+  std::shared_ptr<Source> source;
+  std::vector<std::function<std::unique_ptr<Transform>()>> transform_factories;
+  // Unset while the pipeline is passed up the operator tree in search of its sink.
+  std::function<std::unique_ptr<PipelineWriter>()> create_writer;
+  // For the source, each transform and the sink.
+  std::vector<StepCounters> steps;
+
+  [[nodiscard]] bool has_sink() const { return !!create_writer; }
+};
+
+class PhysicalOperator {
+ public:
+  virtual ~PhysicalOperator() = default;
+  // Returns the next pipeline of this subtree, or nullopt after the last. One without a sink emits
+  // this operator's rows. Called only after all tasks of the previous pipeline were destroyed.
+  virtual std::optional<Pipeline> get_next_pipeline() = 0;
+};
+
+class LocalQueue;
+
+// What the operators of one query share in one process. The maps are filled before any task runs.
+struct QueryContext {
+  std::shared_ptr<const QueryPlan> plan;
+  QueryEnvironment environment;
+  EvaluationContext evaluation;
+  size_t max_task_count = 1;
+  // By plan node id.
+  absl::node_hash_map<uint32_t, PlanNodeCounters> counters;
+  absl::node_hash_map<uint32_t, std::shared_ptr<LocalQueue>> local_queues;
+
+  [[nodiscard]] TypeId get_type_id(ColumnId column_id) const {
+    return plan->column_types[column_id].id;
+  }
+  [[nodiscard]] std::vector<TypeId> get_type_ids(std::span<const ColumnId> column_ids) const {
+    std::vector<TypeId> type_ids;
+    for (const ColumnId column_id : column_ids) type_ids.push_back(get_type_id(column_id));
+    return type_ids;
+  }
+};
+
+struct SliceContext {
+  QueryContext& query;
+  // Resumes the slice's blocked tasks.
+  WakeCallback wake;
+
+  [[nodiscard]] PlanNodeCounters& get_counters(const PlanNode& node) const {
+    return query.counters.at(node.id);
+  }
+  [[nodiscard]] OperatorContext get_operator_context(const PlanNode& node) const {
+    return {*query.plan,
+            node,
+            query.evaluation,
+            *query.environment.memory_budget,
+            query.environment.spill_directory,
+            get_counters(node),
+            query.environment.node_index};
+  }
+};
+
+// What a parent needs from a plan node. It is known only at run time, because it depends on the
+// finished join builds above the node.
+struct Demand {
+  // The emitted columns, in order; all are among the node's output_columns.
+  std::vector<ColumnId> columns;
+  // Every emitted row must pass these. Precondition: can_apply_join_filter() holds for each.
+  std::vector<JoinFilter> join_filters;
+};
+
+// A child of an operator, whose own operator is created on demand. The destructor closes the
+// subtree's exchange receivers whether or not it ran, so that their senders end.
+class PlanInput {
+ public:
+  PlanInput(const SliceContext& slice, const PlanNode& node) : slice_(slice), node_(node) {}
+  PlanInput(const PlanInput&) = delete;
+  PlanInput& operator=(const PlanInput&) = delete;
+  ~PlanInput() { close(); }
+
+  // Precondition: called at most once, and not after close().
+  void open(Demand demand);
+  // Closes the input after its last pipeline. Returns nullopt once it is closed.
+  std::optional<Pipeline> get_next_pipeline();
+  void close();
+
+ private:
+  const SliceContext& slice_;
+  const PlanNode& node_;
+  std::optional<Demand> demand_;
+  std::unique_ptr<PhysicalOperator> operator_;
+  bool is_closed_ = false;
+};
+
+// Returns whether a filter on the output column `column_id` of `node` can be applied by scans in
+// the same slice, with the same result as applying it to the node's output.
+bool can_apply_join_filter(const PlanNode& node, ColumnId column_id);
+
+inline Pipeline make_pipeline(std::shared_ptr<Source> source, PlanNodeCounters& counters) {
+  return {.source = std::move(source), .steps = {{&counters}}};
+}
+
+inline void add_transform(Pipeline& pipeline, PlanNodeCounters& counters,
+                          std::function<std::unique_ptr<Transform>()> create_transform) {
+  pipeline.transform_factories.push_back(std::move(create_transform));
+  pipeline.steps.push_back({&counters});
+}
+
+inline void set_sink(Pipeline& pipeline, PlanNodeCounters& counters,
+                     std::function<std::unique_ptr<PipelineWriter>()> create_writer) {
+  pipeline.create_writer = std::move(create_writer);
+  pipeline.steps.push_back({&counters});
+}
+
+}  // namespace mpp

@@ -1,0 +1,112 @@
+#include "execution/runtime/pipeline_task.h"
+
+#include <utility>
+
+namespace mpp {
+
+PipelineTask::PipelineTask(const SliceContext& slice, const Pipeline& pipeline,
+                           std::atomic<bool>& is_stopped)
+    : slice_(slice),
+      pipeline_(pipeline),
+      is_stopped_(is_stopped),
+      reader_(pipeline.source->create_reader()),
+      writer_(pipeline.create_writer()),
+      row_counts_(pipeline.steps.size()) {
+  stages_.reserve(pipeline.transform_factories.size());
+  for (const auto& create_transform : pipeline.transform_factories) {
+    stages_.push_back({create_transform()});
+  }
+}
+
+TaskResult PipelineTask::run(TaskClock::time_point deadline) {
+  if (slice_.query.environment.is_timed) step_start_ = TaskClock::now();
+  const TaskResult result = process_batches(deadline);
+  for (size_t step_index = 0; step_index < row_counts_.size(); ++step_index) {
+    const uint64_t row_count = std::exchange(row_counts_[step_index], 0);
+    for (auto* owner : pipeline_.steps[step_index].row_owners) owner->row_count += row_count;
+  }
+  return result;
+}
+
+TaskResult PipelineTask::process_batches(TaskClock::time_point deadline) {
+  const size_t sink_step_index = stages_.size() + 1;
+  do {
+    const SinkState sink_state = writer_->flush();
+    record_step(sink_step_index, 0);
+    if (sink_state == SinkState::kBlocked) return TaskResult::kBlocked;
+    if (is_writer_finished_) return TaskResult::kFinished;
+
+    if (!pending_stages_.empty()) {
+      const size_t stage_index = pending_stages_.back();
+      pending_stages_.pop_back();
+      push_batch(stage_index, std::move(stages_[stage_index].input));
+      continue;
+    }
+    if (!reader_) {
+      flush_next_stage();
+      continue;
+    }
+    Batch batch;
+    const ReadResult result = is_stopped_ ? ReadResult::kFinished : reader_->read(batch);
+    record_step(0, result == ReadResult::kBatch ? batch.row_count : 0);
+    if (result == ReadResult::kBlocked) return TaskResult::kBlocked;
+    if (result == ReadResult::kBatch) {
+      push_batch(0, std::move(batch));
+    } else {
+      reader_.reset();
+    }
+  } while (!slice_.query.evaluation.is_cancelled.load(std::memory_order_relaxed) &&
+           TaskClock::now() < deadline);
+  return TaskResult::kYielded;
+}
+
+void PipelineTask::push_batch(size_t stage_index, Batch batch) {
+  for (; stage_index < stages_.size() && batch.row_count > 0; ++stage_index) {
+    Stage& stage = stages_[stage_index];
+    Batch output;
+    const TransformResult result = stage.transform->transform(batch, output);
+    record_step(stage_index + 1, output.row_count);
+    if (result == TransformResult::kHasMoreOutput) {
+      stage.input = std::move(batch);
+      pending_stages_.push_back(stage_index);
+    } else if (result == TransformResult::kFinished) {
+      pending_stages_.clear();
+      flushed_stage_count_ = std::max(flushed_stage_count_, stage_index + 1);
+      stop_pipeline();
+    }
+    batch = std::move(output);
+  }
+  if (batch.row_count == 0) return;
+  writer_->write(std::move(batch));
+  record_step(stages_.size() + 1, 0);
+}
+
+void PipelineTask::record_step(size_t step_index, uint32_t row_count) {
+  row_counts_[step_index] += row_count;
+  if (!slice_.query.environment.is_timed) return;
+  const TaskClock::time_point start = std::exchange(step_start_, TaskClock::now());
+  pipeline_.steps[step_index].time_owner->nanoseconds +=
+      std::chrono::nanoseconds(step_start_ - start).count();
+}
+
+void PipelineTask::stop_pipeline() {
+  // Other tasks may be blocked on a source that has nothing more to report.
+  if (!is_stopped_.exchange(true)) slice_.wake();
+}
+
+void PipelineTask::flush_next_stage() {
+  while (flushed_stage_count_ < stages_.size()) {
+    Batch output;
+    const size_t stage_index = flushed_stage_count_;
+    const bool has_more_output = stages_[stage_index].transform->flush(output);
+    record_step(stage_index + 1, output.row_count);
+    if (!has_more_output) ++flushed_stage_count_;
+    if (has_more_output || output.row_count > 0)
+      return push_batch(stage_index + 1, std::move(output));
+  }
+  is_writer_finished_ = true;
+  writer_->finish();
+  record_step(stages_.size() + 1, 0);
+}
+
+}  // namespace mpp

@@ -1,0 +1,280 @@
+#include "execution/runtime/plan_validation.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "execution/runtime/columns.h"
+
+namespace mpp {
+namespace {
+
+bool has_valid_argument_count(const Expression& expression) {
+  const size_t count = expression.arguments.size();
+  switch (expression.kind) {
+    case ExpressionKind::kCompare:
+      return count == 2;
+    case ExpressionKind::kNot:
+    case ExpressionKind::kIsNull:
+      return count == 1;
+    case ExpressionKind::kCase:
+      return count % 2 == 1;
+    case ExpressionKind::kInList:
+    case ExpressionKind::kCoalesce:
+    case ExpressionKind::kGreatest:
+    case ExpressionKind::kLeast:
+      return count > 0;
+    default:
+      return expression.kind <= ExpressionKind::kHostCall;
+  }
+}
+
+bool is_value_of_type(const Value& value, TypeId type_id) {
+  if (is_null(value)) return true;
+  if (type_id == TypeId::kNumeric) return std::holds_alternative<std::string>(value);
+  return value.index() == 1 + static_cast<size_t>(get_physical_type(type_id));
+}
+
+// Validates one plan node without its children.
+class NodeValidator {
+ public:
+  // `processes` run the slice that contains `node`.
+  NodeValidator(const QueryPlan& plan, const PlanNode& node, std::span<const NodeIndex> processes,
+                size_t node_count)
+      : plan_(plan), node_(node), processes_(processes), node_count_(node_count) {}
+
+  void validate() {
+    for (const PlanNode& child : node_.children) define_columns(child.output_columns);
+    std::visit([this](const auto& operation) { check_operator(operation); }, node_.operation);
+    check_columns(node_.output_columns);
+  }
+
+  void require(bool condition, std::string_view problem) const {
+    if (!condition) {
+      throw_error(sqlstate::kProtocolViolation, "plan node {} is malformed: {}", node_.id, problem);
+    }
+  }
+
+ private:
+  [[nodiscard]] TypeId get_type_id(ColumnId column_id) const {
+    require(column_id < plan_.column_types.size(), "a column id has no type");
+    const TypeId type_id = plan_.column_types[column_id].id;
+    require(type_id <= TypeId::kOpaque, "a column has an unknown type");
+    return type_id;
+  }
+  void define_column(ColumnId column_id) {
+    std::ignore = get_type_id(column_id);
+    available_columns_.insert(column_id);
+  }
+  void define_columns(std::span<const ColumnId> column_ids) {
+    for (const ColumnId column_id : column_ids) define_column(column_id);
+  }
+  void check_column(ColumnId column_id) const {
+    if (!available_columns_.contains(column_id)) {
+      require(false, fmt::format("column {} is not available", column_id));
+    }
+  }
+  void check_columns(std::span<const ColumnId> column_ids) const {
+    for (const ColumnId column_id : column_ids) check_column(column_id);
+  }
+  void check_sort_keys(std::span<const SortKey> keys) const {
+    for (const SortKey& key : keys) check_column(key.column_id);
+  }
+  void check_child_count(size_t count) const {
+    require(node_.children.size() == count, "the number of children is wrong");
+  }
+  void check_representation(TypeId type_id, ColumnId column_id) const {
+    const TypeId column_type_id = get_type_id(column_id);
+    require(get_physical_type(type_id) == get_physical_type(column_type_id) &&
+                (type_id == TypeId::kNumeric) == (column_type_id == TypeId::kNumeric),
+            "a column is defined or read with another type");
+  }
+  void check_expression(const Expression& root) const {
+    visit_expression(root, [this](const Expression& expression) {
+      require(has_valid_argument_count(expression) && expression.type.id <= TypeId::kOpaque &&
+                  expression.comparison <= Comparison::kGreaterEqual,
+              "an expression has an unknown kind or type, or a wrong number of arguments");
+      if (expression.kind == ExpressionKind::kColumn) {
+        check_column(expression.column_id);
+        check_representation(expression.type.id, expression.column_id);
+      }
+      require(expression.kind != ExpressionKind::kConstant ||
+                  is_value_of_type(expression.value, expression.type.id),
+              "a constant does not have its type");
+    });
+  }
+  void check_predicates(std::span<const Expression> predicates) const {
+    for (const Expression& predicate : predicates) {
+      check_expression(predicate);
+      require(predicate.type.id == TypeId::kBool, "a predicate is not boolean");
+    }
+  }
+  void check_key_pair(ColumnId left, ColumnId right) const {
+    require(contains_column(node_.children[0].output_columns, left) &&
+                contains_column(node_.children[1].output_columns, right) &&
+                are_comparable(get_type_id(left), get_type_id(right)),
+            "a join key is not available or not comparable");
+  }
+
+  void check_operator(const ScanOperator& scan) {
+    check_child_count(0);
+    for (const ScanColumn& column : scan.columns) {
+      define_column(column.column_id);
+      check_representation(column.schema.type.id, column.column_id);
+      require(is_value_of_type(column.schema.missing_value, column.schema.type.id),
+              "a missing value does not have its column's type");
+    }
+    check_predicates(scan.filters);
+  }
+  void check_operator(const ValuesOperator& values) {
+    check_child_count(0);
+    define_columns(values.columns);
+    for (const std::vector<Value>& row : values.rows) {
+      require(std::ranges::equal(row, values.columns,
+                                 [this](const Value& value, ColumnId column_id) {
+                                   return is_value_of_type(value, get_type_id(column_id));
+                                 }),
+              "a row does not match the columns");
+    }
+  }
+  void check_operator(const ExternalScanOperator& scan) {
+    check_child_count(0);
+    require(processes_.front() == kCoordinatorIndex, "an external scan is not in the session");
+    define_columns(scan.columns);
+  }
+  void check_operator(const FilterOperator& filter) const {
+    check_child_count(1);
+    check_predicates(filter.filters);
+  }
+  void check_operator(const ProjectOperator& project) {
+    check_child_count(1);
+    for (const auto& [column_id, expression] : project.expressions) {
+      check_expression(expression);
+      check_representation(expression.type.id, column_id);
+    }
+    for (const NamedExpression& named : project.expressions) define_column(named.column_id);
+  }
+  void check_operator(const JoinOperator& join) {
+    check_child_count(2);
+    require(join.kind <= JoinKind::kMark && join.left_keys.size() == join.right_keys.size() &&
+                (!join.in_columns || join.kind == JoinKind::kMark),
+            "the join kind or the number of keys is invalid");
+    for (size_t index = 0; index < join.left_keys.size(); ++index) {
+      check_key_pair(join.left_keys[index], join.right_keys[index]);
+    }
+    if (join.in_columns) check_key_pair(join.in_columns->first, join.in_columns->second);
+    check_predicates(join.conditions);
+    const bool is_right_only =
+        join.kind == JoinKind::kRightSemi || join.kind == JoinKind::kRightAnti;
+    if (is_right_only || join.kind == JoinKind::kSemi || join.kind == JoinKind::kAnti ||
+        join.kind == JoinKind::kMark) {
+      available_columns_.clear();
+      define_columns(node_.children[is_right_only ? 1 : 0].output_columns);
+    }
+    if (join.kind == JoinKind::kMark) define_column(join.mark_column);
+  }
+  void check_operator(const AggregateOperator& aggregation) {
+    check_child_count(1);
+    require(aggregation.grouping_sets.empty(), "grouping sets were not expanded");
+    check_columns(aggregation.keys);
+    for (const Aggregate& aggregate : aggregation.aggregates) {
+      require(aggregate.function <= AggregateFunction::kAnyValue && !aggregate.is_distinct &&
+                  (aggregate.argument || aggregate.function == AggregateFunction::kCountRows),
+              "an aggregate is invalid");
+      if (aggregate.argument) check_column(*aggregate.argument);
+      if (aggregate.filter) check_column(*aggregate.filter);
+    }
+    available_columns_.clear();
+    define_columns(aggregation.keys);
+    for (const Aggregate& aggregate : aggregation.aggregates) define_column(aggregate.column_id);
+  }
+  void check_operator(const ExpandOperator& expand) {
+    check_child_count(1);
+    require(expand.keys.size() == expand.set_keys.size() && !expand.sets.empty(),
+            "there is no set, or the number of set keys is wrong");
+    check_columns(expand.keys);
+    define_columns(expand.set_keys);
+    define_column(expand.set_index_column);
+  }
+  void check_operator(const SortOperator& sort) const {
+    check_child_count(1);
+    check_sort_keys(sort.keys);
+    require(sort.row_limit.value_or(0) >= 0, "the row limit is negative");
+  }
+  void check_operator(const LimitOperator& limit) const {
+    check_child_count(1);
+    require(limit.row_limit.value_or(0) >= 0 && limit.offset >= 0,
+            "the row limit or the offset is negative");
+  }
+  void check_operator(const WindowOperator& window) {
+    check_child_count(1);
+    check_columns(window.partition_keys);
+    check_sort_keys(window.order_keys);
+    for (const WindowFunction& function : window.functions) {
+      require(function.kind <= WindowFunctionKind::kNthValue &&
+                  function.aggregate_function <= AggregateFunction::kAnyValue,
+              "a window function is unknown");
+      check_columns(function.arguments);
+      if (function.filter) check_column(*function.filter);
+    }
+    for (const WindowFunction& function : window.functions) define_column(function.column_id);
+  }
+  void check_operator(const AppendOperator& append) {
+    check_child_count(append.child_columns.size());
+    for (size_t index = 0; index < node_.children.size(); ++index) {
+      const std::vector<ColumnId>& emitted_columns = node_.children[index].output_columns;
+      require(std::ranges::equal(append.columns, append.child_columns[index],
+                                 [&](ColumnId column_id, ColumnId child_column_id) {
+                                   return get_type_id(column_id) == get_type_id(child_column_id) &&
+                                          (contains_column(emitted_columns, child_column_id) ||
+                                           !contains_column(node_.output_columns, column_id));
+                                 }),
+              "a child's columns do not match");
+    }
+    available_columns_.clear();
+    define_columns(append.columns);
+  }
+  void check_operator(const ExchangeOperator& exchange) const {
+    check_child_count(1);
+    check_columns(exchange.keys);
+    require(exchange.kind <= ExchangeKind::kBroadcast &&
+                (exchange.kind != ExchangeKind::kGather || exchange.receivers.size() == 1),
+            "the exchange kind is unknown, or a gather has several receivers");
+    require(std::ranges::is_permutation(exchange.receivers, processes_),
+            "the receivers are not the processes that run the enclosing slice");
+    std::vector<NodeIndex> senders = exchange.senders;
+    std::ranges::sort(senders);
+    require(!senders.empty() && std::ranges::adjacent_find(senders) == senders.end() &&
+                (senders.back() < node_count_ || senders.front() == kCoordinatorIndex),
+            "the senders are not distinct nodes of the cluster");
+  }
+
+  const QueryPlan& plan_;
+  const PlanNode& node_;
+  std::span<const NodeIndex> processes_;
+  size_t node_count_;
+  absl::flat_hash_set<ColumnId> available_columns_;
+};
+
+void validate_subtree(const QueryPlan& plan, const PlanNode& node,
+                      std::span<const NodeIndex> processes, size_t node_count,
+                      absl::flat_hash_set<uint32_t>& plan_node_ids) {
+  NodeValidator validator(plan, node, processes, node_count);
+  validator.require(plan_node_ids.insert(node.id).second, "the id is not unique");
+  validator.validate();
+  const auto* exchange = std::get_if<ExchangeOperator>(&node.operation);
+  for (const PlanNode& child : node.children) {
+    validate_subtree(plan, child, exchange != nullptr ? exchange->senders : processes, node_count,
+                     plan_node_ids);
+  }
+}
+
+}  // namespace
+
+void validate_plan(const QueryPlan& plan, size_t node_count) {
+  absl::flat_hash_set<uint32_t> plan_node_ids;
+  validate_subtree(plan, plan.root, std::span(&kCoordinatorIndex, 1), node_count, plan_node_ids);
+}
+
+}  // namespace mpp

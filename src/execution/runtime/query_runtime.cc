@@ -1,0 +1,237 @@
+#include "execution/runtime/query_runtime.h"
+
+#include <algorithm>
+
+#include "execution/exchange/exchange.h"
+#include "execution/exchange/local_queue.h"
+
+namespace mpp {
+namespace {
+
+class RootOperator final : public PhysicalOperator {
+ public:
+  RootOperator(const SliceContext& slice, const PlanNode& node,
+               std::function<std::unique_ptr<PipelineWriter>()> create_writer)
+      : counters_(slice.get_counters(node)),
+        input_(slice, node),
+        create_writer_(std::move(create_writer)) {
+    input_.open({node.output_columns});
+  }
+
+  std::optional<Pipeline> get_next_pipeline() override {
+    std::optional<Pipeline> pipeline = input_.get_next_pipeline();
+    if (pipeline && !pipeline->has_sink()) set_sink(*pipeline, counters_, create_writer_);
+    return pipeline;
+  }
+
+ private:
+  PlanNodeCounters& counters_;
+  PlanInput input_;
+  std::function<std::unique_ptr<PipelineWriter>()> create_writer_;
+};
+
+}  // namespace
+
+struct QueryRuntime::Slice {
+  SliceContext context;
+  // The exchange that this slice sends, or the plan's root.
+  const PlanNode& node;
+  bool is_root = false;
+  // These belong to the thread that starts the next pipeline, when the slice has no task.
+  std::unique_ptr<PhysicalOperator> root_operator;
+  std::optional<Pipeline> pipeline;
+  std::vector<std::unique_ptr<PipelineTask>> tasks;
+  std::atomic<bool> is_stopped = false;
+  // Set by the exchange sender when all its receivers are closed; then the slice has no use.
+  std::function<bool()> is_output_closed;
+  // These are guarded by mutex_.
+  size_t unfinished_task_count = 0;
+  std::vector<PipelineTask*> blocked_tasks;
+  // A task that blocks is suspended only if no wake-up has arrived since it was resumed.
+  uint64_t wake_count = 0;
+
+  void destroy_pipeline() {
+    tasks.clear();
+    pipeline.reset();
+  }
+};
+
+QueryRuntime::QueryRuntime(size_t max_task_count, Callbacks callbacks)
+    : context_{.max_task_count = max_task_count}, callbacks_(std::move(callbacks)) {}
+
+std::shared_ptr<QueryRuntime> QueryRuntime::create(std::shared_ptr<const QueryPlan> plan,
+                                                   QueryEnvironment environment,
+                                                   size_t max_task_count, Callbacks callbacks) {
+  const std::shared_ptr<QueryRuntime> runtime(
+      new QueryRuntime(max_task_count, std::move(callbacks)));
+  QueryContext& context = runtime->context_;
+  context.plan = std::move(plan);
+  context.environment = std::move(environment);
+  context.evaluation.host_evaluator = context.environment.host_evaluator;
+  context.evaluation.settings = context.environment.settings;
+
+  Slice* root_slice = nullptr;
+  if (runtime->callbacks_.create_root_writer) {
+    root_slice = &runtime->add_slice(context.plan->root);
+    root_slice->is_root = true;
+  }
+  runtime->add_slices(context.plan->root, root_slice);
+  return runtime;
+}
+
+QueryRuntime::~QueryRuntime() { destroy_operators(); }
+
+QueryRuntime::Slice& QueryRuntime::add_slice(const PlanNode& node) {
+  Slice& slice = *slices_.emplace_back(new Slice{.context = {context_}, .node = node});
+  slice.context.wake = [weak_runtime = weak_from_this(), &slice] {
+    if (const auto runtime = weak_runtime.lock()) runtime->wake_slice(slice);
+  };
+  // The plan is visited top-down, so producers end up before their consumers.
+  ready_items_.push_front({&slice});
+  ++unfinished_slice_count_;
+  return slice;
+}
+
+// `enclosing_slice` is null if the slice that contains `node` does not run in this process.
+void QueryRuntime::add_slices(const PlanNode& node, Slice* enclosing_slice) {
+  Slice* child_slice = enclosing_slice;
+  if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
+    const bool is_sender = std::ranges::count(exchange->senders, context_.environment.node_index);
+    child_slice = is_sender ? &add_slice(node) : nullptr;
+    if (child_slice != nullptr && enclosing_slice != nullptr) {
+      context_.local_queues[node.id] =
+          std::make_shared<LocalQueue>(child_slice->context.wake, enclosing_slice->context.wake);
+    }
+  }
+  if (enclosing_slice != nullptr || child_slice != nullptr) context_.counters[node.id];
+  for (const PlanNode& child : node.children) add_slices(child, child_slice);
+}
+
+void QueryRuntime::wake_slice(Slice& slice) {
+  {
+    const std::lock_guard lock(mutex_);
+    ++slice.wake_count;
+    if (slice.blocked_tasks.empty()) return;
+    for (PipelineTask* task : slice.blocked_tasks) ready_items_.push_back({&slice, task});
+    slice.blocked_tasks.clear();
+  }
+  if (callbacks_.on_ready) callbacks_.on_ready();
+}
+
+void QueryRuntime::wake_slices() {
+  for (const auto& slice : slices_) wake_slice(*slice);
+}
+
+void QueryRuntime::cancel(std::exception_ptr error) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (error_ || is_finished_) return;
+    error_ = std::move(error);
+    context_.evaluation.is_cancelled = true;
+  }
+  if (callbacks_.on_ready) callbacks_.on_ready();
+}
+
+bool QueryRuntime::run_tasks(TaskClock::time_point deadline) {
+  std::unique_lock lock(mutex_);
+  while (!error_ && !ready_items_.empty()) {
+    const WorkItem item = ready_items_.front();
+    ready_items_.pop_front();
+    run_item(item, deadline, lock);
+    if (TaskClock::now() >= deadline) break;
+  }
+  if (!error_ && unfinished_slice_count_ > 0) return !ready_items_.empty();
+  if (is_finished_ || running_item_count_ > 0) return false;
+  is_finished_ = true;
+  lock.unlock();
+  destroy_operators();
+  callbacks_.on_finished(*this, error_);
+  return false;
+}
+
+void QueryRuntime::run_item(WorkItem item, TaskClock::time_point deadline,
+                            std::unique_lock<std::mutex>& lock) {
+  Slice& slice = *item.slice;
+  const uint64_t wake_count = slice.wake_count;
+  const bool has_work_for_other_threads = !ready_items_.empty() && context_.max_task_count > 1;
+  ++running_item_count_;
+  lock.unlock();
+  if (has_work_for_other_threads) callbacks_.on_ready();
+
+  TaskResult result = TaskResult::kFinished;
+  std::exception_ptr error;
+  try {
+    if (item.task == nullptr) {
+      start_next_pipeline(slice);
+    } else if (!slice.is_output_closed || !slice.is_output_closed()) {
+      result = item.task->run(deadline);
+    } else {
+      slice.context.wake();
+    }
+  } catch (...) {
+    error = std::current_exception();
+  }
+
+  lock.lock();
+  --running_item_count_;
+  if (error) {
+    if (!error_) error_ = std::move(error);
+    context_.evaluation.is_cancelled = true;
+  } else if (item.task == nullptr) {
+    slice.unfinished_task_count = slice.tasks.size();
+    for (const auto& task : slice.tasks) ready_items_.push_front({&slice, task.get()});
+    if (slice.tasks.empty()) --unfinished_slice_count_;
+  } else if (result == TaskResult::kFinished) {
+    if (--slice.unfinished_task_count == 0) ready_items_.push_front({&slice});
+  } else if (result == TaskResult::kBlocked && slice.wake_count == wake_count) {
+    slice.blocked_tasks.push_back(item.task);
+  } else {
+    ready_items_.push_back(item);
+  }
+}
+
+void QueryRuntime::start_next_pipeline(Slice& slice) {
+  slice.destroy_pipeline();
+  if (!slice.root_operator && slice.is_root) {
+    slice.root_operator =
+        std::make_unique<RootOperator>(slice.context, slice.node, callbacks_.create_root_writer);
+  } else if (!slice.root_operator) {
+    std::unique_ptr<ExchangeSender> sender = make_exchange_sender(slice.context, slice.node);
+    slice.is_output_closed = std::bind_front(&ExchangeSender::is_closed, sender.get());
+    slice.root_operator = std::move(sender);
+  }
+  slice.pipeline = slice.root_operator->get_next_pipeline();
+  if (!slice.pipeline) {
+    slice.root_operator.reset();
+    return;
+  }
+  slice.is_stopped = false;
+  const size_t task_count = std::clamp<size_t>(slice.pipeline->source->get_max_reader_count(), 1,
+                                               context_.max_task_count);
+  while (slice.tasks.size() < task_count) {
+    slice.tasks.push_back(
+        std::make_unique<PipelineTask>(slice.context, *slice.pipeline, slice.is_stopped));
+  }
+}
+
+void QueryRuntime::destroy_operators() {
+  for (const auto& slice : slices_) {
+    slice->destroy_pipeline();
+    slice->root_operator.reset();
+  }
+  context_.local_queues.clear();
+  context_.environment.tables.clear();
+}
+
+std::vector<OperatorStatistics> QueryRuntime::get_statistics() const {
+  std::vector<OperatorStatistics> statistics;
+  for (const auto& [plan_node_id, counters] : context_.counters) {
+    statistics.push_back({plan_node_id, counters.row_count, counters.sent_byte_count,
+                          counters.spilled_byte_count, counters.scanned_row_group_count,
+                          counters.pruned_row_group_count, counters.nanoseconds});
+  }
+  std::ranges::sort(statistics, {}, &OperatorStatistics::plan_node_id);
+  return statistics;
+}
+
+}  // namespace mpp

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <exception>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "execution/runtime/pipeline.h"
+#include "execution/runtime/pipeline_task.h"
+
+namespace mpp {
+
+// The slices of one query in one process. Owns no thread: any number of threads may call
+// run_tasks() concurrently. Thread-safe.
+class QueryRuntime : public std::enable_shared_from_this<QueryRuntime> {
+ public:
+  // Called with no lock held.
+  struct Callbacks {
+    // run_tasks() has work to do. Not called for the initial work.
+    std::function<void()> on_ready;
+    // Called once, from run_tasks(), after all operators are destroyed. The error is null on
+    // success.
+    std::function<void(const QueryRuntime&, const std::exception_ptr&)> on_finished;
+    // Set only in the session: the sink of the plan's root.
+    std::function<std::unique_ptr<PipelineWriter>()> create_root_writer;
+  };
+
+  // A pipeline runs as at most `max_task_count` tasks. Precondition: the plan is valid.
+  static std::shared_ptr<QueryRuntime> create(std::shared_ptr<const QueryPlan> plan,
+                                              QueryEnvironment environment, size_t max_task_count,
+                                              Callbacks callbacks);
+  ~QueryRuntime();
+
+  // Runs ready tasks until `deadline` or until none is left. Returns whether a task is ready.
+  bool run_tasks(TaskClock::time_point deadline);
+  // Ends the query with `error` at the next batch boundary, unless it has already ended or failed.
+  void cancel(std::exception_ptr error);
+  void wake_slices();
+  [[nodiscard]] bool is_cancelled() const { return context_.evaluation.is_cancelled; }
+  [[nodiscard]] std::vector<OperatorStatistics> get_statistics() const;
+
+ private:
+  struct Slice;
+  // Without a task, it starts the slice's next pipeline.
+  struct WorkItem {
+    Slice* slice = nullptr;
+    PipelineTask* task = nullptr;
+  };
+
+  QueryRuntime(size_t max_task_count, Callbacks callbacks);
+  Slice& add_slice(const PlanNode& node);
+  void add_slices(const PlanNode& node, Slice* enclosing_slice);
+  void wake_slice(Slice& slice);
+  void run_item(WorkItem item, TaskClock::time_point deadline, std::unique_lock<std::mutex>& lock);
+  void start_next_pipeline(Slice& slice);
+  void destroy_operators();
+
+  QueryContext context_;
+  const Callbacks callbacks_;
+  std::vector<std::unique_ptr<Slice>> slices_;
+
+  std::mutex mutex_;
+  std::deque<WorkItem> ready_items_;
+  size_t running_item_count_ = 0;
+  size_t unfinished_slice_count_ = 0;
+  std::exception_ptr error_;
+  bool is_finished_ = false;
+};
+
+}  // namespace mpp
