@@ -1,0 +1,209 @@
+#include "storage/table/node_store.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "transaction/coverage.h"
+
+namespace mpp {
+
+NodeStore::NodeStore(NodeIndex node_index, uint64_t incarnation, DurableStore& store,
+                     SegmentFiles& files)
+    : participant_(node_index, incarnation), node_record_{.node_index = node_index} {
+  std::vector<std::pair<RecordId, Record>> records;
+  store.load_records([&](uint64_t record_id, std::string_view value) {
+    records.emplace_back(record_id, decode_record(record_id, value));
+    log_.reserve_id(record_id);
+  });
+  // A record refers only to records of the alternatives that precede its own.
+  std::ranges::sort(records, {},
+                    [](const auto& entry) { return std::pair(entry.second.index(), entry.first); });
+  std::set<std::string> used_file_names;
+  for (auto& [record_id, record] : records) {
+    if (const auto* segment = std::get_if<SegmentRecord>(&record)) {
+      used_file_names.insert(segment->metadata.file_name);
+    }
+    restore_record(record_id, record, files);
+  }
+  if (node_record_.node_index != node_index) {
+    throw_error(sqlstate::kObjectNotInPrerequisiteState,
+                "the data directory belongs to node index {}, but mpp.node_index is {}",
+                node_record_.node_index, node_index);
+  }
+  for (auto& [storage_id, table] : tables_) {
+    for (const Gxid gxid : table.find_finished_writers({.xmax = UINT64_MAX})) {
+      write_sets_.at(gxid).storage_ids.insert(storage_id);
+    }
+  }
+  files.release_orphans(used_file_names);
+}
+
+void NodeStore::restore_record(RecordId record_id, Record& record, SegmentFiles& files) {
+  if (const auto* node = std::get_if<NodeRecord>(&record)) {
+    node_record_ = *node;
+    participant_.restore_vote_number(node->vote_number);
+  } else if (const auto* coverage = std::get_if<CoverageRecord>(&record)) {
+    coverage_ = coverage->coverage;
+  } else if (const auto* prepared = std::get_if<PreparedRecord>(&record)) {
+    participant_.restore_prepared(prepared->gxid, prepared->prepared_at);
+    WriteSet& write_set = write_sets_[prepared->gxid];
+    write_set.record_id = record_id;
+    for (const StorageId id : prepared->dropped_storage_ids) write_set.drops.emplace_back(id, 0);
+    for (const PreparedRecord::TableLocks& locks : prepared->locks) {
+      Table& table = get_or_create_table(locks.storage_id);
+      table.add_writer(prepared->gxid);
+      table.get_locks().restore_locks(prepared->gxid, locks.origins_by_mode);
+      write_set.storage_ids.insert(locks.storage_id);
+    }
+  } else if (const auto* table = std::get_if<TableRecord>(&record)) {
+    get_or_create_table(table->storage_id).restore_table(record_id, *table);
+  } else if (auto* segment = std::get_if<SegmentRecord>(&record)) {
+    auto stored = std::make_shared<StoredSegment>(std::move(segment->metadata));
+    stored->segment = stored->metadata.file_name.empty()
+                          ? Segment::from_bytes(std::move(segment->bytes))
+                          : files.open_file(stored->metadata.file_name);
+    get_or_create_table(segment->storage_id)
+        .restore_segment(record_id, std::move(stored), segment->insertions, participant_);
+  } else {
+    const auto& deletions = std::get<DeletionRecord>(record);
+    get_or_create_table(deletions.storage_id).restore_deletions(record_id, deletions, participant_);
+  }
+}
+
+Table* NodeStore::find_table(StorageId storage_id) {
+  const auto entry = tables_.find(storage_id);
+  return entry == tables_.end() ? nullptr : &entry->second;
+}
+
+Table& NodeStore::get_or_create_table(StorageId storage_id) {
+  return tables_.try_emplace(storage_id, storage_id, log_).first->second;
+}
+
+void NodeStore::observe_transaction(const TransactionContext& transaction) {
+  participant_.check_incarnation(transaction);
+  const AbortedSubtransactions* aborted = participant_.record_rollbacks(transaction);
+  if (aborted == nullptr) return;
+  WriteSet& write_set = write_sets_[transaction.gxid];
+  std::erase_if(write_set.drops, [&](const auto& drop) { return aborted->contains(drop.second); });
+  for (const StorageId storage_id : write_set.storage_ids) {
+    if (Table* table = find_table(storage_id)) table->roll_back(transaction.gxid, *aborted);
+  }
+}
+
+NodeStore::WriteSet& NodeStore::admit_write(const TransactionContext& transaction) {
+  observe_transaction(transaction);
+  participant_.admit_write(transaction, coverage_.floor);
+  return write_sets_[transaction.gxid];
+}
+
+Table& NodeStore::open_table(const TransactionContext& transaction, StorageId storage_id) {
+  admit_write(transaction).storage_ids.insert(storage_id);
+  Table& table = get_or_create_table(storage_id);
+  table.add_writer(transaction.gxid);
+  return table;
+}
+
+void NodeStore::drop_storages(const TransactionContext& transaction,
+                              std::span<const StorageId> storage_ids) {
+  WriteSet& write_set = admit_write(transaction);
+  for (const StorageId storage_id : storage_ids) {
+    write_set.drops.emplace_back(storage_id, transaction.subtransaction_id);
+  }
+}
+
+void NodeStore::prepare(const TransactionContext& transaction, int64_t prepared_at) {
+  observe_transaction(transaction);
+  if (!participant_.prepare(transaction, coverage_.floor, prepared_at)) return;
+  WriteSet& write_set = write_sets_[transaction.gxid];
+  PreparedRecord record{.gxid = transaction.gxid, .prepared_at = prepared_at};
+  for (const StorageId storage_id : write_set.storage_ids) {
+    Table* table = find_table(storage_id);
+    if (table == nullptr) continue;
+    table->prepare(transaction.gxid);
+    if (auto locks = table->get_locks().encode_locks(transaction.gxid); !locks.empty()) {
+      record.locks.push_back({storage_id, std::move(locks)});
+    }
+  }
+  for (const auto& drop : write_set.drops) record.dropped_storage_ids.push_back(drop.first);
+  write_set.record_id = log_.insert_record(record);
+  write_node_record();
+}
+
+void NodeStore::settle(Gxid gxid, bool is_committed) {
+  const bool is_commit =
+      participant_.settle(gxid, is_committed) == Participant::SettleAction::kCommit;
+  const auto entry = write_sets_.extract(gxid);
+  if (!entry) return;
+  const WriteSet& write_set = entry.mapped();
+  for (const StorageId storage_id : write_set.storage_ids) {
+    Table* table = find_table(storage_id);
+    if (table == nullptr) continue;
+    if (is_commit) {
+      table->commit(gxid);
+    } else {
+      table->abort(gxid);
+    }
+    if (table->is_unused()) tables_.erase(storage_id);
+  }
+  if (write_set.record_id != kInvalidRecordId) log_.erase_record(write_set.record_id);
+  if (!is_commit) return;
+  // The dropping transaction held an exclusive table lock, so no statement can name them again.
+  for (const auto& drop : write_set.drops) {
+    if (const auto table = tables_.extract(drop.first)) table.mapped().erase_all_records();
+  }
+}
+
+void NodeStore::set_epoch(uint64_t epoch_id, Gxid position) {
+  if (epoch_id == node_record_.epoch_id) position = std::max(position, node_record_.epoch_position);
+  node_record_.epoch_id = epoch_id;
+  node_record_.epoch_position = position;
+  write_node_record();
+}
+
+void NodeStore::synchronize(const LiveSnapshots& live_snapshots) {
+  coverage_ = intersect_coverage(coverage_, live_snapshots);
+  log_.replace_record(kCoverageRecordId, CoverageRecord{coverage_});
+  for (const Gxid gxid : participant_.find_abandoned(coverage_.floor)) settle(gxid, false);
+  participant_.synchronize(coverage_.floor);
+  write_node_record();
+}
+
+void NodeStore::clean_up() {
+  VisibilityClassifier classifier(coverage_);
+  for (auto& [storage_id, table] : tables_) table.clean_up(classifier);
+}
+
+std::set<Gxid> NodeStore::find_unknown_outcomes(const TransactionContext& transaction,
+                                                std::span<const StorageId> storage_ids) {
+  observe_transaction(transaction);
+  std::set<Gxid> gxids;
+  if (storage_ids.empty()) return gxids;
+  if (!is_covered(coverage_, transaction.snapshot)) {
+    throw Error(sqlstate::kSnapshotTooOld, "snapshot too old",
+                fmt::format("The snapshot has xmax {}; it is not listed as live, and cleanup has "
+                            "advanced to xmax {}.",
+                            transaction.snapshot.xmax, coverage_.floor.xmax));
+  }
+  for (const StorageId storage_id : storage_ids) {
+    const Table* table = find_table(storage_id);
+    if (table == nullptr) continue;
+    for (const Gxid gxid : table->find_finished_writers(transaction.snapshot)) {
+      // A finished transaction for which this node has not voted is aborted.
+      if (participant_.is_prepared(gxid)) gxids.insert(gxid);
+    }
+  }
+  return gxids;
+}
+
+std::shared_ptr<const TableSnapshot> NodeStore::capture_table(const TransactionContext& transaction,
+                                                              StorageId storage_id) {
+  Table* table = find_table(storage_id);
+  return table == nullptr ? std::make_shared<TableSnapshot>() : table->capture(transaction);
+}
+
+void NodeStore::write_node_record() {
+  node_record_.vote_number = participant_.get_vote_number();
+  log_.replace_record(kNodeRecordId, node_record_);
+}
+
+}  // namespace mpp

@@ -1,0 +1,159 @@
+#pragma once
+
+// The records that a node keeps in its DurableStore. A value is kRecordFormatVersion, as one byte,
+// followed by serialize(Record).
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "common/error.h"
+#include "storage/durable_store.h"
+#include "storage/schema.h"
+#include "transaction/row_lock_mode.h"
+#include "transaction/snapshot.h"
+
+namespace mpp {
+
+inline constexpr uint8_t kRecordFormatVersion = 1;
+
+using RecordId = uint64_t;
+inline constexpr RecordId kInvalidRecordId = 0;
+inline constexpr RecordId kNodeRecordId = 1;
+inline constexpr RecordId kCoverageRecordId = 2;
+
+struct NodeRecord {
+  NodeIndex node_index = 0;
+  uint64_t vote_number = 0;
+  uint64_t epoch_id = 0;
+  Gxid epoch_position = kInvalidGxid;
+};
+
+struct CoverageRecord {
+  LiveSnapshots coverage;
+};
+
+// Exists from the vote until the transaction is settled. A gxid in another record is committed
+// unless it has one of these.
+struct PreparedRecord {
+  struct TableLocks {
+    StorageId storage_id = 0;
+    std::vector<std::pair<RowLockMode, std::string>> origins_by_mode;
+  };
+
+  Gxid gxid = kInvalidGxid;
+  int64_t prepared_at = 0;
+  std::vector<TableLocks> locks;
+  std::vector<StorageId> dropped_storage_ids;
+};
+
+// What must be remembered about the removed rows of a table.
+struct TableRecord {
+  StorageId storage_id = 0;
+  RowId next_row_id = 1;
+  Gxid removed_move_horizon = kInvalidGxid;
+};
+
+// The physical design that a segment was written with.
+struct SegmentDesign {
+  std::vector<ColumnNumber> order_by;
+  std::vector<std::vector<ColumnNumber>> unique_keys;
+
+  bool operator==(const SegmentDesign&) const = default;
+};
+
+// What the store needs to know about a segment without reading it.
+struct SegmentMetadata {
+  uint32_t row_count = 0;
+  uint64_t byte_count = 0;
+  // The memory that the rows take as vectors.
+  uint64_t decoded_byte_count = 0;
+  RowId min_row_id = kInvalidRowId;
+  RowId max_row_id = kInvalidRowId;
+  // The row id at position p is min_row_id + p.
+  bool has_consecutive_row_ids = false;
+  // Of the stored column numbers and types. Only segments with equal hashes are merged.
+  uint64_t column_set_hash = 0;
+  SegmentDesign design;
+  // The most selective column of each unique key.
+  std::vector<ColumnNumber> lookup_columns;
+  // Empty if the segment is held in its record.
+  std::string file_name;
+};
+
+using EncodedStamps = std::vector<std::pair<Gxid, std::string>>;
+
+// Never updated. Its record id identifies the segment.
+struct SegmentRecord {
+  StorageId storage_id = 0;
+  SegmentMetadata metadata;
+  EncodedStamps insertions;
+  std::string bytes;
+};
+
+// Never updated. Holds either one transaction's delete marks, or many committed ones.
+struct DeletionRecord {
+  StorageId storage_id = 0;
+  RecordId segment_id = kInvalidRecordId;
+  EncodedStamps deletions;
+  // Empty if there are none.
+  std::string moved_positions;
+};
+
+using Record = std::variant<NodeRecord, CoverageRecord, PreparedRecord, TableRecord, SegmentRecord,
+                            DeletionRecord>;
+
+// Throws Error(kDataCorrupted) on malformed input or an unknown format version.
+Record decode_record(RecordId record_id, std::string_view value);
+
+// Roaring's portable format.
+template <typename Set>
+std::string encode_set(Set set) {
+  set.runOptimize();
+  std::string bytes(set.getSizeInBytes(), '\0');
+  set.write(bytes.data());
+  return bytes;
+}
+
+template <typename Set>
+Set decode_set(std::string_view bytes) {
+  try {
+    return Set::readSafe(bytes.data(), bytes.size());
+  } catch (const std::runtime_error& error) {
+    throw_error(sqlstate::kDataCorrupted, "a stored row set is malformed: {}", error.what());
+  }
+}
+
+// The changes that memory has and the DurableStore does not. They are applied as one atomic unit,
+// so the durable state is always a state that memory once had. Not thread-safe.
+class RecordLog {
+ public:
+  // Makes allocate_id() return higher ids.
+  void reserve_id(RecordId record_id) { next_id_ = std::max(next_id_, record_id + 1); }
+  RecordId allocate_id() { return next_id_++; }
+
+  // Precondition: the record does not exist.
+  void insert_record(RecordId record_id, const Record& record);
+  RecordId insert_record(const Record& record);
+  void replace_record(RecordId record_id, const Record& record);
+  void erase_record(RecordId record_id);
+  std::vector<RecordChange> take_changes();
+
+ private:
+  struct PendingChange {
+    std::optional<std::string> value;
+    // The DurableStore has no record with this id.
+    bool is_new = false;
+  };
+
+  RecordId next_id_ = 16;
+  absl::btree_map<RecordId, PendingChange> changes_;
+};
+
+}  // namespace mpp

@@ -1,0 +1,61 @@
+#include "storage/table/row_locks.h"
+
+#include "storage/table/records.h"
+
+namespace mpp {
+
+Gxid RowLocks::find_conflict(Gxid gxid, RowId origin, RowLockMode mode) const {
+  for (const auto& [holder_gxid, holder] : holders_) {
+    if (holder_gxid == gxid) continue;
+    for (int held_mode = 0; held_mode < kRowLockModeCount; ++held_mode) {
+      if (do_lock_modes_conflict(mode, static_cast<RowLockMode>(held_mode)) &&
+          holder.origins_by_mode[held_mode].contains(static_cast<uint64_t>(origin))) {
+        return holder_gxid;
+      }
+    }
+  }
+  return kInvalidGxid;
+}
+
+bool RowLocks::is_held(Gxid gxid, RowId origin, RowLockMode mode) const {
+  const auto holder = holders_.find(gxid);
+  return holder != holders_.end() && holder->second.origins_by_mode[static_cast<int>(mode)].contains(
+                                         static_cast<uint64_t>(origin));
+}
+
+void RowLocks::add_lock(Gxid gxid, uint32_t subtransaction_id, RowId origin, RowLockMode mode) {
+  Holder& holder = holders_[gxid];
+  holder.origins_by_subtransaction[{subtransaction_id, mode}].add(static_cast<uint64_t>(origin));
+  holder.origins_by_mode[static_cast<int>(mode)].add(static_cast<uint64_t>(origin));
+}
+
+void RowLocks::roll_back(Gxid gxid, const AbortedSubtransactions& aborted) {
+  const auto entry = holders_.find(gxid);
+  if (entry == holders_.end()) return;
+  Holder& holder = entry->second;
+  const auto is_aborted = [&](const auto& locks) { return aborted.contains(locks.first.first); };
+  if (std::erase_if(holder.origins_by_subtransaction, is_aborted) == 0) return;
+  for (OriginSet& origins : holder.origins_by_mode) origins.clear();
+  for (const auto& [key, origins] : holder.origins_by_subtransaction) {
+    holder.origins_by_mode[static_cast<int>(key.second)] |= origins;
+  }
+}
+
+RowLocks::EncodedLocks RowLocks::encode_locks(Gxid gxid) const {
+  EncodedLocks locks;
+  const auto holder = holders_.find(gxid);
+  if (holder == holders_.end()) return locks;
+  for (int mode = 0; mode < kRowLockModeCount; ++mode) {
+    const OriginSet& origins = holder->second.origins_by_mode[mode];
+    if (!origins.isEmpty()) locks.emplace_back(static_cast<RowLockMode>(mode), encode_set(origins));
+  }
+  return locks;
+}
+
+void RowLocks::restore_locks(Gxid gxid, const EncodedLocks& locks) {
+  for (const auto& [mode, bytes] : locks) {
+    holders_[gxid].origins_by_mode.at(static_cast<int>(mode)) = decode_set<OriginSet>(bytes);
+  }
+}
+
+}  // namespace mpp

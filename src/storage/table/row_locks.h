@@ -1,0 +1,44 @@
+#pragma once
+
+#include <roaring/roaring64map.hh>
+
+#include <array>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "storage/schema.h"
+#include "transaction/participant.h"
+#include "transaction/row_lock_mode.h"
+
+namespace mpp {
+
+// The row locks of one table. A lock names the row's origin, so it also covers later versions.
+// Not thread-safe.
+class RowLocks {
+ public:
+  // Returns another transaction that holds a lock in conflict with `mode`, or kInvalidGxid.
+  [[nodiscard]] Gxid find_conflict(Gxid gxid, RowId origin, RowLockMode mode) const;
+  [[nodiscard]] bool is_held(Gxid gxid, RowId origin, RowLockMode mode) const;
+  void add_lock(Gxid gxid, uint32_t subtransaction_id, RowId origin, RowLockMode mode);
+  void roll_back(Gxid gxid, const AbortedSubtransactions& aborted);
+  void release_locks(Gxid gxid) { holders_.erase(gxid); }
+
+  // A prepared transaction keeps its locks across a restart.
+  using EncodedLocks = std::vector<std::pair<RowLockMode, std::string>>;
+  [[nodiscard]] EncodedLocks encode_locks(Gxid gxid) const;
+  void restore_locks(Gxid gxid, const EncodedLocks& locks);
+
+ private:
+  using OriginSet = roaring::Roaring64Map;
+  struct Holder {
+    std::map<std::pair<uint32_t, RowLockMode>, OriginSet> origins_by_subtransaction;
+    // The unions of origins_by_subtransaction.
+    std::array<OriginSet, kRowLockModeCount> origins_by_mode;
+  };
+
+  std::map<Gxid, Holder> holders_;
+};
+
+}  // namespace mpp

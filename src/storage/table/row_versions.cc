@@ -1,0 +1,303 @@
+#include "storage/table/row_versions.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <optional>
+#include <ranges>
+#include <utility>
+
+namespace mpp {
+namespace {
+
+using ClassId = VisibilityClassifier::ClassId;
+
+PositionSet translate_positions(const PositionSet& positions,
+                                std::span<const uint32_t> new_positions) {
+  PositionSet result;
+  roaring::BulkContext context;
+  for (const uint32_t position : positions) {
+    if (new_positions[position] != kRemovedPosition) result.addBulk(context, new_positions[position]);
+  }
+  return result;
+}
+
+StampedPositions translate_stamps(const StampedPositions& stamps,
+                                  std::span<const uint32_t> new_positions) {
+  StampedPositions result;
+  for (const auto& [gxid, positions] : stamps) {
+    PositionSet translated = translate_positions(positions, new_positions);
+    if (!translated.isEmpty()) result.emplace_hint(result.end(), gxid, std::move(translated));
+  }
+  return result;
+}
+
+// Calls `visit` with the positions of each stamp that `snapshot` does not see.
+template <typename Visit>
+void visit_unseen(const StampedPositions& stamps, const DistributedSnapshot& snapshot, Visit visit) {
+  if (stamps.empty()) return;
+  const Gxid max_gxid = stamps.rbegin()->first;
+  for (const Gxid gxid : snapshot.running_gxids) {
+    if (gxid > max_gxid) return;
+    if (const auto stamp = stamps.find(gxid); stamp != stamps.end()) visit(stamp->second);
+  }
+  for (auto stamp = stamps.lower_bound(std::max(snapshot.xmax, kFrozenGxid + 1));
+       stamp != stamps.end(); ++stamp) {
+    visit(stamp->second);
+  }
+}
+
+std::vector<Gxid> find_stamps(const StampedPositions& stamps, std::span<const uint32_t> positions,
+                              Gxid default_gxid) {
+  std::vector<Gxid> gxids(positions.size(), default_gxid);
+  // Testing each position against each stamp would be quadratic if both were numerous.
+  if (positions.size() <= 4 || stamps.size() <= 4) {
+    for (size_t index = 0; index < positions.size(); ++index) {
+      const auto stamp = std::find_if(stamps.rbegin(), stamps.rend(), [&](const auto& candidate) {
+        return candidate.second.contains(positions[index]);
+      });
+      if (stamp != stamps.rend()) gxids[index] = stamp->first;
+    }
+    return gxids;
+  }
+  const PositionSet requested(positions.size(), positions.data());
+  absl::flat_hash_map<uint32_t, Gxid> gxids_by_position;
+  for (const auto& [gxid, stamped] : stamps) {
+    if (!stamped.intersect(requested)) continue;
+    for (const uint32_t position : stamped & requested) gxids_by_position[position] = gxid;
+  }
+  for (size_t index = 0; index < positions.size(); ++index) {
+    const auto entry = gxids_by_position.find(positions[index]);
+    if (entry != gxids_by_position.end()) gxids[index] = entry->second;
+  }
+  return gxids;
+}
+
+// Replaces the stamps of each class by the lowest of them. Returns the classes other than the
+// frozen one, each with its stamp.
+std::vector<std::pair<ClassId, Gxid>> merge_stamps(StampedPositions& stamps,
+                                                   VisibilityClassifier& classifier) {
+  absl::btree_map<ClassId, std::pair<Gxid, PositionSet>> classes;
+  for (auto stamp = stamps.upper_bound(kFrozenGxid);
+       stamp != stamps.end() && stamp->first < classifier.get_floor().xmax;) {
+    const std::optional<ClassId> class_id = classifier.classify(stamp->first);
+    if (!class_id) {
+      ++stamp;
+      continue;
+    }
+    if (const auto known = classes.find(*class_id); known != classes.end()) {
+      known->second.second |= stamp->second;
+    } else {
+      classes.try_emplace(*class_id, stamp->first, std::move(stamp->second));
+    }
+    stamp = stamps.erase(stamp);
+  }
+  std::vector<std::pair<ClassId, Gxid>> class_stamps;
+  for (auto& [class_id, merged] : classes) {
+    if (class_id == VisibilityClassifier::kFrozenClass) {
+      stamps[kFrozenGxid] |= merged.second;
+    } else {
+      stamps.emplace(merged.first, std::move(merged.second));
+      class_stamps.emplace_back(class_id, merged.first);
+    }
+  }
+  return class_stamps;
+}
+
+}  // namespace
+
+PositionSet make_position_range(uint32_t row_count) {
+  PositionSet positions;
+  positions.addRange(0, row_count);
+  return positions;
+}
+
+void IntentRows::add_positions(uint32_t command_id, uint32_t subtransaction_id, bool is_moved,
+                               PositionSet positions) {
+  positions -= positions_;
+  if (positions.isEmpty()) return;
+  positions_ |= positions;
+  max_command_id_ = std::max(max_command_id_, command_id);
+  if (!commands_.empty() && commands_.back().command_id == command_id &&
+      commands_.back().subtransaction_id == subtransaction_id &&
+      commands_.back().is_moved == is_moved) {
+    commands_.back().positions |= positions;
+  } else {
+    commands_.push_back({command_id, subtransaction_id, is_moved, std::move(positions)});
+  }
+}
+
+PositionSet IntentRows::roll_back(const AbortedSubtransactions& aborted) {
+  PositionSet removed;
+  std::erase_if(commands_, [&](const Command& command) {
+    if (!aborted.contains(command.subtransaction_id)) return false;
+    removed |= command.positions;
+    return true;
+  });
+  positions_ -= removed;
+  return removed;
+}
+
+void IntentRows::absorb(const IntentRows& source, std::span<const uint32_t> new_positions) {
+  for (const Command& command : source.commands_) {
+    add_positions(command.command_id, command.subtransaction_id, command.is_moved,
+                  translate_positions(command.positions, new_positions));
+  }
+}
+
+PositionSet IntentRows::get_moved_positions() const {
+  PositionSet moved;
+  for (const Command& command : commands_) {
+    if (command.is_moved) moved |= command.positions;
+  }
+  return moved;
+}
+
+PositionSet IntentRows::get_positions_since(uint32_t command_id) const {
+  PositionSet positions;
+  if (command_id > max_command_id_) return positions;
+  for (const Command& command : commands_) {
+    if (command.command_id >= command_id) positions |= command.positions;
+  }
+  return positions;
+}
+
+uint32_t IntentRows::find_command_id(uint32_t position) const {
+  for (const Command& command : std::views::reverse(commands_)) {
+    if (command.positions.contains(position)) return command.command_id;
+  }
+  return 0;
+}
+
+void RowVersions::set_owner(Gxid gxid, uint32_t command_id, uint32_t subtransaction_id) {
+  owner_ = gxid;
+  owner_rows_.add_positions(command_id, subtransaction_id, false, make_position_range(row_count_));
+}
+
+void RowVersions::add_deletions(const StampedPositions& deletions,
+                                const PositionSet& moved_positions) {
+  if (deletions.empty()) return;
+  // Captured snapshots share the old set.
+  auto deleted = deleted_ ? std::make_shared<PositionSet>(*deleted_) : std::make_shared<PositionSet>();
+  for (const auto& [gxid, positions] : deletions) {
+    deletions_[gxid] |= positions;
+    *deleted |= positions;
+  }
+  moved_ |= moved_positions;
+  deleted_count_ = deleted->cardinality();
+  deleted_ = deleted_count_ == 0 ? nullptr : std::move(deleted);
+}
+
+void RowVersions::commit(Gxid gxid) {
+  if (owner_ == gxid) {
+    insertions_[gxid] = make_position_range(row_count_);
+    owner_ = kInvalidGxid;
+    owner_rows_ = {};
+  }
+  if (const auto intents = deletion_intents_.extract(gxid)) {
+    add_deletions({{gxid, intents.mapped().get_positions()}},
+                  intents.mapped().get_moved_positions());
+  }
+}
+
+void RowVersions::roll_back(Gxid gxid, const AbortedSubtransactions& aborted) {
+  if (const auto intents = deletion_intents_.find(gxid); intents != deletion_intents_.end()) {
+    intents->second.roll_back(aborted);
+    if (intents->second.get_positions().isEmpty()) deletion_intents_.erase(intents);
+  }
+  if (owner_ != gxid) return;
+  if (PositionSet removed = owner_rows_.roll_back(aborted); !removed.isEmpty()) {
+    add_deletions({{kFrozenGxid, std::move(removed)}}, {});
+  }
+}
+
+bool RowVersions::clean_up(VisibilityClassifier& classifier) {
+  const auto creators = merge_stamps(insertions_, classifier);
+  insertions_.erase(kFrozenGxid);
+  PositionSet dead;
+  for (const auto& [deleter_class, deleter] : merge_stamps(deletions_, classifier)) {
+    PositionSet& deleted = deletions_[deleter];
+    for (const auto& [creator_class, creator] : creators) {
+      if (classifier.is_version_needed(creator_class, deleter_class)) continue;
+      const PositionSet& inserted = insertions_[creator];
+      if (inserted.intersect(deleted)) dead |= inserted & deleted;
+    }
+    deleted -= dead;
+    if (deleted.isEmpty()) deletions_.erase(deleter);
+  }
+  if (dead.isEmpty()) return false;
+  deletions_[kFrozenGxid] |= dead;
+  return dead.intersect(moved_);
+}
+
+void RowVersions::absorb(const RowVersions& source, std::span<const uint32_t> new_positions) {
+  owner_ = source.owner_;
+  owner_rows_.absorb(source.owner_rows_, new_positions);
+  for (auto& [gxid, positions] : translate_stamps(source.insertions_, new_positions)) {
+    const auto [stamp, is_new] = insertions_.try_emplace(gxid);
+    if (is_new) {
+      stamp->second = std::move(positions);
+    } else {
+      stamp->second |= positions;
+    }
+  }
+  add_deletions(translate_stamps(source.deletions_, new_positions),
+                translate_positions(source.moved_, new_positions));
+  for (const auto& [gxid, intents] : source.deletion_intents_) {
+    deletion_intents_[gxid].absorb(intents, new_positions);
+  }
+}
+
+RowVersions::HiddenRows RowVersions::get_hidden_rows(const TransactionContext& transaction) const {
+  if (owner_ != kInvalidGxid && owner_ != transaction.gxid) return {.is_whole_segment = true};
+  std::shared_ptr<PositionSet> hidden;
+  const auto get_private_copy = [&]() -> PositionSet& {
+    if (!hidden) hidden = std::make_shared<PositionSet>(deleted_ ? *deleted_ : PositionSet());
+    return *hidden;
+  };
+  visit_unseen(deletions_, transaction.snapshot,
+               [&](const PositionSet& positions) { get_private_copy() -= positions; });
+  visit_unseen(insertions_, transaction.snapshot,
+               [&](const PositionSet& positions) { get_private_copy() |= positions; });
+  if (owner_ != kInvalidGxid) {
+    get_private_copy() |= owner_rows_.get_positions_since(transaction.command_id);
+  }
+  if (const auto own = deletion_intents_.find(transaction.gxid); own != deletion_intents_.end()) {
+    get_private_copy() |=
+        own->second.get_positions() - own->second.get_positions_since(transaction.command_id);
+  }
+  if (!hidden) return {.positions = deleted_, .is_whole_segment = deleted_count_ == row_count_};
+  const uint64_t hidden_count = hidden->cardinality();
+  return {.positions = hidden_count == 0 ? nullptr : std::move(hidden),
+          .is_whole_segment = hidden_count == row_count_,
+          .is_latest = false};
+}
+
+std::vector<Gxid> RowVersions::find_creators(std::span<const uint32_t> positions) const {
+  return find_stamps(insertions_, positions, owner_ != kInvalidGxid ? owner_ : kFrozenGxid);
+}
+
+std::vector<Gxid> RowVersions::find_deleters(std::span<const uint32_t> positions) const {
+  if (std::ranges::none_of(positions, [&](uint32_t position) { return is_deleted(position); })) {
+    return std::vector<Gxid>(positions.size(), kInvalidGxid);
+  }
+  return find_stamps(deletions_, positions, kInvalidGxid);
+}
+
+Gxid RowVersions::find_undecided_deleter(uint32_t position, Gxid preferred_gxid) const {
+  Gxid deleter = kInvalidGxid;
+  for (const auto& [gxid, intents] : deletion_intents_) {
+    if (!intents.get_positions().contains(position)) continue;
+    if (gxid == preferred_gxid) return gxid;
+    deleter = gxid;
+  }
+  return deleter;
+}
+
+const PositionSet& RowVersions::get_dead_positions() const {
+  static const PositionSet kEmpty;
+  const auto dead = deletions_.begin();
+  return dead != deletions_.end() && dead->first == kFrozenGxid ? dead->second : kEmpty;
+}
+
+}  // namespace mpp

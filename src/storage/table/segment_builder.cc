@@ -1,0 +1,153 @@
+#include "storage/table/segment_builder.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/hash.h"
+#include "storage/table/row_order.h"
+
+namespace mpp {
+namespace {
+
+// Records stay in memory, so larger segments go to files whatever their row count.
+constexpr size_t kMaxRecordSegmentBytes = size_t{512} << 10;
+constexpr uint32_t kSampleRowCount = 4096;
+
+size_t count_distinct_in_sample(const Vector& column) {
+  std::vector<uint32_t> sample;
+  const uint32_t stride = column.row_count / kSampleRowCount + 1;
+  for (uint32_t row = 0; row < column.row_count; row += stride) sample.push_back(row);
+  const Vector values = select_rows(column, sample);
+  std::vector<uint64_t> hashes(sample.size());
+  hash_keys({&values, 1}, hashes);
+  return absl::flat_hash_set<uint64_t>(hashes.begin(), hashes.end()).size();
+}
+
+std::vector<ColumnNumber> choose_lookup_columns(const NumberedRows& rows,
+                                                const SegmentDesign& design) {
+  std::vector<ColumnNumber> lookup_columns;
+  for (const std::vector<ColumnNumber>& key : design.unique_keys) {
+    ColumnNumber best_column = 0;
+    size_t best_distinct_count = 0;
+    for (const ColumnNumber column_number : key) {
+      const Vector* column = rows.find_column(column_number);
+      if (column == nullptr) continue;
+      const size_t distinct_count = key.size() == 1 ? 1 : count_distinct_in_sample(*column);
+      if (distinct_count > best_distinct_count) {
+        best_column = column_number;
+        best_distinct_count = distinct_count;
+      }
+    }
+    if (best_distinct_count > 0 && std::ranges::count(lookup_columns, best_column) == 0) {
+      lookup_columns.push_back(best_column);
+    }
+  }
+  return lookup_columns;
+}
+
+SegmentMetadata describe_rows(const NumberedRows& rows, SegmentDesign design) {
+  const std::span<const RowId> row_ids(rows.find_column(kRowIdColumn)->get_values<RowId>(),
+                                       rows.batch.row_count);
+  const auto [min_row_id, max_row_id] = std::ranges::minmax(row_ids);
+  SegmentMetadata metadata{
+      .row_count = rows.batch.row_count,
+      .decoded_byte_count = rows.batch.get_byte_count(),
+      .min_row_id = min_row_id,
+      .max_row_id = max_row_id,
+      .has_consecutive_row_ids =
+          max_row_id - min_row_id + 1 == std::ssize(row_ids) && std::ranges::is_sorted(row_ids),
+      .lookup_columns = choose_lookup_columns(rows, design)};
+  metadata.design = std::move(design);
+  for (size_t index = 0; index < rows.column_numbers.size(); ++index) {
+    metadata.column_set_hash +=
+        hash_integer(uint64_t{static_cast<uint16_t>(rows.column_numbers[index])} << 8 |
+                     static_cast<uint8_t>(rows.batch.columns[index].type_id));
+  }
+  return metadata;
+}
+
+}  // namespace
+
+const Vector* NumberedRows::find_column(ColumnNumber column_number) const {
+  const auto entry = std::ranges::find(column_numbers, column_number);
+  return entry == column_numbers.end() ? nullptr : &batch.columns[entry - column_numbers.begin()];
+}
+
+void NumberedRows::add_column(ColumnNumber column_number, Vector column) {
+  column_numbers.push_back(column_number);
+  batch.columns.push_back(std::move(column));
+}
+
+ColumnSchema get_hidden_column(ColumnNumber column_number) {
+  return {.column_number = column_number, .type = {.id = TypeId::kInt64}};
+}
+
+SegmentDesign get_segment_design(const TableSchema& schema) {
+  SegmentDesign design{.order_by = schema.order_by};
+  for (const UniqueKey& key : schema.unique_keys) design.unique_keys.push_back(key.columns);
+  return design;
+}
+
+Vector make_row_id_vector(std::span<const RowId> row_ids) {
+  Vector vector = make_flat_vector(TypeId::kInt64, row_ids.size());
+  std::ranges::copy(row_ids, vector.get_values<RowId>());
+  vector.range = compute_range(vector);
+  return vector;
+}
+
+std::vector<uint32_t> sort_rows(NumberedRows& rows, std::span<const ColumnNumber> order_by) {
+  std::vector<Vector> key_columns;
+  for (const ColumnNumber column_number : order_by) {
+    if (const Vector* column = rows.find_column(column_number)) key_columns.push_back(*column);
+  }
+  std::vector<uint32_t> order = compute_cluster_order(key_columns, rows.batch.row_count);
+  if (!std::ranges::is_sorted(order)) {
+    // One column at a time, so that the rows are never in memory twice.
+    for (Vector& column : rows.batch.columns) column = select_rows(column, order);
+  }
+  return order;
+}
+
+void assign_row_ids(NumberedRows& rows, RowId first_row_id) {
+  const uint32_t row_count = rows.batch.row_count;
+  Vector row_ids = make_flat_vector(TypeId::kInt64, row_count);
+  std::iota(row_ids.get_values<RowId>(), row_ids.get_values<RowId>() + row_count, first_row_id);
+  row_ids.range = IntegerRange{first_row_id, first_row_id + row_count - 1};
+  Vector origins = row_ids;
+  if (const Vector* old_origins = rows.find_column(kOriginColumn)) {
+    origins = make_flat_vector(TypeId::kInt64, row_count);
+    for (uint32_t row = 0; row < row_count; ++row) {
+      const RowId origin = old_origins->get_values<RowId>()[row];
+      origins.get_values<RowId>()[row] = origin == kInvalidRowId ? first_row_id + row : origin;
+    }
+    const auto index = old_origins - rows.batch.columns.data();
+    rows.column_numbers.erase(rows.column_numbers.begin() + index);
+    rows.batch.columns.erase(rows.batch.columns.begin() + index);
+  }
+  rows.add_column(kRowIdColumn, std::move(row_ids));
+  rows.add_column(kOriginColumn, std::move(origins));
+}
+
+std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(StorageId storage_id,
+                                                                   const NumberedRows& rows,
+                                                                   SegmentDesign design) const {
+  auto stored = std::make_shared<StoredSegment>();
+  SegmentMetadata& metadata = stored->metadata;
+  metadata = describe_rows(rows, std::move(design));
+  std::vector<ColumnNumber> indexed_columns = metadata.lookup_columns;
+  indexed_columns.push_back(kRowIdColumn);
+  std::string bytes = encode_segment(rows.column_numbers, rows.batch, indexed_columns);
+  metadata.byte_count = bytes.size();
+  if (metadata.row_count >= file_min_rows_ || bytes.size() > kMaxRecordSegmentBytes) {
+    metadata.file_name = files_.make_file_name(storage_id);
+    stored->segment = files_.create_file(metadata.file_name, bytes);
+  } else {
+    stored->segment = Segment::from_bytes(bytes);
+    stored->record_bytes = std::move(bytes);
+  }
+  return stored;
+}
+
+}  // namespace mpp

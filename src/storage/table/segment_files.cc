@@ -1,0 +1,96 @@
+#include "storage/table/segment_files.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "common/error.h"
+#include "common/fault_point.h"
+#include "common/log.h"
+
+namespace mpp {
+namespace {
+
+constexpr std::string_view kExtension = ".segment";
+
+[[noreturn]] void throw_file_error(std::string_view action, const std::filesystem::path& path) {
+  const int code = errno;
+  throw_error(code == ENOSPC || code == EDQUOT ? sqlstate::kDiskFull : sqlstate::kIoError,
+              "could not {} \"{}\": {}", action, path.string(),
+              std::generic_category().message(code));
+}
+
+void write_and_sync(const std::filesystem::path& path, int open_flags, std::string_view bytes) {
+  const int descriptor = open(path.c_str(), open_flags | O_CLOEXEC, 0600);
+  if (descriptor < 0) throw_file_error("open", path);
+  const absl::Cleanup close_file = [&] { close(descriptor); };
+  while (!bytes.empty()) {
+    const ssize_t written_count = write(descriptor, bytes.data(), bytes.size());
+    if (written_count < 0) throw_file_error("write", path);
+    bytes.remove_prefix(written_count);
+  }
+  if (fsync(descriptor) != 0) throw_file_error("fsync", path);
+}
+
+}  // namespace
+
+std::string SegmentFiles::make_file_name(StorageId storage_id) {
+  return fmt::format("{:x}-{:x}-{}{}", storage_id, options_.incarnation, next_file_number_++,
+                     kExtension);
+}
+
+std::shared_ptr<const Segment> SegmentFiles::create_file(const std::string& file_name,
+                                                         std::string_view bytes) {
+  // The bytes are written twice: to the file and to the log.
+  check_free_space(2 * bytes.size());
+  // Opened first, so that a failure below releases the partial file.
+  std::shared_ptr<const Segment> segment = open_file(file_name);
+  write_and_sync(options_.directory / file_name, O_WRONLY | O_CREAT | O_EXCL, bytes);
+  write_and_sync(options_.directory, O_RDONLY | O_DIRECTORY, {});
+  hit_fault_point("segment_file_written");
+  options_.log_file(file_name, bytes);
+  hit_fault_point("segment_file_logged");
+  return segment;
+}
+
+std::shared_ptr<const Segment> SegmentFiles::open_file(const std::string& file_name) const {
+  std::shared_ptr<const Segment> segment = Segment::open_file(options_.directory / file_name);
+  const Segment* pointer = segment.get();
+  return {pointer, [this, file_name, segment = std::move(segment)](const Segment*) mutable {
+            segment.reset();
+            options_.release_file(file_name);
+          }};
+}
+
+void SegmentFiles::release_orphans(const std::set<std::string>& used_file_names) const {
+  for (const auto& entry : std::filesystem::directory_iterator(options_.directory)) {
+    std::string file_name = entry.path().filename();
+    if (file_name.ends_with(kExtension) && !used_file_names.contains(file_name)) {
+      options_.release_file(std::move(file_name));
+    }
+  }
+}
+
+void SegmentFiles::remove_file(const std::string& file_name) const {
+  std::error_code error;
+  std::filesystem::remove(options_.directory / file_name, error);
+  // The next start tries again.
+  if (error) write_log(fmt::format("could not remove \"{}\": {}", file_name, error.message()));
+}
+
+void SegmentFiles::check_free_space(uint64_t byte_count) const {
+  if (options_.reserved_disk_bytes == 0) return;
+  const uint64_t free_byte_count = std::filesystem::space(options_.directory).available;
+  if (free_byte_count < options_.reserved_disk_bytes + byte_count) {
+    throw Error(sqlstate::kDiskFull,
+                fmt::format("the disk of \"{}\" is full", options_.directory.string()),
+                fmt::format("{} bytes are free; the write needs {}, and {} are reserved.",
+                            free_byte_count, byte_count, options_.reserved_disk_bytes),
+                "Free disk space, or drop or truncate a table.");
+  }
+}
+
+}  // namespace mpp

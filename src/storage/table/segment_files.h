@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/segment.h"
+
+namespace mpp {
+
+struct SegmentFileOptions {
+  std::filesystem::path directory;
+  // Makes file names differ from those of earlier runs.
+  uint64_t incarnation = 0;
+  // New rows are refused while less is free, because the host cannot survive a full WAL disk.
+  uint64_t reserved_disk_bytes = 0;
+  // Returns when the whole file has gone to DurableStore::log_file_write.
+  std::function<void(const std::string& file_name, std::string_view bytes)> log_file;
+  // Called, on any thread, when the last reference to a file's segment is gone. The file may be
+  // removed once the current record changes are flushed.
+  std::function<void(std::string file_name)> release_file;
+};
+
+// The segment directory. Thread-safe. It must outlive the segments that it returns.
+class SegmentFiles {
+ public:
+  explicit SegmentFiles(SegmentFileOptions options) : options_(std::move(options)) {}
+
+  std::string make_file_name(StorageId storage_id);
+  // Writes, syncs and logs the file. Throws Error, with kDiskFull if space is short.
+  std::shared_ptr<const Segment> create_file(const std::string& file_name, std::string_view bytes);
+  [[nodiscard]] std::shared_ptr<const Segment> open_file(const std::string& file_name) const;
+  // Releases the files that are not in `used_file_names`.
+  void release_orphans(const std::set<std::string>& used_file_names) const;
+  void remove_file(const std::string& file_name) const;
+  // Throws Error(kDiskFull) unless `byte_count` more bytes leave the reserve free.
+  void check_free_space(uint64_t byte_count) const;
+
+ private:
+  SegmentFileOptions options_;
+  std::atomic<uint64_t> next_file_number_ = 0;
+};
+
+}  // namespace mpp

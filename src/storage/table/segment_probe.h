@@ -1,0 +1,71 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "storage/table/node_store.h"
+
+namespace mpp {
+
+// The part of a TableSegment that may be used without the lock.
+struct ProbeTarget {
+  std::shared_ptr<const StoredSegment> stored;
+  // Rows that committed transactions have deleted; may be null.
+  std::shared_ptr<const PositionSet> deleted_positions;
+};
+
+// `segment` is valid for as long as the lock stays held.
+template <typename Matches>
+struct ProbeResult {
+  SegmentId segment_id;
+  const TableSegment* segment;
+  Matches matches;
+};
+
+// Calls `probe(const ProbeTarget&)` for each segment of the storage for which
+// `is_relevant(const TableSegment&)` holds, and returns the results that are not empty().
+//
+// The probes read segments, so `lock` is released while they run. Segments that writes and merges
+// add meanwhile are probed in further rounds, the last of which keeps the lock. The result is
+// therefore complete for the table as it is when the function returns.
+template <typename IsRelevant, typename Probe>
+auto probe_segments(NodeStore& store, NodeStore::Lock& lock, StorageId storage_id,
+                    IsRelevant is_relevant, Probe probe) {
+  constexpr int kMaxUnlockedRounds = 8;
+  constexpr uint64_t kMaxLockedRowCount = 1024;
+  std::vector<ProbeResult<std::invoke_result_t<Probe, const ProbeTarget&>>> results;
+  SegmentId last_probed_id = kInvalidRecordId;
+  for (int round = 0;; ++round) {
+    const Table* table = store.find_table(storage_id);
+    if (table == nullptr) return decltype(results)();
+    const auto& segments = table->get_segments();
+    std::vector<std::pair<SegmentId, ProbeTarget>> targets;
+    uint64_t row_count = 0;
+    for (auto entry = segments.upper_bound(last_probed_id); entry != segments.end(); ++entry) {
+      const auto& [segment_id, segment] = *entry;
+      last_probed_id = segment_id;
+      if (!is_relevant(segment)) continue;
+      targets.push_back({segment_id, {segment.stored, segment.versions.get_deleted_positions()}});
+      row_count += segment.stored->metadata.row_count;
+    }
+    const bool is_last_round = targets.empty() || round == kMaxUnlockedRounds ||
+                               (round > 0 && row_count <= kMaxLockedRowCount);
+    if (!is_last_round) lock.unlock();
+    for (const auto& [segment_id, target] : targets) {
+      auto matches = probe(target);
+      if (!matches.empty()) results.push_back({segment_id, nullptr, std::move(matches)});
+    }
+    if (is_last_round) {
+      std::erase_if(results, [&](const auto& each) { return !segments.contains(each.segment_id); });
+      for (auto& result : results) result.segment = &segments.at(result.segment_id);
+      return results;
+    }
+    targets.clear();
+    lock.lock();
+  }
+}
+
+}  // namespace mpp

@@ -1,0 +1,325 @@
+#include "storage/table/table.h"
+
+#include <algorithm>
+#include <atomic>
+#include <set>
+
+namespace mpp {
+namespace {
+
+// A segment's deletion records are rewritten as one when they are this many, and at least one per
+// kDeletedRowsPerRecord deleted rows. That bounds the bytes that are rewritten per transaction.
+constexpr size_t kMinDeletionRecordCount = 32;
+constexpr size_t kDeletedRowsPerRecord = 512;
+
+uint64_t allocate_content_id() {
+  static std::atomic<uint64_t> last_content_id = 0;
+  return ++last_content_id;
+}
+
+EncodedStamps encode_stamps(const StampedPositions& stamps) {
+  EncodedStamps encoded;
+  for (const auto& [gxid, positions] : stamps) encoded.emplace_back(gxid, encode_set(positions));
+  return encoded;
+}
+
+std::string encode_moved_positions(const PositionSet& positions) {
+  return positions.isEmpty() ? std::string() : encode_set(positions);
+}
+
+PositionSet decode_positions(std::string_view bytes, const TableSegment& segment) {
+  if (bytes.empty()) return {};
+  auto positions = decode_set<PositionSet>(bytes);
+  if (positions.maximum() >= segment.stored->metadata.row_count) {
+    throw_error(sqlstate::kDataCorrupted, "a record names position {} of a segment with {} rows",
+                positions.maximum(), segment.stored->metadata.row_count);
+  }
+  return positions;
+}
+
+}  // namespace
+
+Table::Table(StorageId storage_id, RecordLog& log)
+    : log_(log), record_{.storage_id = storage_id}, content_id_(allocate_content_id()) {}
+
+void Table::restore_table(RecordId record_id, const TableRecord& record) {
+  record_id_ = record_id;
+  record_.next_row_id = std::max(record_.next_row_id, record.next_row_id);
+  record_.removed_move_horizon = record.removed_move_horizon;
+}
+
+void Table::restore_segment(SegmentId segment_id, std::shared_ptr<const StoredSegment> stored,
+                            const EncodedStamps& insertions, const Participant& participant) {
+  TableSegment segment(std::move(stored));
+  segment.has_record = true;
+  for (const auto& [gxid, bytes] : insertions) {
+    if (participant.is_prepared(gxid)) {
+      segment.versions.set_owner(gxid, 0, 0);
+    } else {
+      segment.versions.add_insertions(gxid, decode_positions(bytes, segment));
+      max_committed_gxid_ = std::max(max_committed_gxid_, gxid);
+    }
+  }
+  add_segment(segment_id, std::move(segment));
+}
+
+void Table::restore_deletions(RecordId record_id, const DeletionRecord& record,
+                              const Participant& participant) {
+  const auto entry = segments_.find(record.segment_id);
+  if (entry == segments_.end()) {
+    throw_error(sqlstate::kDataCorrupted, "record {} deletes rows of the missing segment {}",
+                record_id, record.segment_id);
+  }
+  TableSegment& segment = entry->second;
+  const PositionSet moved = decode_positions(record.moved_positions, segment);
+  StampedPositions deletions;
+  for (const auto& [gxid, bytes] : record.deletions) {
+    PositionSet positions = decode_positions(bytes, segment);
+    if (participant.is_prepared(gxid)) {
+      IntentRows& intents = segment.versions.open_deletion_intents(gxid);
+      intents.add_positions(0, 0, true, moved);
+      intents.add_positions(0, 0, false, std::move(positions));
+      segment.intent_record_ids[gxid] = record_id;
+      writers_[gxid].insert(record.segment_id);
+      return;
+    }
+    deletions.emplace(gxid, std::move(positions));
+    max_committed_gxid_ = std::max(max_committed_gxid_, gxid);
+  }
+  segment.versions.add_deletions(deletions, moved);
+  segment.deletion_record_ids.push_back(record_id);
+}
+
+RowId Table::allocate_row_ids(uint32_t row_count) {
+  if (record_.next_row_id + row_count > RowId{1} << kRowIdBits) {
+    throw Error(sqlstate::kProgramLimitExceeded,
+                fmt::format("storage {} has used all 2^{} row ids", get_storage_id(), kRowIdBits),
+                {}, "Copy the rows to a new table.");
+  }
+  return std::exchange(record_.next_row_id, record_.next_row_id + row_count);
+}
+
+void Table::insert_segment(const TransactionContext& transaction,
+                           std::shared_ptr<const StoredSegment> stored) {
+  TableSegment segment(std::move(stored));
+  segment.versions.set_owner(transaction.gxid, transaction.command_id,
+                             transaction.subtransaction_id);
+  add_segment(log_.allocate_id(), std::move(segment));
+}
+
+void Table::delete_rows(const TransactionContext& transaction, SegmentId segment_id,
+                        PositionSet positions, bool is_moved) {
+  if (positions.isEmpty()) return;
+  segments_.at(segment_id)
+      .versions.open_deletion_intents(transaction.gxid)
+      .add_positions(transaction.command_id, transaction.subtransaction_id, is_moved,
+                     std::move(positions));
+  writers_[transaction.gxid].insert(segment_id);
+}
+
+// `visit` may remove the segment that it is given.
+template <typename Visit>
+void Table::visit_written_segments(Gxid gxid, Visit visit) {
+  const auto writer = writers_.find(gxid);
+  if (writer == writers_.end()) return;
+  for (auto segment_id = writer->second.begin(); segment_id != writer->second.end();) {
+    if (const auto entry = segments_.find(*segment_id); entry != segments_.end()) {
+      visit(*segment_id++, entry->second);
+    } else {
+      segment_id = writer->second.erase(segment_id);
+    }
+  }
+}
+
+void Table::roll_back(Gxid gxid, const AbortedSubtransactions& aborted) {
+  locks_.roll_back(gxid, aborted);
+  visit_written_segments(gxid, [&](SegmentId segment_id, TableSegment& segment) {
+    segment.versions.roll_back(gxid, aborted);
+    if (segment.versions.get_owner() == gxid &&
+        segment.versions.get_owner_rows().get_positions().isEmpty()) {
+      remove_segment(segment_id);
+    }
+  });
+}
+
+void Table::prepare(Gxid gxid) {
+  visit_written_segments(gxid, [&](SegmentId segment_id, TableSegment& segment) {
+    if (segment.versions.get_owner() == gxid) write_segment_record(segment_id, segment);
+    if (segment.has_record) write_intent_record(segment_id, segment, gxid);
+  });
+}
+
+void Table::commit(Gxid gxid) {
+  visit_written_segments(gxid, [&](SegmentId segment_id, TableSegment& segment) {
+    segment.versions.commit(gxid);
+    if (const auto record = segment.intent_record_ids.extract(gxid)) {
+      segment.deletion_record_ids.push_back(record.mapped());
+    }
+    const size_t record_count = segment.deletion_record_ids.size();
+    if (record_count >= kMinDeletionRecordCount + segment.versions.get_deletions().size() / 2 &&
+        record_count >= segment.versions.get_deleted_count() / kDeletedRowsPerRecord) {
+      rewrite_deletion_records(segment_id, segment);
+    }
+    max_committed_gxid_ = std::max(max_committed_gxid_, gxid);
+    content_id_ = allocate_content_id();
+    latest_snapshot_.reset();
+  });
+  writers_.erase(gxid);
+  locks_.release_locks(gxid);
+}
+
+void Table::abort(Gxid gxid) {
+  visit_written_segments(gxid, [&](SegmentId segment_id, TableSegment& segment) {
+    if (segment.versions.get_owner() == gxid) return remove_segment(segment_id);
+    segment.versions.abort(gxid);
+    if (const auto record = segment.intent_record_ids.extract(gxid)) {
+      log_.erase_record(record.mapped());
+    }
+  });
+  writers_.erase(gxid);
+  locks_.release_locks(gxid);
+}
+
+void Table::clean_up(VisibilityClassifier& classifier) {
+  bool has_record_changed = false;
+  for (auto next = segments_.begin(); next != segments_.end();) {
+    auto& [segment_id, segment] = *next++;
+    if (segment.merge_backoff > 0) --segment.merge_backoff;
+    if (segment.versions.get_owner() != kInvalidGxid) continue;
+    if (segment.versions.clean_up(classifier)) {
+      record_.removed_move_horizon = classifier.get_floor().xmax;
+      has_record_changed = true;
+    }
+    if (segment.versions.get_dead_count() == segment.stored->metadata.row_count) {
+      remove_segment(segment_id);
+      has_record_changed = true;
+    }
+  }
+  if (has_record_changed) write_table_record();
+}
+
+bool Table::install_merged_segment(const MergedSegment& merged) {
+  const auto is_present = [&](const auto& input) { return segments_.contains(input.segment_id); };
+  if (!std::ranges::all_of(merged.inputs, is_present)) return false;
+
+  TableSegment output(merged.stored);
+  bool needs_record = false;
+  RowId max_row_id = kInvalidRowId;
+  std::set<Gxid> prepared_gxids;
+  for (const MergedSegment::Input& input : merged.inputs) {
+    const TableSegment& segment = segments_.at(input.segment_id);
+    output.versions.absorb(segment.versions, input.new_positions);
+    needs_record = segment.has_record;
+    max_row_id = std::max(max_row_id, segment.stored->metadata.max_row_id);
+    for (const auto& [gxid, record_id] : segment.intent_record_ids) prepared_gxids.insert(gxid);
+    remove_segment(input.segment_id);
+  }
+  const SegmentId segment_id = log_.allocate_id();
+  TableSegment& segment = add_segment(segment_id, std::move(output));
+  if (needs_record) {
+    write_segment_record(segment_id, segment);
+    for (const Gxid gxid : prepared_gxids) write_intent_record(segment_id, segment, gxid);
+    if (segment.versions.get_owner() == kInvalidGxid &&
+        max_row_id > merged.stored->metadata.max_row_id) {
+      write_table_record();
+    }
+  }
+  return true;
+}
+
+void Table::erase_all_records() {
+  for (const auto& [segment_id, segment] : segments_) erase_segment_records(segment_id, segment);
+  if (record_id_ != kInvalidRecordId) log_.erase_record(record_id_);
+}
+
+std::vector<Gxid> Table::find_finished_writers(const DistributedSnapshot& snapshot) const {
+  std::vector<Gxid> gxids;
+  for (const auto& [gxid, segment_ids] : writers_) {
+    if (!segment_ids.empty() && snapshot.is_finished(gxid)) gxids.push_back(gxid);
+  }
+  return gxids;
+}
+
+std::shared_ptr<const TableSnapshot> Table::capture(const TransactionContext& transaction) {
+  const DistributedSnapshot& snapshot = transaction.snapshot;
+  const Gxid xmin = snapshot.running_gxids.empty() ? snapshot.xmax : snapshot.running_gxids.front();
+  if (latest_snapshot_ && max_committed_gxid_ < xmin && !writers_.contains(transaction.gxid)) {
+    return latest_snapshot_;
+  }
+  auto result = std::make_shared<TableSnapshot>();
+  result->segments.reserve(segments_.size());
+  bool is_latest = true;
+  for (const auto& [segment_id, segment] : segments_) {
+    RowVersions::HiddenRows hidden = segment.versions.get_hidden_rows(transaction);
+    is_latest &= hidden.is_latest;
+    if (!hidden.is_whole_segment) {
+      result->segments.push_back({segment.stored->segment, std::move(hidden.positions)});
+    }
+  }
+  if (is_latest) {
+    result->content_id = content_id_;
+    latest_snapshot_ = result;
+  }
+  return result;
+}
+
+TableSegment& Table::add_segment(SegmentId segment_id, TableSegment segment) {
+  record_.next_row_id = std::max(record_.next_row_id, segment.stored->metadata.max_row_id + 1);
+  if (const Gxid owner = segment.versions.get_owner(); owner != kInvalidGxid) {
+    writers_[owner].insert(segment_id);
+  }
+  for (const auto& [gxid, intents] : segment.versions.get_deletion_intents()) {
+    writers_[gxid].insert(segment_id);
+  }
+  return segments_.emplace(segment_id, std::move(segment)).first->second;
+}
+
+void Table::remove_segment(SegmentId segment_id) {
+  const auto entry = segments_.find(segment_id);
+  erase_segment_records(segment_id, entry->second);
+  segments_.erase(entry);
+  latest_snapshot_.reset();
+}
+
+void Table::erase_segment_records(SegmentId segment_id, const TableSegment& segment) {
+  if (segment.has_record) log_.erase_record(segment_id);
+  for (const RecordId record_id : segment.deletion_record_ids) log_.erase_record(record_id);
+  for (const auto& [gxid, record_id] : segment.intent_record_ids) log_.erase_record(record_id);
+}
+
+void Table::write_table_record() {
+  if (record_id_ == kInvalidRecordId) record_id_ = log_.allocate_id();
+  log_.replace_record(record_id_, record_);
+}
+
+void Table::write_segment_record(SegmentId segment_id, TableSegment& segment) {
+  const SegmentMetadata& metadata = segment.stored->metadata;
+  EncodedStamps insertions = encode_stamps(segment.versions.get_insertions());
+  if (const Gxid owner = segment.versions.get_owner(); owner != kInvalidGxid) {
+    insertions.emplace_back(owner, encode_set(make_position_range(metadata.row_count)));
+  }
+  log_.insert_record(segment_id, SegmentRecord{get_storage_id(), metadata, std::move(insertions),
+                                               segment.stored->record_bytes});
+  segment.has_record = true;
+  rewrite_deletion_records(segment_id, segment);
+}
+
+void Table::write_intent_record(SegmentId segment_id, TableSegment& segment, Gxid gxid) {
+  const auto intents = segment.versions.get_deletion_intents().find(gxid);
+  if (intents == segment.versions.get_deletion_intents().end()) return;
+  segment.intent_record_ids[gxid] = log_.insert_record(
+      DeletionRecord{get_storage_id(),
+                     segment_id,
+                     {{gxid, encode_set(intents->second.get_positions())}},
+                     encode_moved_positions(intents->second.get_moved_positions())});
+}
+
+void Table::rewrite_deletion_records(SegmentId segment_id, TableSegment& segment) {
+  if (segment.versions.get_deletions().empty()) return;
+  for (const RecordId record_id : segment.deletion_record_ids) log_.erase_record(record_id);
+  segment.deletion_record_ids = {log_.insert_record(
+      DeletionRecord{get_storage_id(), segment_id, encode_stamps(segment.versions.get_deletions()),
+                     encode_moved_positions(segment.versions.get_moved_positions())})};
+}
+
+}  // namespace mpp

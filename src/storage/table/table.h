@@ -1,0 +1,127 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "storage/table/records.h"
+#include "storage/table/row_locks.h"
+#include "storage/table/row_versions.h"
+#include "storage/table/segment_builder.h"
+#include "storage/table_snapshot.h"
+
+namespace mpp {
+
+// The id of the segment's record. Segments that join a table later have higher ids.
+using SegmentId = RecordId;
+
+struct TableSegment {
+  explicit TableSegment(std::shared_ptr<const StoredSegment> stored_segment)
+      : stored(std::move(stored_segment)), versions(stored->metadata.row_count) {}
+
+  std::shared_ptr<const StoredSegment> stored;
+  RowVersions versions;
+  // False until the owner is prepared.
+  bool has_record = false;
+  std::vector<RecordId> deletion_record_ids;
+  std::map<Gxid, RecordId> intent_record_ids;
+  bool is_being_merged = false;
+  // The number of cleanup passes before a failed merge is tried again.
+  uint32_t merge_backoff = 0;
+};
+
+// A segment that holds the surviving rows of others.
+struct MergedSegment {
+  struct Input {
+    SegmentId segment_id;
+    // By old position; kRemovedPosition for a dead row.
+    std::vector<uint32_t> new_positions;
+  };
+
+  std::shared_ptr<const StoredSegment> stored;
+  std::vector<Input> inputs;
+};
+
+// The segments, row versions and locks of one storage on this node. Every change that must survive
+// a restart goes to the RecordLog in the same call. Does no I/O. Not thread-safe.
+class Table {
+ public:
+  Table(StorageId storage_id, RecordLog& log);
+
+  void restore_table(RecordId record_id, const TableRecord& record);
+  void restore_segment(SegmentId segment_id, std::shared_ptr<const StoredSegment> stored,
+                       const EncodedStamps& insertions, const Participant& participant);
+  void restore_deletions(RecordId record_id, const DeletionRecord& record,
+                         const Participant& participant);
+
+  // Makes `gxid` a writer of the table until it is settled. It precedes the next four calls.
+  void add_writer(Gxid gxid) { writers_.try_emplace(gxid); }
+  // Returns the first of `row_count` unused row ids.
+  RowId allocate_row_ids(uint32_t row_count);
+  void insert_segment(const TransactionContext& transaction,
+                      std::shared_ptr<const StoredSegment> stored);
+  void delete_rows(const TransactionContext& transaction, SegmentId segment_id,
+                   PositionSet positions, bool is_moved);
+  RowLocks& get_locks() { return locks_; }
+
+  // These four do nothing unless `gxid` is a writer.
+  void roll_back(Gxid gxid, const AbortedSubtransactions& aborted);
+  void prepare(Gxid gxid);
+  void commit(Gxid gxid);
+  void abort(Gxid gxid);
+
+  // Finds the versions that no covered snapshot sees, and removes segments that have no others.
+  void clean_up(VisibilityClassifier& classifier);
+  // Replaces the inputs, with the marks that they have now. Returns false, with nothing changed, if
+  // an abort has removed one of them.
+  bool install_merged_segment(const MergedSegment& merged);
+  void erase_all_records();
+
+  // Returns the writers that have inserted or deleted rows and are finished in `snapshot`.
+  [[nodiscard]] std::vector<Gxid> find_finished_writers(const DistributedSnapshot& snapshot) const;
+  // Precondition: none of find_finished_writers() is prepared.
+  std::shared_ptr<const TableSnapshot> capture(const TransactionContext& transaction);
+
+  [[nodiscard]] StorageId get_storage_id() const { return record_.storage_id; }
+  std::map<SegmentId, TableSegment>& get_segments() { return segments_; }
+  [[nodiscard]] const std::map<SegmentId, TableSegment>& get_segments() const { return segments_; }
+  // Returns whether a row that `deleter` replaced may have had a later version that was moved to
+  // another node and then removed by cleanup.
+  [[nodiscard]] bool may_have_removed_move(Gxid deleter) const {
+    return deleter < record_.removed_move_horizon;
+  }
+  // Returns whether the table holds nothing, and never held a committed row.
+  [[nodiscard]] bool is_unused() const {
+    return segments_.empty() && writers_.empty() && record_id_ == kInvalidRecordId;
+  }
+
+ private:
+  template <typename Visit>
+  void visit_written_segments(Gxid gxid, Visit visit);
+  TableSegment& add_segment(SegmentId segment_id, TableSegment segment);
+  void remove_segment(SegmentId segment_id);
+  void erase_segment_records(SegmentId segment_id, const TableSegment& segment);
+  void write_table_record();
+  void write_segment_record(SegmentId segment_id, TableSegment& segment);
+  void write_intent_record(SegmentId segment_id, TableSegment& segment, Gxid gxid);
+  void rewrite_deletion_records(SegmentId segment_id, TableSegment& segment);
+
+  RecordLog& log_;
+  TableRecord record_;
+  RecordId record_id_ = kInvalidRecordId;
+  std::map<SegmentId, TableSegment> segments_;
+  // The segments that each undecided transaction changed. Some may have been removed since.
+  std::map<Gxid, absl::btree_set<SegmentId>> writers_;
+  RowLocks locks_;
+
+  // Identifies the committed rows, and latest_snapshot_ caches them.
+  uint64_t content_id_;
+  std::shared_ptr<const TableSnapshot> latest_snapshot_;
+  // No committed stamp is higher.
+  Gxid max_committed_gxid_ = kInvalidGxid;
+};
+
+}  // namespace mpp

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "transaction/snapshot.h"
+
+namespace mpp {
+
+// Stands for any transaction that all covered snapshots see. It is the host's FrozenTransactionId,
+// so every snapshot shows it as finished.
+inline constexpr Gxid kFrozenGxid = 2;
+
+// Returns whether `coverage` protects the row versions that `snapshot` sees.
+bool is_covered(const LiveSnapshots& coverage, const DistributedSnapshot& snapshot);
+
+// Returns the coverage of exactly those snapshots that both arguments cover. A node never widens
+// its coverage, because the versions of a snapshot that was uncovered once may be gone.
+LiveSnapshots intersect_coverage(const LiveSnapshots& left, const LiveSnapshots& right);
+
+// Groups committed transactions into classes whose members no covered snapshot can tell apart.
+class VisibilityClassifier {
+ public:
+  using ClassId = uint32_t;
+  // The transactions that all covered snapshots see.
+  static constexpr ClassId kFrozenClass = 0;
+
+  // `coverage` must outlive the classifier.
+  explicit VisibilityClassifier(const LiveSnapshots& coverage);
+
+  // Returns nullopt if `gxid` is not finished in the floor: then a snapshot that is not listed may
+  // separate it from any other transaction.
+  std::optional<ClassId> classify(Gxid gxid);
+  // Returns whether a covered snapshot sees `creator` but not `deleter`.
+  [[nodiscard]] bool is_version_needed(ClassId creator, ClassId deleter) const;
+  [[nodiscard]] const DistributedSnapshot& get_floor() const { return coverage_.floor; }
+
+ private:
+  // Bit i is set if coverage_.snapshots[i] does not see the transactions of the class.
+  using Signature = std::vector<uint64_t>;
+
+  const LiveSnapshots& coverage_;
+  std::vector<Signature> signatures_;
+  absl::flat_hash_map<Signature, ClassId> classes_by_signature_;
+  absl::flat_hash_map<Gxid, ClassId> classes_by_gxid_;
+};
+
+}  // namespace mpp

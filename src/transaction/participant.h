@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/types.h"
+#include "transaction/snapshot.h"
+
+namespace mpp {
+
+// The rolled-back subtransactions of one transaction. The set only grows.
+class AbortedSubtransactions {
+ public:
+  // Returns whether the set grew.
+  bool add_ranges(std::span<const SubtransactionRange> ranges);
+  [[nodiscard]] bool contains(uint32_t subtransaction_id) const;
+
+ private:
+  // Ascending, disjoint and not adjacent.
+  std::vector<SubtransactionRange> ranges_;
+};
+
+// A data node's side of presumed-abort two-phase commit, without I/O. A transaction is open from
+// its first write or lock, then prepared, then settled; an abort also settles an open one. Open
+// transactions are lost at a restart, which the incarnation check turns into an error.
+// Not thread-safe.
+class Participant {
+ public:
+  struct Entry {
+    // Non-zero once the node has voted.
+    int64_t prepared_at = 0;
+    AbortedSubtransactions aborted_subtransactions;
+
+    [[nodiscard]] bool is_prepared() const { return prepared_at != 0; }
+  };
+
+  enum class SettleAction { kNone, kCommit, kAbort };
+
+  Participant(NodeIndex node_index, uint64_t incarnation)
+      : node_index_(node_index), incarnation_(incarnation) {}
+
+  void restore_vote_number(uint64_t vote_number) { vote_number_ = vote_number; }
+  void restore_prepared(Gxid gxid, int64_t prepared_at) { entries_[gxid].prepared_at = prepared_at; }
+
+  // Throws if the transaction wrote under another incarnation.
+  void check_incarnation(const TransactionContext& transaction) const;
+  // Records transaction.aborted_subtransactions if the transaction is open. Returns the whole set
+  // if it grew, so that the caller drops their writes; otherwise null.
+  const AbortedSubtransactions* record_rollbacks(const TransactionContext& transaction);
+  // Opens the transaction if necessary. Throws for a late write: one of a transaction that is
+  // prepared, settled or finished in `floor`, or of a subtransaction that was rolled back.
+  void admit_write(const TransactionContext& transaction, const DistributedSnapshot& floor);
+  // Votes yes and raises the vote number, or throws. Returns false for a repeated vote. The caller
+  // must flush before it reports the vote. Precondition: prepared_at != 0.
+  bool prepare(const TransactionContext& transaction, const DistributedSnapshot& floor,
+               int64_t prepared_at);
+  // Returns what to do with the transaction's writes. Idempotent.
+  SettleAction settle(Gxid gxid, bool is_committed);
+
+  // Returns the open transactions that are finished in `floor`. They cannot have committed.
+  [[nodiscard]] std::vector<Gxid> find_abandoned(const DistributedSnapshot& floor) const;
+  // Precedes a report of the undecided transactions. Raises the vote number if a prepared one was
+  // settled since the last call, so that a disk copy in which it is still prepared counts as old.
+  void synchronize(const DistributedSnapshot& floor);
+
+  [[nodiscard]] bool is_prepared(Gxid gxid) const;
+  [[nodiscard]] const absl::btree_map<Gxid, Entry>& get_entries() const { return entries_; }
+  [[nodiscard]] uint64_t get_incarnation() const { return incarnation_; }
+  [[nodiscard]] uint64_t get_vote_number() const { return vote_number_; }
+
+ private:
+  Entry& open_transaction(const TransactionContext& transaction, const DistributedSnapshot& floor);
+
+  NodeIndex node_index_;
+  uint64_t incarnation_;
+  uint64_t vote_number_ = 0;
+  // Starts as true, because a settle may have been flushed before a restart but not reported.
+  bool has_unreported_settle_ = true;
+  absl::btree_map<Gxid, Entry> entries_;
+  // Makes outcomes sticky until the floor shows them as finished.
+  absl::btree_set<Gxid> settled_gxids_;
+};
+
+}  // namespace mpp
