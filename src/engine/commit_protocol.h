@@ -6,15 +6,10 @@
 #include <string>
 #include <vector>
 
+#include "transaction/epoch.h"
 #include "transaction/snapshot.h"
 
 namespace mpp {
-
-// One run of the coordinator, and a durable transaction id within it.
-struct EpochPosition {
-  uint64_t epoch_id = 0;
-  Gxid position = kInvalidGxid;
-};
 
 // The first request on every connection from the dispatcher. The node cancels the queries of the
 // previous connection, and serves no session until ActivateNode.
@@ -25,7 +20,8 @@ struct GetNodeStateReply {
   uint64_t incarnation = 0;
   // Flushed. Increases with every vote and with every synchronization that follows a settle.
   uint64_t vote_number = 0;
-  // The newest that the node has stored; zero on a new disk.
+  // The newest that the node has stored, raised past every gxid that it voted for; zero on a new
+  // disk.
   EpochPosition epoch;
 };
 
@@ -82,5 +78,8 @@ struct SynchronizeNodeReply {
   uint64_t vote_number = 0;
   std::vector<UndecidedTransaction> undecided_transactions;
 };
+
+// Session to data node. Answered by SynchronizeNodeReply, without a flush.
+struct ListUndecidedTransactions {};
 
 }  // namespace mpp

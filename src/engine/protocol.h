@@ -20,7 +20,7 @@ using ControlBody =
                  CompactStorage, GetStorageSizes, GetStorageSizesReply, DropStorages, GetNodeState,
                  GetNodeStateReply, ActivateNode, PrepareTransaction, PrepareTransactionReply,
                  SettleTransactions, RollbackSubtransactions, RequestOutcomes, SynchronizeNode,
-                 SynchronizeNodeReply>;
+                 SynchronizeNodeReply, ListUndecidedTransactions>;
 
 // The payload of every Channel::kControl message. A node applies the requests of one transaction in
 // the order of their arrival.

@@ -1,13 +1,14 @@
 #pragma once
 
 // Requests that read or change rows by identity. Rows are encode_batch() bytes with the columns of
-// the TableSchema. Each request is applied completely or not at all.
+// the TableSchema. After an error the caller must roll the subtransaction back.
 
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "storage/schema.h"
+#include "transaction/row_lock_mode.h"
 #include "transaction/snapshot.h"
 
 namespace mpp {
@@ -39,16 +40,14 @@ struct DuplicateKey {
 };
 
 struct WriteRowsReply {
-  // Nothing was applied, because the outcome depends on this undecided transaction. Wait for it and
-  // send the request again.
+  // The request's rows were not inserted, because the outcome depends on this undecided
+  // transaction. Wait for it and send the request again; its deletes are idempotent.
   Gxid blocking_gxid = kInvalidGxid;
-  // Nothing was applied.
+  // The request's rows were not inserted.
   std::optional<DuplicateKey> duplicate_key;
+  // The rows are numbered in order from here, unless the statement has buffered rows on the node.
   RowId first_row_id = kInvalidRowId;
 };
-
-// In the order of the host's LockTupleMode, with its conflict table.
-enum class RowLockMode : uint8_t { kKeyShare, kShare, kNoKeyExclusive, kExclusive };
 
 // Locks each row that has no conflict, until the transaction or subtransaction ends. Never waits.
 struct AcquireRowLocks {
@@ -59,6 +58,9 @@ struct AcquireRowLocks {
   std::optional<RowLockMode> mode;
   // If a committed transaction updated the row, act on its newest version instead.
   bool is_newest_version_requested = false;
+  // The rows after the first kBlocked one are only read, and repeat its status and gxid. Callers
+  // that lock in row id order then cannot deadlock on this node.
+  bool stops_at_conflict = false;
 };
 
 enum class RowStatus : uint8_t {
@@ -79,6 +81,8 @@ struct RowResult {
   uint32_t command_id = 0;
   // The transaction that created the version, or one with the same visibility.
   Gxid creator_gxid = kInvalidGxid;
+  // Set if creator_gxid is the requesting transaction.
+  uint32_t creator_command_id = 0;
 };
 
 struct AcquireRowLocksReply {
@@ -106,7 +110,10 @@ struct CompactStorage {
   TableSchema schema;
 };
 
-struct GetStorageSizes {};
+struct GetStorageSizes {
+  // Empty for all storages.
+  std::vector<StorageId> storage_ids;
+};
 
 struct StorageSize {
   StorageId storage_id = 0;
@@ -122,8 +129,8 @@ struct GetStorageSizesReply {
   std::vector<StorageSize> storages;
 };
 
-// A transactional drop: the data is removed once the transaction has committed and no live snapshot
-// precedes it. Until then it stays readable.
+// A transactional drop: the data is removed when the node learns that the transaction committed.
+// The transaction must hold a table lock that excludes all readers.
 struct DropStorages {
   TransactionContext transaction;
   std::vector<StorageId> storage_ids;

@@ -13,7 +13,8 @@ bool AbortedSubtransactions::add_ranges(std::span<const SubtransactionRange> ran
     auto begin = std::ranges::partition_point(ranges_, [&](const SubtransactionRange& known) {
       return uint64_t{known.last} + 1 < range.first;
     });
-    if (begin != ranges_.end() && begin->first <= range.first && range.last <= begin->last) continue;
+    if (begin != ranges_.end() && begin->first <= range.first && range.last <= begin->last)
+      continue;
     auto end = begin;
     for (; end != ranges_.end() && end->first <= uint64_t{range.last} + 1; ++end) {
       range = {std::min(range.first, end->first), std::max(range.last, end->last)};
@@ -34,9 +35,10 @@ void Participant::check_incarnation(const TransactionContext& transaction) const
   if (node_index_ >= transaction.incarnations.size()) return;
   const uint64_t expected_incarnation = transaction.incarnations[node_index_];
   if (expected_incarnation != 0 && expected_incarnation != incarnation_) {
-    throw Error(sqlstate::kTransactionRollback,
-                fmt::format("the writes of transaction {} were lost in a restart", transaction.gxid),
-                {}, "Roll the transaction back and run it again.");
+    throw Error(
+        sqlstate::kTransactionRollback,
+        fmt::format("the writes of transaction {} were lost in a restart", transaction.gxid), {},
+        "Roll the transaction back and run it again.");
   }
 }
 

@@ -44,7 +44,9 @@ class Participant {
       : node_index_(node_index), incarnation_(incarnation) {}
 
   void restore_vote_number(uint64_t vote_number) { vote_number_ = vote_number; }
-  void restore_prepared(Gxid gxid, int64_t prepared_at) { entries_[gxid].prepared_at = prepared_at; }
+  void restore_prepared(Gxid gxid, int64_t prepared_at) {
+    entries_[gxid].prepared_at = prepared_at;
+  }
 
   // Throws if the transaction wrote under another incarnation.
   void check_incarnation(const TransactionContext& transaction) const;

@@ -67,8 +67,9 @@ std::span<const Candidate> choose_run(std::span<const Candidate> candidates,
           (policy.size == MergeSize::kSmall && !is_small_run)) {
         break;
       }
-      const bool is_acceptable = policy.forced_design.has_value() ||
-                                 (is_balanced && is_small_run == (policy.size == MergeSize::kSmall));
+      const bool is_acceptable =
+          policy.forced_design.has_value() ||
+          (is_balanced && is_small_run == (policy.size == MergeSize::kSmall));
       if (is_acceptable && input_count > best_run.size()) {
         best_run = candidates.subspan(begin, input_count);
       }
@@ -87,8 +88,9 @@ MergePlan reserve_inputs(const Table& table, std::span<const Candidate> candidat
                            candidate.segment->versions.get_dead_positions()});
   }
   // Equal keys then keep the order of insertion, which keeps row ids compressible.
-  std::ranges::sort(plan.inputs, {},
-                    [](const MergePlan::Input& input) { return input.stored->metadata.max_row_id; });
+  std::ranges::sort(plan.inputs, {}, [](const MergePlan::Input& input) {
+    return input.stored->metadata.max_row_id;
+  });
   plan.design = policy.forced_design.value_or(plan.inputs.back().stored->metadata.design);
   return plan;
 }

@@ -33,7 +33,8 @@ bool are_values_equal(const Vector& left, uint32_t left_row, const Vector& right
 KeyIndex::NormalizedKeys::NormalizedKeys(std::span<const Vector> key_columns)
     : hashes(key_columns.empty() ? 0 : key_columns.front().row_count) {
   hash_keys(key_columns, hashes);
-  for (const Vector& column : key_columns) columns.push_back(flatten_vector(normalize_keys(column)));
+  for (const Vector& column : key_columns)
+    columns.push_back(flatten_vector(normalize_keys(column)));
 }
 
 bool KeyIndex::NormalizedKeys::has_null(uint32_t row) const {
@@ -51,8 +52,9 @@ KeyIndex::KeyIndex(const TableSchema& schema, const UniqueKey& key, std::vector<
         std::ranges::find(schema.columns, key.columns[index], &ColumnSchema::column_number);
     if (column == schema.columns.end() || key_columns_.size() != key.columns.size() ||
         column->type.id != key_columns_[index].type_id) {
-      throw_error(sqlstate::kProtocolViolation, "column {} of unique key {} does not match the rows",
-                  key.columns[index], key.key_id);
+      throw_error(sqlstate::kProtocolViolation,
+                  "column {} of unique key {} does not match the rows", key.columns[index],
+                  key.key_id);
     }
     column_schemas_.push_back(*column);
     Vector& values = key_columns_[index] = flatten_vector(key_columns_[index]);

@@ -9,7 +9,7 @@ namespace mpp {
 
 NodeStore::NodeStore(NodeIndex node_index, uint64_t incarnation, DurableStore& store,
                      SegmentFiles& files)
-    : participant_(node_index, incarnation), node_record_{.node_index = node_index} {
+    : participant_(node_index, incarnation) {
   std::vector<std::pair<RecordId, Record>> records;
   store.load_records([&](uint64_t record_id, std::string_view value) {
     records.emplace_back(record_id, decode_record(record_id, value));
@@ -24,11 +24,6 @@ NodeStore::NodeStore(NodeIndex node_index, uint64_t incarnation, DurableStore& s
       used_file_names.insert(segment->metadata.file_name);
     }
     restore_record(record_id, record, files);
-  }
-  if (node_record_.node_index != node_index) {
-    throw_error(sqlstate::kObjectNotInPrerequisiteState,
-                "the data directory belongs to node index {}, but mpp.node_index is {}",
-                node_record_.node_index, node_index);
   }
   for (auto& [storage_id, table] : tables_) {
     for (const Gxid gxid : table.find_finished_writers({.xmax = UINT64_MAX})) {
@@ -100,6 +95,7 @@ Table& NodeStore::open_table(const TransactionContext& transaction, StorageId st
   admit_write(transaction).storage_ids.insert(storage_id);
   Table& table = get_or_create_table(storage_id);
   table.add_writer(transaction.gxid);
+  written_storage_ids_.insert(storage_id);
   return table;
 }
 
@@ -126,6 +122,7 @@ void NodeStore::prepare(const TransactionContext& transaction, int64_t prepared_
   }
   for (const auto& drop : write_set.drops) record.dropped_storage_ids.push_back(drop.first);
   write_set.record_id = log_.insert_record(record);
+  node_record_.epoch.position = std::max(node_record_.epoch.position, transaction.gxid + 1);
   write_node_record();
 }
 
@@ -140,6 +137,7 @@ void NodeStore::settle(Gxid gxid, bool is_committed) {
     if (table == nullptr) continue;
     if (is_commit) {
       table->commit(gxid);
+      written_storage_ids_.insert(storage_id);
     } else {
       table->abort(gxid);
     }
@@ -153,10 +151,11 @@ void NodeStore::settle(Gxid gxid, bool is_committed) {
   }
 }
 
-void NodeStore::set_epoch(uint64_t epoch_id, Gxid position) {
-  if (epoch_id == node_record_.epoch_id) position = std::max(position, node_record_.epoch_position);
-  node_record_.epoch_id = epoch_id;
-  node_record_.epoch_position = position;
+void NodeStore::set_epoch(EpochPosition epoch) {
+  if (epoch.epoch_id == node_record_.epoch.epoch_id) {
+    epoch.position = std::max(epoch.position, node_record_.epoch.position);
+  }
+  node_record_.epoch = epoch;
   write_node_record();
 }
 
@@ -171,6 +170,11 @@ void NodeStore::synchronize(const LiveSnapshots& live_snapshots) {
 void NodeStore::clean_up() {
   VisibilityClassifier classifier(coverage_);
   for (auto& [storage_id, table] : tables_) table.clean_up(classifier);
+}
+
+std::vector<StorageId> NodeStore::take_written_storage_ids() {
+  const std::set<StorageId> storage_ids = std::exchange(written_storage_ids_, {});
+  return {storage_ids.begin(), storage_ids.end()};
 }
 
 std::set<Gxid> NodeStore::find_unknown_outcomes(const TransactionContext& transaction,

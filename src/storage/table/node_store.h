@@ -37,11 +37,13 @@ class NodeStore {
   // Votes yes or throws. The vote counts once the current changes are flushed.
   void prepare(const TransactionContext& transaction, int64_t prepared_at);
   void settle(Gxid gxid, bool is_committed);
-  void set_epoch(uint64_t epoch_id, Gxid position);
+  void set_epoch(EpochPosition epoch);
   // Shrinks the coverage, aborts abandoned transactions and prepares a report of the others.
   void synchronize(const LiveSnapshots& live_snapshots);
   // Runs Table::clean_up for all tables.
   void clean_up();
+  // Returns the storages that were written or committed to since the last call.
+  std::vector<StorageId> take_written_storage_ids();
 
   // Returns the prepared transactions whose outcomes a statement needs before capture_table().
   // Throws if its snapshot is not covered.
@@ -75,6 +77,7 @@ class NodeStore {
   LiveSnapshots coverage_;
   std::map<StorageId, Table> tables_;
   std::map<Gxid, WriteSet> write_sets_;
+  std::set<StorageId> written_storage_ids_;
 };
 
 }  // namespace mpp

@@ -49,7 +49,8 @@ void RecordLog::erase_record(RecordId record_id) {
 std::vector<RecordChange> RecordLog::take_changes() {
   std::vector<RecordChange> changes;
   changes.reserve(changes_.size());
-  for (auto& [record_id, change] : changes_) changes.push_back({record_id, std::move(change.value)});
+  for (auto& [record_id, change] : changes_)
+    changes.push_back({record_id, std::move(change.value)});
   changes_.clear();
   return changes;
 }

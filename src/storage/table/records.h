@@ -16,6 +16,7 @@
 #include "common/error.h"
 #include "storage/durable_store.h"
 #include "storage/schema.h"
+#include "transaction/epoch.h"
 #include "transaction/row_lock_mode.h"
 #include "transaction/snapshot.h"
 
@@ -29,10 +30,8 @@ inline constexpr RecordId kNodeRecordId = 1;
 inline constexpr RecordId kCoverageRecordId = 2;
 
 struct NodeRecord {
-  NodeIndex node_index = 0;
   uint64_t vote_number = 0;
-  uint64_t epoch_id = 0;
-  Gxid epoch_position = kInvalidGxid;
+  EpochPosition epoch;
 };
 
 struct CoverageRecord {

@@ -19,8 +19,9 @@ Gxid RowLocks::find_conflict(Gxid gxid, RowId origin, RowLockMode mode) const {
 
 bool RowLocks::is_held(Gxid gxid, RowId origin, RowLockMode mode) const {
   const auto holder = holders_.find(gxid);
-  return holder != holders_.end() && holder->second.origins_by_mode[static_cast<int>(mode)].contains(
-                                         static_cast<uint64_t>(origin));
+  return holder != holders_.end() &&
+         holder->second.origins_by_mode[static_cast<int>(mode)].contains(
+             static_cast<uint64_t>(origin));
 }
 
 void RowLocks::add_lock(Gxid gxid, uint32_t subtransaction_id, RowId origin, RowLockMode mode) {

@@ -17,7 +17,8 @@ PositionSet translate_positions(const PositionSet& positions,
   PositionSet result;
   roaring::BulkContext context;
   for (const uint32_t position : positions) {
-    if (new_positions[position] != kRemovedPosition) result.addBulk(context, new_positions[position]);
+    if (new_positions[position] != kRemovedPosition)
+      result.addBulk(context, new_positions[position]);
   }
   return result;
 }
@@ -34,7 +35,8 @@ StampedPositions translate_stamps(const StampedPositions& stamps,
 
 // Calls `visit` with the positions of each stamp that `snapshot` does not see.
 template <typename Visit>
-void visit_unseen(const StampedPositions& stamps, const DistributedSnapshot& snapshot, Visit visit) {
+void visit_unseen(const StampedPositions& stamps, const DistributedSnapshot& snapshot,
+                  Visit visit) {
   if (stamps.empty()) return;
   const Gxid max_gxid = stamps.rbegin()->first;
   for (const Gxid gxid : snapshot.running_gxids) {
@@ -64,7 +66,7 @@ std::vector<Gxid> find_stamps(const StampedPositions& stamps, std::span<const ui
   absl::flat_hash_map<uint32_t, Gxid> gxids_by_position;
   for (const auto& [gxid, stamped] : stamps) {
     if (!stamped.intersect(requested)) continue;
-    for (const uint32_t position : stamped & requested) gxids_by_position[position] = gxid;
+    for (const uint32_t position : stamped& requested) gxids_by_position[position] = gxid;
   }
   for (size_t index = 0; index < positions.size(); ++index) {
     const auto entry = gxids_by_position.find(positions[index]);
@@ -178,7 +180,8 @@ void RowVersions::add_deletions(const StampedPositions& deletions,
                                 const PositionSet& moved_positions) {
   if (deletions.empty()) return;
   // Captured snapshots share the old set.
-  auto deleted = deleted_ ? std::make_shared<PositionSet>(*deleted_) : std::make_shared<PositionSet>();
+  auto deleted =
+      deleted_ ? std::make_shared<PositionSet>(*deleted_) : std::make_shared<PositionSet>();
   for (const auto& [gxid, positions] : deletions) {
     deletions_[gxid] |= positions;
     *deleted |= positions;

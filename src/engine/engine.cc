@@ -1,0 +1,97 @@
+#include "engine/engine.h"
+
+#include <mutex>
+
+#include "common/log.h"
+#include "engine/protocol.h"
+#include "engine/store/store_service.h"
+
+namespace mpp {
+namespace {
+
+// Routes the mesh's messages to the store and to the queries.
+class NodeEngine final : public Engine {
+ public:
+  NodeEngine(const EngineOptions& options, DurableStore& durable_store,
+             HostEvaluator& host_evaluator)
+      : mesh_(Mesh::create(
+            options.mesh,
+            {.on_message = [this](Message message) { handle_message(std::move(message)); },
+             .on_connect = [](NodeIndex) {},
+             .on_disconnect = std::bind_front(&NodeEngine::handle_disconnect, this)})),
+        store_(options, durable_store, *mesh_),
+        queries_(QueryManager::create(options.mesh, *mesh_, options.queries, host_evaluator,
+                                      std::bind_front(&StoreService::capture_tables, &store_))) {
+    mesh_->start();
+  }
+
+  // The mesh must outlive the threads that send, so its callbacks are disabled instead.
+  ~NodeEngine() override {
+    {
+      const std::lock_guard lock(callback_mutex_);
+      is_stopped_ = true;
+    }
+    store_.handle_coordinator_disconnect();
+    store_.stop();
+  }
+
+  std::chrono::milliseconds run_main_thread_work() override {
+    return store_.run_main_thread_work();
+  }
+
+  [[nodiscard]] std::vector<UndecidedTransaction> get_undecided_transactions() const override {
+    return store_.get_undecided_transactions();
+  }
+
+ private:
+  void handle_message(Message message) {
+    const std::lock_guard lock(callback_mutex_);
+    if (is_stopped_) return;
+    const Address source = message.source;
+    try {
+      if (message.channel == Channel::kControl) {
+        handle_control_message(source, decode_control_message(message));
+      } else {
+        queries_->handle_stream_message(std::move(message));
+      }
+    } catch (...) {
+      write_log(fmt::format("dropped a message from node index {}: {}", source.node_index,
+                            describe_current_exception().message));
+    }
+  }
+
+  void handle_control_message(Address source, ControlMessage control) {
+    if (auto* start = std::get_if<StartQuery>(&control.body)) {
+      return queries_->start_query(std::move(*start));
+    }
+    if (const auto* cancel = std::get_if<CancelQuery>(&control.body)) {
+      return queries_->cancel_query(cancel->query_id);
+    }
+    if (std::holds_alternative<GetNodeState>(control.body)) {
+      queries_->handle_disconnect(kCoordinatorIndex, "the coordinator has reconnected");
+    }
+    store_.handle_request(source, std::move(control));
+  }
+
+  void handle_disconnect(NodeIndex node_index, const std::string& reason) {
+    const std::lock_guard lock(callback_mutex_);
+    if (is_stopped_) return;
+    queries_->handle_disconnect(node_index, reason);
+    if (node_index == kCoordinatorIndex) store_.handle_coordinator_disconnect();
+  }
+
+  std::mutex callback_mutex_;
+  bool is_stopped_ = false;
+  std::unique_ptr<Mesh> mesh_;
+  StoreService store_;
+  std::unique_ptr<QueryManager> queries_;
+};
+
+}  // namespace
+
+std::unique_ptr<Engine> Engine::create(EngineOptions options, DurableStore& store,
+                                       HostEvaluator& host_evaluator) {
+  return std::make_unique<NodeEngine>(options, store, host_evaluator);
+}
+
+}  // namespace mpp

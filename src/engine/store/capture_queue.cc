@@ -1,0 +1,71 @@
+#include "engine/store/capture_queue.h"
+
+#include <utility>
+
+namespace mpp {
+namespace {
+
+constexpr auto kRequestInterval = std::chrono::milliseconds(200);
+
+}  // namespace
+
+void CaptureQueue::capture_tables(const TransactionContext& transaction,
+                                  std::vector<StorageId> storage_ids, Callback done) {
+  std::vector<Capture> captures;
+  captures.push_back(
+      {transaction, std::move(storage_ids), std::move(done), Clock::now() + timeout_});
+  run_captures(std::unique_lock(mutex_), std::move(captures));
+}
+
+void CaptureQueue::retry_captures() {
+  std::unique_lock lock(mutex_);
+  std::vector<Capture> captures = std::exchange(waiting_, {});
+  run_captures(std::move(lock), std::move(captures));
+}
+
+void CaptureQueue::fail_captures(const ErrorInfo& error) {
+  std::unique_lock lock(mutex_);
+  const std::vector<Capture> captures = std::exchange(waiting_, {});
+  lock.unlock();
+  for (const Capture& capture : captures) capture.done({}, error);
+}
+
+bool CaptureQueue::try_capture(Capture& capture, std::set<Gxid>& requested) try {
+  const NodeStore::Lock lock = store_.acquire_lock();
+  std::set<Gxid> gxids = store_.find_unknown_outcomes(capture.transaction, capture.storage_ids);
+  if (gxids.empty()) {
+    for (const StorageId storage_id : capture.storage_ids) {
+      capture.tables[storage_id] = store_.capture_table(capture.transaction, storage_id);
+    }
+    return true;
+  }
+  const Clock::time_point now = Clock::now();
+  if (now >= capture.deadline) {
+    throw_error(sqlstate::kConnectionFailure,
+                "the coordinator did not send the outcome of transaction {} within {} ms",
+                *gxids.begin(), timeout_.count());
+  }
+  if (now >= capture.next_request_time) {
+    capture.next_request_time = now + kRequestInterval;
+    requested.merge(gxids);
+  }
+  return false;
+} catch (...) {
+  capture.tables.clear();
+  capture.error = describe_current_exception();
+  return true;
+}
+
+void CaptureQueue::run_captures(std::unique_lock<std::mutex> lock, std::vector<Capture> captures) {
+  std::set<Gxid> requested;
+  std::vector<Capture> completed;
+  for (Capture& capture : captures) {
+    (try_capture(capture, requested) ? completed : waiting_).push_back(std::move(capture));
+  }
+  lock.unlock();
+  if (!requested.empty()) request_outcomes_({requested.begin(), requested.end()});
+  for (Capture& capture : completed)
+    capture.done(std::move(capture.tables), std::move(capture.error));
+}
+
+}  // namespace mpp

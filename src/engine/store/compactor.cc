@@ -1,0 +1,142 @@
+#include "engine/store/compactor.h"
+
+#include "common/fault_point.h"
+#include "common/log.h"
+
+namespace mpp {
+namespace {
+
+constexpr uint64_t kChangesPerMergeCheck = 8;
+// Between maintenance passes a merge waits for more inputs, so that it costs less per commit.
+constexpr size_t kBusyMinInputCount = 6;
+constexpr size_t kPeriodicMinInputCount = 4;
+// Large merges pause for this multiple of their duration, which leaves the core to queries.
+constexpr int kLargeMergePauseFactor = 2;
+
+void log_failure(std::string_view action) {
+  write_log(fmt::format("{} failed: {}", action, describe_current_exception().message));
+}
+
+}  // namespace
+
+Compactor::Compactor(NodeStore& store, const SegmentBuilder& builder, uint64_t max_merge_bytes)
+    : store_(store), builder_(builder), max_merge_bytes_(max_merge_bytes) {}
+
+void Compactor::note_change() {
+  if (++change_count_ % kChangesPerMergeCheck != 0 || is_small_merge_queued_.exchange(true)) return;
+  small_merge_thread_.submit([this] {
+    is_small_merge_queued_ = false;
+    NodeStore::Lock lock = store_.acquire_lock();
+    std::vector<StorageId> storage_ids = store_.take_written_storage_ids();
+    lock.unlock();
+    merge_tables(std::move(storage_ids), {MergeSize::kSmall, kBusyMinInputCount, max_merge_bytes_});
+  });
+}
+
+void Compactor::start_maintenance() {
+  if (is_cleanup_queued_.exchange(true)) return;
+  small_merge_thread_.submit([this] {
+    is_cleanup_queued_ = false;
+    try {
+      clean_up();
+    } catch (...) {
+      log_failure("cleanup");
+    }
+    merge_tables(list_storages(), {MergeSize::kSmall, kPeriodicMinInputCount, max_merge_bytes_});
+    if (is_large_merge_queued_.exchange(true)) return;
+    large_merge_thread_.submit([this] {
+      if (const auto start_time = Clock::now(); start_time >= next_large_merge_time_) {
+        merge_tables(list_storages(),
+                     {MergeSize::kLarge, kPeriodicMinInputCount, max_merge_bytes_});
+        next_large_merge_time_ =
+            Clock::now() + (Clock::now() - start_time) * kLargeMergePauseFactor;
+      }
+      is_large_merge_queued_ = false;
+    });
+  });
+}
+
+void Compactor::vacuum_storage(const TableSchema& schema,
+                               std::function<void(std::optional<ErrorInfo>)> done) {
+  const MergePolicy policy{MergeSize::kLarge, 2, max_merge_bytes_, get_segment_design(schema)};
+  large_merge_thread_.submit(
+      [this, storage_id = schema.storage_id, policy, done = std::move(done)] {
+        try {
+          clean_up();
+          // Concurrent writes must not keep this going for ever.
+          size_t max_merge_count = 0;
+          if (const NodeStore::Lock lock = store_.acquire_lock(); store_.find_table(storage_id)) {
+            max_merge_count = 2 * store_.find_table(storage_id)->get_segments().size();
+          }
+          while (max_merge_count > 0 && merge_once(storage_id, policy)) --max_merge_count;
+        } catch (...) {
+          return done(describe_current_exception());
+        }
+        done(std::nullopt);
+      });
+}
+
+void Compactor::stop() {
+  is_stopped_ = true;
+  small_merge_thread_.stop();
+  large_merge_thread_.stop();
+}
+
+std::vector<StorageId> Compactor::list_storages() {
+  std::vector<StorageId> storage_ids;
+  const NodeStore::Lock lock = store_.acquire_lock();
+  for (const auto& [storage_id, table] : store_.get_tables()) storage_ids.push_back(storage_id);
+  return storage_ids;
+}
+
+void Compactor::clean_up() {
+  hit_fault_point("cleanup_before_removal");
+  {
+    const NodeStore::Lock lock = store_.acquire_lock();
+    store_.clean_up();
+  }
+  hit_fault_point("cleanup_after_removal");
+}
+
+bool Compactor::merge_once(StorageId storage_id, const MergePolicy& policy) {
+  NodeStore::Lock lock = store_.acquire_lock();
+  Table* table = store_.find_table(storage_id);
+  if (table == nullptr || is_stopped_) return false;
+  const std::optional<MergePlan> plan = plan_merge(*table, policy);
+  lock.unlock();
+  if (!plan) return false;
+  MergedSegment merged;
+  try {
+    hit_fault_point("compaction_before_merge");
+    merged = execute_merge(*plan, builder_);
+    hit_fault_point("compaction_before_install");
+  } catch (...) {
+    lock.lock();
+    finish_merge(store_, *plan, nullptr);
+    lock.unlock();
+    throw;
+  }
+  lock.lock();
+  finish_merge(store_, *plan, &merged);
+  lock.unlock();
+  hit_fault_point("compaction_after_install");
+  return true;
+}
+
+void Compactor::merge_tables(std::vector<StorageId> storage_ids, const MergePolicy& policy) {
+  // Bounds the time until cleanup, or the pause of large merges, gets its turn.
+  constexpr auto kMaxDuration = std::chrono::milliseconds(500);
+  const auto deadline = Clock::now() + kMaxDuration;
+  do {
+    std::erase_if(storage_ids, [&](StorageId storage_id) {
+      try {
+        return !merge_once(storage_id, policy);
+      } catch (...) {
+        if (!is_stopped_) log_failure(fmt::format("compaction of storage {}", storage_id));
+        return true;
+      }
+    });
+  } while (!storage_ids.empty() && Clock::now() < deadline);
+}
+
+}  // namespace mpp

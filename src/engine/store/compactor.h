@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <functional>
+#include <optional>
+
+#include "engine/store/worker_pool.h"
+#include "storage/table/compaction.h"
+
+namespace mpp {
+
+// Runs cleanup and merges in the background. Thread-safe.
+class Compactor {
+ public:
+  Compactor(NodeStore& store, const SegmentBuilder& builder, uint64_t max_merge_bytes);
+
+  // Call after each write or commit; every few calls start the merges of small segments.
+  void note_change();
+  // Call after the coverage has changed; starts cleanup and all merges.
+  void start_maintenance();
+  // Cleans and merges the storage as far as possible, then calls `done`.
+  void vacuum_storage(const TableSchema& schema,
+                      std::function<void(std::optional<ErrorInfo>)> done);
+  // Waits for the running merges. No other starts.
+  void stop();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  // Returns false if there was nothing to merge. Throws if the merge fails.
+  bool merge_once(StorageId storage_id, const MergePolicy& policy);
+  void merge_tables(std::vector<StorageId> storage_ids, const MergePolicy& policy);
+  std::vector<StorageId> list_storages();
+  void clean_up();
+
+  NodeStore& store_;
+  const SegmentBuilder& builder_;
+  const uint64_t max_merge_bytes_;
+  std::atomic<uint64_t> change_count_ = 0;
+  std::atomic<bool> is_small_merge_queued_ = false;
+  std::atomic<bool> is_cleanup_queued_ = false;
+  std::atomic<bool> is_large_merge_queued_ = false;
+  std::atomic<bool> is_stopped_ = false;
+  // Used by the thread of large merges only.
+  Clock::time_point next_large_merge_time_;
+  WorkerPool small_merge_thread_{"mpp-merge", 1};
+  WorkerPool large_merge_thread_{"mpp-compact", 1};
+};
+
+}  // namespace mpp

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "engine/write_protocol.h"
+#include "storage/table/key_index.h"
+#include "storage/table/node_store.h"
+
+namespace mpp {
+
+// Returns a reply that names a duplicate key or a blocking transaction, or nullopt if `gxid` may
+// insert rows with these keys. Releases `lock` while it reads segments; the answer holds until the
+// caller releases it.
+std::optional<WriteRowsReply> find_key_conflict(NodeStore& store, NodeStore::Lock& lock,
+                                                StorageId storage_id, Gxid gxid,
+                                                std::span<const KeyIndex> indexes);
+
+// Serves the request. Takes the store's lock, and may read segments. Throws Error.
+FindKeysReply find_keys(NodeStore& store, const FindKeys& request);
+
+}  // namespace mpp

@@ -1,0 +1,284 @@
+#include "engine/store/row_locker.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <map>
+
+#include "common/batch_codec.h"
+#include "common/vector_builder.h"
+#include "engine/store/row_lookup.h"
+
+namespace mpp {
+namespace {
+
+// A stored row version with its committed stamps. Valid while the store's lock is held.
+struct Version {
+  const TableSegment* segment = nullptr;
+  RowIdentity identity{};
+  Gxid creator = kInvalidGxid;
+  Gxid deleter = kInvalidGxid;
+};
+
+struct VersionMaps {
+  absl::flat_hash_map<RowId, Version> by_row_id;
+  // Among the versions that committed transactions created.
+  absl::flat_hash_map<RowId, Version> newest_by_origin;
+};
+
+// Where a reply's row is stored; `stored` is null for an unknown row id.
+struct RowAddress {
+  std::shared_ptr<const StoredSegment> stored;
+  uint32_t position = 0;
+};
+
+// A version that replaced one which a covered snapshot sees cannot have a frozen creator.
+bool may_hold_newer_versions(const TableSegment& segment) {
+  return !segment.versions.get_insertions().empty();
+}
+
+std::vector<Version> describe_versions(const TableSegment& segment,
+                                       std::span<const RowIdentity> identities) {
+  std::vector<uint32_t> positions;
+  for (const RowIdentity& identity : identities) positions.push_back(identity.position);
+  const std::vector<Gxid> creators = segment.versions.find_creators(positions);
+  const std::vector<Gxid> deleters = segment.versions.find_deleters(positions);
+  std::vector<Version> versions;
+  for (size_t index = 0; index < identities.size(); ++index) {
+    versions.push_back({&segment, identities[index], creators[index], deleters[index]});
+  }
+  return versions;
+}
+
+// Returns, for each origin, the row with the highest row id among those that are not dead.
+std::vector<RowIdentity> select_newest(const TableSegment& segment,
+                                       std::span<const RowIdentity> identities) {
+  absl::flat_hash_map<RowId, RowIdentity> newest;
+  for (const RowIdentity& identity : identities) {
+    if (segment.versions.is_dead(identity.position)) continue;
+    RowIdentity& known = newest.try_emplace(identity.origin, identity).first->second;
+    if (identity.row_id > known.row_id) known = identity;
+  }
+  std::vector<RowIdentity> result;
+  for (const auto& [origin, identity] : newest) result.push_back(identity);
+  return result;
+}
+
+class RowLocker {
+ public:
+  RowLocker(NodeStore& store, const AcquireRowLocks& request)
+      : store_(store), request_(request), gxid_(request.transaction.gxid) {}
+
+  AcquireRowLocksReply run() {
+    AcquireRowLocksReply reply;
+    std::vector<RowAddress> addresses;
+    {
+      NodeStore::Lock lock = store_.acquire_lock();
+      store_.observe_transaction(request_.transaction);
+      find_all_versions(lock);
+      const StorageId storage_id = request_.schema.storage_id;
+      table_ = request_.mode ? &store_.open_table(request_.transaction, storage_id)
+                             : store_.find_table(storage_id);
+      for (const RowId row_id : request_.row_ids) {
+        reply.results.push_back(resolve_row(row_id, addresses.emplace_back()));
+      }
+    }
+    encode_batch(read_rows(addresses), reply.rows);
+    return reply;
+  }
+
+ private:
+  struct SegmentMatches {
+    std::vector<RowIdentity> by_row_id;
+    std::vector<RowIdentity> by_origin;
+
+    [[nodiscard]] bool empty() const { return by_row_id.empty() && by_origin.empty(); }
+  };
+
+  void find_versions(NodeStore::Lock& lock, const RowIdSet& row_ids, const RowIdSet& origins) {
+    const auto is_relevant = [&](const TableSegment& segment) {
+      return row_ids.overlaps(segment.stored->metadata) ||
+             (origins.get_size() > 0 && may_hold_newer_versions(segment));
+    };
+    const auto probe = [&](const ProbeTarget& target) {
+      const StoredSegment& stored = *target.stored;
+      return SegmentMatches{read_identities(stored, row_ids.find_by_row_id(stored)),
+                            read_identities(stored, origins.find_by_origin(stored))};
+    };
+    versions_ = {};
+    for (const auto& [segment_id, segment, matches] :
+         probe_segments(store_, lock, request_.schema.storage_id, is_relevant, probe)) {
+      const Gxid owner = segment->versions.get_owner();
+      for (const Version& version : describe_versions(*segment, matches.by_row_id)) {
+        // A replica may still hold an aborted transaction's row with the same id.
+        const auto [entry, is_new] =
+            versions_.by_row_id.try_emplace(version.identity.row_id, version);
+        if (owner == kInvalidGxid || owner == gxid_) entry->second = version;
+      }
+      if (owner != kInvalidGxid) continue;
+      for (const Version& version :
+           describe_versions(*segment, select_newest(*segment, matches.by_origin))) {
+        Version& newest = versions_.newest_by_origin[version.identity.origin];
+        if (version.identity.row_id > newest.identity.row_id) newest = version;
+      }
+    }
+  }
+
+  // Finds the requested rows, and the newest versions of those that are deleted.
+  void find_all_versions(NodeStore::Lock& lock) {
+    const RowIdSet row_ids(request_.row_ids);
+    RowIdSet origins({});
+    for (int attempt = 0;; ++attempt) {
+      find_versions(lock, row_ids, origins);
+      bool is_complete = true;
+      std::vector<RowId> needed_origins;
+      for (const auto& [row_id, version] : versions_.by_row_id) {
+        const bool is_deleted = version.deleter != kInvalidGxid;
+        is_complete &= !is_deleted || origins.contains(version.identity.origin);
+        // Rows are being deleted while the probes run, so the last attempt covers them all.
+        if (is_deleted || attempt > 0) needed_origins.push_back(version.identity.origin);
+      }
+      if (is_complete) return;
+      origins = RowIdSet(std::move(needed_origins));
+    }
+  }
+
+  RowResult resolve_row(RowId row_id, RowAddress& address) {
+    const auto entry = versions_.by_row_id.find(row_id);
+    const bool is_found = entry != versions_.by_row_id.end();
+    if (request_.mode && (!is_found || entry->second.deleter == kFrozenGxid)) {
+      throw Error(sqlstate::kSnapshotTooOld, "snapshot too old",
+                  fmt::format("Row {} of storage {} does not exist or was removed by cleanup.",
+                              row_id, request_.schema.storage_id));
+    }
+    if (!is_found) return {.status = RowStatus::kDeleted, .row_id = row_id};
+
+    const Version* version = &entry->second;
+    const Version* newest = version;
+    if (const auto later = versions_.newest_by_origin.find(version->identity.origin);
+        version->deleter != kInvalidGxid && later != versions_.newest_by_origin.end() &&
+        later->second.identity.row_id > row_id) {
+      newest = &later->second;
+    }
+    if (request_.is_newest_version_requested) version = newest;
+    address = {version->segment->stored, version->identity.position};
+
+    RowResult result{.row_id = version->identity.row_id,
+                     .origin = version->identity.origin,
+                     .creator_gxid = version->creator};
+    if (version->creator == gxid_) {
+      result.creator_command_id =
+          version->segment->versions.get_owner_rows().find_command_id(address.position);
+    }
+    if (blocking_gxid_ != kInvalidGxid) {
+      result.status = RowStatus::kBlocked;
+      result.gxid = blocking_gxid_;
+    } else if (version->deleter != kInvalidGxid) {
+      result.status = version == newest ? classify_last_version(*version) : RowStatus::kUpdated;
+      result.gxid = version->deleter;
+    } else {
+      lock_live_version(*version, result);
+    }
+    if (result.status == RowStatus::kBlocked && request_.stops_at_conflict) {
+      blocking_gxid_ = result.gxid;
+    }
+    return result;
+  }
+
+  [[nodiscard]] RowStatus classify_last_version(const Version& version) const {
+    const bool is_moved =
+        version.segment->versions.get_moved_positions().contains(version.identity.position);
+    // Skipping a row that has moved would lose an update, whereas kMoved only costs a retry.
+    return is_moved || table_->may_have_removed_move(version.deleter) ? RowStatus::kMoved
+                                                                      : RowStatus::kDeleted;
+  }
+
+  void lock_live_version(const Version& version, RowResult& result) {
+    const RowVersions& versions = version.segment->versions;
+    const Gxid deleter = versions.find_undecided_deleter(version.identity.position, gxid_);
+    if (deleter != kInvalidGxid && deleter == gxid_) {
+      result.status = RowStatus::kSelfModified;
+      result.gxid = gxid_;
+      result.command_id =
+          versions.get_deletion_intents().at(gxid_).find_command_id(version.identity.position);
+      return;
+    }
+    if (!request_.mode) {
+      result.gxid = deleter;
+    } else {
+      RowLocks& locks = table_->get_locks();
+      result.gxid = locks.find_conflict(gxid_, result.origin, *request_.mode);
+      // Only an update that keeps the key, which holds kNoKeyExclusive, admits other lockers.
+      if (result.gxid == kInvalidGxid && deleter != kInvalidGxid &&
+          !locks.is_held(deleter, result.origin, RowLockMode::kNoKeyExclusive)) {
+        result.gxid = deleter;
+      }
+      if (result.gxid == kInvalidGxid) {
+        locks.add_lock(gxid_, request_.transaction.subtransaction_id, result.origin,
+                       *request_.mode);
+      }
+    }
+    if (result.gxid != kInvalidGxid) result.status = RowStatus::kBlocked;
+  }
+
+  [[nodiscard]] Batch read_rows(std::span<const RowAddress> addresses) const {
+    struct SegmentRows {
+      std::vector<uint32_t> positions;
+      uint32_t first_row = 0;
+    };
+    std::map<const StoredSegment*, SegmentRows> segments;
+    for (const RowAddress& address : addresses) {
+      segments[address.stored.get()].positions.push_back(address.position);
+    }
+    uint32_t row_count = 0;
+    for (auto& [stored, rows] : segments) {
+      std::ranges::sort(rows.positions);
+      rows.positions.erase(std::unique(rows.positions.begin(), rows.positions.end()),
+                           rows.positions.end());
+      rows.first_row = std::exchange(row_count, row_count + rows.positions.size());
+    }
+    Batch batch{.row_count = row_count};
+    for (const ColumnSchema& column : request_.schema.columns) {
+      const auto read_column = [&](const auto& entry) {
+        return entry.first == nullptr
+                   ? make_constant_vector(column.type.id, {}, 1)
+                   : entry.first->segment->read_rows(column, entry.second.positions);
+      };
+      if (segments.size() == 1) {
+        batch.columns.push_back(read_column(*segments.begin()));
+        continue;
+      }
+      VectorBuilder values(column.type.id);
+      for (const auto& entry : segments) values.append_vector(read_column(entry));
+      batch.columns.push_back(values.finish());
+    }
+    std::vector<uint32_t> order;
+    for (const RowAddress& address : addresses) {
+      const SegmentRows& rows = segments[address.stored.get()];
+      order.push_back(rows.first_row + (std::ranges::lower_bound(rows.positions, address.position) -
+                                        rows.positions.begin()));
+    }
+    if (order.size() == row_count && std::ranges::is_sorted(order)) return batch;
+    return select_rows(batch, order);
+  }
+
+  NodeStore& store_;
+  const AcquireRowLocks& request_;
+  const Gxid gxid_;
+  Table* table_ = nullptr;
+  VersionMaps versions_;
+  // Set at the first conflict if the request stops there.
+  Gxid blocking_gxid_ = kInvalidGxid;
+};
+
+}  // namespace
+
+AcquireRowLocksReply acquire_row_locks(NodeStore& store, const AcquireRowLocks& request) {
+  if (request.mode && static_cast<int>(*request.mode) >= kRowLockModeCount) {
+    throw_error(sqlstate::kProtocolViolation, "row lock mode {} is out of range",
+                static_cast<int>(*request.mode));
+  }
+  return RowLocker(store, request).run();
+}
+
+}  // namespace mpp

@@ -1,0 +1,59 @@
+#include "engine/store/row_lookup.h"
+
+#include <algorithm>
+
+namespace mpp {
+
+RowIdSet::RowIdSet(std::vector<RowId> row_ids) : row_ids_(std::move(row_ids)) {
+  if (!std::ranges::is_sorted(row_ids_)) std::ranges::sort(row_ids_);
+  row_ids_.erase(std::unique(row_ids_.begin(), row_ids_.end()), row_ids_.end());
+}
+
+bool RowIdSet::contains(RowId row_id) const { return std::ranges::binary_search(row_ids_, row_id); }
+
+std::span<const RowId> RowIdSet::select_range(RowId min_row_id, RowId max_row_id) const {
+  return {std::ranges::lower_bound(row_ids_, min_row_id),
+          std::ranges::upper_bound(row_ids_, max_row_id)};
+}
+
+bool RowIdSet::overlaps(const SegmentMetadata& metadata) const {
+  return !select_range(metadata.min_row_id, metadata.max_row_id).empty();
+}
+
+std::vector<uint32_t> RowIdSet::find_by_row_id(const StoredSegment& stored) const {
+  const SegmentMetadata& metadata = stored.metadata;
+  const std::span<const RowId> row_ids = select_range(metadata.min_row_id, metadata.max_row_id);
+  if (!metadata.has_consecutive_row_ids && !row_ids.empty()) {
+    return stored.segment->find_rows(get_hidden_column(kRowIdColumn), make_row_id_vector(row_ids));
+  }
+  std::vector<uint32_t> positions;
+  positions.reserve(row_ids.size());
+  for (const RowId row_id : row_ids) positions.push_back(row_id - metadata.min_row_id);
+  return positions;
+}
+
+std::vector<uint32_t> RowIdSet::find_by_origin(const StoredSegment& stored) const {
+  // An origin is never higher than the row id.
+  const std::span<const RowId> origins = select_range(kInvalidRowId, stored.metadata.max_row_id);
+  if (origins.empty()) return {};
+  return stored.segment->find_rows(get_hidden_column(kOriginColumn), make_row_id_vector(origins));
+}
+
+std::vector<RowIdentity> read_identities(const StoredSegment& stored,
+                                         std::span<const uint32_t> positions) {
+  std::vector<RowIdentity> identities;
+  if (positions.empty()) return identities;
+  const auto read_hidden_column = [&](ColumnNumber column_number) {
+    return flatten_vector(stored.segment->read_rows(get_hidden_column(column_number), positions));
+  };
+  const Vector row_ids = read_hidden_column(kRowIdColumn);
+  const Vector origins = read_hidden_column(kOriginColumn);
+  identities.reserve(positions.size());
+  for (size_t index = 0; index < positions.size(); ++index) {
+    identities.push_back(
+        {positions[index], row_ids.get_values<RowId>()[index], origins.get_values<RowId>()[index]});
+  }
+  return identities;
+}
+
+}  // namespace mpp

@@ -1,0 +1,87 @@
+#include "engine/store/segment_insertion.h"
+
+#include <algorithm>
+
+#include "common/vector_builder.h"
+#include "engine/store/key_checks.h"
+
+namespace mpp {
+namespace {
+
+// Frees each input column as soon as it is copied.
+NumberedRows concatenate_rows(const TableSchema& schema, std::vector<Batch> batches) {
+  NumberedRows rows;
+  for (const Batch& batch : batches) rows.batch.row_count += batch.row_count;
+  const auto add_column = [&](size_t index, ColumnNumber column_number, TypeId type_id) {
+    if (batches.size() == 1) {
+      return rows.add_column(column_number, flatten_vector(batches.front().columns[index]));
+    }
+    VectorBuilder values(type_id);
+    values.reserve_rows(rows.batch.row_count);
+    for (Batch& batch : batches) values.append_vector(std::exchange(batch.columns[index], {}));
+    rows.add_column(column_number, values.finish());
+  };
+  for (size_t index = 0; index < schema.columns.size(); ++index) {
+    add_column(index, schema.columns[index].column_number, schema.columns[index].type.id);
+  }
+  add_column(schema.columns.size(), kOriginColumn, TypeId::kInt64);
+  return rows;
+}
+
+}  // namespace
+
+SegmentInsertion::SegmentInsertion(NodeStore& store, const WriteRows& request)
+    : store_(store),
+      transaction_(request.transaction),
+      schema_(request.schema),
+      is_replica_(request.is_replicated && request.first_row_id != kInvalidRowId),
+      first_row_id_(request.first_row_id) {}
+
+void SegmentInsertion::build(std::vector<Batch> batches, Numbering numbering,
+                             const SegmentBuilder& builder) {
+  NumberedRows rows = concatenate_rows(schema_, std::move(batches));
+  const uint32_t row_count = rows.batch.row_count;
+  if (!is_replica_) {
+    for (const UniqueKey& key : schema_.unique_keys) {
+      std::vector<Vector> key_columns;
+      for (const ColumnNumber column_number : key.columns) {
+        if (const Vector* column = rows.find_column(column_number)) key_columns.push_back(*column);
+      }
+      const KeyIndex& index = key_indexes_.emplace_back(schema_, key, std::move(key_columns));
+      if (!index.get_duplicates().empty()) {
+        duplicate_key_ = {key.key_id, index.get_key_values(index.get_duplicates().front().first)};
+        return;
+      }
+    }
+    const NodeStore::Lock lock = store_.acquire_lock();
+    first_row_id_ = store_.open_table(transaction_, schema_.storage_id).allocate_row_ids(row_count);
+  }
+  if (numbering == Numbering::kInputOrder) assign_row_ids(rows, first_row_id_);
+  sort_rows(rows, schema_.order_by);
+  if (numbering == Numbering::kStoredOrder) assign_row_ids(rows, first_row_id_);
+
+  for (uint32_t offset = 0; offset < row_count; offset += kMaxSegmentRowCount) {
+    const NumberedRows part{
+        rows.column_numbers,
+        slice_rows(rows.batch, offset, std::min(kMaxSegmentRowCount, row_count - offset))};
+    segments_.push_back(
+        builder.build_segment(schema_.storage_id, part, get_segment_design(schema_)));
+  }
+}
+
+WriteRowsReply SegmentInsertion::install() {
+  if (duplicate_key_) return {.duplicate_key = duplicate_key_};
+  NodeStore::Lock lock = store_.acquire_lock();
+  store_.observe_transaction(transaction_);
+  if (auto conflict =
+          find_key_conflict(store_, lock, schema_.storage_id, transaction_.gxid, key_indexes_)) {
+    return *conflict;
+  }
+  Table& table = store_.open_table(transaction_, schema_.storage_id);
+  for (auto& stored : std::exchange(segments_, {})) {
+    table.insert_segment(transaction_, std::move(stored));
+  }
+  return {.first_row_id = first_row_id_};
+}
+
+}  // namespace mpp

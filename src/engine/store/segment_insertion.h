@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "engine/write_protocol.h"
+#include "storage/table/key_index.h"
+#include "storage/table/node_store.h"
+
+namespace mpp {
+
+// The insertion of some rows by one command: first build(), then install() until that succeeds.
+// Both take the store's lock, and throw Error.
+class SegmentInsertion {
+ public:
+  enum class Numbering {
+    kInputOrder,
+    // The row ids are consecutive in the segment, so they take no space.
+    kStoredOrder,
+  };
+
+  // Ignores the rows and the deletes of `request`.
+  SegmentInsertion(NodeStore& store, const WriteRows& request);
+
+  // The batches have the schema's columns and then the origins, and are not all empty.
+  void build(std::vector<Batch> batches, Numbering numbering, const SegmentBuilder& builder);
+  // Checks the unique keys and adds the rows to the table, unless the reply names a conflict.
+  WriteRowsReply install();
+
+ private:
+  NodeStore& store_;
+  TransactionContext transaction_;
+  TableSchema schema_;
+  // Node 0 has numbered the rows and checked their keys.
+  bool is_replica_;
+  RowId first_row_id_;
+  std::vector<KeyIndex> key_indexes_;
+  std::optional<DuplicateKey> duplicate_key_;
+  std::vector<std::shared_ptr<const StoredSegment>> segments_;
+};
+
+inline bool has_conflict(const WriteRowsReply& reply) {
+  return reply.blocking_gxid != kInvalidGxid || reply.duplicate_key;
+}
+
+}  // namespace mpp

@@ -1,0 +1,57 @@
+#include "engine/store/transaction_queues.h"
+
+namespace mpp {
+
+// A bulk request may wait for a build, so there are spare threads for the others.
+TransactionQueues::TransactionQueues(WriteEnvironment& environment, size_t thread_count)
+    : environment_(environment),
+      short_threads_("mpp-request", thread_count),
+      bulk_threads_("mpp-load", thread_count + 2) {}
+
+void TransactionQueues::submit(Gxid gxid, Cost cost, Request request) {
+  std::unique_lock lock(mutex_);
+  const auto entry = queues_.find(gxid);
+  const std::shared_ptr<Queue> queue =
+      entry != queues_.end() ? entry->second : std::make_shared<Queue>(gxid, environment_);
+  if (gxid != kInvalidGxid) queues_.try_emplace(gxid, queue);
+  queue->requests.emplace_back(cost, std::move(request));
+  if (!std::exchange(queue->is_running, true)) run_requests(std::move(lock), queue);
+}
+
+void TransactionQueues::run_requests(std::unique_lock<std::mutex> lock,
+                                     const std::shared_ptr<Queue>& queue) {
+  while (!queue->requests.empty()) {
+    auto [cost, request] = std::move(queue->requests.front());
+    queue->requests.pop_front();
+    lock.unlock();
+    if (queue->writer.has_buffered_rows()) cost = Cost::kBulk;
+    if (cost != Cost::kTrivial) {
+      WorkerPool& pool = cost == Cost::kShort ? short_threads_ : bulk_threads_;
+      return pool.submit([this, queue, request = std::move(request)]() mutable {
+        std::exchange(request, nullptr)(queue->writer);
+        run_requests(std::unique_lock(mutex_), queue);
+      });
+    }
+    request(queue->writer);
+    lock.lock();
+  }
+  queue->is_running = false;
+  if (!queue->writer.has_buffered_rows()) queues_.erase(queue->gxid);
+}
+
+void TransactionQueues::discard_buffers(const std::function<bool(Gxid)>& has_ended) {
+  std::vector<std::shared_ptr<Queue>> discarded;
+  const std::lock_guard lock(mutex_);
+  absl::erase_if(queues_, [&](const auto& entry) {
+    if (entry.second->is_running || !has_ended(entry.first)) return false;
+    discarded.push_back(entry.second);
+    return true;
+  });
+}
+
+void TransactionQueues::stop() {
+  short_threads_.stop();
+  bulk_threads_.stop();
+}
+
+}  // namespace mpp

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace mpp {
+
+// Threads that start tasks in the order of submission. Thread-safe.
+class WorkerPool {
+ public:
+  // A task must not throw.
+  using Task = absl::AnyInvocable<void()>;
+
+  WorkerPool(const std::string& name, size_t thread_count);
+  ~WorkerPool() { stop(); }
+
+  void submit(Task task);
+  // Destroys the queued tasks and any that are submitted later, and waits for the running ones.
+  void stop();
+
+ private:
+  void run_tasks();
+
+  std::mutex mutex_;
+  std::condition_variable has_work_;
+  std::deque<Task> tasks_;
+  bool is_stopped_ = false;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace mpp

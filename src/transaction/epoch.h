@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/types.h"
+#include "transaction/snapshot.h"
+
+namespace mpp {
+
+// One run of the coordinator, and a durable transaction id within it.
+struct EpochPosition {
+  uint64_t epoch_id = 0;
+  Gxid position = kInvalidGxid;
+  // These two let the coordinator detect a disk of another cluster or of another node.
+  uint64_t cluster_id = 0;
+  NodeIndex node_index = 0;
+};
+
+}  // namespace mpp
