@@ -32,6 +32,8 @@ struct ScanOperator {
   std::vector<ScanColumn> columns;
   // Conjuncts. Those that can raise an error run last, in the given order.
   std::vector<Expression> filters;
+  // Each row is read with this probability (for ANALYZE).
+  double sample_fraction = 1;
 };
 
 // No children. Constant rows.

@@ -1,0 +1,132 @@
+#include <chrono>
+#include <utility>
+
+#include "execution/operator.h"
+#include "execution/scan/row_group_selector.h"
+
+namespace mpp {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// A selective scan emits a short batch after this time, so that its task can yield or stop.
+constexpr auto kMaxReadDuration = std::chrono::milliseconds(1);
+// Rows move to the batch in whole words of the selection.
+constexpr uint32_t kBatchCapacity = kBatchRowCount + 64;
+
+class ScanReader final : public SourceReader {
+ public:
+  explicit ScanReader(ScanState& state) : state_(state), selector_(state) {
+    for (const size_t index : state.output_column_indexes) {
+      collectors_.emplace_back(state.scan.columns[index].schema.type.id, kBatchCapacity);
+    }
+  }
+
+  ReadResult read(Batch& batch) override {
+    const bool has_more_rows = collect_rows();
+    if (row_count_ == 0 && !has_more_rows) return ReadResult::kFinished;
+    batch.columns.clear();
+    batch.columns.reserve(collectors_.size());
+    for (ColumnCollector& collector : collectors_) batch.columns.push_back(collector.finish());
+    batch.row_count = std::exchange(row_count_, 0);
+    return ReadResult::kBatch;
+  }
+
+ private:
+  // Returns false if the table has no further rows for this reader.
+  bool collect_rows() {
+    std::optional<Clock::time_point> deadline;
+    while (row_count_ < kBatchRowCount) {
+      if (!unread_rows_.is_empty()) {
+        if (needs_new_batch()) break;
+        collect_unread_rows();
+        continue;
+      }
+      if (!selector_.select_next_group(unread_rows_)) return false;
+      if (row_count_ + unread_rows_.get_row_count() >= kBatchRowCount) continue;
+      const Clock::time_point now = Clock::now();
+      if (!deadline) deadline = now + kMaxReadDuration;
+      if (now > *deadline) break;
+    }
+    return true;
+  }
+
+  // Small segments share batches. A large one starts its own, to keep its dictionaries.
+  bool needs_new_batch() {
+    if (selector_.get_segment_index() == batch_segment_index_) return false;
+    const bool is_large = selector_.get_cursor().get_row_count() >= kRowGroupRowCount;
+    if (row_count_ > 0 && (is_large || is_batch_segment_large_)) return true;
+    batch_segment_index_ = selector_.get_segment_index();
+    is_batch_segment_large_ = is_large;
+    return false;
+  }
+
+  void collect_unread_rows() {
+    if (collectors_.empty()) {
+      row_count_ += unread_rows_.get_row_count();
+      return unread_rows_.clear();
+    }
+    const bool does_all_fit = row_count_ + unread_rows_.get_row_count() <= kBatchCapacity;
+    if (!does_all_fit) partial_rows_.take_prefix(unread_rows_, kBatchRowCount - row_count_);
+    const RowSelection& rows = does_all_fit ? unread_rows_ : partial_rows_;
+    for (size_t index = 0; index < collectors_.size(); ++index) {
+      selector_.get_cursor().read_group(state_.output_column_indexes[index],
+                                        selector_.get_group_index(), rows, collectors_[index]);
+    }
+    row_count_ += rows.get_row_count();
+    if (does_all_fit) unread_rows_.clear();
+  }
+
+  ScanState& state_;
+  RowGroupSelector selector_;
+  std::vector<ColumnCollector> collectors_;
+  uint32_t row_count_ = 0;
+  size_t batch_segment_index_ = SIZE_MAX;
+  bool is_batch_segment_large_ = false;
+  // The passing rows of the current row group that are not yet in a batch.
+  RowSelection unread_rows_;
+  RowSelection partial_rows_;
+};
+
+class Scan final : public Source {
+ public:
+  Scan(const OperatorContext& context, std::shared_ptr<const TableSnapshot> table,
+       std::span<const JoinFilter> join_filters, std::span<const ColumnId> output_columns)
+      : state_(context, std::move(table), join_filters) {
+    for (const ColumnId column_id : output_columns) {
+      state_.output_column_indexes.push_back(find_column_index(state_.scan, column_id));
+    }
+  }
+
+  [[nodiscard]] size_t get_max_reader_count() const override {
+    constexpr size_t kRowCountPerReader = 8 * kRowGroupRowCount;
+    constexpr size_t kMaxReaderCount = 256;
+    constexpr size_t kMaxOpenedSegmentCount = 16;
+    const std::vector<VisibleSegment>& segments = state_.table->segments;
+    const size_t opened_count = std::min(segments.size(), kMaxOpenedSegmentCount);
+    size_t row_count = 0;
+    for (size_t index = 0; index < opened_count; ++index) {
+      row_count += segments[index * segments.size() / opened_count].segment->get_row_count();
+    }
+    if (opened_count > 0) row_count = row_count * segments.size() / opened_count;
+    return std::min(kMaxReaderCount, 1 + row_count / kRowCountPerReader);
+  }
+
+  std::unique_ptr<SourceReader> create_reader() override {
+    return std::make_unique<ScanReader>(state_);
+  }
+
+ private:
+  ScanState state_;
+};
+
+}  // namespace
+
+std::unique_ptr<Source> make_scan(const OperatorContext& context,
+                                  std::shared_ptr<const TableSnapshot> table,
+                                  std::vector<JoinFilter> join_filters,
+                                  std::vector<ColumnId> output_columns) {
+  return std::make_unique<Scan>(context, std::move(table), join_filters, output_columns);
+}
+
+}  // namespace mpp

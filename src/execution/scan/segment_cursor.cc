@@ -1,0 +1,49 @@
+#include "execution/scan/segment_cursor.h"
+
+#include <algorithm>
+
+namespace mpp {
+
+void SegmentCursor::set_segment(const Segment& segment) {
+  segment_ = &segment;
+  row_count_ = segment.get_row_count();
+  std::ranges::fill(encoded_columns_, std::nullopt);
+}
+
+const EncodedColumn* SegmentCursor::find_encoded_column(size_t column_index) {
+  std::optional<const EncodedColumn*>& column = encoded_columns_[column_index];
+  if (!column) column = segment_->find_column(columns_[column_index].schema);
+  return *column;
+}
+
+void SegmentCursor::read_group(size_t column_index, uint32_t group_index,
+                               const RowSelection& selection, ColumnCollector& collector) {
+  const ColumnSchema& schema = columns_[column_index].schema;
+  if (const EncodedColumn* column = find_encoded_column(column_index)) {
+    column->read_group(group_index, selection, collector);
+  } else if (schema.column_number == kRowLocatorColumn) {
+    read_row_locators(group_index, selection, collector);
+  } else {
+    collector.append_vector(
+        make_constant_vector(schema.type.id, schema.missing_value, selection.get_row_count()));
+  }
+}
+
+void SegmentCursor::read_row_locators(uint32_t group_index, const RowSelection& selection,
+                                      ColumnCollector& collector) const {
+  const EncodedColumn* row_id_column = segment_->find_column({kRowIdColumn});
+  if (row_id_column == nullptr) {
+    throw_error(sqlstate::kDataCorrupted, "a segment has no row id column");
+  }
+  ColumnCollector row_id_collector(TypeId::kInt64, selection.get_row_count());
+  row_id_column->read_group(group_index, selection, row_id_collector);
+  const Vector row_ids = flatten_vector(row_id_collector.finish());
+  auto* locators =
+      static_cast<int64_t*>(collector.append_rows(PhysicalType::kInt64, 0, row_ids.row_count));
+  for (uint32_t row = 0; row < row_ids.row_count; ++row) {
+    locators[row] = make_row_locator(node_index_, row_ids.get_values<int64_t>()[row]);
+  }
+  collector.add_range(compute_bounds({locators, row_ids.row_count}));
+}
+
+}  // namespace mpp

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "execution/plan.h"
+#include "storage/encoding/encoded_column.h"
+#include "storage/segment.h"
+
+namespace mpp {
+
+// One reader's view of a scan's columns in its current segment. Columns are identified by their
+// index in ScanOperator::columns, and are opened on first use.
+class SegmentCursor {
+ public:
+  SegmentCursor(std::span<const ScanColumn> columns, NodeIndex node_index)
+      : columns_(columns), node_index_(node_index), encoded_columns_(columns.size()) {}
+
+  void set_segment(const Segment& segment);
+  [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
+  [[nodiscard]] const ScanColumn& get_column(size_t column_index) const {
+    return columns_[column_index];
+  }
+  // Returns null if the segment does not store the column's values.
+  const EncodedColumn* find_encoded_column(size_t column_index);
+  // Precondition: `selection` is not empty.
+  void read_group(size_t column_index, uint32_t group_index, const RowSelection& selection,
+                  ColumnCollector& collector);
+
+ private:
+  void read_row_locators(uint32_t group_index, const RowSelection& selection,
+                         ColumnCollector& collector) const;
+
+  std::span<const ScanColumn> columns_;
+  NodeIndex node_index_;
+  const Segment* segment_ = nullptr;
+  uint32_t row_count_ = 0;
+  std::vector<std::optional<const EncodedColumn*>> encoded_columns_;
+};
+
+}  // namespace mpp

@@ -1,0 +1,126 @@
+#include "execution/spill_file.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cerrno>
+#include <system_error>
+#include <vector>
+
+#include "common/batch_codec.h"
+#include "common/error.h"
+#include "storage/encoding/column_format.h"
+
+namespace mpp {
+namespace {
+
+// Batches are buffered up to this size, so that small ones do not cost three system calls each.
+constexpr size_t kWriteBufferByteCount = size_t{32} << 10;
+
+class DiskSpillFile final : public SpillFile {
+ public:
+  explicit DiskSpillFile(const std::filesystem::path& directory) {
+    // The host's base backups skip files with this prefix.
+    static std::atomic<uint64_t> next_file_number = 0;
+    path_ = directory / fmt::format("pgsql_tmp{}.mpp{}", getpid(), next_file_number++);
+  }
+  ~DiskSpillFile() override {
+    if (is_created_) unlink(path_.c_str());
+  }
+
+  void write_batch(const Batch& batch) override {
+    const size_t begin_offset = buffer_.size();
+    encode_batch(batch, buffer_);
+    const std::string_view bytes = std::string_view(buffer_).substr(begin_offset);
+    frames_.push_back({written_byte_count_ + begin_offset, bytes.size(), compute_checksum(bytes)});
+    if (buffer_.size() >= kWriteBufferByteCount) flush_buffer();
+  }
+
+  bool read_batch(Batch& batch) override {
+    if (next_frame_index_ == frames_.size()) return false;
+    const Frame frame = frames_[next_frame_index_++];
+    if (frame.offset >= written_byte_count_) {
+      batch = decode_batch(
+          std::string_view(buffer_).substr(frame.offset - written_byte_count_, frame.byte_count));
+      return true;
+    }
+    const auto bytes = std::make_unique_for_overwrite<char[]>(frame.byte_count);
+    transfer("read", O_RDONLY, frame.byte_count, [&](int descriptor, size_t offset) {
+      return pread(descriptor, bytes.get() + offset, frame.byte_count - offset,
+                   static_cast<off_t>(frame.offset + offset));
+    });
+    if (compute_checksum({bytes.get(), frame.byte_count}) != frame.checksum) {
+      throw_error(sqlstate::kDataCorrupted, "checksum mismatch in spill file \"{}\" at offset {}",
+                  path_.native(), frame.offset);
+    }
+    batch = decode_batch({bytes.get(), frame.byte_count});
+    return true;
+  }
+
+  void rewind() override { next_frame_index_ = 0; }
+  [[nodiscard]] size_t get_byte_count() const override {
+    return written_byte_count_ + buffer_.size();
+  }
+
+ private:
+  struct Frame {
+    size_t offset;
+    size_t byte_count;
+    uint32_t checksum;
+  };
+
+  void flush_buffer() {
+    int flags = O_WRONLY;
+    if (!is_created_) {
+      // A failure is reported by open(), with the name of the file.
+      std::error_code ignored_error;
+      std::filesystem::create_directories(path_.parent_path(), ignored_error);
+      flags |= O_CREAT | O_TRUNC;
+      is_created_ = true;
+    }
+    transfer("write", flags, buffer_.size(), [&](int descriptor, size_t offset) {
+      return pwrite(descriptor, buffer_.data() + offset, buffer_.size() - offset,
+                    static_cast<off_t>(written_byte_count_ + offset));
+    });
+    written_byte_count_ += buffer_.size();
+    std::string().swap(buffer_);
+  }
+
+  // Repeats transfer_part(descriptor, bytes done) until `byte_count` bytes are done.
+  template <typename Function>
+  void transfer(std::string_view action, int flags, size_t byte_count, Function transfer_part) {
+    const int descriptor = open(path_.c_str(), flags | O_CLOEXEC, 0600);
+    if (descriptor < 0) throw_io_error("open", errno);
+    const absl::Cleanup close_file = [descriptor] { close(descriptor); };
+    for (size_t offset = 0; offset < byte_count;) {
+      const ssize_t count = transfer_part(descriptor, offset);
+      if (count < 0 && errno == EINTR) continue;
+      if (count <= 0) throw_io_error(action, count == 0 ? EIO : errno);
+      offset += count;
+    }
+  }
+
+  [[noreturn]] void throw_io_error(std::string_view action, int error_number) const {
+    const bool is_disk_full = error_number == ENOSPC || error_number == EDQUOT;
+    throw_error(is_disk_full ? sqlstate::kDiskFull : sqlstate::kIoError,
+                "could not {} spill file \"{}\": {}", action, path_.native(),
+                std::generic_category().message(error_number));
+  }
+
+  std::filesystem::path path_;
+  bool is_created_ = false;
+  size_t written_byte_count_ = 0;
+  std::string buffer_;
+  std::vector<Frame> frames_;
+  size_t next_frame_index_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<SpillFile> SpillFile::create(const std::filesystem::path& directory) {
+  return std::make_unique<DiskSpillFile>(directory);
+}
+
+}  // namespace mpp
