@@ -10,7 +10,7 @@
 namespace mppctl {
 namespace {
 
-// Holds the prefix for which a copy's server was patched.
+// Holds the prefix that is compiled into the programs of a copy.
 constexpr char kPrefixFile[] = "share/mpp_runtime_prefix";
 constexpr char kTimeZoneDirectory[] = "share/zoneinfo";
 constexpr char kServerProgram[] = "bin/postgres";
@@ -79,21 +79,36 @@ FileList list_runtime_files(const Runtime& runtime) {
   return files;
 }
 
-// The server finds everything relative to its executable except the time zones, whose directory is
-// compiled in. conda reserves zero bytes after that string so that it can be replaced.
-std::string replace_time_zone_directory(std::string executable, const std::string& directory) {
+// Returns the prefix that conda wrote into the server, or "" for a server from elsewhere.
+std::string find_compiled_prefix(const Runtime& runtime) {
+  if (!fs::exists(runtime.server_prefix / kTimeZoneDirectory)) return "";
+  const std::string executable = read_file(runtime.server_prefix / kServerProgram).value();
   const std::string suffix = fmt::format("/{}{}", kTimeZoneDirectory, '\0');
-  for (size_t offset = executable.find(suffix); offset != executable.npos;
-       offset = executable.find(suffix, offset + 1)) {
-    const size_t begin = executable.rfind('\0', offset) + 1;
-    if (executable[begin] != '/') continue;
-    const size_t capacity = executable.find_first_not_of('\0', offset + suffix.size()) - begin;
-    if (directory.size() >= capacity) {
-      throw_error("the path \"{}\" is longer than the {} bytes that the server has room for",
-                  directory, capacity - 1);
+  for (size_t end = executable.find(suffix); end != executable.npos;
+       end = executable.find(suffix, end + 1)) {
+    const size_t begin = executable.rfind('\0', end) + 1;
+    if (executable[begin] == '/') return executable.substr(begin, end - begin);
+  }
+  return "";
+}
+
+// conda's programs hold the absolute paths of their modules, shared files and time zones. Each such
+// string is followed by spare zero bytes so that its prefix can be replaced.
+std::string replace_prefix(std::string executable, const std::string& old_prefix,
+                           const std::string& new_prefix) {
+  const std::string pattern = fmt::format("{}{}/", '\0', old_prefix);
+  for (size_t offset = executable.find(pattern); offset != executable.npos;
+       offset = executable.find(pattern, offset + 1)) {
+    const size_t begin = offset + 1;
+    const size_t end = executable.find('\0', begin);
+    const size_t capacity = executable.find_first_not_of('\0', end) - begin;
+    std::string path = new_prefix + (executable.c_str() + begin + old_prefix.size());
+    if (path.size() >= capacity) {
+      throw_error("the path \"{}\" is longer than the {} bytes that the server has room for", path,
+                  capacity - 1);
     }
-    executable.replace(begin, capacity, directory + std::string(capacity - directory.size(), '\0'));
-    break;
+    path.resize(capacity);
+    executable.replace(begin, capacity, path);
   }
   return executable;
 }
@@ -118,23 +133,24 @@ Runtime find_runtime() {
 void copy_runtime(const Runtime& source, const fs::path& prefix) {
   create_public_directories(prefix / "share");
   const FileDescriptor lock = lock_directory(prefix);
+  const std::string compiled_prefix = find_compiled_prefix(source);
+  const bool has_same_prefix = read_file(prefix / kPrefixFile) == prefix.native();
   for (const auto& [relative_path, source_path] : list_runtime_files(source)) {
     const fs::path target = prefix / relative_path;
     create_public_directories(target.parent_path());
-    if (relative_path == kServerProgram && fs::exists(source.server_prefix / kTimeZoneDirectory)) {
-      write_file(
-          target,
-          replace_time_zone_directory(read_file(source_path).value(), prefix / kTimeZoneDirectory),
-          0755);
-      continue;
-    }
     const auto modification_time = fs::last_write_time(source_path);
-    if (fs::exists(target) && fs::last_write_time(target) == modification_time &&
+    if (has_same_prefix && fs::exists(target) && fs::last_write_time(target) == modification_time &&
         fs::file_size(target) == fs::file_size(source_path)) {
       continue;
     }
     const fs::path temporary_path = target.string() + ".tmp";
-    fs::copy_file(source_path, temporary_path, fs::copy_options::overwrite_existing);
+    const bool is_server_program = *relative_path.begin() == "bin" && target.filename() != "mppctl";
+    if (is_server_program && !compiled_prefix.empty()) {
+      write_file(temporary_path,
+                 replace_prefix(read_file(source_path).value(), compiled_prefix, prefix));
+    } else {
+      fs::copy_file(source_path, temporary_path, fs::copy_options::overwrite_existing);
+    }
     fs::permissions(temporary_path,
                     *relative_path.begin() == "share" ? kDataMode : kExecutableMode);
     fs::last_write_time(temporary_path, modification_time);

@@ -105,23 +105,23 @@ std::optional<Account> resolve_account(const std::vector<Server>& servers,
   return account;
 }
 
-// Lets the server parse the settings. It runs as a coordinator, which defines every mpp setting,
-// and only warns about an unknown or invalid one.
+// Lets the server parse the settings. It runs as a coordinator, which defines every mpp setting but
+// only warns about an unknown or invalid one. Without an address it then exits, before recovery.
 void validate_settings(const Server& server, Settings settings, const LaunchContext& context) {
   settings["mpp.role"] = "coordinator";
-  settings["log_min_messages"] = "warning";
-  settings["logging_collector"] = "off";
   const fs::path path = server.get_data_directory() / "mpp_validation.conf";
   write_file(path, format_settings(settings), 0600, context.account);
-  Command command = context.make_command("postgres", server.get_data_directory(), {});
-  command.arguments.insert(command.arguments.end(),
-                           {"-C", "shared_memory_size",
-                            "--config_file=" + (command.arguments[2] / path.filename()).string()});
-  const CommandResult result = run_command(command);
+  Command command = context.make_command(
+      "postgres", server.get_data_directory(),
+      {"--listen_addresses=", "--unix_socket_directories=", "--log_min_messages=warning",
+       "--log_line_prefix=", "--logging_collector=off", "--log_destination=stderr",
+       "--lc_messages=C"});
+  command.arguments.push_back("--config_file=" + (command.arguments[2] / path.filename()).string());
+  const std::string output = run_command(command).output;
   fs::remove(path);
-  if (!result.is_success || result.output.find("WARNING:") != std::string::npos) {
+  if (output.find("no socket created") == output.npos || output.find("WARNING:") != output.npos) {
     throw_error("the server rejects the settings:\n{}",
-                result.output.substr(0, result.output.find_last_not_of("0123456789\n") + 1));
+                output.substr(0, output.find("LOG:  starting PostgreSQL")));
   }
 }
 
