@@ -1,0 +1,127 @@
+#include "execution/aggregate/aggregation_table.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace mpp {
+namespace {
+
+size_t get_column_index(std::span<const ColumnId> columns, ColumnId column_id) {
+  const auto position = std::ranges::find(columns, column_id);
+  if (position == columns.end()) {
+    throw_error(sqlstate::kInternalError, "an aggregation lacks column {}", column_id);
+  }
+  return position - columns.begin();
+}
+
+}  // namespace
+
+Aggregation::Aggregation(const OperatorContext& context) {
+  const auto& operation = std::get<AggregateOperator>(context.node.operation);
+  const std::vector<ColumnId>& input_columns = context.node.children.at(0).output_columns;
+  std::vector<ColumnId> result_columns = operation.keys;
+  for (const ColumnId key : operation.keys) {
+    key_indexes.push_back(get_column_index(input_columns, key));
+    key_types.push_back(context.plan.column_types.at(key).id);
+  }
+  for (const Aggregate& aggregate : operation.aggregates) {
+    AggregateCall& call = calls.emplace_back();
+    call.function = aggregate.function;
+    call.result_type = context.plan.column_types.at(aggregate.column_id).id;
+    if (aggregate.argument)
+      call.argument_index = get_column_index(input_columns, *aggregate.argument);
+    if (aggregate.filter) call.filter_index = get_column_index(input_columns, *aggregate.filter);
+    result_columns.push_back(aggregate.column_id);
+  }
+  for (const ColumnId column_id : context.node.output_columns) {
+    output_indexes.push_back(get_column_index(result_columns, column_id));
+  }
+}
+
+Aggregation Aggregation::get_merging_aggregation() const {
+  Aggregation merging = *this;
+  size_t column_index = 0;
+  for (size_t& key_index : merging.key_indexes) key_index = column_index++;
+  for (AggregateCall& call : merging.calls) {
+    if (call.function == AggregateFunction::kCountRows ||
+        call.function == AggregateFunction::kCount) {
+      call.function = AggregateFunction::kSum;
+    }
+    call.argument_index = column_index++;
+    call.filter_index.reset();
+  }
+  return merging;
+}
+
+Batch Aggregation::aggregate_single_rows(const Batch& input) const {
+  Batch results{.row_count = input.row_count};
+  for (const size_t index : key_indexes) results.columns.push_back(input.columns[index]);
+  for (const AggregateCall& call : calls) {
+    results.columns.push_back(call.aggregate_single_rows(input));
+  }
+  return results;
+}
+
+Batch Aggregation::select_output_columns(const Batch& results) const {
+  Batch output{.row_count = results.row_count};
+  for (const size_t index : output_indexes) output.columns.push_back(results.columns[index]);
+  return output;
+}
+
+AggregationTable::AggregationTable(const Aggregation& aggregation) : aggregation_(aggregation) {
+  size_t part_count = 0;
+  for (const TypeId type_id : aggregation.key_types) {
+    part_count += key_columns_.emplace_back(type_id, part_count).get_part_count();
+  }
+  index_.emplace(part_count);
+  for (const AggregateCall& call : aggregation.calls) {
+    accumulators_.push_back(make_accumulator(call, counters_));
+  }
+}
+
+void AggregationTable::add_batch(const Batch& batch) {
+  if (batch.row_count == 0) return;
+  input_row_count_ += batch.row_count;
+  const auto get_key = [&](size_t index) -> const Vector& {
+    return batch.columns[aggregation_.key_indexes[index]];
+  };
+  parts_.clear();
+  for (size_t index = 0; index < key_columns_.size(); ++index) {
+    key_columns_[index].encode_keys(get_key(index), parts_);
+  }
+  const GroupedRows rows = index_->find_groups(parts_, batch.row_count);
+  for (size_t index = 0; index < key_columns_.size(); ++index) {
+    key_columns_[index].add_groups(get_key(index), rows.first_rows);
+  }
+  for (const auto& accumulator : accumulators_) accumulator->add_batch(batch, rows);
+  counters_.add_batch(rows);
+}
+
+uint32_t AggregationTable::get_group_count() const {
+  return key_columns_.empty() ? 1 : index_->get_group_count();
+}
+
+size_t AggregationTable::get_byte_count() const {
+  size_t byte_count = index_->get_byte_count() + counters_.get_byte_count();
+  for (const KeyColumn& column : key_columns_) byte_count += column.get_byte_count();
+  for (const auto& accumulator : accumulators_) byte_count += accumulator->get_byte_count();
+  return byte_count;
+}
+
+bool AggregationTable::read_results(Batch& results, uint32_t max_row_count) {
+  const uint32_t first_group = next_result_group_;
+  const uint32_t group_count = std::min(get_group_count() - first_group, max_row_count);
+  if (group_count == 0) return false;
+  next_result_group_ += group_count;
+  results = {.row_count = group_count};
+  for (KeyColumn& column : key_columns_) {
+    results.columns.push_back(column.read_keys(*index_, first_group, group_count));
+  }
+  for (const auto& accumulator : accumulators_) {
+    results.columns.push_back(accumulator->read_results(first_group, group_count));
+  }
+  return true;
+}
+
+}  // namespace mpp

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "execution/aggregate/accumulator.h"
+#include "execution/aggregate/key_column.h"
+#include "execution/operator.h"
+
+namespace mpp {
+
+// An aggregation in terms of the column indexes of its input. Its results are batches of the keys
+// followed by the aggregates.
+struct Aggregation {
+  explicit Aggregation(const OperatorContext& context);
+
+  // Returns the aggregation that combines results of this one which have equal keys.
+  [[nodiscard]] Aggregation get_merging_aggregation() const;
+  // Returns results in which every input row is a group of its own.
+  [[nodiscard]] Batch aggregate_single_rows(const Batch& input) const;
+  // Returns the output_columns of the plan node.
+  [[nodiscard]] Batch select_output_columns(const Batch& results) const;
+
+  std::vector<size_t> key_indexes;
+  std::vector<TypeId> key_types;
+  std::vector<AggregateCall> calls;
+  std::vector<size_t> output_indexes;
+};
+
+// The groups of one thread, in memory. It is filled first and then read.
+class AggregationTable {
+ public:
+  // `aggregation` outlives the table.
+  explicit AggregationTable(const Aggregation& aggregation);
+  AggregationTable(const AggregationTable&) = delete;
+  AggregationTable& operator=(const AggregationTable&) = delete;
+
+  void add_batch(const Batch& batch);
+
+  // Without keys there is always one group.
+  [[nodiscard]] uint32_t get_group_count() const;
+  [[nodiscard]] uint64_t get_input_row_count() const { return input_row_count_; }
+  [[nodiscard]] size_t get_byte_count() const;
+  // Sets `results` to the next groups, at most `max_row_count`. Returns false after the last one.
+  bool read_results(Batch& results, uint32_t max_row_count = kBatchRowCount);
+
+ private:
+  const Aggregation& aggregation_;
+  std::vector<KeyColumn> key_columns_;
+  std::vector<KeyPart> parts_;
+  std::optional<GroupIndex> index_;
+  CounterMatrix counters_;
+  std::vector<std::unique_ptr<Accumulator>> accumulators_;
+  uint64_t input_row_count_ = 0;
+  uint32_t next_result_group_ = 0;
+};
+
+}  // namespace mpp

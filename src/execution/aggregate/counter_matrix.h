@@ -1,0 +1,56 @@
+#pragma once
+
+#include <boost/align/aligned_allocator.hpp>
+
+#include <memory>
+#include <vector>
+
+#include "execution/aggregate/group_index.h"
+
+namespace mpp {
+
+// The 64-bit sums and counts of an aggregation: one row per group, one column per aggregate. A
+// group's counters are adjacent, so an input row costs one cache miss and one vector addition per
+// four aggregates. Callers must rule out overflow.
+class CounterMatrix {
+ public:
+  // Precondition: no batch has been added.
+  size_t add_column();
+
+  // Sets what the current batch adds to a column: one value per row, or 1 for every row.
+  void set_addends(size_t column, std::shared_ptr<const void> int64_values);
+  void set_unit_addends(size_t column);
+  // Adds the current batch. Columns without addends do not change.
+  void add_batch(const GroupedRows& rows);
+
+  [[nodiscard]] uint32_t get_group_count() const { return group_count_; }
+  // Precondition: `group` < get_group_count().
+  int64_t& get_counter(size_t group, size_t column) { return counters_[group * stride_ + column]; }
+  // Returns a column as a flat kInt64 vector; groups that no batch has had are 0.
+  Vector read_column(size_t column, TypeId type_id, uint32_t first_group, uint32_t group_count);
+  [[nodiscard]] size_t get_byte_count() const { return counters_.capacity() * sizeof(int64_t); }
+
+ private:
+  using Counters = std::vector<int64_t, boost::alignment::aligned_allocator<int64_t, 64>>;
+
+  struct Addends {
+    // If absent, every row adds `constant`.
+    std::shared_ptr<const void> values;
+    int64_t constant = 0;
+  };
+
+  void resize_groups(uint32_t group_count);
+  void scatter_addends(const GroupedRows& rows);
+
+  std::vector<Addends> addends_;
+  // The column count, padded to a whole vector.
+  size_t stride_ = 0;
+  uint32_t group_count_ = 0;
+  Counters counters_;
+
+  Counters replicas_;
+  Counters zeros_;
+  Counters ones_;
+};
+
+}  // namespace mpp

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <variant>
+#include <vector>
+
+#include "execution/expression/vector_operations.h"
+
+namespace mpp {
+
+template <typename T>
+struct IndirectValues {
+  const T* values;
+  const uint32_t* codes;
+  T operator[](size_t row) const { return values[codes[row]]; }
+};
+
+// One integer component of the keys of a batch.
+struct KeyPart {
+  std::variant<RepeatedValue<int64_t>, const int64_t*, const uint32_t*, const uint8_t*,
+               IndirectValues<int64_t>>
+      values;
+  // Bounds of the values. They need not be tight.
+  IntegerRange range;
+};
+
+// The groups of the rows of one batch.
+struct GroupedRows {
+  const uint32_t* groups = nullptr;
+  uint32_t row_count = 0;
+  // Of the whole table, including the groups that this batch added.
+  uint32_t group_count = 0;
+  // The first row of each added group, in group order.
+  std::span<const uint32_t> first_rows;
+  // If set, all rows are in groups[0].
+  bool is_single_group = false;
+};
+
+// Numbers distinct tuples of integers from 0, in order of appearance.
+//
+// Each part is stored as its offset from a base, in as many bits as the values seen so far need,
+// and the parts are packed into 64-bit words. A narrow key indexes an array; a wider one is hashed.
+// A value outside its field widens the field, which repacks all keys but renumbers no group.
+class GroupIndex {
+ public:
+  explicit GroupIndex(size_t part_count);
+
+  // The result is valid until the next call. Precondition: `row_count` > 0.
+  GroupedRows find_groups(std::span<const KeyPart> parts, uint32_t row_count);
+
+  [[nodiscard]] uint32_t get_group_count() const { return group_count_; }
+  // Writes one part of the keys of the groups that start at `first_group`.
+  void read_part(size_t part_index, uint32_t first_group, std::span<int64_t> output) const;
+  [[nodiscard]] size_t get_byte_count() const;
+
+ private:
+  // Holds the values from `base` to `base` + get_mask(), modulo 2^64.
+  struct Field {
+    uint64_t base = 0;
+    uint32_t bit_count = 0;
+    uint32_t word_index = 0;
+    uint32_t shift = 0;
+    // The last change moved `base` and kept `bit_count`.
+    bool was_rebased = false;
+
+    [[nodiscard]] uint64_t get_mask() const {
+      return bit_count == 0 ? 0 : ~uint64_t{0} >> (64 - bit_count);
+    }
+    [[nodiscard]] bool covers_range(IntegerRange range) const;
+  };
+
+  // The fingerprint is the key if that is one word, and else its hash.
+  struct __attribute__((packed, aligned(4))) Entry {
+    uint64_t fingerprint;
+    uint32_t group;
+  };
+
+  bool widen_fields(std::span<const KeyPart> parts, uint32_t row_count);
+  void repack_keys(std::vector<Field> new_fields);
+  [[nodiscard]] bool should_use_array() const;
+  void rebuild_lookup_table(uint32_t row_count);
+  template <typename Word>
+  void pack_word(std::span<const KeyPart> parts, uint32_t row_count, uint32_t word_index,
+                 Word* output) const;
+  bool look_up_in_array(std::span<const KeyPart> parts, uint32_t row_count);
+  bool look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t row_count);
+  [[nodiscard]] size_t get_home_slot(uint64_t fingerprint) const;
+  uint32_t find_or_add_group(uint64_t fingerprint, uint32_t row, uint32_t row_count);
+
+  std::vector<Field> fields_;
+  uint32_t word_count_ = 1;
+  uint32_t total_bit_count_ = 0;
+  uint32_t group_count_ = 0;
+  uint64_t input_row_count_ = 0;
+  // `word_count_` words per group.
+  std::vector<uint64_t> keys_;
+
+  // Exactly one of the two is in use after the first batch.
+  std::vector<uint32_t> group_of_key_;
+  std::vector<Entry> entries_;
+  uint32_t slot_shift_ = 0;
+
+  // Per-batch buffers. `words_` holds word 0 of all rows, then word 1, and so on.
+  std::vector<uint32_t> groups_;
+  std::vector<uint32_t> first_rows_;
+  std::vector<uint32_t> slots_;
+  std::vector<uint32_t> unresolved_rows_;
+  std::vector<uint64_t> words_;
+  std::vector<uint64_t> hashes_;
+};
+
+}  // namespace mpp

@@ -1,0 +1,244 @@
+#include "execution/aggregate/key_column.h"
+
+#include <algorithm>
+#include <bit>
+#include <ranges>
+
+#include "common/decimal.h"
+#include "common/hash.h"
+
+namespace mpp {
+namespace {
+
+constexpr uint32_t kUntranslated = ~uint32_t{0};
+constexpr IntegerRange kAnyWord{INT64_MIN, INT64_MAX};
+
+// A dictionary of up to this many rows is interned whole, even if the batch is smaller.
+constexpr uint32_t kSmallDictionarySize = 256;
+// Initializing this many entries of a code map costs about as much as interning one string.
+constexpr uint64_t kMapEntriesPerRow = 64;
+
+// Tags of numeric keys. The tag of a scaled value is its scale.
+constexpr uint8_t kNullTag = kMaxDecimalDigits + 1;
+constexpr uint8_t kInternedTag = kMaxDecimalDigits + 2;
+
+template <typename Integer>
+Decimal trim_decimal(Integer unscaled, int scale) {
+  for (; scale > 0 && unscaled % 10 == 0; --scale) unscaled /= 10;
+  return {unscaled, scale};
+}
+
+}  // namespace
+
+KeyColumn::KeyColumn(TypeId type_id, size_t first_part_index)
+    : type_id_(type_id), first_part_index_(first_part_index) {
+  if (is_float(type_id) || type_id == TypeId::kNumeric || type_id == TypeId::kInterval ||
+      type_id == TypeId::kBpchar) {
+    representative_builder_.emplace(type_id);
+  }
+}
+
+size_t KeyColumn::get_part_count() const {
+  const PhysicalType physical_type = get_physical_type(type_id_);
+  if (physical_type == PhysicalType::kString) return 1;
+  return type_id_ == TypeId::kNumeric || physical_type == PhysicalType::kInt128 ? 3 : 2;
+}
+
+size_t KeyColumn::get_byte_count() const {
+  return interner_.get_byte_count() +
+         (representative_builder_ ? representative_builder_->get_byte_count() : 0);
+}
+
+template <typename T>
+const T* KeyColumn::retain_array(std::shared_ptr<T[]> array) {
+  const T* pointer = array.get();
+  buffers_.emplace_back(std::move(array), pointer);
+  return pointer;
+}
+
+const int64_t* KeyColumn::retain_values(Vector vector) {
+  return static_cast<const int64_t*>(buffers_.emplace_back(std::move(vector.values)).get());
+}
+
+void KeyColumn::intern_rows(const Vector& strings, uint32_t* ids) {
+  interner_.intern_strings(flatten_vector(normalize_keys(strings)), ids);
+}
+
+const uint32_t* KeyColumn::translate_codes(const Vector& column) {
+  const uint32_t dictionary_size = column.dictionary->row_count;
+  if (column.dictionary != dictionary_) {
+    dictionary_ = column.dictionary;
+    dictionary_use_count_ = 0;
+    id_of_code_.clear();
+    are_codes_ids_ = false;
+    if (dictionary_size <= std::max(column.row_count, kSmallDictionarySize)) {
+      id_of_code_.resize(dictionary_size);
+      intern_rows(*dictionary_, id_of_code_.data());
+      are_codes_ids_ = std::ranges::equal(id_of_code_, std::views::iota(0U, dictionary_size));
+    }
+  }
+  const uint32_t* codes = column.codes.get();
+  if (are_codes_ids_) return codes;
+  dictionary_use_count_ += column.row_count;
+  if (id_of_code_.empty()) {
+    if (dictionary_size > dictionary_use_count_ * kMapEntriesPerRow) return nullptr;
+    id_of_code_.assign(dictionary_size, kUntranslated);
+  }
+
+  const auto buffer = allocate_array<uint32_t>(column.row_count);
+  uint32_t* ids = buffer.get();
+  const auto translate_rows = [&] {
+    for_each_row(column.row_count,
+                 [=, map = id_of_code_.data()](size_t row) { ids[row] = map[codes[row]]; });
+  };
+  translate_rows();
+  const auto is_untranslated = [=](size_t row) { return ids[row] == kUntranslated; };
+  if (sum_rows<uint32_t>(column.row_count, is_untranslated) != 0) {
+    std::vector<uint32_t> new_codes;
+    collect_set_rows(make_mask(column.row_count, is_untranslated).get(), column.row_count,
+                     new_codes);
+    for (uint32_t& row : new_codes) row = codes[row];
+    intern_rows(select_rows(*dictionary_, new_codes), ids);
+    for (size_t index = 0; index < new_codes.size(); ++index) {
+      id_of_code_[new_codes[index]] = ids[index];
+    }
+    translate_rows();
+  }
+  return retain_array(buffer);
+}
+
+KeyPart KeyColumn::encode_strings(const Vector& column) {
+  if (column.layout == Layout::kConstant) {
+    uint32_t id = 0;
+    intern_rows(slice_rows(column, 0, 1), &id);
+    return {RepeatedValue<int64_t>{id}, {id, id}};
+  }
+  const uint32_t* ids = column.layout == Layout::kDictionary ? translate_codes(column) : nullptr;
+  if (ids == nullptr) {
+    const auto buffer = allocate_array<uint32_t>(column.row_count);
+    intern_rows(flatten_vector(column), buffer.get());
+    ids = retain_array(buffer);
+  }
+  return {ids, {0, interner_.get_id_count() - 1}};
+}
+
+void KeyColumn::encode_words(const Vector& column, std::vector<KeyPart>& parts) {
+  const Mask null_mask = get_null_mask(column);
+  const uint8_t* nulls = null_mask ? retain_array(null_mask) : nullptr;
+  parts.push_back(null_mask ? KeyPart{nulls, {0, 1}} : KeyPart{RepeatedValue<int64_t>{0}, {0, 0}});
+
+  if (column.physical_type == PhysicalType::kInt64 && !null_mask) {
+    KeyPart& part = parts.emplace_back(KeyPart{.range = column.range.value_or(kAnyWord)});
+    if (column.layout == Layout::kDictionary) {
+      part.values =
+          IndirectValues<int64_t>{column.dictionary->get_values<int64_t>(), column.codes.get()};
+    } else {
+      visit_values<int64_t>(column, [&](auto values) { part.values = values; });
+    }
+    if (!null_filler_)
+      null_filler_ = std::visit([](auto values) -> int64_t { return values[0]; }, part.values);
+    return;
+  }
+
+  const Vector flat = flatten_vector(normalize_keys(decode_dictionary(column)));
+  const uint32_t row_count = flat.row_count;
+  if (!null_filler_) {
+    const bool is_int64 = flat.physical_type == PhysicalType::kInt64;
+    null_filler_ = is_int64 ? compute_range(flat).value_or(IntegerRange{}).min : 0;
+  }
+  const auto add_part = [&](auto get_word) {
+    Vector words = generate_vector<int64_t>(TypeId::kInt64, row_count, get_word);
+    if (null_mask) {
+      for_each_row(row_count,
+                   [nulls, filler = *null_filler_, output = words.get_values<int64_t>()](
+                       size_t row) { output[row] = nulls[row] != 0 ? filler : output[row]; });
+    }
+    parts.push_back({retain_values(std::move(words)), kAnyWord});
+  };
+  visit_physical_type(flat.physical_type, [&]<typename T>() {
+    const T* values = flat.get_values<T>();
+    if constexpr (std::is_same_v<T, Int128>) {
+      add_part([=](size_t row) { return static_cast<int64_t>(values[row]); });
+      add_part([=](size_t row) { return static_cast<int64_t>(values[row] >> 64); });
+    } else if constexpr (!std::is_same_v<T, std::string_view>) {
+      add_part([=](size_t row) { return std::bit_cast<int64_t>(values[row]); });
+    }
+  });
+}
+
+void KeyColumn::encode_numerics(const Vector& column, std::vector<KeyPart>& parts) {
+  const Vector flat = flatten_vector(column);
+  const auto tags = allocate_array<uint8_t>(flat.row_count);
+  const auto low_words = allocate_array<int64_t>(flat.row_count);
+  const auto high_words = allocate_array<int64_t>(flat.row_count);
+  for (uint32_t row = 0; row < flat.row_count; ++row) {
+    std::optional<Decimal> key;
+    if (flat.nulls && flat.nulls[row] != 0) {
+      key = {0, kNullTag};
+    } else if (flat.physical_type == PhysicalType::kInt64) {
+      key = trim_decimal(flat.get_values<int64_t>()[row], flat.scale);
+    } else if (flat.physical_type == PhysicalType::kInt128) {
+      key = trim_decimal(flat.get_values<Int128>()[row], flat.scale);
+    } else if (key = parse_decimal(trim_fraction(flat.get_values<std::string_view>()[row])); !key) {
+      uint32_t id = 0;
+      intern_rows(slice_rows(flat, row, 1), &id);
+      key = {id, kInternedTag};
+    }
+    tags[row] = key->scale;
+    low_words[row] = static_cast<int64_t>(key->unscaled);
+    // 0 for every value that fits 64 bits, whatever its sign.
+    high_words[row] = static_cast<int64_t>((key->unscaled - low_words[row]) >> 64);
+  }
+  parts.push_back({retain_array(tags), kAnyWord});
+  parts.push_back({retain_array(low_words), kAnyWord});
+  parts.push_back({retain_array(high_words), kAnyWord});
+}
+
+void KeyColumn::encode_keys(const Vector& column, std::vector<KeyPart>& parts) {
+  buffers_.clear();
+  if (type_id_ == TypeId::kNumeric) {
+    encode_numerics(column, parts);
+  } else if (column.physical_type == PhysicalType::kString) {
+    parts.push_back(encode_strings(column));
+  } else {
+    encode_words(column, parts);
+  }
+}
+
+void KeyColumn::add_groups(const Vector& column, std::span<const uint32_t> first_rows) {
+  if (representative_builder_ && !first_rows.empty()) {
+    representative_builder_->append_vector(select_rows(column, first_rows));
+  }
+}
+
+Vector KeyColumn::read_keys(const GroupIndex& index, uint32_t first_group, uint32_t group_count) {
+  if (representative_builder_) {
+    if (!representatives_) representatives_ = representative_builder_->finish();
+    return slice_rows(*representatives_, first_group, group_count);
+  }
+  const auto read_part = [&](size_t part_offset) {
+    Vector part = make_flat_vector(type_id_, PhysicalType::kInt64, group_count);
+    index.read_part(first_part_index_ + part_offset, first_group,
+                    {part.get_values<int64_t>(), group_count});
+    return part;
+  };
+  const Vector first_part = read_part(0);
+  const int64_t* first_values = first_part.get_values<int64_t>();
+  const PhysicalType physical_type = get_physical_type(type_id_);
+  if (physical_type == PhysicalType::kString) {
+    return interner_.get_strings(type_id_, {first_values, group_count});
+  }
+  Vector keys = read_part(1);
+  if (physical_type == PhysicalType::kInt128) {
+    keys = combine_values<Int128, int64_t>(
+        type_id_, keys, read_part(2),
+        [](int64_t low, int64_t high) { return Int128{high} << 64 | static_cast<uint64_t>(low); });
+  } else {
+    keys.range = compute_bounds(keys);
+  }
+  Mask nulls = make_mask(group_count, [=](size_t row) { return first_values[row]; });
+  if (count_set_rows(nulls.get(), group_count) != 0) keys.nulls = std::move(nulls);
+  return keys;
+}
+
+}  // namespace mpp

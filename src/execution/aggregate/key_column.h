@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/vector_builder.h"
+#include "execution/aggregate/group_index.h"
+#include "execution/aggregate/string_interner.h"
+
+namespace mpp {
+
+// Converts one grouping column to integer key parts, which are equal exactly if the values are
+// equal in SQL, and back.
+//
+// A string is one part: its interned id. A fixed-width value is a NULL flag and its 64-bit words.
+// A numeric is split into a tag and the two words of its digits without trailing zeros.
+class KeyColumn {
+ public:
+  KeyColumn(TypeId type_id, size_t first_part_index);
+
+  [[nodiscard]] size_t get_part_count() const;
+  // Appends get_part_count() parts. They are valid until the next call, while `column` is.
+  void encode_keys(const Vector& column, std::vector<KeyPart>& parts);
+  // Called with the first row of each group that the batch added.
+  void add_groups(const Vector& column, std::span<const uint32_t> first_rows);
+  // No batch may be encoded after the first call.
+  Vector read_keys(const GroupIndex& index, uint32_t first_group, uint32_t group_count);
+  [[nodiscard]] size_t get_byte_count() const;
+
+ private:
+  KeyPart encode_strings(const Vector& column);
+  // Returns null if the dictionary is too large for the rows that have referred to it so far.
+  const uint32_t* translate_codes(const Vector& column);
+  void intern_rows(const Vector& strings, uint32_t* ids);
+  void encode_words(const Vector& column, std::vector<KeyPart>& parts);
+  void encode_numerics(const Vector& column, std::vector<KeyPart>& parts);
+  template <typename T>
+  const T* retain_array(std::shared_ptr<T[]> array);
+  const int64_t* retain_values(Vector vector);
+
+  TypeId type_id_;
+  size_t first_part_index_;
+  // Keeps the arrays of the current parts alive.
+  std::vector<std::shared_ptr<const void>> buffers_;
+  // The word of every NULL row: some value of the column, so that the field stays narrow.
+  std::optional<int64_t> null_filler_;
+
+  StringInterner interner_;
+  std::shared_ptr<const Vector> dictionary_;
+  uint64_t dictionary_use_count_ = 0;
+  // Indexed by the codes of `dictionary_`, and filled on demand.
+  std::vector<uint32_t> id_of_code_;
+  bool are_codes_ids_ = false;
+
+  // Each group's first value, for types whose equal values can differ, such as 1.0 and 1.00.
+  std::optional<VectorBuilder> representative_builder_;
+  std::optional<Vector> representatives_;
+};
+
+}  // namespace mpp

@@ -1,0 +1,60 @@
+#include "execution/aggregate/result_partitions.h"
+
+#include <array>
+
+#include "common/hash.h"
+
+namespace mpp {
+
+void ResultPartition::add_batch(Batch batch, bool may_retain) {
+  const std::scoped_lock lock(mutex_);
+  const size_t retained_byte_count = reservation_.get_byte_count();
+  if (may_retain && reservation_.resize(retained_byte_count + batch.get_byte_count())) {
+    batches_.push_back(std::move(batch));
+    return;
+  }
+  reservation_.resize(retained_byte_count);
+  if (!file_) file_ = SpillFile::create(context_.spill_directory);
+  const size_t old_byte_count = file_->get_byte_count();
+  file_->write_batch(batch);
+  context_.counters.spilled_byte_count += file_->get_byte_count() - old_byte_count;
+}
+
+bool ResultPartition::read_batch(Batch& batch) {
+  if (!batches_.empty()) {
+    batch = std::move(batches_.front());
+    batches_.pop_front();
+    reservation_.resize(reservation_.get_byte_count() - batch.get_byte_count());
+    return true;
+  }
+  if (file_ && !std::exchange(is_file_rewound_, true)) file_->rewind();
+  return file_ && file_->read_batch(batch);
+}
+
+PartitionSet::PartitionSet(const OperatorContext& context, uint32_t level)
+    : key_count_(std::get<AggregateOperator>(context.node.operation).keys.size()), level_(level) {
+  for (uint32_t index = 0; index < kPartitionCount; ++index) {
+    partitions_.push_back(std::make_unique<ResultPartition>(context, level));
+  }
+}
+
+void PartitionSet::add_results(AggregationTable& table, bool may_retain) {
+  const uint32_t shift = (level_ - 1) * kBitsPerLevel;
+  Batch results;
+  std::vector<uint64_t> hashes;
+  std::array<std::vector<uint32_t>, kPartitionCount> partition_rows;
+  while (table.read_results(results, kBatchRowCount * kPartitionCount / 2)) {
+    hashes.resize(results.row_count);
+    hash_keys(std::span(results.columns).first(key_count_), hashes);
+    for (uint32_t row = 0; row < results.row_count; ++row) {
+      partition_rows[(hashes[row] >> shift) % kPartitionCount].push_back(row);
+    }
+    for (uint32_t index = 0; index < kPartitionCount; ++index) {
+      if (partition_rows[index].empty()) continue;
+      partitions_[index]->add_batch(select_rows(results, partition_rows[index]), may_retain);
+      partition_rows[index].clear();
+    }
+  }
+}
+
+}  // namespace mpp
