@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/error.h"
 #include "network/message.h"
 
 namespace mpp {
@@ -33,8 +34,9 @@ struct MeshCallbacks {
   std::function<void(Message)> on_message;
   std::function<void(NodeIndex)> on_connect;
   std::function<void(NodeIndex, const std::string& reason)> on_disconnect;
-  // Optional. An attempt to connect to the node failed; it is repeated.
-  std::function<void(NodeIndex, const std::string& reason)> on_connect_failure;
+  // Optional. An attempt to connect to the node failed; it is repeated. The SQLSTATE is
+  // kConnectionFailure unless the configuration of the two nodes does not match.
+  std::function<void(NodeIndex, const ErrorInfo&)> on_connect_failure;
 };
 
 // One authenticated TCP connection to every other node, with heartbeats and reconnection. The

@@ -175,7 +175,8 @@ class CreditStreamManager : public StreamManager {
     }
     bool is_receiver_closed(size_t receiver_index) const override {
       const std::lock_guard lock(manager_.mutex_);
-      return exchange_->outbound_streams[make_key(receivers_[receiver_index])].is_receiver_closed;
+      return exchange_->outbound_streams[make_key(receivers_.at(receiver_index))]
+          .is_receiver_closed;
     }
 
    private:
@@ -316,8 +317,10 @@ class CreditStreamManager : public StreamManager {
       if (trailer.event >= StreamEvent::kCredit) {
         OutboundStream& stream = exchange->outbound_streams[make_key(source)];
         stream.granted_bytes = std::max(stream.granted_bytes, trailer.total);
-        stream.is_receiver_closed |= trailer.event == StreamEvent::kReceiverClosed;
-        waiter->is_blocked |= stream.is_receiver_closed;
+        if (trailer.event == StreamEvent::kReceiverClosed) {
+          stream.is_receiver_closed = true;
+          waiter->is_blocked = true;
+        }
       } else {
         if (exchange->is_receiver_closed) return;
         if (!accept_data(*exchange, source, trailer, std::move(payload))) return;

@@ -48,7 +48,7 @@ class StreamSender {
   // Sends the end marker and row count to every receiver that has none yet. Needs no credit.
   // Precondition, also of `is_last`: every other send() on the stream has returned.
   virtual void finish() = 0;
-  // The wake callback is called when this becomes true, also if no send() is blocked.
+  // The wake callback is also called when this becomes true.
   [[nodiscard]] virtual bool is_receiver_closed(size_t receiver_index) const = 0;
 };
 

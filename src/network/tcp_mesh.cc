@@ -214,7 +214,7 @@ asio::awaitable<void> TcpMesh::keep_connected(Peer& peer) {
     } catch (const std::exception& error) {
       peer.last_error = error.what();
       if (callbacks_.on_connect_failure) {
-        callbacks_.on_connect_failure(peer.node_index, peer.last_error);
+        callbacks_.on_connect_failure(peer.node_index, describe_current_exception());
       }
       delay = std::min(2 * delay, max_delay);
     }

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <vector>
 
 namespace mpp {
 
@@ -21,5 +23,34 @@ class AdmissionGrant {
   AdmissionGrant& operator=(const AdmissionGrant&) = delete;
   ~AdmissionGrant();
 };
+
+// Marks the session as waiting for the data nodes, which is when its grant always counts.
+class NodeWaitScope {
+ public:
+  NodeWaitScope();
+  NodeWaitScope(const NodeWaitScope&) = delete;
+  NodeWaitScope& operator=(const NodeWaitScope&) = delete;
+  ~NodeWaitScope();
+};
+
+struct AdmissionEntry {
+  int pid = 0;
+  // "queued", "running" or "suspended".
+  const char* state = nullptr;
+  AdmissionRequest request;
+  int priority = 0;
+  // The host's TimestampTz; `admitted_at` is 0 while the query is queued.
+  int64_t queued_at = 0;
+  int64_t admitted_at = 0;
+};
+
+std::vector<AdmissionEntry> list_admission_entries();
+
+// Admits the queued queries that fit because a holder has become idle. The dispatcher calls it
+// often for as long as it returns true, which means that queries remain queued.
+bool admit_queued_queries();
+
+// Called from _PG_init.
+void initialize_admission();
 
 }  // namespace mpp

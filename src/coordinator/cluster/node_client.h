@@ -15,6 +15,8 @@ namespace mpp {
 [[nodiscard]] uint32_t get_node_count();
 // Returns a node that is up, if any is; the choice rotates between calls.
 [[nodiscard]] NodeIndex choose_available_node();
+// Waits briefly for a node that is reconnecting. Throws if it is not up.
+void wait_for_node(NodeIndex node_index);
 
 // A request in flight. Destroying it discards the reply, and does not throw.
 class PendingReply {
@@ -38,6 +40,10 @@ class PendingReply {
 // Sends one notification to each of the nodes. Throws if one of them is down.
 void notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notification);
 
+// As notify_nodes, but skips the nodes that are down, and neither throws nor waits for long. For
+// notifications whose loss the resolver repairs.
+void try_notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notification) noexcept;
+
 // Receives the messages of one query from its construction on. The destructor sends CancelQuery to
 // the nodes that have not finished and closes the query's streams; it does not throw or wait.
 class QueryRegistration {
@@ -59,7 +65,8 @@ class QueryRegistration {
 
 StreamManager& get_session_streams();
 
-// Sends queued messages, then waits until at least one message or node event has been handled.
+// Sends queued messages, then waits until a message or node event has been handled, or for a
+// second.
 void wait_for_messages();
 
 }  // namespace mpp

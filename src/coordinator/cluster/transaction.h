@@ -30,8 +30,14 @@ TransactionContext make_write_context(std::span<const NodeIndex> node_indexes, C
 // `is_conditional` and the transaction is still running.
 bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional = false);
 
+// Returns whether phase one has begun. The transaction cannot write after that.
+[[nodiscard]] bool has_transaction_voted();
+
 // Sets the function that sends buffered writes and waits for their acknowledgement. It runs before
 // every read context is made, and before phase one.
 void set_write_flush_callback(void (*flush_writes)());
+
+// Called from _PG_init.
+void initialize_transactions();
 
 }  // namespace mpp

@@ -1,0 +1,314 @@
+#include "coordinator/cluster/admission.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <span>
+
+#include "coordinator/cluster/shared_state.h"
+#include "host/error_boundary.h"
+#include "host/settings.h"
+
+extern "C" {
+#include "storage/ipc.h"
+#include "storage/latch.h"
+#include "storage/lwlock.h"
+#include "storage/proc.h"
+#include "utils/guc.h"
+#include "utils/timestamp.h"
+#include "utils/wait_event.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr int64_t kMillisecond = 1000;
+constexpr int64_t kSecond = 1000 * kMillisecond;
+
+// Per data node. Smaller queries take less time than a turn in the queue.
+constexpr double kTrivialRowCount = 20'000;
+constexpr size_t kTrivialMemoryBytes = size_t{1} << 20;
+// The queue is ordered by deadline: the arrival, plus a delay that grows with the cost. A query is
+// therefore overtaken only by those that arrive within kMaxDelay after it.
+constexpr double kDelayPerRow = 0.05;
+constexpr int64_t kMaxDelay = 10 * kSecond;
+// A holder that does other work on the coordinator for this long stops counting.
+constexpr int64_t kLocalWorkTimeout = 100 * kMillisecond;
+// A holder that waits for the nodes renews its activity every second, unless it is paused.
+constexpr int64_t kNodeWaitTimeout = 3 * kSecond;
+// Queries that are much cheaper than a long-running holder have a second, smaller set of grants.
+constexpr int64_t kLongRunTime = 500 * kMillisecond;
+constexpr double kOvertakingCostRatio = 8;
+
+enum class GrantState : uint8_t { kNone, kQueued, kGranted, kGrantedToOvertake };
+
+// One session's request. Only the atomic fields are accessed without Queue::lock.
+struct Slot {
+  std::atomic<GrantState> state;
+  std::atomic<bool> is_waiting_for_nodes;
+  std::atomic<TimestampTz> last_activity_time;
+  AdmissionRequest request;
+  TimestampTz queued_at;
+  TimestampTz admitted_at;
+  TimestampTz deadline;
+  int priority;
+  Oid role_id;
+  int role_max_query_count;
+  size_t role_memory_bytes;
+};
+
+// Followed by one Slot per backend, and by the process numbers of the slots in use, by deadline.
+struct Queue {
+  LWLock lock;
+  int member_count;
+  std::atomic<int> queued_count;
+};
+
+Queue* queue;
+Slot* slots;
+int* members;
+
+int max_running_query_count;
+int query_priority;
+int role_max_query_count;
+int role_memory_limit_kb;
+// Admission is per session, because an outer query cannot end before its nested ones.
+int grant_count = 0;
+
+std::span<int> get_members() { return {members, static_cast<size_t>(queue->member_count)}; }
+
+size_t get_max_running_query_count() {
+  return max_running_query_count > 0 ? max_running_query_count
+                                     : 4 + 2 * get_executor_thread_count();
+}
+
+// Returns whether a holder uses the nodes. The others must not count: the host's deadlock detector
+// cannot see a wait for a grant, and a client may stall for ever.
+bool is_active(int process_number, TimestampTz now) {
+  const Slot& slot = slots[process_number];
+  const int64_t inactive_time = now - slot.last_activity_time;
+  if (slot.is_waiting_for_nodes) return inactive_time < kNodeWaitTimeout;
+  const volatile PGPROC* process = GetPGProcByNumber(process_number);
+  const uint32 wait_class = process->wait_event_info & 0xFF000000;
+  return wait_class != PG_WAIT_CLIENT && wait_class != PG_WAIT_LOCK &&
+         wait_class != PG_WAIT_TIMEOUT && inactive_time < kLocalWorkTimeout;
+}
+
+// Returns whether `candidate` fits beside the `holders` for which `is_counted` holds. One query
+// always fits, whatever its memory.
+bool fits(const Slot& candidate, std::span<const Slot* const> holders, size_t max_count,
+          size_t max_memory_bytes, auto is_counted) {
+  size_t count = 0;
+  size_t memory_bytes = candidate.request.memory_bytes;
+  for (const Slot* holder : holders) {
+    if (!is_counted(*holder)) continue;
+    ++count;
+    memory_bytes += holder->request.memory_bytes;
+  }
+  return count == 0 || (count < max_count && memory_bytes <= max_memory_bytes);
+}
+
+bool fits_role_limits(const Slot& candidate, std::span<const Slot* const> holders) {
+  if (candidate.role_max_query_count == 0 && candidate.role_memory_bytes == 0) return true;
+  return fits(candidate, holders,
+              candidate.role_max_query_count > 0 ? candidate.role_max_query_count : SIZE_MAX,
+              candidate.role_memory_bytes > 0 ? candidate.role_memory_bytes : SIZE_MAX,
+              [&](const Slot& holder) { return holder.role_id == candidate.role_id; });
+}
+
+bool may_overtake(const Slot& candidate, std::span<const Slot* const> holders, TimestampTz now) {
+  return std::ranges::any_of(
+             holders,
+             [&](const Slot* holder) {
+               return now - holder->admitted_at > kLongRunTime &&
+                      (holder->priority < candidate.priority ||
+                       holder->request.cost > kOvertakingCostRatio * candidate.request.cost);
+             }) &&
+         fits(candidate, holders, (get_max_running_query_count() + 1) / 2,
+              get_memory_limit_bytes() / 4,
+              [](const Slot& holder) { return holder.state == GrantState::kGrantedToOvertake; });
+}
+
+// Requires the lock. Returns the process numbers that it admitted.
+std::vector<int> grant_requests() {
+  std::vector<int> admitted;
+  if (queue->queued_count == 0) return admitted;
+  const TimestampTz now = GetCurrentTimestamp();
+  std::vector<const Slot*> holders;
+  for (const int member : get_members()) {
+    if (slots[member].state != GrantState::kQueued && is_active(member, now)) {
+      holders.push_back(&slots[member]);
+    }
+  }
+  // Once a query does not fit, no later one may take the capacity that it waits for.
+  bool is_full = false;
+  for (const int member : get_members()) {
+    Slot& slot = slots[member];
+    if (slot.state != GrantState::kQueued || !fits_role_limits(slot, holders)) continue;
+    is_full =
+        is_full || !fits(slot, holders, get_max_running_query_count(), get_memory_limit_bytes(),
+                         [](const Slot& holder) { return holder.state == GrantState::kGranted; });
+    if (is_full && !may_overtake(slot, holders, now)) continue;
+    holders.push_back(&slot);
+    admitted.push_back(member);
+    slot.last_activity_time = slot.admitted_at = now;
+    slot.state = is_full ? GrantState::kGrantedToOvertake : GrantState::kGranted;
+    --queue->queued_count;
+  }
+  return admitted;
+}
+
+// Runs `change` with the lock, and then admits what fits.
+void change_queue(absl::FunctionRef<void()> change) {
+  std::vector<int> admitted;
+  {
+    LWLockAcquire(&queue->lock, LW_EXCLUSIVE);
+    const absl::Cleanup release = [] { LWLockRelease(&queue->lock); };
+    change();
+    admitted = grant_requests();
+  }
+  for (const int member : admitted) {
+    if (member != MyProcNumber) SetLatch(&GetPGProcByNumber(member)->procLatch);
+  }
+}
+
+void leave_queue() noexcept {
+  Slot& slot = slots[MyProcNumber];
+  if (slot.state == GrantState::kNone) return;
+  try {
+    change_queue([&] {
+      if (slot.state.exchange(GrantState::kNone) == GrantState::kQueued) --queue->queued_count;
+      queue->member_count -= std::ranges::remove(get_members(), MyProcNumber).size();
+    });
+  } catch (const std::bad_alloc&) {
+    // The dispatcher admits the next query instead.
+  }
+}
+
+void enter_queue(AdmissionRequest request) {
+  Slot& slot = slots[MyProcNumber];
+  const double row_count = request.cost / get_data_nodes().size();
+  const TimestampTz now = GetCurrentTimestamp();
+  bool is_first_queued = false;
+  change_queue([&] {
+    // Operators spill, so a large estimate need not keep all other queries waiting.
+    request.memory_bytes = std::min(request.memory_bytes, get_memory_limit_bytes() / 2);
+    slot.request = request;
+    slot.queued_at = now;
+    slot.admitted_at = 0;
+    slot.deadline = now +
+                    static_cast<int64_t>(std::min<double>(kMaxDelay, row_count * kDelayPerRow)) -
+                    query_priority * kMaxDelay;
+    slot.priority = query_priority;
+    slot.role_id = GetSessionUserId();
+    slot.role_max_query_count = role_max_query_count;
+    slot.role_memory_bytes = static_cast<size_t>(role_memory_limit_kb) << 10;
+    slot.is_waiting_for_nodes = false;
+    slot.state = GrantState::kQueued;
+    is_first_queued = ++queue->queued_count == 1;
+    int* end = members + queue->member_count++;
+    *end = MyProcNumber;
+    std::rotate(std::ranges::upper_bound(members, end, slot.deadline, {},
+                                         [](int member) { return slots[member].deadline; }),
+                end, end + 1);
+  });
+  if (is_first_queued && slot.state == GrantState::kQueued) wake_dispatcher();
+}
+
+void wait_for_grant() {
+  static const uint32 wait_event = call_host([] {
+    // A FATAL error runs no destructors.
+    before_shmem_exit([](int, Datum) { leave_queue(); }, 0);
+    return WaitEventExtensionNew("MppAdmission");
+  });
+  call_host([] {
+    while (slots[MyProcNumber].state == GrantState::kQueued) {
+      WaitLatch(MyLatch, WL_LATCH_SET | WL_EXIT_ON_PM_DEATH, -1, wait_event);
+      ResetLatch(MyLatch);
+      CHECK_FOR_INTERRUPTS();
+    }
+  });
+}
+
+}  // namespace
+
+AdmissionGrant::AdmissionGrant(AdmissionRequest request) {
+  const bool is_trivial = request.cost < kTrivialRowCount * get_data_nodes().size() &&
+                          request.memory_bytes <= kTrivialMemoryBytes;
+  if (!is_trivial && slots[MyProcNumber].state == GrantState::kNone) {
+    absl::Cleanup leave = leave_queue;
+    enter_queue(request);
+    wait_for_grant();
+    std::move(leave).Cancel();
+  }
+  ++grant_count;
+}
+
+AdmissionGrant::~AdmissionGrant() {
+  if (--grant_count == 0) leave_queue();
+}
+
+NodeWaitScope::NodeWaitScope() {
+  Slot& slot = slots[MyProcNumber];
+  if (slot.state == GrantState::kNone) return;
+  slot.last_activity_time = GetCurrentTimestamp();
+  slot.is_waiting_for_nodes = true;
+}
+
+NodeWaitScope::~NodeWaitScope() {
+  Slot& slot = slots[MyProcNumber];
+  if (slot.state == GrantState::kNone) return;
+  slot.last_activity_time = GetCurrentTimestamp();
+  slot.is_waiting_for_nodes = false;
+}
+
+std::vector<AdmissionEntry> list_admission_entries() {
+  std::vector<AdmissionEntry> entries;
+  change_queue([&] {
+    const TimestampTz now = GetCurrentTimestamp();
+    for (const int member : get_members()) {
+      const Slot& slot = slots[member];
+      const char* state = is_active(member, now) ? "running" : "suspended";
+      entries.push_back({GetPGProcByNumber(member)->pid,
+                         slot.state == GrantState::kQueued ? "queued" : state, slot.request,
+                         slot.priority, slot.queued_at, slot.admitted_at});
+    }
+  });
+  return entries;
+}
+
+bool admit_queued_queries() {
+  if (queue->queued_count > 0) change_queue([] {});
+  return queue->queued_count > 0;
+}
+
+void initialize_admission() {
+  DefineCustomIntVariable("mpp.max_running_queries", "Queries that may use the data nodes at once.",
+                          "0 means 4 plus twice mpp.executor_threads.", &max_running_query_count, 0,
+                          0, INT_MAX, PGC_SIGHUP, 0, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable("mpp.priority", "Queries of higher priority are admitted first.",
+                          "Each level is worth 10 seconds of waiting.", &query_priority, 0, -100,
+                          100, PGC_SUSET, 0, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable("mpp.role_max_running_queries",
+                          "Queries of the session's login role that may run at once.",
+                          "0 means no limit.", &role_max_query_count, 0, 0, INT_MAX, PGC_SUSET, 0,
+                          nullptr, nullptr, nullptr);
+  DefineCustomIntVariable("mpp.role_memory_limit",
+                          "Estimated memory per data node for the running queries of the session's "
+                          "login role.",
+                          "0 means no limit.", &role_memory_limit_kb, 0, 0, INT_MAX, PGC_SUSET,
+                          GUC_UNIT_KB, nullptr, nullptr, nullptr);
+  add_shared_memory(
+      "mpp admission",
+      [] { return MAXALIGN(sizeof(Queue)) + MaxBackends * (sizeof(Slot) + sizeof(int)); },
+      [](void* memory) {
+        queue = static_cast<Queue*>(memory);
+        slots = reinterpret_cast<Slot*>(static_cast<char*>(memory) + MAXALIGN(sizeof(Queue)));
+        members = reinterpret_cast<int*>(slots + MaxBackends);
+        const int tranche_id = LWLockNewTrancheId();
+        LWLockRegisterTranche(tranche_id, "MppAdmissionQueue");
+        LWLockInitialize(&queue->lock, tranche_id);
+      });
+}
+
+}  // namespace mpp

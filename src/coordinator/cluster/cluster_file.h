@@ -1,0 +1,40 @@
+#pragma once
+
+// What the coordinator stores to detect old, empty and swapped disks: the cluster's id, each node's
+// vote number and the coordinator's epochs. Functions need a transaction and throw HostError.
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "engine/commit_protocol.h"
+
+namespace mpp {
+
+// One run of the dispatcher.
+struct Epoch {
+  uint64_t id = 0;
+  // The next transaction id at its start, which bounds the positions of the previous epoch.
+  Gxid start_position = kInvalidGxid;
+};
+
+struct ClusterHistory {
+  uint64_t cluster_id = 0;
+  uint32_t node_count = 0;
+  // Oldest first; the last is the current one.
+  std::vector<Epoch> epochs;
+};
+
+// Durably adds an epoch, and loads the vote numbers into shared memory.
+ClusterHistory begin_epoch();
+
+// Ensures that the highest vote numbers received from these nodes precede every later WAL record.
+void log_vote_numbers(std::span<const NodeIndex> node_indexes);
+
+// Returns why the node must not be served, if its disk or the coordinator's lacks something that
+// the other has seen. Calls no host function.
+std::optional<std::string> find_disk_mismatch(const ClusterHistory& history, NodeIndex node_index,
+                                              const GetNodeStateReply& node_state);
+
+}  // namespace mpp

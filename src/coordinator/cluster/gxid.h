@@ -1,0 +1,37 @@
+#pragma once
+
+// The host's transaction ids and snapshots as those of the cluster. Functions throw HostError.
+
+#include <span>
+#include <vector>
+
+#include "host/server.h"
+#include "transaction/snapshot.h"
+
+extern "C" {
+#include "utils/snapshot.h"
+}
+
+namespace mpp {
+
+// Returns xmax followed by the running ids, which include the current transaction's own.
+std::vector<TransactionId> list_snapshot_ids(Snapshot snapshot);
+// Converts the result of list_snapshot_ids().
+DistributedSnapshot widen_snapshot_ids(std::span<const TransactionId> snapshot_ids);
+Gxid get_oldest_running_gxid(const DistributedSnapshot& snapshot);
+
+// Assigns the current transaction's id, and ensures that it is not assigned again after a crash.
+Gxid assign_durable_gxid();
+// Inserts a WAL record without content into the current transaction, and returns its end.
+uint64_t insert_empty_wal_record();
+
+enum class Outcome : uint8_t {
+  kRunning,
+  kCommitted,
+  kAborted,
+  kUnknown,  // The id was never assigned, or its status has been truncated from pg_xact.
+};
+
+Outcome find_outcome(Gxid gxid);
+
+}  // namespace mpp

@@ -1,0 +1,18 @@
+#include "coordinator/cluster/admission.h"
+#include "coordinator/cluster/dispatcher.h"
+#include "coordinator/cluster/shared_state.h"
+#include "coordinator/cluster/snapshot_registry.h"
+#include "coordinator/cluster/transaction.h"
+#include "coordinator/coordinator.h"
+
+namespace mpp {
+
+void initialize_cluster() {
+  initialize_shared_state();
+  initialize_admission();
+  initialize_snapshot_registry();
+  initialize_transactions();
+  register_dispatcher();
+}
+
+}  // namespace mpp

@@ -1,0 +1,147 @@
+#include "coordinator/cluster/node_supervisor.h"
+
+#include <asio/post.hpp>
+
+#include <filesystem>
+
+#include "common/log.h"
+
+namespace mpp {
+namespace {
+
+// Numbers are recorded here, and not by the session that counts the vote. Otherwise a node could
+// vote, come back with an old disk and pass the handshake before the vote is counted.
+void record_vote_number(NodeStatus& status, const ControlBody& body) {
+  if (const auto* vote = std::get_if<PrepareTransactionReply>(&body)) {
+    raise_atomic(status.vote_number, vote->vote_number);
+  } else if (const auto* report = std::get_if<SynchronizeNodeReply>(&body)) {
+    raise_atomic(status.vote_number, report->vote_number);
+  }
+}
+
+// Avoids decoding the other messages that are only forwarded.
+bool may_be_vote(const Message& message) {
+  static const size_t vote_bytes =
+      encode_control_message({}, {.body = PrepareTransactionReply{}}).payload.size();
+  return message.channel == Channel::kControl && message.payload.size() == vote_bytes;
+}
+
+}  // namespace
+
+NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
+                               size_t max_session_count, std::function<void()> wake_main_thread)
+    : endpoints_(options.data_nodes),
+      history_(std::move(history)),
+      wake_main_thread_(std::move(wake_main_thread)),
+      handshake_request_ids_(endpoints_.size()),
+      logged_states_(endpoints_.size()),
+      mesh_(std::move(options),
+            {.on_message = [this](Message message) { handle_message(std::move(message)); },
+             .on_connect =
+                 [this](NodeIndex index) {
+                   get_node_status(index).set_state(NodeState::kConnecting);
+                   send_handshake_request(index, GetNodeState{});
+                 },
+             .on_disconnect =
+                 [this](NodeIndex index, const std::string& reason) {
+                   set_node_state(index, NodeState::kDown, reason);
+                   router_.announce_node_loss(index);
+                 },
+             .on_connect_failure =
+                 [this](NodeIndex index, const ErrorInfo& error) {
+                   const bool is_unreachable = error.sqlstate == sqlstate::kConnectionFailure;
+                   set_node_state(index, is_unreachable ? NodeState::kDown : NodeState::kRefused,
+                                  error.message);
+                 }}),
+      router_(mesh_, endpoints_.size(), max_session_count) {
+  mesh_.start();
+}
+
+NodeSupervisor::~NodeSupervisor() {
+  mesh_.stop();
+  for (NodeIndex index = 0; index < endpoints_.size(); ++index) {
+    get_node_status(index).set_state(NodeState::kDown, "the dispatcher has stopped");
+  }
+  std::error_code ignored;
+  std::filesystem::remove(kDispatcherSocketPath, ignored);
+}
+
+void NodeSupervisor::send(NodeRoute route, const ControlMessage& control) {
+  // Only the network thread can be sure that the connection is still the one whose disk it checked.
+  asio::post(
+      mesh_.get_io_context(),
+      [this, route, message = encode_control_message({route.node_index}, control)]() mutable {
+        if (get_node_status(route.node_index).is_reachable(route.generation)) {
+          mesh_.send(std::move(message));
+        }
+      });
+}
+
+std::vector<NodeMessage> NodeSupervisor::take_messages() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(messages_, {});
+}
+
+EpochPosition NodeSupervisor::get_epoch_position(NodeIndex node_index) const {
+  return {.epoch_id = history_.epochs.back().id,
+          .position = get_shared_state().durable_gxid + 1,
+          .cluster_id = history_.cluster_id,
+          .node_index = node_index};
+}
+
+void NodeSupervisor::send_handshake_request(NodeIndex node_index, ControlBody request) {
+  const uint64_t request_id = handshake_request_ids_[node_index] = allocate_request_id();
+  mesh_.send(encode_control_message({node_index}, {request_id, std::move(request)}));
+}
+
+void NodeSupervisor::continue_handshake(NodeIndex node_index, const ControlBody& reply) {
+  if (const auto* error = std::get_if<ErrorInfo>(&reply)) {
+    mesh_.disconnect(node_index, error->message);
+  } else if (const auto* state = std::get_if<GetNodeStateReply>(&reply)) {
+    if (const auto mismatch = find_disk_mismatch(history_, node_index, *state)) {
+      return set_node_state(node_index, NodeState::kRefused, *mismatch);
+    }
+    get_node_status(node_index).incarnation = state->incarnation;
+    send_handshake_request(node_index, ActivateNode{get_epoch_position(node_index)});
+  } else {
+    set_node_state(node_index, NodeState::kUp);
+    wake_main_thread_();
+  }
+}
+
+// An exception closes the node's connection.
+void NodeSupervisor::handle_message(Message message) {
+  const NodeIndex node_index = message.source.node_index;
+  NodeStatus& status = get_node_status(node_index);
+  const bool is_up = status.get_state() == NodeState::kUp;
+  if (message.destination.session_id != 0) {
+    if (!is_up) return;
+    if (may_be_vote(message)) record_vote_number(status, decode_control_message(message).body);
+    return router_.forward_to_session(std::move(message));
+  }
+  ControlMessage control = decode_control_message(message);
+  if (is_up) {
+    record_vote_number(status, control.body);
+    {
+      const std::lock_guard lock(mutex_);
+      messages_.push_back({node_index, std::move(control)});
+    }
+    wake_main_thread_();
+  } else if (control.request_id == handshake_request_ids_[node_index]) {
+    continue_handshake(node_index, control.body);
+  }
+}
+
+void NodeSupervisor::set_node_state(NodeIndex node_index, NodeState state,
+                                    const std::string& error) {
+  get_node_status(node_index).set_state(state, error);
+  const std::string description =
+      state == NodeState::kUp
+          ? "is up"
+          : fmt::format("is {}: {}", state == NodeState::kDown ? "down" : "refused", error);
+  if (std::exchange(logged_states_[node_index], description) != description) {
+    write_log(fmt::format("data node \"{}\" {}", endpoints_[node_index].name, description));
+  }
+}
+
+}  // namespace mpp

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <vector>
+
+#include "coordinator/cluster/cluster_file.h"
+#include "coordinator/cluster/session_router.h"
+#include "engine/protocol.h"
+
+namespace mpp {
+
+struct NodeMessage {
+  NodeIndex node_index = 0;
+  ControlMessage control;
+};
+
+// The dispatcher's network thread: it owns the mesh, checks each node's disk before the node counts
+// as up, and records vote numbers. The public methods are for the main thread.
+class NodeSupervisor {
+ public:
+  // `wake_main_thread` is called when a message has arrived or a node has come up.
+  NodeSupervisor(MeshOptions options, ClusterHistory history, size_t max_session_count,
+                 std::function<void()> wake_main_thread);
+  // Joins the thread and marks all nodes as down.
+  ~NodeSupervisor();
+
+  // Drops the message unless the node is up and its connection has that generation.
+  void send(NodeRoute route, const ControlMessage& control);
+  // Returns the messages that nodes have sent to the dispatcher itself.
+  std::vector<NodeMessage> take_messages();
+  [[nodiscard]] EpochPosition get_epoch_position(NodeIndex node_index) const;
+  // Thread-safe.
+  uint64_t allocate_request_id() { return next_request_id_++; }
+
+ private:
+  void send_handshake_request(NodeIndex node_index, ControlBody request);
+  void continue_handshake(NodeIndex node_index, const ControlBody& reply);
+  void handle_message(Message message);
+  void set_node_state(NodeIndex node_index, NodeState state, const std::string& error = {});
+
+  const std::vector<Endpoint> endpoints_;
+  const ClusterHistory history_;
+  const std::function<void()> wake_main_thread_;
+  std::atomic<uint64_t> next_request_id_ = generate_random_id();
+  // By node: the request whose reply continues the handshake.
+  std::vector<uint64_t> handshake_request_ids_;
+  // By node: the last state change in the log, which is not repeated.
+  std::vector<std::string> logged_states_;
+  std::mutex mutex_;
+  std::vector<NodeMessage> messages_;
+  TcpMesh mesh_;
+  SessionRouter router_;
+};
+
+}  // namespace mpp

@@ -1,0 +1,106 @@
+#include "coordinator/cluster/resolver.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/fault_point.h"
+#include "common/log.h"
+#include "coordinator/cluster/gxid.h"
+#include "host/error_boundary.h"
+#include "host/settings.h"
+
+extern "C" {
+#include "access/xact.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr std::chrono::seconds kRoundInterval{1};
+
+}  // namespace
+
+Resolver::Resolver(NodeSupervisor& supervisor)
+    : supervisor_(supervisor), nodes_(get_data_nodes().size()) {}
+
+std::chrono::milliseconds Resolver::run_due_work() {
+  const auto now = std::chrono::steady_clock::now();
+  const bool is_round_due = now >= next_round_time_;
+  if (is_round_due) {
+    next_round_time_ = now + kRoundInterval;
+    advance_oldest_unsettled_gxid();
+    live_snapshots_ = publisher_.collect_live_snapshots();
+  }
+  for (const NodeMessage& message : supervisor_.take_messages()) handle_message(message);
+  for (NodeIndex index = 0; index < nodes_.size(); ++index) synchronize_node(index, is_round_due);
+  return std::chrono::ceil<std::chrono::milliseconds>(next_round_time_ - now);
+}
+
+void Resolver::synchronize_node(NodeIndex node_index, bool is_round_due) {
+  Node& node = nodes_[node_index];
+  const uint32_t generation = get_node_status(node_index).get_generation();
+  if (!get_node_status(node_index).is_reachable(generation)) return;
+  const bool is_new_connection = node.request_generation != generation;
+  if (!is_new_connection && (!is_round_due || node.request_id != 0)) return;
+  node.request_id = supervisor_.allocate_request_id();
+  node.request_generation = generation;
+  node.request_floor_gxid = get_oldest_running_gxid(live_snapshots_.floor);
+  supervisor_.send({node_index, generation},
+                   {node.request_id,
+                    SynchronizeNode{supervisor_.get_epoch_position(node_index), live_snapshots_}});
+}
+
+void Resolver::handle_message(const NodeMessage& message) {
+  Node& node = nodes_[message.node_index];
+  if (const auto* request = std::get_if<RequestOutcomes>(&message.control.body)) {
+    std::vector<UndecidedTransaction> undecided;
+    for (const Gxid gxid : request->gxids) undecided.push_back({gxid, 1});
+    return settle_transactions(message.node_index, undecided);
+  }
+  if (node.request_id == 0 || message.control.request_id != node.request_id) return;
+  node.request_id = 0;
+  if (const auto* error = std::get_if<ErrorInfo>(&message.control.body)) {
+    write_log(fmt::format("could not synchronize data node \"{}\": {}",
+                          get_data_nodes()[message.node_index].name, error->message));
+  } else if (const auto* report = std::get_if<SynchronizeNodeReply>(&message.control.body)) {
+    node.oldest_unsettled_gxid = node.request_floor_gxid;
+    for (const UndecidedTransaction& transaction : report->undecided_transactions) {
+      node.oldest_unsettled_gxid = std::min(node.oldest_unsettled_gxid, transaction.gxid);
+    }
+    settle_transactions(message.node_index, report->undecided_transactions);
+  }
+}
+
+void Resolver::settle_transactions(NodeIndex node_index,
+                                   std::span<const UndecidedTransaction> undecided) {
+  SettleTransactions settlement;
+  for (const auto& [gxid, prepared_at] : undecided) {
+    const Outcome outcome = find_outcome(gxid);
+    if (outcome == Outcome::kUnknown && prepared_at != 0) {
+      write_log(
+          fmt::format("transaction {} stays prepared on data node \"{}\": pg_xact has no "
+                      "status for it",
+                      gxid, get_data_nodes()[node_index].name));
+    } else if (outcome != Outcome::kRunning) {
+      settlement.outcomes.push_back({gxid, outcome == Outcome::kCommitted});
+    }
+  }
+  if (settlement.outcomes.empty()) return;
+  hit_fault_point("resolver_before_settle");
+  supervisor_.send({node_index, get_node_status(node_index).get_generation()},
+                   {.body = std::move(settlement)});
+}
+
+// The vote numbers of the reports are logged before they release pg_xact. Otherwise a disk that was
+// copied while a transaction was prepared could pass the handshake after its status is gone.
+void Resolver::advance_oldest_unsettled_gxid() {
+  std::vector<NodeIndex> node_indexes(nodes_.size());
+  std::iota(node_indexes.begin(), node_indexes.end(), 0);
+  call_host([] { StartTransactionCommand(); });
+  log_vote_numbers(node_indexes);
+  call_host([] { CommitTransactionCommand(); });
+  raise_atomic(get_shared_state().oldest_unsettled_gxid,
+               std::ranges::min(nodes_, {}, &Node::oldest_unsettled_gxid).oldest_unsettled_gxid);
+}
+
+}  // namespace mpp

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <chrono>
+#include <vector>
+
+#include "coordinator/cluster/node_supervisor.h"
+#include "coordinator/cluster/snapshot_publisher.h"
+
+namespace mpp {
+
+// Settles the transactions that nodes report as undecided, from pg_xact, and sends the nodes the
+// live snapshots. Runs on the dispatcher's main thread, outside a transaction.
+class Resolver {
+ public:
+  explicit Resolver(NodeSupervisor& supervisor);
+
+  // Does the work that is due, and returns the time until more is. Throws Error or HostError.
+  std::chrono::milliseconds run_due_work();
+
+ private:
+  struct Node {
+    // Of the latest SynchronizeNode; 0 once it is answered.
+    uint64_t request_id = 0;
+    std::optional<uint32_t> request_generation;
+    // The node refuses late writes and votes of the transactions below this id.
+    Gxid request_floor_gxid = kInvalidGxid;
+    Gxid oldest_unsettled_gxid = kInvalidGxid;
+  };
+
+  void synchronize_node(NodeIndex node_index, bool is_round_due);
+  void handle_message(const NodeMessage& message);
+  void settle_transactions(NodeIndex node_index, std::span<const UndecidedTransaction> undecided);
+  void advance_oldest_unsettled_gxid();
+
+  NodeSupervisor& supervisor_;
+  SnapshotPublisher publisher_;
+  LiveSnapshots live_snapshots_;
+  std::vector<Node> nodes_;
+  std::chrono::steady_clock::time_point next_round_time_;
+};
+
+}  // namespace mpp

@@ -1,0 +1,103 @@
+#include "coordinator/cluster/snapshot_publisher.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "coordinator/cluster/gxid.h"
+#include "coordinator/cluster/shared_state.h"
+#include "coordinator/cluster/snapshot_registry.h"
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "storage/proc.h"
+#include "utils/snapmgr.h"
+}
+
+namespace mpp {
+namespace {
+
+// The floor is this many rounds old, which covers a snapshot until a hook registers it. A snapshot
+// also stays listed for this many rounds, which covers its passing from one holder to the next.
+constexpr size_t kDelayRoundCount = 3;
+
+DistributedSnapshot take_snapshot() {
+  return widen_snapshot_ids(list_snapshot_ids(call_host([] { return GetTransactionSnapshot(); })));
+}
+
+// Other background processes hold snapshots too, but read no distributed table with them.
+bool may_hold_snapshot(int process_number) {
+  const volatile PGPROC* process = GetPGProcByNumber(process_number);
+  return process->isRegularBackend && TransactionIdIsValid(process->xmin);
+}
+
+}  // namespace
+
+// The first floor is the empty snapshot, which every other one is after.
+SnapshotPublisher::SnapshotPublisher()
+    : floors_{std::make_shared<Floor>()}, sessions_(MaxBackends, {.floor = floors_.front()}) {}
+
+// Nodes treat the ids below a floor as finished, so those must never be assigned again. The new id
+// also advances the epoch's position after any commit, which exposes an old copy of this disk. An
+// idle coordinator uses no ids.
+DistributedSnapshot SnapshotPublisher::take_durable_snapshot() {
+  call_host([] { StartTransactionCommand(); });
+  DistributedSnapshot snapshot = take_snapshot();
+  if (snapshot != snapshot_after_own_commit_) {
+    snapshot_after_own_commit_ = snapshot;
+    const Gxid gxid = assign_durable_gxid();
+    for (Gxid running = snapshot.xmax; running < gxid; ++running) {
+      if (TransactionIdIsNormal(static_cast<TransactionId>(running))) {
+        snapshot_after_own_commit_.running_gxids.push_back(running);
+      }
+    }
+    snapshot_after_own_commit_.xmax = gxid + 1;
+  }
+  call_host([] { CommitTransactionCommand(); });
+  return snapshot;
+}
+
+void SnapshotPublisher::update_session(int process_number) {
+  Session& session = sessions_[process_number];
+  const std::optional<SessionSnapshots> current = read_session_snapshots(process_number);
+  if (!current) return;
+  session.snapshots.clear();
+  for (const auto& ids : current->snapshots) session.snapshots.push_back(widen_snapshot_ids(ids));
+  // A session that has a snapshot, but has registered none in its transaction, holds the floor. If
+  // its version has changed, that transaction began after the previous round.
+  const bool has_changed = std::exchange(session.version, current->version) != current->version;
+  if (!current->is_truncated &&
+      (current->is_complete || (has_changed && round_ > 1) || !may_hold_snapshot(process_number))) {
+    session.floor = floors_.front();
+  }
+}
+
+LiveSnapshots SnapshotPublisher::collect_live_snapshots() {
+  floors_.push_back(std::make_shared<Floor>(++round_, take_durable_snapshot()));
+  registered_snapshots_.emplace_back();
+  if (floors_.size() > kDelayRoundCount + 1) {
+    floors_.pop_front();
+    registered_snapshots_.pop_front();
+  }
+  const Floor* floor = floors_.front().get();
+  for (int process_number = 0; process_number < MaxBackends; ++process_number) {
+    update_session(process_number);
+    const Session& session = sessions_[process_number];
+    if (session.floor->round < floor->round) floor = session.floor.get();
+    std::ranges::copy(session.snapshots, std::back_inserter(registered_snapshots_.back()));
+  }
+
+  LiveSnapshots live{.floor = floor->snapshot};
+  for (const auto& snapshots : registered_snapshots_) {
+    std::ranges::copy_if(snapshots, std::back_inserter(live.snapshots), [&](const auto& snapshot) {
+      return !snapshot.is_at_or_after(live.floor);
+    });
+  }
+  std::ranges::sort(live.snapshots, {}, [](const DistributedSnapshot& snapshot) {
+    return std::tie(snapshot.xmax, snapshot.running_gxids);
+  });
+  live.snapshots.erase(std::ranges::unique(live.snapshots).begin(), live.snapshots.end());
+  return live;
+}
+
+}  // namespace mpp

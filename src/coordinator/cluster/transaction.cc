@@ -1,0 +1,223 @@
+#include "coordinator/cluster/transaction.h"
+
+#include <algorithm>
+
+#include "common/fault_point.h"
+#include "coordinator/cluster/cluster_file.h"
+#include "coordinator/cluster/gxid.h"
+#include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/shared_state.h"
+#include "coordinator/cluster/snapshot_registry.h"
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "access/parallel.h"
+#include "access/xact.h"
+#include "access/xlog.h"
+#include "commands/tablecmds.h"
+#include "storage/lmgr.h"
+#include "utils/guc.h"
+#include "utils/snapmgr.h"
+}
+
+namespace mpp {
+namespace {
+
+struct TransactionState {
+  // Without snapshot, command id and subtransaction id. The gxid is set by the first write.
+  TransactionContext context;
+  std::vector<NodeIndex> participants;
+  SubTransactionId last_started_subtransaction_id = TopSubTransactionId;
+  // The highest id with writes that are not rolled back, or a bound above it.
+  SubTransactionId last_written_subtransaction_id = InvalidSubTransactionId;
+  bool has_voted = false;
+};
+
+TransactionState state;
+void (*flush_writes)() = [] {};
+
+void check_transaction_is_supported() {
+  if (IsolationIsSerializable()) {
+    throw Error(sqlstate::kFeatureNotSupported,
+                "isolation level SERIALIZABLE is not supported for distributed tables", {},
+                "Use REPEATABLE READ, with SELECT ... FOR UPDATE or LOCK TABLE where needed.");
+  }
+  // A worker knows neither the leader's buffered writes nor its rolled-back subtransactions.
+  if (IsParallelWorker() && TransactionIdIsValid(GetTopTransactionIdIfAny())) {
+    throw Error(
+        sqlstate::kFeatureNotSupported,
+        "a parallel worker cannot read distributed tables after its transaction has written", {},
+        "Mark the function that reads them PARALLEL RESTRICTED.");
+  }
+}
+
+TransactionContext make_context(Snapshot snapshot, CommandId command_id,
+                                SubTransactionId subtransaction_id) {
+  if (snapshot->snapshot_type != SNAPSHOT_MVCC) {
+    throw_error(sqlstate::kFeatureNotSupported,
+                "distributed tables cannot be read with a snapshot of type {}",
+                static_cast<int>(snapshot->snapshot_type));
+  }
+  const std::vector<TransactionId> snapshot_ids = list_snapshot_ids(snapshot);
+  ensure_snapshot_is_registered(snapshot_ids);
+  TransactionContext context = state.context;
+  context.command_id = command_id;
+  context.subtransaction_id = subtransaction_id;
+  context.snapshot = widen_snapshot_ids(snapshot_ids);
+  return context;
+}
+
+void add_participant(NodeIndex node_index) {
+  std::vector<uint64_t>& incarnations = state.context.incarnations;
+  if (node_index < incarnations.size() && incarnations[node_index] != 0) return;
+  wait_for_node(node_index);
+  incarnations.resize(std::max<size_t>(incarnations.size(), node_index + 1));
+  state.participants.push_back(node_index);
+  incarnations[node_index] = get_node_status(node_index).incarnation;
+}
+
+// The commit record is the decision. The host flushes it only if it is forced to, and waits for a
+// synchronous standby only if the transaction has another record and synchronous_commit says so.
+void require_durable_commit_record() {
+  if (XactLastRecEnd == InvalidXLogRecPtr) insert_empty_wal_record();
+  call_host([] {
+    ForceSyncCommit();
+    if (synchronous_commit < SYNCHRONOUS_COMMIT_REMOTE_FLUSH) {
+      set_config_option("synchronous_commit", "on", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_LOCAL,
+                        true, 0, false);
+    }
+  });
+}
+
+void run_phase_one() {
+  // The host runs these after this callback, which is too late for their writes.
+  if (MyXactFlags & XACT_FLAGS_ACCESSEDTEMPNAMESPACE) call_host(PreCommit_on_commit_actions);
+  flush_writes();
+  state.has_voted = true;
+  if (state.participants.empty()) return;
+
+  hit_fault_point("commit_before_prepare");
+  std::vector<PendingReply> votes;
+  votes.reserve(state.participants.size());
+  for (const NodeIndex index : state.participants) {
+    votes.emplace_back(index, PrepareTransaction{state.context});
+  }
+  for (PendingReply& vote : votes) vote.await<PrepareTransactionReply>();
+  hit_fault_point("commit_after_votes");
+  log_vote_numbers(state.participants);
+  require_durable_commit_record();
+  hit_fault_point("commit_before_decision");
+}
+
+// An error here would be a PANIC. The resolver settles whatever this does not.
+void run_phase_two(bool is_committed) noexcept {
+  TransactionState finished = std::exchange(state, {});
+  if (finished.participants.empty()) return;
+  const Gxid gxid = finished.context.gxid;
+  try {
+    hit_fault_point(is_committed ? "commit_after_decision" : "abort_before_settle");
+    try_notify_nodes(finished.participants, SettleTransactions{{{gxid, is_committed}}});
+    hit_fault_point("commit_after_settle");
+  } catch (const std::exception&) {
+    // Equivalent to the loss of the message.
+  }
+}
+
+void refuse_prepare_transaction() {
+  flush_writes();
+  if (state.participants.empty()) return;
+  throw Error(sqlstate::kFeatureNotSupported,
+              "cannot PREPARE a transaction that has changed or locked rows of distributed tables",
+              {}, "Use COMMIT, which is atomic across all nodes.");
+}
+
+void handle_transaction_event(XactEvent event, void* /*argument*/) {
+  switch (event) {
+    case XACT_EVENT_PRE_COMMIT:
+      return call_cpp(run_phase_one);
+    case XACT_EVENT_PRE_PREPARE:
+      return call_cpp(refuse_prepare_transaction);
+    case XACT_EVENT_PARALLEL_PRE_COMMIT:
+      return;
+    default:
+      return run_phase_two(event == XACT_EVENT_COMMIT);
+  }
+}
+
+// Subtransactions are numbered in the order of their start, so those from `first_id` on are the one
+// that ends and its descendants. The ranges travel with every later request and with the vote.
+void roll_back_subtransactions(SubTransactionId first_id) {
+  if (state.last_written_subtransaction_id < first_id) return;
+  std::vector<SubtransactionRange>& ranges = state.context.aborted_subtransactions;
+  while (!ranges.empty() && ranges.back().last + 1 >= first_id) {
+    first_id = std::min(first_id, ranges.back().first);
+    ranges.pop_back();
+  }
+  ranges.push_back({first_id, state.last_started_subtransaction_id});
+  state.last_written_subtransaction_id = first_id - 1;
+  try_notify_nodes(state.participants, RollbackSubtransactions{state.context});
+}
+
+void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransaction_id,
+                                 SubTransactionId /*parent_id*/, void* /*argument*/) {
+  state.last_started_subtransaction_id =
+      std::max(state.last_started_subtransaction_id, subtransaction_id);
+  if (event == SUBXACT_EVENT_ABORT_SUB)
+    call_cpp([&] { roll_back_subtransactions(subtransaction_id); });
+}
+
+}  // namespace
+
+TransactionContext make_read_context(Snapshot snapshot) {
+  check_transaction_is_supported();
+  flush_writes();
+  return make_context(snapshot, snapshot->curcid, GetCurrentSubTransactionId());
+}
+
+TransactionContext make_write_context(std::span<const NodeIndex> node_indexes, CommandId command_id,
+                                      SubTransactionId subtransaction_id) {
+  check_transaction_is_supported();
+  if (state.has_voted) {
+    throw Error(sqlstate::kFeatureNotSupported,
+                "distributed tables cannot be changed after the nodes have voted on the commit");
+  }
+  if (state.context.gxid == kInvalidGxid) {
+    state.context.gxid = assign_durable_gxid();
+    hit_fault_point("write_after_gxid");
+  }
+  for (const NodeIndex index : node_indexes) add_participant(index);
+  state.last_written_subtransaction_id =
+      std::max(state.last_written_subtransaction_id, subtransaction_id);
+  Snapshot snapshot = call_host(
+      [] { return ActiveSnapshotSet() ? GetActiveSnapshot() : GetTransactionSnapshot(); });
+  return make_context(snapshot, command_id, subtransaction_id);
+}
+
+bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional) {
+  if (gxid == state.context.gxid) {
+    throw_error(sqlstate::kInternalError, "transaction {} cannot wait for itself", gxid);
+  }
+  Outcome outcome = find_outcome(gxid);
+  if (outcome == Outcome::kRunning) {
+    if (is_conditional) return false;
+    call_host(
+        [&] { XactLockTableWait(static_cast<TransactionId>(gxid), nullptr, nullptr, XLTW_None); });
+    outcome = find_outcome(gxid);
+  }
+  if (outcome == Outcome::kUnknown) {
+    throw_error(sqlstate::kDataCorrupted, "pg_xact has no status for transaction {}", gxid);
+  }
+  notify_nodes({&node_index, 1}, SettleTransactions{{{gxid, outcome == Outcome::kCommitted}}});
+  return true;
+}
+
+bool has_transaction_voted() { return state.has_voted; }
+
+void set_write_flush_callback(void (*callback)()) { flush_writes = callback; }
+
+void initialize_transactions() {
+  RegisterXactCallback(handle_transaction_event, nullptr);
+  RegisterSubXactCallback(handle_subtransaction_event, nullptr);
+}
+
+}  // namespace mpp
