@@ -16,7 +16,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-constexpr std::chrono::seconds kRoundInterval{1};
+constexpr std::chrono::milliseconds kRoundInterval{500};
 
 }  // namespace
 

@@ -12,23 +12,29 @@ extern "C" {
 #include "access/xact.h"
 #include "storage/proc.h"
 #include "utils/snapmgr.h"
+#include "utils/wait_event.h"
 }
 
 namespace mpp {
 namespace {
 
-// The floor is this many rounds old, which covers a snapshot until a hook registers it. A snapshot
+// The floor is this many rounds old, which covers a nested statement's snapshot until a hook registers it. A snapshot
 // also stays listed for this many rounds, which covers its passing from one holder to the next.
-constexpr size_t kDelayRoundCount = 3;
+constexpr size_t kDelayRoundCount = 2;
 
 DistributedSnapshot take_snapshot() {
   return widen_snapshot_ids(list_snapshot_ids(call_host([] { return GetTransactionSnapshot(); })));
 }
 
-// Other background processes hold snapshots too, but read no distributed table with them.
-bool may_hold_snapshot(int process_number) {
+// Returns whether the session may be between taking a snapshot and registering it.
+bool may_have_unregistered_snapshot(int process_number, const SessionSnapshots& session) {
   const volatile PGPROC* process = GetPGProcByNumber(process_number);
-  return process->isRegularBackend && TransactionIdIsValid(process->xmin);
+  // Maintenance processes hold snapshots too, but read no distributed table with them.
+  if (!session.snapshots.empty() || !process->isRegularBackend || !TransactionIdIsValid(process->xmin)) {
+    return false;
+  }
+  // The portal of a finished statement may keep xmin set while the transaction is idle.
+  return !session.has_registered || process->wait_event_info != WAIT_EVENT_CLIENT_READ;
 }
 
 }  // namespace
@@ -63,11 +69,11 @@ void SnapshotPublisher::update_session(int process_number) {
   if (!current) return;
   session.snapshots.clear();
   for (const auto& ids : current->snapshots) session.snapshots.push_back(widen_snapshot_ids(ids));
-  // A session that has a snapshot, but has registered none in its transaction, holds the floor. If
-  // its version has changed, that transaction began after the previous round.
+  // A session with an unregistered snapshot holds the floor. If its version has changed, it took
+  // that snapshot after the previous round.
   const bool has_changed = std::exchange(session.version, current->version) != current->version;
   if (!current->is_truncated &&
-      (current->is_complete || (has_changed && round_ > 1) || !may_hold_snapshot(process_number))) {
+      (has_changed || !may_have_unregistered_snapshot(process_number, *current))) {
     session.floor = floors_.front();
   }
 }

@@ -24,7 +24,7 @@ namespace {
 struct Slot {
   // Odd during a change.
   std::atomic<uint64_t> version;
-  std::atomic<bool> is_complete;
+  std::atomic<bool> has_registered;
   std::atomic<bool> is_truncated;
   std::atomic<uint32_t> word_count;
 };
@@ -77,7 +77,7 @@ void write_slot() {
   }
   slot.word_count.store(word_count, kOrder);
   slot.is_truncated.store(is_truncated, kOrder);
-  slot.is_complete.store(has_registered_in_transaction && !is_truncated, kOrder);
+  slot.has_registered.store(has_registered_in_transaction, kOrder);
   slot.version.store(version + 2, kOrder);
 }
 
@@ -166,7 +166,7 @@ void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransac
 
 std::optional<SessionSnapshots> read_session_snapshots(int process_number) {
   Slot& slot = get_slot(process_number);
-  SessionSnapshots result{slot.version, slot.is_complete, slot.is_truncated};
+  SessionSnapshots result{slot.version, slot.has_registered, slot.is_truncated};
   const std::vector<uint32_t> words(get_words(slot), get_words(slot) + slot.word_count);
   if (result.version % 2 != 0 || result.version != slot.version) return std::nullopt;
   for (auto word = words.begin(); word != words.end(); word += 1 + *word) {

@@ -16,8 +16,8 @@ namespace mpp {
 struct SessionSnapshots {
   // Increases with every change, and at the end of every transaction.
   uint64_t version = 0;
-  // The list has every snapshot of the session, apart from one that was taken a moment ago.
-  bool is_complete = false;
+  // The session has registered a snapshot in its current transaction.
+  bool has_registered = false;
   // The list is incomplete because the snapshots do not fit.
   bool is_truncated = false;
   // Results of list_snapshot_ids().

@@ -1,4 +1,4 @@
-// The functions behind the cluster's views. They return no rows on a data node.
+// The functions behind the cluster's views. Each returns rows only on servers of one role.
 
 #include <absl/strings/str_join.h>
 
@@ -9,6 +9,7 @@
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/shared_state.h"
 #include "coordinator/cluster/snapshot_registry.h"
+#include "datanode/datanode.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
 
@@ -34,9 +35,10 @@ Field make_timestamp(TimestampTz timestamp) {
   return timestamp == 0 ? Field() : TimestampTzGetDatum(timestamp);
 }
 
-Datum return_rows(FunctionCallInfo call, void (*write_rows)(RowWriter)) {
+Datum return_rows(FunctionCallInfo call, void (*write_rows)(RowWriter),
+ NodeRole role = NodeRole::kCoordinator) {
   InitMaterializedSRF(call, 0);
-  if (get_node_role() != NodeRole::kCoordinator) return 0;
+  if (get_node_role() != role) return 0;
   const auto* result = reinterpret_cast<ReturnSetInfo*>(call->resultinfo);
   call_cpp([&] {
     write_rows([&](std::initializer_list<Field> fields) {
@@ -65,6 +67,17 @@ void write_nodes(RowWriter write_row) {
   }
 }
 
+void write_node_transactions(RowWriter write_row, NodeIndex node_index, const std::vector<UndecidedTransaction>& transactions) {
+  for (const auto& [gxid, prepared_at] : transactions) {
+    if (prepared_at == 0) continue;
+    write_row({UInt64GetDatum(gxid), make_timestamp(prepared_at), make_text(get_data_nodes()[node_index].name)});
+  }
+}
+
+void write_local_prepared_transactions(RowWriter write_row) {
+  write_node_transactions(write_row, load_mesh_options().node_index, get_local_undecided_transactions());
+}
+
 // The view is most useful while a node is down, so such a node causes only a warning.
 void write_prepared_transactions(RowWriter write_row) {
   const auto warn_on_node_error = [](auto function) {
@@ -86,12 +99,7 @@ void write_prepared_transactions(RowWriter write_row) {
   }
   for (auto& [index, reply] : replies) {
     warn_on_node_error([&] {
-      for (const auto& [gxid, prepared_at] :
-           reply.await<SynchronizeNodeReply>().undecided_transactions) {
-        if (prepared_at == 0) continue;
-        write_row({UInt64GetDatum(gxid), make_timestamp(prepared_at),
-                   make_text(get_data_nodes()[index].name)});
-      }
+      write_node_transactions(write_row, index, reply.await<SynchronizeNodeReply>().undecided_transactions);
     });
   }
 }
@@ -125,8 +133,11 @@ extern "C" {
 PG_FUNCTION_INFO_V1(mpp_get_nodes);
 Datum mpp_get_nodes(PG_FUNCTION_ARGS) { return mpp::return_rows(fcinfo, mpp::write_nodes); }
 
-PG_FUNCTION_INFO_V1(mpp_get_remote_prepared_transactions);
-Datum mpp_get_remote_prepared_transactions(PG_FUNCTION_ARGS) {
+PG_FUNCTION_INFO_V1(mpp_get_prepared_transactions);
+Datum mpp_get_prepared_transactions(PG_FUNCTION_ARGS) {
+  if (mpp::get_node_role() == mpp::NodeRole::kData) {
+    return mpp::return_rows(fcinfo, mpp::write_local_prepared_transactions, mpp::NodeRole::kData);
+  }
   return mpp::return_rows(fcinfo, mpp::write_prepared_transactions);
 }
 

@@ -7,14 +7,11 @@ CREATE VIEW mpp.nodes AS SELECT * FROM mpp.get_nodes();
 COMMENT ON VIEW mpp.nodes IS
   'The data nodes as the coordinator sees them: up, connecting, down or refused';
 
-CREATE FUNCTION mpp.get_remote_prepared_transactions()
+CREATE FUNCTION mpp.get_prepared_transactions()
 RETURNS TABLE (gxid xid8, prepared_at timestamptz, node text)
-AS 'MODULE_PATHNAME', 'mpp_get_remote_prepared_transactions' LANGUAGE C ROWS 8;
+AS 'MODULE_PATHNAME', 'mpp_get_prepared_transactions' LANGUAGE C ROWS 8;
 
-CREATE VIEW mpp.prepared_transactions AS
-SELECT * FROM mpp.get_remote_prepared_transactions()
-UNION ALL
-SELECT gxid, prepared_at, NULL FROM mpp.get_local_prepared_transactions();
+CREATE VIEW mpp.prepared_transactions AS SELECT * FROM mpp.get_prepared_transactions();
 COMMENT ON VIEW mpp.prepared_transactions IS
   'Transactions for which a data node has voted, and whose outcome it does not know yet';
 
