@@ -54,7 +54,9 @@ void SessionRouter::add_session(stream_protocol::socket socket) {
   const auto session =
       sessions_.insert(sessions_.end(), {.has_used_node = std::vector<bool>(node_count_)});
   session->connection = std::make_shared<Connection>(
-      Connection::Socket(mesh_.get_io_context(), stream_protocol(), socket.release()), nullptr,
+      Connection::Socket(mesh_.get_io_context(), asio::generic::stream_protocol(AF_UNIX, 0),
+                         socket.release()),
+      nullptr,
       Connection::Callbacks{
           .on_frame =
               [this, session](const FrameHeader& header, std::string payload) {

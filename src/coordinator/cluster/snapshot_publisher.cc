@@ -18,8 +18,9 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// The floor is this many rounds old, which covers a nested statement's snapshot until a hook registers it. A snapshot
-// also stays listed for this many rounds, which covers its passing from one holder to the next.
+// The floor is this many rounds old, which covers a nested statement's snapshot until a hook
+// registers it. A snapshot also stays listed for this many rounds, which covers its passing from
+// one holder to the next.
 constexpr size_t kDelayRoundCount = 2;
 
 DistributedSnapshot take_snapshot() {
@@ -30,7 +31,8 @@ DistributedSnapshot take_snapshot() {
 bool may_have_unregistered_snapshot(int process_number, const SessionSnapshots& session) {
   const volatile PGPROC* process = GetPGProcByNumber(process_number);
   // Maintenance processes hold snapshots too, but read no distributed table with them.
-  if (!session.snapshots.empty() || !process->isRegularBackend || !TransactionIdIsValid(process->xmin)) {
+  if (!session.snapshots.empty() || !process->isRegularBackend ||
+      !TransactionIdIsValid(process->xmin)) {
     return false;
   }
   // The portal of a finished statement may keep xmin set while the transaction is idle.

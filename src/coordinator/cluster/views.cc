@@ -36,7 +36,7 @@ Field make_timestamp(TimestampTz timestamp) {
 }
 
 Datum return_rows(FunctionCallInfo call, void (*write_rows)(RowWriter),
- NodeRole role = NodeRole::kCoordinator) {
+                  NodeRole role = NodeRole::kCoordinator) {
   InitMaterializedSRF(call, 0);
   if (get_node_role() != role) return 0;
   const auto* result = reinterpret_cast<ReturnSetInfo*>(call->resultinfo);
@@ -67,15 +67,18 @@ void write_nodes(RowWriter write_row) {
   }
 }
 
-void write_node_transactions(RowWriter write_row, NodeIndex node_index, const std::vector<UndecidedTransaction>& transactions) {
+void write_node_transactions(RowWriter write_row, NodeIndex node_index,
+                             const std::vector<UndecidedTransaction>& transactions) {
   for (const auto& [gxid, prepared_at] : transactions) {
     if (prepared_at == 0) continue;
-    write_row({UInt64GetDatum(gxid), make_timestamp(prepared_at), make_text(get_data_nodes()[node_index].name)});
+    write_row({UInt64GetDatum(gxid), make_timestamp(prepared_at),
+               make_text(get_data_nodes()[node_index].name)});
   }
 }
 
 void write_local_prepared_transactions(RowWriter write_row) {
-  write_node_transactions(write_row, load_mesh_options().node_index, get_local_undecided_transactions());
+  write_node_transactions(write_row, load_mesh_options().node_index,
+                          get_local_undecided_transactions());
 }
 
 // The view is most useful while a node is down, so such a node causes only a warning.
@@ -99,7 +102,8 @@ void write_prepared_transactions(RowWriter write_row) {
   }
   for (auto& [index, reply] : replies) {
     warn_on_node_error([&] {
-      write_node_transactions(write_row, index, reply.await<SynchronizeNodeReply>().undecided_transactions);
+      write_node_transactions(write_row, index,
+                              reply.await<SynchronizeNodeReply>().undecided_transactions);
     });
   }
 }
