@@ -19,14 +19,11 @@ namespace mpp {
 // Keeps the lock until the transaction ends.
 class OpenRelation {
  public:
-  // get() is null if the relation does not exist.
   OpenRelation(Oid relation_oid, LOCKMODE lock_mode)
-      : relation_(call_host([&] { return try_relation_open(relation_oid, lock_mode); })) {}
+      : relation_(call_host([&] { return relation_open(relation_oid, lock_mode); })) {}
   OpenRelation(const OpenRelation&) = delete;
   OpenRelation& operator=(const OpenRelation&) = delete;
-  ~OpenRelation() {
-    if (relation_ != nullptr) relation_close(relation_, NoLock);
-  }
+  ~OpenRelation() { relation_close(relation_, NoLock); }
 
   [[nodiscard]] Relation get() const { return relation_; }
   Relation operator->() const { return relation_; }

@@ -1,0 +1,60 @@
+#pragma once
+
+// Follows one utility statement and its subcommands. The host reports each object that it creates,
+// alters or drops; finish() then makes the nodes' storage agree with the catalog. All methods throw
+// Error or HostError.
+
+#include <map>
+#include <vector>
+
+#include "coordinator/table/placement_options.h"
+
+extern "C" {
+#include "catalog/objectaddress.h"
+}
+
+namespace mpp {
+
+class DdlStatement {
+ public:
+  // The next table with this name that the host creates gets the options.
+  void expect_table(std::string name, PlacementOptions options, Oid parent_oid);
+  void change_placement(Oid table_oid, bool includes_partitions, const PlacementOptions& options);
+
+  void note_created_relation(Oid relation_oid);
+  void note_altered_column(Oid relation_oid);
+  void finish();
+
+ private:
+  struct ExpectedTable {
+    std::string name;
+    PlacementOptions options;
+    Oid parent_oid = InvalidOid;
+  };
+
+  struct TableChange {
+    PlacementOptions options;
+    // Has no rows yet.
+    bool is_new = false;
+    bool has_new_key = false;
+    // The host has copied the rows into a storage that has all current keys.
+    bool is_rewritten = false;
+    bool was_distributed = false;
+  };
+
+  void note_created_table(Relation table);
+  void inspect_new_index(Oid index_oid);
+  static void apply_change(Relation table, const TableChange& change);
+
+  std::optional<ExpectedTable> expected_table_;
+  std::vector<Oid> new_index_oids_;
+  std::map<Oid, TableChange> table_changes_;
+};
+
+// Releases what depends on a relation, column or database that the host is about to drop.
+void prepare_object_drop(const ObjectAddress& object);
+
+// Sets a label of the provider "mpp", and moves the rows accordingly. `label` is null to remove it.
+void apply_security_label(const ObjectAddress& object, const char* label);
+
+}  // namespace mpp

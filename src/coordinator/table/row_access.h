@@ -1,0 +1,15 @@
+#pragma once
+
+// The access method's callbacks that fetch, lock and write single rows.
+
+#include "host/server.h"
+
+extern "C" {
+#include "access/tableam.h"
+}
+
+namespace mpp {
+
+void set_row_access_callbacks(TableAmRoutine& routine);
+
+}  // namespace mpp

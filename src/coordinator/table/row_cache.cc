@@ -1,0 +1,124 @@
+#include "coordinator/table/row_cache.h"
+
+#include <map>
+
+#include "common/batch_codec.h"
+#include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/transaction.h"
+#include "coordinator/table/host_objects.h"
+#include "coordinator/table/write_buffer.h"
+
+extern "C" {
+#include "access/xact.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr size_t kMaxCacheBytes = size_t{32} << 20;
+
+std::map<StorageId, RowCache> caches;
+size_t cached_byte_count = 0;
+
+}  // namespace
+
+RowCache& RowCache::get(Relation relation) {
+  std::shared_ptr<const TableDescriptor> table = describe_table(relation);
+  const StorageId storage_id = table->schema.storage_id;
+  RowCache& cache = caches.try_emplace(storage_id, table).first->second;
+  if (cache.table_ != table) cache = RowCache(std::move(table));
+  return cache;
+}
+
+void RowCache::clear_all() {
+  caches.clear();
+  cached_byte_count = 0;
+}
+
+RowCache::RowCache(std::shared_ptr<const TableDescriptor> table)
+    : table_(std::move(table)), converter_(table_->schema.columns) {}
+
+CachedRow* RowCache::find_row(int64_t locator) {
+  const auto found = rows_.find(locator);
+  return found == rows_.end() ? nullptr : &found->second;
+}
+
+size_t RowCache::request_rows(std::span<const int64_t> locators, const RowRequest& request) {
+  if (cached_byte_count > kMaxCacheBytes && request.mode) {
+    for (auto& entry : caches) entry.second.rows_.clear();
+    cached_byte_count = 0;
+  }
+  const NodeIndex node_index = get_locator_node(locators.front());
+  AcquireRowLocks message{
+      .transaction = request.mode ? make_write_context({&node_index, 1}, request.command_id,
+                                                       GetCurrentSubTransactionId())
+                                  : make_lookup_context(),
+      .schema = table_->schema,
+      .mode = request.mode,
+      .is_newest_version_requested = request.is_newest_version_requested};
+  message.stops_at_conflict = request.stops_at_conflict && request.mode;
+  for (const int64_t locator : locators) message.row_ids.push_back(get_locator_row_id(locator));
+  const auto reply = PendingReply(node_index, std::move(message)).await<AcquireRowLocksReply>();
+  const auto batch = std::make_shared<const Batch>(decode_batch(reply.rows));
+  if (reply.results.size() != locators.size() || batch->row_count != locators.size()) {
+    throw_error(sqlstate::kProtocolViolation, "a data node returned {} of {} requested rows",
+                batch->row_count, locators.size());
+  }
+  cached_byte_count += batch->get_byte_count() + locators.size() * sizeof(CachedRow);
+
+  size_t first_blocked_index = locators.size();
+  for (uint32_t index = 0; index < locators.size(); ++index) {
+    const RowResult& result = reply.results[index];
+    const int64_t locator = make_row_locator(node_index, result.row_id);
+    if (locator != locators[index]) {
+      CachedRow& old_row = rows_[locators[index]];
+      old_row.result.status = RowStatus::kUpdated;
+      old_row.successor_locator = locator;
+    }
+    CachedRow& row = rows_[locator];
+    row.result = result;
+    row.batch = batch;
+    row.row_index = index;
+    if (const auto command_id = find_buffered_removal(table_->schema.storage_id, locator)) {
+      row.result.status = RowStatus::kSelfModified;
+      row.result.command_id = *command_id;
+    } else if (result.status == RowStatus::kOk) {
+      row.held_mode = std::max(row.held_mode, request.mode);
+    } else if (result.status == RowStatus::kBlocked) {
+      first_blocked_index = std::min<size_t>(first_blocked_index, index);
+    }
+  }
+  return first_blocked_index;
+}
+
+CachedRow RowCache::load_row(int64_t locator) {
+  if (const CachedRow* row = find_row(locator); row != nullptr && row->batch) return *row;
+  if (cached_byte_count > 2 * kMaxCacheBytes) {
+    rows_.clear();
+    cached_byte_count = 0;
+  }
+  request_rows({&locator, 1}, {});
+  return rows_.at(locator);
+}
+
+void RowCache::store_row(const CachedRow& row, int64_t locator, TupleTableSlot* slot) const {
+  static MemoryContext datum_context = make_memory_context(TopMemoryContext);
+  MemoryContextReset(datum_context);
+  {
+    const MemoryContextScope scope(datum_context);
+    converter_.store_row(*row.batch, row.row_index, slot);
+  }
+  call_host([&] { ExecMaterializeSlot(slot); });
+  slot->tts_tableOid = table_->relation_oid;
+  slot->tts_tid = make_item_pointer(locator);
+  set_slot_transactions(
+      slot, std::max(static_cast<TransactionId>(row.result.creator_gxid), FrozenTransactionId),
+      InvalidTransactionId);
+}
+
+TransactionContext make_lookup_context() {
+  if (ActiveSnapshotSet()) return make_read_context(GetActiveSnapshot());
+  return make_read_context(LatestSnapshot().get());
+}
+
+}  // namespace mpp

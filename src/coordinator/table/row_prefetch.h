@@ -1,0 +1,16 @@
+#pragma once
+
+#include "host/server.h"
+
+extern "C" {
+#include "executor/execdesc.h"
+}
+
+namespace mpp {
+
+// Makes the query's ModifyTable and LockRows nodes lock and fetch the rows of distributed tables in
+// batches, instead of one round trip per row. `is_run_to_completion` tells whether the caller will
+// consume every row. Idempotent. Reports errors with ereport.
+void install_row_prefetch(QueryDesc* query, bool is_run_to_completion);
+
+}  // namespace mpp

@@ -1,0 +1,104 @@
+#include "coordinator/table/row_wait.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <bitset>
+
+#include "coordinator/cluster/transaction.h"
+#include "coordinator/table/table_descriptor.h"
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "storage/lmgr.h"
+#include "storage/proc.h"
+#include "utils/timeout.h"
+#include "utils/timestamp.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr size_t kBulkRowCount = 1000;
+// The host aborts whichever waiter checks for a deadlock first. Those who wait for a bulk writer
+// check after every deadlock_timeout, and the bulk writer only after this many.
+constexpr int kBulkDeadlockTimeoutFactor = 3;
+
+size_t requested_row_count = 0;
+// Indexed by RowLockMode.
+std::bitset<4> requested_modes;
+
+// A bulk writer holds this lock. The host's own tokens for speculative insertions are never 0.
+LOCKTAG make_bulk_writer_tag(TransactionId xid) {
+  LOCKTAG tag;
+  SET_LOCKTAG_SPECULATIVE_INSERTION(tag, xid, 0);
+  return tag;
+}
+
+bool is_bulk_writer(Gxid gxid) {
+  const LOCKTAG tag = make_bulk_writer_tag(static_cast<TransactionId>(gxid));
+  return call_host([&] {
+    if (LockAcquire(&tag, ShareLock, false, true) == LOCKACQUIRE_NOT_AVAIL) return true;
+    LockRelease(&tag, ShareLock, false);
+    return false;
+  });
+}
+
+TimeoutId get_deadlock_check_timeout() {
+  static const TimeoutId kTimeoutId =
+      call_host([] { return RegisterTimeout(USER_TIMEOUT, CheckDeadLockAlert); });
+  return kTimeoutId;
+}
+
+// A transaction that upgrades its own lock must not queue behind one that waits for that lock.
+// Shared requests do not queue either, since they do not exclude each other.
+bool can_queue(RowLockMode mode) {
+  const unsigned long weaker_modes = (1UL << static_cast<int>(mode)) - 1;
+  return mode >= RowLockMode::kNoKeyExclusive && (requested_modes.to_ulong() & weaker_modes) == 0;
+}
+
+}  // namespace
+
+void note_row_lock_request(RowLockMode mode, size_t row_count) {
+  requested_modes.set(static_cast<size_t>(mode));
+  const bool was_bulk_writer = requested_row_count >= kBulkRowCount;
+  requested_row_count += row_count;
+  if (was_bulk_writer || requested_row_count < kBulkRowCount) return;
+  call_host([] {
+    const LOCKTAG tag = make_bulk_writer_tag(GetTopTransactionId());
+    LockAcquire(&tag, ExclusiveLock, false, false);
+  });
+}
+
+void reset_row_lock_requests() {
+  requested_row_count = 0;
+  requested_modes.reset();
+}
+
+RowWaiter::~RowWaiter() {
+  if (queue_tag_) UnlockTuple(relation_, &*queue_tag_, ExclusiveLock);
+}
+
+void RowWaiter::wait_for_holder(NodeIndex node_index, const RowResult& conflict) {
+  const TimeoutId timeout_id = get_deadlock_check_timeout();
+  const absl::Cleanup restore_timeouts = [timeout_id, timeout_ms = DeadlockTimeout] {
+    DeadlockTimeout = timeout_ms;
+    disable_timeout(timeout_id, false);
+  };
+  if (requested_row_count >= kBulkRowCount) {
+    DeadlockTimeout = std::min(DeadlockTimeout, INT_MAX / kBulkDeadlockTimeoutFactor) *
+                      kBulkDeadlockTimeoutFactor;
+  } else if (is_bulk_writer(conflict.gxid)) {
+    enable_timeout_every(
+        timeout_id, TimestampTzPlusMilliseconds(GetCurrentTimestamp(), 2 * int64{DeadlockTimeout}),
+        DeadlockTimeout);
+  }
+  if (!queue_tag_ && can_queue(mode_)) {
+    ItemPointerData tag = make_item_pointer(make_row_locator(node_index, conflict.origin));
+    call_host([&] { LockTuple(relation_, &tag, ExclusiveLock); });
+    queue_tag_ = tag;
+  }
+  wait_for_transaction(conflict.gxid, node_index);
+}
+
+}  // namespace mpp

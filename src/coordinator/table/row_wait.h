@@ -1,0 +1,38 @@
+#pragma once
+
+// Waits for row locks in the host's lock manager. All functions throw Error or HostError.
+
+#include "engine/write_protocol.h"
+#include "host/server.h"
+
+extern "C" {
+#include "utils/rel.h"
+}
+
+namespace mpp {
+
+// Call before requesting the locks. A transaction that has requested many is a bulk writer, which
+// is not chosen as the victim of a deadlock with a smaller transaction.
+void note_row_lock_request(RowLockMode mode, size_t row_count);
+// Call when the transaction ends. Does not throw.
+void reset_row_lock_requests();
+
+// A position in the queue of those who wait for one row. It is kept across retries, so that a
+// waiter is not overtaken by later waiters.
+class RowWaiter {
+ public:
+  RowWaiter(Relation relation, RowLockMode mode) : relation_(relation), mode_(mode) {}
+  RowWaiter(const RowWaiter&) = delete;
+  RowWaiter& operator=(const RowWaiter&) = delete;
+  ~RowWaiter();
+
+  // Returns when the request that was answered with `conflict` should be sent again.
+  void wait_for_holder(NodeIndex node_index, const RowResult& conflict);
+
+ private:
+  Relation relation_;
+  RowLockMode mode_;
+  std::optional<ItemPointerData> queue_tag_;
+};
+
+}  // namespace mpp

@@ -1,0 +1,16 @@
+#pragma once
+
+// The access method's callbacks that gather a table's rows on the coordinator, for COPY TO,
+// ANALYZE, rewrites, TABLESAMPLE and host plans.
+
+#include "host/server.h"
+
+extern "C" {
+#include "access/tableam.h"
+}
+
+namespace mpp {
+
+void set_scan_callbacks(TableAmRoutine& routine);
+
+}  // namespace mpp

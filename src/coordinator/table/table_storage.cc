@@ -1,0 +1,233 @@
+#include "coordinator/table/table_storage.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/vector_builder.h"
+#include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/transaction.h"
+#include "coordinator/query/distributed_query.h"
+#include "coordinator/table/host_objects.h"
+#include "coordinator/table/storage_file.h"
+#include "coordinator/table/table_writer.h"
+
+extern "C" {
+#include "access/multixact.h"
+#include "catalog/storage.h"
+#include "commands/vacuum.h"
+#include "optimizer/plancat.h"
+#include "pgstat.h"
+#include "storage/lmgr.h"
+#include "storage/procarray.h"
+#include "utils/inval.h"
+}
+
+namespace mpp {
+namespace {
+
+// The host's assumption for a heap of ten pages, at 32 bytes per row.
+constexpr double kDefaultRowCount = 2550;
+constexpr size_t kCopiedBytesPerWrite = size_t{8} << 20;
+
+TableSize last_table_size;
+
+template <typename Reply>
+std::vector<Reply> request_from_all_nodes(const ControlBody& request) {
+  std::vector<PendingReply> pending_replies;
+  for (NodeIndex node_index = 0; node_index < get_node_count(); ++node_index) {
+    pending_replies.emplace_back(node_index, request);
+  }
+  std::vector<Reply> replies;
+  for (PendingReply& reply : pending_replies) replies.push_back(reply.await<Reply>());
+  return replies;
+}
+
+TableSize measure_table(Relation relation) {
+  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
+  TableSize total;
+  for (const std::vector<StorageSize>& sizes : request_storage_sizes({table->schema.storage_id})) {
+    for (const StorageSize& size : sizes) {
+      total.row_count += size.row_count;
+      total.byte_count += size.byte_count;
+    }
+    if (table->placement == Placement::kReplicated) break;
+  }
+  return total;
+}
+
+std::unique_ptr<DistributedQuery> start_full_scan(Relation relation, Snapshot snapshot) {
+  return DistributedQuery::start_table_scan(relation, snapshot,
+                                            describe_table(relation)->schema.columns);
+}
+
+// Returns the row count.
+double copy_rows(DistributedQuery& source, Relation target) {
+  const std::shared_ptr<const TableDescriptor> table = describe_table(target);
+  TableWriter writer(table, call_host([] { return GetCurrentCommandId(true); }),
+                     DuplicateKeyAction::kReportIndexBuild);
+  double row_count = 0;
+  std::vector<Batch> batches;
+  size_t byte_count = 0;
+  for (bool has_more_rows = true; has_more_rows;) {
+    Batch batch;
+    has_more_rows = source.fetch_batch(batch);
+    if (has_more_rows) {
+      row_count += batch.row_count;
+      byte_count += batch.get_byte_count();
+      batches.push_back(std::move(batch));
+    }
+    if (batches.empty() || (has_more_rows && byte_count < kCopiedBytesPerWrite)) continue;
+    writer.write({.rows = concatenate_batches(batches), .has_more_rows = has_more_rows});
+    batches.clear();
+    byte_count = 0;
+  }
+  writer.finish();
+  return row_count;
+}
+
+void create_storage(Relation relation, const RelFileLocator* locator, char persistence,
+                    TransactionId* frozen_xid, MultiXactId* min_multixact) {
+  *frozen_xid = InvalidTransactionId;
+  *min_multixact = InvalidMultiXactId;
+  call_cpp([&] {
+    if (!RelFileLocatorEquals(*locator, relation->rd_locator)) {
+      drop_storages({read_storage_id(relation)});
+    }
+    create_storage_file(*locator, persistence, allocate_storage_id());
+  });
+}
+
+void truncate_new_storage(Relation relation) {
+  call_cpp([&] {
+    drop_storages({read_storage_id(relation)});
+    overwrite_storage_file(relation, allocate_storage_id());
+  });
+  CacheInvalidateRelcache(relation);
+  GetCurrentCommandId(true);
+  CommandCounterIncrement();
+}
+
+// SET TABLESPACE moves only the coordinator's page.
+void move_storage_file(Relation relation, const RelFileLocator* locator) {
+  call_cpp([&] {
+    create_storage_file(*locator, relation->rd_rel->relpersistence, read_storage_id(relation));
+  });
+  RelationDropStorage(relation);
+}
+
+void copy_for_vacuum_full(Relation old_table, Relation new_table, Relation index, bool /*use_sort*/,
+                          TransactionId /*oldest_xmin*/, TransactionId* frozen_xid,
+                          MultiXactId* min_multixact, double* row_count,
+                          double* /*removed_row_count*/, double* /*dead_row_count*/) {
+  if (index != nullptr) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("cannot cluster distributed table \"%s\" on an index",
+                   RelationGetRelationName(old_table)),
+            errhint("Use ALTER TABLE ... SET (mpp.order_by = 'column')."));
+  }
+  *frozen_xid = InvalidTransactionId;
+  *min_multixact = InvalidMultiXactId;
+  *row_count = call_cpp([&] {
+    const LatestSnapshot snapshot;
+    return copy_rows(*start_full_scan(old_table, snapshot.get()), new_table);
+  });
+}
+
+void vacuum_table(Relation relation, VacuumParams* /*parameters*/, BufferAccessStrategy) {
+  const TimestampTz start_time = GetCurrentTimestamp();
+  const FormData_pg_class& entry = *relation->rd_rel;
+  BlockNumber block_count = entry.relpages;
+  double row_count = entry.reltuples;
+  // The nodes compact in the background, so autovacuum only has to advance relfrozenxid.
+  if (!AmAutoVacuumWorkerProcess()) {
+    const TableSize size = call_cpp([&] {
+      request_from_all_nodes<EmptyReply>(CompactStorage{describe_table(relation)->schema});
+      return measure_table(relation);
+    });
+    block_count = size.get_block_count();
+    row_count = static_cast<double>(size.row_count);
+  }
+  // Rows have 64-bit ids, but the host gives a rewritten table a valid relfrozenxid.
+  const bool has_frozen_xid = TransactionIdIsValid(entry.relfrozenxid);
+  vac_update_relstats(
+      relation, block_count, row_count, 0, 0, entry.relhasindex,
+      has_frozen_xid ? GetOldestNonRemovableTransactionId(relation) : InvalidTransactionId,
+      has_frozen_xid ? GetOldestMultiXactId() : InvalidMultiXactId, nullptr, nullptr, false);
+  pgstat_report_vacuum(RelationGetRelid(relation), false,
+                       static_cast<PgStat_Counter>(std::max(row_count, 0.0)), 0, start_time);
+}
+
+uint64 get_relation_size(Relation relation, ForkNumber fork) {
+  if (fork != MAIN_FORKNUM && fork != InvalidForkNumber) return 0;
+  last_table_size = call_cpp([&] { return measure_table(relation); });
+  return uint64{last_table_size.get_block_count()} * BLCKSZ;
+}
+
+// Planning must not cost a round trip, so this uses the statistics of the coordinator.
+void estimate_size(Relation relation, int32* attribute_widths, BlockNumber* block_count,
+                   double* row_count, double* all_visible_fraction) {
+  *row_count = relation->rd_rel->reltuples;
+  if (*row_count <= 0) {
+    const PgStat_StatTabEntry* statistics = pgstat_fetch_stat_tabentry(RelationGetRelid(relation));
+    const double counted_rows = statistics != nullptr ? statistics->live_tuples : 0;
+    *row_count = std::max(counted_rows, *row_count < 0 ? kDefaultRowCount : 0);
+  }
+  const double byte_count = *row_count * get_rel_data_width(relation, attribute_widths);
+  *block_count = static_cast<BlockNumber>(std::min<double>(byte_count / BLCKSZ + 1, INT32_MAX));
+  *all_visible_fraction = 0;
+}
+
+}  // namespace
+
+BlockNumber TableSize::get_block_count() const {
+  return std::clamp<uint64_t>((byte_count + BLCKSZ - 1) / BLCKSZ, 1, INT32_MAX);
+}
+
+std::vector<std::vector<StorageSize>> request_storage_sizes(std::vector<StorageId> storage_ids) {
+  std::vector<std::vector<StorageSize>> sizes;
+  for (auto& reply :
+       request_from_all_nodes<GetStorageSizesReply>(GetStorageSizes{std::move(storage_ids)})) {
+    sizes.push_back(std::move(reply.storages));
+  }
+  return sizes;
+}
+
+TableSize get_last_table_size() { return last_table_size; }
+
+void drop_storages(std::vector<StorageId> storage_ids) {
+  if (storage_ids.empty()) return;
+  std::vector<NodeIndex> node_indexes(get_node_count());
+  std::iota(node_indexes.begin(), node_indexes.end(), 0);
+  const CommandId command_id = call_host([] { return GetCurrentCommandId(true); });
+  request_from_all_nodes<EmptyReply>(
+      DropStorages{make_write_context(node_indexes, command_id, GetCurrentSubTransactionId()),
+                   std::move(storage_ids)});
+}
+
+void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels) {
+  call_host([&] { LockRelation(relation, AccessExclusiveLock); });
+  const LatestSnapshot snapshot;
+  const std::unique_ptr<DistributedQuery> source = start_full_scan(relation, snapshot.get());
+  change_labels();
+  call_host([&] { RelationSetNewRelfilenumber(relation, relation->rd_rel->relpersistence); });
+  const double row_count = copy_rows(*source, relation);
+  call_host([&] {
+    CommandCounterIncrement();
+    if (row_count == 0) return;
+    vac_update_relstats(relation, 1, row_count, 0, 0, true, InvalidTransactionId,
+                        InvalidMultiXactId, nullptr, nullptr, true);
+  });
+}
+
+void set_storage_callbacks(TableAmRoutine& routine) {
+  routine.relation_set_new_filelocator = create_storage;
+  routine.relation_nontransactional_truncate = truncate_new_storage;
+  routine.relation_copy_data = move_storage_file;
+  routine.relation_copy_for_cluster = copy_for_vacuum_full;
+  routine.relation_vacuum = vacuum_table;
+  routine.relation_size = get_relation_size;
+  routine.relation_needs_toast_table = [](Relation) { return false; };
+  routine.relation_estimate_size = estimate_size;
+}
+
+}  // namespace mpp

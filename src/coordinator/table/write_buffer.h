@@ -1,0 +1,33 @@
+#pragma once
+
+// Collects the rows that the host writes one at a time. All functions throw Error or HostError.
+
+#include <optional>
+
+#include "coordinator/table/row_slot.h"
+#include "coordinator/table/table_writer.h"
+
+namespace mpp {
+
+// Inserts the row, or replaces a locked version with it. Gives the slot a provisional ctid.
+void buffer_row(Relation relation, CommandId command_id, TupleTableSlot* slot,
+                RowVersion replaced_version = {});
+void buffer_deletion(Relation relation, CommandId command_id, int64_t locator, bool is_moved);
+
+// Inserts the row at once and sets the slot's ctid, unless it returns a conflict.
+std::optional<DuplicateKey> try_insert_row(Relation relation, CommandId command_id,
+                                           TupleTableSlot* slot);
+
+// Returns the command that removed the version, if the node may not know of that yet.
+std::optional<CommandId> find_buffered_removal(StorageId storage_id, int64_t locator);
+
+// Returns the locator of a ctid, which may be provisional, on the node that holds the row's locks.
+int64_t resolve_item_pointer(const TableDescriptor& table, const ItemPointerData& item_pointer);
+
+// Returns once the nodes have applied the writes of `first_command_id` and later commands.
+void flush_writes(CommandId first_command_id = FirstCommandId);
+
+// Forgets the writes of this subtransaction and its descendants. Does not throw.
+void discard_writes(SubTransactionId subtransaction_id);
+
+}  // namespace mpp
