@@ -19,6 +19,7 @@ set(MPP_SANITIZE "" CACHE STRING "Value of -fsanitize=, such as address,undefine
 # Floating-point contraction would make float8 results differ from the host's.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
 if(MPP_SANITIZE)
+  set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")
   add_compile_options(-fsanitize=${MPP_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${MPP_SANITIZE})
 endif()
@@ -45,6 +46,7 @@ endforeach()
 
 if(BUILD_TESTING)
   enable_testing()
+  add_custom_target(unit_tests)
   find_package(GTest REQUIRED)
 endif()
 
@@ -60,6 +62,7 @@ function(add_layer name type)
   if(BUILD_TESTING AND test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE mpp_${name} GTest::gtest_main GTest::gmock)
+    add_dependencies(unit_tests ${name}_test)
     add_test(NAME ${name}_test COMMAND ${name}_test)
   endif()
 endfunction()
@@ -93,3 +96,4 @@ set_target_properties(pg_mpp PROPERTIES PREFIX "")
 
 add_subdirectory(src/extension/sql)
 add_subdirectory(tools)
+add_subdirectory(bench)

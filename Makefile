@@ -3,11 +3,71 @@ export PATH := $(ENVIRONMENT)/bin:$(PATH)
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 
-.PHONY: build
+CORE_COUNT := $(shell nproc)
+# Each pytest process runs whole clusters.
+PYTEST_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 4 ? 2 : $(CORE_COUNT) > 24 ? 12 : $(CORE_COUNT) / 2 )))
+VERSION := $(shell awk '/^project/ { print $$3 }' CMakeLists.txt)
+PACKAGE := pg_mpp-$(VERSION)
+CPP_FILES = $(shell find src tools bench -name '*.cc' -o -name '*.h')
+CONFIGURE = cmake -S . -B $(@D) -G Ninja -DCMAKE_BUILD_TYPE=Release \
+  -DCMAKE_PREFIX_PATH=$(ENVIRONMENT) -DCMAKE_CXX_COMPILER_LAUNCHER=$(ENVIRONMENT)/bin/ccache \
+  -DCMAKE_CXX_COMPILER=$$(echo $(ENVIRONMENT)/bin/*-conda-linux-gnu-g++)
+
+.PHONY: build environment test unit-test integration-test sanitize lint format demo package clean
+.NOTPARALLEL:
+
 build: build/build.ninja
 	ninja -C build $(TARGETS)
 
-build/build.ninja:
-	cmake -S . -B build -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_PREFIX_PATH=$(ENVIRONMENT) \
-	  -DCMAKE_CXX_COMPILER=$(firstword $(wildcard $(ENVIRONMENT)/bin/*-conda-linux-gnu-g++)) \
-	  -DCMAKE_CXX_COMPILER_LAUNCHER=$(ENVIRONMENT)/bin/ccache
+build/build.ninja: | environment
+	$(CONFIGURE)
+
+# A symbolic link points to an environment that is managed elsewhere.
+environment:
+	@test -L .env || cmp -s environment.yml .env/environment.yml || tools/install_environment.sh
+
+test: lint unit-test integration-test sanitize
+
+unit-test: build
+	ctest --test-dir build --output-on-failure -j $(CORE_COUNT)
+
+integration-test: build
+	pytest -n $(PYTEST_JOBS) --dist worksteal $(PYTEST_ARGUMENTS)
+
+build-asan/build.ninja: | environment
+	$(CONFIGURE) -DMPP_SANITIZE=address,undefined
+
+build-tsan/build.ninja: | environment
+	$(CONFIGURE) -DMPP_SANITIZE=thread
+
+sanitize: build-asan/build.ninja build-tsan/build.ninja
+	for directory in $(^D); do \
+	  ninja -C $$directory unit_tests && \
+	  ctest --test-dir $$directory --output-on-failure -j $(CORE_COUNT) || exit; \
+	done
+
+lint: build/build.ninja
+	@echo clang-format; clang-format --dry-run --Werror $(CPP_FILES)
+	ruff format --check
+	ruff check
+	mypy
+	cmake build > /dev/null
+	@echo clang-tidy; printf '%s\n' $(filter %.cc,$(CPP_FILES)) | \
+	  xargs -P $(CORE_COUNT) -n 1 clang-tidy -p build --quiet --extra-arg=-w
+
+format: | environment
+	@clang-format -i $(CPP_FILES)
+	ruff check --select I --fix
+	ruff format
+
+demo: build
+	python -m bench demo $(DEMO_ARGUMENTS)
+
+package: build
+	rm -rf build/$(PACKAGE)
+	build/bin/mppctl copy-runtime build/$(PACKAGE)
+	cp build/bin/jarrow_generate build/$(PACKAGE)/bin/
+	tar -C build --owner=0 --group=0 --exclude=$(PACKAGE)/lock -czf build/$(PACKAGE).tar.gz $(PACKAGE)
+
+clean:
+	rm -rf build build-asan build-tsan

@@ -55,6 +55,8 @@ EngineOptions make_engine_options() {
                       .streams = get_stream_options()},
           .segment_directory = kSegmentDirectory,
           .segment_file_min_rows = get_segment_file_min_rows(),
+          .write_buffer_bytes = get_write_buffer_bytes(),
+          .reserved_disk_bytes = get_reserved_disk_bytes(),
           .wake_main_thread = [latch = MyLatch] { SetLatch(latch); }};
 }
 

@@ -36,6 +36,8 @@ int exchange_memory_kb;
 int stream_window_bytes;
 int executor_thread_count;
 int segment_file_min_rows;
+int write_buffer_kb;
+int reserved_disk_kb;
 std::vector<Endpoint> data_nodes;
 
 std::vector<Endpoint> parse_data_nodes(std::string_view list) {
@@ -120,6 +122,10 @@ void define_cluster_settings() {
                  &executor_thread_count, 1, 1, 0);
   define_integer("mpp.segment_file_min_rows", "Rows from which a write to a data node is a file.",
                  &segment_file_min_rows, 16384, 1, 0);
+  define_integer("mpp.write_buffer", "Memory in which a data node collects rows for segments.",
+                 &write_buffer_kb, 128 << 10, 64, GUC_UNIT_KB);
+  define_integer("mpp.reserved_disk_space", "Free disk space below which writes are refused.",
+                 &reserved_disk_kb, 256 << 10, 0, GUC_UNIT_KB);
   call_cpp([] {
     data_nodes = parse_data_nodes(data_node_list);
     set_fault_directory(fault_directory);
@@ -149,5 +155,9 @@ size_t get_memory_limit_bytes() { return static_cast<size_t>(memory_limit_kb) <<
 size_t get_executor_thread_count() { return executor_thread_count; }
 
 uint32_t get_segment_file_min_rows() { return segment_file_min_rows; }
+
+size_t get_write_buffer_bytes() { return static_cast<size_t>(write_buffer_kb) << 10; }
+
+size_t get_reserved_disk_bytes() { return static_cast<size_t>(reserved_disk_kb) << 10; }
 
 }  // namespace mpp

@@ -24,5 +24,8 @@ size_t get_memory_limit_bytes();
 size_t get_executor_thread_count();
 // mpp.segment_file_min_rows: see EngineOptions.
 uint32_t get_segment_file_min_rows();
+// mpp.write_buffer and mpp.reserved_disk_space: see EngineOptions.
+size_t get_write_buffer_bytes();
+size_t get_reserved_disk_bytes();
 
 }  // namespace mpp

@@ -13,9 +13,11 @@
 namespace mppctl {
 namespace {
 
-// The rest is for write buffers, sessions and the page cache, from which segments are scanned.
+// The rest is for sessions and the page cache, from which segments are scanned.
 constexpr uint64_t kOperatorMemoryPercent = 35;
 constexpr uint64_t kExchangeMemoryPercent = 5;
+// A load holds up to three times the write buffer.
+constexpr uint64_t kWriteBufferPercent = 6;
 
 // The physical memory, or the lowest limit of this process's control groups.
 uint64_t get_memory_megabytes() {
@@ -56,6 +58,8 @@ void add_resource_settings(const ClusterConfig& config, const NodeConfig& node,
       format_megabytes(std::max<uint64_t>(share * kOperatorMemoryPercent / 100, 16));
   settings["mpp.exchange_memory"] =
       format_megabytes(std::clamp<uint64_t>(share * kExchangeMemoryPercent / 100, 8, 256));
+  settings["mpp.write_buffer"] =
+      format_megabytes(std::clamp<uint64_t>(share * kWriteBufferPercent / 100, 8, 256));
   settings["mpp.executor_threads"] =
       std::to_string(std::max<size_t>(get_core_count() / data_node_count, 1));
   // A data node's buffers hold only the catalog and the record table.

@@ -1,0 +1,1 @@
+"""Benchmarks on the Jarrow warehouse. Run `python -m bench --help`."""

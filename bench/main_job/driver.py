@@ -1,0 +1,162 @@
+"""Runs the clients in several processes, then prints the figures and checks the history."""
+
+import multiprocessing
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
+
+from bench.database import are_results_equal, get_percentile, open_connection
+from bench.main_job import checks
+from bench.main_job.history import TOTALS_QUERY, History, JobOptions
+from bench.main_job.readers import Analysts, run_auditor
+from bench.main_job.session import Session
+from bench.main_job.writers import WriteFactory
+from bench.workload import read_reports
+
+# Receives its session, and the start and end time of the run.
+Client = Callable[[Session, float, float], None]
+
+CONNECT_TIMEOUT = 300
+MAX_PRINTED_LINE_COUNT = 20
+
+
+def run_clients(options: JobOptions, clients: list[Client], barrier: threading.Barrier) -> History:
+    """Connects, waits until the other processes have, and runs each client on its own thread."""
+    try:
+        sessions = [Session(options.target) for _ in clients]
+    except Exception:
+        barrier.abort()
+        raise
+    barrier.wait(CONNECT_TIMEOUT)
+    start_time = time.monotonic()
+    end_time = start_time + options.warmup + options.duration
+    history = History()
+    with ThreadPoolExecutor(max(len(clients), 1)) as pool:
+        futures = [
+            pool.submit(client, session, start_time, end_time)
+            for client, session in zip(clients, sessions, strict=True)
+        ]
+        for future, session in zip(futures, sessions, strict=True):
+            future.result()
+            history.merge_history(session.close())
+    return history
+
+
+def run_analyst_process(
+    options: JobOptions, process_index: int, barrier: threading.Barrier
+) -> History:
+    analysts = Analysts(options, process_index)
+    session_count = len(range(process_index, options.analyst_count, options.process_count))
+    history = run_clients(options, [analysts.run_session] * session_count, barrier)
+    history.samples = list(analysts.samples.values())
+    return history
+
+
+def run_writer_process(factory: WriteFactory, barrier: threading.Barrier) -> History:
+    schedules = factory.create_schedules()
+    clients: list[Client] = [partial(run_auditor, factory.options)]
+    for schedule in schedules:
+        clients += [schedule.run_session] * schedule.session_count
+    history = run_clients(factory.options, clients, barrier)
+    history.scheduled_counts.update({schedule.kind: schedule.write_count for schedule in schedules})
+    return history
+
+
+def record_history(options: JobOptions) -> tuple[History, float]:
+    """Returns the history, whose first and last audits enclose the run, and its start time."""
+    session = Session(options.target)
+    history = History(audits=[session.observe_query("totals", TOTALS_QUERY)])
+    if options.reference:
+        with open_connection(options.reference) as reference:
+            expected = reference.execute(TOTALS_QUERY).fetchall()
+        if not are_results_equal(history.audits[0].rows, expected):
+            raise ValueError("the target and the reference hold different data; load both again")
+    ((last_id,),) = session.observe_query("last id", "SELECT max(shipment_id) FROM shipments").rows
+    session.close()
+    context = multiprocessing.get_context("spawn")
+    with (
+        context.Manager() as manager,
+        ProcessPoolExecutor(options.process_count + 1, context) as pool,
+    ):
+        barrier = manager.Barrier(options.process_count + 2)
+        futures = [pool.submit(run_writer_process, WriteFactory(options, last_id + 1), barrier)]
+        for index in range(options.process_count):
+            futures.append(pool.submit(run_analyst_process, options, index, barrier))
+        try:
+            barrier.wait(CONNECT_TIMEOUT)
+        except threading.BrokenBarrierError:
+            errors = [future.exception() for future in futures]
+            causes = (e for e in errors if e and not isinstance(e, threading.BrokenBarrierError))
+            raise next(causes, TimeoutError("the sessions did not connect in time")) from None
+        start_time = time.monotonic()
+        for future in futures:
+            history.merge_history(future.result())
+    history.audits.append(session.observe_query("totals", TOTALS_QUERY))
+    session.close()
+    return history, start_time
+
+
+def print_latencies(name: str, latencies: list[float]) -> None:
+    p50, p99 = (1000 * get_percentile(latencies, percent) for percent in (50, 99))
+    print(f"{name:26} {len(latencies):8} {p50:10.1f} {p99:10.1f}")
+
+
+def print_figures(options: JobOptions, history: History, start_time: float) -> None:
+    window_start = start_time + options.warmup
+    window_end = window_start + options.duration
+    runs = [run for run in history.report_runs if run.end_time >= window_start]
+    print(f"{'':26} {'count':>8} {'p50 ms':>10} {'p99 ms':>10}")
+    for report in read_reports(options.excluded_reports):
+        latencies = [run.end_time - run.start_time for run in runs if run.name == report.name]
+        print_latencies(report.name, latencies)
+    print_latencies("all reports", [run.end_time - run.start_time for run in runs])
+    # A write is timed from its scheduled start, so waits for a session and retries count.
+    writes = [write for write in history.writes if write.acknowledged_time >= window_start]
+    for kind in history.scheduled_counts:
+        latencies = [w.acknowledged_time - w.scheduled_time for w in writes if w.kind == kind]
+        print_latencies(kind, latencies)
+    print_latencies("COMMIT alone", [w.acknowledged_time - w.commit_start_time for w in writes])
+    for message, count in history.error_counts.most_common(MAX_PRINTED_LINE_COUNT):
+        print(f"{count} errors in {message}")
+    rate = 3600 * sum(run.end_time <= window_end for run in runs) / options.duration
+    commit_p99 = get_percentile([w.acknowledged_time - w.scheduled_time for w in writes], 99)
+    print(f"{rate:.0f} reports/hour, commit p99 {1000 * commit_p99:.1f} ms")
+    print(f"{len(history.writes)} of {history.scheduled_counts.total()} scheduled commits")
+
+
+def find_violations(options: JobOptions, history: History) -> list[str]:
+    violations = [
+        *checks.check_commit_counts(history),
+        *checks.check_snapshots(history),
+        *checks.check_totals(history),
+    ]
+    if options.analyst_count > 0 and not history.report_runs:
+        violations.append("no report succeeded")
+    if options.reference:
+        with open_connection(options.reference) as reference:
+            violations += checks.replay_samples(options, history, reference)
+    return violations
+
+
+def run_main_job(options: JobOptions) -> bool:
+    """Runs reports beside loads and corrections. Returns whether every check passes."""
+    history, start_time = record_history(options)
+    print_figures(options, history, start_time)
+    violations = find_violations(options, history)
+    for violation in violations[:MAX_PRINTED_LINE_COUNT]:
+        print(violation)
+    if violations:
+        print(f"VOID: {len(violations)} checks failed")
+        return False
+    row_count, freight, *_ = history.audits[-1].rows[0]
+    print(
+        f"The totals reconcile to the cent in {len(history.audits) - 1} snapshots;"
+        f" the last has {row_count} shipments and {freight} of freight."
+    )
+    if options.reference:
+        print(f"VALID: {len(history.samples)} sampled reports equal the reference's answers")
+    else:
+        print("UNVERIFIED: without --reference, no report was replayed")
+    return True

@@ -1,0 +1,111 @@
+"""What the clients of a run sent and received. Times are seconds of the monotonic clock."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+from decimal import Decimal
+
+from bench.database import Rows
+
+# Balanced corrections cancel out in the plain sum, but not in the one weighted by the key.
+KEY_WEIGHT_MODULUS = 997
+TOTALS_QUERY = f"""
+    SELECT count(*), sum(freight_charge), sum(fuel_surcharge),
+           sum(freight_charge * (shipment_id % {KEY_WEIGHT_MODULUS}))
+    FROM shipments"""
+
+# The columns of TOTALS_QUERY.
+Totals = tuple[int | Decimal, ...]
+
+
+@dataclass(frozen=True)
+class JobOptions:
+    target: str
+    row_count: int
+    reference: str | None = None
+    seed: int = 1
+    duration: float = 300
+    warmup: float = 10
+    analyst_count: int = 300
+    think_time: float = 0
+    process_count: int = 4
+    excluded_reports: tuple[str, ...] = ()
+    sample_count: int = 60
+    audit_interval: float = 10
+    loads_per_hour: float = 5000
+    load_row_count: int = 1000
+    corrections_per_second: float = 10
+    bulk_corrections_per_minute: float = 1
+    dimension_updates_per_minute: float = 2
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    xmax: int
+    running_xids: frozenset[int]
+
+    @staticmethod
+    def parse_text(text: str) -> "Snapshot":
+        _, xmax, running_xids = text.split(":")
+        return Snapshot(int(xmax), frozenset(int(xid) for xid in running_xids.split(",") if xid))
+
+    def is_visible(self, committed_xid: int) -> bool:
+        return committed_xid < self.xmax and committed_xid not in self.running_xids
+
+
+@dataclass
+class Write:
+    """One transaction. The effects of writes commute, except those of dimension updates."""
+
+    kind: str
+    # The first and last shipment_id of a load.
+    loaded_ids: tuple[int, int] | None = None
+    # Pairs of shipment_id and the amount that is added to its freight_charge.
+    transfers: list[tuple[int, Decimal]] = field(default_factory=list)
+    # Any other write is one statement, which the reference also understands.
+    statement: str | None = None
+    surcharge_change: Decimal = Decimal(0)
+
+    xid: int = 0
+    changed_row_count: int = 0
+    totals_change: Totals = (0, 0, 0, 0)
+    scheduled_time: float = 0
+    commit_start_time: float = 0
+    acknowledged_time: float = 0
+
+
+@dataclass(frozen=True)
+class Observation:
+    """A query's answer, with the snapshot that it read."""
+
+    name: str
+    query: str
+    start_time: float
+    snapshot: Snapshot
+    rows: Rows
+
+
+@dataclass(frozen=True)
+class ReportRun:
+    name: str
+    start_time: float
+    end_time: float
+
+
+@dataclass
+class History:
+    report_runs: list[ReportRun] = field(default_factory=list)
+    samples: list[Observation] = field(default_factory=list)
+    audits: list[Observation] = field(default_factory=list)
+    # Committed transactions only.
+    writes: list[Write] = field(default_factory=list)
+    # Counts by kind of write, and by error message.
+    scheduled_counts: Counter[str] = field(default_factory=Counter)
+    error_counts: Counter[str] = field(default_factory=Counter)
+
+    def merge_history(self, other: "History") -> None:
+        self.report_runs += other.report_runs
+        self.samples += other.samples
+        self.audits += other.audits
+        self.writes += other.writes
+        self.scheduled_counts += other.scheduled_counts
+        self.error_counts += other.error_counts
