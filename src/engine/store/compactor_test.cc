@@ -1,0 +1,128 @@
+#include "engine/store/test_node.h"
+
+namespace mpp {
+namespace {
+
+class CompactorTest : public testing::Test, public TestNode {};
+
+TEST_F(CompactorTest, EachPinnedSnapshotKeepsOneCopy) {
+  insert_and_commit(make_accounts(0, 1000));
+  std::vector<DistributedSnapshot> snapshots;
+  for (int round = 0; round < 60; ++round) {
+    if (round % 20 == 0) snapshots.push_back(take_snapshot());
+    update_all_and_commit();
+    synchronize(snapshots);
+    wait_until([&] { return get_size().dead_row_count == 1000 * snapshots.size(); });
+  }
+  restart();
+  for (size_t index = 0; index < snapshots.size(); ++index) {
+    EXPECT_EQ(list_accounts(*capture({.snapshot = snapshots[index]})),
+              make_accounts(0, 1000, 20 * index));
+  }
+  synchronize();
+  wait_until([&] { return get_size().dead_row_count == 0 && count_files() == 1; });
+  EXPECT_EQ(list_accounts(*capture()), make_accounts(0, 1000, 60));
+}
+
+TEST_F(CompactorTest, CoverageIsDurableAndNeverGrows) {
+  insert_and_commit({{1, 0}});
+  const DistributedSnapshot old_snapshot = take_snapshot();
+  update_all_and_commit();
+  synchronize();
+  restart();
+  call<SynchronizeNodeReply>(SynchronizeNode{.live_snapshots = {old_snapshot, {old_snapshot}}});
+  EXPECT_EQ(get_sqlstate([&] { capture({.snapshot = old_snapshot}); }), sqlstate::kSnapshotTooOld);
+}
+
+TEST_F(CompactorTest, CommitsAreMergedBeforeTheFloorPassesThem) {
+  std::vector<DistributedSnapshot> snapshots;
+  for (int64_t id = 0; id < 1000; ++id) {
+    snapshots.push_back(take_snapshot());
+    insert_and_commit({{id, 0}});
+  }
+  wait_until([&] { return get_size().segment_count < 40; });
+  for (int64_t count = 0; count < 1000; count += 111) {
+    EXPECT_EQ(list_accounts(*capture({.snapshot = snapshots[count]})), make_accounts(0, count));
+  }
+}
+
+TEST_F(CompactorTest, CommandsOfOpenTransactionAreMergedAndCanBeRolledBack) {
+  TransactionContext transaction = begin();
+  for (uint32_t id = 0; id < 500; ++id) {
+    transaction.command_id = transaction.subtransaction_id = id;
+    insert(transaction, {{id, 0}});
+  }
+  wait_until([&] { return get_size().segment_count < 40; });
+  transaction.command_id = 400;
+  EXPECT_EQ(list_accounts(*capture(transaction)), make_accounts(0, 400));
+  transaction.aborted_subtransactions = {{300, 499}};
+  prepare(transaction);
+  restart();
+  settle(transaction, true);
+  EXPECT_EQ(list_accounts(*capture()), make_accounts(0, 300));
+}
+
+TEST_F(CompactorTest, ContentIdChangesOnlyWithTheRows) {
+  insert_and_commit({{1, 0}});
+  insert_and_commit({{2, 0}});
+  const uint64_t content_id = capture()->content_id;
+  EXPECT_NE(content_id, 0);
+  const TransactionContext transaction = begin();
+  update_all(transaction);
+  synchronize({transaction.snapshot});
+  call(CompactStorage{schema});
+  EXPECT_EQ(capture()->segments.size(), 1);
+  EXPECT_EQ(capture()->content_id, content_id);
+  commit(transaction);
+  EXPECT_NE(capture()->content_id, content_id);
+  EXPECT_EQ(list_accounts(*capture()), make_accounts(1, 2, 1));
+}
+
+TEST_F(CompactorTest, MergeKeepsColumnsThatOnlySomeSegmentsHave) {
+  insert_and_commit({{1, 5}});
+  const TableSchema wide_schema = schema;
+  schema.columns.pop_back();
+  const TransactionContext transaction = begin();
+  call<WriteRowsReply>(
+      WriteRows{transaction,
+                schema,
+                {},
+                {},
+                encode_columns({make_constant_vector(TypeId::kInt64, int64_t{2}, 1)})});
+  commit(transaction);
+  call(CompactStorage{schema});
+  std::multiset<Value> balances;
+  const auto table = capture();
+  for (const VisibleSegment& visible : table->segments) {
+    balances.insert(visible.segment->read_column(wide_schema.columns[1]).get_value(0));
+  }
+  EXPECT_EQ(balances, (std::multiset<Value>{{}, int64_t{5}}));
+}
+
+TEST_F(CompactorTest, RowIdsOfRemovedRowsAreNotReused) {
+  const RowId row_id = insert_and_commit({{1, 0}});
+  const TransactionContext transaction = begin();
+  call<WriteRowsReply>(WriteRows{transaction, schema, {row_id}});
+  commit(transaction);
+  synchronize();
+  call(CompactStorage{schema});
+  restart();
+  EXPECT_EQ(get_size().segment_count, 0);
+  EXPECT_GT(insert_and_commit({{1, 0}}), row_id);
+}
+
+TEST_F(CompactorTest, DeletionRecordsOfOneSegmentAreConsolidated) {
+  const RowId first_row_id = insert_and_commit(make_accounts(0, 5000));
+  for (RowId offset = 0; offset < 300; ++offset) {
+    const TransactionContext transaction = begin();
+    call<WriteRowsReply>(WriteRows{transaction, schema, {first_row_id + offset}});
+    commit(transaction);
+    synchronize();
+  }
+  EXPECT_LT(disk.get_records().size(), 150);
+  restart();
+  EXPECT_EQ(list_accounts(*capture()), make_accounts(300, 4700));
+}
+
+}  // namespace
+}  // namespace mpp
