@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "execution/memory_budget.h"
+#include "execution/sort/row_order.h"
+#include "execution/spill_file.h"
+
+namespace mpp {
+
+// Batches of runs are limited to about this size, which bounds the memory of a merge.
+inline constexpr size_t kRunBatchByteCount = size_t{128} << 10;
+
+// Rows in sorted order, which are read once.
+class SortedRun {
+ public:
+  virtual ~SortedRun() = default;
+  // Returns false at the end. The batch has rows.
+  virtual bool read_batch(Batch& batch) = 0;
+};
+
+// Returns the rows of `rows` at `row_indexes`. They count against `budget` until all are read.
+std::unique_ptr<SortedRun> make_memory_run(Batch rows, std::vector<uint32_t> row_indexes,
+                                           MemoryBudget& budget);
+std::unique_ptr<SortedRun> make_spilled_run(std::unique_ptr<SpillFile> file);
+// Holds one batch of each input. `order` outlives the run.
+std::unique_ptr<SortedRun> make_merged_run(std::vector<std::unique_ptr<SortedRun>> inputs,
+                                           std::span<const OrderColumn> order);
+
+}  // namespace mpp
