@@ -5,6 +5,7 @@
 #include "coordinator/table/row_cache.h"
 #include "coordinator/table/row_prefetch.h"
 #include "coordinator/table/row_wait.h"
+#include "coordinator/table/size_functions.h"
 #include "coordinator/table/utility_hooks.h"
 #include "coordinator/table/write_buffer.h"
 #include "host/error_boundary.h"
@@ -64,6 +65,7 @@ void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransac
 void initialize_tables() {
   install_utility_hooks();
   install_planner_hooks();
+  install_size_function_hook();
   next_run_hook = std::exchange(ExecutorRun_hook, run_executor);
   next_finish_hook = std::exchange(ExecutorFinish_hook, finish_executor);
   RegisterXactCallback(handle_transaction_event, nullptr);

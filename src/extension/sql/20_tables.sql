@@ -2,3 +2,44 @@ CREATE FUNCTION mpp.table_handler(internal) RETURNS table_am_handler
     LANGUAGE c AS 'MODULE_PATHNAME', 'mpp_table_handler';
 CREATE ACCESS METHOD mpp TYPE TABLE HANDLER mpp.table_handler;
 COMMENT ON ACCESS METHOD mpp IS 'column store on the data nodes';
+
+-- Queries that name the host's functions call these instead.
+CREATE FUNCTION mpp.pg_relation_size(regclass) RETURNS bigint
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'mpp_relation_size';
+CREATE FUNCTION mpp.pg_table_size(regclass) RETURNS bigint
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'mpp_table_size';
+CREATE FUNCTION mpp.pg_total_relation_size(regclass) RETURNS bigint
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'mpp_total_relation_size';
+
+CREATE FUNCTION mpp.get_node_sizes(regclass)
+    RETURNS TABLE (node text, row_count bigint, byte_count bigint, segment_count bigint,
+                   dead_row_count bigint)
+    LANGUAGE c STRICT ROWS 16 AS 'MODULE_PATHNAME', 'mpp_get_node_sizes';
+
+CREATE VIEW mpp.tables AS
+SELECT class.oid::regclass AS table_name,
+       CASE WHEN labels.is_replicated THEN 'replicated'
+            WHEN labels.distributed_by IS NOT NULL THEN 'hash'
+            ELSE 'round-robin' END AS placement,
+       labels.distributed_by,
+       labels.order_by
+FROM pg_class AS class
+JOIN pg_am ON pg_am.oid = class.relam AND pg_am.amname = 'mpp'
+CROSS JOIN LATERAL (
+    SELECT bool_or(label = 'replicated') AS is_replicated,
+           array_agg(attname::text ORDER BY substring(label FROM 'distributed_by=(\d+)')::integer)
+               FILTER (WHERE label ~ 'distributed_by=') AS distributed_by,
+           array_agg(attname::text ORDER BY substring(label FROM 'order_by=(\d+)')::integer)
+               FILTER (WHERE label ~ 'order_by=') AS order_by
+    FROM pg_seclabel
+    LEFT JOIN pg_attribute ON attrelid = objoid AND attnum = objsubid
+    WHERE classoid = 'pg_class'::regclass AND objoid = class.oid AND provider = 'mpp'
+) AS labels
+WHERE class.relkind IN ('r', 'm');
+
+CREATE VIEW mpp.table_sizes AS
+SELECT table_name, sizes.*,
+       round(row_count / nullif(avg(row_count) OVER (PARTITION BY table_name), 0), 2) AS skew
+FROM mpp.tables, mpp.get_node_sizes(table_name) AS sizes;
+
+GRANT SELECT ON mpp.tables, mpp.table_sizes TO PUBLIC;

@@ -1,0 +1,214 @@
+"""Explicit interleavings of writers, run on distributed tables and on heap tables."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from harness import wait_until
+from harness.oracle import PLACEMENT_CLAUSE, capture_outcome
+
+SETUP = """
+    CREATE TABLE t (id int PRIMARY KEY, value int) WITH ({options});
+    INSERT INTO t SELECT n, n * 10 FROM generate_series(1, 8) n;
+    CREATE TABLE child (id int REFERENCES t)
+"""
+HASH = "mpp.distributed_by = 'id'"
+ADD_ONE = "UPDATE t SET value = value + 1"
+UPSERT = "INSERT INTO t VALUES ({}, 1) ON CONFLICT (id) DO UPDATE SET value = t.value + 1"
+MERGE = (
+    "MERGE INTO t USING (VALUES (1), (2)) s (id) ON t.id = s.id WHEN MATCHED AND value < 11 THEN"
+    " UPDATE SET value = value * 2 WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES"
+    " (s.id, 0)"
+)
+
+# Session a runs the first statement, then b runs the second, then a commits or rolls back.
+CONFLICTS = [
+    (f"{ADD_ONE} WHERE id = 1", f"{ADD_ONE} WHERE id = 1 RETURNING *"),
+    (f"{ADD_ONE} WHERE id = 1", f"{ADD_ONE} WHERE id = 2"),
+    (f"{ADD_ONE} WHERE id = 1; {ADD_ONE}", f"{ADD_ONE} RETURNING *"),
+    (f"{ADD_ONE} WHERE id < 5", "DELETE FROM t WHERE value % 10 = 0 RETURNING *"),
+    (f"{ADD_ONE} WHERE id = 1", "UPDATE t SET value = t.value + u.value FROM t u WHERE u.id = t.id"),
+    ("DELETE FROM t WHERE id = 3", ADD_ONE),
+    ("DELETE FROM t WHERE id = 3", "INSERT INTO t VALUES (3, 0)"),
+    ("DELETE FROM t WHERE id = 3; INSERT INTO t VALUES (3, 0)", ADD_ONE),
+    ("INSERT INTO t VALUES (9, 0)", "INSERT INTO t VALUES (9, 1), (10, 1)"),
+    ("INSERT INTO t VALUES (9, 0)", "INSERT INTO t VALUES (9, 1) ON CONFLICT DO NOTHING"),
+    ("INSERT INTO t VALUES (9, 0)", UPSERT.format(9)),
+    (f"{ADD_ONE} WHERE id = 1", UPSERT.format(1)),
+    ("DELETE FROM t WHERE id = 1", UPSERT.format(1)),
+    (f"{ADD_ONE} WHERE id = 1", MERGE),
+    ("DELETE FROM t WHERE id = 1", MERGE),
+    (f"{ADD_ONE} WHERE id < 3", "SELECT * FROM t WHERE value <> 11 FOR UPDATE"),
+    (f"{ADD_ONE} WHERE id < 3", "SELECT * FROM t FOR SHARE SKIP LOCKED"),
+    (f"{ADD_ONE} WHERE id < 3", "SELECT * FROM t FOR UPDATE NOWAIT"),
+    (f"{ADD_ONE} WHERE id < 3", "SELECT * FROM t FOR KEY SHARE"),
+    ("SELECT * FROM t FOR SHARE", "SELECT * FROM t FOR SHARE"),
+    ("SELECT * FROM t FOR SHARE", f"{ADD_ONE} WHERE id = 4"),
+    ("SELECT * FROM t ORDER BY id LIMIT 2 FOR UPDATE", "SELECT * FROM t FOR UPDATE SKIP LOCKED"),
+    ("INSERT INTO child VALUES (1)", ADD_ONE),
+    ("INSERT INTO child VALUES (1)", "DELETE FROM t WHERE id = 1"),
+    ("DELETE FROM t WHERE id = 1", "INSERT INTO child VALUES (1)"),
+    (f"SAVEPOINT s; {ADD_ONE}; ROLLBACK TO s", ADD_ONE),
+]
+
+
+def run_interleaving(connect, setup, steps):
+    """Runs (session, statement) steps. Returns whether each one waited, and its outcome."""
+    monitor = connect()
+    monitor.execute(f"DROP TABLE IF EXISTS t, child; {setup}")
+    sessions = {name: (connect(), ThreadPoolExecutor(1)) for name, _ in steps}
+    last_futures = {}
+    history = []
+
+    def is_settled(name):
+        pid = sessions[name][0].info.backend_pid
+        query = f"SELECT cardinality(pg_blocking_pids({pid})) > 0"
+        return last_futures[name].done() or monitor.execute(query).fetchone()[0]
+
+    for name, statement in steps:
+        connection, executor = sessions[name]
+        last_futures[name] = executor.submit(capture_outcome, connection, statement)
+        wait_until(lambda: all(map(is_settled, last_futures)))
+        history.append((statement, not last_futures[name].done(), last_futures[name]))
+    outcomes = []
+    for statement, has_waited, future in history:
+        outcome = future.result(60)
+        outcomes.append(
+            (statement, has_waited, outcome.sqlstate, outcome.command_tag, sorted(outcome.rows))
+        )
+    for connection, executor in sessions.values():
+        connection.close()
+        executor.shutdown()
+    with monitor:
+        return outcomes, sorted(monitor.execute("TABLE t"))
+
+
+@pytest.fixture
+def compare_interleaving(connect, connect_reference):
+    def compare_interleaving(steps, options=HASH):
+        setup = SETUP.format(options=options)
+        expected = run_interleaving(connect_reference, PLACEMENT_CLAUSE.sub("", setup), steps)
+        assert run_interleaving(connect, setup, steps) == expected
+        return expected[0]
+
+    return compare_interleaving
+
+
+@pytest.mark.parametrize(("first", "second"), CONFLICTS)
+def test_two_writers(compare_interleaving, first, second):
+    for isolation, ending, options in [
+        ("READ COMMITTED", "COMMIT", HASH),
+        ("READ COMMITTED", "COMMIT", "mpp.replicated"),
+        ("REPEATABLE READ", "COMMIT", HASH),
+        ("REPEATABLE READ", "ROLLBACK", HASH),
+    ]:
+        begin = f"BEGIN ISOLATION LEVEL {isolation}"
+        steps = [("a", begin), ("b", begin), ("a", first), ("b", second), ("a", ending)]
+        compare_interleaving([*steps, ("b", "COMMIT")], options)
+
+
+@pytest.mark.parametrize(
+    "statement", [ADD_ONE, "SELECT * FROM t FOR KEY SHARE", "INSERT INTO child VALUES (1)"]
+)
+def test_repeatable_read_after_a_committed_update(compare_interleaving, statement):
+    compare_interleaving(
+        [
+            ("a", "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"),
+            ("b", ADD_ONE),
+            ("a", statement),
+            ("a", "COMMIT"),
+        ]
+    )
+
+
+def test_deadlock_across_nodes_is_detected(compare_interleaving):
+    outcomes = compare_interleaving(
+        [
+            ("a", f"SET deadlock_timeout = '60s'; BEGIN; {ADD_ONE} WHERE id <= 4"),
+            ("b", f"SET deadlock_timeout = '500ms'; BEGIN; {ADD_ONE} WHERE id > 4"),
+            ("a", f"{ADD_ONE} WHERE id = 8"),
+            ("b", f"{ADD_ONE} WHERE id <= 4"),
+            ("a", "COMMIT"),
+        ]
+    )
+    assert outcomes[3][2] == "40P01"
+
+
+def test_waiters_for_one_row_are_served_in_order(compare_interleaving):
+    append_digit = "BEGIN; UPDATE t SET value = value * 10 + {} WHERE id = 1"
+    updates = [(name, append_digit.format(digit)) for digit, name in enumerate("abc")]
+    compare_interleaving([*updates, *((name, "COMMIT") for name in "abc")])
+
+
+def test_row_that_moved_to_another_node_is_a_serialization_failure(connect):
+    steps = [("a", "BEGIN; UPDATE t SET id = id + 100"), ("b", ADD_ONE), ("a", "COMMIT")]
+    outcomes, rows = run_interleaving(connect, SETUP.format(options=HASH), steps)
+    assert outcomes[1][2] == "40001"
+    assert rows == [(n + 100, n * 10) for n in range(1, 9)]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "TRUNCATE t CASCADE",
+        "ALTER TABLE t ALTER value TYPE bigint",
+        "ALTER TABLE t SET (mpp.replicated)",
+        "CREATE TABLE u AS TABLE t; DROP TABLE t CASCADE; ALTER TABLE u RENAME TO t",
+    ],
+)
+def test_older_snapshot_never_sees_an_empty_table(connect, change):
+    reader, writer = connect(), connect()
+    writer.execute(SETUP.format(options=HASH))
+    writer.execute(f"BEGIN; {change}; INSERT INTO t VALUES (9); ROLLBACK")
+    assert reader.execute("SELECT count(*) FROM t").fetchone() == (8,)
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    writer.execute(change)
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        reader.execute("SELECT count(*) FROM t")
+
+
+def test_concurrent_whole_table_updates_do_not_deadlock(connect):
+    connect().execute("CREATE TABLE t AS SELECT n AS id, 0 AS value FROM generate_series(1, 300) n")
+
+    def run_updates(connection):
+        for _ in range(10):
+            connection.execute(ADD_ONE)
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(run_updates, [connect() for _ in range(4)]))
+    assert connect().execute("SELECT DISTINCT value FROM t").fetchall() == [(40,)]
+
+
+def test_bulk_update_finishes_among_point_updates(connect):
+    bulk = connect()
+    bulk.execute("CREATE TABLE t (id int PRIMARY KEY, value int)")
+    bulk.execute("INSERT INTO t SELECT n, 0 FROM generate_series(1, 20000) n")
+    commit_counts = [0] * 4
+    is_finished = False
+
+    def run_transfers(worker_index):
+        generator = random.Random(worker_index)
+        connection = connect()
+        connection.execute("SET deadlock_timeout = '100ms'")
+        while not is_finished:
+            source, target = sorted(generator.sample(range(1, 20000, 1000), 2))
+            try:
+                with connection.transaction():
+                    connection.execute(f"UPDATE t SET value = value - 5 WHERE id = {source}")
+                    connection.execute(f"UPDATE t SET value = value + 5 WHERE id = {target}")
+                commit_counts[worker_index] += 1
+            except psycopg.errors.DeadlockDetected:
+                pass
+
+    with ThreadPoolExecutor(4) as executor:
+        futures = [executor.submit(run_transfers, index) for index in range(4)]
+        try:
+            wait_until(lambda: all(commit_counts))
+            for _ in range(3):
+                assert bulk.execute(ADD_ONE).rowcount == 20000
+        finally:
+            is_finished = True
+    for future in futures:
+        future.result()
+    assert bulk.execute("SELECT count(*), sum(value) FROM t").fetchone() == (20000, 60000)
