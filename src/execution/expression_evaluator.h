@@ -42,6 +42,13 @@ bool has_native_function(const Expression& call, const SessionSettings& settings
 // kernels. Call it before any thread starts.
 void set_time_zone_directory(std::string directory);
 
+// The non-ASCII characters that a case conversion changes, each with its replacement, in UTF-8.
+using CaseMapping = std::vector<std::pair<std::string, std::string>>;
+
+// Sets the mappings of the builtin C.UTF-8 collation, the only one with which callers may offer
+// lower, upper and ILIKE. Without them these have no kernels. Call it before any thread starts.
+void set_case_mappings(const CaseMapping& lower, const CaseMapping& upper);
+
 // Returns whether evaluating `expression` can raise an error for some input.
 bool can_raise_error(const Expression& expression);
 

@@ -1,5 +1,6 @@
 #include "coordinator/coordinator.h"
 #include "datanode/datanode.h"
+#include "host/locale_data.h"
 #include "host/settings.h"
 
 #include "host/server.h"
@@ -15,6 +16,7 @@ void _PG_init() {
             errmsg("pg_mpp must be loaded by shared_preload_libraries"));
   }
   mpp::define_cluster_settings();
+  mpp::share_locale_data();
   if (mpp::get_node_role() == mpp::NodeRole::kData) {
     mpp::initialize_data_node();
   } else if (mpp::get_node_role() == mpp::NodeRole::kCoordinator) {

@@ -11,25 +11,6 @@ namespace {
 
 // Smaller tables are merged by one reader, without partitioning.
 constexpr uint32_t kMinPartitionedGroupCount = 1 << 14;
-// A table with fewer groups and bytes than this is mostly fixed overhead, which spilling keeps.
-constexpr uint32_t kMinSpilledGroupCount = 256;
-constexpr size_t kMinSpilledByteCount = 16 << 20;
-
-struct BudgetedTable {
-  BudgetedTable(const Aggregation& aggregation, MemoryBudget& budget)
-      : table(aggregation), reservation(budget) {}
-
-  // Returns false if the table should be spilled.
-  bool add_batch(const Batch& batch) {
-    table.add_batch(batch);
-    const size_t byte_count = table.get_byte_count();
-    const uint32_t min_group_count = byte_count < kMinSpilledByteCount ? kMinSpilledGroupCount : 2;
-    return reservation.resize(byte_count) || table.get_group_count() < min_group_count;
-  }
-
-  AggregationTable table;
-  MemoryReservation reservation;
-};
 
 using TablePointer = std::unique_ptr<BudgetedTable>;
 using PartitionPointer = std::unique_ptr<ResultPartition>;
@@ -38,7 +19,7 @@ class HashAggregate final : public BlockingOperator {
  public:
   explicit HashAggregate(const OperatorContext& context)
       : context_(context),
-        aggregation_(context),
+        aggregation_(context, context.node.output_columns),
         merging_aggregation_(aggregation_.get_merging_aggregation()) {}
 
   std::unique_ptr<SinkWriter> create_writer() override;

@@ -2,27 +2,23 @@
 
 #include <algorithm>
 
-#include "common/error.h"
+#include "execution/runtime/columns.h"
 
 namespace mpp {
 namespace {
 
-size_t get_column_index(std::span<const ColumnId> columns, ColumnId column_id) {
-  const auto position = std::ranges::find(columns, column_id);
-  if (position == columns.end()) {
-    throw_error(sqlstate::kInternalError, "an aggregation lacks column {}", column_id);
-  }
-  return position - columns.begin();
-}
+// A table with fewer groups and bytes than this is mostly fixed overhead, which emptying keeps.
+constexpr uint32_t kMinEmptiedGroupCount = 256;
+constexpr size_t kMinEmptiedByteCount = 16 << 20;
 
 }  // namespace
 
-Aggregation::Aggregation(const OperatorContext& context) {
+Aggregation::Aggregation(const OperatorContext& context, std::span<const ColumnId> output_columns) {
   const auto& operation = std::get<AggregateOperator>(context.node.operation);
   const std::vector<ColumnId>& input_columns = context.node.children.at(0).output_columns;
   std::vector<ColumnId> result_columns = operation.keys;
   for (const ColumnId key : operation.keys) {
-    key_indexes.push_back(get_column_index(input_columns, key));
+    key_indexes.push_back(find_column_index(input_columns, key));
     key_types.push_back(context.plan.column_types.at(key).id);
   }
   for (const Aggregate& aggregate : operation.aggregates) {
@@ -30,13 +26,11 @@ Aggregation::Aggregation(const OperatorContext& context) {
     call.function = aggregate.function;
     call.result_type = context.plan.column_types.at(aggregate.column_id).id;
     if (aggregate.argument)
-      call.argument_index = get_column_index(input_columns, *aggregate.argument);
-    if (aggregate.filter) call.filter_index = get_column_index(input_columns, *aggregate.filter);
+      call.argument_index = find_column_index(input_columns, *aggregate.argument);
+    if (aggregate.filter) call.filter_index = find_column_index(input_columns, *aggregate.filter);
     result_columns.push_back(aggregate.column_id);
   }
-  for (const ColumnId column_id : context.node.output_columns) {
-    output_indexes.push_back(get_column_index(result_columns, column_id));
-  }
+  output_indexes = find_column_indexes(result_columns, output_columns);
 }
 
 Aggregation Aggregation::get_merging_aggregation() const {
@@ -122,6 +116,13 @@ bool AggregationTable::read_results(Batch& results, uint32_t max_row_count) {
     results.columns.push_back(accumulator->read_results(first_group, group_count));
   }
   return true;
+}
+
+bool BudgetedTable::add_batch(const Batch& batch) {
+  table.add_batch(batch);
+  const size_t byte_count = table.get_byte_count();
+  const uint32_t min_group_count = byte_count < kMinEmptiedByteCount ? kMinEmptiedGroupCount : 2;
+  return reservation.resize(byte_count) || table.get_group_count() < min_group_count;
 }
 
 }  // namespace mpp

@@ -12,13 +12,13 @@ namespace mpp {
 // An aggregation in terms of the column indexes of its input. Its results are batches of the keys
 // followed by the aggregates.
 struct Aggregation {
-  explicit Aggregation(const OperatorContext& context);
+  Aggregation(const OperatorContext& context, std::span<const ColumnId> output_columns);
 
   // Returns the aggregation that combines results of this one which have equal keys.
   [[nodiscard]] Aggregation get_merging_aggregation() const;
   // Returns results in which every input row is a group of its own.
   [[nodiscard]] Batch aggregate_single_rows(const Batch& input) const;
-  // Returns the output_columns of the plan node.
+  // Returns the `output_columns` of `results`.
   [[nodiscard]] Batch select_output_columns(const Batch& results) const;
 
   std::vector<size_t> key_indexes;
@@ -53,6 +53,17 @@ class AggregationTable {
   std::vector<std::unique_ptr<Accumulator>> accumulators_;
   uint64_t input_row_count_ = 0;
   uint32_t next_result_group_ = 0;
+};
+
+struct BudgetedTable {
+  BudgetedTable(const Aggregation& aggregation, MemoryBudget& budget)
+      : table(aggregation), reservation(budget) {}
+
+  // Returns false if the table should be emptied to stay within the budget.
+  bool add_batch(const Batch& batch);
+
+  AggregationTable table;
+  MemoryReservation reservation;
 };
 
 }  // namespace mpp

@@ -51,6 +51,8 @@ const KernelEntry* KernelRegistry::find_entry(const Expression& call) {
     register_numeric_kernels(*instance);
     register_datetime_kernels(*instance);
     register_datetime_field_kernels(*instance);
+    register_string_kernels(*instance);
+    register_like_kernels(*instance);
     return instance;
   }();
   const auto overloads = registry->entries_.find(call.text);

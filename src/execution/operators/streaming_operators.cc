@@ -3,6 +3,7 @@
 #include <deque>
 #include <numeric>
 
+#include "execution/aggregate/partial_aggregate.h"
 #include "execution/operators/operators.h"
 #include "execution/operators/row_filter.h"
 
@@ -132,6 +133,8 @@ class StreamingOperator final : public PhysicalOperator {
       }
     } else if (const auto* expand = std::get_if<ExpandOperator>(&node.operation)) {
       configure_expand(*expand);
+    } else if (std::holds_alternative<AggregateOperator>(node.operation)) {
+      configure_partial_aggregate(slice.get_operator_context(node));
     } else {
       configure_limit(std::get<LimitOperator>(node.operation));
     }
@@ -190,6 +193,13 @@ class StreamingOperator final : public PhysicalOperator {
       return std::make_unique<ExpandTransform>(expand,
                                                find_column_indexes(input_columns_, expand.keys),
                                                ColumnSelector(columns, output_columns_));
+    };
+  }
+
+  void configure_partial_aggregate(const OperatorContext& context) {
+    input_columns_ = context.node.children[0].output_columns;
+    create_transform_ = [this, context] {
+      return make_partial_aggregate(context, output_columns_);
     };
   }
 

@@ -18,9 +18,14 @@ bool is_operator(const PlanNode& node) {
 std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice, const PlanNode& node,
                                                 Demand demand) {
   auto* factory = make_streaming_operator;
+  const auto* aggregate = std::get_if<AggregateOperator>(&node.operation);
+  // A transform runs once per task, so only a blocking operator emits the one row without keys.
+  const bool is_streaming_aggregate =
+      aggregate && aggregate->is_partial && !aggregate->keys.empty();
   if (is_operator<ScanOperator, ValuesOperator, ExternalScanOperator>(node)) {
     factory = make_leaf_operator;
-  } else if (is_operator<AggregateOperator, SortOperator, WindowOperator>(node)) {
+  } else if (is_operator<AggregateOperator, SortOperator, WindowOperator>(node) &&
+             !is_streaming_aggregate) {
     factory = make_blocking_operator;
   } else if (is_operator<JoinOperator>(node)) {
     factory = make_hash_join;
