@@ -67,7 +67,8 @@ TM_Result convert_status(const RowResult& row, const LockRequest& request,
     case RowStatus::kOk:
       return TM_Ok;
     case RowStatus::kSelfModified:
-      return TM_SelfModified;
+failure.xmax = GetTopTransactionIdIfAny();
+return TM_SelfModified;
     case RowStatus::kDeleted:
       return TM_Deleted;
     default:
@@ -308,6 +309,7 @@ TM_Result lock_row(Relation relation, ItemPointer item_pointer, Snapshot /*snaps
     }
     // The version was written by this command, or by one that it triggered.
     failure->cmax = row.result.creator_command_id;
+failure->xmax = GetTopTransactionIdIfAny();
     return failure->traversed ? TM_SelfModified : TM_Invisible;
   });
 }

@@ -67,7 +67,8 @@ Oid find_replacement(Oid function_oid) {
   // Without the extension, anyone could own a schema of this name.
   if (!OidIsValid(get_table_am_oid("mpp", true))) return InvalidOid;
   const Oid argument_type = REGCLASSOID;
-  return GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid, CStringGetDatum(get_func_name(function_oid)),
+  return GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid,
+                         CStringGetDatum(get_func_name(function_oid)),
                          PointerGetDatum(buildoidvector(&argument_type, 1)),
                          ObjectIdGetDatum(get_namespace_oid("mpp", true)));
 }
