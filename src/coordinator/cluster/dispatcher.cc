@@ -80,7 +80,7 @@ void register_dispatcher() {
   worker.bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION;
   worker.bgw_start_time = BgWorkerStart_RecoveryFinished;
   worker.bgw_restart_time = 1;
-  strlcpy(worker.bgw_name, "mpp dispatcher", sizeof worker.bgw_name);
+  strlcpy(worker.bgw_name, "pg_mpp dispatcher", sizeof worker.bgw_name);
   strlcpy(worker.bgw_type, worker.bgw_name, sizeof worker.bgw_type);
   strlcpy(worker.bgw_library_name, "pg_mpp", sizeof worker.bgw_library_name);
   strlcpy(worker.bgw_function_name, "mpp_dispatcher_main", sizeof worker.bgw_function_name);

@@ -51,8 +51,8 @@ asio::awaitable<void> SessionRouter::accept_sessions() {
 }
 
 void SessionRouter::add_session(stream_protocol::socket socket) {
-  const auto session =
-      sessions_.insert(sessions_.end(), {.has_used_node = std::vector<bool>(node_count_)});
+  const auto session = sessions_.emplace(sessions_.end());
+  session->has_used_node.resize(node_count_);
   session->connection = std::make_shared<Connection>(
       Connection::Socket(mesh_.get_io_context(), asio::generic::stream_protocol(AF_UNIX, 0),
                          socket.release()),
