@@ -42,9 +42,6 @@ SSL_CTX* create_context() {
     throw_tls_error("initialization");
   }
   SSL_CTX_set_num_tickets(context, 0);
-  // No certificate authority is trusted, so a server that offers a certificate instead of the
-  // pre-shared key is rejected.
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_psk_client_callback(context, copy_identity_and_key);
   SSL_CTX_set_psk_server_callback(context, copy_key);
   return context;
@@ -63,8 +60,8 @@ TlsSession::TlsSession(const Digest& key, bool is_client)
     : key_(key), ssl_(create_ssl(), SSL_free) {
   SSL_set_app_data(ssl_.get(), &key_);
   SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  SSL_set_session_id_context(
-      ssl_.get(), reinterpret_cast<const unsigned char*>(kKeyIdentity.data()), kKeyIdentity.size());
+  // A handshake without the key fails: the server has no certificate, and the client trusts none.
+  if (is_client) SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
   (is_client ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
 }
 

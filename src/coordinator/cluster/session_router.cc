@@ -36,7 +36,9 @@ SessionRouter::SessionRouter(TcpMesh& mesh, size_t node_count, size_t max_sessio
 
 asio::awaitable<void> SessionRouter::accept_sessions() {
   while (true) {
-    auto [error, socket] = co_await acceptor_.async_accept(asio::as_tuple(asio::use_awaitable));
+    stream_protocol::socket socket(mesh_.get_io_context());
+    const auto [error] =
+        co_await acceptor_.async_accept(socket, asio::as_tuple(asio::use_awaitable));
     if (error) {
       write_log(fmt::format("the dispatcher could not accept a session: {}", error.message()));
       asio::steady_timer timer(mesh_.get_io_context(), std::chrono::milliseconds(100));
