@@ -1,6 +1,7 @@
 #include "engine/query_manager.h"
 
 #include <algorithm>
+#include <deque>
 #include <mutex>
 #include <utility>
 
@@ -49,6 +50,7 @@ class NodeQueryManager final : public QueryManager {
                    HostEvaluator& host_evaluator, CaptureTables capture_tables)
       : data_nodes_(mesh_options.data_nodes),
         node_index_(mesh_options.node_index),
+        retention_time_(2 * mesh_options.peer_timeout),
         mesh_(mesh),
         options_(std::move(options)),
         host_evaluator_(host_evaluator),
@@ -67,11 +69,17 @@ class NodeQueryManager final : public QueryManager {
 
  private:
   class Query;
+  struct FinishedQuery {
+    QueryId query_id;
+    TaskClock::time_point time;
+    std::vector<bool> is_peer;
+  };
 
   // Returns the queries whose ids are in [first, last].
   std::vector<std::shared_ptr<Query>> get_queries(QueryId first = {},
                                                   QueryId last = {UINT64_MAX, UINT64_MAX});
-  void finish_query(QueryFinished result);
+  void finish_query(QueryFinished result, std::vector<bool> is_peer);
+  void send_result(QueryFinished result);
   [[nodiscard]] Error make_disconnect_error(NodeIndex peer, const std::string& reason) const {
     return {sqlstate::kConnectionFailure,
             fmt::format("data node \"{}\" has no connection to {}", data_nodes_[node_index_].name,
@@ -83,6 +91,8 @@ class NodeQueryManager final : public QueryManager {
 
   const std::vector<Endpoint> data_nodes_;
   const NodeIndex node_index_;
+  // How long a finished query is remembered; a lost connection is detected sooner.
+  const TaskClock::duration retention_time_;
   Mesh& mesh_;
   const QueryManagerOptions options_;
   HostEvaluator& host_evaluator_;
@@ -94,6 +104,8 @@ class NodeQueryManager final : public QueryManager {
 
   std::mutex mutex_;
   std::map<QueryId, std::shared_ptr<Query>> queries_;
+  // Those that succeeded and exchanged rows with other data nodes, oldest first.
+  std::deque<FinishedQuery> finished_queries_;
 };
 
 // Only run() uses the manager, so the other methods are safe after the pool has stopped.
@@ -219,7 +231,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
     } catch (...) {
       result.error = describe_current_exception();
     }
-    manager_.finish_query(std::move(result));
+    manager_.finish_query(std::move(result), is_peer_);
   }
 
   NodeQueryManager& manager_;
@@ -281,15 +293,37 @@ void NodeQueryManager::handle_disconnect(NodeIndex node_index, const std::string
   for (const auto& query : get_queries()) {
     if (query->has_peer(node_index)) query->cancel(make_disconnect_error(node_index, reason));
   }
+  if (node_index == kCoordinatorIndex) return;
+  // The last rows of a finished query may be lost. A peer that starts the query only now has not
+  // noticed that, and would wait for them for ever.
+  const ErrorInfo error = make_disconnect_error(node_index, reason).get_info();
+  const SendBatch send_batch;
+  const std::lock_guard lock(mutex_);
+  std::erase_if(finished_queries_, [&](const FinishedQuery& query) {
+    if (query.is_peer[node_index]) send_result({query.query_id, error});
+    return query.is_peer[node_index];
+  });
 }
 
-void NodeQueryManager::finish_query(QueryFinished result) {
+void NodeQueryManager::finish_query(QueryFinished result, std::vector<bool> is_peer) {
   const QueryId query_id = result.query_id;
   streams_->close_query(query_id);
   {
     const std::lock_guard lock(mutex_);
     queries_.erase(query_id);
+    const TaskClock::time_point now = TaskClock::now();
+    while (!finished_queries_.empty() && finished_queries_.front().time + retention_time_ < now) {
+      finished_queries_.pop_front();
+    }
+    if (!result.error && std::ranges::count(is_peer, true) > 0) {
+      finished_queries_.push_back({query_id, now, std::move(is_peer)});
+    }
   }
+  send_result(std::move(result));
+}
+
+void NodeQueryManager::send_result(QueryFinished result) {
+  const QueryId query_id = result.query_id;
   mesh_.send(encode_control_message({kCoordinatorIndex, query_id.session_id},
                                     {.body = std::move(result)}));
 }

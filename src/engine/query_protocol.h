@@ -30,7 +30,8 @@ struct CancelQuery {
 };
 
 // Data node to session, when its slices have ended or at the first error. It may overtake rows. A
-// slice that fails sends no end marker.
+// slice that fails sends no end marker. A success is followed by an error if a connection that may
+// have carried the last rows is lost.
 struct QueryFinished {
   QueryId query_id;
   std::optional<ErrorInfo> error;

@@ -14,6 +14,8 @@ class ExchangeSender : public PhysicalOperator {
  public:
   // Returns whether all receivers are closed. Thread-safe.
   [[nodiscard]] virtual bool is_closed() const = 0;
+  // Returns whether only the last messages remain to be sent.
+  [[nodiscard]] virtual bool is_input_finished() const = 0;
 };
 
 std::unique_ptr<ExchangeSender> make_exchange_sender(const SliceContext& slice,

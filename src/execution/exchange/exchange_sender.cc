@@ -1,12 +1,13 @@
 #include <chrono>
 #include <list>
+#include <mutex>
 
 #include "common/batch_codec.h"
 #include "common/hash.h"
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/local_queue.h"
 #include "execution/operators/batch_buffer.h"
-#include "execution/runtime/columns.h"
+#include "execution/operators/operators.h"
 
 namespace mpp {
 namespace {
@@ -18,12 +19,21 @@ constexpr size_t kMaxBufferBytes = size_t{4} << 20;
 // Rows of a slow producer are sent after this time, so that a LIMIT above can end the query.
 constexpr std::chrono::milliseconds kMaxGatherDelay{20};
 
-// The streams from this process to all receivers of an exchange. Thread-safe.
-struct Destinations {
+// What the writers of one exchange share in this process.
+struct SenderState {
+  const ExchangeOperator& exchange;
+  PlanNodeCounters& counters;
+  // Input batches have the emitted columns first, then any other keys.
+  size_t sent_column_count = 0;
+  std::vector<size_t> key_indexes;
   std::unique_ptr<StreamSender> stream;
   std::shared_ptr<LocalQueue> local_queue;
   // The position of this process among the exchange's receivers, or SIZE_MAX.
   size_t local_index = SIZE_MAX;
+
+  // The rows that finished writers had not sent. They are merged into the last messages.
+  std::mutex mutex;
+  BatchBuffer remainder;
 
   [[nodiscard]] size_t get_stream_index(size_t receiver_index) const {
     return receiver_index - (receiver_index > local_index ? 1 : 0);
@@ -37,17 +47,13 @@ struct Destinations {
 
 class ExchangeWriter final : public PipelineWriter {
  public:
-  // Input batches have the `sent_column_count` emitted columns first.
-  ExchangeWriter(const ExchangeOperator& exchange, const Destinations& destinations,
-                 std::vector<size_t> key_indexes, size_t sent_column_count,
-                 OperatorCounters& counters)
-      : exchange_(exchange),
-        destinations_(destinations),
-        key_indexes_(std::move(key_indexes)),
-        sent_column_count_(sent_column_count),
-        counters_(counters),
-        partition_count_(exchange.kind == ExchangeKind::kRepartition ? exchange.receivers.size()
-                                                                     : 1),
+  // The last writer runs alone and sends the remainder, with the end markers.
+  ExchangeWriter(SenderState& state, bool is_last)
+      : state_(state),
+        is_last_(is_last),
+        partition_count_(state.exchange.kind == ExchangeKind::kRepartition
+                             ? state.exchange.receivers.size()
+                             : 1),
         buffer_limit_bytes_(std::min(kBufferBytesPerReceiver * partition_count_, kMaxBufferBytes)) {
   }
 
@@ -57,88 +63,96 @@ class ExchangeWriter final : public PipelineWriter {
     if (buffer_.get_byte_count() >= buffer_limit_bytes_) queue_buffer();
   }
 
-  void finish() override { queue_buffer(); }
-
-  SinkState flush() override {
-    if (!send_messages()) return SinkState::kBlocked;
-    if (exchange_.kind != ExchangeKind::kGather || buffer_.get_row_count() == 0 ||
-        std::chrono::steady_clock::now() - first_write_time_ < kMaxGatherDelay) {
-      return SinkState::kReady;
+  void finish() override {
+    {
+      const std::lock_guard lock(state_.mutex);
+      state_.remainder.append_buffer(std::exchange(buffer_, {}));
+      if (!is_last_ && state_.remainder.get_byte_count() < buffer_limit_bytes_) return;
+      std::swap(buffer_, state_.remainder);
     }
     queue_buffer();
-    return send_messages() ? SinkState::kReady : SinkState::kBlocked;
+  }
+
+  SinkState flush() override {
+    if (state_.exchange.kind == ExchangeKind::kGather && buffer_.get_row_count() > 0 &&
+        std::chrono::steady_clock::now() - first_write_time_ >= kMaxGatherDelay) {
+      queue_buffer();
+    }
+    if (local_batch_ && state_.local_queue->send(*local_batch_) != SendResult::kBlocked) {
+      local_batch_.reset();
+    }
+    messages_.remove_if([this](QueuedMessage& message) { return send_message(message); });
+    return local_batch_ || !messages_.empty() ? SinkState::kBlocked : SinkState::kReady;
   }
 
  private:
   struct QueuedMessage {
-    size_t stream_index = 0;
-    std::string payload;
+    std::vector<size_t> stream_indexes;
     uint32_t row_count = 0;
+    std::string payload;
+    // Sending consumes a payload, so all but the last receiver get a copy, made one at a time.
+    std::string copy;
   };
 
-  // Sends what the receivers have credit for, and returns whether that was everything.
-  bool send_messages() {
-    if (local_batch_ && destinations_.local_queue->send(*local_batch_) != SendResult::kBlocked) {
-      local_batch_.reset();
-    }
-    messages_.remove_if([this](QueuedMessage& message) {
-      const size_t byte_count = message.payload.size();
+  // Sends to the receivers that have credit, and returns whether those were all.
+  bool send_message(QueuedMessage& message) {
+    const bool is_shared = message.stream_indexes.size() > 1;
+    std::string& payload = is_shared ? message.copy : message.payload;
+    std::erase_if(message.stream_indexes, [&](size_t stream_index) {
+      if (payload.empty()) {
+        payload.reserve(message.payload.size() + kStreamTrailerBytes);
+        payload = message.payload;
+      }
+      const size_t byte_count = payload.size();
       const SendResult result =
-          destinations_.stream->send(message.stream_index, message.payload, message.row_count);
-      if (result == SendResult::kSent) counters_.sent_byte_count += byte_count;
+          state_.stream->send(stream_index, payload, message.row_count, is_last_);
+      if (result == SendResult::kSent) state_.counters.sent_byte_count += byte_count;
       return result != SendResult::kBlocked;
     });
-    return !local_batch_ && messages_.empty();
+    return message.stream_indexes.empty();
   }
 
   void queue_buffer() {
     if (buffer_.get_row_count() == 0) return;
     Batch rows = buffer_.take_rows();
     if (partition_count_ == 1) {
-      rows.columns.resize(sent_column_count_);
-      return queue_rows(rows, 0, exchange_.receivers.size());
+      rows.columns.resize(state_.sent_column_count);
+      return queue_rows(std::move(rows), 0, state_.exchange.receivers.size());
     }
     const RowPartitions partitions = partition_rows(
-        hash_batch(rows, key_indexes_), partition_count_,
+        hash_batch(rows, state_.key_indexes), partition_count_,
         [count = partition_count_](uint64_t hash) { return get_node_for_hash(hash, count); });
-    rows.columns.resize(sent_column_count_);
+    rows.columns.resize(state_.sent_column_count);
     for (size_t index = 0; index < partition_count_; ++index) {
       const std::span<const uint32_t> row_indexes = partitions.get_rows(index);
-      if (row_indexes.empty() || destinations_.is_closed(index)) continue;
+      if (row_indexes.empty()) continue;
       queue_rows(row_indexes.size() == rows.row_count ? rows : select_rows(rows, row_indexes),
                  index, index + 1);
     }
   }
 
   // Queues `rows` for the receivers at positions [begin, end), encoding them at most once.
-  void queue_rows(const Batch& rows, size_t begin, size_t end) {
-    const QueuedMessage* first_message = nullptr;
+  void queue_rows(Batch rows, size_t begin, size_t end) {
+    QueuedMessage message{.row_count = rows.row_count};
     for (size_t index = begin; index < end; ++index) {
-      if (index == destinations_.local_index) {
-        local_batch_ = rows;
-      } else if (!destinations_.is_closed(index)) {
-        QueuedMessage& message = messages_.emplace_back(destinations_.get_stream_index(index),
-                                                        std::string(), rows.row_count);
-        if (first_message == nullptr) {
-          encode_batch(rows, message.payload);
-          first_message = &message;
-        } else {
-          message.payload = first_message->payload;
-        }
+      if (index != state_.local_index && !state_.is_closed(index)) {
+        message.stream_indexes.push_back(state_.get_stream_index(index));
       }
     }
+    if (!message.stream_indexes.empty()) {
+      encode_batch(rows, message.payload);
+      messages_.push_back(std::move(message));
+    }
+    if (begin <= state_.local_index && state_.local_index < end) local_batch_ = std::move(rows);
   }
 
-  const ExchangeOperator& exchange_;
-  const Destinations& destinations_;
-  const std::vector<size_t> key_indexes_;
-  const size_t sent_column_count_;
-  OperatorCounters& counters_;
+  SenderState& state_;
+  const bool is_last_;
   const uint32_t partition_count_;
   const size_t buffer_limit_bytes_;
   BatchBuffer buffer_;
   std::chrono::steady_clock::time_point first_write_time_;
-  // At most one message per receiver.
+  // Rows are buffered only while nothing is queued, so each receiver has at most one message.
   std::list<QueuedMessage> messages_;
   std::optional<Batch> local_batch_;
 };
@@ -146,56 +160,56 @@ class ExchangeWriter final : public PipelineWriter {
 class SenderOperator final : public ExchangeSender {
  public:
   SenderOperator(const SliceContext& slice, const PlanNode& node)
-      : node_(node),
-        exchange_(std::get<ExchangeOperator>(node.operation)),
-        counters_(slice.get_counters(node)),
-        input_(slice, node.children[0]),
-        input_columns_(node.output_columns) {
-    add_columns(input_columns_, exchange_.keys);
-    input_.open({input_columns_});
+      : state_{std::get<ExchangeOperator>(node.operation), slice.get_counters(node),
+               node.output_columns.size()},
+        input_(slice, node.children[0]) {
+    const ExchangeOperator& exchange = state_.exchange;
+    std::vector<ColumnId> input_columns = node.output_columns;
+    add_columns(input_columns, exchange.keys);
+    state_.key_indexes = find_column_indexes(input_columns, exchange.keys);
+    input_.open({std::move(input_columns)});
     const QueryEnvironment& environment = slice.query.environment;
-    std::vector<Address> receivers = get_remote_addresses(environment, exchange_.receivers);
-    if (receivers.size() < exchange_.receivers.size()) {
-      destinations_.local_queue = slice.query.local_queues.at(node.id);
-      destinations_.local_index = std::ranges::find(exchange_.receivers, environment.node_index) -
-                                  exchange_.receivers.begin();
+    std::vector<Address> receivers = get_remote_addresses(environment, exchange.receivers);
+    if (receivers.size() < exchange.receivers.size()) {
+      state_.local_queue = slice.query.local_queues.at(node.id);
+      state_.local_index = std::ranges::find(exchange.receivers, environment.node_index) -
+                           exchange.receivers.begin();
     }
     if (!receivers.empty()) {
-      destinations_.stream = environment.streams->open_sender({environment.query_id, node.id},
-                                                              std::move(receivers), slice.wake);
+      state_.stream = environment.streams->open_sender({environment.query_id, node.id},
+                                                       std::move(receivers), slice.wake);
     }
   }
 
   [[nodiscard]] bool is_closed() const override {
-    for (size_t index = 0; index < exchange_.receivers.size(); ++index) {
-      if (!destinations_.is_closed(index)) return false;
+    for (size_t index = 0; index < state_.exchange.receivers.size(); ++index) {
+      if (!state_.is_closed(index)) return false;
     }
     return true;
   }
+  [[nodiscard]] bool is_input_finished() const override { return is_input_finished_; }
 
   std::optional<Pipeline> get_next_pipeline() override {
     if (is_closed()) input_.close();
     std::optional<Pipeline> pipeline = input_.get_next_pipeline();
+    if (!pipeline && !std::exchange(is_input_finished_, true)) {
+      pipeline = make_pipeline(
+          make_function_source(1, [](Batch&) { return ReadResult::kFinished; }), state_.counters);
+    }
     if (!pipeline) {
-      if (destinations_.stream) destinations_.stream->finish();
-      if (destinations_.local_queue) destinations_.local_queue->finish();
+      if (state_.stream) state_.stream->finish();
+      if (state_.local_queue) state_.local_queue->finish();
     } else if (!pipeline->has_sink()) {
-      set_sink(*pipeline, counters_, [this] {
-        return std::make_unique<ExchangeWriter>(exchange_, destinations_,
-                                                find_column_indexes(input_columns_, exchange_.keys),
-                                                node_.output_columns.size(), counters_);
-      });
+      set_sink(*pipeline, state_.counters,
+               [this] { return std::make_unique<ExchangeWriter>(state_, is_input_finished_); });
     }
     return pipeline;
   }
 
  private:
-  const PlanNode& node_;
-  const ExchangeOperator& exchange_;
-  PlanNodeCounters& counters_;
+  SenderState state_;
   PlanInput input_;
-  std::vector<ColumnId> input_columns_;
-  Destinations destinations_;
+  bool is_input_finished_ = false;
 };
 
 }  // namespace

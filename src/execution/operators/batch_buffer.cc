@@ -105,6 +105,12 @@ void BatchBuffer::append_batch(Batch batch) {
   if (batches_.size() > 1) batches_.back() = detach_small_batch(std::move(batches_.back()));
 }
 
+void BatchBuffer::append_buffer(BatchBuffer other) {
+  row_count_ += other.row_count_;
+  byte_count_ += other.byte_count_;
+  std::ranges::move(other.batches_, std::back_inserter(batches_));
+}
+
 Batch BatchBuffer::take_rows() {
   Batch result{.row_count = static_cast<uint32_t>(row_count_)};
   if (batches_.size() == 1) {

@@ -44,6 +44,7 @@ class StringDictionaryBuilder {
 class BatchBuffer {
  public:
   void append_batch(Batch batch);
+  void append_buffer(BatchBuffer other);
   // Empties the buffer. Precondition: it has rows.
   Batch take_rows();
   [[nodiscard]] size_t get_row_count() const { return row_count_; }

@@ -39,11 +39,12 @@ struct QueryRuntime::Slice {
   bool is_root = false;
   // These belong to the thread that starts the next pipeline, when the slice has no task.
   std::unique_ptr<PhysicalOperator> root_operator;
+  // The root operator, unless `is_root`.
+  const ExchangeSender* sender = nullptr;
   std::optional<Pipeline> pipeline;
   std::vector<std::unique_ptr<PipelineTask>> tasks;
   std::atomic<bool> is_stopped = false;
-  // Set by the exchange sender when all its receivers are closed; then the slice has no use.
-  std::function<bool()> is_output_closed;
+
   // These are guarded by mutex_.
   size_t unfinished_task_count = 0;
   std::vector<PipelineTask*> blocked_tasks;
@@ -133,11 +134,13 @@ void QueryRuntime::cancel(std::exception_ptr error) {
 }
 
 bool QueryRuntime::run_tasks(TaskClock::time_point deadline) {
+  // A slice's last rows, its end markers and the query's result then share one write per peer.
+  std::optional<SendBatch> send_batch;
   std::unique_lock lock(mutex_);
   while (!error_ && !ready_items_.empty()) {
     const WorkItem item = ready_items_.front();
     ready_items_.pop_front();
-    run_item(item, deadline, lock);
+    run_item(item, deadline, lock, send_batch);
     if (TaskClock::now() >= deadline) break;
   }
   if (!error_ && unfinished_slice_count_ > 0) return !ready_items_.empty();
@@ -150,20 +153,26 @@ bool QueryRuntime::run_tasks(TaskClock::time_point deadline) {
 }
 
 void QueryRuntime::run_item(WorkItem item, TaskClock::time_point deadline,
-                            std::unique_lock<std::mutex>& lock) {
+                            std::unique_lock<std::mutex>& lock,
+                            std::optional<SendBatch>& send_batch) {
   Slice& slice = *item.slice;
   const uint64_t wake_count = slice.wake_count;
   const bool has_work_for_other_threads = !ready_items_.empty() && context_.max_task_count > 1;
   ++running_item_count_;
   lock.unlock();
   if (has_work_for_other_threads) callbacks_.on_ready();
+  if (slice.sender == nullptr || !slice.sender->is_input_finished()) {
+    send_batch.reset();
+  } else if (!send_batch) {
+    send_batch.emplace();
+  }
 
   TaskResult result = TaskResult::kFinished;
   std::exception_ptr error;
   try {
     if (item.task == nullptr) {
       start_next_pipeline(slice);
-    } else if (!slice.is_output_closed || !slice.is_output_closed()) {
+    } else if (slice.sender == nullptr || !slice.sender->is_closed()) {
       result = item.task->run(deadline);
     } else {
       slice.context.wake();
@@ -197,7 +206,7 @@ void QueryRuntime::start_next_pipeline(Slice& slice) {
         std::make_unique<RootOperator>(slice.context, slice.node, callbacks_.create_root_writer);
   } else if (!slice.root_operator) {
     std::unique_ptr<ExchangeSender> sender = make_exchange_sender(slice.context, slice.node);
-    slice.is_output_closed = std::bind_front(&ExchangeSender::is_closed, sender.get());
+    slice.sender = sender.get();
     slice.root_operator = std::move(sender);
   }
   slice.pipeline = slice.root_operator->get_next_pipeline();

@@ -53,7 +53,8 @@ class QueryRuntime : public std::enable_shared_from_this<QueryRuntime> {
   Slice& add_slice(const PlanNode& node);
   void add_slices(const PlanNode& node, Slice* enclosing_slice);
   void wake_slice(Slice& slice);
-  void run_item(WorkItem item, TaskClock::time_point deadline, std::unique_lock<std::mutex>& lock);
+  void run_item(WorkItem item, TaskClock::time_point deadline, std::unique_lock<std::mutex>& lock,
+                std::optional<SendBatch>& send_batch);
   void start_next_pipeline(Slice& slice);
   void destroy_operators();
 
