@@ -21,6 +21,8 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=
 if(MPP_SANITIZE)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")
   add_compile_options(-fsanitize=${MPP_SANITIZE} -fno-sanitize-recover=all)
+  # With these checks, GCC rejects Abseil's constant comparisons of function addresses with null.
+  add_compile_options(-fno-sanitize=null,nonnull-attribute,returns-nonnull-attribute)
   add_link_options(-fsanitize=${MPP_SANITIZE})
 endif()
 
