@@ -51,8 +51,7 @@ class RunningQuery final : public DistributedQuery {
       if (summary.is_participant[index]) node_indexes_.push_back(index);
     }
     TransactionContext transaction = make_read_context(snapshot);
-    grant_.emplace(
-        AdmissionRequest{estimate_node_memory(*plan), summary.processed_row_count});
+    grant_.emplace(AdmissionRequest{estimate_node_memory(*plan), summary.processed_row_count});
     registration_.emplace(node_indexes_);
     SessionSettings settings = capture_session_settings();
     if (!node_indexes_.empty()) {

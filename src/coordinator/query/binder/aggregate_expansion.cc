@@ -1,0 +1,212 @@
+#include "coordinator/query/binder/aggregate_expansion.h"
+
+#include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/binder/function_placement.h"
+
+extern "C" {
+#include "utils/fmgroids.h"
+#include "utils/lsyscache.h"
+#include "utils/regproc.h"
+}
+
+namespace mpp {
+namespace {
+
+// A square root is computed with this many more digits than its result has, and then rounded.
+constexpr int64_t kGuardDigitCount = 30;
+
+class AggregateExpander {
+ public:
+  AggregateExpander(const AggregateCall& call, const CallBuilder& calls,
+                    PrimitiveBuilder& primitives)
+      : call_(call), calls_(calls), primitives_(primitives) {}
+
+  Expression expand() {
+    const std::string_view name = get_builtin_name(call_.function_oid);
+    if (name == "count" && call_.arguments.empty()) {
+      return primitives_.add_primitive(AggregateFunction::kCountRows, std::nullopt, kInt64Type);
+    }
+    if (call_.arguments.empty()) refuse_aggregate(call_.function_oid);
+    const Expression& value = call_.arguments[0];
+    const TypeId type_id = value.type.id;
+    if (name == "count") return add_count(value);
+    if (name == "any_value") return add(AggregateFunction::kAnyValue, value, call_.result_type);
+    if (type_id != TypeId::kOpaque && has_bytewise_order(call_.collation_oid)) {
+      if (name == "min" || name == "bool_and" || name == "every") {
+        return add(AggregateFunction::kMin, value, call_.result_type);
+      }
+      if (name == "max" || name == "bool_or") {
+        return add(AggregateFunction::kMax, value, call_.result_type);
+      }
+    }
+    if (is_integer(type_id) || is_float(type_id) || type_id == TypeId::kNumeric) {
+      if (name == "sum") return add(AggregateFunction::kSum, value, call_.result_type);
+      if (name == "avg") return expand_average(value);
+      if (!call_.is_distinct && (name.starts_with("var") || name.starts_with("stddev"))) {
+        const bool is_sample = !name.ends_with("_pop");
+        const bool is_root = name.starts_with("stddev");
+        return is_float(type_id) ? expand_float_variance(value, is_sample, is_root)
+                                 : expand_exact_variance(value, is_sample, is_root);
+      }
+      if (!call_.is_distinct && call_.arguments.size() == 2 &&
+          (name == "corr" || name.starts_with("covar_") || name.starts_with("regr_"))) {
+        return expand_regression(name);
+      }
+    }
+    refuse_aggregate(call_.function_oid);
+  }
+
+ private:
+  Expression add(AggregateFunction function, Expression argument, Type type) {
+    return primitives_.add_primitive(function, std::move(argument), type);
+  }
+  Expression add_count(Expression argument) {
+    return add(AggregateFunction::kCount, std::move(argument), kInt64Type);
+  }
+  Expression add_float_sum(Expression argument) {
+    return add(AggregateFunction::kSum, std::move(argument), kFloat64Type);
+  }
+  Expression add_numeric_sum(const Expression& value) {
+    const bool is_narrow = value.type.id == TypeId::kInt16 || value.type.id == TypeId::kInt32;
+    return calls_.cast_to_numeric(
+        add(AggregateFunction::kSum, value, is_narrow ? kInt64Type : kNumericType));
+  }
+  [[nodiscard]] Expression apply(Oid function_oid, Expression left, Expression right) const {
+    return calls_.make_call(function_oid, {std::move(left), std::move(right)});
+  }
+  static Expression require_count(const Expression& count, bool is_sample, Expression result) {
+    return make_conditional(make_comparison(Comparison::kGreater, count, make_int64(is_sample)),
+                            std::move(result));
+  }
+
+  // The sum of no rows is NULL, so the division never sees a count of 0.
+  Expression expand_average(const Expression& value) {
+    if (is_float(value.type.id)) {
+      return apply(F_FLOAT8DIV, add_float_sum(calls_.cast_to_float64(value)),
+                   calls_.cast_to_float64(add_count(value)));
+    }
+    return apply(F_NUMERIC_DIV, add_numeric_sum(value), calls_.cast_to_numeric(add_count(value)));
+  }
+
+  // The host's formula: (n * sum(x^2) - sum(x)^2) / (n * (n - 1)), with the scale of that division.
+  Expression expand_exact_variance(const Expression& value, bool is_sample, bool is_root) {
+    const Expression count = add_count(value);
+    const Expression size = calls_.cast_to_numeric(count);
+    const Expression sum = add_numeric_sum(value);
+    const Expression number = calls_.cast_to_numeric(value);
+    const Expression square_sum = add_numeric_sum(apply(F_NUMERIC_MUL, number, number));
+    const Expression numerator = apply(F_NUMERIC_SUB, apply(F_NUMERIC_MUL, size, square_sum),
+                                       apply(F_NUMERIC_MUL, sum, sum));
+    const Expression denominator = apply(
+        F_NUMERIC_MUL, size, is_sample ? apply(F_NUMERIC_SUB, size, make_numeric("1")) : size);
+    Expression result = apply(F_NUMERIC_DIV, numerator, denominator);
+    if (is_root) {
+      // NaN has no scale.
+      const Expression scale =
+          make_coalesce(calls_.make_call(F_SCALE, {result}), make_constant(int64_t{0}, kInt32Type));
+      const Expression padded =
+          apply(F_ROUND_NUMERIC_INT4, result,
+                apply(F_INT4PL, scale, make_constant(kGuardDigitCount, kInt32Type)));
+      result = apply(F_ROUND_NUMERIC_INT4, calls_.make_call(F_SQRT_NUMERIC, {padded}), scale);
+    }
+    return require_count(
+        count, is_sample,
+        make_conditional(make_comparison(Comparison::kLessEqual, numerator, make_numeric("0")),
+                         make_numeric("0"), std::move(result)));
+  }
+
+  Expression center(const Expression& value) {
+    return apply(F_FLOAT8MI, value, primitives_.get_pivot(value));
+  }
+
+  // Returns sum((x - mean(x)) * (y - mean(y))). Raw sums of squares would cancel catastrophically,
+  // so `x` and `y` are already near their means, and the rest is corrected for.
+  Expression add_comoment(const Expression& x, const Expression& y, const Expression& count) {
+    const Expression correction =
+        apply(F_FLOAT8DIV, apply(F_FLOAT8MUL, add_float_sum(x), add_float_sum(y)),
+              calls_.cast_to_float64(count));
+    Expression moment = apply(F_FLOAT8MI, add_float_sum(apply(F_FLOAT8MUL, x, y)), correction);
+    if (x != y) return moment;
+    return make_conditional(make_comparison(Comparison::kLess, moment, make_float64(0)),
+                            make_float64(0), moment);
+  }
+
+  Expression divide_by_count(Expression moment, const Expression& count, bool is_sample) {
+    return require_count(
+        count, is_sample,
+        apply(F_FLOAT8DIV, std::move(moment),
+              apply(F_FLOAT8MI, calls_.cast_to_float64(count), make_float64(is_sample))));
+  }
+
+  Expression expand_float_variance(const Expression& value, bool is_sample, bool is_root) {
+    const Expression count = add_count(value);
+    const Expression deviation = center(calls_.cast_to_float64(value));
+    Expression result =
+        divide_by_count(add_comoment(deviation, deviation, count), count, is_sample);
+    return is_root ? calls_.make_call(F_DSQRT, {std::move(result)}) : result;
+  }
+
+  // The arguments are (y, x). Only rows in which neither is NULL count.
+  Expression expand_regression(std::string_view name) {
+    const auto pair_with = [&](size_t index) {
+      return make_conditional(make_not(make_is_null(call_.arguments[1 - index])),
+                              call_.arguments[index]);
+    };
+    const Expression y = pair_with(0);
+    const Expression x = pair_with(1);
+    const Expression count = add_count(x);
+    if (name == "regr_count") return count;
+    if (name == "regr_avgx") return divide_by_count(add_float_sum(x), count, false);
+    if (name == "regr_avgy") return divide_by_count(add_float_sum(y), count, false);
+    const Expression dx = center(x);
+    const Expression dy = center(y);
+    const Expression sxx = add_comoment(dx, dx, count);
+    const Expression syy = add_comoment(dy, dy, count);
+    const Expression sxy = add_comoment(dx, dy, count);
+    if (name == "regr_sxx") return sxx;
+    if (name == "regr_syy") return syy;
+    if (name == "regr_sxy") return sxy;
+    if (name.starts_with("covar_")) return divide_by_count(sxy, count, name == "covar_samp");
+    const auto is_nonzero = [](const Expression& moment) {
+      return make_comparison(Comparison::kNotEqual, moment, make_float64(0));
+    };
+    const Expression product = apply(F_FLOAT8MUL, sxx, syy);
+    Expression result = apply(F_FLOAT8DIV, sxy, sxx);
+    if (name == "corr") {
+      result = make_conditional(is_nonzero(syy),
+                                apply(F_FLOAT8DIV, sxy, calls_.make_call(F_DSQRT, {product})));
+    } else if (name == "regr_r2") {
+      result = make_conditional(is_nonzero(syy),
+                                apply(F_FLOAT8DIV, apply(F_FLOAT8MUL, sxy, sxy), product),
+                                make_float64(1));
+    } else if (name == "regr_intercept") {
+      const Expression slope_term =
+          apply(F_FLOAT8DIV, apply(F_FLOAT8MUL, add_float_sum(x), sxy), sxx);
+      result = divide_by_count(apply(F_FLOAT8MI, add_float_sum(y), slope_term), count, false);
+    }
+    return make_conditional(is_nonzero(sxx), std::move(result));
+  }
+
+  const AggregateCall& call_;
+  const CallBuilder& calls_;
+  PrimitiveBuilder& primitives_;
+};
+
+}  // namespace
+
+Expression expand_aggregate(const AggregateCall& call, const CallBuilder& calls,
+                            PrimitiveBuilder& primitives) {
+  return AggregateExpander(call, calls, primitives).expand();
+}
+
+std::string_view get_builtin_name(Oid function_oid) {
+  if (!is_builtin_object(function_oid)) return {};
+  return call_host([&] { return get_func_name(function_oid); });
+}
+
+void refuse_aggregate(Oid function_oid) {
+  throw UnsupportedQuery(fmt::format("this use of function {}",
+                                     call_host([&] { return format_procedure(function_oid); })));
+}
+
+}  // namespace mpp

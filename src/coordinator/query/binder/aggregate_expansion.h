@@ -1,0 +1,41 @@
+#pragma once
+
+// Expresses the host's aggregate functions by the engine's primitive ones.
+
+#include <optional>
+#include <vector>
+
+#include "coordinator/query/binder/expression_builder.h"
+
+namespace mpp {
+
+// Adds primitives to an aggregation or to a window, with the FILTER and DISTINCT of one call.
+class PrimitiveBuilder {
+ public:
+  virtual ~PrimitiveBuilder() = default;
+  // Returns the primitive's result. `argument` is absent only for kCountRows.
+  virtual Expression add_primitive(AggregateFunction function, std::optional<Expression> argument,
+                                   Type result_type) = 0;
+  // Returns an expression, evaluated per input row, that is constant within a group and near the
+  // mean of the float8 `value`. Throws UnsupportedQuery if there is none.
+  virtual Expression get_pivot(const Expression& value) = 0;
+};
+
+struct AggregateCall {
+  Oid function_oid = InvalidOid;
+  Oid collation_oid = InvalidOid;
+  Type result_type;
+  std::vector<Expression> arguments;
+  bool is_distinct = false;
+};
+
+// Returns the value of `call`, or throws UnsupportedQuery.
+Expression expand_aggregate(const AggregateCall& call, const CallBuilder& calls,
+                            PrimitiveBuilder& primitives);
+
+// Returns the name of a built-in function, else an empty string.
+std::string_view get_builtin_name(Oid function_oid);
+
+[[noreturn]] void refuse_aggregate(Oid function_oid);
+
+}  // namespace mpp

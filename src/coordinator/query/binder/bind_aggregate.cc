@@ -1,0 +1,368 @@
+#include "coordinator/query/binder/aggregate_expansion.h"
+#include "coordinator/query/binder/binder.h"
+#include "host/datum_conversion.h"
+
+extern "C" {
+#include "catalog/pg_aggregate.h"
+#include "parser/parse_agg.h"
+#include "utils/fmgroids.h"
+}
+
+namespace mpp {
+namespace {
+
+// The parts of the expressions above an aggregation that it must compute.
+struct GroupedReferences {
+  // Aggrefs and GroupingFuncs.
+  std::vector<Node*> functions;
+  // Columns that depend functionally on the keys.
+  std::vector<Var*> variables;
+};
+
+void collect_references(Node* node, Index depth, const Query& query, GroupedReferences& result) {
+  if (IsA(node, Var)) {
+    const auto* variable = as<Var>(node);
+    if (variable->varlevelsup == depth &&
+        list_nth_node(RangeTblEntry, query.rtable, variable->varno - 1)->rtekind != RTE_GROUP) {
+      result.variables.push_back(as<Var>(node));
+    }
+    return;
+  }
+  if (IsA(node, Aggref) || IsA(node, GroupingFunc)) {
+    const Index level =
+        IsA(node, Aggref) ? as<Aggref>(node)->agglevelsup : as<GroupingFunc>(node)->agglevelsup;
+    if (level == 0 && depth == 0) {
+      result.functions.push_back(node);
+      return;
+    }
+    if (level >= depth) throw UnsupportedQuery("an aggregate of an enclosing query in a subquery");
+  }
+  has_child(node, [&](Node* child) {
+    collect_references(child, depth + (IsA(node, Query) ? 1 : 0), query, result);
+    return false;
+  });
+}
+
+ColumnId add_unique_aggregate(QueryPlan& plan, AggregateOperator& grouping, Aggregate aggregate,
+                              Type type) {
+  for (const Aggregate& other : grouping.aggregates) {
+    if (std::tie(other.function, other.argument, other.filter, other.is_distinct) ==
+        std::tie(aggregate.function, aggregate.argument, aggregate.filter, aggregate.is_distinct)) {
+      return other.column_id;
+    }
+  }
+  aggregate.column_id = plan.add_column(type);
+  grouping.aggregates.push_back(aggregate);
+  return aggregate.column_id;
+}
+
+// Collects the primitives of all aggregate calls of one query, and their arguments.
+class GroupPrimitiveBuilder final : public PrimitiveBuilder {
+ public:
+  using DefineColumn = absl::FunctionRef<ColumnId(Expression, std::vector<NamedExpression>&)>;
+
+  GroupPrimitiveBuilder(QueryPlan& plan, const CallBuilder& calls, PlanNode& input,
+                        AggregateOperator& grouping, DefineColumn define)
+      : plan_(plan), calls_(calls), input_(input), grouping_(grouping), define_(define) {}
+
+  void start_call(std::optional<Expression> filter, bool is_distinct) {
+    filter_ = std::move(filter);
+    is_distinct_ = is_distinct;
+  }
+
+  Expression add_primitive(AggregateFunction function, std::optional<Expression> argument,
+                           Type result_type) override {
+    const bool are_duplicates_counted =
+        function == AggregateFunction::kCount || function == AggregateFunction::kSum;
+    Aggregate aggregate{.function = function,
+                        .is_distinct = is_distinct_ && are_duplicates_counted};
+    if (argument) {
+      if (can_raise_error(*argument)) argument = apply_filter(std::move(*argument));
+      aggregate.argument = define_(std::move(*argument), projection_);
+    }
+    if (filter_) aggregate.filter = define_(*filter_, projection_);
+    return make_column(plan_, add_unique_aggregate(plan_, grouping_, aggregate, result_type));
+  }
+
+  // The pivots come from a first aggregation of a copy of the input.
+  Expression get_pivot(const Expression& value) override {
+    if (!grouping_.grouping_sets.empty()) {
+      throw UnsupportedQuery("a float variance or regression with grouping sets");
+    }
+    NamedExpression pivot{.expression = apply_filter(value)};
+    const auto existing =
+        std::ranges::find(pivots_, pivot.expression, &NamedExpression::expression);
+    if (existing != pivots_.end()) return make_column(plan_, existing->column_id);
+    pivot.column_id = plan_.add_column(kFloat64Type);
+    pivots_.push_back(std::move(pivot));
+    return make_column(plan_, pivots_.back().column_id);
+  }
+
+  void add_arguments_to_input() {
+    if (!pivots_.empty()) join_pivots();
+    input_ = add_projection(std::move(input_), std::move(projection_));
+  }
+
+ private:
+  [[nodiscard]] Expression apply_filter(Expression value) const {
+    return filter_ ? make_conditional(*filter_, std::move(value)) : value;
+  }
+
+  void join_pivots() {
+    if (!is_repeatable(plan_, input_)) {
+      throw UnsupportedQuery("a float variance of rows that cannot be computed twice");
+    }
+    ColumnMap copied_columns;
+    PlanNode copy = clone_plan(plan_, input_, copied_columns);
+    AggregateOperator means;
+    JoinOperator join;
+    for (const ColumnId key : grouping_.keys) {
+      means.keys.push_back(copied_columns.at(key));
+      std::ranges::move(
+          make_null_safe_equalities(make_column(plan_, key), make_column(plan_, means.keys.back())),
+          std::back_inserter(join.conditions));
+    }
+    std::vector<NamedExpression> arguments;
+    for (NamedExpression& pivot : pivots_) {
+      rename_columns(pivot.expression, copied_columns);
+      const ColumnId argument = define_(std::move(pivot.expression), arguments);
+      const auto add = [&](AggregateFunction function, Type type) {
+        return make_column(plan_,
+                           add_unique_aggregate(plan_, means, {0, function, argument}, type));
+      };
+      // Clamping the rounded mean to the range makes the variance of equal values exactly 0.
+      Expression mean = calls_.make_call(
+          F_FLOAT8DIV, {add(AggregateFunction::kSum, kFloat64Type),
+                        calls_.cast_to_float64(add(AggregateFunction::kCount, kInt64Type))});
+      mean = make_operation(ExpressionKind::kLeast, kFloat64Type,
+                            {mean, add(AggregateFunction::kMax, kFloat64Type)});
+      pivot.expression = make_operation(ExpressionKind::kGreatest, kFloat64Type,
+                                        {mean, add(AggregateFunction::kMin, kFloat64Type)});
+    }
+    copy = make_node(std::move(means), add_projection(std::move(copy), std::move(arguments)));
+    input_ = make_node(std::move(join), std::move(input_),
+                       add_projection(std::move(copy), std::move(pivots_)));
+  }
+
+  QueryPlan& plan_;
+  const CallBuilder& calls_;
+  PlanNode& input_;
+  AggregateOperator& grouping_;
+  DefineColumn define_;
+  std::optional<Expression> filter_;
+  bool is_distinct_ = false;
+  std::vector<NamedExpression> projection_;
+  // Until join_pivots(), each expression is the value that the pivot is for.
+  std::vector<NamedExpression> pivots_;
+};
+
+// `sets` lists the tleSortGroupRefs of each grouping set.
+Expression make_grouping_mask(const GroupingFunc& function, List* sets,
+                              const Expression& set_index) {
+  if (sets == NIL) return make_constant(int64_t{0}, kInt32Type);
+  Expression result = make_operation(ExpressionKind::kCase, kInt32Type, {});
+  for (int index = 0; index < list_length(sets); ++index) {
+    int64_t mask = 0;
+    foreach_int(reference, function.refs) {
+      mask = mask * 2 + (list_member_int(as<List>(list_nth(sets, index)), reference) ? 0 : 1);
+    }
+    result.arguments.push_back(
+        make_comparison(Comparison::kEqual, set_index, make_constant(int64_t{index}, kInt32Type)));
+    result.arguments.push_back(make_constant(mask, kInt32Type));
+  }
+  result.arguments.push_back(make_null(kInt32Type));
+  return result;
+}
+
+// Returns the range table index of the grouping expressions, or 0.
+int find_group_entry(const Query& query) {
+  foreach_node(RangeTblEntry, entry, query.rtable) {
+    if (entry->rtekind == RTE_GROUP) return foreach_current_index(entry) + 1;
+  }
+  return 0;
+}
+
+}  // namespace
+
+void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
+  const Query& query = *scope.query;
+  const auto define = [&](Expression expression, std::vector<NamedExpression>& projection) {
+    return define_local_column(scope, std::move(expression), projection);
+  };
+  AggregateOperator grouping;
+  std::vector<NamedExpression> key_projection;
+  absl::flat_hash_map<int, ColumnId> key_by_reference;
+  const int group_index = find_group_entry(query);
+  foreach_node(SortGroupClause, clause, query.groupClause) {
+    List* expressions = list_nth_node(RangeTblEntry, query.rtable, group_index - 1)->groupexprs;
+    Node* expression = as_node(list_nth(expressions, foreach_current_index(clause)));
+    require_native_equality(*clause, expression);
+    Expression value = bind_expression(folder_.fold_expression(expression), scope);
+    ColumnId key = define(value, key_projection);
+    if (contains(grouping.keys, key)) {
+      key = plan_.add_column(value.type);
+      key_projection.push_back({key, std::move(value)});
+    }
+    grouping.keys.push_back(key);
+    key_by_reference[static_cast<int>(clause->tleSortGroupRef)] = key;
+  }
+  scope.node = add_projection(std::move(scope.node), std::move(key_projection));
+
+  List* sets =
+      call_host([&] { return expand_grouping_sets(query.groupingSets, query.groupDistinct, -1); });
+  if (list_length(sets) == 1) sets = NIL;
+  for (int index = 0; index < list_length(sets); ++index) {
+    std::vector<ColumnId>& set = grouping.grouping_sets.emplace_back();
+    foreach_int(reference, as<List>(list_nth(sets, index))) {
+      append_unique(set, key_by_reference.at(reference));
+    }
+  }
+  if (sets != NIL) {
+    for (const ColumnId key : grouping.keys) {
+      grouping.set_keys.push_back(plan_.add_column(plan_.column_types[key]));
+    }
+    grouping.set_index_column = plan_.add_column(kInt32Type);
+  }
+
+  GroupedReferences references;
+  for (List* expressions : {targets, having}) {
+    if (expressions != NIL) collect_references(as_node(expressions), 0, query, references);
+  }
+  GroupPrimitiveBuilder primitives(plan_, calls_, scope.node, grouping, define);
+  std::vector<std::pair<Node*, Expression>> values;
+  for (Node* function : references.functions) {
+    if (IsA(function, GroupingFunc)) {
+      const Expression set_index = make_column(grouping.set_index_column, kInt32Type);
+      values.emplace_back(function,
+                          make_grouping_mask(*as<GroupingFunc>(function), sets, set_index));
+      continue;
+    }
+    auto* aggregate = as<Aggref>(function);
+    if (aggregate->aggkind != AGGKIND_NORMAL) {
+      values.emplace_back(function, bind_ordered_set_aggregate(aggregate, grouping, scope));
+      continue;
+    }
+    AggregateCall call{aggregate->aggfnoid, aggregate->inputcollid,
+                       get_engine_type(aggregate->aggtype, -1)};
+    call.is_distinct = aggregate->aggdistinct != NIL;
+    foreach_node(SortGroupClause, clause, aggregate->aggdistinct) {
+      require_native_equality(*clause, get_clause_expression(*clause, aggregate->args));
+    }
+    foreach_node(TargetEntry, argument, aggregate->args) {
+      if (argument->resjunk) continue;
+      call.arguments.push_back(bind_single_evaluation(as_node(argument->expr), scope));
+    }
+    std::optional<Expression> filter;
+    if (aggregate->aggfilter != nullptr) {
+      filter = bind_single_evaluation(as_node(aggregate->aggfilter), scope);
+    }
+    primitives.start_call(std::move(filter), call.is_distinct);
+    values.emplace_back(function, expand_aggregate(call, calls_, primitives));
+  }
+
+  decltype(scope.columns) grouped_columns;
+  primitives.start_call(std::nullopt, false);
+  for (Var* variable : references.variables) {
+    Var local = *variable;
+    local.varlevelsup = 0;
+    const Expression value = bind_variable(&local, scope);
+    grouped_columns[{local.varno, local.varattno}] =
+        primitives.add_primitive(AggregateFunction::kAnyValue, value, value.type).column_id;
+  }
+  for (size_t index = 0; index < grouping.keys.size(); ++index) {
+    grouped_columns[{group_index, index + 1}] =
+        sets != NIL ? grouping.set_keys[index] : grouping.keys[index];
+  }
+  primitives.add_arguments_to_input();
+  scope.node = make_node(std::move(grouping), std::move(scope.node));
+  scope.columns = std::move(grouped_columns);
+  scope.computed_values = std::move(values);
+}
+
+// A window numbers the values of each group, and the aggregation picks them by number.
+Expression Binder::bind_ordered_set_aggregate(Aggref* aggregate, AggregateOperator& grouping,
+                                              Scope& scope) {
+  const Oid function_oid = aggregate->aggfnoid;
+  const bool is_continuous = function_oid == F_PERCENTILE_CONT_FLOAT8_FLOAT8;
+  if (!grouping.grouping_sets.empty() ||
+      !(is_continuous || function_oid == F_PERCENTILE_DISC_FLOAT8_ANYELEMENT ||
+        function_oid == F_MODE) ||
+      (function_oid != F_MODE && !IsA(linitial(aggregate->aggdirectargs), Const))) {
+    refuse_aggregate(function_oid);
+  }
+  Node* argument = as_node(linitial_node(TargetEntry, aggregate->args)->expr);
+  Expression value = bind_expression(argument, scope);
+  if (aggregate->aggfilter != nullptr) {
+    value = make_conditional(bind_expression(as_node(aggregate->aggfilter), scope), value);
+  }
+  std::vector<NamedExpression> projection;
+  const ColumnId value_column = define_local_column(scope, value, projection);
+  scope.node = add_projection(std::move(scope.node), std::move(projection));
+  SortKey order =
+      make_sort_key(*linitial_node(SortGroupClause, aggregate->aggorder), argument, value_column);
+  order.are_nulls_first = false;
+
+  // For the mode it is the frequency of the row's value, else the number of values in the group.
+  const ColumnId count_column = plan_.add_column(kInt64Type);
+  WindowOperator window{.partition_keys = grouping.keys,
+                        .frame_end = {FrameBoundKind::kUnbounded},
+                        .functions = {{count_column,
+                                       WindowFunctionKind::kAggregate,
+                                       AggregateFunction::kCount,
+                                       {value_column}}}};
+  Expression number;
+  if (function_oid == F_MODE) {
+    append_unique(window.partition_keys, value_column);
+    scope.node = make_node(std::move(window), std::move(scope.node));
+    number = add_ranking(plan_, scope.node, WindowFunctionKind::kRowNumber, grouping.keys,
+                         {{count_column, true}, order});
+  } else {
+    number = make_column(plan_, plan_.add_column(kInt64Type));
+    window.order_keys = {order};
+    window.functions.push_back({number.column_id, WindowFunctionKind::kRowNumber});
+    scope.node = make_node(std::move(window), std::move(scope.node));
+  }
+  const auto add_aggregate = [&](Aggregate primitive, Type type) {
+    return make_column(plan_, add_unique_aggregate(plan_, grouping, primitive, type));
+  };
+  const auto pick_value = [&](Expression expected_number) {
+    const ColumnId filter = project_expression(
+        plan_, scope.node,
+        make_comparison(Comparison::kEqual, calls_.cast_to_float64(number), expected_number));
+    return add_aggregate({0, AggregateFunction::kAnyValue, value_column, filter}, value.type);
+  };
+  if (function_oid == F_MODE) return pick_value(make_float64(1));
+
+  const Expression fraction = bind_expression(as_node(linitial(aggregate->aggdirectargs)), scope);
+  if (const double* ratio = std::get_if<double>(&fraction.value);
+      ratio != nullptr && !(*ratio >= 0 && *ratio <= 1)) {
+    throw_error(sqlstate::kNumericValueOutOfRange, "percentile value {:g} is not between 0 and 1",
+                *ratio);
+  }
+  const auto apply = [&](Oid oid, std::vector<Expression> operands) {
+    return calls_.make_call(oid, std::move(operands));
+  };
+  const Expression one = make_float64(1);
+  const Expression size = calls_.cast_to_float64(make_column(plan_, count_column));
+  if (!is_continuous) {
+    const Expression position = apply(F_CEIL_FLOAT8, {apply(F_FLOAT8MUL, {fraction, size})});
+    return pick_value(
+        make_conditional(make_comparison(Comparison::kLess, position, one), one, position));
+  }
+  const auto get_offset = [&](const Expression& value_count) {
+    return apply(F_FLOAT8MUL, {fraction, apply(F_FLOAT8MI, {value_count, one})});
+  };
+  const auto pick_rounded = [&](Oid rounding) {
+    return pick_value(apply(F_FLOAT8PL, {apply(rounding, {get_offset(size)}), one}));
+  };
+  const Expression lower = pick_rounded(F_FLOOR_FLOAT8);
+  const Expression upper = pick_rounded(F_CEIL_FLOAT8);
+  const Expression offset = get_offset(calls_.cast_to_float64(
+      add_aggregate({0, AggregateFunction::kCount, value_column}, kInt64Type)));
+  const Expression weight = apply(F_FLOAT8MI, {offset, apply(F_FLOOR_FLOAT8, {offset})});
+  return make_conditional(
+      make_comparison(Comparison::kEqual, weight, make_float64(0)), lower,
+      apply(F_FLOAT8PL, {lower, apply(F_FLOAT8MUL, {weight, apply(F_FLOAT8MI, {upper, lower})})}));
+}
+
+}  // namespace mpp

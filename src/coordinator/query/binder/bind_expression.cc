@@ -1,0 +1,406 @@
+#include "coordinator/query/binder/binder.h"
+#include "coordinator/query/binder/function_placement.h"
+#include "host/datum_conversion.h"
+
+extern "C" {
+#include "catalog/pg_type.h"
+#include "datatype/timestamp.h"
+#include "optimizer/optimizer.h"
+#include "utils/array.h"
+#include "utils/lsyscache.h"
+}
+
+namespace mpp {
+namespace {
+
+// Longer lists for an operator other than equality are evaluated by the host.
+constexpr int kMaxExpandedListLength = 64;
+
+Type get_type(Node* node) { return get_engine_type(exprType(node), exprTypmod(node)); }
+
+Expression bind_constant(const Const& constant) {
+  const Type type = get_engine_type(constant.consttype, constant.consttypmod);
+  if (constant.constisnull) return make_null(type);
+  return make_constant(DatumConverter(type).to_value(constant.constvalue, false), type);
+}
+
+std::optional<Comparison> get_comparison(Oid operator_oid) {
+  if (!is_builtin_object(operator_oid)) return std::nullopt;
+  constexpr std::string_view kNames[] = {"=", "<>", "<", "<=", ">", ">="};
+  const std::string_view name = call_host([&] { return get_opname(operator_oid); });
+  const auto* entry = std::ranges::find(kNames, name);
+  if (entry == std::end(kNames)) return std::nullopt;
+  return static_cast<Comparison>(entry - kNames);
+}
+
+bool is_collation_native(Comparison comparison, Oid collation_oid) {
+  return comparison == Comparison::kEqual || comparison == Comparison::kNotEqual
+             ? has_bytewise_equality(collation_oid)
+             : has_bytewise_order(collation_oid);
+}
+
+// Returns the comparison that `operation` is, if the engine evaluates it as the host does.
+std::optional<Comparison> get_native_comparison(const OpExpr& operation) {
+  const std::optional<Comparison> comparison = get_comparison(operation.opno);
+  if (comparison && is_collation_native(*comparison, operation.inputcollid) &&
+      are_comparable(get_type(as_node(linitial(operation.args))).id,
+                     get_type(as_node(lsecond(operation.args))).id)) {
+    return comparison;
+  }
+  return std::nullopt;
+}
+
+// Converts a date or timestamp constant to the other of these types if that is exact, so that the
+// comparison with a column can prune row groups.
+void convert_date_constant(Expression& constant, Type type) {
+  const int64_t* value = std::get_if<int64_t>(&constant.value);
+  if (constant.kind != ExpressionKind::kConstant || value == nullptr) return;
+  if (constant.type.id == TypeId::kTimestamp && type.id == TypeId::kDate) {
+    if (*value % USECS_PER_DAY == 0) constant = make_constant(*value / USECS_PER_DAY, type);
+  } else if (constant.type.id == TypeId::kDate && type.id == TypeId::kTimestamp) {
+    if (std::abs(*value) < TIMESTAMP_END_JULIAN - POSTGRES_EPOCH_JDATE) {
+      constant = make_constant(*value * USECS_PER_DAY, type);
+    }
+  }
+}
+
+// Replaces the placeholder that stands for the operand of a simple CASE.
+Node* substitute_case_operand(Node* node, Node* operand) {
+  if (IsA(node, CaseTestExpr)) return operand;
+  if (IsA(node, ArrayCoerceExpr)) {
+    auto* coercion = call_host([&] { return copy_node(as<ArrayCoerceExpr>(node)); });
+    coercion->arg = as<Expr>(substitute_case_operand(as_node(coercion->arg), operand));
+    return as_node(coercion);
+  }
+  // These have placeholders of their own, and cannot contain that of the enclosing CASE.
+  if ((IsA(node, CaseExpr) && as<CaseExpr>(node)->arg != nullptr) || IsA(node, JsonExpr) ||
+      IsA(node, JsonConstructorExpr) || IsA(node, Query)) {
+    return node;
+  }
+  return transform_children(node,
+                            [&](Node* child) { return substitute_case_operand(child, operand); });
+}
+
+// Returns the elements of a constant array or of a one-dimensional ARRAY constructor. Host code.
+std::optional<List*> get_array_elements(Node* array) {
+  if (IsA(array, ArrayExpr) && !as<ArrayExpr>(array)->multidims) {
+    return as<ArrayExpr>(array)->elements;
+  }
+  if (!IsA(array, Const) || as<Const>(array)->constisnull) return std::nullopt;
+  ArrayType* datum = DatumGetArrayTypeP(as<Const>(array)->constvalue);
+  int16 length = 0;
+  bool is_passed_by_value = false;
+  char alignment = 0;
+  get_typlenbyvalalign(ARR_ELEMTYPE(datum), &length, &is_passed_by_value, &alignment);
+  Datum* values = nullptr;
+  bool* nulls = nullptr;
+  int count = 0;
+  deconstruct_array(datum, ARR_ELEMTYPE(datum), length, is_passed_by_value, alignment, &values,
+                    &nulls, &count);
+  List* elements = NIL;
+  for (int index = 0; index < count; ++index) {
+    elements = lappend(elements, makeConst(ARR_ELEMTYPE(datum), -1, exprCollation(array), length,
+                                           values[index], nulls[index], is_passed_by_value));
+  }
+  return elements;
+}
+
+Expression make_in_list(Expression operand, List* constants) {
+  Expression in_list = make_operation(ExpressionKind::kInList, kBoolType, {std::move(operand)});
+  const Type type = get_type(as_node(linitial(constants)));
+  const DatumConverter converter(type);
+  foreach_node(Const, constant, constants) {
+    in_list.arguments.push_back(
+        make_constant(converter.to_value(constant->constvalue, constant->constisnull), type));
+  }
+  return in_list;
+}
+
+bool has_volatile_function(void* node) {
+  return call_host([&] { return contain_volatile_functions(as_node(node)); });
+}
+
+// The engine computes these nodes; they are the arguments of a host call that contains them.
+bool is_engine_value(Node* node) {
+  return IsA(node, Var) || IsA(node, Aggref) || IsA(node, GroupingFunc) || IsA(node, WindowFunc) ||
+         IsA(node, SubLink) || IsA(node, Param);
+}
+
+}  // namespace
+
+Expression Binder::bind_expression(Node* node, Scope& scope) {
+  const NestingGuard guard(*this);
+  switch (nodeTag(node)) {
+    case T_Var:
+      return bind_variable(as<Var>(node), scope);
+    case T_Const:
+      return bind_constant(*as<Const>(node));
+    case T_Param:
+      if (as<Param>(node)->paramkind != PARAM_SUBLINK) throw UnsupportedQuery("a row assignment");
+      return make_column(plan_, scope.sublink_columns[as<Param>(node)->paramid - 1]);
+    case T_SubLink:
+      return bind_sublink(as<SubLink>(node), scope);
+    case T_Aggref:
+    case T_GroupingFunc:
+    case T_WindowFunc:
+      for (const auto& [computed, value] : scope.computed_values) {
+        if (call_host([&] { return equal(computed, node); })) return value;
+      }
+      throw UnsupportedQuery("an aggregate of an enclosing query in a subquery");
+    case T_FuncExpr:
+      return bind_function(node, as<FuncExpr>(node)->funcid, as<FuncExpr>(node)->args, scope);
+    case T_OpExpr:
+      return bind_operator(as<OpExpr>(node), scope);
+    case T_ScalarArrayOpExpr:
+      return bind_array_operator(as<ScalarArrayOpExpr>(node), scope);
+    case T_CaseExpr:
+      return bind_case(as<CaseExpr>(node), scope);
+    case T_CoalesceExpr:
+      return bind_coalesce(as<CoalesceExpr>(node), scope);
+    case T_BooleanTest:
+      return bind_boolean_test(as<BooleanTest>(node), scope);
+    case T_BoolExpr: {
+      constexpr ExpressionKind kKinds[] = {ExpressionKind::kAnd, ExpressionKind::kOr,
+                                           ExpressionKind::kNot};
+      const auto* operation = as<BoolExpr>(node);
+      std::vector<Expression> arguments = bind_expressions(operation->args, scope);
+      if (operation->boolop == NOT_EXPR && arguments[0].kind == ExpressionKind::kNot) {
+        return std::move(arguments[0].arguments[0]);
+      }
+      return make_operation(kKinds[operation->boolop], kBoolType, std::move(arguments));
+    }
+    case T_RelabelType: {
+      Node* argument = as_node(as<RelabelType>(node)->arg);
+      if (get_type(argument).id != get_type(node).id) break;
+      return bind_expression(argument, scope);
+    }
+    case T_NullTest: {
+      const auto* test = as<NullTest>(node);
+      if (test->argisrow) break;
+      Expression result = make_is_null(bind_expression(as_node(test->arg), scope));
+      return test->nulltesttype == IS_NULL ? result : make_not(std::move(result));
+    }
+    case T_DistinctExpr:
+    case T_NullIfExpr: {
+      const auto* operation = as<OpExpr>(node);
+      if (get_native_comparison(*operation) != Comparison::kEqual || has_volatile_function(node)) {
+        break;
+      }
+      std::vector<Expression> operands = bind_expressions(operation->args, scope);
+      if (IsA(node, DistinctExpr)) {
+        return make_not(make_and(make_null_safe_equalities(operands[0], operands[1])));
+      }
+      return make_conditional(make_comparison(Comparison::kEqual, operands[0], operands[1]),
+                              make_null(operands[0].type), operands[0]);
+    }
+    case T_MinMaxExpr: {
+      const auto* extremum = as<MinMaxExpr>(node);
+      const Type type = get_type(node);
+      if (type.id == TypeId::kOpaque || !has_bytewise_order(extremum->inputcollid)) break;
+      return make_operation(
+          extremum->op == IS_GREATEST ? ExpressionKind::kGreatest : ExpressionKind::kLeast, type,
+          bind_expressions(extremum->args, scope));
+    }
+    default:
+      break;
+  }
+  return bind_host_call(node, scope);
+}
+
+std::vector<Expression> Binder::bind_expressions(List* nodes, Scope& scope) {
+  std::vector<Expression> expressions;
+  expressions.reserve(list_length(nodes));
+  foreach_ptr(Node, node, nodes) expressions.push_back(bind_expression(node, scope));
+  return expressions;
+}
+
+Expression Binder::bind_single_evaluation(Node* node, Scope& scope) {
+  Expression value = bind_expression(node, scope);
+  if (!is_volatile(value)) return value;
+  return make_column(plan_, project_expression(plan_, scope.node, std::move(value)));
+}
+
+Expression Binder::bind_variable(Var* variable, Scope& scope) {
+  Scope* owner = &scope;
+  for (Index level = 0; level < variable->varlevelsup; ++level) owner = owner->parent;
+  const auto entry = owner->columns.find({variable->varno, variable->varattno});
+  if (entry != owner->columns.end()) return make_column(plan_, entry->second);
+  if (variable->varattno <= 0) {
+    throw UnsupportedQuery(variable->varattno == 0 ? "a whole-row reference" : "a system column");
+  }
+  const auto* join = list_nth_node(RangeTblEntry, owner->query->rtable, variable->varno - 1);
+  if (join->rtekind != RTE_JOIN) {
+    throw_error(sqlstate::kInternalError, "column {} of \"{}\" is not bound", variable->varattno,
+                join->eref->aliasname);
+  }
+  // The definition of a merged column contains only Vars, casts and COALESCE.
+  return bind_expression(
+      folder_.fold_expression(list_nth(join->joinaliasvars, variable->varattno - 1)), *owner);
+}
+
+Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, Scope& scope) {
+  const std::string_view symbol = get_builtin_symbol(function_oid);
+  if (symbol.empty() || !is_collation_native(symbol, exprInputCollation(node))) {
+    return bind_host_call(node, scope);
+  }
+  Expression call =
+      make_function(std::string(symbol), get_type(node), bind_expressions(arguments, scope));
+  if (has_native_function(call, calls_.get_settings())) return call;
+  if (const char* name = find_side_effect(node)) {
+    throw UnsupportedQuery(fmt::format("volatile function {}", name));
+  }
+
+  // An argument that is itself a host call joins this one, which saves a round trip.
+  const auto is_host_call = [](const Expression& argument) {
+    return argument.kind == ExpressionKind::kHostCall;
+  };
+  if (std::ranges::any_of(call.arguments, is_host_call) && !has_sublink(node) &&
+      !std::ranges::any_of(call.arguments, is_coordinator_only)) {
+    return bind_host_call(node, scope);
+  }
+  std::vector<Expression> host_arguments;
+  size_t argument_index = 0;
+  Node* expression = transform_children(node, [&](Node* child) {
+    const auto replace = [&](Node* argument) {
+      Expression& bound = call.arguments[argument_index++];
+      if (IsA(argument, Const)) return argument;
+      host_arguments.push_back(std::move(bound));
+      return make_argument_parameter(host_arguments.size() - 1, exprType(argument),
+                                     exprCollation(argument));
+    };
+    return transform_children(child, replace);
+  });
+  return make_host_call(expression, std::move(host_arguments));
+}
+
+Expression Binder::bind_operator(OpExpr* operation, Scope& scope) {
+  if (const std::optional<Comparison> comparison = get_native_comparison(*operation)) {
+    std::vector<Expression> operands = bind_expressions(operation->args, scope);
+    return make_comparison(*comparison, std::move(operands[0]), std::move(operands[1]));
+  }
+  call_host([&] { set_opfuncid(operation); });
+  Expression call = bind_function(as_node(operation), operation->opfuncid, operation->args, scope);
+  const std::optional<Comparison> comparison = get_comparison(operation->opno);
+  if (!comparison || call.kind != ExpressionKind::kFunction) return call;
+  Expression left = call.arguments[0];
+  Expression right = call.arguments[1];
+  const bool are_types_equal = left.type.id == right.type.id;
+  convert_date_constant(left, right.type);
+  convert_date_constant(right, left.type);
+  if (are_types_equal || left.type.id != right.type.id) return call;
+  return make_comparison(*comparison, std::move(left), std::move(right));
+}
+
+Expression Binder::bind_array_operator(ScalarArrayOpExpr* operation, Scope& scope) {
+  Node* operand = as_node(linitial(operation->args));
+  Node* array = as_node(lsecond(operation->args));
+  const std::optional<List*> elements = call_host([&] { return get_array_elements(array); });
+  // The analysis has NULL for an array parameter, so no other path may refuse more than this one.
+  if (!elements || *elements == NIL || has_volatile_function(operation) || has_sublink(operand)) {
+    return bind_host_call(as_node(operation), scope);
+  }
+  const Comparison list_comparison = operation->useOr ? Comparison::kEqual : Comparison::kNotEqual;
+  if (IsA(array, Const) && get_comparison(operation->opno) == list_comparison &&
+      has_bytewise_equality(operation->inputcollid) &&
+      are_comparable(get_type(operand).id, get_type(as_node(linitial(*elements))).id)) {
+    Expression in_list = make_in_list(bind_expression(operand, scope), *elements);
+    return operation->useOr ? in_list : make_not(std::move(in_list));
+  }
+  if (list_length(*elements) > kMaxExpandedListLength) {
+    return bind_host_call(as_node(operation), scope);
+  }
+  Expression result =
+      make_operation(operation->useOr ? ExpressionKind::kOr : ExpressionKind::kAnd, kBoolType, {});
+  foreach_ptr(Expr, element, *elements) {
+    Expr* test = call_host([&] {
+      return make_opclause(operation->opno, BOOLOID, false, as<Expr>(operand), element, InvalidOid,
+                           operation->inputcollid);
+    });
+    result.arguments.push_back(bind_expression(as_node(test), scope));
+  }
+  if (std::ranges::any_of(
+          result.arguments,
+          [](const Expression& test) { return test.kind == ExpressionKind::kHostCall; }) &&
+      !has_sublink(array)) {
+    return bind_host_call(as_node(operation), scope);
+  }
+  return result;
+}
+
+Expression Binder::bind_case(CaseExpr* expression, Scope& scope) {
+  Node* operand = as_node(expression->arg);
+  if (operand != nullptr && has_volatile_function(operand)) {
+    return bind_host_call(as_node(expression), scope);
+  }
+  const bool needs_guards = has_sublink(expression);
+  const size_t guard_count = scope.guards.size();
+  Expression result = make_operation(ExpressionKind::kCase, get_type(as_node(expression)), {});
+  foreach_node(CaseWhen, branch, expression->args) {
+    Node* condition = as_node(branch->expr);
+    if (operand != nullptr) condition = substitute_case_operand(condition, operand);
+    result.arguments.push_back(bind_expression(condition, scope));
+    if (needs_guards) {
+      scope.guards.push_back(make_coalesce(result.arguments.back(), make_boolean(false)));
+    }
+    result.arguments.push_back(bind_expression(as_node(branch->result), scope));
+    if (needs_guards) scope.guards.back() = make_not(std::move(scope.guards.back()));
+  }
+  result.arguments.push_back(bind_expression(as_node(expression->defresult), scope));
+  scope.guards.resize(guard_count);
+  return result;
+}
+
+Expression Binder::bind_coalesce(CoalesceExpr* expression, Scope& scope) {
+  const bool needs_guards = has_sublink(expression);
+  const size_t guard_count = scope.guards.size();
+  Expression result = make_operation(ExpressionKind::kCoalesce, get_type(as_node(expression)), {});
+  foreach_ptr(Node, argument, expression->args) {
+    result.arguments.push_back(bind_expression(argument, scope));
+    if (needs_guards) scope.guards.push_back(make_is_null(result.arguments.back()));
+  }
+  scope.guards.resize(guard_count);
+  return result;
+}
+
+Expression Binder::bind_boolean_test(BooleanTest* test, Scope& scope) {
+  Expression argument = bind_expression(as_node(test->arg), scope);
+  switch (test->booltesttype) {
+    case IS_TRUE:
+      return make_coalesce(std::move(argument), make_boolean(false));
+    case IS_NOT_TRUE:
+      return make_coalesce(make_not(std::move(argument)), make_boolean(true));
+    case IS_FALSE:
+      return make_coalesce(make_not(std::move(argument)), make_boolean(false));
+    case IS_NOT_FALSE:
+      return make_coalesce(std::move(argument), make_boolean(true));
+    case IS_UNKNOWN:
+      return make_is_null(std::move(argument));
+    default:
+      return make_not(make_is_null(std::move(argument)));
+  }
+}
+
+Expression Binder::bind_host_call(Node* node, Scope& scope) {
+  if (const char* name = find_side_effect(node)) {
+    throw UnsupportedQuery(fmt::format("volatile function {}", name));
+  }
+  std::vector<Expression> arguments;
+  const auto replace_values = [&](const auto& self, Node* part) -> Node* {
+    if (IsA(part, SubPlan) || IsA(part, AlternativeSubPlan) || IsA(part, PlaceHolderVar) ||
+        IsA(part, CurrentOfExpr) || IsA(part, MergeSupportFunc) || IsA(part, ReturningExpr)) {
+      throw UnsupportedQuery("an expression that depends on the state of the host executor");
+    }
+    if (!is_engine_value(part)) {
+      const NestingGuard guard(*this);
+      return transform_children(part, [&](Node* child) { return self(self, child); });
+    }
+    Expression argument = bind_expression(part, scope);
+    const size_t index = std::ranges::find(arguments, argument) - arguments.begin();
+    if (index == arguments.size()) arguments.push_back(std::move(argument));
+    return make_argument_parameter(index, exprType(part), exprCollation(part));
+  };
+  Node* expression = replace_values(replace_values, node);
+  return make_host_call(expression, std::move(arguments));
+}
+
+}  // namespace mpp

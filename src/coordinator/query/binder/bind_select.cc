@@ -1,0 +1,170 @@
+#include "coordinator/query/binder/binder.h"
+#include "coordinator/query/binder/function_placement.h"
+#include "host/datum_conversion.h"
+
+extern "C" {
+#include "optimizer/optimizer.h"
+#include "utils/builtins.h"
+#include "utils/lsyscache.h"
+#include "utils/typcache.h"
+}
+
+namespace mpp {
+namespace {
+
+const TypeCacheEntry& get_default_operators(Oid type_oid) {
+  if (get_engine_type(type_oid, -1).id == TypeId::kOpaque) {
+    throw UnsupportedQuery(fmt::format("grouping or sorting by type {}",
+                                       call_host([&] { return format_type_be(type_oid); })));
+  }
+  return *call_host([&] {
+    return lookup_type_cache(type_oid, TYPECACHE_EQ_OPR | TYPECACHE_LT_OPR | TYPECACHE_GT_OPR);
+  });
+}
+
+[[noreturn]] void refuse_collation(Oid collation_oid) {
+  throw UnsupportedQuery(fmt::format("grouping or sorting by collation \"{}\"",
+                                     call_host([&] { return get_collation_name(collation_oid); })));
+}
+
+}  // namespace
+
+void require_native_equality(const SortGroupClause& clause, Oid type_oid, Oid collation_oid) {
+  if (clause.eqop != get_default_operators(type_oid).eq_opr) {
+    throw UnsupportedQuery("grouping by an operator that is not the type's default");
+  }
+  if (!has_bytewise_equality(collation_oid)) refuse_collation(collation_oid);
+}
+
+void require_native_equality(const SortGroupClause& clause, Node* expression) {
+  require_native_equality(clause, exprType(expression), exprCollation(expression));
+}
+
+SortKey make_sort_key(const SortGroupClause& clause, Node* expression, ColumnId column_id) {
+  const TypeCacheEntry& operators = get_default_operators(exprType(expression));
+  if (clause.sortop != operators.lt_opr && clause.sortop != operators.gt_opr) {
+    throw UnsupportedQuery("sorting by an operator that is not the type's default");
+  }
+  if (!has_bytewise_order(exprCollation(expression))) refuse_collation(exprCollation(expression));
+  return {column_id, clause.sortop == operators.gt_opr, clause.nulls_first};
+}
+
+Node* get_clause_expression(const SortGroupClause& clause, List* targets) {
+  return as_node(
+      call_host([&] { return get_sortgroupref_tle(clause.tleSortGroupRef, targets); })->expr);
+}
+
+BoundSelect Binder::bind_select(Query* query, Scope* parent) {
+  const NestingGuard guard(*this);
+  if (query->commandType != CMD_SELECT || query->hasModifyingCTE) {
+    throw UnsupportedQuery("a data-modifying statement");
+  }
+  if (query->rowMarks != NIL) throw UnsupportedQuery("a locking clause");
+  if (query->hasTargetSRFs) throw UnsupportedQuery("a set-returning function in a select list");
+  if (plan_.column_types.size() > kMaxPlanColumnCount) {
+    throw UnsupportedQuery(fmt::format("a plan with more than {} columns", kMaxPlanColumnCount));
+  }
+  Scope scope{query, parent, static_cast<ColumnId>(plan_.column_types.size())};
+  List* targets = as<List>(folder_.fold_expression(query->targetList));
+  if (query->setOperations != nullptr) {
+    BoundSelect rows = bind_set_operation(query->setOperations, scope);
+    scope.node = std::move(rows.node);
+    // The targets are the columns of the result, written as Vars of the leftmost operand.
+    foreach_node(TargetEntry, target, targets) {
+      const auto* variable = as<Var>(target->expr);
+      scope.columns[{variable->varno, variable->varattno}] = rows.columns[variable->varattno - 1];
+    }
+  } else {
+    PlanNode rows = bind_from_item(as_node(query->jointree), scope);
+    scope.node = std::move(rows);
+  }
+  if (query->hasAggs || query->groupClause != NIL || query->groupingSets != NIL ||
+      query->havingQual != nullptr) {
+    List* having = folder_.fold_predicate(query->havingQual);
+    bind_aggregation(targets, having, scope);
+    bind_filter(having, scope);
+  }
+  if (query->hasWindowFuncs) bind_windows(targets, scope);
+  return bind_output(targets, scope);
+}
+
+std::optional<int64_t> Binder::bind_row_count(Node* expression, const char* clause_name) {
+  if (expression == nullptr) return std::nullopt;
+  const auto* constant = as<Const>(folder_.fold_expression(expression));
+  if (!IsA(constant, Const)) {
+    throw UnsupportedQuery(fmt::format("{} with a subquery or an outer column", clause_name));
+  }
+  if (constant->constisnull) return std::nullopt;
+  const int64_t count = DatumGetInt64(constant->constvalue);
+  if (count < 0 && !is_analyzing()) {
+    throw_error(std::string_view(clause_name) == "LIMIT" ? "2201W" : "2201X",
+                "{} must not be negative", clause_name);
+  }
+  return count;
+}
+
+BoundSelect Binder::bind_output(List* targets, Scope& scope) {
+  const Query& query = *scope.query;
+  const bool has_limit = query.limitCount != nullptr || query.limitOffset != nullptr;
+  BoundSelect select;
+  absl::flat_hash_map<Index, ColumnId> column_by_reference;
+  // Columns that no clause needs are computed last, and only for the rows within the limit.
+  std::vector<NamedExpression> projection;
+  std::vector<NamedExpression> final_projection;
+  foreach_node(TargetEntry, target, targets) {
+    const auto is_key_of = [&](List* clauses) {
+      return target->ressortgroupref != 0 &&
+             get_sortgroupref_clause_noerr(target->ressortgroupref, clauses) != nullptr;
+    };
+    const bool is_key = is_key_of(query.sortClause) || is_key_of(query.distinctClause);
+    if (target->resjunk && !is_key) continue;
+    const ColumnId column_id =
+        define_local_column(scope, bind_expression(as_node(target->expr), scope),
+                            has_limit && !is_key ? final_projection : projection);
+    column_by_reference[target->ressortgroupref] = column_id;
+    if (!target->resjunk) select.columns.push_back(column_id);
+  }
+  PlanNode node = add_projection(std::move(scope.node), std::move(projection));
+
+  std::vector<SortKey> order;
+  foreach_node(SortGroupClause, clause, query.sortClause) {
+    order.push_back(make_sort_key(*clause, get_clause_expression(*clause, targets),
+                                  column_by_reference.at(clause->tleSortGroupRef)));
+  }
+  if (query.distinctClause != NIL) {
+    std::vector<ColumnId> keys;
+    foreach_node(SortGroupClause, clause, query.distinctClause) {
+      require_native_equality(*clause, get_clause_expression(*clause, targets));
+      append_unique(keys, column_by_reference.at(clause->tleSortGroupRef));
+    }
+    if (query.hasDistinctOn) {
+      std::vector<SortKey> row_order = order;
+      std::erase_if(row_order, [&](const SortKey& key) { return contains(keys, key.column_id); });
+      const Expression rank =
+          add_ranking(plan_, node, WindowFunctionKind::kRowNumber, keys, std::move(row_order));
+      filter_by_rank(node, rank, {1});
+    } else {
+      node = make_node(AggregateOperator{std::move(keys)}, std::move(node));
+    }
+  }
+
+  LimitOperator limit{bind_row_count(query.limitCount, "LIMIT"),
+                      bind_row_count(query.limitOffset, "OFFSET").value_or(0)};
+  if (query.limitOption == LIMIT_OPTION_WITH_TIES && limit.row_limit > 0) {
+    const Expression rank = add_ranking(plan_, node, WindowFunctionKind::kRank, {}, order);
+    filter_by_rank(node, rank,
+                   {*limit.row_limit + std::min(limit.offset, INT64_MAX - *limit.row_limit)});
+    limit.row_limit.reset();
+  }
+  if (!order.empty()) node = make_node(SortOperator{std::move(order)}, std::move(node));
+  if (has_limit) {
+    // OFFSET 0 is the customary way to keep filters out of a subquery.
+    node = limit.row_limit || limit.offset != 0 || is_analyzing()
+               ? make_node(limit, std::move(node))
+               : make_node(FilterOperator{.is_barrier = true}, std::move(node));
+  }
+  select.node = add_projection(std::move(node), std::move(final_projection));
+  return select;
+}
+
+}  // namespace mpp

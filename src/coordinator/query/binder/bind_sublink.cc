@@ -1,0 +1,163 @@
+#include "coordinator/query/binder/binder.h"
+#include "coordinator/query/binder/decorrelation.h"
+
+extern "C" {
+#include "optimizer/optimizer.h"
+#include "utils/lsyscache.h"
+}
+
+namespace mpp {
+namespace {
+
+// Returns the subquery of EXISTS without the clauses that cannot change whether it has a row.
+Query* simplify_existence_test(Query* query) {
+  const auto* limit =
+      as<Const>(call_host([&] { return eval_const_expressions(nullptr, query->limitCount); }));
+  const bool is_limit_positive =
+      limit == nullptr ||
+      (IsA(limit, Const) && (limit->constisnull || DatumGetInt64(limit->constvalue) > 0));
+  if (query->hasAggs || query->groupClause != NIL || query->groupingSets != NIL ||
+      query->havingQual != nullptr || query->setOperations != nullptr || query->hasTargetSRFs ||
+      query->limitOffset != nullptr || !is_limit_positive) {
+    return query;
+  }
+  // The copy is shallow, because host sources are identified by their range table entries.
+  auto* simplified = as<Query>(call_host([] { return palloc(sizeof(Query)); }));
+  *simplified = *query;
+  simplified->targetList = simplified->sortClause = simplified->distinctClause = NIL;
+  simplified->hasWindowFuncs = simplified->hasDistinctOn = false;
+  simplified->limitCount = nullptr;
+  return simplified;
+}
+
+Expression make_is_not_false(Expression test) {
+  return make_coalesce(std::move(test), make_boolean(true));
+}
+
+}  // namespace
+
+BoundSelect Binder::bind_subquery_rows(SubLink* sublink, Scope& scope) {
+  auto* query = as<Query>(sublink->subselect);
+  if (sublink->subLinkType == EXISTS_SUBLINK) query = simplify_existence_test(query);
+  return bind_select(query, &scope);
+}
+
+Expression Binder::bind_sublink_test(SubLink* sublink, const BoundSelect& subquery, Scope& scope) {
+  std::vector<ColumnId> enclosing_columns = std::exchange(scope.sublink_columns, subquery.columns);
+  Expression test = bind_expression(sublink->testexpr, scope);
+  scope.sublink_columns = std::move(enclosing_columns);
+  if (is_volatile(test)) throw UnsupportedQuery("a volatile operand of a subquery comparison");
+  return test;
+}
+
+Expression Binder::bind_sublink(SubLink* sublink, Scope& scope) {
+  if (sublink->subLinkType == ANY_SUBLINK || sublink->subLinkType == ALL_SUBLINK) {
+    return bind_quantified_sublink(sublink, scope);
+  }
+  if (sublink->subLinkType != EXISTS_SUBLINK && sublink->subLinkType != EXPR_SUBLINK) {
+    throw UnsupportedQuery("an ARRAY or row subquery");
+  }
+  BoundSelect subquery = bind_subquery_rows(sublink, scope);
+  if (sublink->subLinkType == EXISTS_SUBLINK) {
+    const ColumnId mark = plan_.add_column(kBoolType);
+    join_dependent_plan(plan_, scope.node, std::move(subquery.node),
+                        {.kind = JoinKind::kMark, .mark_column = mark});
+    return make_column(plan_, mark);
+  }
+  std::optional<Expression> guard;
+  if (!scope.guards.empty()) {
+    // As nested CASEs, because each condition may rely on those before it.
+    guard = scope.guards.back();
+    for (size_t index = scope.guards.size() - 1; index-- > 0;) {
+      guard = make_conditional(scope.guards[index], std::move(*guard));
+    }
+    if (is_volatile(*guard)) throw UnsupportedQuery("a subquery under a volatile CASE condition");
+  }
+  return join_scalar_subquery(plan_, scope.node, std::move(subquery.node), subquery.columns[0],
+                              std::move(guard));
+}
+
+// x ALL (subquery) is the negation of (NOT x) ANY (subquery).
+Expression Binder::bind_quantified_sublink(SubLink* sublink, Scope& scope) {
+  const bool is_all = sublink->subLinkType == ALL_SUBLINK;
+  BoundSelect subquery = bind_subquery_rows(sublink, scope);
+  Expression test = bind_sublink_test(sublink, subquery, scope);
+  const auto add_mark = [&](PlanNode inner, JoinOperator join) {
+    join.kind = JoinKind::kMark;
+    const ColumnId mark = join.mark_column = plan_.add_column(kBoolType);
+    join_dependent_plan(plan_, scope.node, std::move(inner), std::move(join));
+    return make_column(plan_, mark);
+  };
+
+  Expression result;
+  if (test.kind == ExpressionKind::kCompare &&
+      test.comparison == (is_all ? Comparison::kNotEqual : Comparison::kEqual) &&
+      !reads_any(test.arguments[0], {subquery.columns.begin(), subquery.columns.end()}) &&
+      reads_only(test.arguments[1], {subquery.columns.begin(), subquery.columns.end()})) {
+    std::vector<NamedExpression> projection;
+    const ColumnId left = define_local_column(scope, std::move(test.arguments[0]), projection);
+    scope.node = add_projection(std::move(scope.node), std::move(projection));
+    const ColumnId right = project_expression(plan_, subquery.node, std::move(test.arguments[1]));
+    result = add_mark(std::move(subquery.node), {.in_columns = {{left, right}}});
+  } else {
+    if (!is_repeatable(plan_, subquery.node)) {
+      throw UnsupportedQuery("ANY or ALL of a subquery that cannot be computed twice");
+    }
+    if (is_all) test = make_not(std::move(test));
+    ColumnMap copied_columns;
+    PlanNode copy = clone_plan(plan_, subquery.node, copied_columns);
+    Expression unknown_test = make_is_null(test);
+    rename_columns(unknown_test, copied_columns);
+    Expression is_true = add_mark(std::move(subquery.node), {.conditions = {std::move(test)}});
+    Expression is_unknown = add_mark(std::move(copy), {.conditions = {std::move(unknown_test)}});
+    result =
+        make_conditional(std::move(is_true), make_boolean(true),
+                         make_conditional(make_not(std::move(is_unknown)), make_boolean(false)));
+  }
+  return is_all ? make_not(std::move(result)) : result;
+}
+
+bool Binder::bind_as_semi_join(Node* conjunct, Scope& scope) {
+  const bool is_negated = is_notclause(conjunct);
+  auto* sublink = as<SubLink>(is_negated ? as_node(get_notclausearg(conjunct)) : conjunct);
+  if (!IsA(sublink, SubLink) ||
+      !contains(std::array{EXISTS_SUBLINK, ANY_SUBLINK, ALL_SUBLINK}, sublink->subLinkType)) {
+    return false;
+  }
+  const bool is_all = sublink->subLinkType == ALL_SUBLINK;
+  const bool is_anti = is_negated != is_all;
+  if (is_anti && sublink->testexpr != nullptr && IsA(sublink->testexpr, OpExpr)) {
+    // NOT IN hashes as a mark join, whereas the condition of its anti join is not an equality.
+    const char* name = call_host([&] { return get_opname(as<OpExpr>(sublink->testexpr)->opno); });
+    if (std::string_view(name) == (is_all ? "<>" : "=")) return false;
+  }
+  BoundSelect subquery = bind_subquery_rows(sublink, scope);
+  JoinOperator join{.kind = is_anti ? JoinKind::kAnti : JoinKind::kSemi};
+  if (sublink->testexpr != nullptr) {
+    Expression test = bind_sublink_test(sublink, subquery, scope);
+    if (is_all) test = make_not(std::move(test));
+    join.conditions.push_back(is_anti ? make_is_not_false(std::move(test)) : std::move(test));
+  }
+  join_dependent_plan(plan_, scope.node, std::move(subquery.node), std::move(join));
+  return true;
+}
+
+void Binder::bind_filter(List* conjuncts, Scope& scope) {
+  std::vector<Expression> filters;
+  std::vector<Node*> subquery_conjuncts;
+  foreach_ptr(Node, conjunct, conjuncts) {
+    if (scope.query->hasSubLinks && has_sublink(conjunct)) {
+      subquery_conjuncts.push_back(conjunct);
+    } else {
+      filters.push_back(bind_expression(conjunct, scope));
+    }
+  }
+  scope.node = add_filter(std::move(scope.node), std::move(filters));
+  for (Node* conjunct : subquery_conjuncts) {
+    if (bind_as_semi_join(conjunct, scope)) continue;
+    Expression filter = bind_expression(conjunct, scope);
+    scope.node = add_filter(std::move(scope.node), {std::move(filter)});
+  }
+}
+
+}  // namespace mpp

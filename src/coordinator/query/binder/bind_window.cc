@@ -1,0 +1,183 @@
+#include <ranges>
+
+#include "coordinator/query/binder/aggregate_expansion.h"
+#include "coordinator/query/binder/binder.h"
+#include "host/datum_conversion.h"
+
+extern "C" {
+#include "catalog/pg_type.h"
+#include "datatype/timestamp.h"
+#include "optimizer/optimizer.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr std::pair<std::string_view, WindowFunctionKind> kWindowFunctions[] = {
+    {"row_number", WindowFunctionKind::kRowNumber},
+    {"rank", WindowFunctionKind::kRank},
+    {"dense_rank", WindowFunctionKind::kDenseRank},
+    {"percent_rank", WindowFunctionKind::kPercentRank},
+    {"cume_dist", WindowFunctionKind::kCumeDist},
+    {"ntile", WindowFunctionKind::kNtile},
+    {"lag", WindowFunctionKind::kLag},
+    {"lead", WindowFunctionKind::kLead},
+    {"first_value", WindowFunctionKind::kFirstValue},
+    {"last_value", WindowFunctionKind::kLastValue},
+    {"nth_value", WindowFunctionKind::kNthValue}};
+
+class WindowPrimitiveBuilder final : public PrimitiveBuilder {
+ public:
+  using DefineColumn = absl::FunctionRef<ColumnId(Expression)>;
+
+  WindowPrimitiveBuilder(QueryPlan& plan, WindowOperator& window, std::optional<Expression> filter,
+                         DefineColumn define)
+      : plan_(plan), window_(window), filter_(std::move(filter)), define_(define) {}
+
+  Expression add_primitive(AggregateFunction function, std::optional<Expression> argument,
+                           Type result_type) override {
+    WindowFunction primitive{plan_.add_column(result_type), WindowFunctionKind::kAggregate,
+                             function};
+    if (argument) {
+      if (filter_ && can_raise_error(*argument)) argument = make_conditional(*filter_, *argument);
+      primitive.arguments.push_back(define_(std::move(*argument)));
+    }
+    if (filter_) primitive.filter = define_(*filter_);
+    window_.functions.push_back(primitive);
+    return make_column(plan_, primitive.column_id);
+  }
+
+  Expression get_pivot(const Expression& /*value*/) override {
+    throw UnsupportedQuery("a float variance or regression as a window function");
+  }
+
+ private:
+  QueryPlan& plan_;
+  WindowOperator& window_;
+  std::optional<Expression> filter_;
+  DefineColumn define_;
+};
+
+// Makes a window without ORDER BY see the rows in the order of a sorted subquery, as the host's
+// does. All rows of a partition remain peers.
+void inherit_order(WindowOperator& window, std::vector<SortKey> input_order) {
+  if (!window.order_keys.empty() || input_order.empty()) return;
+  for (const WindowFunction& function : window.functions) {
+    if (function.kind >= WindowFunctionKind::kRank &&
+        function.kind <= WindowFunctionKind::kCumeDist) {
+      return;
+    }
+  }
+  if (window.frame_unit != FrameUnit::kRows) {
+    window.frame_unit = FrameUnit::kRows;
+    window.frame_start = window.frame_end = {FrameBoundKind::kUnbounded};
+  }
+  window.order_keys = std::move(input_order);
+}
+
+}  // namespace
+
+FrameBound Binder::bind_frame_bound(const WindowClause& clause, bool is_start, Type order_type) {
+  const auto has_option = [&](int start_option, int end_option) {
+    return (clause.frameOptions & (is_start ? start_option : end_option)) != 0;
+  };
+  if (has_option(FRAMEOPTION_START_CURRENT_ROW, FRAMEOPTION_END_CURRENT_ROW)) {
+    return {FrameBoundKind::kCurrentRow};
+  }
+  if (!has_option(FRAMEOPTION_START_OFFSET, FRAMEOPTION_END_OFFSET)) return {};
+  FrameBound bound{has_option(FRAMEOPTION_START_OFFSET_PRECEDING, FRAMEOPTION_END_OFFSET_PRECEDING)
+                       ? FrameBoundKind::kPreceding
+                       : FrameBoundKind::kFollowing};
+  // The choice of the executor must not depend on a parameter, so only a literal offset will do.
+  const auto* constant = as<Const>(call_host([&] {
+    return eval_const_expressions(nullptr, is_start ? clause.startOffset : clause.endOffset);
+  }));
+  bound.offset = -1;
+  if (IsA(constant, Const) && !constant->constisnull) {
+    const Type type = get_engine_type(constant->consttype, -1);
+    if (is_integer(type.id) &&
+        (is_integer(order_type.id) || (clause.frameOptions & FRAMEOPTION_RANGE) == 0)) {
+      bound.offset = std::get<int64_t>(DatumConverter(type).to_value(constant->constvalue, false));
+    } else if (type.id == TypeId::kInterval && order_type.id == TypeId::kDate) {
+      const auto* interval = as<Interval>(DatumGetPointer(constant->constvalue));
+      if (interval->month == 0 && interval->time == 0) bound.offset = interval->day;
+    }
+  }
+  if (bound.offset < 0) {
+    throw UnsupportedQuery("a window frame offset that is not a literal number of rows or days");
+  }
+  return bound;
+}
+
+void Binder::bind_windows(List* targets, Scope& scope) {
+  std::vector<WindowFunc*> functions;
+  visit_descendants(targets, [&](Node* node, Index depth) {
+    if (depth == 0 && IsA(node, WindowFunc)) functions.push_back(as<WindowFunc>(node));
+  });
+  const std::vector<SortKey> input_order = get_output_order(scope.node);
+  foreach_node(WindowClause, clause, scope.query->windowClause) {
+    if (!contains(functions | std::views::transform(&WindowFunc::winref), clause->winref)) continue;
+    if ((clause->frameOptions & FRAMEOPTION_EXCLUSION) != 0) {
+      throw UnsupportedQuery("a window frame with EXCLUDE");
+    }
+    WindowOperator window;
+    std::vector<NamedExpression> projection;
+    const auto define = [&](Expression value) {
+      return define_local_column(scope, std::move(value), projection);
+    };
+    foreach_node(SortGroupClause, key, clause->partitionClause) {
+      Node* expression = get_clause_expression(*key, targets);
+      require_native_equality(*key, expression);
+      append_unique(window.partition_keys, define(bind_window_key(expression, scope)));
+    }
+    foreach_node(SortGroupClause, key, clause->orderClause) {
+      Node* expression = get_clause_expression(*key, targets);
+      window.order_keys.push_back(
+          make_sort_key(*key, expression, define(bind_window_key(expression, scope))));
+    }
+    if ((clause->frameOptions & FRAMEOPTION_ROWS) != 0) window.frame_unit = FrameUnit::kRows;
+    if ((clause->frameOptions & FRAMEOPTION_GROUPS) != 0) window.frame_unit = FrameUnit::kGroups;
+    const Type order_type =
+        window.order_keys.empty() ? Type{} : plan_.column_types[window.order_keys[0].column_id];
+    window.frame_start = bind_frame_bound(*clause, true, order_type);
+    window.frame_end = bind_frame_bound(*clause, false, order_type);
+
+    for (WindowFunc* function : functions) {
+      if (function->winref != clause->winref) continue;
+      AggregateCall call{function->winfnoid, function->inputcollid,
+                         get_engine_type(function->wintype, -1)};
+      foreach_ptr(Node, argument, function->args) {
+        call.arguments.push_back(bind_single_evaluation(argument, scope));
+      }
+      if (function->winagg) {
+        std::optional<Expression> filter;
+        if (function->aggfilter != nullptr) {
+          filter = bind_single_evaluation(as_node(function->aggfilter), scope);
+        }
+        WindowPrimitiveBuilder primitives(plan_, window, std::move(filter), define);
+        scope.computed_values.emplace_back(as_node(function),
+                                           expand_aggregate(call, calls_, primitives));
+        continue;
+      }
+      const auto* entry = std::ranges::find(kWindowFunctions, get_builtin_name(function->winfnoid),
+                                            [](const auto& pair) { return pair.first; });
+      if (entry == std::end(kWindowFunctions)) refuse_aggregate(function->winfnoid);
+      WindowFunction bound{plan_.add_column(call.result_type), entry->second};
+      for (Expression& argument : call.arguments) bound.arguments.push_back(define(argument));
+      scope.computed_values.emplace_back(as_node(function), make_column(plan_, bound.column_id));
+      window.functions.push_back(std::move(bound));
+    }
+    inherit_order(window, input_order);
+    scope.node =
+        make_node(std::move(window), add_projection(std::move(scope.node), std::move(projection)));
+  }
+}
+
+Expression Binder::bind_window_key(Node* expression, Scope& scope) {
+  Expression key = bind_expression(expression, scope);
+  // The select list may contain the same expression, and would evaluate it a second time.
+  if (is_volatile(key)) throw UnsupportedQuery("a volatile key of a window");
+  return key;
+}
+
+}  // namespace mpp

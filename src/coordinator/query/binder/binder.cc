@@ -1,0 +1,158 @@
+#include "coordinator/query/binder/binder.h"
+
+#include "coordinator/query/query_settings.h"
+
+namespace mpp {
+namespace {
+
+void check_plan_depth(const PlanNode& node, int depth) {
+  if (depth > kMaxNestingDepth) {
+    throw UnsupportedQuery(fmt::format("a plan more than {} operators deep", kMaxNestingDepth));
+  }
+  for (const PlanNode& child : node.children) check_plan_depth(child, depth + 1);
+}
+
+ColumnSet collect_used_columns(BoundSelect& select) {
+  ColumnSet columns(select.columns.begin(), select.columns.end());
+  visit_plan(select.node, [&](PlanNode& node) {
+    visit_column_references(node.operation, [&](ColumnId& id) { columns.insert(id); });
+  });
+  return columns;
+}
+
+// Keeps the target entries of the host source that a reference uses. Host code.
+void prune_host_source(HostSource& source, const Bitmapset* used_positions) {
+  List* targets = NIL;
+  List* attribute_numbers = NIL;
+  foreach_node(TargetEntry, target, source.query->targetList) {
+    const int position = foreach_current_index(target);
+    if (!bms_is_member(position, used_positions)) continue;
+    targets = lappend(targets, target);
+    target->resno = static_cast<AttrNumber>(list_length(targets));
+    attribute_numbers =
+        lappend_int(attribute_numbers, list_nth_int(source.attribute_numbers, position));
+  }
+  source.query->targetList = targets;
+  source.attribute_numbers = attribute_numbers;
+}
+
+}  // namespace
+
+Binder::NestingGuard::NestingGuard(Binder& binder) : depth_(binder.nesting_depth_) {
+  if (depth_ >= kMaxNestingDepth || stack_is_too_deep()) {
+    throw UnsupportedQuery(fmt::format("more than {} levels of nesting", depth_));
+  }
+  check_for_interrupts();
+  ++depth_;
+}
+
+Binder::Binder(Query* root, std::optional<ExecutionBinding> execution,
+               std::vector<HostSource> host_sources, std::vector<double> source_row_counts)
+    : root_(root),
+      execution_(execution),
+      folder_(execution ? execution->plan_state : nullptr),
+      calls_(capture_session_settings()),
+      host_sources_(std::move(host_sources)),
+      source_row_counts_(std::move(source_row_counts)) {}
+
+ColumnId Binder::add_column(Type type, const char* qualifier, const char* name) {
+  const ColumnId column_id = plan_.add_column(type);
+  if (execution_ && execution_->are_names_requested) {
+    bound_.column_names.resize(column_id + 1);
+    bound_.column_names[column_id] = fmt::format("{}.{}", qualifier, name);
+  }
+  return column_id;
+}
+
+ColumnId Binder::define_local_column(const Scope& scope, Expression expression,
+                                     std::vector<NamedExpression>& projection) {
+  if (expression.kind != ExpressionKind::kColumn || expression.column_id >= scope.first_column_id) {
+    return define_column(plan_, std::move(expression), projection);
+  }
+  projection.push_back({plan_.add_column(expression.type), std::move(expression)});
+  return projection.back().column_id;
+}
+
+QueryAnalysis Binder::finish_analysis(BoundSelect select) {
+  check_plan_depth(select.node, 0);
+  bool has_table_scan = false;
+  std::vector<Bitmapset*> used_positions(host_sources_.size());
+  std::vector<bool> is_referenced(host_sources_.size());
+  const ColumnSet used_columns = host_sources_.empty() ? ColumnSet() : collect_used_columns(select);
+  visit_plan(select.node, [&](PlanNode& node) {
+    has_table_scan |= get_operator<ScanOperator>(node) != nullptr;
+    const auto* scan = get_operator<ExternalScanOperator>(node);
+    if (scan == nullptr) return;
+    is_referenced[scan->source_index] = true;
+    Bitmapset*& positions = used_positions[scan->source_index];
+    for (size_t position = 0; position < scan->columns.size(); ++position) {
+      if (!used_columns.contains(scan->columns[position])) continue;
+      positions = call_host([&] { return bms_add_member(positions, static_cast<int>(position)); });
+    }
+  });
+  if (!has_table_scan) throw UnsupportedQuery("");
+  QueryAnalysis analysis{.relation_oids = relation_oids_,
+                         .invalidation_items = folder_.get_invalidation_items()};
+  for (size_t index = 0; index < host_sources_.size(); ++index) {
+    if (!is_referenced[index]) continue;
+    call_host([&] { prune_host_source(host_sources_[index], used_positions[index]); });
+    analysis.host_sources.push_back(host_sources_[index]);
+  }
+  return analysis;
+}
+
+BoundQuery Binder::finish_query(BoundSelect select) {
+  const ColumnSet used_columns = collect_used_columns(select);
+  // A plan that was cloned has several scans with one index.
+  const std::vector<BoundTable> tables = std::exchange(bound_.tables, {});
+  visit_plan(select.node, [&](PlanNode& node) {
+    if (auto* scan = get_operator<ScanOperator>(node)) {
+      std::erase_if(scan->columns, [&](const ScanColumn& column) {
+        return !used_columns.contains(column.column_id);
+      });
+      BoundTable& table = bound_.tables.emplace_back(tables[scan->table_index]);
+      scan->table_index = bound_.tables.size() - 1;
+      for (const ScanColumn& column : scan->columns) {
+        table.columns.push_back(column.schema.column_number);
+      }
+    } else if (auto* external = get_operator<ExternalScanOperator>(node)) {
+      node.estimated_row_count = source_row_counts_[external->source_index];
+      bound_.host_source_indexes.push_back(external->source_index);
+      external->source_index = bound_.host_source_indexes.size() - 1;
+    }
+  });
+  plan_.root = std::move(select.node);
+  plan_.root.output_columns = std::move(select.columns);
+  return std::move(bound_);
+}
+
+QueryAnalysis analyze_query(Query* query) {
+  Binder binder(query, std::nullopt);
+  return binder.finish_analysis(binder.bind_select(query, nullptr));
+}
+
+bool can_filter_on_nodes(Oid relation_oid, Node* filter) {
+  Binder binder(nullptr, std::nullopt);
+  try {
+    BoundSelect scan =
+        binder.bind_table_scan(relation_oid, NIL, call_host([&] { return lappend(NIL, filter); }));
+    const auto* bound = get_operator<FilterOperator>(scan.node);
+    return bound == nullptr || std::ranges::none_of(bound->filters, is_coordinator_only);
+  } catch (const UnsupportedQuery&) {
+    return false;
+  }
+}
+
+BoundQuery bind_query(Query* query, const std::vector<HostSource>& host_sources,
+                      const std::vector<double>& source_row_counts, ExecutionBinding execution) {
+  Binder binder(query, execution, host_sources, source_row_counts);
+  return binder.finish_query(binder.bind_select(query, nullptr));
+}
+
+BoundQuery bind_table_scan(Oid relation_oid, List* attribute_numbers, List* filters,
+                           ExecutionBinding execution) {
+  Binder binder(nullptr, execution);
+  return binder.finish_query(binder.bind_table_scan(relation_oid, attribute_numbers, filters));
+}
+
+}  // namespace mpp

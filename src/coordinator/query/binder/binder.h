@@ -1,0 +1,163 @@
+#pragma once
+
+// The state of one binding. The methods are defined in bind_*.cc, by clause.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/binder/constant_folder.h"
+#include "coordinator/query/binder/plan_builder.h"
+
+extern "C" {
+#include "utils/rel.h"
+}
+
+namespace mpp {
+
+// Bounds the recursion of the binder, the optimizer and the executor threads.
+inline constexpr int kMaxNestingDepth = 400;
+
+// In BoundSelect::columns of a host source: the column is dropped, or the query does not use it.
+inline constexpr ColumnId kUnboundColumn = UINT32_MAX;
+
+struct BoundSelect {
+  PlanNode node;
+  // One per target entry that is not junk. `node` defines all of them.
+  std::vector<ColumnId> columns;
+};
+
+// One Query while it is being bound.
+struct Scope {
+  Query* query = nullptr;
+  Scope* parent = nullptr;
+  // Columns with lower ids belong to enclosing queries.
+  ColumnId first_column_id = 0;
+  // By range table index and attribute number.
+  absl::flat_hash_map<std::pair<int, int>, ColumnId> columns;
+  // The values of the Aggrefs, GroupingFuncs and WindowFuncs.
+  std::vector<std::pair<Node*, Expression>> computed_values;
+  // The rows that expressions are evaluated on. Binding a SubLink joins the subquery to it.
+  PlanNode node;
+  // The enclosing CASE and COALESCE conditions under which the current expression is evaluated.
+  std::vector<Expression> guards;
+  // The output columns of the subquery whose test expression is being bound.
+  std::vector<ColumnId> sublink_columns;
+};
+
+class Binder {
+ public:
+  // Without an `execution`, the binder only analyzes, and chooses the host sources itself.
+  Binder(Query* root, std::optional<ExecutionBinding> execution,
+         std::vector<HostSource> host_sources = {}, std::vector<double> source_row_counts = {});
+
+  BoundSelect bind_select(Query* query, Scope* parent);
+  BoundSelect bind_table_scan(Oid relation_oid, List* attribute_numbers, List* filters);
+
+  QueryAnalysis finish_analysis(BoundSelect select);
+  BoundQuery finish_query(BoundSelect select);
+
+ private:
+  // Counts one level of recursion while it exists.
+  class NestingGuard {
+   public:
+    explicit NestingGuard(Binder& binder);
+    NestingGuard(const NestingGuard&) = delete;
+    NestingGuard& operator=(const NestingGuard&) = delete;
+    ~NestingGuard() { --depth_; }
+
+   private:
+    int& depth_;
+  };
+
+  [[nodiscard]] bool is_analyzing() const { return !execution_; }
+  ColumnId add_column(Type type, const char* qualifier, const char* name);
+  // Like define_column(), but also copies a column of an enclosing query.
+  ColumnId define_local_column(const Scope& scope, Expression expression,
+                               std::vector<NamedExpression>& projection);
+
+  // bind_expression.cc. The host expressions have been folded.
+  Expression bind_expression(Node* node, Scope& scope);
+  std::vector<Expression> bind_expressions(List* nodes, Scope& scope);
+  // The result may be copied: a volatile expression is first added to scope.node as a column.
+  Expression bind_single_evaluation(Node* node, Scope& scope);
+  Expression bind_variable(Var* variable, Scope& scope);
+  Expression bind_function(Node* node, Oid function_oid, List* arguments, Scope& scope);
+  Expression bind_operator(OpExpr* operation, Scope& scope);
+  Expression bind_array_operator(ScalarArrayOpExpr* operation, Scope& scope);
+  Expression bind_case(CaseExpr* expression, Scope& scope);
+  Expression bind_coalesce(CoalesceExpr* expression, Scope& scope);
+  Expression bind_boolean_test(BooleanTest* test, Scope& scope);
+  Expression bind_host_call(Node* node, Scope& scope);
+
+  // bind_sublink.cc.
+  Expression bind_sublink(SubLink* sublink, Scope& scope);
+  Expression bind_quantified_sublink(SubLink* sublink, Scope& scope);
+  BoundSelect bind_subquery_rows(SubLink* sublink, Scope& scope);
+  Expression bind_sublink_test(SubLink* sublink, const BoundSelect& subquery, Scope& scope);
+  bool bind_as_semi_join(Node* conjunct, Scope& scope);
+  // Removes the rows of scope.node for which one of `conjuncts` is not true.
+  void bind_filter(List* conjuncts, Scope& scope);
+
+  // bind_from.cc.
+  PlanNode bind_from_item(Node* item, Scope& scope);
+  PlanNode bind_join(JoinExpr* join, Scope& scope);
+  PlanNode join_from_items(PlanNode left, PlanNode right, JoinOperator join, Node* right_item,
+                           Scope& scope);
+  PlanNode bind_range_entry(int index, Scope& scope);
+  BoundSelect bind_values(RangeTblEntry* entry, Scope& scope);
+  BoundSelect bind_cte(RangeTblEntry* entry, Scope& scope);
+
+  // bind_relation.cc.
+  std::optional<PlanNode> bind_relation(int index, Scope& scope);
+  PlanNode bind_stored_table(Relation relation, const char* alias, std::vector<ColumnId>& columns);
+  PlanNode bind_virtual_columns(Relation relation, int index, PlanNode node, Scope& scope);
+
+  // bind_host_source.cc. `identity` is the RangeTblEntry or CommonTableExpr that the source is for.
+  std::optional<size_t> find_host_source(void* identity);
+  size_t add_host_source(void* identity, Query* query);
+  size_t add_entry_source(int index, Scope& scope);
+  std::optional<size_t> add_cte_source(CommonTableExpr* cte, RangeTblEntry* entry);
+  BoundSelect bind_host_source(size_t source_index, RangeTblEntry* entry);
+  int get_node_number(void* identity);
+
+  // bind_set_operation.cc.
+  BoundSelect bind_set_operation(Node* operation, Scope& scope);
+
+  // bind_aggregate.cc.
+  void bind_aggregation(List* targets, List* having, Scope& scope);
+  Expression bind_ordered_set_aggregate(Aggref* aggregate, AggregateOperator& grouping,
+                                        Scope& scope);
+
+  // bind_window.cc.
+  void bind_windows(List* targets, Scope& scope);
+  Expression bind_window_key(Node* expression, Scope& scope);
+  FrameBound bind_frame_bound(const WindowClause& clause, bool is_start, Type order_type);
+
+  // bind_select.cc.
+  std::optional<int64_t> bind_row_count(Node* expression, const char* clause_name);
+  BoundSelect bind_output(List* targets, Scope& scope);
+
+  Query* root_;
+  std::optional<ExecutionBinding> execution_;
+  ConstantFolder folder_;
+  CallBuilder calls_;
+  BoundQuery bound_;
+  QueryPlan& plan_ = bound_.plan;
+  std::vector<HostSource> host_sources_;
+  std::vector<double> source_row_counts_;
+  absl::flat_hash_map<void*, int> node_numbers_;
+  List* relation_oids_ = NIL;
+  int nesting_depth_ = 0;
+};
+
+// Throws UnsupportedQuery unless the engine compares values of `expression` as `clause` does.
+void require_native_equality(const SortGroupClause& clause, Oid type_oid, Oid collation_oid);
+void require_native_equality(const SortGroupClause& clause, Node* expression);
+SortKey make_sort_key(const SortGroupClause& clause, Node* expression, ColumnId column_id);
+
+// Returns the expression of the entry of `targets` that `clause` refers to.
+Node* get_clause_expression(const SortGroupClause& clause, List* targets);
+
+}  // namespace mpp

@@ -1,0 +1,81 @@
+#pragma once
+
+// The binder turns an analyzed SELECT into the optimizer's input. It runs once at planning time, to
+// find out whether the engine can run the query, and again for every execution, when parameters and
+// stable functions have values. It never changes the Query. Functions throw Error or HostError.
+
+#include <string>
+#include <vector>
+
+#include "coordinator/query/host_tree.h"
+#include "execution/plan.h"
+
+extern "C" {
+#include "nodes/execnodes.h"
+}
+
+namespace mpp {
+
+// The query needs something that only the host executor has; the message names it.
+class UnsupportedQuery : public Error {
+ public:
+  explicit UnsupportedQuery(std::string feature)
+      : Error(sqlstate::kFeatureNotSupported, std::move(feature)) {}
+};
+
+// A part of the query that the host executor runs, and the engine reads as an external scan.
+struct HostSource {
+  // Position of the range table entry or CTE in a traversal of the Query.
+  int node_number = 0;
+  // Attribute numbers of the entry that `query` emits, in order.
+  List* attribute_numbers = NIL;
+  Query* query = nullptr;
+};
+
+struct QueryAnalysis {
+  std::vector<HostSource> host_sources;
+  // The distributed tables that are scanned, and the parents of those that are partitions.
+  List* relation_oids = NIL;
+  // PlanInvalItems of the functions and domains that were inlined.
+  List* invalidation_items = NIL;
+};
+
+// Throws UnsupportedQuery if the engine cannot run `query`, or if it would scan no table.
+QueryAnalysis analyze_query(Query* query);
+
+// Returns whether the data nodes can evaluate `filter`, whose Vars belong to one table.
+bool can_filter_on_nodes(Oid relation_oid, Node* filter);
+
+struct BoundTable {
+  Oid relation_oid = InvalidOid;
+  std::string alias;
+  std::vector<ColumnNumber> columns;
+};
+
+struct BoundQuery {
+  // The root emits the target entries that are not junk.
+  QueryPlan plan;
+  // Indexed by ScanOperator::table_index.
+  std::vector<BoundTable> tables;
+  // Indexed by ExternalScanOperator::source_index: the index of the HostSource.
+  std::vector<size_t> host_source_indexes;
+  // Indexed by ColumnId; empty for a computed column. Set only if names were requested.
+  std::vector<std::string> column_names;
+};
+
+struct ExecutionBinding {
+  // Supplies the values of parameters.
+  PlanState* plan_state = nullptr;
+  bool are_names_requested = false;
+};
+
+// `host_sources` are those of analyze_query(), with their estimated row counts.
+BoundQuery bind_query(Query* query, const std::vector<HostSource>& host_sources,
+                      const std::vector<double>& source_row_counts, ExecutionBinding execution);
+
+// Binds a scan of one table that emits `attribute_numbers`; SelfItemPointerAttributeNumber stands
+// for the row locator. can_filter_on_nodes() holds for all `filters`.
+BoundQuery bind_table_scan(Oid relation_oid, List* attribute_numbers, List* filters,
+                           ExecutionBinding execution);
+
+}  // namespace mpp

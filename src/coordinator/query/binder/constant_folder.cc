@@ -1,0 +1,175 @@
+#include "coordinator/query/binder/constant_folder.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "catalog/pg_proc.h"
+#include "executor/executor.h"
+#include "optimizer/optimizer.h"
+#include "utils/acl.h"
+#include "utils/datum.h"
+#include "utils/lsyscache.h"
+#include "utils/resowner.h"
+}
+
+namespace mpp {
+namespace {
+
+bool depends_on_row(Node* node) {
+  switch (nodeTag(node)) {
+    case T_Const:
+      return false;
+    case T_Param:
+      return as<Param>(node)->paramkind != PARAM_EXTERN && as<Param>(node)->paramkind != PARAM_EXEC;
+    case T_ArrayCoerceExpr:
+      return depends_on_row(as_node(as<ArrayCoerceExpr>(node)->arg));
+    case T_Aggref:
+    case T_AlternativeSubPlan:
+    case T_CaseTestExpr:
+    case T_GroupingFunc:
+    case T_PlaceHolderVar:
+    case T_SubLink:
+    case T_SubPlan:
+    case T_Var:
+    case T_WindowFunc:
+      return true;
+    default:
+      return has_child(node, depends_on_row);
+  }
+}
+
+// Returns whether a Const may take the position of `node` in any expression.
+bool is_replaceable(Node* node) {
+  switch (nodeTag(node)) {
+    case T_ArrayCoerceExpr:
+    case T_ArrayExpr:
+    case T_BoolExpr:
+    case T_BooleanTest:
+    case T_CaseExpr:
+    case T_CoalesceExpr:
+    case T_CoerceToDomain:
+    case T_CoerceViaIO:
+    case T_DistinctExpr:
+    case T_FieldSelect:
+    case T_FuncExpr:
+    case T_MinMaxExpr:
+    case T_NullIfExpr:
+    case T_NullTest:
+    case T_OpExpr:
+    case T_Param:
+    case T_RelabelType:
+    case T_SQLValueFunction:
+    case T_ScalarArrayOpExpr:
+    case T_SubscriptingRef:
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool check_function_privilege(Oid function_oid, void* /*context*/) {
+  const AclResult result =
+      object_aclcheck(ProcedureRelationId, function_oid, GetUserId(), ACL_EXECUTE);
+  if (result != ACLCHECK_OK) aclcheck_error(result, OBJECT_FUNCTION, get_func_name(function_oid));
+  return false;
+}
+
+}  // namespace
+
+ConstantFolder::ConstantFolder(PlanState* plan_state) : plan_state_(plan_state) {
+  global_.type = T_PlannerGlobal;
+  global_.boundParams = plan_state != nullptr ? plan_state->state->es_param_list_info : nullptr;
+  root_.type = T_PlannerInfo;
+  root_.glob = &global_;
+}
+
+Node* ConstantFolder::fold_expression(void* expression) {
+  Node* node = as_node(expression);
+  if (node == nullptr || IsA(node, Var) || IsA(node, Const)) return node;
+  return fold_stable_parts(simplify(node), false);
+}
+
+List* ConstantFolder::fold_predicate(Node* predicate) {
+  if (predicate == nullptr) return NIL;
+  Node* simplified = simplify(predicate);
+  // This also moves the conjuncts that all arms of an OR have in common out of it.
+  List* conjuncts =
+      call_host([&] { return make_ands_implicit(canonicalize_qual(as<Expr>(simplified), false)); });
+  foreach_ptr(Node, conjunct, conjuncts) {
+    const int index = foreach_current_index(conjunct);
+    list_nth_cell(conjuncts, index)->ptr_value = fold_stable_parts(conjunct, false);
+  }
+  return conjuncts;
+}
+
+Node* ConstantFolder::simplify(Node* expression) {
+  return call_host([&] { return eval_const_expressions(&root_, expression); });
+}
+
+Node* ConstantFolder::fold_stable_parts(Node* node, bool is_conditional) {
+  if (IsA(node, Var) || IsA(node, Const) || IsA(node, Query)) return node;
+  if (is_replaceable(node) && !depends_on_row(node) &&
+      !call_host([&] { return contain_volatile_functions(node); })) {
+    if (plan_state_ == nullptr) {
+      return as_node(call_host(
+          [&] { return makeNullConst(exprType(node), exprTypmod(node), exprCollation(node)); }));
+    }
+    return is_conditional && !IsA(node, Param) ? evaluate_in_subtransaction(node) : evaluate(node);
+  }
+  if (plan_state_ != nullptr) {
+    call_host([&] { check_functions_in_node(node, check_function_privilege, nullptr); });
+  }
+  const bool has_branches = IsA(node, CaseExpr) || IsA(node, CoalesceExpr) || is_orclause(node);
+  return transform_children(
+      node, [&](Node* child) { return fold_stable_parts(child, is_conditional || has_branches); });
+}
+
+Node* ConstantFolder::evaluate(Node* expression) {
+  return as_node(call_host([&] {
+    fix_opfuncids(expression);
+    ExprState* state = ExecInitExprWithParams(as<Expr>(expression), global_.boundParams);
+    bool is_null = false;
+    Datum value = ExecEvalExprSwitchContext(state, plan_state_->ps_ExprContext, &is_null);
+    int16 length = 0;
+    bool is_passed_by_value = false;
+    get_typlenbyval(exprType(expression), &length, &is_passed_by_value);
+    if (!is_null) {
+      value = length == -1 ? PointerGetDatum(PG_DETOAST_DATUM_COPY(value))
+                           : datumCopy(value, is_passed_by_value, length);
+    }
+    return makeConst(exprType(expression), exprTypmod(expression), exprCollation(expression),
+                     length, value, is_null, is_passed_by_value);
+  }));
+}
+
+Node* ConstantFolder::replace_parameters(Node* node) {
+  if (IsA(node, Param)) return evaluate(node);
+  return transform_children(node, [&](Node* child) { return replace_parameters(child); });
+}
+
+// An error in a branch counts only if a row reaches the branch. Such an expression is returned with
+// only its parameters replaced, so that it raises the error again when it is evaluated for a row.
+Node* ConstantFolder::evaluate_in_subtransaction(Node* expression) {
+  // A parameter may run an initplan, whose resources must not belong to the subtransaction.
+  expression = replace_parameters(expression);
+  MemoryContext context = CurrentMemoryContext;
+  ResourceOwner owner = CurrentResourceOwner;
+  const auto leave = [&](void (*finish_subtransaction)()) {
+    call_host(finish_subtransaction);
+    MemoryContextSwitchTo(context);
+    CurrentResourceOwner = owner;
+  };
+  call_host([] { BeginInternalSubTransaction(nullptr); });
+  MemoryContextSwitchTo(context);
+  Node* constant = nullptr;
+  try {
+    constant = evaluate(expression);
+  } catch (const HostError& error) {
+    leave(RollbackAndReleaseCurrentSubTransaction);
+    if (error.get_info().sqlstate == sqlstate::kQueryCanceled) throw;
+    return expression;
+  }
+  leave(ReleaseCurrentSubTransaction);
+  return constant;
+}
+
+}  // namespace mpp

@@ -1,0 +1,379 @@
+#include "coordinator/query/binder/decorrelation.h"
+
+#include "coordinator/query/binder/bound_query.h"
+
+namespace mpp {
+namespace {
+
+// A plan without references to the outer columns. The subquery's rows for an outer row are those
+// for which all conditions hold.
+struct UnnestedPlan {
+  PlanNode node;
+  std::vector<Expression> conditions;
+};
+
+void append_all(std::vector<Expression>& target, std::vector<Expression> source) {
+  std::ranges::move(source, std::back_inserter(target));
+}
+
+// Returns whether `node` emits one row for each outer row, apart from filters above that row.
+bool has_single_row_source(PlanNode& node) {
+  if (auto* grouping = get_operator<AggregateOperator>(node)) {
+    return grouping->keys.empty() && grouping->grouping_sets.empty();
+  }
+  if (auto* values = get_operator<ValuesOperator>(node)) {
+    return values->columns.empty() && values->rows.size() == 1;
+  }
+  return (get_operator<ProjectOperator>(node) || get_operator<FilterOperator>(node)) &&
+         has_single_row_source(node.children[0]);
+}
+
+// Returns whether ordinary data, such as a zero divisor or an invalid cast, can cause an error.
+bool may_reject_input(const Expression& expression) {
+  bool result = false;
+  visit_expression(expression, [&](const Expression& part) {
+    result |= part.kind == ExpressionKind::kHostCall ||
+              (part.kind == ExpressionKind::kFunction &&
+               (part.text.ends_with("div") || part.text.ends_with("mod")) &&
+               part.arguments.back().kind != ExpressionKind::kConstant);
+  });
+  return result;
+}
+
+// Returns whether equal values of the type can be told apart, like 1.0 and 1.00.
+bool has_distinguishable_equals(Type type) {
+  return is_float(type.id) || type.id == TypeId::kInterval ||
+         ((type.id == TypeId::kNumeric || type.id == TypeId::kBpchar) && type.modifier < 0);
+}
+
+class Decorrelator {
+ public:
+  Decorrelator(QueryPlan& plan, PlanNode& outer, PlanNode& inner)
+      : plan_(plan),
+        outer_(outer),
+        outer_columns_(collect_defined_columns(outer)),
+        inner_columns_(collect_defined_columns(inner)),
+        first_new_column_(plan.column_types.size()) {
+    visit_plan(inner, [&](PlanNode& part) {
+      visit_column_references(part.operation, [&](ColumnId& column_id) {
+        if (outer_columns_.contains(column_id)) append_unique(correlated_columns_, column_id);
+      });
+    });
+  }
+
+  [[nodiscard]] bool is_correlated() const { return !correlated_columns_.empty(); }
+
+  void join_plan(PlanNode inner, JoinOperator join) {
+    if (is_correlated() && join.kind == JoinKind::kInner) {
+      if (has_single_row_source(inner)) {
+        if (std::optional<Expression> presence = attach_row(std::move(inner), std::nullopt)) {
+          join.conditions.insert(join.conditions.begin(), std::move(*presence));
+        }
+        outer_ = add_filter(std::move(outer_), std::move(join.conditions));
+        return;
+      }
+      if (get_operator<ProjectOperator>(inner)) {
+        join_plan(std::move(inner.children[0]), {});
+        outer_ = add_filter(make_node(std::move(inner.operation), std::move(outer_)),
+                            std::move(join.conditions));
+        return;
+      }
+    }
+    UnnestedPlan unnested = unnest(std::move(inner));
+    append_all(unnested.conditions, std::move(join.conditions));
+    join.conditions = std::move(unnested.conditions);
+    outer_ = make_node(std::move(join), std::move(outer_), std::move(unnested.node));
+  }
+
+  Expression attach_value(PlanNode node, ColumnId column_id, std::optional<Expression> guard) {
+    // A join yields NULL for a missing row by itself, and a plain column is a better join key.
+    const bool is_null_if_absent =
+        !has_single_row_source(node) || (get_operator<ProjectOperator>(node) &&
+                                         contains(get_defined_columns(node.operation), column_id));
+    std::optional<Expression> presence = attach_row(std::move(node), std::move(guard));
+    Expression value = make_column(plan_, column_id);
+    if (!presence || is_null_if_absent) return value;
+    return make_conditional(std::move(*presence), std::move(value));
+  }
+
+ private:
+  // Adds the columns of `node`, which may have at most one row per outer row, to the outer plan.
+  // They are meaningful where the returned condition holds, or everywhere if there is none.
+  std::optional<Expression> attach_row(PlanNode node, std::optional<Expression> guard) {
+    if (auto* project = get_operator<ProjectOperator>(node)) {
+      std::optional<Expression> presence = attach_row(std::move(node.children[0]), guard);
+      for (NamedExpression& named : project->expressions) {
+        if (presence) named.expression = make_conditional(*presence, std::move(named.expression));
+      }
+      outer_ = make_node(std::move(*project), std::move(outer_));
+      return presence;
+    }
+    if (!has_single_row_source(node)) return attach_with_single_join(std::move(node), guard);
+    if (auto* filter = get_operator<FilterOperator>(node)) {
+      std::optional<Expression> presence = attach_row(std::move(node.children[0]), guard);
+      Expression condition = make_and(std::move(filter->filters));
+      if (presence) condition = make_conditional(std::move(*presence), std::move(condition));
+      return make_column(plan_, project_expression(plan_, outer_, std::move(condition)));
+    }
+    if (get_operator<AggregateOperator>(node)) attach_aggregate(std::move(node));
+    return guard;
+  }
+
+  Expression attach_with_single_join(PlanNode node, const std::optional<Expression>& guard) {
+    UnnestedPlan unnested = unnest(std::move(node));
+    const ColumnId marker = project_expression(plan_, unnested.node, make_boolean(true));
+    if (guard) unnested.conditions.push_back(*guard);
+    outer_ = make_node(
+        JoinOperator{.kind = JoinKind::kSingle, .conditions = std::move(unnested.conditions)},
+        std::move(outer_), std::move(unnested.node));
+    return make_column(plan_, marker);
+  }
+
+  // An outer row without a group gets the aggregates of no rows: 0 for a count, else NULL.
+  void attach_aggregate(PlanNode node) {
+    auto& grouping = std::get<AggregateOperator>(node.operation);
+    UnnestedPlan input = unnest(std::move(node.children[0]));
+    grouping.keys = extract_keys(input);
+    std::vector<NamedExpression> counts;
+    for (Aggregate& aggregate : grouping.aggregates) {
+      if (aggregate.function != AggregateFunction::kCount &&
+          aggregate.function != AggregateFunction::kCountRows) {
+        continue;
+      }
+      const ColumnId nullable_count = plan_.add_column(kInt64Type);
+      counts.push_back({std::exchange(aggregate.column_id, nullable_count),
+                        make_coalesce(make_column(plan_, nullable_count), make_int64(0))});
+    }
+    const JoinKind kind = input.conditions.empty() ? JoinKind::kInner : JoinKind::kLeft;
+    PlanNode groups = make_node(std::move(grouping), std::move(input.node));
+    outer_ = get_operator<ValuesOperator>(outer_) && outer_columns_.empty() &&
+                     has_single_row_source(outer_)
+                 ? std::move(groups)
+                 : make_node(JoinOperator{.kind = kind, .conditions = std::move(input.conditions)},
+                             std::move(outer_), std::move(groups));
+    outer_ = add_projection(std::move(outer_), std::move(counts));
+  }
+
+  UnnestedPlan unnest(PlanNode node) {
+    if (!is_correlated() || !reads_any(node, outer_columns_)) return {std::move(node)};
+    if (get_operator<JoinOperator>(node)) return unnest_join(std::move(node));
+    if (get_operator<AppendOperator>(node)) return unnest_append(std::move(node));
+    if (get_operator<AggregateOperator>(node) && has_single_row_source(node)) {
+      return unnest_scalar_aggregate(std::move(node));
+    }
+    const std::vector<SortKey> order = get_output_order(node);
+    UnnestedPlan input = unnest(std::move(node.children[0]));
+    if (auto* filter = get_operator<FilterOperator>(node)) {
+      pull_correlated(filter->filters, input.conditions);
+      if (filter->filters.empty() && !filter->is_barrier) return input;
+    } else if (auto* project = get_operator<ProjectOperator>(node)) {
+      prepare_projection(*project, input);
+    } else if (auto* grouping = get_operator<AggregateOperator>(node)) {
+      if (!grouping->grouping_sets.empty()) {
+        throw UnsupportedQuery("grouping sets in a correlated subquery");
+      }
+      for (const ColumnId key : extract_keys(input)) append_unique(grouping->keys, key);
+    } else if (auto* window = get_operator<WindowOperator>(node)) {
+      for (const ColumnId key : extract_keys(input)) append_unique(window->partition_keys, key);
+    } else if (auto* limit = get_operator<LimitOperator>(node)) {
+      std::vector<ColumnId> keys = extract_keys(input);
+      const Expression rank =
+          add_ranking(plan_, input.node, WindowFunctionKind::kRowNumber, std::move(keys), order);
+      filter_by_rank(input.node, rank, *limit);
+      return input;
+    } else {
+      // A sort matters only to a limit above it, which has taken its keys.
+      return input;
+    }
+    input.node = make_node(std::move(node.operation), std::move(input.node));
+    return input;
+  }
+
+  void pull_correlated(std::vector<Expression>& conjuncts, std::vector<Expression>& conditions) {
+    std::vector<Expression> remaining;
+    for (Expression& conjunct : conjuncts) {
+      (reads_any(conjunct, outer_columns_) ? conditions : remaining).push_back(std::move(conjunct));
+    }
+    conjuncts = std::move(remaining);
+  }
+
+  void prepare_projection(ProjectOperator& project, UnnestedPlan& input) {
+    bool needs_domain = false;
+    for (const NamedExpression& named : project.expressions) {
+      visit_column_references(named.expression, [&](ColumnId column_id) {
+        if (!outer_columns_.contains(column_id)) return;
+        needs_domain = true;
+        if (has_distinguishable_equals(plan_.column_types[column_id])) {
+          throw UnsupportedQuery(
+              "a float, interval or unconstrained numeric outer column in a "
+              "select list or aggregate of a correlated subquery");
+        }
+      });
+      // Rows that match no outer row must not raise an error.
+      needs_domain |= !input.conditions.empty() && may_reject_input(named.expression);
+    }
+    if (!needs_domain) return;
+    const ColumnMap domain_columns = join_domain(input);
+    for (NamedExpression& named : project.expressions) {
+      rename_columns(named.expression, domain_columns);
+    }
+  }
+
+  UnnestedPlan unnest_join(PlanNode node) {
+    auto& join = std::get<JoinOperator>(node.operation);
+    if (join.kind == JoinKind::kFull) throw UnsupportedQuery("a correlated FULL JOIN");
+    UnnestedPlan left = unnest(std::move(node.children[0]));
+    UnnestedPlan right = unnest(std::move(node.children[1]));
+    append_all(join.conditions, std::move(right.conditions));
+    const auto reads_outer = [&](const Expression& condition) {
+      return reads_any(condition, outer_columns_);
+    };
+    if (join.kind == JoinKind::kInner) {
+      pull_correlated(join.conditions, left.conditions);
+    } else if (std::ranges::any_of(join.conditions, reads_outer)) {
+      const ColumnMap domain_columns = join_domain(left);
+      for (Expression& condition : join.conditions) rename_columns(condition, domain_columns);
+    }
+    left.node = make_node(std::move(join), std::move(left.node), std::move(right.node));
+    return left;
+  }
+
+  UnnestedPlan unnest_append(PlanNode node) {
+    auto& append = std::get<AppendOperator>(node.operation);
+    for (size_t index = 0; index < node.children.size(); ++index) {
+      UnnestedPlan child = unnest(std::move(node.children[index]));
+      const ColumnMap domain_columns = join_domain(child);
+      for (const ColumnId column_id : correlated_columns_) {
+        append.child_columns[index].push_back(domain_columns.at(column_id));
+      }
+      node.children[index] = std::move(child.node);
+    }
+    ColumnMap domain_columns;
+    for (const ColumnId column_id : correlated_columns_) {
+      domain_columns[column_id] = plan_.add_column(plan_.column_types[column_id]);
+      append.columns.push_back(domain_columns[column_id]);
+    }
+    return {std::move(node), make_domain_conditions(domain_columns)};
+  }
+
+  UnnestedPlan unnest_scalar_aggregate(PlanNode node) {
+    ColumnMap domain_columns;
+    PlanNode domain = make_domain(domain_columns);
+    rename_columns(node, domain_columns);
+    join_dependent_plan(plan_, domain, std::move(node), {});
+    return {std::move(domain), make_domain_conditions(domain_columns)};
+  }
+
+  // Returns the columns by which `input` must be partitioned, so that the rows for one outer row
+  // are exactly one partition. Afterwards its conditions read no other inner column.
+  std::vector<ColumnId> extract_keys(UnnestedPlan& input) {
+    const auto is_key_condition = [&](Expression& condition) {
+      return !reads_inner(condition) || find_inner_operand(condition) != nullptr;
+    };
+    if (!std::ranges::all_of(input.conditions, is_key_condition)) join_domain(input);
+    std::vector<ColumnId> keys;
+    std::vector<NamedExpression> projection;
+    for (Expression& condition : input.conditions) {
+      if (!reads_inner(condition)) continue;
+      Expression& operand = *find_inner_operand(condition);
+      operand = make_column(plan_, define_column(plan_, std::move(operand), projection));
+      append_unique(keys, operand.column_id);
+    }
+    input.node = add_projection(std::move(input.node), std::move(projection));
+    return keys;
+  }
+
+  [[nodiscard]] bool reads_inner(const Expression& expression) const {
+    bool result = false;
+    visit_column_references(expression, [&](ColumnId column_id) {
+      result |= column_id >= first_new_column_ || inner_columns_.contains(column_id);
+    });
+    return result;
+  }
+
+  // Returns the inner side of an equality of an inner and an outer expression, else null.
+  Expression* find_inner_operand(Expression& condition) const {
+    if (condition.kind != ExpressionKind::kCompare || condition.comparison != Comparison::kEqual) {
+      return nullptr;
+    }
+    for (const size_t side : {0, 1}) {
+      if (!reads_any(condition.arguments[side], outer_columns_) &&
+          !reads_inner(condition.arguments[1 - side])) {
+        return &condition.arguments[side];
+      }
+    }
+    return nullptr;
+  }
+
+  // Returns the distinct values of the correlated columns, computed from a copy of the outer plan.
+  PlanNode make_domain(ColumnMap& domain_columns) {
+    if (!is_repeatable(plan_, outer_)) {
+      throw UnsupportedQuery("a non-equality correlation with rows that cannot be computed twice");
+    }
+    ColumnMap copied_columns;
+    PlanNode copy = clone_plan(plan_, outer_, copied_columns);
+    AggregateOperator distinct;
+    for (const ColumnId column_id : correlated_columns_) {
+      if (plan_.column_types[column_id].id == TypeId::kOpaque) {
+        throw UnsupportedQuery("a correlated column of a type that the engine cannot compare");
+      }
+      distinct.keys.push_back(copied_columns.at(column_id));
+      domain_columns[column_id] = distinct.keys.back();
+    }
+    return make_node(std::move(distinct), std::move(copy));
+  }
+
+  [[nodiscard]] std::vector<Expression> make_domain_conditions(
+      const ColumnMap& domain_columns) const {
+    std::vector<Expression> conditions;
+    for (const ColumnId column_id : correlated_columns_) {
+      append_all(conditions,
+                 make_null_safe_equalities(make_column(plan_, domain_columns.at(column_id)),
+                                           make_column(plan_, column_id)));
+    }
+    return conditions;
+  }
+
+  // Applies the conditions of `input` by a join with the domain, whose columns then stand in for
+  // the outer ones. The remaining conditions are equalities.
+  ColumnMap join_domain(UnnestedPlan& input) {
+    ColumnMap domain_columns;
+    PlanNode domain = make_domain(domain_columns);
+    for (Expression& condition : input.conditions) rename_columns(condition, domain_columns);
+    input.node = make_node(JoinOperator{.conditions = std::move(input.conditions)},
+                           std::move(input.node), std::move(domain));
+    input.conditions = make_domain_conditions(domain_columns);
+    return domain_columns;
+  }
+
+  QueryPlan& plan_;
+  PlanNode& outer_;
+  const ColumnSet outer_columns_;
+  const ColumnSet inner_columns_;
+  const size_t first_new_column_;
+  std::vector<ColumnId> correlated_columns_;
+};
+
+}  // namespace
+
+void join_dependent_plan(QueryPlan& plan, PlanNode& outer, PlanNode inner, JoinOperator join) {
+  Decorrelator decorrelator(plan, outer, inner);
+  decorrelator.join_plan(std::move(inner), std::move(join));
+}
+
+Expression join_scalar_subquery(QueryPlan& plan, PlanNode& outer, PlanNode inner,
+                                ColumnId column_id, std::optional<Expression> guard) {
+  Decorrelator decorrelator(plan, outer, inner);
+  if (decorrelator.is_correlated() || guard) {
+    return decorrelator.attach_value(std::move(inner), column_id, std::move(guard));
+  }
+  // As a relation of exactly one row, the value can be joined with any table of the outer query.
+  PlanNode row = make_single_row();
+  Decorrelator row_builder(plan, row, inner);
+  Expression value = row_builder.attach_value(std::move(inner), column_id, std::nullopt);
+  value = make_column(plan, project_expression(plan, row, std::move(value)));
+  outer = make_node(JoinOperator{}, std::move(outer), std::move(row));
+  return value;
+}
+
+}  // namespace mpp

@@ -1,0 +1,21 @@
+#pragma once
+
+// Joins a plan with a subquery that refers to its columns, without a per-row evaluation. References
+// to the columns of queries further out remain, and are removed when those are joined in turn. Both
+// functions replace `outer` by the result, or throw UnsupportedQuery.
+
+#include <optional>
+
+#include "coordinator/query/binder/plan_builder.h"
+
+namespace mpp {
+
+// Precondition: `join` is an inner, left, semi, anti or mark join.
+void join_dependent_plan(QueryPlan& plan, PlanNode& outer, PlanNode inner, JoinOperator join);
+
+// Returns the value of the scalar subquery `inner`, whose result is `column_id`. Rows of `outer`
+// for which `guard` is not true do not use the value, and raise no error.
+Expression join_scalar_subquery(QueryPlan& plan, PlanNode& outer, PlanNode inner,
+                                ColumnId column_id, std::optional<Expression> guard);
+
+}  // namespace mpp

@@ -1,0 +1,130 @@
+#include "coordinator/query/binder/expression_builder.h"
+
+#include "coordinator/query/binder/function_placement.h"
+#include "host/datum_conversion.h"
+
+extern "C" {
+#include "optimizer/optimizer.h"
+#include "utils/fmgroids.h"
+#include "utils/lsyscache.h"
+}
+
+namespace mpp {
+namespace {
+
+Expression make_zero(Type type) {
+  if (type.id == TypeId::kNumeric) return make_constant(std::string("0"), kNumericType);
+  return visit_physical_type(get_physical_type(type.id), [&]<typename T>() {
+    using Stored = std::conditional_t<std::is_same_v<T, std::string_view>, std::string, T>;
+    return make_constant(Stored{}, type);
+  });
+}
+
+template <typename... Arguments>
+Expression make_moved_operation(ExpressionKind kind, Type type, Arguments&... arguments) {
+  Expression operation = make_operation(kind, type, {});
+  (operation.arguments.push_back(std::move(arguments)), ...);
+  return operation;
+}
+
+}  // namespace
+
+Expression make_not(Expression argument) {
+  return make_moved_operation(ExpressionKind::kNot, kBoolType, argument);
+}
+
+Expression make_is_null(Expression argument) {
+  return make_moved_operation(ExpressionKind::kIsNull, kBoolType, argument);
+}
+
+Expression make_and(std::vector<Expression> conjuncts) {
+  if (conjuncts.empty()) return make_boolean(true);
+  if (conjuncts.size() == 1) return std::move(conjuncts[0]);
+  return make_operation(ExpressionKind::kAnd, kBoolType, std::move(conjuncts));
+}
+
+Expression make_coalesce(Expression first, Expression second) {
+  const Type type{first.type.id, -1, first.type.host_oid};
+  return make_moved_operation(ExpressionKind::kCoalesce, type, first, second);
+}
+
+Expression make_conditional(Expression condition, Expression result,
+                            std::optional<Expression> otherwise) {
+  const Type type{result.type.id, -1, result.type.host_oid};
+  if (!otherwise) otherwise = make_null(type);
+  return make_moved_operation(ExpressionKind::kCase, type, condition, result, *otherwise);
+}
+
+std::vector<Expression> make_null_safe_equalities(Expression left, Expression right) {
+  const auto replace_null = [](const Expression& value) {
+    return make_coalesce(value, make_zero(value.type));
+  };
+  return {make_comparison(Comparison::kEqual, replace_null(left), replace_null(right)),
+          make_comparison(Comparison::kEqual, make_is_null(std::move(left)),
+                          make_is_null(std::move(right)))};
+}
+
+Expression make_host_call(Node* expression, std::vector<Expression> arguments) {
+  call_host([&] { fix_opfuncids(expression); });
+  Expression call = make_operation(ExpressionKind::kHostCall,
+                                   get_engine_type(exprType(expression), exprTypmod(expression)),
+                                   std::move(arguments));
+  call.text = call_host([&] { return nodeToString(expression); });
+  call.is_volatile = call_host([&] { return contain_volatile_functions(expression); });
+  call.is_coordinator_only = call.is_volatile || !can_evaluate_on_nodes(expression);
+  return call;
+}
+
+Node* make_argument_parameter(size_t index, Oid type_oid, Oid collation_oid) {
+  return call_host([&] {
+    Param* parameter = makeNode(Param);
+    parameter->paramkind = PARAM_EXTERN;
+    parameter->paramid = static_cast<int>(index + 1);
+    parameter->paramtype = type_oid;
+    parameter->paramtypmod = -1;
+    parameter->paramcollid = collation_oid;
+    parameter->location = -1;
+    return as_node(parameter);
+  });
+}
+
+Expression CallBuilder::make_call(Oid function_oid, std::vector<Expression> arguments) const {
+  Oid* argument_types = nullptr;
+  int argument_count = 0;
+  const Oid result_type =
+      call_host([&] { return get_func_signature(function_oid, &argument_types, &argument_count); });
+  Expression call = make_function(std::string(get_builtin_symbol(function_oid)),
+                                  get_engine_type(result_type, -1), std::move(arguments));
+  if (has_native_function(call, settings_)) return call;
+  List* parameters = NIL;
+  for (int index = 0; index < argument_count; ++index) {
+    Node* parameter = make_argument_parameter(index, argument_types[index], InvalidOid);
+    parameters = call_host([&] { return lappend(parameters, parameter); });
+  }
+  FuncExpr* expression = call_host([&] {
+    return makeFuncExpr(function_oid, result_type, parameters, InvalidOid, InvalidOid,
+                        COERCE_EXPLICIT_CALL);
+  });
+  return make_host_call(as_node(expression), std::move(call.arguments));
+}
+
+Expression CallBuilder::cast_to_numeric(Expression value) const {
+  switch (value.type.id) {
+    case TypeId::kInt16:
+      return make_call(F_NUMERIC_INT2, {std::move(value)});
+    case TypeId::kInt32:
+      return make_call(F_NUMERIC_INT4, {std::move(value)});
+    case TypeId::kInt64:
+      return make_call(F_NUMERIC_INT8, {std::move(value)});
+    default:
+      return value;
+  }
+}
+
+Expression CallBuilder::cast_to_float64(Expression value) const {
+  if (value.type.id == TypeId::kFloat64) return value;
+  return make_call(value.type.id == TypeId::kFloat32 ? F_FLOAT8_FLOAT4 : F_FLOAT8_INT8,
+                   {std::move(value)});
+}
+
+}  // namespace mpp

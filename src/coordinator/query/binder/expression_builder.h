@@ -1,0 +1,62 @@
+#pragma once
+
+// Constructors of engine expressions that have the host's semantics.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/query/host_tree.h"
+#include "execution/expression_evaluator.h"
+#include "planner/plan_tree.h"
+
+namespace mpp {
+
+inline constexpr Type kInt32Type{TypeId::kInt32};
+inline constexpr Type kInt64Type{TypeId::kInt64};
+inline constexpr Type kFloat64Type{TypeId::kFloat64};
+inline constexpr Type kNumericType{TypeId::kNumeric};
+
+inline Expression make_null(Type type) { return make_constant({}, type); }
+inline Expression make_boolean(bool value) { return make_constant(int64_t{value}, kBoolType); }
+inline Expression make_int64(int64_t value) { return make_constant(value, kInt64Type); }
+inline Expression make_float64(double value) { return make_constant(value, kFloat64Type); }
+inline Expression make_numeric(std::string text) {
+  return make_constant(std::move(text), kNumericType);
+}
+
+Expression make_not(Expression argument);
+Expression make_is_null(Expression argument);
+Expression make_and(std::vector<Expression> conjuncts);
+Expression make_coalesce(Expression first, Expression second);
+// CASE WHEN `condition` THEN `result` ELSE `otherwise` END; the default is NULL.
+Expression make_conditional(Expression condition, Expression result,
+                            std::optional<Expression> otherwise = std::nullopt);
+
+// Returns two equalities that both hold exactly if `left` IS NOT DISTINCT FROM `right`. Neither is
+// ever NULL, and both can be keys of a hash join.
+std::vector<Expression> make_null_safe_equalities(Expression left, Expression right);
+
+// Returns a kHostCall of `expression`, in which the external parameter $N is arguments[N - 1].
+Expression make_host_call(Node* expression, std::vector<Expression> arguments);
+
+// Returns the parameter that stands for argument `index` of a host call.
+Node* make_argument_parameter(size_t index, Oid type_oid, Oid collation_oid);
+
+// Builds calls of built-in functions, which are native if they have a kernel.
+class CallBuilder {
+ public:
+  explicit CallBuilder(SessionSettings settings) : settings_(std::move(settings)) {}
+
+  [[nodiscard]] const SessionSettings& get_settings() const { return settings_; }
+  // Precondition: the function is not polymorphic and needs no collation.
+  [[nodiscard]] Expression make_call(Oid function_oid, std::vector<Expression> arguments) const;
+  // Precondition for both: `value` is an integer, or of the target type or a narrower float.
+  [[nodiscard]] Expression cast_to_numeric(Expression value) const;
+  [[nodiscard]] Expression cast_to_float64(Expression value) const;
+
+ private:
+  SessionSettings settings_;
+};
+
+}  // namespace mpp

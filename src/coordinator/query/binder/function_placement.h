@@ -1,0 +1,31 @@
+#pragma once
+
+// Decides where an expression gives the host's result: in a native kernel, in an evaluator process
+// of a data node, or only in the session.
+
+#include <string_view>
+
+#include "coordinator/query/host_tree.h"
+
+namespace mpp {
+
+// Returns pg_proc.prosrc of a function that is compiled into the server, else an empty string.
+std::string_view get_builtin_symbol(Oid function_oid);
+
+inline bool is_builtin_object(Oid oid) { return oid < FirstGenbkiObjectId; }
+
+// Both hold for InvalidOid, which is the collation of types that have none.
+bool has_bytewise_equality(Oid collation_oid);
+bool has_bytewise_order(Oid collation_oid);
+
+// Returns whether a native kernel for the function `symbol` may be used with the collation.
+bool is_collation_native(std::string_view symbol, Oid collation_oid);
+
+// Returns whether the result of `expression` depends only on its parameters and on the forwarded
+// settings. Volatility does not tell: enum_cmp and record_eq are immutable but read the catalog.
+bool can_evaluate_on_nodes(Node* expression);
+
+// Returns the name of a volatile function in `expression` that may have a side effect, or null.
+const char* find_side_effect(Node* expression);
+
+}  // namespace mpp

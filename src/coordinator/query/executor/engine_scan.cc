@@ -1,0 +1,199 @@
+#include "coordinator/query/executor/engine_scan.h"
+
+#include <chrono>
+
+#include "coordinator/query/scan_plan.h"
+#include "coordinator/query/table_statistics.h"
+#include "coordinator/table/table_descriptor.h"
+
+extern "C" {
+#include "access/sysattr.h"
+#include "executor/executor.h"
+#include "utils/memutils.h"
+}
+
+namespace mpp {
+namespace {
+
+class MemoryContextScope {
+ public:
+  explicit MemoryContextScope(MemoryContext context) : previous_(MemoryContextSwitchTo(context)) {}
+  MemoryContextScope(const MemoryContextScope&) = delete;
+  MemoryContextScope& operator=(const MemoryContextScope&) = delete;
+  ~MemoryContextScope() { MemoryContextSwitchTo(previous_); }
+
+ private:
+  MemoryContext previous_;
+};
+
+}  // namespace
+
+EngineScan::EngineScan(CustomScanState* state)
+    : state_(state), node_(as<CustomScan>(state->ss.ps.plan)) {
+  memory_ = call_host([&] {
+    return AllocSetContextCreate(state->ss.ps.state->es_query_cxt, "mpp binder",
+                                 ALLOCSET_DEFAULT_SIZES);
+  });
+  TupleDesc descriptor = state->ss.ss_ScanTupleSlot->tts_tupleDescriptor;
+  if (is_table_scan()) {
+    foreach_int(number, get_field<List>(node_->custom_private, kScanAttributesField)) {
+      slot_indexes_.push_back(number == SelfItemPointerAttributeNumber ? -1 : number - 1);
+    }
+    is_replicated_table_ =
+        describe_table(state->ss.ss_currentRelation)->placement == Placement::kReplicated;
+  } else {
+    for (int index = 0; index < descriptor->natts; ++index) slot_indexes_.push_back(index);
+  }
+  for (const int index : slot_indexes_) {
+    converters_.emplace_back(index < 0
+                                 ? Type{TypeId::kInt64}
+                                 : get_engine_type(TupleDescAttr(descriptor, index)->atttypid, -1));
+  }
+}
+
+BoundQuery EngineScan::bind_plan() {
+  const EState& executor = *state_->ss.ps.state;
+  const ExecutionBinding execution{
+      &state_->ss.ps,
+      executor.es_instrument != 0 || (executor.es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) != 0};
+  if (is_table_scan()) {
+    return bind_table_scan(RelationGetRelid(state_->ss.ss_currentRelation),
+                           get_field<List>(node_->custom_private, kScanAttributesField),
+                           node_->custom_exprs, execution);
+  }
+  std::vector<HostSource> sources;
+  std::vector<double> row_counts;
+  foreach_ptr(List, source, get_field<List>(node_->custom_private, kHostSourcesField)) {
+    sources.push_back({intVal(list_nth(source, kNodeNumberField)),
+                       get_field<List>(source, kSourceAttributesField)});
+    row_counts.push_back(get_field<PlannedStmt>(source, kStatementField)->planTree->plan_rows);
+  }
+  return bind_query(get_field<Query>(node_->custom_private, kQueryField), sources, row_counts,
+                    execution);
+}
+
+void EngineScan::prepare_plan() {
+  if (plan_) return;
+  const auto start_time = std::chrono::steady_clock::now();
+  MemoryContextReset(memory_);
+  const MemoryContextScope scope(memory_);
+  bound_ = bind_plan();
+  optimize_bound_query(bound_, state_->ss.ps.state->es_snapshot);
+  plan_ = std::make_shared<const QueryPlan>(std::move(bound_.plan));
+  optimization_milliseconds_ +=
+      std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start_time)
+          .count();
+}
+
+void EngineScan::start_host_statements() {
+  finish_host_statements();
+  if (is_table_scan()) return;
+  foreach_ptr(List, source, get_field<List>(node_->custom_private, kHostSourcesField)) {
+    host_statements_.push_back(std::make_unique<HostStatement>(
+        get_field<PlannedStmt>(source, kStatementField), state_->ss.ps.state));
+  }
+}
+
+void EngineScan::finish_host_statements() {
+  for (const std::unique_ptr<HostStatement>& statement : std::exchange(host_statements_, {})) {
+    statement->finish();
+  }
+}
+
+void EngineScan::start_query() {
+  prepare_plan();
+  start_host_statements();
+  std::vector<ExternalSource> sources;
+  for (const size_t index : bound_.host_source_indexes) {
+    sources.push_back(host_statements_[index]->create_reader());
+  }
+  query_ = DistributedQuery::start(plan_, state_->ss.ps.state->es_snapshot, std::move(sources),
+                                   state_->ss.ps.instrument != nullptr);
+}
+
+void EngineScan::stop_query() {
+  if (query_ && state_->ss.ps.instrument != nullptr) {
+    std::ranges::move(query_->collect_statistics(), std::back_inserter(statistics_));
+  }
+  query_.reset();
+}
+
+bool EngineScan::fetch_batch() {
+  next_row_index_ = 0;
+  if (cached_batches_ && next_cached_index_ < cached_batches_->size()) {
+    batch_ = (*cached_batches_)[next_cached_index_++];
+    return true;
+  }
+  if (!query_) start_query();
+  if (!query_->fetch_batch(batch_)) {
+    batch_ = {};
+    return false;
+  }
+  if (cached_batches_) {
+    cached_batches_->push_back(batch_);
+    ++next_cached_index_;
+    cached_byte_count_ += batch_.get_byte_count();
+    if (cached_byte_count_ > static_cast<size_t>(work_mem) * 1024) cached_batches_.reset();
+  }
+  return true;
+}
+
+void EngineScan::fetch_row(TupleTableSlot* slot) {
+  ExecClearTuple(slot);
+  const MemoryContextScope scope(state_->ss.ps.ps_ExprContext->ecxt_per_tuple_memory);
+  if (next_row_index_ == batch_.row_count && !fetch_batch()) return;
+  const uint32_t row_index = next_row_index_++;
+  if (is_table_scan()) {
+    std::fill_n(slot->tts_isnull, slot->tts_tupleDescriptor->natts, true);
+    slot->tts_tableOid = RelationGetRelid(state_->ss.ss_currentRelation);
+  }
+  for (size_t column = 0; column < slot_indexes_.size(); ++column) {
+    const Vector& values = batch_.columns[column];
+    if (const int index = slot_indexes_[column]; index >= 0) {
+      slot->tts_values[index] =
+          converters_[column].to_datum(values, row_index, slot->tts_isnull[index]);
+    } else {
+      const auto locator = std::get<int64_t>(values.get_value(row_index));
+      // The rows of a replicated table are identified as those of node 0, whichever node is read.
+      constexpr int64_t kRowIdMask = (int64_t{1} << kRowIdBits) - 1;
+      slot->tts_tid = make_item_pointer(is_replicated_table_ ? locator & kRowIdMask : locator);
+    }
+  }
+  ExecStoreVirtualTuple(slot);
+}
+
+void EngineScan::restart(bool have_parameters_changed) {
+  batch_ = {};
+  next_row_index_ = 0;
+  next_cached_index_ = 0;
+  if (cached_batches_ && !have_parameters_changed) return;
+  const bool has_run = query_ != nullptr;
+  stop_query();
+  cached_batches_.reset();
+  cached_byte_count_ = 0;
+  if (have_parameters_changed) {
+    plan_.reset();
+  } else if (has_run) {
+    cached_batches_.emplace();
+  }
+}
+
+void EngineScan::finish() {
+  query_.reset();
+  finish_host_statements();
+}
+
+const BoundQuery& EngineScan::get_explained_query() {
+  stop_query();
+  if (!plan_) {
+    prepare_plan();
+    start_host_statements();
+  }
+  return bound_;
+}
+
+QueryDesc* EngineScan::get_host_query(uint32_t source_index) const {
+  return host_statements_[bound_.host_source_indexes[source_index]]->get_query_descriptor();
+}
+
+}  // namespace mpp

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/distributed_query.h"
+#include "coordinator/query/executor/host_statement.h"
+#include "host/datum_conversion.h"
+
+namespace mpp {
+
+// The C++ state of either CustomScan. It binds and optimizes when the first row is requested, and
+// again after a parameter has changed. Methods throw Error or HostError; the destructor does not.
+class EngineScan {
+ public:
+  explicit EngineScan(CustomScanState* state);
+
+  // Fills the scan slot, with datums in the per-tuple memory context. Leaves it empty at the end.
+  void fetch_row(TupleTableSlot* slot);
+  void restart(bool have_parameters_changed);
+  // Stops the query and releases the host's resources.
+  void finish();
+
+  // For EXPLAIN. Prepares the plan if it has not run, and stops it if it is running.
+  const BoundQuery& get_explained_query();
+  [[nodiscard]] const QueryPlan& get_plan() const { return *plan_; }
+  [[nodiscard]] bool has_plan() const { return plan_ != nullptr; }
+  // Of all executions so far.
+  [[nodiscard]] const std::vector<OperatorStatistics>& get_statistics() const {
+    return statistics_;
+  }
+  [[nodiscard]] QueryDesc* get_host_query(uint32_t source_index) const;
+  [[nodiscard]] double get_optimization_milliseconds() const { return optimization_milliseconds_; }
+
+ private:
+  [[nodiscard]] bool is_table_scan() const { return state_->ss.ss_currentRelation != nullptr; }
+  BoundQuery bind_plan();
+  void prepare_plan();
+  void start_host_statements();
+  void finish_host_statements();
+  void start_query();
+  void stop_query();
+  bool fetch_batch();
+
+  CustomScanState* state_;
+  CustomScan* node_;
+  // For binding; a child of the executor's context.
+  MemoryContext memory_ = nullptr;
+  // Per column of a batch: its index in the scan slot, or -1 for the row locator.
+  std::vector<int> slot_indexes_;
+  std::vector<DatumConverter> converters_;
+  bool is_replicated_table_ = false;
+
+  // Its plan is moved to `plan_`.
+  BoundQuery bound_;
+  std::shared_ptr<const QueryPlan> plan_;
+  double optimization_milliseconds_ = 0;
+  std::vector<std::unique_ptr<HostStatement>> host_statements_;
+  std::unique_ptr<DistributedQuery> query_;
+  std::vector<OperatorStatistics> statistics_;
+  Batch batch_;
+  uint32_t next_row_index_ = 0;
+
+  // After a rescan with unchanged parameters, the batches are kept while they fit in work_mem.
+  std::optional<std::vector<Batch>> cached_batches_;
+  size_t cached_byte_count_ = 0;
+  size_t next_cached_index_ = 0;
+};
+
+}  // namespace mpp

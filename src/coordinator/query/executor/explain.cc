@@ -1,0 +1,201 @@
+#include "coordinator/query/executor/explain.h"
+
+#include "coordinator/query/executor/plan_description.h"
+#include "coordinator/query/scan_plan.h"
+
+extern "C" {
+#include "commands/explain.h"
+#include "commands/explain_format.h"
+#include "utils/builtins.h"
+#include "utils/ruleutils.h"
+}
+
+namespace mpp {
+namespace {
+
+// The host indents a child by three levels of two spaces, of which two levels are its arrow.
+constexpr int kArrowIndent = 2;
+
+struct Slice {
+  int number = 0;
+  std::string location = "coordinator";
+};
+
+class PlanPrinter {
+ public:
+  PlanPrinter(EngineScan& scan, ExplainState* explain)
+      : scan_(scan),
+        explain_(explain),
+        describer_(scan.get_explained_query(), scan.get_plan()),
+        is_text_(explain->format == EXPLAIN_FORMAT_TEXT) {}
+
+  void print_plan() {
+    if (explain_->analyze && explain_->summary) {
+      call_host([&] {
+        ExplainPropertyFloat("Optimization Time", "ms", scan_.get_optimization_milliseconds(), 3,
+                             explain_);
+      });
+    }
+    print_node(scan_.get_plan().root, {}, "Distributed Plan");
+  }
+
+ private:
+  // Counters are summed over the processes; the time is that of the slowest.
+  [[nodiscard]] OperatorStatistics sum_statistics(const PlanNode& node) const {
+    OperatorStatistics total;
+    for (const OperatorStatistics& part : scan_.get_statistics()) {
+      if (part.plan_node_id != node.id) continue;
+      total.row_count += part.row_count;
+      total.sent_byte_count += part.sent_byte_count;
+      total.spilled_byte_count += part.spilled_byte_count;
+      total.scanned_row_group_count += part.scanned_row_group_count;
+      total.pruned_row_group_count += part.pruned_row_group_count;
+      total.nanoseconds = std::max(total.nanoseconds, part.nanoseconds);
+    }
+    return total;
+  }
+
+  void print_text(const char* label, const std::string& text) {
+    call_host([&] { ExplainPropertyText(label, text.c_str(), explain_); });
+  }
+
+  void print_count(const char* label, uint64_t count) {
+    call_host([&] { ExplainPropertyUInteger(label, nullptr, count, explain_); });
+  }
+
+  void print_text_heading(const PlanNode& node, const OperatorDescription& description,
+                          const Slice& child_slice, const OperatorStatistics& total) {
+    const auto quote = [](const std::string& name) {
+      return call_host([&] { return quote_identifier(name.c_str()); });
+    };
+    std::string line = "->  " + description.name;
+    if (!description.relation_name.empty()) {
+      line += fmt::format(" on {}", quote(description.relation_name));
+      if (description.alias != description.relation_name) {
+        line += fmt::format(" {}", quote(description.alias));
+      }
+    }
+    if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
+      line += fmt::format(" from slice {} on {} to {}", child_slice.number, child_slice.location,
+                          describe_location(exchange->receivers));
+    }
+    if (explain_->costs) line += fmt::format("  (rows={:.0f})", node.estimated_row_count);
+    if (explain_->analyze) {
+      const std::string time = fmt::format("time={:.3f} ", total.nanoseconds / 1e6);
+      line += fmt::format(" (actual {}rows={})", explain_->timing ? time : "", total.row_count);
+    }
+    call_host([&] {
+      ExplainIndentText(explain_);
+      appendStringInfo(explain_->str, "%s\n", line.c_str());
+    });
+  }
+
+  void print_structured_heading(const PlanNode& node, const OperatorDescription& description,
+                                const Slice& slice, const OperatorStatistics& total) {
+    print_text("Node Type", description.name);
+    print_count("Slice", slice.number);
+    print_text("Location", slice.location);
+    if (!description.relation_name.empty()) {
+      print_text("Relation Name", description.relation_name);
+      print_text("Alias", description.alias);
+    }
+    if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
+      print_count("Senders", exchange->senders.size());
+      print_count("Receivers", exchange->receivers.size());
+    }
+    call_host([&] {
+      if (explain_->costs) {
+        ExplainPropertyFloat("Plan Rows", nullptr, node.estimated_row_count, 0, explain_);
+      }
+      if (explain_->analyze && explain_->timing) {
+        ExplainPropertyFloat("Actual Time", "ms", total.nanoseconds / 1e6, 3, explain_);
+      }
+    });
+    if (explain_->analyze) print_count("Actual Rows", total.row_count);
+  }
+
+  void print_counters(const PlanNode& node, const OperatorStatistics& total) {
+    if (std::holds_alternative<ExchangeOperator>(node.operation)) {
+      print_count("Sent Bytes", total.sent_byte_count);
+    }
+    if (std::holds_alternative<ScanOperator>(node.operation)) {
+      print_count("Row Groups Scanned", total.scanned_row_group_count);
+      print_count("Row Groups Pruned", total.pruned_row_group_count);
+    }
+    if (total.spilled_byte_count > 0) print_count("Spilled Bytes", total.spilled_byte_count);
+  }
+
+  // The host's printer replaces the range table in its state, so it gets a copy.
+  void print_host_plan(QueryDesc* query) {
+    call_host([&] {
+      ExplainState nested = *explain_;
+      nested.settings = false;
+      nested.printed_subplans = nullptr;
+      if (is_text_) {
+        ExplainIndentText(&nested);
+        appendStringInfoString(nested.str, "Host Plan:\n");
+        ++nested.indent;
+      }
+      ExplainPrintPlan(&nested, query);
+      explain_->grouping_stack = nested.grouping_stack;
+    });
+  }
+
+  void print_node(const PlanNode& node, const Slice& slice, const char* label) {
+    const OperatorDescription description = describer_.describe_operator(node);
+    const OperatorStatistics total = sum_statistics(node);
+    Slice child_slice = slice;
+    if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
+      child_slice = {++slice_count_, describe_location(exchange->senders)};
+    }
+    call_host([&] { ExplainOpenGroup("Operator", label, true, explain_); });
+    const int saved_indent = explain_->indent;
+    if (is_text_) {
+      print_text_heading(node, description, child_slice, total);
+      explain_->indent += kArrowIndent + 1;
+    } else {
+      print_structured_heading(node, description, slice, total);
+    }
+    for (const auto& [detail_label, text] : description.details) print_text(detail_label, text);
+    if (explain_->analyze) print_counters(node, total);
+    if (const auto* scan = std::get_if<ExternalScanOperator>(&node.operation)) {
+      print_host_plan(scan_.get_host_query(scan->source_index));
+    }
+    if (!node.children.empty()) {
+      call_host([&] { ExplainOpenGroup("Plans", "Plans", false, explain_); });
+      for (const PlanNode& child : node.children) print_node(child, child_slice, nullptr);
+      call_host([&] { ExplainCloseGroup("Plans", "Plans", false, explain_); });
+    }
+    explain_->indent = saved_indent;
+    call_host([&] { ExplainCloseGroup("Operator", label, true, explain_); });
+  }
+
+  EngineScan& scan_;
+  ExplainState* explain_;
+  const PlanDescriber describer_;
+  const bool is_text_;
+  int slice_count_ = 0;
+};
+
+}  // namespace
+
+void explain_engine_scan(CustomScanState* state, EngineScan& scan, List* ancestors,
+                         ExplainState* explain) {
+  auto* plan = as<CustomScan>(state->ss.ps.plan);
+  call_host([&] {
+    const char* reason = strVal(list_nth(plan->custom_private, kFallbackReasonField));
+    if (*reason != '\0') ExplainPropertyText("Fallback Reason", reason, explain);
+    if (plan->custom_exprs == NIL) return;
+    List* context = set_deparse_context_plan(explain->deparse_cxt, &plan->scan.plan, ancestors);
+    Node* filter = as_node(make_ands_explicit(plan->custom_exprs));
+    ExplainPropertyText("Node Filter", deparse_expression(filter, context, false, false), explain);
+  });
+  // Without values for its parameters, a query has no plan yet.
+  const bool has_unknown_parameter =
+      explain->generic || has_descendant(plan->custom_exprs, [](Node* node, Index) {
+        return IsA(node, Param) && as<Param>(node)->paramkind == PARAM_EXEC;
+      });
+  if (scan.has_plan() || !has_unknown_parameter) PlanPrinter(scan, explain).print_plan();
+}
+
+}  // namespace mpp

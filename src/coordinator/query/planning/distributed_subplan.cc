@@ -1,0 +1,240 @@
+#include "coordinator/query/planning/distributed_subplan.h"
+
+#include <algorithm>
+
+#include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/open_relation.h"
+#include "coordinator/query/scan_plan.h"
+#include "coordinator/query/table_statistics.h"
+#include "coordinator/table/table_descriptor.h"
+
+extern "C" {
+#include "catalog/pg_inherits.h"
+#include "catalog/pg_type.h"
+#include "optimizer/optimizer.h"
+#include "optimizer/planmain.h"
+}
+
+namespace mpp {
+namespace {
+
+// The host plans the rest of the statement with this estimate. Erring upward makes it prefer hash
+// joins to nested loops.
+constexpr double kGroupingReduction = 10;
+
+bool is_distributed_entry(const RangeTblEntry& entry) {
+  if (entry.rtekind != RTE_RELATION || entry.relid < FirstNormalObjectId) return false;
+  const OpenRelation relation(entry.relid);
+  if (is_distributed_table(relation.get())) return true;
+  if (!entry.inh || !relation->rd_rel->relhassubclass) return false;
+  List* member_oids =
+      call_host([&] { return find_all_inheritors(entry.relid, entry.rellockmode, nullptr); });
+  foreach_oid(member_oid, member_oids) {
+    if (is_distributed_table(OpenRelation(member_oid).get())) return true;
+  }
+  return false;
+}
+
+std::optional<QueryAnalysis> try_analyze(Query* query, const char** reason) {
+  try {
+    return analyze_query(query);
+  } catch (const UnsupportedQuery& error) {
+    if (*reason == nullptr && *error.what() != '\0') {
+      *reason = call_host([&] { return pstrdup(error.what()); });
+    }
+    return std::nullopt;
+  }
+}
+
+double estimate_row_count(const DistributedSubplan& subplan) {
+  const Query& query = *subplan.query;
+  if (query.hasAggs && query.groupClause == NIL) return 1;
+  double row_count = 1;
+  foreach_oid(relation_oid, get_field<List>(subplan.fields, kRelationOidsField)) {
+    row_count = std::max(
+        row_count, call_cpp([&] { return estimate_table_rows(OpenRelation(relation_oid).get()); }));
+  }
+  const bool is_grouped = query.groupClause != NIL || query.distinctClause != NIL;
+  return clamp_row_est(is_grouped ? row_count / kGroupingReduction : row_count);
+}
+
+// The placeholder poses as a named tuplestore, which needs no catalog object and leaves the field
+// values_lists free to carry the subplan.
+RangeTblEntry* make_placeholder_entry(const DistributedSubplan& subplan) {
+  RangeTblEntry* entry = makeNode(RangeTblEntry);
+  entry->rtekind = RTE_NAMEDTUPLESTORE;
+  entry->enrname = pstrdup("distributed");
+  entry->eref = makeAlias(entry->enrname, NIL);
+  entry->inFromCl = true;
+  foreach_node(TargetEntry, target, subplan.query->targetList) {
+    if (target->resjunk) continue;
+    Node* expression = as_node(target->expr);
+    entry->eref->colnames = lappend(
+        entry->eref->colnames, makeString(pstrdup(target->resname ? target->resname : "?column?")));
+    entry->coltypes = lappend_oid(entry->coltypes, exprType(expression));
+    entry->coltypmods = lappend_int(entry->coltypmods, exprTypmod(expression));
+    entry->colcollations = lappend_oid(entry->colcollations, exprCollation(expression));
+  }
+  return entry;
+}
+
+// As make_placeholder_targets(), with the names and origins that a client sees.
+List* make_result_targets(const DistributedSubplan& subplan, const RangeTblEntry& entry,
+                          int index) {
+  List* targets = make_placeholder_targets(entry, index);
+  int position = 0;
+  foreach_node(TargetEntry, original, subplan.query->targetList) {
+    if (original->resjunk) continue;
+    auto* target = list_nth_node(TargetEntry, targets, position++);
+    target->resname = original->resname;
+    target->resorigtbl = original->resorigtbl;
+    target->resorigcol = original->resorigcol;
+  }
+  return targets;
+}
+
+void add_relation_entry(PlannedStmt* statement, const RangeTblEntry& original,
+                        RTEPermissionInfo* permission) {
+  if (!OidIsValid(original.relid) || original.rtekind == RTE_NAMEDTUPLESTORE) return;
+  RangeTblEntry* entry = makeNode(RangeTblEntry);
+  entry->rtekind = original.rtekind;
+  entry->eref = original.eref;
+  entry->relid = original.relid;
+  entry->relkind = original.relkind;
+  entry->rellockmode = original.rellockmode;
+  if (permission != nullptr) {
+    statement->permInfos = lappend(statement->permInfos, permission);
+    entry->perminfoindex = list_length(statement->permInfos);
+  }
+  statement->rtable = lappend(statement->rtable, entry);
+  statement->unprunableRelids =
+      bms_add_member(statement->unprunableRelids, list_length(statement->rtable));
+}
+
+bool add_query_relations(Node* node, void* statement) {
+  if (node == nullptr) return false;
+  if (!IsA(node, Query)) return expression_tree_walker_impl(node, add_query_relations, statement);
+  auto* query = as<Query>(node);
+  foreach_node(RangeTblEntry, entry, query->rtable) {
+    const int index = static_cast<int>(entry->perminfoindex) - 1;
+    add_relation_entry(
+        as<PlannedStmt>(statement), *entry,
+        index < 0 ? nullptr : list_nth_node(RTEPermissionInfo, query->rteperminfos, index));
+  }
+  return query_tree_walker_impl(query, add_query_relations, statement, QTW_IGNORE_JOINALIASES);
+}
+
+}  // namespace
+
+bool reads_distributed_table(void* node) {
+  return call_cpp([&] {
+    return has_descendant(node, [](Node* descendant, Index) {
+      return IsA(descendant, RangeTblEntry) && is_distributed_entry(*as<RangeTblEntry>(descendant));
+    });
+  });
+}
+
+bool can_distribute(Query* query, const char** reason) {
+  return call_cpp([&] { return try_analyze(query, reason).has_value(); });
+}
+
+DistributedSubplan* try_distribute(Query* query, const char** reason) {
+  return call_cpp([&]() -> DistributedSubplan* {
+    const std::optional<QueryAnalysis> analysis = try_analyze(query, reason);
+    if (!analysis) return nullptr;
+    return call_host([&] {
+      List* sources = NIL;
+      for (const HostSource& source : analysis->host_sources) {
+        sources =
+            lappend(sources, make_list({makeInteger(source.node_number), source.attribute_numbers,
+                                        planner(source.query, "", 0, nullptr)}));
+      }
+      auto* subplan = palloc_object(DistributedSubplan);
+      char* fallback_reason = pstrdup(*reason != nullptr ? *reason : "");
+      *subplan = {query,
+                  make_list({makeString(fallback_reason), query, analysis->relation_oids, sources}),
+                  analysis->invalidation_items};
+      return subplan;
+    });
+  });
+}
+
+List* make_placeholder_targets(const RangeTblEntry& entry, int index) {
+  List* targets = NIL;
+  for (int position = 0; position < list_length(entry.coltypes); ++position) {
+    const auto number = static_cast<AttrNumber>(position + 1);
+    Var* column = makeVar(index, number, list_nth_oid(entry.coltypes, position),
+                          list_nth_int(entry.coltypmods, position),
+                          list_nth_oid(entry.colcollations, position), 0);
+    targets = lappend(targets, makeTargetEntry(as<Expr>(column), number, nullptr, false));
+  }
+  return targets;
+}
+
+PlannedStmt* make_distributed_statement(const DistributedSubplan& subplan, int cursor_options) {
+  RangeTblEntry* entry = make_placeholder_entry(subplan);
+  CustomScan* scan = makeNode(CustomScan);
+  scan->methods = &kQueryScanMethods;
+  scan->custom_private = subplan.fields;
+  scan->custom_scan_tlist = make_placeholder_targets(*entry, 1);
+  scan->custom_relids = bms_make_singleton(1);
+  scan->scan.plan.targetlist = make_result_targets(subplan, *entry, INDEX_VAR);
+
+  PlannedStmt* statement = makeNode(PlannedStmt);
+  statement->commandType = CMD_SELECT;
+  statement->queryId = subplan.query->queryId;
+  statement->canSetTag = subplan.query->canSetTag;
+  statement->utilityStmt = subplan.query->utilityStmt;
+  statement->stmt_location = subplan.query->stmt_location;
+  statement->stmt_len = subplan.query->stmt_len;
+  statement->rtable = lappend(NIL, entry);
+  statement->planTree = &scan->scan.plan;
+  if ((cursor_options & CURSOR_OPT_SCROLL) != 0) {
+    statement->planTree = materialize_finished_plan(statement->planTree);
+    statement->planTree->targetlist = make_result_targets(subplan, *entry, OUTER_VAR);
+  }
+  add_subplan_dependencies(statement, subplan);
+  return statement;
+}
+
+Query* make_placeholder_query(const DistributedSubplan& subplan) {
+  RangeTblEntry* entry = make_placeholder_entry(subplan);
+  entry->values_lists = subplan.fields;
+  entry->enrtuples = estimate_row_count(subplan);
+  Query* query = make_single_entry_query(entry, nullptr, NIL);
+  query->targetList = make_result_targets(subplan, *entry, 1);
+  // OFFSET 0 keeps the Query a subquery, so that the host supplies its whole-row values and its
+  // rows for EvalPlanQual.
+  query->limitOffset = as_node(
+      makeConst(INT8OID, -1, InvalidOid, sizeof(int64), Int64GetDatum(0), false, FLOAT8PASSBYVAL));
+  return query;
+}
+
+List* get_placeholder_fields(const RangeTblEntry& entry) {
+  return entry.rtekind == RTE_NAMEDTUPLESTORE ? entry.values_lists : NIL;
+}
+
+void add_subplan_dependencies(PlannedStmt* statement, const DistributedSubplan& subplan) {
+  add_query_relations(as_node(subplan.query), statement);
+  List* relation_oids = NIL;
+  List* invalidation_items = NIL;
+  bool has_row_security = false;
+  extract_query_dependencies(as_node(subplan.query), &relation_oids, &invalidation_items,
+                             &has_row_security);
+  relation_oids = list_concat(relation_oids, get_field<List>(subplan.fields, kRelationOidsField));
+  invalidation_items = list_concat(invalidation_items, subplan.invalidation_items);
+  foreach_ptr(List, source, get_field<List>(subplan.fields, kHostSourcesField)) {
+    const auto* source_statement = get_field<PlannedStmt>(source, kStatementField);
+    foreach_node(RangeTblEntry, entry, source_statement->rtable) {
+      add_relation_entry(statement, *entry, nullptr);
+    }
+    relation_oids = list_concat(relation_oids, source_statement->relationOids);
+    invalidation_items = list_concat(invalidation_items, source_statement->invalItems);
+    statement->dependsOnRole |= source_statement->dependsOnRole;
+    statement->transientPlan |= source_statement->transientPlan;
+  }
+  statement->relationOids = list_concat(statement->relationOids, relation_oids);
+  statement->invalItems = list_concat(statement->invalItems, invalidation_items);
+}
+
+}  // namespace mpp

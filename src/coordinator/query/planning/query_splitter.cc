@@ -1,0 +1,291 @@
+#include "coordinator/query/planning/query_splitter.h"
+
+extern "C" {
+#include "optimizer/optimizer.h"
+#include "optimizer/tlist.h"
+#include "rewrite/rewriteManip.h"
+}
+
+namespace mpp {
+namespace {
+
+// The last step of a SELECT that its lower part, which the engine runs, performs.
+enum class SplitPoint { kLimit, kAggregation, kJoin };
+
+// In the upper part, the lower part is range table entry 1 and the grouping expressions follow.
+constexpr int kLowerIndex = 1;
+constexpr int kUpperGroupIndex = 2;
+
+struct ColumnExtraction {
+  SplitPoint point;
+  // Index of the grouping expressions that move to the upper part, or 0.
+  int group_index;
+  Index depth;
+  List* lower_targets;
+};
+
+Query* copy_shallow(const Query* query) {
+  Query* copy = makeNode(Query);
+  *copy = *query;
+  return copy;
+}
+
+bool is_aggregated(const Query& query) {
+  return query.hasAggs || query.groupClause != NIL || query.groupingSets != NIL ||
+         query.havingQual != nullptr;
+}
+
+bool is_computed_by_lower_part(Node* node, const ColumnExtraction& extraction) {
+  if (IsA(node, Var)) return as<Var>(node)->varlevelsup == extraction.depth;
+  if (extraction.point == SplitPoint::kJoin) return false;
+  if (IsA(node, Aggref)) return as<Aggref>(node)->agglevelsup == extraction.depth;
+  if (IsA(node, GroupingFunc)) return as<GroupingFunc>(node)->agglevelsup == extraction.depth;
+  return IsA(node, WindowFunc) && extraction.point == SplitPoint::kLimit && extraction.depth == 0;
+}
+
+// Moves the values that the lower part computes to its target list, and refers to them instead.
+Node* extract_columns(Node* node, void* context) {
+  auto& extraction = *as<ColumnExtraction>(context);
+  if (node == nullptr) return nullptr;
+  if (IsA(node, Query)) {
+    ++extraction.depth;
+    Query* query = query_tree_mutator_impl(as<Query>(node), extract_columns, context, 0);
+    --extraction.depth;
+    return as_node(query);
+  }
+  if (!is_computed_by_lower_part(node, extraction)) {
+    return expression_tree_mutator_impl(node, extract_columns, context);
+  }
+  Node* value = copy_node(node);
+  if (auto* column = as<Var>(value); IsA(value, Var) && column->varno == extraction.group_index) {
+    column->varnosyn = column->varno = kUpperGroupIndex;
+    if (column->varnullingrels != nullptr) {
+      column->varnullingrels = bms_make_singleton(kUpperGroupIndex);
+    }
+    return value;
+  }
+  const auto depth = static_cast<int>(extraction.depth);
+  if (depth > 0) IncrementVarSublevelsUp(value, -depth, depth);
+  TargetEntry* target = tlist_member(as<Expr>(value), extraction.lower_targets);
+  if (target == nullptr) {
+    const auto number = static_cast<AttrNumber>(list_length(extraction.lower_targets) + 1);
+    target = makeTargetEntry(as<Expr>(value), number, psprintf("column%d", number), false);
+    extraction.lower_targets = lappend(extraction.lower_targets, target);
+  }
+  Var* column = makeVarFromTargetEntry(kLowerIndex, target);
+  column->varlevelsup = extraction.depth;
+  return as_node(column);
+}
+
+// Returns a copy of `query` without the steps after `point`, and without a target list.
+Query* make_lower_part(const Query& query, SplitPoint point) {
+  Query* lower = copy_shallow(&query);
+  lower->jointree = makeFromExpr(query.jointree->fromlist, query.jointree->quals);
+  lower->targetList = NIL;
+  lower->hasTargetSRFs = false;
+  if (point == SplitPoint::kLimit) return lower;
+  lower->hasWindowFuncs = lower->hasDistinctOn = false;
+  lower->windowClause = lower->distinctClause = lower->sortClause = NIL;
+  lower->limitCount = lower->limitOffset = nullptr;
+  if (point == SplitPoint::kAggregation) return lower;
+  lower->hasAggs = false;
+  lower->groupClause = lower->groupingSets = NIL;
+  lower->havingQual = nullptr;
+  return lower;
+}
+
+// Returns a copy of `query` with only the steps after `point`, and without a range table.
+Query* make_upper_part(const Query& query, SplitPoint point) {
+  Query* upper = copy_shallow(&query);
+  upper->cteList = upper->rtable = upper->rteperminfos = NIL;
+  upper->hasRecursive = false;
+  upper->jointree = nullptr;
+  if (point == SplitPoint::kJoin) return upper;
+  upper->hasAggs = upper->hasGroupRTE = false;
+  upper->groupClause = upper->groupingSets = NIL;
+  upper->havingQual = nullptr;
+  if (point == SplitPoint::kAggregation) return upper;
+  upper->hasWindowFuncs = false;
+  upper->windowClause = upper->sortClause = NIL;
+  upper->limitCount = upper->limitOffset = nullptr;
+  return upper;
+}
+
+Node* make_conjunction(List* conjuncts) {
+  return conjuncts == NIL ? nullptr : as_node(make_ands_explicit(list_copy(conjuncts)));
+}
+
+// Leaves in `*predicate`, a clause of `lower`, the conjuncts that the engine can evaluate. Returns
+// the others.
+List* remove_unsupported_conjuncts(Query* lower, Node** predicate, SplitResult& result) {
+  if (*predicate == nullptr || can_distribute(lower, &result.fallback_reason)) return NIL;
+  List* conjuncts = make_ands_implicit(as<Expr>(*predicate));
+  *predicate = nullptr;
+  if (!can_distribute(lower, &result.fallback_reason)) return conjuncts;
+  List* supported = NIL;
+  List* unsupported = NIL;
+  foreach_ptr(Node, conjunct, conjuncts) {
+    *predicate = conjunct;
+    List*& list = can_distribute(lower, &result.fallback_reason) ? supported : unsupported;
+    list = lappend(list, conjunct);
+  }
+  *predicate = make_conjunction(supported);
+  return unsupported;
+}
+
+RangeTblEntry* make_subquery_entry(Query* subquery) {
+  RangeTblEntry* entry = makeNode(RangeTblEntry);
+  entry->rtekind = RTE_SUBQUERY;
+  entry->subquery = subquery;
+  entry->eref = makeAlias("distributed", NIL);
+  entry->inFromCl = true;
+  foreach_node(TargetEntry, target, subquery->targetList) {
+    entry->eref->colnames = lappend(entry->eref->colnames, makeString(target->resname));
+  }
+  return entry;
+}
+
+bool try_split(Query* query, SplitPoint point, SplitResult& result) {
+  Query* lower = make_lower_part(*query, point);
+  Query* upper = make_upper_part(*query, point);
+  List* upper_filters = NIL;
+  if (point != SplitPoint::kLimit) {
+    Node** predicate = point == SplitPoint::kJoin ? &lower->jointree->quals : &lower->havingQual;
+    upper_filters = remove_unsupported_conjuncts(lower, predicate, result);
+    lower->hasAggs = point == SplitPoint::kAggregation;
+  }
+
+  ColumnExtraction extraction{point};
+  RangeTblEntry* group_entry = nullptr;
+  foreach_node(RangeTblEntry, entry, query->rtable) {
+    if (entry->rtekind != RTE_GROUP || point != SplitPoint::kJoin) continue;
+    group_entry = copy_node(entry);
+    group_entry->groupexprs = as<List>(extract_columns(as_node(entry->groupexprs), &extraction));
+    extraction.group_index = foreach_current_index(entry) + 1;
+  }
+  upper->targetList = NIL;
+  List* key_targets = NIL;
+  foreach_node(TargetEntry, target, query->targetList) {
+    if (point == SplitPoint::kLimit && target->ressortgroupref != 0) {
+      // The upper part evaluates the expression again, which a volatile one would show.
+      if (contain_volatile_functions(as_node(target))) return false;
+      key_targets = lappend(key_targets, flatCopyTargetEntry(target));
+      llast_node(TargetEntry, key_targets)->resjunk = true;
+    }
+    if (point == SplitPoint::kLimit && target->resjunk) continue;
+    upper->targetList = lappend(upper->targetList, extract_columns(as_node(target), &extraction));
+  }
+  upper->havingQual = extract_columns(upper->havingQual, &extraction);
+  Node* upper_predicate = extract_columns(make_conjunction(upper_filters), &extraction);
+  lower->targetList = list_concat(extraction.lower_targets, key_targets);
+
+  RangeTblRef* reference = makeNode(RangeTblRef);
+  reference->rtindex = kLowerIndex;
+  upper->jointree = makeFromExpr(lappend(NIL, reference), upper_predicate);
+  if (group_entry != nullptr) upper->rtable = lappend(NIL, group_entry);
+  const bool uses_cte = call_cpp([&] {
+    return has_descendant(upper, [](Node* node, Index depth) {
+      return IsA(node, RangeTblEntry) && as<RangeTblEntry>(node)->rtekind == RTE_CTE &&
+             as<RangeTblEntry>(node)->ctelevelsup + 1 == depth;
+    });
+  });
+  DistributedSubplan* subplan = uses_cte ? nullptr : try_distribute(lower, &result.fallback_reason);
+  if (subplan == nullptr) return false;
+  result.subplans = lappend(result.subplans, subplan);
+  upper->rtable = lcons(make_subquery_entry(make_placeholder_query(*subplan)), upper->rtable);
+  *query = *upper;
+  return true;
+}
+
+// Returns whether the host would merge `query` into its parent as a scan of one table. The table
+// scan then also gets the filters of the parent.
+bool is_plain_scan(const Query& query) {
+  return !is_aggregated(query) && !query.hasWindowFuncs && !query.hasSubLinks &&
+         query.distinctClause == NIL && query.sortClause == NIL && query.limitCount == nullptr &&
+         list_length(query.rtable) == 1 &&
+         linitial_node(RangeTblEntry, query.rtable)->rtekind != RTE_CTE;
+}
+
+void replace_reference(Query* query, const CommonTableExpr& cte) {
+  call_cpp([&] {
+    has_descendant(query, [&](Node* node, Index depth) {
+      auto* entry = as<RangeTblEntry>(node);
+      if (!IsA(node, RangeTblEntry) || entry->rtekind != RTE_CTE ||
+          entry->ctelevelsup + 1 != depth || std::string_view(entry->ctename) != cte.ctename) {
+        return false;
+      }
+      call_host([&] { IncrementVarSublevelsUp(cte.ctequery, static_cast<int>(depth) - 1, 1); });
+      *entry = {.type = T_RangeTblEntry,
+                .alias = entry->alias,
+                .eref = entry->eref,
+                .rtekind = RTE_SUBQUERY,
+                .subquery = as<Query>(cte.ctequery),
+                .inFromCl = true};
+      return true;
+    });
+  });
+}
+
+// Inlines the CTEs that the host would inline, so that the subqueries that use them have no outer
+// reference.
+void inline_ctes(Query* query) {
+  if (query->hasRecursive) return;
+  for (int position = list_length(query->cteList) - 1; position >= 0; --position) {
+    const auto* cte = list_nth_node(CommonTableExpr, query->cteList, position);
+    if (cte->cterefcount == 1 && cte->ctematerialized != CTEMaterializeAlways &&
+        as<Query>(cte->ctequery)->commandType == CMD_SELECT &&
+        !contain_volatile_functions(cte->ctequery) && !call_cpp([&] {
+          return has_descendant(cte->ctequery, [](Node* node, Index) {
+            return IsA(node, Query) && as<Query>(node)->rowMarks != NIL;
+          });
+        })) {
+      query->cteList = list_delete_nth_cell(query->cteList, position);
+      replace_reference(query, *cte);
+    }
+  }
+}
+
+void split_query(Query* query, bool is_self_contained, SplitResult& result);
+
+bool split_subqueries(Node* node, void* context) {
+  if (node == nullptr) return false;
+  if (!IsA(node, Query)) return expression_tree_walker_impl(node, split_subqueries, context);
+  auto* query = as<Query>(node);
+  auto& result = *as<SplitResult>(context);
+  if (!reads_distributed_table(query)) return false;
+  const bool is_self_contained = !is_plain_scan(*query) && query->commandType == CMD_SELECT &&
+                                 !call_cpp([&] { return has_outer_reference(query); });
+  DistributedSubplan* subplan =
+      is_self_contained ? try_distribute(copy_shallow(query), &result.fallback_reason) : nullptr;
+  if (subplan == nullptr) {
+    split_query(query, is_self_contained, result);
+    return false;
+  }
+  result.subplans = lappend(result.subplans, subplan);
+  *query = *make_placeholder_query(*subplan);
+  return false;
+}
+
+void split_query(Query* query, bool is_self_contained, SplitResult& result) {
+  check_stack_depth();
+  if (is_self_contained && query->setOperations == nullptr && query->rowMarks == NIL &&
+      !query->hasModifyingCTE) {
+    const bool has_late_steps =
+        query->sortClause != NIL || query->limitCount != nullptr || query->hasWindowFuncs;
+    const bool is_split =
+        (has_late_steps && !query->hasTargetSRFs && query->distinctClause == NIL &&
+         try_split(query, SplitPoint::kLimit, result)) ||
+        (is_aggregated(*query) && try_split(query, SplitPoint::kAggregation, result));
+    if (!is_split) try_split(query, SplitPoint::kJoin, result);
+  }
+  inline_ctes(query);
+  query_tree_walker_impl(query, split_subqueries, &result, QTW_IGNORE_JOINALIASES);
+}
+
+}  // namespace
+
+void split_statement(Query* statement, SplitResult& result) {
+  split_query(statement, statement->commandType == CMD_SELECT, result);
+}
+
+}  // namespace mpp

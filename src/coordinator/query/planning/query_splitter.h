@@ -1,0 +1,18 @@
+#pragma once
+
+#include "coordinator/query/planning/distributed_subplan.h"
+
+namespace mpp {
+
+struct SplitResult {
+  // Why the engine cannot run the whole statement, or null if that is not known yet.
+  const char* fallback_reason = nullptr;
+  // DistributedSubplans.
+  List* subplans = NIL;
+};
+
+// Rewrites `statement`, which the engine cannot run as a whole, so that the largest parts that it
+// can run are placeholders. Host code.
+void split_statement(Query* statement, SplitResult& result);
+
+}  // namespace mpp

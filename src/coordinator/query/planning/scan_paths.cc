@@ -1,0 +1,154 @@
+#include "coordinator/query/planning/scan_paths.h"
+
+#include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/open_relation.h"
+#include "coordinator/query/planning/distributed_subplan.h"
+#include "coordinator/query/scan_plan.h"
+#include "coordinator/table/table_descriptor.h"
+
+extern "C" {
+#include "access/sysattr.h"
+#include "optimizer/cost.h"
+#include "optimizer/optimizer.h"
+#include "optimizer/pathnode.h"
+#include "optimizer/restrictinfo.h"
+#include "parser/parsetree.h"
+}
+
+namespace mpp {
+namespace {
+
+// A round trip to the data nodes takes about as long as reading this many cached heap pages.
+constexpr Cost kDispatchCost = 100;
+// Up to this size, filtering a cached copy of a table is faster than a round trip per outer row.
+constexpr double kMaxCachedRowCount = 5000;
+
+bool has_outer_parameter(PlannerInfo* root, Node* clause) {
+  return root->query_level > 1 && call_cpp([&] {
+           return has_descendant(clause, [](Node* node, Index) {
+             return IsA(node, Param) && as<Param>(node)->paramkind == PARAM_EXEC;
+           });
+         });
+}
+
+bool can_push_down(PlannerInfo* root, RelOptInfo* relation, RestrictInfo* restriction,
+                   Index min_local_security_level) {
+  Node* clause = as_node(restriction->clause);
+  if ((restriction->security_level > min_local_security_level && !restriction->leakproof) ||
+      (relation->tuples <= kMaxCachedRowCount && has_outer_parameter(root, clause))) {
+    return false;
+  }
+  const Oid relation_oid = planner_rt_fetch(relation->relid, root)->relid;
+  return call_cpp([&] { return can_filter_on_nodes(relation_oid, clause); });
+}
+
+// Returns the columns that `expressions` read, with SelfItemPointerAttributeNumber for ctid.
+List* collect_attribute_numbers(List* expressions, Index index, Oid relation_oid) {
+  Bitmapset* members = nullptr;
+  pull_varattnos(as_node(expressions), index, &members);
+  const auto is_read = [&](int number) {
+    return bms_is_member(number - FirstLowInvalidHeapAttributeNumber, members);
+  };
+  List* numbers = NIL;
+  if (is_read(SelfItemPointerAttributeNumber)) {
+    numbers = lappend_int(numbers, SelfItemPointerAttributeNumber);
+  }
+  Relation table = table_open(relation_oid, NoLock);
+  for (int number = 1; number <= RelationGetNumberOfAttributes(table); ++number) {
+    const Form_pg_attribute attribute = TupleDescAttr(table->rd_att, number - 1);
+    if (!attribute->attisdropped && attribute->attgenerated != ATTRIBUTE_GENERATED_VIRTUAL &&
+        (is_read(number) || is_read(InvalidAttrNumber))) {
+      numbers = lappend_int(numbers, number);
+    }
+  }
+  table_close(table, NoLock);
+  return numbers;
+}
+
+// `restrictions` are in the order of their security levels.
+Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path, List* targets,
+                      List* restrictions, List* /*child_plans*/) {
+  CustomScan* scan = makeNode(CustomScan);
+  scan->methods = &kTableScanMethods;
+  scan->flags = path->flags;
+  scan->scan.scanrelid = relation->relid;
+  scan->scan.plan.targetlist = targets;
+  // A filter must not run on the nodes before a filter of a lower level that runs here.
+  Index min_local_security_level = UINT_MAX;
+  foreach_node(RestrictInfo, restriction, restrictions) {
+    if (restriction->pseudoconstant) continue;
+    if (bms_is_subset(restriction->clause_relids, relation->relids) &&
+        can_push_down(root, relation, restriction, min_local_security_level)) {
+      scan->custom_exprs = lappend(scan->custom_exprs, restriction->clause);
+    } else {
+      scan->scan.plan.qual = lappend(scan->scan.plan.qual, restriction->clause);
+      min_local_security_level = Min(min_local_security_level, restriction->security_level);
+    }
+  }
+  // The host may still replace the target list by any expressions over the relation's columns.
+  List* expressions = list_concat_copy(relation->reltarget->exprs, scan->scan.plan.qual);
+  scan->custom_private =
+      lappend(list_copy(path->custom_private),
+              collect_attribute_numbers(expressions, relation->relid,
+                                        planner_rt_fetch(relation->relid, root)->relid));
+  return &scan->scan.plan;
+}
+
+Plan* plan_query_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path, List* targets,
+                      List* restrictions, List* /*child_plans*/) {
+  CustomScan* scan = makeNode(CustomScan);
+  scan->methods = &kQueryScanMethods;
+  scan->flags = path->flags;
+  scan->custom_private = path->custom_private;
+  scan->custom_scan_tlist = make_placeholder_targets(*planner_rt_fetch(relation->relid, root),
+                                                     static_cast<int>(relation->relid));
+  scan->scan.plan.targetlist = targets;
+  scan->scan.plan.qual = extract_actual_clauses(restrictions, false);
+  return &scan->scan.plan;
+}
+
+constexpr CustomPathMethods kTablePathMethods{"MppTableScan", plan_table_scan, nullptr};
+constexpr CustomPathMethods kQueryPathMethods{"MppQuery", plan_query_scan, nullptr};
+
+// TABLESAMPLE and WHERE CURRENT OF need the host's own scans, over the access method.
+bool is_plain_table_scan(const RelOptInfo& relation, const RangeTblEntry& entry) {
+  if (entry.rtekind != RTE_RELATION || entry.inh || entry.tablesample != nullptr ||
+      entry.relid < FirstNormalObjectId) {
+    return false;
+  }
+  foreach_node(RestrictInfo, restriction, relation.baserestrictinfo) {
+    if (IsA(restriction->clause, CurrentOfExpr)) return false;
+  }
+  return call_cpp([&] { return is_distributed_table(OpenRelation(entry.relid).get()); });
+}
+
+}  // namespace
+
+void set_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* entry,
+                     const char* fallback_reason) {
+  List* subplan_fields = get_placeholder_fields(*entry);
+  if (IS_DUMMY_REL(relation) ||
+      (subplan_fields == NIL && !is_plain_table_scan(*relation, *entry))) {
+    return;
+  }
+  CustomPath* path = makeNode(CustomPath);
+  path->flags = CUSTOMPATH_SUPPORT_PROJECTION;
+  path->methods = subplan_fields != NIL ? &kQueryPathMethods : &kTablePathMethods;
+  path->custom_private =
+      subplan_fields != NIL
+          ? subplan_fields
+          : make_list({makeString(pstrdup(fallback_reason ? fallback_reason : ""))});
+  path->path.pathtype = T_CustomScan;
+  path->path.parent = relation;
+  path->path.pathtarget = relation->reltarget;
+  path->path.param_info = get_baserel_parampathinfo(root, relation, relation->lateral_relids);
+  path->path.rows = relation->rows;
+  path->path.startup_cost = kDispatchCost;
+  path->path.total_cost =
+      kDispatchCost + relation->rows * cpu_tuple_cost + relation->tuples * cpu_operator_cost / 10;
+  relation->pathlist = relation->partial_pathlist = NIL;
+  relation->consider_parallel = false;
+  add_path(relation, &path->path);
+}
+
+}  // namespace mpp

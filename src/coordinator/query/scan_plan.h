@@ -1,0 +1,44 @@
+#pragma once
+
+// The two CustomScan nodes by which a host plan reads from the engine, and the layout of their
+// custom_private lists. Host code.
+
+#include "coordinator/query/host_tree.h"
+
+extern "C" {
+#include "nodes/extensible.h"
+}
+
+namespace mpp {
+
+// Runs a whole Query. Its scan tuple has the target entries that are not junk.
+extern const CustomScanMethods kQueryScanMethods;
+// Reads one table. custom_exprs holds the filters that the data nodes apply.
+extern const CustomScanMethods kTableScanMethods;
+
+// Both lists start with a String: why the host executor runs the rest of the statement.
+inline constexpr int kFallbackReasonField = 0;
+
+enum QueryScanField {
+  kQueryField = 1,
+  kRelationOidsField,
+  // A list of lists with HostSourceFields.
+  kHostSourcesField,
+};
+
+enum HostSourceField { kNodeNumberField, kSourceAttributesField, kStatementField };
+
+enum TableScanField { kScanAttributesField = 1 };
+
+template <typename T>
+T* get_field(const List* fields, int field) {
+  return as<T>(list_nth(fields, field));
+}
+
+inline List* make_list(std::initializer_list<void*> elements) {
+  List* list = NIL;
+  for (void* element : elements) list = lappend(list, element);
+  return list;
+}
+
+}  // namespace mpp

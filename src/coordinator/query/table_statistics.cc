@@ -1,0 +1,150 @@
+#include "coordinator/query/table_statistics.h"
+
+#include "coordinator/cluster/node_client.h"
+#include "coordinator/query/open_relation.h"
+#include "coordinator/table/table_descriptor.h"
+#include "host/datum_conversion.h"
+#include "planner/optimizer.h"
+
+extern "C" {
+#include "access/htup_details.h"
+#include "catalog/pg_statistic.h"
+#include "catalog/pg_type.h"
+#include "optimizer/plancat.h"
+#include "utils/lsyscache.h"
+#include "utils/selfuncs.h"
+#include "utils/syscache.h"
+#include "utils/typcache.h"
+}
+
+namespace mpp {
+namespace {
+
+// Host code.
+HeapTuple search_statistics(Oid relation_oid, ColumnNumber column) {
+  return SearchSysCache3(STATRELATTINH, ObjectIdGetDatum(relation_oid), Int16GetDatum(column),
+                         BoolGetDatum(false));
+}
+
+TableInfo describe_scanned_table(Relation relation, const BoundTable& table) {
+  const std::shared_ptr<const TableDescriptor> descriptor = describe_table(relation);
+  TableInfo info{.placement = descriptor->placement,
+                 .distribution_columns = descriptor->distribution_columns,
+                 .row_count = estimate_table_rows(relation)};
+  for (const UniqueKey& key : descriptor->schema.unique_keys) {
+    if (std::ranges::all_of(key.columns, [&](ColumnNumber column) {
+          return TupleDescCompactAttr(relation->rd_att, column - 1)->attnullability ==
+                 ATTNULLABLE_VALID;
+        })) {
+      info.unique_keys.push_back(key.columns);
+    }
+  }
+  for (const ColumnNumber column : table.columns) {
+    HeapTuple tuple = call_host([&] { return search_statistics(table.relation_oid, column); });
+    if (tuple == nullptr) continue;
+    const FormData_pg_statistic statistics = *as<FormData_pg_statistic>(GETSTRUCT(tuple));
+    ReleaseSysCache(tuple);
+    // A negative stadistinct is a fraction of the row count.
+    info.column_statistics[column] = {
+        statistics.stanullfrac,
+        statistics.stadistinct * (statistics.stadistinct < 0 ? -info.row_count : 1),
+        static_cast<double>(statistics.stawidth)};
+  }
+  return info;
+}
+
+// Host code. `operator_oid` is the operator for `comparison`, and equality for kNotEqual.
+double estimate_from_statistics(VariableStatData& variable, Oid operator_oid, Oid collation_oid,
+                                Comparison comparison, Datum value, Oid value_type_oid) {
+  if (comparison == Comparison::kEqual || comparison == Comparison::kNotEqual) {
+    return var_eq_const(&variable, operator_oid, collation_oid, value, false, true,
+                        comparison == Comparison::kNotEqual);
+  }
+  FmgrInfo function;
+  fmgr_info(get_opcode(operator_oid), &function);
+  double common_fraction = 0;
+  const double common_selectivity =
+      mcv_selectivity(&variable, &function, collation_oid, value, true, &common_fraction);
+  const double histogram_selectivity = ineq_histogram_selectivity(
+      nullptr, &variable, operator_oid, &function, comparison >= Comparison::kGreater,
+      comparison == Comparison::kLessEqual || comparison == Comparison::kGreaterEqual,
+      collation_oid, value, value_type_oid);
+  const double other_fraction =
+      1 - as<FormData_pg_statistic>(GETSTRUCT(variable.statsTuple))->stanullfrac - common_fraction;
+  return std::clamp(common_selectivity +
+                        other_fraction * (histogram_selectivity < 0 ? 0.5 : histogram_selectivity),
+                    0.0, 1.0);
+}
+
+class HostSelectivityEstimator final : public SelectivityEstimator {
+ public:
+  HostSelectivityEstimator(const std::vector<BoundTable>& tables,
+                           const std::vector<TableInfo>& infos)
+      : tables_(tables), infos_(infos) {}
+
+  double estimate_comparison(uint32_t table_index, ColumnNumber column, Comparison comparison,
+                             const Expression& value) override {
+    if (!infos_[table_index].column_statistics.contains(column)) return -1;
+    const Oid relation_oid = tables_[table_index].relation_oid;
+    VariableStatData variable{.acl_ok = true};
+    Oid collation_oid = InvalidOid;
+    const TypeCacheEntry* type = call_host([&] {
+      get_atttypetypmodcoll(relation_oid, column, &variable.atttype, &variable.atttypmod,
+                            &collation_oid);
+      variable.vartype = getBaseType(variable.atttype);
+      return lookup_type_cache(variable.vartype, TYPECACHE_BTREE_OPFAMILY);
+    });
+    Oid value_type_oid = type->btree_opintype;
+    if (is_integer(value.type.id)) value_type_oid = INT8OID;
+    if (is_float(value.type.id)) value_type_oid = FLOAT8OID;
+    const Datum datum = DatumConverter(get_engine_type(value_type_oid, -1)).to_datum(value.value);
+    constexpr int16 kStrategies[] = {BTEqualStrategyNumber,   BTEqualStrategyNumber,
+                                     BTLessStrategyNumber,    BTLessEqualStrategyNumber,
+                                     BTGreaterStrategyNumber, BTGreaterEqualStrategyNumber};
+    return call_host([&] {
+      const Oid operator_oid =
+          get_opfamily_member(type->btree_opf, type->btree_opintype, value_type_oid,
+                              kStrategies[static_cast<size_t>(comparison)]);
+      if (!OidIsValid(operator_oid)) return -1.0;
+      variable.statsTuple = search_statistics(relation_oid, column);
+      if (variable.statsTuple == nullptr) return -1.0;
+      RelOptInfo relation{.type = T_RelOptInfo, .tuples = infos_[table_index].row_count};
+      variable.rel = &relation;
+      const double selectivity = estimate_from_statistics(variable, operator_oid, collation_oid,
+                                                          comparison, datum, value_type_oid);
+      ReleaseSysCache(variable.statsTuple);
+      return selectivity;
+    });
+  }
+
+ private:
+  const std::vector<BoundTable>& tables_;
+  const std::vector<TableInfo>& infos_;
+};
+
+}  // namespace
+
+double estimate_table_rows(Relation relation) {
+  if (!is_distributed_table(relation)) return 0;
+  return call_host([&] {
+    BlockNumber page_count = 0;
+    double row_count = 0;
+    double visible_fraction = 0;
+    estimate_rel_size(relation, nullptr, &page_count, &row_count, &visible_fraction);
+    return row_count;
+  });
+}
+
+void optimize_bound_query(BoundQuery& bound, Snapshot snapshot) {
+  OptimizerInput input{.node_count = get_node_count(), .preferred_node = choose_available_node()};
+  for (const BoundTable& table : bound.tables) {
+    const OpenRelation relation(table.relation_oid);
+    check_storage_is_visible(relation.get(), snapshot);
+    input.tables.push_back(describe_scanned_table(relation.get(), table));
+  }
+  HostSelectivityEstimator estimator(bound.tables, input.tables);
+  input.estimator = &estimator;
+  bound.plan = optimize_plan(std::move(bound.plan), input);
+}
+
+}  // namespace mpp
