@@ -1,0 +1,64 @@
+"""Runs the random queries of a seed on both kinds of table."""
+
+import random
+from dataclasses import dataclass, field
+
+import psycopg
+
+from random_sql.queries import QueryGenerator
+from random_sql.schemas import DISTRIBUTED_SCHEMA, REFERENCE_SCHEMA, create_tables
+
+
+@dataclass
+class Outcome:
+    compared_count: int = 0
+    nonempty_count: int = 0
+    differences: list = field(default_factory=list)
+
+
+def fetch_result(connection, schema, query):
+    """Return the column types and the rows, as the server's text."""
+    connection.execute(f"SET search_path = {schema}")
+    result = connection.execute(query.sql).pgresult
+    columns = range(result.nfields)
+    rows = [tuple(result.get_value(row, c) for c in columns) for row in range(result.ntuples)]
+    return [result.ftype(c) for c in columns], rows if query.is_ordered else sorted(rows, key=repr)
+
+
+def compare_random_queries(connection, seed, query_count):
+    rng = random.Random(seed)
+    connection.prepare_threshold = None
+    connection.execute("SET jit = off")
+    tables = create_tables(rng, connection)
+    outcome = Outcome()
+    while outcome.compared_count < query_count:
+        query = QueryGenerator(rng, tables).draw_query(depth=2)
+        try:
+            connection.execute("SET statement_timeout = '2s'")
+            expected = fetch_result(connection, REFERENCE_SCHEMA, query)
+        except (
+            psycopg.DataError,
+            psycopg.NotSupportedError,
+            psycopg.ProgrammingError,
+            psycopg.errors.QueryCanceled,
+        ):
+            continue
+        finally:
+            connection.execute("SET statement_timeout = '120s'")
+        outcome.compared_count += 1
+        outcome.nonempty_count += bool(expected[1])
+        try:
+            actual = fetch_result(connection, DISTRIBUTED_SCHEMA, query)
+        except psycopg.Error as error:
+            outcome.differences.append(f"seed {seed}: {error}\n{query.sql}")
+            if connection.closed:
+                break
+            continue
+        if actual != expected:
+            missing = [row for row in expected[1] if row not in actual[1]]
+            extra = [row for row in actual[1] if row not in expected[1]]
+            outcome.differences.append(
+                f"seed {seed}: {len(actual[1])} rows, expected {len(expected[1])};"
+                f" missing {missing[:2]}, extra {extra[:2]}\n{query.sql}"
+            )
+    return outcome

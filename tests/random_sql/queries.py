@@ -1,0 +1,212 @@
+"""Random queries whose results are determined up to row order."""
+
+import itertools
+from dataclasses import dataclass
+
+from random_sql.expressions import (
+    COMPARISONS,
+    TYPE_CLASSES,
+    ExpressionGenerator,
+    Operand,
+    canonicalize,
+)
+from random_sql.schemas import COLUMN_TYPES
+
+JOIN_KINDS = ["JOIN"] * 5 + ["LEFT JOIN"] * 3 + ["RIGHT JOIN", "FULL JOIN"]
+SET_OPERATORS = ["UNION ALL"] * 3 + ["UNION", "INTERSECT", "EXCEPT", "INTERSECT ALL", "EXCEPT ALL"]
+
+
+@dataclass(frozen=True)
+class Query:
+    sql: str
+    type_classes: list
+    is_ordered: bool = False
+
+
+class QueryGenerator:
+    def __init__(self, rng, tables):
+        self.rng = rng
+        self.tables = tables
+        self.aliases = (f"r{index}" for index in itertools.count())
+
+    def draw_relation(self, depth):
+        """Return a FROM item and its columns."""
+        rng, alias = self.rng, next(self.aliases)
+        if depth > 0 and rng.random() < 0.25:
+            query = self.draw_query(depth - 1)
+            columns = [Operand(f"{alias}.o{i}", c) for i, c in enumerate(query.type_classes)]
+            return f"({query.sql}) {alias}", columns
+        if rng.random() < 0.03:
+            return f"(VALUES (1), (2), (NULL), (2)) {alias}(v)", [Operand(f"{alias}.v", "int")]
+        table = rng.choice(self.tables)
+        columns = [
+            Operand(f"{alias}.{n}", COLUMN_TYPES[t][0]) for n, t in table.column_types.items()
+        ]
+        return f"{table.name} {alias}", columns
+
+    def draw_equality(self, left_columns, right_columns):
+        pairs = [
+            (left.sql, right.sql)
+            for left, right in itertools.product(left_columns, right_columns)
+            if left.type_class == right.type_class
+        ]
+        if pairs and self.rng.random() < 0.85:
+            return " = ".join(self.rng.choice(pairs))
+        return " = ".join(
+            ExpressionGenerator(self.rng, columns).draw_expression("int", 1)
+            for columns in [left_columns, right_columns]
+        )
+
+    def draw_joins(self, depth, relation_count):
+        if relation_count == 1:
+            return self.draw_relation(depth)
+        rng = self.rng
+        right_count = rng.choice([1, 1, 1, rng.randrange(1, relation_count)])
+        left_sql, left_columns = self.draw_joins(depth, relation_count - right_count)
+        right_sql, right_columns = self.draw_joins(depth, right_count)
+        columns = left_columns + right_columns
+        equality_count = rng.choice([1, 1, 1, 1, 2, 0 if relation_count < 3 else 1])
+        conditions = [
+            self.draw_equality(left_columns, right_columns) for _ in range(equality_count)
+        ]
+        if not conditions or rng.random() < 0.25:
+            conditions.append(ExpressionGenerator(rng, columns).draw_expression("bool", 1))
+        kind = rng.choice(JOIN_KINDS if equality_count else JOIN_KINDS[:-1])
+        return f"({left_sql} {kind} {right_sql} ON {' AND '.join(conditions)})", columns
+
+    def draw_sublink(self, depth, outer_columns):
+        """Return a boolean expression with a subquery that may refer to `outer_columns`."""
+        rng = self.rng
+        source, columns = self.draw_joins(depth - 1, rng.choice([1, 1, 2]))
+        inner = ExpressionGenerator(rng, columns)
+        conditions = [
+            self.draw_equality(columns, outer_columns) for _ in range(rng.choice([0, 1, 1]))
+        ]
+        scope = columns + outer_columns if rng.random() < 0.3 else columns
+        conditions.append(rng.choice(["true", self.draw_condition(depth - 1, scope)]))
+        body = f"FROM {source} WHERE {' AND '.join(conditions)}"
+        left = ExpressionGenerator(rng, outer_columns).draw_operand()
+        value = inner.draw_expression(left.type_class, 1)
+        number = ExpressionGenerator(rng, outer_columns).draw_expression("int", 0)
+        aggregate = rng.choice(["count(*)", f"max({inner.draw_expression('int', 0)})"])
+        comparison = rng.choice(COMPARISONS)
+        return rng.choice(
+            [
+                f"EXISTS (SELECT {body})",
+                f"NOT EXISTS (SELECT {body})",
+                f"({left.sql} IN (SELECT {value} {body}))",
+                f"({left.sql} NOT IN (SELECT {value} {body}))",
+                f"({left.sql} {comparison} {rng.choice(['ANY', 'ALL'])} (SELECT {value} {body}))",
+                f"({number} {comparison} (SELECT {aggregate} {body}))",
+                f"({left.sql} {comparison} (SELECT {value} {body} ORDER BY 1 LIMIT 1))",
+            ]
+        )
+
+    def draw_condition(self, depth, columns):
+        condition = ExpressionGenerator(self.rng, columns).draw_expression("bool", 2)
+        if depth <= 0 or self.rng.random() < 0.65:
+            return condition
+        sublink = self.draw_sublink(depth, columns)
+        return self.rng.choice([sublink, sublink, f"({sublink} OR {condition})"])
+
+    def draw_aggregate(self, expressions, allows_distinct):
+        rng = self.rng
+        operand = expressions.draw_operand()
+        type_class = operand.type_class
+        results = {"count": "int"}
+        if type_class in ("int", "numeric", "float"):
+            result_class = "float" if type_class == "float" else "numeric"
+            results |= {"sum": result_class, "avg": result_class}
+        if type_class == "bool":
+            results |= {"bool_and": "bool", "bool_or": "bool"}
+        elif type_class != "uuid":
+            results |= {"min": type_class, "max": type_class}
+        function = rng.choice(list(results))
+        distinct = "DISTINCT " if allows_distinct and rng.random() < 0.25 else ""
+        if distinct or function in ("min", "max"):
+            operand = canonicalize(operand)
+        sql = f"{function}({distinct}{operand.sql})"
+        if rng.random() < 0.15:
+            function, sql = "count", "count(*)"
+        if rng.random() < 0.2:
+            sql += f" FILTER (WHERE {expressions.draw_expression('bool', 1)})"
+        return function, sql, results[function]
+
+    @staticmethod
+    def finish_aggregate(function, sql, type_class):
+        """Return the aggregate as an operand of its class, with floats that sum exactly."""
+        if type_class == "float":
+            return Operand(f"(floor({sql}) + 0)", type_class)
+        return Operand(f"({sql})::numeric" if function == "sum" else sql, type_class)
+
+    def draw_window(self, expressions):
+        rng = self.rng
+        function, sql, type_class = self.draw_aggregate(expressions, allows_distinct=False)
+        frame = rng.choice(["", "", "GROUPS 1 PRECEDING", "RANGE UNBOUNDED PRECEDING"])
+        if rng.random() < 0.3:
+            function, sql, type_class = "rank", rng.choice(["rank()", "dense_rank()"]), "int"
+        partition = rng.choice(["", f"PARTITION BY {expressions.draw_operand().sql}"])
+        order = f"ORDER BY {expressions.draw_operand().sql} {rng.choice(['', 'DESC'])} {frame}"
+        sql += f" OVER ({partition} {rng.choice([order, order, ''])})"
+        return self.finish_aggregate(function, sql, type_class)
+
+    def draw_grouping(self, columns):
+        """Return the operands of a grouped query, and its GROUP BY and HAVING clauses."""
+        rng, expressions = self.rng, ExpressionGenerator(self.rng, columns)
+        keys = [canonicalize(c) for c in rng.sample(columns, min(rng.randrange(4), len(columns)))]
+        operands = keys + [
+            self.finish_aggregate(*self.draw_aggregate(expressions, allows_distinct=True))
+            for _ in range(rng.randint(1, 3))
+        ]
+        key_list = ", ".join(key.sql for key in keys)
+        clause = f" GROUP BY {key_list or '()'}"
+        if keys and rng.random() < 0.25:
+            clause = f" GROUP BY {rng.choice(['ROLLUP', 'CUBE'])} ({key_list})"
+            operands.append(Operand(f"grouping({key_list})", "int"))
+        if rng.random() < 0.25:
+            clause += f" HAVING {ExpressionGenerator(rng, operands).draw_expression('bool', 1)}"
+        return operands, clause
+
+    def draw_select(self, depth, type_classes, is_canonical):
+        rng = self.rng
+        source, columns = self.draw_joins(depth, rng.choice([1, 1, 2, 2, 2, 3, 3, 4, 5]))
+        conditions = [
+            self.draw_condition(depth, columns) for _ in range(rng.choice([0, 0, 1, 1, 2]))
+        ]
+        clauses = f" WHERE {' AND '.join(conditions)}" if conditions else ""
+        is_grouped = rng.random() < 0.4
+        if is_grouped:
+            columns, grouping = self.draw_grouping(columns)
+            clauses += grouping
+        expressions = ExpressionGenerator(rng, columns)
+        if type_classes is not None:
+            outputs = [Operand(expressions.draw_expression(c, 1), c) for c in type_classes]
+        else:
+            outputs = rng.sample(columns, min(len(columns), 4)) + [expressions.draw_operand(2)]
+            if rng.random() < 0.15:
+                outputs.append(self.draw_window(expressions))
+            if depth > 0 and not is_grouped and rng.random() < 0.1:
+                outputs.append(Operand(self.draw_sublink(depth, columns), "bool"))
+        distinct = "DISTINCT " if rng.random() < 0.1 else ""
+        if distinct or is_canonical:
+            outputs = [canonicalize(output) for output in outputs]
+        targets = ", ".join(f"{output.sql} AS o{index}" for index, output in enumerate(outputs))
+        sql = f"SELECT {distinct}{targets} FROM {source}{clauses}"
+        return Query(sql, [output.type_class for output in outputs])
+
+    def draw_query(self, depth):
+        rng = self.rng
+        is_ordered = rng.random() < 0.25
+        if rng.random() < 0.12:
+            type_classes = rng.sample(TYPE_CLASSES, rng.randint(1, 3))
+            branches = [self.draw_select(depth - 1, type_classes, True).sql for _ in range(2)]
+            sql = f" {rng.choice(SET_OPERATORS)} ".join(f"({branch})" for branch in branches)
+        else:
+            query = self.draw_select(depth, None, is_ordered)
+            sql, type_classes = query.sql, query.type_classes
+        if is_ordered:
+            positions = rng.sample(range(1, len(type_classes) + 1), len(type_classes))
+            directions = ["", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
+            sql += " ORDER BY " + ", ".join(f"{p}{rng.choice(directions)}" for p in positions)
+            sql += rng.choice(["", " LIMIT 5", " LIMIT 12 OFFSET 2", " OFFSET 3", " LIMIT 1"])
+        return Query(sql, type_classes, is_ordered)

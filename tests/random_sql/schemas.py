@@ -1,0 +1,91 @@
+"""Random tables, created once with the mpp access method and once as heap tables."""
+
+from dataclasses import dataclass
+
+DISTRIBUTED_SCHEMA = "random_mpp"
+REFERENCE_SCHEMA = "random_heap"
+
+# Per SQL type: its class in expressions, its common literals and its edge literals. Floats are
+# multiples of 0.25, so that their sums do not depend on the order of addition.
+SMALL_INTEGERS = [str(number) for number in range(-3, 9)]
+WORDS = ["a", "b", "ab", "abc", "B", "rail", "road", "air"]
+DATES = ["2024-01-31", "2024-02-29", "2024-03-01", "2024-12-31", "2025-01-01", "2025-06-15"]
+UUIDS = [f"{digit * 8}-0000-0000-0000-00000000000{digit}" for digit in "0179af"]
+COLUMN_TYPES = {
+    "smallint": ("int", SMALL_INTEGERS, ["32767", "-32768"]),
+    "integer": ("int", SMALL_INTEGERS, ["2147483647", "-2147483648"]),
+    "bigint": ("int", SMALL_INTEGERS, ["9223372036854775807", "-9223372036854775808"]),
+    "numeric(12,2)": ("numeric", ["0", "1", "2.5", "-1.25", "3", "7.01"], ["9999999999.99", "NaN"]),
+    "numeric": ("numeric", ["0", "1", "1.0", "2.50", "-1.25", "0.001"], ["1e30", "1e45", "1e-20"]),
+    "float8": ("float", ["0", "1", "2.5", "-1.25", "3", "0.25"], ["NaN", "Infinity", "-0"]),
+    "text": ("text", WORDS, ["", "a ", "é", "%", "long " * 30]),
+    "varchar(12)": ("text", WORDS, ["", "ab ", "ü"]),
+    "char(4)": ("char", WORDS, ["", "a "]),
+    "date": ("date", DATES, ["0001-01-01", "1999-12-31", "9999-12-31"]),
+    "timestamp": ("timestamp", DATES + ["2024-02-29 13:14:15.5"], ["1969-12-31 23:59:59.999999"]),
+    "boolean": ("bool", ["true", "false"], ["true"]),
+    "uuid": ("uuid", UUIDS, ["ffffffff-ffff-ffff-ffff-ffffffffffff"]),
+}
+
+
+@dataclass(frozen=True)
+class Table:
+    name: str
+    column_types: dict
+
+
+def draw_literal(rng, sql_type, null_probability=0.0):
+    _, common_values, edge_values = COLUMN_TYPES[sql_type]
+    if rng.random() < null_probability:
+        return f"NULL::{sql_type}"
+    return f"'{rng.choice(edge_values if rng.random() < 0.06 else common_values)}'::{sql_type}"
+
+
+def draw_options(rng, column_names, has_primary_key):
+    key = ", ".join(["id"] if has_primary_key else rng.sample(column_names, rng.choice([1, 1, 2])))
+    options = rng.choice([[], ["mpp.replicated"], *[[f"mpp.distributed_by = '{key}'"]] * 3])
+    if rng.random() < 0.4:
+        options = [*options, f"mpp.order_by = '{rng.choice(column_names)}'"]
+    return f"WITH ({', '.join(options)})" if options else ""
+
+
+def create_table(rng, connection, name):
+    column_types = {"id": "integer", "k": rng.choice(["smallint", "integer", "bigint"])}
+    column_types |= {f"c{index}": rng.choice(list(COLUMN_TYPES)) for index in range(5)}
+    has_primary_key = rng.random() < 0.5
+    columns = ", ".join(f"{column} {sql_type}" for column, sql_type in column_types.items())
+    columns += ", PRIMARY KEY (id)" if has_primary_key else ""
+    options = draw_options(rng, list(column_types), has_primary_key)
+    method = "USING heap" if rng.random() < 0.08 else f"USING mpp {options}"
+    statements = []
+    null_probability = rng.choice([0, 0.1, 0.3])
+    row_ids = list(range(rng.choice([0, 1, *[8, 20, 20, 30, 40] * 3])))
+    while row_ids:
+        row_count = rng.randint(1, len(row_ids))
+        rows = [
+            [str(row_ids.pop())]
+            + [draw_literal(rng, t, null_probability) for t in list(column_types.values())[1:]]
+            for _ in range(row_count)
+        ]
+        statements.append("INSERT INTO {} VALUES " + ", ".join(f"({', '.join(r)})" for r in rows))
+    statements.append(f"DELETE FROM {{}} WHERE id % 11 = {rng.randrange(20)}")
+    statements.append(f"UPDATE {{}} SET k = id % 4 WHERE id % 7 = {rng.randrange(14)}")
+    statements.append(rng.choice(["ANALYZE {}", "VACUUM ANALYZE {}"]))
+    for schema, clause in [(DISTRIBUTED_SCHEMA, method), (REFERENCE_SCHEMA, "USING heap")]:
+        connection.execute(f"CREATE TABLE {schema}.{name} ({columns}) {clause}")
+        for statement in statements:
+            connection.execute(statement.format(f"{schema}.{name}"))
+    # Overstated statistics make the optimizer choose the plans of large tables.
+    connection.execute(
+        "SELECT pg_restore_relation_stats('schemaname', %s::text, 'relname', %s::text,"
+        " 'reltuples', %s::real)",
+        [DISTRIBUTED_SCHEMA, name, 10 ** rng.choice([1, 3, 6, 8, 9])],
+    )
+    return Table(name, column_types)
+
+
+def create_tables(rng, connection):
+    for schema in [DISTRIBUTED_SCHEMA, REFERENCE_SCHEMA]:
+        connection.execute(f"DROP SCHEMA IF EXISTS {schema} CASCADE")
+        connection.execute(f"CREATE SCHEMA {schema}")
+    return [create_table(rng, connection, f"t{index}") for index in range(5)]

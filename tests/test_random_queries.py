@@ -1,0 +1,10 @@
+import pytest
+
+from random_sql.comparison import compare_random_queries
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_random_queries_equal_postgresql(connection, seed):
+    outcome = compare_random_queries(connection, seed, query_count=150)
+    assert outcome.differences == []
+    assert outcome.nonempty_count > 10
