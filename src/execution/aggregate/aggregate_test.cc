@@ -1,0 +1,300 @@
+#include <gtest/gtest.h>
+
+#include <map>
+#include <numeric>
+#include <thread>
+
+#include "common/random_vectors.h"
+#include "execution/aggregate/partial_aggregate.h"
+#include "execution/expression/big_numeric.h"
+
+namespace mpp {
+namespace {
+
+using Row = std::vector<Value>;
+using enum AggregateFunction;
+
+// Orders rows as SQL groups them.
+struct KeyOrder {
+  std::vector<TypeId> type_ids;
+
+  bool operator()(const Row& left, const Row& right) const {
+    for (size_t index = 0; index < type_ids.size(); ++index) {
+      const int order = is_null(left[index]) || is_null(right[index])
+                            ? is_null(left[index]) - is_null(right[index])
+                            : compare_values(type_ids[index], left[index], right[index]);
+      if (order != 0) return order < 0;
+    }
+    return false;
+  }
+};
+
+std::vector<Row> get_rows(std::span<const Batch> batches) {
+  std::vector<Row> rows;
+  for (const Batch& batch : batches) {
+    for (uint32_t row_index = 0; row_index < batch.row_count; ++row_index) {
+      Row& row = rows.emplace_back();
+      for (const Vector& column : batch.columns) row.push_back(column.get_value(row_index));
+    }
+  }
+  return rows;
+}
+
+bool is_identical(const Value& left, const Value& right) {
+  const auto* left_float = std::get_if<double>(&left);
+  const auto* right_float = std::get_if<double>(&right);
+  if (left_float == nullptr || right_float == nullptr) return left == right;
+  return std::bit_cast<int64_t>(*left_float) == std::bit_cast<int64_t>(*right_float);
+}
+
+Value sum_values(TypeId result_type, const Row& values) {
+  BigNumeric sum;
+  for (const Value& value : values) {
+    const auto* text = std::get_if<std::string>(&value);
+    sum = add_numerics(sum, text ? parse_big_numeric(*text) : BigNumeric{std::get<int64_t>(value)});
+  }
+  if (result_type == TypeId::kInt64) return sum.unscaled.convert_to<int64_t>();
+  return format_big_numeric(sum);
+}
+
+// One aggregation over input columns 0, 1 and so on, of which the first are the keys.
+class AggregationFixture {
+ public:
+  AggregationFixture(const std::vector<TypeId>& input_types, size_t key_count, size_t memory_limit)
+      : budget_(memory_limit) {
+    PlanNode& child = plan_.root.children.emplace_back();
+    for (const TypeId type_id : input_types) {
+      child.output_columns.push_back(plan_.add_column({type_id}));
+    }
+    operation_.keys.resize(key_count);
+    std::iota(operation_.keys.begin(), operation_.keys.end(), 0);
+    plan_.root.output_columns = operation_.keys;
+  }
+  ~AggregationFixture() { EXPECT_EQ(budget_.get_used_bytes(), 0); }
+
+  void add_aggregate(AggregateFunction function, TypeId result_type,
+                     std::optional<ColumnId> argument = {}, std::optional<ColumnId> filter = {}) {
+    const ColumnId column_id = plan_.add_column({result_type});
+    operation_.aggregates.push_back({column_id, function, argument, filter});
+    plan_.root.output_columns.push_back(column_id);
+  }
+
+  std::vector<Batch> run_blocking(std::span<const Batch> input, size_t thread_count) {
+    const std::unique_ptr<BlockingOperator> aggregate = make_aggregate(get_context());
+    std::vector<std::jthread> threads;
+    for (size_t thread_index = 0; thread_index < thread_count; ++thread_index) {
+      threads.emplace_back([&, thread_index] {
+        const auto writer = aggregate->create_writer();
+        for (size_t index = thread_index; index < input.size(); index += thread_count) {
+          writer->write(input[index]);
+        }
+        writer->finish();
+      });
+    }
+    threads.clear();
+    std::mutex mutex;
+    std::vector<Batch> output;
+    const size_t reader_count = std::min(thread_count, aggregate->get_max_reader_count());
+    while (threads.size() < reader_count) {
+      threads.emplace_back([&] {
+        const auto reader = aggregate->create_reader();
+        for (Batch batch; reader->read(batch) == ReadResult::kBatch;) {
+          const std::scoped_lock lock(mutex);
+          output.push_back(batch);
+        }
+      });
+    }
+    threads.clear();
+    return output;
+  }
+
+  std::vector<Batch> run_partial(std::vector<Batch> input) {
+    const auto transform = make_partial_aggregate(get_context(), plan_.root.output_columns);
+    std::vector<Batch> output;
+    for (Batch& batch : input) {
+      while (transform->transform(batch, output.emplace_back()) != TransformResult::kNeedsInput) {
+      }
+    }
+    while (transform->flush(output.emplace_back())) {
+    }
+    return output;
+  }
+
+  void expect_correct_output(std::span<const Batch> input, std::span<const Batch> output) const {
+    KeyOrder order;
+    for (const ColumnId key : operation_.keys) order.type_ids.push_back(plan_.column_types[key].id);
+    std::map<Row, std::vector<Row>, KeyOrder> groups(order);
+    if (operation_.keys.empty()) groups[{}];
+    for (const Row& row : get_rows(input)) groups[row].push_back(row);
+
+    for (const Row& result : get_rows(output)) {
+      const auto group = groups.extract(result);
+      ASSERT_FALSE(group.empty()) << "a group is unknown or repeated";
+      for (const ColumnId key : operation_.keys) {
+        ASSERT_TRUE(std::ranges::any_of(
+            group.mapped(), [&](const Row& row) { return is_identical(row[key], result[key]); }));
+      }
+      for (size_t index = 0; index < operation_.aggregates.size(); ++index) {
+        expect_correct_value(operation_.aggregates[index], group.mapped(),
+                             result[operation_.keys.size() + index]);
+        ASSERT_FALSE(testing::Test::HasFailure()) << "aggregate " << index;
+      }
+    }
+    EXPECT_EQ(groups.size(), 0) << "groups are missing";
+  }
+
+  [[nodiscard]] uint64_t get_spilled_byte_count() const { return counters_.spilled_byte_count; }
+
+ private:
+  OperatorContext get_context() {
+    plan_.root.operation = operation_;
+    return {plan_, plan_.root, evaluation_, budget_, directory_, counters_, 0};
+  }
+
+  void expect_correct_value(const Aggregate& aggregate, std::span<const Row> rows,
+                            const Value& actual) const {
+    Row values;
+    for (const Row& row : rows) {
+      if (aggregate.filter && row[*aggregate.filter] != Value(int64_t{1})) continue;
+      const Value& value = aggregate.argument ? row[*aggregate.argument] : Value(int64_t{0});
+      if (!is_null(value)) values.push_back(value);
+    }
+    const TypeId type_id = plan_.column_types[aggregate.column_id].id;
+    if (aggregate.function == kCount || aggregate.function == kCountRows) {
+      EXPECT_EQ(actual, Value(std::ssize(values)));
+    } else if (values.empty()) {
+      EXPECT_TRUE(is_null(actual));
+    } else if (aggregate.function == kSum) {
+      EXPECT_EQ(actual, sum_values(type_id, values));
+    } else {
+      ASSERT_TRUE(std::ranges::any_of(values, std::bind_front(is_identical, actual)));
+      const int sign = aggregate.function == kMin ? 1 : aggregate.function == kMax ? -1 : 0;
+      for (const Value& value : values) EXPECT_LE(sign * compare_values(type_id, actual, value), 0);
+    }
+  }
+
+  QueryPlan plan_;
+  AggregateOperator operation_;
+  EvaluationContext evaluation_;
+  MemoryBudget budget_;
+  std::filesystem::path directory_ = testing::TempDir();
+  OperatorCounters counters_;
+};
+
+constexpr size_t kNoLimit = size_t{1} << 40;
+
+template <typename Generator>
+Vector generate_column(TypeId type_id, uint32_t row_count, Generator generate_value) {
+  Row values(row_count);
+  std::ranges::generate(values, generate_value);
+  return make_vector(type_id, values);
+}
+
+TEST(Aggregate, MatchesReferenceForRandomTypesAndLayouts) {
+  for (uint64_t seed = 0; seed < 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const auto key_count = static_cast<ColumnId>(random() % 4);
+    std::vector<TypeId> type_ids(key_count + 1);
+    for (TypeId& type_id : type_ids) type_id = kRandomTypeIds[random() % std::size(kRandomTypeIds)];
+    type_ids.insert(type_ids.end(), {TypeId::kNumeric, TypeId::kInt64, TypeId::kInt32});
+
+    AggregationFixture fixture(type_ids, key_count, random() % 2 == 0 ? 1 : kNoLimit);
+    const auto choose_filter = [&] {
+      return random() % 3 == 0 ? std::optional(key_count + 3) : std::nullopt;
+    };
+    for (const AggregateFunction function : {kMin, kMax, kAnyValue}) {
+      fixture.add_aggregate(function, type_ids[key_count], key_count, choose_filter());
+    }
+    for (uint64_t count = random() % 8; count > 0; --count) {
+      const ColumnId offset = 1 + random() % 3;
+      const AggregateFunction function = std::array{kSum, kSum, kCount, kCountRows}[random() % 4];
+      fixture.add_aggregate(
+          function, function == kSum && offset < 3 ? TypeId::kNumeric : TypeId::kInt64,
+          function == kCountRows ? std::nullopt : std::optional(key_count + offset),
+          choose_filter());
+    }
+    std::vector<Batch> input(random() % 8);
+    for (Batch& batch : input) {
+      batch.row_count = 1 + random() % 300;
+      for (const TypeId type_id : type_ids) {
+        batch.columns.push_back(make_random_vector(random, type_id, batch.row_count));
+      }
+    }
+    fixture.expect_correct_output(input, fixture.run_blocking(input, 1 + random() % 3));
+  }
+}
+
+TEST(Aggregate, KeepsGroupsWhileKeyRangesDriftAndWiden) {
+  for (uint64_t seed = 0; seed < 60 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const size_t key_count = 1 + random() % 3;
+    AggregationFixture fixture(std::vector(key_count, TypeId::kInt64), key_count, kNoLimit);
+    fixture.add_aggregate(kCountRows, TypeId::kInt64);
+    fixture.add_aggregate(kSum, TypeId::kNumeric, 0);
+    std::vector<uint64_t> centers(key_count);
+    for (uint64_t& center : centers) center = std::array{0UL, 1UL << 63, random()}[random() % 3];
+    std::vector<Batch> input(12);
+    for (size_t index = 0; index < input.size(); ++index) {
+      Batch& batch = input[index];
+      if (index % 3 == 2) {
+        batch = input[random() % index];
+        continue;
+      }
+      batch.row_count = 1 + random() % 500;
+      for (uint64_t& center : centers) {
+        const uint64_t width = uint64_t{1} << random() % (1 + (index + 1) * (seed % 6));
+        center += random() % (2 * width) - width;
+        batch.columns.push_back(generate_column(TypeId::kInt64, batch.row_count, [&] {
+          return static_cast<int64_t>(center + random() % width);
+        }));
+      }
+    }
+    fixture.expect_correct_output(input, fixture.run_blocking(input, 1));
+  }
+}
+
+std::vector<Batch> make_many_groups(size_t batch_count, uint64_t key_count) {
+  std::mt19937_64 random(1);
+  const auto dictionary = std::make_shared<const Vector>(
+      generate_column(TypeId::kText, 5000, [&] { return "name " + std::to_string(random() % 3); }));
+  std::vector<Batch> input(batch_count);
+  for (Batch& batch : input) {
+    const auto codes = allocate_array<uint32_t>(kBatchRowCount);
+    std::generate_n(codes.get(), kBatchRowCount, [&] { return random() % dictionary->row_count; });
+    const auto draw_key = [&] { return static_cast<int64_t>(random() % key_count * 1000); };
+    batch = {{generate_column(TypeId::kInt64, kBatchRowCount, draw_key),
+              make_dictionary_vector(dictionary, codes, kBatchRowCount)},
+             kBatchRowCount};
+  }
+  return input;
+}
+
+TEST(Aggregate, MergesLargeTablesAndSpillsRecursively) {
+  const std::vector<Batch> input = make_many_groups(30, 20'000);
+  for (const size_t memory_limit : {kNoLimit, size_t{200'000}, size_t{1}}) {
+    AggregationFixture fixture({TypeId::kInt64, TypeId::kText}, 2, memory_limit);
+    fixture.add_aggregate(kSum, TypeId::kNumeric, 0);
+    fixture.expect_correct_output(input, fixture.run_blocking(input, 2));
+    EXPECT_EQ(fixture.get_spilled_byte_count() > 0, memory_limit != kNoLimit);
+  }
+}
+
+TEST(PartialAggregate, PreservesTotalsWhenItDrainsAndPassesRowsThrough) {
+  const std::vector<Batch> input = make_many_groups(40, 20'000);
+  std::map<Row, int64_t> expected;
+  for (const Row& row : get_rows(input)) ++expected[row];
+  for (const size_t memory_limit : {kNoLimit, size_t{300'000}}) {
+    AggregationFixture fixture({TypeId::kInt64, TypeId::kText}, 2, memory_limit);
+    fixture.add_aggregate(kCountRows, TypeId::kInt64);
+    const std::vector<Row> rows = get_rows(fixture.run_partial(input));
+    std::map<Row, int64_t> actual;
+    for (const Row& row : rows) actual[{row[0], row[1]}] += std::get<int64_t>(row[2]);
+    EXPECT_TRUE(actual == expected);
+    EXPECT_EQ(rows.size() == expected.size(), memory_limit == kNoLimit);
+  }
+}
+
+}  // namespace
+}  // namespace mpp
