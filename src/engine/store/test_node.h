@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <condition_variable>
 #include <future>
-#include <thread>
 
 #include "engine/store/store_service.h"
 #include "engine/store/test_support.h"
@@ -20,7 +20,7 @@ class TestNode : private Transport {
     options.segment_directory = fmt::format("{}mpp_store_test_{}", testing::TempDir(), getpid());
     options.segment_file_min_rows = 100;
     options.reserved_disk_bytes = 0;
-    options.wake_main_thread = [] {};
+    options.wake_main_thread = [this] { wake(); };
     std::filesystem::create_directories(options.segment_directory);
     restart();
   }
@@ -43,8 +43,9 @@ class TestNode : private Transport {
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(60);
     while (!condition()) {
       if (std::chrono::steady_clock::now() > deadline) throw std::runtime_error("timed out");
-      service_->run_main_thread_work();
-      std::this_thread::sleep_for(std::chrono::microseconds(20));
+      const auto timeout = std::min(service_->run_main_thread_work(), std::chrono::milliseconds(1));
+      std::unique_lock lock(mutex_);
+      wake_condition_.wait_for(lock, timeout, [this] { return std::exchange(is_woken_, false); });
     }
   }
 
@@ -176,11 +177,23 @@ class TestNode : private Transport {
  private:
   void send(Message message) override {
     ControlMessage control = decode_control_message(message);
-    const std::lock_guard lock(mutex_);
-    replies_[control.request_id] = std::move(control.body);
+    {
+      const std::lock_guard lock(mutex_);
+      replies_[control.request_id] = std::move(control.body);
+    }
+    wake();
+  }
+  void wake() {
+    {
+      const std::lock_guard lock(mutex_);
+      is_woken_ = true;
+    }
+    wake_condition_.notify_one();
   }
 
   std::mutex mutex_;
+  std::condition_variable wake_condition_;
+  bool is_woken_ = false;
   std::map<uint64_t, ControlBody> replies_;
   uint64_t last_request_id_ = 0;
   Gxid next_gxid_ = 100;
