@@ -2,11 +2,10 @@
 
 #include <algorithm>
 
-#include "common/batch_codec.h"
-#include "common/hash.h"
-#include "coordinator/cluster/transaction.h"
-#include "coordinator/table/row_cache.h"
+#include "coordinator/table/key_lookup.h"
 #include "coordinator/table/table_writer.h"
+#include "coordinator/table/upsert_prefetch.h"
+#include "host/datum_conversion.h"
 #include "host/error_boundary.h"
 
 extern "C" {
@@ -52,6 +51,9 @@ bool insert_index_entry(Relation index, Datum* values, bool* nulls, ItemPointer 
 
 // Returns the locator of the live row with the scan's key, after waiting for undecided writers.
 std::optional<int64_t> find_key_holder(IndexScanDesc scan) {
+  if (const auto prepared = take_prepared_upsert(scan->heapRelation, false)) {
+    return prepared->is_inserted ? std::nullopt : std::optional(prepared->locator);
+  }
   const std::shared_ptr<const TableDescriptor> table = describe_table(scan->heapRelation);
   const auto key = std::ranges::find(table->schema.unique_keys,
                                      RelationGetRelid(scan->indexRelation), &UniqueKey::key_id);
@@ -70,26 +72,7 @@ std::optional<int64_t> find_key_holder(IndexScanDesc scan) {
                                       (scan_key.sk_flags & SK_ISNULL) != 0);
     keys.columns.push_back(builder.finish());
   }
-  NodeIndex node_index = 0;
-  if (table->placement == Placement::kHash) {
-    std::vector<Vector> distribution_key;
-    for (const ColumnNumber column : table->distribution_columns) {
-      distribution_key.push_back(
-          keys.columns.at(std::ranges::find(key->columns, column) - key->columns.begin()));
-    }
-    uint64_t hash = 0;
-    hash_keys(distribution_key, {&hash, 1});
-    node_index = get_node_for_hash(hash, get_node_count());
-  }
-  FindKeys request{.schema = table->schema, .key_id = key->key_id};
-  encode_batch(keys, request.keys);
-  for (;;) {
-    request.transaction = make_lookup_context();
-    const RowResult row = PendingReply(node_index, request).await<FindKeysReply>().results.at(0);
-    if (row.status == RowStatus::kOk) return make_row_locator(node_index, row.row_id);
-    if (row.status != RowStatus::kBlocked) return std::nullopt;
-    wait_for_transaction(row.gxid, node_index);
-  }
+  return find_key_holders(*table, *key, locate_keys(*table, *key, keys).front(), keys).front();
 }
 
 // Only the conflict check of INSERT ... ON CONFLICT scans an index.

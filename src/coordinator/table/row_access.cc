@@ -6,6 +6,7 @@
 #include "coordinator/table/index_interception.h"
 #include "coordinator/table/row_cache.h"
 #include "coordinator/table/row_wait.h"
+#include "coordinator/table/upsert_prefetch.h"
 #include "coordinator/table/write_buffer.h"
 #include "host/error_boundary.h"
 
@@ -67,8 +68,8 @@ TM_Result convert_status(const RowResult& row, const LockRequest& request,
     case RowStatus::kOk:
       return TM_Ok;
     case RowStatus::kSelfModified:
-failure.xmax = GetTopTransactionIdIfAny();
-return TM_SelfModified;
+      failure.xmax = GetTopTransactionIdIfAny();
+      return TM_SelfModified;
     case RowStatus::kDeleted:
       return TM_Deleted;
     default:
@@ -236,6 +237,10 @@ void insert_speculatively(Relation relation, TupleTableSlot* slot, CommandId com
                           int /*options*/, BulkInsertStateData* /*state*/, uint32 /*token*/) {
   intercept_indexes(relation);
   describe_new_row(relation, slot, InvalidTransactionId);
+  if (const auto prepared = take_prepared_upsert(relation, true)) {
+    slot->tts_tid = make_item_pointer(prepared->locator);
+    return;
+  }
   call_cpp([&] { set_speculative_conflict(try_insert_row(relation, command_id, slot)); });
 }
 
@@ -309,7 +314,7 @@ TM_Result lock_row(Relation relation, ItemPointer item_pointer, Snapshot /*snaps
     }
     // The version was written by this command, or by one that it triggered.
     failure->cmax = row.result.creator_command_id;
-failure->xmax = GetTopTransactionIdIfAny();
+    failure->xmax = GetTopTransactionIdIfAny();
     return failure->traversed ? TM_SelfModified : TM_Invisible;
   });
 }

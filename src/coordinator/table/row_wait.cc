@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
 #include <bitset>
 
 #include "coordinator/cluster/transaction.h"
@@ -73,6 +74,22 @@ void note_row_lock_request(RowLockMode mode, size_t row_count) {
 void reset_row_lock_requests() {
   requested_row_count = 0;
   requested_modes.reset();
+}
+
+void lock_rows_in_order(Relation relation, std::vector<int64_t> locators, const RowRequest& request) {
+  std::ranges::sort(locators);
+  note_row_lock_request(*request.mode, locators.size());
+  RowCache& cache = RowCache::get(relation);
+  std::optional<RowWaiter> waiter;
+  for (std::span<const int64_t> remaining = locators; !remaining.empty();) {
+    const size_t blocked_index = cache.request_rows(remaining, request);
+    remaining = remaining.subspan(blocked_index);
+    if (remaining.empty()) break;
+    if (blocked_index != 0 || !waiter) waiter.emplace(relation, *request.mode);
+    const CachedRow* row = cache.find_row(remaining.front());
+    if (row->result.status != RowStatus::kBlocked) row = cache.find_row(row->successor_locator);
+    waiter->wait_for_holder(get_locator_node(remaining.front()), RowResult(row->result));
+  }
 }
 
 RowWaiter::~RowWaiter() {

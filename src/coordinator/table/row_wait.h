@@ -2,6 +2,7 @@
 
 // Waits for row locks in the host's lock manager. All functions throw Error or HostError.
 
+#include "coordinator/table/row_cache.h"
 #include "engine/write_protocol.h"
 #include "host/server.h"
 
@@ -16,6 +17,9 @@ namespace mpp {
 void note_row_lock_request(RowLockMode mode, size_t row_count);
 // Call when the transaction ends. Does not throw.
 void reset_row_lock_requests();
+
+// Locks rows of one node in ascending order, waiting for each conflict. Skips rows that are gone.
+void lock_rows_in_order(Relation relation, std::vector<int64_t> locators, const RowRequest& request);
 
 // A position in the queue of those who wait for one row. It is kept across retries, so that a
 // waiter is not overtaken by later waiters.

@@ -33,11 +33,7 @@ std::vector<NodeIndex> TableWriter::choose_nodes(const RowChanges& changes) cons
     for (const ColumnNumber column : table_->distribution_columns) {
       keys.push_back(changes.rows.columns[table_->get_column_index(column)]);
     }
-    std::vector<uint64_t> hashes(row_count);
-    hash_keys(keys, hashes);
-    std::ranges::transform(hashes, nodes.begin(),
-                           [&](uint64_t hash) { return get_node_for_hash(hash, node_count); });
-    return nodes;
+    return hash_to_nodes(keys);
   }
   const NodeIndex first_node = choose_available_node();
   for (uint32_t row = 0; row < row_count; ++row) {
@@ -151,6 +147,15 @@ std::optional<RowId> TableWriter::await_reply(NodeIndex node_index) {
     }
   }
   return std::nullopt;
+}
+
+std::vector<NodeIndex> hash_to_nodes(std::span<const Vector> distribution_key) {
+  std::vector<uint64_t> hashes(distribution_key.front().row_count);
+  hash_keys(distribution_key, hashes);
+  const uint32_t node_count = get_node_count();
+  std::vector<NodeIndex> nodes(hashes.size());
+  std::ranges::transform(hashes, nodes.begin(), [&](uint64_t hash) { return get_node_for_hash(hash, node_count); });
+  return nodes;
 }
 
 void report_duplicate_key(const TableDescriptor& table, const DuplicateKey& key,

@@ -82,6 +82,9 @@ class TableWriter {
   std::optional<DuplicateKey> duplicate_key_;
 };
 
+// Returns the node of each row.
+std::vector<NodeIndex> hash_to_nodes(std::span<const Vector> distribution_key);
+
 // Raises the host's error for a duplicate in the index `key.key_id` of the table.
 [[noreturn]] void report_duplicate_key(const TableDescriptor& table, const DuplicateKey& key,
                                        DuplicateKeyAction action);

@@ -13,6 +13,7 @@ extern "C" {
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_inherits.h"
+#include "catalog/pg_type_d.h"
 #include "commands/dbcommands.h"
 #include "commands/defrem.h"
 #include "commands/extension.h"
@@ -105,6 +106,15 @@ void prepare_table_creation(RangeVar* name, List*& definitions, char*& access_me
   }
 }
 
+bool may_keep_bytes(Oid old_type, Oid new_type) {
+  const auto is_timestamp = [](Oid type) {
+    return getBaseType(type) == TIMESTAMPOID || getBaseType(type) == TIMESTAMPTZOID;
+  };
+  Oid function_oid = InvalidOid;
+  return (is_timestamp(old_type) && is_timestamp(new_type)) ||
+         find_coercion_pathway(new_type, old_type, COERCION_ASSIGNMENT, &function_oid) == COERCION_PATH_RELABELTYPE;
+}
+
 // The host keeps the stored rows if a cast does not change a datum's bytes, but the nodes store
 // such types differently (integer and oid, for example). COALESCE(value) makes it rewrite them.
 void force_type_rewrite(Oid table_oid, AlterTableCmd* command) {
@@ -119,7 +129,7 @@ void force_type_rewrite(Oid table_oid, AlterTableCmd* command) {
   }
   call_host([&] {
     if (column->raw_default == nullptr) {
-      if (!can_coerce_type(1, &old_type, &new_type, COERCION_ASSIGNMENT)) return;
+      if (!may_keep_bytes(old_type, new_type)) return;
       ColumnRef* reference = makeNode(ColumnRef);
       reference->fields = lappend(NIL, makeString(command->name));
       reference->location = -1;

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "host/server.h"
+
+extern "C" {
+#include "nodes/execnodes.h"
+#include "utils/tuplesort.h"
+}
+
+namespace mpp {
+
+// Uses the knowledge of coming rows to make the requests that the host would make one by one.
+// All methods throw Error or HostError.
+class Prefetcher {
+ public:
+  virtual ~Prefetcher() = default;
+
+  // Forgets the rows of the previous batch.
+  virtual void start_batch() = 0;
+  virtual void add_row(TupleTableSlot* slot) = 0;
+  // Called for each row of the batch in order, just before the host receives it.
+  virtual void prepare_row(size_t row_index) = 0;
+};
+
+struct SortColumn {
+  AttrNumber column = InvalidAttrNumber;
+  Oid less_operator = InvalidOid;
+};
+
+bool has_read_ahead(PlanState* source);
+
+// Replaces the ExecProcNode function of `source`, which feeds ModifyTable or LockRows, with one
+// that reads batches of rows, after sorting all rows by up to two `sort_columns`. The plan itself
+// is unchanged, so EvalPlanQual rechecks never read ahead. Throws Error or HostError.
+void install_read_ahead(PlanState* source, std::unique_ptr<Prefetcher> prefetcher,
+                        std::vector<SortColumn> sort_columns = {});
+
+}  // namespace mpp

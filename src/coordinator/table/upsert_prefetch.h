@@ -1,0 +1,31 @@
+#pragma once
+
+// Runs a large INSERT ... ON CONFLICT in batches: rows with a free key are inserted, and the holders
+// of the other keys are locked, before the host processes the rows one by one. If the host then
+// rejects a row, the statement aborts and takes the early insertions with it.
+
+#include <optional>
+
+#include "host/server.h"
+
+extern "C" {
+#include "nodes/execnodes.h"
+}
+
+namespace mpp {
+
+// Does nothing unless the host will store each source row unchanged. Throws Error or HostError.
+void install_upsert_prefetch(ModifyTableState* node);
+
+// What was done for the row that the host is processing.
+struct PreparedUpsert {
+  // If true, `locator` is the row itself; otherwise it is the holder of its key.
+  bool is_inserted = false;
+  int64_t locator = 0;
+};
+
+// Returns it to the host's key lookup or insertion. A holder is returned once, so that a retry asks
+// the node. Does not throw.
+std::optional<PreparedUpsert> take_prepared_upsert(Relation table, bool is_insertion);
+
+}  // namespace mpp
