@@ -126,6 +126,7 @@ def test_column_changes(oracle):
             "ALTER TABLE t ADD d numeric DEFAULT 1.50, ADD e int[] DEFAULT '{1}'",
             "ALTER TABLE t ADD f int GENERATED ALWAYS AS (a * 2) STORED",
             "ALTER TABLE t ADD g int GENERATED ALWAYS AS (a * 3), ADD h int DEFAULT 4",
+            "ALTER TABLE t ALTER g TYPE float8",
             "ALTER TABLE t ALTER b TYPE oid, ALTER c TYPE text",
             "ALTER TABLE t ALTER c TYPE bpchar",
             "ALTER TABLE t RENAME a TO z",

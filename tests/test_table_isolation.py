@@ -28,7 +28,10 @@ CONFLICTS = [
     (f"{ADD_ONE} WHERE id = 1", f"{ADD_ONE} WHERE id = 2"),
     (f"{ADD_ONE} WHERE id = 1; {ADD_ONE}", f"{ADD_ONE} RETURNING *"),
     (f"{ADD_ONE} WHERE id < 5", "DELETE FROM t WHERE value % 10 = 0 RETURNING *"),
-    (f"{ADD_ONE} WHERE id = 1", "UPDATE t SET value = t.value + u.value FROM t u WHERE u.id = t.id"),
+    (
+        f"{ADD_ONE} WHERE id = 1",
+        "UPDATE t SET value = t.value + u.value FROM t u WHERE u.id = t.id",
+    ),
     ("DELETE FROM t WHERE id = 3", ADD_ONE),
     ("DELETE FROM t WHERE id = 3", "INSERT INTO t VALUES (3, 0)"),
     ("DELETE FROM t WHERE id = 3; INSERT INTO t VALUES (3, 0)", ADD_ONE),

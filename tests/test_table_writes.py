@@ -285,6 +285,28 @@ def test_keys_of_other_types_and_with_nulls(oracle):
     assert len(oracle.assert_same_result("SELECT mood::text, amount, code FROM moods")) == 4
 
 
+def test_returned_ctid_identifies_the_row(accounts):
+    for statement in [
+        "INSERT INTO accounts VALUES (50)",
+        "UPDATE accounts SET id = 51 WHERE id = 50",
+    ]:
+        ctid, key = accounts.mpp.execute(f"{statement} RETURNING ctid, id").fetchone()
+        query = f"SELECT id FROM accounts WHERE ctid = '{ctid}'"
+        assert accounts.mpp.execute(query).fetchall() == [(key,)]
+
+
+def test_volatile_function_sees_the_statements_earlier_changes(accounts):
+    accounts.execute(
+        "CREATE FUNCTION get_next_id() RETURNS int LANGUAGE plpgsql"
+        " AS 'BEGIN RETURN max(id) + 1 FROM accounts; END'"
+    )
+    accounts.assert_same_result("UPDATE accounts SET id = get_next_id() RETURNING id")
+    accounts.assert_same_result(
+        "INSERT INTO accounts SELECT get_next_id() FROM generate_series(1, 70)"
+        " ON CONFLICT DO NOTHING RETURNING id"
+    )
+
+
 def test_cursor_updates_its_current_row(accounts):
     assert_same_outcomes(
         accounts,

@@ -46,6 +46,15 @@ void require_distributed_table(Relation table) {
               "The mpp options apply only to tables with USING mpp.");
 }
 
+bool has_only_keys(Relation table, const std::vector<UniqueKey>& known_keys) {
+  return std::ranges::all_of(describe_table(table)->schema.unique_keys, [&](const UniqueKey& key) {
+    return std::ranges::any_of(known_keys, [&](const UniqueKey& known_key) {
+      return known_key.columns == key.columns &&
+             known_key.are_nulls_distinct == key.are_nulls_distinct;
+    });
+  });
+}
+
 void increment_command_counter() {
   call_host([] { CommandCounterIncrement(); });
 }
@@ -122,7 +131,14 @@ void DdlStatement::note_created_table(Relation table) {
   table_changes_[RelationGetRelid(table)].is_new = true;
 }
 
-void DdlStatement::note_altered_column(Oid relation_oid) { table_changes_[relation_oid]; }
+void DdlStatement::note_altered_column(Oid relation_oid) {
+  if (!can_have_placement(get_relation_kind(relation_oid))) return;
+  const OpenRelation table(relation_oid, NoLock);
+  const auto [entry, is_first_change] = table_changes_.try_emplace(relation_oid);
+  if (is_first_change && new_index_oids_.empty() && is_distributed_table(table.get())) {
+    entry->second.old_keys = describe_table(table.get())->schema.unique_keys;
+  }
+}
 
 void DdlStatement::inspect_new_index(Oid index_oid) {
   const Oid table_oid = call_host([&] { return IndexGetRelation(index_oid, true); });
@@ -164,7 +180,9 @@ void DdlStatement::apply_change(Relation table, const TableChange& change) {
   }
   check_placement(table, labels);
   const auto write_labels = [&] { write_placement_labels(table, labels); };
-  if (labels == old_labels && (!change.has_new_key || change.is_rewritten)) return;
+  const bool has_unchecked_key =
+      change.has_new_key && !change.is_rewritten && !has_only_keys(table, change.old_keys);
+  if (labels == old_labels && !has_unchecked_key) return;
   if (!is_distributed || change.is_new) return write_labels();
   rewrite_storage(table, write_labels);
 }

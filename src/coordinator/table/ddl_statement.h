@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "coordinator/table/placement_options.h"
+#include "storage/schema.h"
 
 extern "C" {
 #include "catalog/objectaddress.h"
@@ -40,6 +41,8 @@ class DdlStatement {
     // The host has copied the rows into a storage that has all current keys.
     bool is_rewritten = false;
     bool was_distributed = false;
+    // ALTER COLUMN TYPE creates these keys anew, although the rows already satisfy them.
+    std::vector<UniqueKey> old_keys;
   };
 
   void note_created_table(Relation table);

@@ -56,9 +56,9 @@ class ReadAhead {
       columns[index] = sort_columns_[index].column;
       operators[index] = sort_columns_[index].less_operator;
     }
-    sort_ = tuplesort_begin_heap(ExecGetResultType(source_), static_cast<int>(column_count), columns,
-                                 operators, collations, are_nulls_first, maintenance_work_mem,
-                                 nullptr, TUPLESORT_NONE);
+    sort_ = tuplesort_begin_heap(ExecGetResultType(source_), static_cast<int>(column_count),
+                                 columns, operators, collations, are_nulls_first,
+                                 maintenance_work_mem, nullptr, TUPLESORT_NONE);
     for (TupleTableSlot* slot = read_source_(source_); !TupIsNull(slot);
          slot = read_source_(source_)) {
       tuplesort_puttupleslot(sort_, slot);

@@ -27,22 +27,26 @@ struct LockRequest {
   bool expects_recheck = false;
 };
 
-bool is_own_transaction(Gxid gxid) { return gxid == GetTopFullTransactionIdIfAny().value; }
+bool is_own_transaction(Gxid gxid) {
+  return gxid != kInvalidGxid && gxid == GetTopFullTransactionIdIfAny().value;
+}
 
 bool is_creation_visible(const RowResult& row, Snapshot snapshot) {
   return is_own_transaction(row.creator_gxid) ? row.creator_command_id < snapshot->curcid
                                               : is_finished_in_snapshot(row.creator_gxid, snapshot);
 }
 
+// Returns whether no other transaction can have changed the row's status since it was cached.
+bool has_current_status(const CachedRow* row) {
+  return row != nullptr && row->result.status != RowStatus::kBlocked &&
+         (row->held_mode > RowLockMode::kKeyShare || is_own_transaction(row->result.creator_gxid));
+}
+
 // Reads the version's current status. `snapshot` is an MVCC snapshot or SnapshotSelf.
 bool is_row_visible(RowCache& cache, int64_t locator, Snapshot snapshot) {
   const bool is_mvcc = IsMVCCSnapshot(snapshot);
   for (;;) {
-    const CachedRow* cached_row = cache.find_row(locator);
-    if (cached_row == nullptr || cached_row->held_mode <= RowLockMode::kKeyShare ||
-        cached_row->result.status == RowStatus::kBlocked) {
-      cache.request_rows({&locator, 1}, {});
-    }
+    if (!has_current_status(cache.find_row(locator))) cache.request_rows({&locator, 1}, {});
     const RowResult row = cache.find_row(locator)->result;
     if (is_mvcc && !is_creation_visible(row, snapshot)) return false;
     if (row.status == RowStatus::kOk) return true;
@@ -173,11 +177,24 @@ void describe_new_row(Relation relation, TupleTableSlot* slot, TransactionId xma
 // which clients of INSERT ... ON CONFLICT use to tell updates from inserts.
 ItemPointerData last_locked_version;
 
+// AFTER triggers fetch a statement's new rows in the order in which they were written.
+void read_new_rows_ahead(RowCache& cache, const ItemPointerData& item_pointer) {
+  constexpr size_t kRowCount = 256;
+  std::vector<int64_t> locators;
+  for (const int64_t locator : list_following_locators(cache.get_table(), item_pointer)) {
+    if (locators.empty() || get_locator_node(locator) == get_locator_node(locators.front()))
+      locators.push_back(locator);
+    if (locators.size() == kRowCount) break;
+  }
+  if (!locators.empty()) cache.request_rows(locators, {});
+}
+
 bool fetch_row_version(Relation relation, ItemPointer item_pointer, Snapshot snapshot,
                        TupleTableSlot* slot) {
   return call_cpp([&] {
     RowCache& cache = RowCache::get(relation);
     const int64_t locator = resolve_item_pointer(cache.get_table(), *item_pointer);
+    if (cache.find_row(locator) == nullptr) read_new_rows_ahead(cache, *item_pointer);
     if (snapshot->snapshot_type != SNAPSHOT_ANY && !is_row_visible(cache, locator, snapshot)) {
       return false;
     }

@@ -44,7 +44,9 @@ CachedRow* RowCache::find_row(int64_t locator) {
 }
 
 size_t RowCache::request_rows(std::span<const int64_t> locators, const RowRequest& request) {
-  if (cached_byte_count > kMaxCacheBytes && request.mode) {
+  // A single row is read while the caller relies on other entries, so it rarely evicts them.
+  const size_t max_byte_count = (request.mode || locators.size() > 1 ? 1 : 2) * kMaxCacheBytes;
+  if (cached_byte_count > max_byte_count) {
     for (auto& entry : caches) entry.second.rows_.clear();
     cached_byte_count = 0;
   }
@@ -93,10 +95,7 @@ size_t RowCache::request_rows(std::span<const int64_t> locators, const RowReques
 
 CachedRow RowCache::load_row(int64_t locator) {
   if (const CachedRow* row = find_row(locator); row != nullptr && row->batch) return *row;
-  if (cached_byte_count > 2 * kMaxCacheBytes) {
-    rows_.clear();
-    cached_byte_count = 0;
-  }
+
   request_rows({&locator, 1}, {});
   return rows_.at(locator);
 }

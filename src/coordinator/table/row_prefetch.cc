@@ -13,6 +13,7 @@
 #include "host/error_boundary.h"
 
 extern "C" {
+#include "access/sysattr.h"
 #include "access/xact.h"
 #include "catalog/pg_operator_d.h"
 #include "catalog/pg_proc_d.h"
@@ -197,7 +198,18 @@ bool may_read_own_changes(PlanState* node, void* context) {
   return planstate_tree_walker(node, may_read_own_changes, context);
 }
 
+bool refers_to_ctid(Node* node, void* context) {
+  if (node == nullptr) return false;
+  if (IsA(node, Var)) return castNode(Var, node)->varattno == SelfItemPointerAttributeNumber;
+  return expression_tree_walker(node, refers_to_ctid, context);
+}
+
 void install_prefetcher(PlanState* node) {
+  if (IsA(node, ModifyTableState) &&
+      refers_to_ctid(reinterpret_cast<Node*>(castNode(ModifyTable, node->plan)->returningLists),
+                     nullptr)) {
+    call_cpp([&] { require_final_ctids(node->state->es_output_cid); });
+  }
   if (has_read_ahead(outerPlanState(node))) return;
   if (IsA(node, LockRowsState)) {
     call_cpp([&] { prefetch_for_locks(castNode(LockRowsState, node)); });

@@ -76,7 +76,8 @@ void reset_row_lock_requests() {
   requested_modes.reset();
 }
 
-void lock_rows_in_order(Relation relation, std::vector<int64_t> locators, const RowRequest& request) {
+void lock_rows_in_order(Relation relation, std::vector<int64_t> locators,
+                        const RowRequest& request) {
   std::ranges::sort(locators);
   note_row_lock_request(*request.mode, locators.size());
   RowCache& cache = RowCache::get(relation);

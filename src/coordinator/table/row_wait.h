@@ -19,7 +19,8 @@ void note_row_lock_request(RowLockMode mode, size_t row_count);
 void reset_row_lock_requests();
 
 // Locks rows of one node in ascending order, waiting for each conflict. Skips rows that are gone.
-void lock_rows_in_order(Relation relation, std::vector<int64_t> locators, const RowRequest& request);
+void lock_rows_in_order(Relation relation, std::vector<int64_t> locators,
+                        const RowRequest& request);
 
 // A position in the queue of those who wait for one row. It is kept across retries, so that a
 // waiter is not overtaken by later waiters.

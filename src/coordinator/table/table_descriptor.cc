@@ -103,7 +103,7 @@ std::vector<ColumnSchema> describe_columns(TupleDesc tuple_descriptor) {
   std::vector<ColumnSchema> columns;
   for (int index = 0; index < tuple_descriptor->natts; ++index) {
     const FormData_pg_attribute* attribute = TupleDescAttr(tuple_descriptor, index);
-    if (attribute->attisdropped) continue;
+    if (attribute->attisdropped || attribute->attgenerated == ATTRIBUTE_GENERATED_VIRTUAL) continue;
     ColumnSchema column{.column_number = static_cast<ColumnNumber>(index + 1),
                         .type = get_engine_type(attribute->atttypid, attribute->atttypmod)};
     if (attribute->atthasmissing) {

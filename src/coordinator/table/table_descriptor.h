@@ -37,7 +37,7 @@ bool is_distributed_table(Relation relation);
 // Cached until the relation's relcache entry is invalidated. Throws Error or HostError.
 std::shared_ptr<const TableDescriptor> describe_table(Relation relation);
 
-// Returns the columns that are not dropped. Throws Error or HostError.
+// Returns the columns that are neither dropped nor virtual. Throws Error or HostError.
 std::vector<ColumnSchema> describe_columns(TupleDesc tuple_descriptor);
 
 // Throws kSerializationFailure if the relation was created, truncated or rewritten after

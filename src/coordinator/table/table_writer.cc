@@ -154,7 +154,8 @@ std::vector<NodeIndex> hash_to_nodes(std::span<const Vector> distribution_key) {
   hash_keys(distribution_key, hashes);
   const uint32_t node_count = get_node_count();
   std::vector<NodeIndex> nodes(hashes.size());
-  std::ranges::transform(hashes, nodes.begin(), [&](uint64_t hash) { return get_node_for_hash(hash, node_count); });
+  std::ranges::transform(hashes, nodes.begin(),
+                         [&](uint64_t hash) { return get_node_for_hash(hash, node_count); });
   return nodes;
 }
 

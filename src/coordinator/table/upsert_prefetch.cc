@@ -77,7 +77,8 @@ class UpsertPrefetcher : public Prefetcher {
     std::map<NodeIndex, std::vector<uint32_t>> node_rows;
     for (uint32_t row = 0; row < rows.row_count; ++row) {
       // The host does not look up a key with a NULL.
-      if (std::ranges::none_of(keys.columns, [&](const Vector& column) { return column.is_null(row); })) {
+      if (std::ranges::none_of(keys.columns,
+                               [&](const Vector& column) { return column.is_null(row); })) {
         node_rows[nodes[row]].push_back(row);
       }
     }
@@ -163,7 +164,8 @@ void install_upsert_prefetch(ModifyTableState* node) {
   const TriggerDesc* triggers = relation->trigdesc;
   if (describe_table(relation)->schema.unique_keys.size() != 1 ||
       (constraints != nullptr && constraints->has_generated_stored) ||
-      (triggers != nullptr && (triggers->trig_insert_before_row || triggers->trig_update_before_row))) {
+      (triggers != nullptr &&
+       (triggers->trig_insert_before_row || triggers->trig_update_before_row))) {
     return;
   }
   std::optional<RowLockMode> lock_mode;

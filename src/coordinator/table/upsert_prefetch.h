@@ -1,8 +1,8 @@
 #pragma once
 
-// Runs a large INSERT ... ON CONFLICT in batches: rows with a free key are inserted, and the holders
-// of the other keys are locked, before the host processes the rows one by one. If the host then
-// rejects a row, the statement aborts and takes the early insertions with it.
+// Runs a large INSERT ... ON CONFLICT in batches: rows with a free key are inserted, and the
+// holders of the other keys are locked, before the host processes the rows one by one. If the host
+// then rejects a row, the statement aborts and takes the early insertions with it.
 
 #include <optional>
 

@@ -112,7 +112,8 @@ bool may_keep_bytes(Oid old_type, Oid new_type) {
   };
   Oid function_oid = InvalidOid;
   return (is_timestamp(old_type) && is_timestamp(new_type)) ||
-         find_coercion_pathway(new_type, old_type, COERCION_ASSIGNMENT, &function_oid) == COERCION_PATH_RELABELTYPE;
+         find_coercion_pathway(new_type, old_type, COERCION_ASSIGNMENT, &function_oid) ==
+             COERCION_PATH_RELABELTYPE;
 }
 
 // The host keeps the stored rows if a cast does not change a datum's bytes, but the nodes store
@@ -130,6 +131,15 @@ void force_type_rewrite(Oid table_oid, AlterTableCmd* command) {
   call_host([&] {
     if (column->raw_default == nullptr) {
       if (!may_keep_bytes(old_type, new_type)) return;
+      const char generation = get_attgenerated(table_oid, get_attnum(table_oid, command->name));
+      if (generation == ATTRIBUTE_GENERATED_VIRTUAL) return;
+      if (generation == ATTRIBUTE_GENERATED_STORED) {
+        ereport(
+            ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("generated column \"%s\" of a distributed table cannot be changed to this type",
+                   command->name),
+            errhint("Drop the column and add it again."));
+      }
       ColumnRef* reference = makeNode(ColumnRef);
       reference->fields = lappend(NIL, makeString(command->name));
       reference->location = -1;

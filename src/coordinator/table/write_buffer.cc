@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "host/error_boundary.h"
 
@@ -27,6 +28,7 @@ constexpr int64_t kUntrackedLocator = make_row_locator(kMaxNodeCount, 0);
 // Maps the provisional locator of a request's first row to the locators of all its rows.
 std::map<int64_t, std::shared_ptr<std::vector<int64_t>>> tracked_locators;
 int64_t next_provisional_locator = kUntrackedLocator + 1;
+std::set<CommandId> commands_with_final_ctids;
 
 // The changes of one command to one table.
 class WriteBuffer {
@@ -36,7 +38,8 @@ class WriteBuffer {
       : command_id_(command_id),
         subtransaction_id_(GetCurrentSubTransactionId()),
         max_row_count_(kRowsPerNode * get_node_count()),
-        is_tracked_(relation->trigdesc != nullptr),
+        is_tracked_(relation->trigdesc != nullptr ||
+                    commands_with_final_ctids.contains(command_id)),
         converter_(table->schema.columns),
         builder_(converter_.make_builder()),
         writer_(table, command_id,
@@ -147,7 +150,13 @@ void buffer_row(Relation relation, CommandId command_id, TupleTableSlot* slot,
   WriteBuffer& buffer = get_buffer(relation, command_id);
   buffer.add_row(slot, replaced_version,
                  std::min(kMaxBufferBytes, kMaxTotalBufferBytes / buffers.size()));
+  if (commands_with_final_ctids.contains(command_id)) {
+    slot->tts_tid =
+        make_item_pointer(resolve_item_pointer(*describe_table(relation), slot->tts_tid));
+  }
 }
+
+void require_final_ctids(CommandId command_id) { commands_with_final_ctids.insert(command_id); }
 
 void buffer_deletion(Relation relation, CommandId command_id, int64_t locator, bool is_moved) {
   get_buffer(relation, command_id).add_deletion(locator, is_moved);
@@ -179,13 +188,21 @@ int64_t resolve_item_pointer(const TableDescriptor& table, const ItemPointerData
   if (locator < kUntrackedLocator) {
     return table.placement == Placement::kReplicated ? get_locator_row_id(locator) : locator;
   }
+  return list_following_locators(table, item_pointer).front();
+}
+
+std::span<const int64_t> list_following_locators(const TableDescriptor& table,
+                                                 const ItemPointerData& item_pointer) {
+  const int64_t locator = get_row_locator(item_pointer);
+  if (locator < kUntrackedLocator) return {};
   flush_storage(table.schema.storage_id);
   const auto next = tracked_locators.upper_bound(locator);
-  if (next == tracked_locators.begin()) {
-    throw_error(sqlstate::kInternalError, "the ctid of a buffered row cannot be resolved");
+  if (next != tracked_locators.begin()) {
+    const auto& [first_locator, locators] = *std::prev(next);
+    if (locator - first_locator < std::ssize(*locators))
+      return std::span(*locators).subspan(locator - first_locator);
   }
-  const auto& [first_locator, locators] = *std::prev(next);
-  return locators->at(locator - first_locator);
+  throw_error(sqlstate::kInternalError, "the ctid of a buffered row cannot be resolved");
 }
 
 void flush_writes(CommandId first_command_id) {
@@ -201,6 +218,7 @@ void discard_writes(SubTransactionId subtransaction_id) {
   });
   if (subtransaction_id == TopSubTransactionId) {
     tracked_locators.clear();
+    commands_with_final_ctids.clear();
     next_provisional_locator = kUntrackedLocator + 1;
   }
 }

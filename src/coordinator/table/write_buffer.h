@@ -3,6 +3,7 @@
 // Collects the rows that the host writes one at a time. All functions throw Error or HostError.
 
 #include <optional>
+#include <span>
 
 #include "coordinator/table/row_slot.h"
 #include "coordinator/table/table_writer.h"
@@ -12,6 +13,8 @@ namespace mpp {
 // Inserts the row, or replaces a locked version with it. Gives the slot a provisional ctid.
 void buffer_row(Relation relation, CommandId command_id, TupleTableSlot* slot,
                 RowVersion replaced_version = {});
+// Makes the command write each row at once, so that its ctid is not provisional.
+void require_final_ctids(CommandId command_id);
 void buffer_deletion(Relation relation, CommandId command_id, int64_t locator, bool is_moved);
 
 // Inserts the row at once and sets the slot's ctid, unless it returns a conflict.
@@ -23,6 +26,11 @@ std::optional<CommandId> find_buffered_removal(StorageId storage_id, int64_t loc
 
 // Returns the locator of a ctid, which may be provisional, on the node that holds the row's locks.
 int64_t resolve_item_pointer(const TableDescriptor& table, const ItemPointerData& item_pointer);
+
+// For a provisional ctid, returns its locator and those of the rows that were sent after it in the
+// same batch. Otherwise returns nothing.
+std::span<const int64_t> list_following_locators(const TableDescriptor& table,
+                                                 const ItemPointerData& item_pointer);
 
 // Returns once the nodes have applied the writes of `first_command_id` and later commands.
 void flush_writes(CommandId first_command_id = FirstCommandId);
