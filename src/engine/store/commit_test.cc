@@ -47,8 +47,9 @@ TEST_F(CommitTest, ReaderTimesOutWithoutOutcome) {
 TEST_F(CommitTest, RestartDoomsUnvotedWritesAndRemovesTheirFiles) {
   const TransactionContext transaction = begin();
   insert(transaction, make_accounts(0, 500));
+  restart(/*is_activated=*/false);
   EXPECT_EQ(count_files(), 1);
-  restart();
+  call(ActivateNode{});
   EXPECT_EQ(count_files(), 0);
   EXPECT_TRUE(disk.get_logged_files().empty());
   EXPECT_EQ(get_sqlstate([&] { insert(transaction, {{-1, 0}}); }), sqlstate::kTransactionRollback);

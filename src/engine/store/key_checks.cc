@@ -8,6 +8,14 @@
 namespace mpp {
 namespace {
 
+// Parallel arrays.
+struct KeyHolders {
+  std::vector<RowIdentity> identities;
+  std::vector<KeyIndex::Match> matches;
+
+  [[nodiscard]] bool empty() const { return matches.empty(); }
+};
+
 bool has_undeleted_rows(const TableSegment& segment) {
   return segment.versions.get_deleted_count() < segment.stored->metadata.row_count;
 }
@@ -64,14 +72,10 @@ FindKeysReply find_keys(NodeStore& store, const FindKeys& request) {
   Batch keys = decode_batch(request.keys);
   const KeyIndex index(schema, *key, std::move(keys.columns));
   const auto probe = [&](const ProbeTarget& target) {
-    const auto matches = index.find_matches(*target.stored, target.deleted_positions.get());
+    auto matches = index.find_matches(*target.stored, target.deleted_positions.get());
     std::vector<uint32_t> positions;
     for (const KeyIndex::Match& match : matches) positions.push_back(match.position);
-    std::vector<std::pair<uint32_t, RowIdentity>> rows;
-    for (const RowIdentity& identity : read_identities(*target.stored, positions)) {
-      rows.emplace_back(matches[rows.size()].row_index, identity);
-    }
-    return rows;
+    return KeyHolders{read_identities(*target.stored, positions), std::move(matches)};
   };
 
   FindKeysReply reply{.results = std::vector(keys.row_count, RowResult{RowStatus::kDeleted})};
@@ -80,15 +84,16 @@ FindKeysReply find_keys(NodeStore& store, const FindKeys& request) {
   store.observe_transaction(request.transaction);
   for (const auto& probed :
        probe_segments(store, lock, schema.storage_id, has_undeleted_rows, probe)) {
-    const RowVersions& versions = probed.segment->versions;
-    for (const auto& [row_index, identity] : probed.matches) {
-      RowResult result = get_key_status(versions, identity.position, gxid);
-      if (result.status == RowStatus::kDeleted) continue;
-      result.row_id = identity.row_id;
-      result.origin = identity.origin;
-      result.creator_gxid = versions.find_creators({&identity.position, 1}).front();
-      result.creator_command_id = versions.get_owner_rows().find_command_id(identity.position);
-      if (reply.results[row_index].status != RowStatus::kOk) reply.results[row_index] = result;
+    auto match = probed.matches.matches.begin();
+    for (const StoredVersion& version :
+         describe_versions(*probed.segment, probed.matches.identities, gxid)) {
+      RowResult& result = reply.results[match++->row_index];
+      const RowResult holder =
+          get_key_status(probed.segment->versions, version.identity.position, gxid);
+      if (holder.status == RowStatus::kDeleted || result.status == RowStatus::kOk) continue;
+      result = version.make_result();
+      result.status = holder.status;
+      result.gxid = holder.gxid;
     }
   }
   for (const auto& [row, first_row] : index.get_duplicates()) {

@@ -12,18 +12,10 @@
 namespace mpp {
 namespace {
 
-// A stored row version with its committed stamps. Valid while the store's lock is held.
-struct Version {
-  const TableSegment* segment = nullptr;
-  RowIdentity identity{};
-  Gxid creator = kInvalidGxid;
-  Gxid deleter = kInvalidGxid;
-};
-
 struct VersionMaps {
-  absl::flat_hash_map<RowId, Version> by_row_id;
+  absl::flat_hash_map<RowId, StoredVersion> by_row_id;
   // Among the versions that committed transactions created.
-  absl::flat_hash_map<RowId, Version> newest_by_origin;
+  absl::flat_hash_map<RowId, StoredVersion> newest_by_origin;
 };
 
 // Where a reply's row is stored; `stored` is null for an unknown row id.
@@ -35,19 +27,6 @@ struct RowAddress {
 // A version that replaced one which a covered snapshot sees cannot have a frozen creator.
 bool may_hold_newer_versions(const TableSegment& segment) {
   return !segment.versions.get_insertions().empty();
-}
-
-std::vector<Version> describe_versions(const TableSegment& segment,
-                                       std::span<const RowIdentity> identities) {
-  std::vector<uint32_t> positions;
-  for (const RowIdentity& identity : identities) positions.push_back(identity.position);
-  const std::vector<Gxid> creators = segment.versions.find_creators(positions);
-  const std::vector<Gxid> deleters = segment.versions.find_deleters(positions);
-  std::vector<Version> versions;
-  for (size_t index = 0; index < identities.size(); ++index) {
-    versions.push_back({&segment, identities[index], creators[index], deleters[index]});
-  }
-  return versions;
 }
 
 // Returns, for each origin, the row with the highest row id among those that are not dead.
@@ -109,16 +88,16 @@ class RowLocker {
     for (const auto& [segment_id, segment, matches] :
          probe_segments(store_, lock, request_.schema.storage_id, is_relevant, probe)) {
       const Gxid owner = segment->versions.get_owner();
-      for (const Version& version : describe_versions(*segment, matches.by_row_id)) {
+      for (const StoredVersion& version : describe_versions(*segment, matches.by_row_id, gxid_)) {
         // A replica may still hold an aborted transaction's row with the same id.
         const auto [entry, is_new] =
             versions_.by_row_id.try_emplace(version.identity.row_id, version);
         if (owner == kInvalidGxid || owner == gxid_) entry->second = version;
       }
       if (owner != kInvalidGxid) continue;
-      for (const Version& version :
-           describe_versions(*segment, select_newest(*segment, matches.by_origin))) {
-        Version& newest = versions_.newest_by_origin[version.identity.origin];
+      for (const StoredVersion& version :
+           describe_versions(*segment, select_newest(*segment, matches.by_origin), gxid_)) {
+        StoredVersion& newest = versions_.newest_by_origin[version.identity.origin];
         if (version.identity.row_id > newest.identity.row_id) newest = version;
       }
     }
@@ -153,8 +132,8 @@ class RowLocker {
     }
     if (!is_found) return {.status = RowStatus::kDeleted, .row_id = row_id};
 
-    const Version* version = &entry->second;
-    const Version* newest = version;
+    const StoredVersion* version = &entry->second;
+    const StoredVersion* newest = version;
     if (const auto later = versions_.newest_by_origin.find(version->identity.origin);
         version->deleter != kInvalidGxid && later != versions_.newest_by_origin.end() &&
         later->second.identity.row_id > row_id) {
@@ -163,13 +142,7 @@ class RowLocker {
     if (request_.is_newest_version_requested) version = newest;
     address = {version->segment->stored, version->identity.position};
 
-    RowResult result{.row_id = version->identity.row_id,
-                     .origin = version->identity.origin,
-                     .creator_gxid = version->creator};
-    if (version->creator == gxid_) {
-      result.creator_command_id =
-          version->segment->versions.get_owner_rows().find_command_id(address.position);
-    }
+    RowResult result = version->make_result();
     if (blocking_gxid_ != kInvalidGxid) {
       result.status = RowStatus::kBlocked;
       result.gxid = blocking_gxid_;
@@ -185,7 +158,7 @@ class RowLocker {
     return result;
   }
 
-  [[nodiscard]] RowStatus classify_last_version(const Version& version) const {
+  [[nodiscard]] RowStatus classify_last_version(const StoredVersion& version) const {
     const bool is_moved =
         version.segment->versions.get_moved_positions().contains(version.identity.position);
     // Skipping a row that has moved would lose an update, whereas kMoved only costs a retry.
@@ -193,14 +166,13 @@ class RowLocker {
                                                                       : RowStatus::kDeleted;
   }
 
-  void lock_live_version(const Version& version, RowResult& result) {
+  void lock_live_version(const StoredVersion& version, RowResult& result) {
     const RowVersions& versions = version.segment->versions;
     const Gxid deleter = versions.find_undecided_deleter(version.identity.position, gxid_);
     if (deleter != kInvalidGxid && deleter == gxid_) {
       result.status = RowStatus::kSelfModified;
       result.gxid = gxid_;
-      result.command_id =
-          versions.get_deletion_intents().at(gxid_).find_command_id(version.identity.position);
+      result.command_id = version.own_deleter_command_id;
       return;
     }
     if (!request_.mode) {

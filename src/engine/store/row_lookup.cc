@@ -56,4 +56,30 @@ std::vector<RowIdentity> read_identities(const StoredSegment& stored,
   return identities;
 }
 
+std::vector<StoredVersion> describe_versions(const TableSegment& segment,
+                                             std::span<const RowIdentity> identities,
+                                             Gxid requester) {
+  std::vector<uint32_t> positions;
+  for (const RowIdentity& identity : identities) positions.push_back(identity.position);
+  const RowVersions& versions = segment.versions;
+  const std::vector<Gxid> creators = versions.find_creators(positions);
+  const std::vector<Gxid> deleters = versions.find_deleters(positions);
+  std::vector<uint32_t> creator_command_ids(positions.size());
+  if (versions.get_owner() == requester) {
+    creator_command_ids = versions.get_owner_rows().find_command_ids(positions);
+  }
+  std::vector<uint32_t> deleter_command_ids(positions.size());
+  if (const auto own = versions.get_deletion_intents().find(requester);
+      own != versions.get_deletion_intents().end()) {
+    deleter_command_ids = own->second.find_command_ids(positions);
+  }
+  std::vector<StoredVersion> result;
+  result.reserve(identities.size());
+  for (size_t index = 0; index < identities.size(); ++index) {
+    result.push_back({&segment, identities[index], creators[index], deleters[index],
+                      creator_command_ids[index], deleter_command_ids[index]});
+  }
+  return result;
+}
+
 }  // namespace mpp

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "engine/write_protocol.h"
 #include "storage/table/segment_probe.h"
 
 namespace mpp {
@@ -35,5 +36,30 @@ struct RowIdentity {
 // Precondition: `positions` is ascending.
 std::vector<RowIdentity> read_identities(const StoredSegment& stored,
                                          std::span<const uint32_t> positions);
+
+// A stored row version with its stamps. Valid while the store's lock is held.
+struct StoredVersion {
+  const TableSegment* segment = nullptr;
+  RowIdentity identity{};
+  Gxid creator = kInvalidGxid;
+  // Committed, or kInvalidGxid.
+  Gxid deleter = kInvalidGxid;
+  // Set if the requesting transaction created, or deleted, the version.
+  uint32_t own_creator_command_id = 0;
+  uint32_t own_deleter_command_id = 0;
+
+  // Returns the result for this version with status kOk.
+  [[nodiscard]] RowResult make_result() const {
+    return {.row_id = identity.row_id,
+            .origin = identity.origin,
+            .creator_gxid = creator,
+            .creator_command_id = own_creator_command_id};
+  }
+};
+
+// Requires the store's lock.
+std::vector<StoredVersion> describe_versions(const TableSegment& segment,
+                                             std::span<const RowIdentity> identities,
+                                             Gxid requester);
 
 }  // namespace mpp

@@ -46,9 +46,11 @@ Gxid find_delete_conflict(const RowVersions& versions, const PositionSet& positi
   return kInvalidGxid;
 }
 
-// Marks the rows as deleted, unless it returns a blocking transaction.
+// Marks the rows as deleted and adds them to `replaced_rows`, unless it returns a blocking
+// transaction.
 Gxid delete_rows(WriteEnvironment& environment, const WriteRows& request,
-                 const std::vector<RowId>& deleted_row_ids, bool is_moved) {
+                 const std::vector<RowId>& deleted_row_ids, bool is_moved,
+                 std::vector<ReplacedRows>& replaced_rows) {
   if (deleted_row_ids.empty()) return kInvalidGxid;
   const RowIdSet row_ids(deleted_row_ids);
   const StorageId storage_id = request.schema.storage_id;
@@ -81,17 +83,25 @@ Gxid delete_rows(WriteEnvironment& environment, const WriteRows& request,
                 storage_id, found_count, row_ids.get_size());
   }
   for (auto& [segment_id, positions] : marks) {
+    const TableSegment& segment = table.get_segments().at(segment_id);
+    const auto& intents = segment.versions.get_deletion_intents();
+    if (const auto own = intents.find(request.transaction.gxid); own != intents.end()) {
+      positions -= own->second.get_positions();
+    }
+    replaced_rows.push_back({segment.stored, {positions.begin(), positions.end()}});
     table.delete_rows(request.transaction, segment_id, std::move(positions), is_moved);
   }
   return kInvalidGxid;
 }
 
 WriteRowsReply insert_rows(WriteEnvironment& environment, const WriteRows& request,
-                           std::vector<Batch> batches, SegmentInsertion::Numbering numbering) {
+                           std::vector<Batch> batches, SegmentInsertion::Numbering numbering,
+                           std::span<const ReplacedRows> replaced_rows = {}) {
   std::erase_if(batches, [](const Batch& batch) { return batch.row_count == 0; });
   if (batches.empty()) return {};
   SegmentInsertion insertion(environment.store, request);
   insertion.build(std::move(batches), numbering, environment.builder);
+  insertion.inherit_keys(replaced_rows);
   return insertion.install();
 }
 
@@ -183,9 +193,11 @@ WriteRowsReply RowWriter::write_rows(const WriteRows& request) {
     const NodeStore::Lock lock = environment_.store.acquire_lock();
     environment_.store.open_table(request.transaction, request.schema.storage_id);
   }
-  Gxid blocking_gxid = delete_rows(environment_, request, request.deleted_row_ids, false);
+  std::vector<ReplacedRows> replaced_rows;
+  Gxid blocking_gxid =
+      delete_rows(environment_, request, request.deleted_row_ids, false, replaced_rows);
   if (blocking_gxid == kInvalidGxid) {
-    blocking_gxid = delete_rows(environment_, request, request.moved_row_ids, true);
+    blocking_gxid = delete_rows(environment_, request, request.moved_row_ids, true, replaced_rows);
   }
   if (blocking_gxid != kInvalidGxid) return {.blocking_gxid = blocking_gxid};
 
@@ -203,7 +215,7 @@ WriteRowsReply RowWriter::write_rows(const WriteRows& request) {
   }
   if (buffer != nullptr) return finish_buffer(request, std::move(rows), *buffer);
   return insert_rows(environment_, request, {std::move(rows)},
-                     SegmentInsertion::Numbering::kInputOrder);
+                     SegmentInsertion::Numbering::kInputOrder, replaced_rows);
 }
 
 WriteRowsReply RowWriter::append_rows(const WriteRows& request, Batch rows, Buffer& buffer) {

@@ -34,6 +34,20 @@ TEST_F(RowWriterTest, KeyDependsOnUndecidedInsertAndDelete) {
   EXPECT_EQ(list_accounts(*capture()), make_accounts(1, 2));
 }
 
+TEST_F(RowWriterTest, UpdateInheritsOnlyTheKeysOfRowsThatItDeletes) {
+  const RowId row_id = insert_and_commit(make_accounts(1, 3));
+  const TransactionContext transaction = begin();
+  const auto has_duplicate = [&](std::vector<RowId> row_ids, const std::vector<Account>& accounts) {
+    return call<WriteRowsReply>(
+               WriteRows{transaction, schema, row_ids, {}, encode_accounts(accounts)})
+        .duplicate_key.has_value();
+  };
+  EXPECT_FALSE(has_duplicate({row_id}, {{1, 1}}));
+  EXPECT_TRUE(has_duplicate({row_id}, {{1, 2}}));
+  EXPECT_TRUE(has_duplicate({row_id + 1}, {{2, 1}, {3, 1}}));
+  EXPECT_TRUE(has_duplicate({row_id + 2}, {{3, 1}, {3, 2}}));
+}
+
 TEST_F(RowWriterTest, KeysOfAllTypesMatchTheModel) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 100; ++round) {

@@ -69,6 +69,18 @@ void SegmentInsertion::build(std::vector<Batch> batches, Numbering numbering,
   }
 }
 
+void SegmentInsertion::inherit_keys(std::span<const ReplacedRows> replaced_rows) {
+  std::erase_if(key_indexes_, [&](const KeyIndex& index) {
+    PositionSet inheriting_rows;
+    for (const auto& [stored, positions] : replaced_rows) {
+      for (const KeyIndex::Match& match : index.match_positions(*stored, positions)) {
+        inheriting_rows.add(match.row_index);
+      }
+    }
+    return inheriting_rows.cardinality() == index.get_key_count();
+  });
+}
+
 WriteRowsReply SegmentInsertion::install() {
   if (duplicate_key_) return {.duplicate_key = duplicate_key_};
   NodeStore::Lock lock = store_.acquire_lock();

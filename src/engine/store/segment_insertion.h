@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "engine/write_protocol.h"
@@ -10,8 +11,14 @@
 
 namespace mpp {
 
+// Rows of one segment that were live until the current request deleted them.
+struct ReplacedRows {
+  std::shared_ptr<const StoredSegment> stored;
+  std::vector<uint32_t> positions;
+};
+
 // The insertion of some rows by one command: first build(), then install() until that succeeds.
-// Both take the store's lock, and throw Error.
+// Those two take the store's lock, and throw Error.
 class SegmentInsertion {
  public:
   enum class Numbering {
@@ -25,6 +32,9 @@ class SegmentInsertion {
 
   // The batches have the schema's columns and then the origins, and are not all empty.
   void build(std::vector<Batch> batches, Numbering numbering, const SegmentBuilder& builder);
+  // Drops the check of each unique key whose new values all belonged to `replaced_rows`, as in most
+  // updates. No other row can have them: the deleted rows still block other transactions.
+  void inherit_keys(std::span<const ReplacedRows> replaced_rows);
   // Checks the unique keys and adds the rows to the table, unless the reply names a conflict.
   WriteRowsReply install();
 

@@ -32,7 +32,7 @@ struct NodeProcess {
         environment{node_index, store, files, builder, UINT32_MAX, [](auto task) { task(); }} {}
 
   // No segment is large enough for a file.
-  SegmentFiles files{{.directory = testing::TempDir(), .release_file = [](const std::string&) {}}};
+  SegmentFiles files{{.directory = testing::TempDir()}};
   SegmentBuilder builder{files, UINT32_MAX};
   NodeStore store;
   WriteEnvironment environment;

@@ -160,6 +160,11 @@ void StoreService::handle(const Requester& requester, ActivateNode request) {
   const NodeStore::Lock lock = store_.acquire_lock();
   store_.set_epoch(request.epoch);
   is_active_ = true;
+  // Only now is it known that the records are current, so that no file is the last copy of a
+  // commit.
+  for (std::string& file_name : store_.take_orphan_file_names()) {
+    group_commit_.release_file(std::move(file_name));
+  }
   send_reply_after_flush(requester, EmptyReply{});
 }
 

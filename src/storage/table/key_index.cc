@@ -72,6 +72,7 @@ KeyIndex::KeyIndex(const TableSchema& schema, const UniqueKey& key, std::vector<
     uint32_t& slot = slots_[find_slot(keys_, row)];
     if (slot == kEmptySlot) {
       slot = row;
+      ++key_count_;
     } else {
       duplicates_.emplace_back(row, slot);
     }
@@ -120,6 +121,11 @@ std::vector<KeyIndex::Match> KeyIndex::find_matches(const StoredSegment& stored,
       return skipped_positions->containsBulk(context, position);
     });
   }
+  return match_positions(stored, positions);
+}
+
+std::vector<KeyIndex::Match> KeyIndex::match_positions(const StoredSegment& stored,
+                                                       std::span<const uint32_t> positions) const {
   std::vector<Match> matches;
   if (positions.empty()) return matches;
   std::vector<Vector> columns;

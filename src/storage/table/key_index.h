@@ -34,6 +34,11 @@ class KeyIndex {
   [[nodiscard]] std::vector<Match> find_matches(const StoredSegment& stored,
                                                 const PositionSet* skipped_positions) const;
 
+  // As above, among the ascending `positions`.
+  [[nodiscard]] std::vector<Match> match_positions(const StoredSegment& stored,
+                                                   std::span<const uint32_t> positions) const;
+  [[nodiscard]] uint32_t get_key_count() const { return key_count_; }
+
  private:
   // Flat columns whose values are bitwise equal exactly if they are equal in SQL.
   struct NormalizedKeys {
@@ -50,6 +55,8 @@ class KeyIndex {
 
   uint32_t key_id_;
   bool are_nulls_distinct_;
+  // Of distinct keys that can conflict.
+  uint32_t key_count_ = 0;
   std::vector<ColumnSchema> column_schemas_;
   std::vector<Vector> key_columns_;
   NormalizedKeys keys_;

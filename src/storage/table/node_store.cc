@@ -30,7 +30,7 @@ NodeStore::NodeStore(NodeIndex node_index, uint64_t incarnation, DurableStore& s
       write_sets_.at(gxid).storage_ids.insert(storage_id);
     }
   }
-  files.release_orphans(used_file_names);
+  orphan_file_names_ = files.list_other_files(used_file_names);
 }
 
 void NodeStore::restore_record(RecordId record_id, Record& record, SegmentFiles& files) {

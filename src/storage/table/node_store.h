@@ -19,11 +19,16 @@ class NodeStore {
  public:
   using Lock = std::unique_lock<std::mutex>;
 
-  // Recovers from `store`, and releases the files that no record names. Reads no segment.
+  // Recovers from `store`. Reads no segment.
   NodeStore(NodeIndex node_index, uint64_t incarnation, DurableStore& store, SegmentFiles& files);
 
   [[nodiscard]] Lock acquire_lock() const { return Lock(mutex_); }
   std::vector<RecordChange> take_changes() { return log_.take_changes(); }
+
+  // Returns, once, the files that no record named at the start.
+  std::vector<std::string> take_orphan_file_names() {
+    return std::exchange(orphan_file_names_, {});
+  }
 
   // Checks the incarnation, and drops the writes and locks of newly aborted subtransactions.
   void observe_transaction(const TransactionContext& transaction);
@@ -78,6 +83,7 @@ class NodeStore {
   std::map<StorageId, Table> tables_;
   std::map<Gxid, WriteSet> write_sets_;
   std::set<StorageId> written_storage_ids_;
+  std::vector<std::string> orphan_file_names_;
 };
 
 }  // namespace mpp

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 namespace mpp {
@@ -49,30 +50,34 @@ void visit_unseen(const StampedPositions& stamps, const DistributedSnapshot& sna
   }
 }
 
-std::vector<Gxid> find_stamps(const StampedPositions& stamps, std::span<const uint32_t> positions,
-                              Gxid default_gxid) {
-  std::vector<Gxid> gxids(positions.size(), default_gxid);
-  // Testing each position against each stamp would be quadratic if both were numerous.
-  if (positions.size() <= 4 || stamps.size() <= 4) {
+// Returns for each position the label of the set that holds it. `sets` yields pairs of a label and
+// a PositionSet, with the most recent sets last.
+template <typename Label, typename Sets>
+std::vector<Label> find_labels(const Sets& sets, std::span<const uint32_t> positions,
+                               Label default_label) {
+  std::vector<Label> labels(positions.size(), default_label);
+  // Testing each position against each set would be quadratic if both were numerous.
+  if (positions.size() <= 4 || sets.size() <= 4) {
     for (size_t index = 0; index < positions.size(); ++index) {
-      const auto stamp = std::find_if(stamps.rbegin(), stamps.rend(), [&](const auto& candidate) {
-        return candidate.second.contains(positions[index]);
-      });
-      if (stamp != stamps.rend()) gxids[index] = stamp->first;
+      for (const auto& [label, set] : std::views::reverse(sets)) {
+        if (!set.contains(positions[index])) continue;
+        labels[index] = label;
+        break;
+      }
     }
-    return gxids;
+    return labels;
   }
   const PositionSet requested(positions.size(), positions.data());
-  absl::flat_hash_map<uint32_t, Gxid> gxids_by_position;
-  for (const auto& [gxid, stamped] : stamps) {
-    if (!stamped.intersect(requested)) continue;
-    for (const uint32_t position : stamped& requested) gxids_by_position[position] = gxid;
+  absl::flat_hash_map<uint32_t, Label> labels_by_position;
+  for (const auto& [label, set] : sets) {
+    if (!set.intersect(requested)) continue;
+    for (const uint32_t position : set& requested) labels_by_position[position] = label;
   }
   for (size_t index = 0; index < positions.size(); ++index) {
-    const auto entry = gxids_by_position.find(positions[index]);
-    if (entry != gxids_by_position.end()) gxids[index] = entry->second;
+    const auto entry = labels_by_position.find(positions[index]);
+    if (entry != labels_by_position.end()) labels[index] = entry->second;
   }
-  return gxids;
+  return labels;
 }
 
 // Replaces the stamps of each class by the lowest of them. Returns the classes other than the
@@ -164,11 +169,14 @@ PositionSet IntentRows::get_positions_since(uint32_t command_id) const {
   return positions;
 }
 
-uint32_t IntentRows::find_command_id(uint32_t position) const {
-  for (const Command& command : std::views::reverse(commands_)) {
-    if (command.positions.contains(position)) return command.command_id;
+std::vector<uint32_t> IntentRows::find_command_ids(std::span<const uint32_t> positions) const {
+  if (std::ranges::none_of(positions, [&](uint32_t each) { return positions_.contains(each); })) {
+    return std::vector<uint32_t>(positions.size());
   }
-  return 0;
+  const auto get_labelled_set = [](const Command& command) {
+    return std::tie(command.command_id, command.positions);
+  };
+  return find_labels(std::views::transform(commands_, get_labelled_set), positions, uint32_t{0});
 }
 
 void RowVersions::set_owner(Gxid gxid, uint32_t command_id, uint32_t subtransaction_id) {
@@ -277,14 +285,14 @@ RowVersions::HiddenRows RowVersions::get_hidden_rows(const TransactionContext& t
 }
 
 std::vector<Gxid> RowVersions::find_creators(std::span<const uint32_t> positions) const {
-  return find_stamps(insertions_, positions, owner_ != kInvalidGxid ? owner_ : kFrozenGxid);
+  return find_labels(insertions_, positions, owner_ != kInvalidGxid ? owner_ : kFrozenGxid);
 }
 
 std::vector<Gxid> RowVersions::find_deleters(std::span<const uint32_t> positions) const {
   if (std::ranges::none_of(positions, [&](uint32_t position) { return is_deleted(position); })) {
     return std::vector<Gxid>(positions.size(), kInvalidGxid);
   }
-  return find_stamps(deletions_, positions, kInvalidGxid);
+  return find_labels(deletions_, positions, kInvalidGxid);
 }
 
 Gxid RowVersions::find_undecided_deleter(uint32_t position, Gxid preferred_gxid) const {

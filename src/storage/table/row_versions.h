@@ -36,8 +36,8 @@ class IntentRows {
   [[nodiscard]] PositionSet get_moved_positions() const;
   // Returns the positions of commands whose id is at least `command_id`.
   [[nodiscard]] PositionSet get_positions_since(uint32_t command_id) const;
-  // Returns 0 if the position is not in the set.
-  [[nodiscard]] uint32_t find_command_id(uint32_t position) const;
+  // Returns one id per position; 0 for those that are not in the set.
+  [[nodiscard]] std::vector<uint32_t> find_command_ids(std::span<const uint32_t> positions) const;
 
  private:
   struct Command {

@@ -65,13 +65,16 @@ std::shared_ptr<const Segment> SegmentFiles::open_file(const std::string& file_n
           }};
 }
 
-void SegmentFiles::release_orphans(const std::set<std::string>& used_file_names) const {
+std::vector<std::string> SegmentFiles::list_other_files(
+    const std::set<std::string>& file_names) const {
+  std::vector<std::string> other_names;
   for (const auto& entry : std::filesystem::directory_iterator(options_.directory)) {
     std::string file_name = entry.path().filename();
-    if (file_name.ends_with(kExtension) && !used_file_names.contains(file_name)) {
-      options_.release_file(std::move(file_name));
+    if (file_name.ends_with(kExtension) && !file_names.contains(file_name)) {
+      other_names.push_back(std::move(file_name));
     }
   }
+  return other_names;
 }
 
 void SegmentFiles::remove_file(const std::string& file_name) const {

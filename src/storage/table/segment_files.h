@@ -35,8 +35,9 @@ class SegmentFiles {
   // Writes, syncs and logs the file. Throws Error, with kDiskFull if space is short.
   std::shared_ptr<const Segment> create_file(const std::string& file_name, std::string_view bytes);
   [[nodiscard]] std::shared_ptr<const Segment> open_file(const std::string& file_name) const;
-  // Releases the files that are not in `used_file_names`.
-  void release_orphans(const std::set<std::string>& used_file_names) const;
+  // Returns the segment files that are not in `file_names`.
+  [[nodiscard]] std::vector<std::string> list_other_files(
+      const std::set<std::string>& file_names) const;
   void remove_file(const std::string& file_name) const;
   // Throws Error(kDiskFull) unless `byte_count` more bytes leave the reserve free.
   void check_free_space(uint64_t byte_count) const;
