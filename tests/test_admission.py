@@ -1,0 +1,121 @@
+"""The query queue: its order, its limits, and the holders that must not count."""
+
+import psycopg
+import pytest
+from harness import wait_until
+from harness.accounts import run_in_background
+
+LARGE_ROW_COUNT = 600_000
+MEDIUM_ROW_COUNT = 30_000
+LARGE_QUERY = "SELECT count(*) FROM large"
+MEDIUM_QUERY = "SELECT count(*) FROM medium"
+
+
+@pytest.fixture(scope="module")
+def module_cluster(start_module_cluster):
+    cluster = start_module_cluster(1, {"mpp.max_running_queries": 1, "mpp.peer_timeout": "60s"})
+    cluster.execute(
+        f"""
+        CREATE TABLE large AS SELECT id, md5(id::text) FROM generate_series(1, {LARGE_ROW_COUNT}) id;
+        CREATE TABLE medium AS SELECT generate_series(1, {MEDIUM_ROW_COUNT}) AS id;
+        CREATE TABLE counters AS SELECT 1 AS id, 0 AS count;
+        CREATE ROLE analyst LOGIN PASSWORD 'password';
+        GRANT SELECT ON large, medium TO analyst;
+        ANALYZE large, medium, counters
+        """
+    )
+    return cluster
+
+
+@pytest.fixture
+def cluster(module_cluster):
+    yield module_cluster
+    module_cluster.close_connections()
+
+
+def wait_for_state(cluster, connection, state):
+    query = f"SELECT state FROM mpp.queries WHERE pid = {connection.info.backend_pid}"
+    wait_until(lambda: cluster.execute(query) == [(state,)])
+
+
+def start_query(cluster, statement, expected_state, **parameters):
+    connection = cluster.connect(**parameters)
+    future = run_in_background(lambda: connection.execute(statement).fetchone())
+    wait_for_state(cluster, connection, expected_state)
+    return connection, future
+
+
+def test_idle_cursors_and_stalled_clients_hold_no_capacity(cluster):
+    for _ in range(5):
+        cursor_holder = cluster.connect(autocommit=False)
+        cursor_holder.execute("DECLARE rows NO SCROLL CURSOR FOR TABLE large; FETCH 1 FROM rows")
+        stalled_client = cluster.connect()
+        stalled_client.pgconn.send_query(b"TABLE large")
+        wait_for_state(cluster, stalled_client, "suspended")
+    assert cluster.fetch_value(LARGE_QUERY) == LARGE_ROW_COUNT
+    assert cursor_holder.execute("MOVE ALL FROM rows").rowcount == LARGE_ROW_COUNT - 1
+
+
+def test_lock_waiter_does_not_block_the_lock_holder(cluster):
+    holder = cluster.connect(autocommit=False)
+    holder.execute("UPDATE counters SET count = count + 1")
+    _, waiter = start_query(
+        cluster,
+        "UPDATE counters SET count = count + 1 FROM large WHERE large.id % 2 = counters.id"
+        " RETURNING count",
+        "suspended",
+    )
+    assert holder.execute(LARGE_QUERY).fetchone() == (LARGE_ROW_COUNT,)
+    holder.commit()
+    assert waiter.result() == (2,)
+
+
+def test_nested_query_uses_the_grant_of_its_session(cluster):
+    cluster.execute(
+        "DO $$ DECLARE entry record; BEGIN FOR entry IN TABLE large LOOP"
+        f" ASSERT ({LARGE_QUERY}) = {LARGE_ROW_COUNT}; EXIT; END LOOP; END $$"
+    )
+
+
+def test_queue_order_overtaking_and_cancellation(cluster):
+    with cluster.data_nodes[0].pause():
+        futures = [start_query(cluster, LARGE_QUERY, "running")[1]]
+        first, first_future = start_query(cluster, LARGE_QUERY, "queued")
+        canceled, canceled_future = start_query(cluster, LARGE_QUERY, "queued")
+        terminated, _ = start_query(cluster, LARGE_QUERY, "queued")
+        # One much cheaper query may run beside the long one, but not two.
+        _, cheap_future = start_query(cluster, MEDIUM_QUERY, "running")
+        urgent, urgent_future = start_query(
+            cluster, LARGE_QUERY, "queued", options="-c mpp.priority=9"
+        )
+        canceled.cancel_safe()
+        assert isinstance(canceled_future.exception(), psycopg.errors.QueryCanceled)
+        cluster.execute(f"SELECT pg_terminate_backend({terminated.info.backend_pid}, 60000)")
+        assert cluster.execute("SELECT pid FROM mpp.queries WHERE state = 'queued'") == [
+            (urgent.info.backend_pid,),
+            (first.info.backend_pid,),
+        ]
+    assert cheap_future.result() == (MEDIUM_ROW_COUNT,)
+    for future in [*futures, first_future, urgent_future]:
+        assert future.result() == (LARGE_ROW_COUNT,)
+    assert cluster.execute("TABLE mpp.queries") == []
+
+
+def test_role_limit_and_hidden_query_text(cluster):
+    cluster.execute("ALTER ROLE analyst SET mpp.role_max_running_queries = 1")
+    analyst = {"user": "analyst", "password": "password"}
+    with cluster.data_nodes[0].pause():
+        futures = [
+            start_query(cluster, LARGE_QUERY, "running", **analyst)[1],
+            start_query(cluster, MEDIUM_QUERY, "queued", **analyst)[1],
+            start_query(cluster, MEDIUM_QUERY, "running")[1],
+        ]
+        connection = cluster.connect(**analyst)
+        assert set(connection.execute("SELECT usename, query FROM mpp.queries")) == {
+            ("analyst", LARGE_QUERY),
+            ("analyst", MEDIUM_QUERY),
+            ("postgres", "<insufficient privilege>"),
+        }
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("SET mpp.priority = 9")
+    assert [future.result()[0] for future in futures] == [LARGE_ROW_COUNT] + 2 * [MEDIUM_ROW_COUNT]

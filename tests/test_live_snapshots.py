@@ -1,0 +1,103 @@
+"""Every kind of snapshot keeps its row versions while cleanup removes the later ones."""
+
+import pytest
+from harness import wait_until
+from harness.accounts import ACCOUNT_COUNT, create_accounts, make_balance_query, run_in_background
+
+BALANCE = make_balance_query()
+DEPOSIT = "UPDATE accounts SET balance = balance + 1"
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster(2)
+    cluster.execute(
+        "CREATE FUNCTION read_balance() RETURNS bigint STABLE LANGUAGE plpgsql"
+        f" AS $$ BEGIN RETURN ({BALANCE}); END $$"
+    )
+    return cluster
+
+
+@pytest.fixture(autouse=True)
+def accounts(cluster):
+    create_accounts(cluster)
+    yield
+    cluster.close_connections()
+
+
+def update_and_clean(cluster, retained_version_count):
+    """Replaces every row several times, and waits until only that many old versions remain."""
+    for _ in range(5):
+        cluster.execute(DEPOSIT)
+
+    def is_cleaned():
+        cluster.execute("VACUUM accounts")
+        return cluster.fetch_value(
+            "SELECT sum(dead_row_count) FROM mpp.table_sizes WHERE table_name = 'accounts'::regclass"
+        ) <= retained_version_count * ACCOUNT_COUNT
+
+    wait_until(is_cleaned)
+
+
+def open_transaction(cluster, statement, isolation_level="READ COMMITTED"):
+    connection = cluster.connect()
+    connection.execute(f"BEGIN ISOLATION LEVEL {isolation_level}")
+    cursor = connection.execute(statement)
+    return connection, cursor.fetchone() if cursor.description else None
+
+
+def test_snapshots_that_have_not_read_a_distributed_table_yet(cluster):
+    repeatable_reader, _ = open_transaction(cluster, "SELECT 1", "REPEATABLE READ")
+    cluster.execute(DEPOSIT)
+    cursor_holder, _ = open_transaction(cluster, "DECLARE c CURSOR FOR SELECT read_balance()")
+    cluster.execute(DEPOSIT)
+    exporter, (snapshot_name,) = open_transaction(cluster, "SELECT pg_export_snapshot()")
+    cluster.execute(DEPOSIT)
+    lock_holder, _ = open_transaction(cluster, "SELECT pg_advisory_lock(1)")
+    statement = run_in_background(cluster.execute, "SELECT read_balance() FROM pg_advisory_lock(1)")
+    wait_until(lambda: cluster.execute("SELECT FROM pg_locks WHERE NOT granted"))
+    # An idle writer needs no snapshot, and must not delay cleanup.
+    open_transaction(cluster, "CREATE TABLE unrelated AS SELECT 1")
+
+    update_and_clean(cluster, 4)
+    importer, _ = open_transaction(
+        cluster, f"SET TRANSACTION SNAPSHOT '{snapshot_name}'", "REPEATABLE READ"
+    )
+    exporter.close()
+    update_and_clean(cluster, 4)
+
+    assert cluster.fetch_value("SELECT count(DISTINCT pid) FROM mpp.live_snapshots") >= 5
+    assert repeatable_reader.execute(BALANCE).fetchone() == (0,)
+    assert cursor_holder.execute("FETCH c").fetchone() == (1,)
+    assert importer.execute(BALANCE).fetchone() == (2,)
+    lock_holder.close()
+    assert statement.result() == [(3,)]
+    for connection in [repeatable_reader, cursor_holder, importer]:
+        connection.execute("COMMIT")
+    update_and_clean(cluster, 0)
+
+
+def test_snapshot_that_was_taken_at_parse_time_holds_the_floor(cluster):
+    reader = cluster.connect()
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    reader.pgconn.prepare(b"unused", b"SELECT 1")
+    cluster.execute(DEPOSIT)
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: cluster.execute("VACUUM accounts"), timeout=3)
+    assert reader.execute(BALANCE).fetchone() == (0,)
+    update_and_clean(cluster, 1)
+    assert reader.execute(BALANCE).fetchone() == (0,)
+
+
+def test_more_cursors_than_fit_in_shared_memory(cluster):
+    holder = cluster.connect(autocommit=False)
+    writer = cluster.connect()
+    writer.execute("SET synchronous_commit = off")
+    for index in range(800):
+        holder.execute(f"DECLARE c{index} CURSOR FOR SELECT read_balance()")
+        writer.execute("SELECT txid_current()" if index % 100 else DEPOSIT)
+    cluster.execute(DEPOSIT)
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: cluster.execute("VACUUM accounts"), timeout=3)
+    for index, expected_balance in [(0, 0), (350, 4), (799, 8)]:
+        assert holder.execute(f"FETCH c{index}").fetchone() == (expected_balance,)

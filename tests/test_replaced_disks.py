@@ -1,0 +1,119 @@
+"""A server that comes back with an old, empty or foreign disk is refused, and harms nothing."""
+
+import subprocess
+from contextlib import contextmanager
+
+import psycopg
+import pytest
+from harness import run_mppctl, wait_until
+from harness.accounts import create_accounts, make_balance_query, run_in_background
+
+BALANCE = make_balance_query()
+DEPOSIT = "UPDATE accounts SET balance = balance + 1"
+
+
+@pytest.fixture(scope="module")
+def module_cluster(start_module_cluster):
+    return start_module_cluster(2)
+
+
+@pytest.fixture
+def cluster(module_cluster):
+    create_accounts(module_cluster)
+    return module_cluster
+
+
+def copy_disk(node, directory):
+    """Copies the files as they would be after a crash at this moment."""
+    with node.pause():
+        subprocess.run(["cp", "-a", node.data_directory, directory], check=True)
+    (directory / "postmaster.pid").unlink(missing_ok=True)
+    return directory
+
+
+@contextmanager
+def replace_disk(cluster, node, directory=None):
+    """Runs `node` on `directory` or an empty disk, with its own configuration files."""
+    node.kill()
+    original = node.data_directory.rename(node.data_directory.with_suffix(".original"))
+    if directory:
+        directory.rename(node.data_directory)
+        subprocess.run(["cp", "-a", *original.glob("*.conf"), node.data_directory], check=True)
+    try:
+        run_mppctl("start", "--dir", cluster.directory, "--node", node.name, check=False)
+        yield
+    finally:
+        node.kill()
+        subprocess.run(["rm", "-rf", node.data_directory], check=True)
+        original.rename(node.data_directory)
+        cluster.start(node)
+        cluster.wait_until_available()
+
+
+def assert_refused(cluster, reason):
+    wait_until(lambda: cluster.execute("SELECT FROM mpp.nodes WHERE state = 'refused'"))
+    for statement in [BALANCE, DEPOSIT]:
+        with pytest.raises(psycopg.OperationalError, match=reason):
+            cluster.execute(statement)
+
+
+def test_old_node_disk(cluster, tmp_path):
+    node = cluster.data_nodes[0]
+    old_disk = copy_disk(node, tmp_path / "old")
+    cluster.execute(DEPOSIT)
+    # The vote number must be durable with the commit, not only in the coordinator's memory.
+    cluster.coordinator.kill()
+    node.kill()
+    cluster.start(cluster.coordinator)
+    with replace_disk(cluster, node, old_disk):
+        assert_refused(cluster, '"data0" is not available: its disk is an old copy')
+    assert cluster.fetch_value(BALANCE) == 1
+
+
+def test_old_node_disk_between_vote_and_decision(cluster, tmp_path):
+    node = cluster.data_nodes[0]
+    old_disk = copy_disk(node, tmp_path / "old")
+    cluster.coordinator.arm_fault("commit_after_votes", "pause")
+    deposit = run_in_background(cluster.execute, DEPOSIT)
+    cluster.coordinator.wait_for_fault("commit_after_votes")
+    with replace_disk(cluster, node, old_disk):
+        assert_refused(cluster, "its disk is an old copy")
+        cluster.coordinator.disarm_fault("commit_after_votes")
+        deposit.result()
+    assert cluster.fetch_value(BALANCE) == 1
+
+
+def test_empty_node_disk(cluster):
+    with replace_disk(cluster, cluster.data_nodes[1]):
+        assert_refused(cluster, '"data1" is not available: its disk is empty')
+    assert cluster.fetch_value(BALANCE) == 0
+
+
+def test_disk_of_another_node(cluster, tmp_path):
+    other_disk = copy_disk(cluster.data_nodes[0], tmp_path / "other")
+    with replace_disk(cluster, cluster.data_nodes[1], other_disk):
+        assert_refused(cluster, 'its disk belongs to data node "data0"')
+    assert cluster.fetch_value(BALANCE) == 0
+
+
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["same_epoch", "later_epoch"])
+def test_old_coordinator_disk(cluster, tmp_path, is_restarted):
+    old_disk = copy_disk(cluster.coordinator, tmp_path / "old")
+    if is_restarted:
+        cluster.restart(cluster.coordinator)
+    cluster.execute(DEPOSIT)
+    with replace_disk(cluster, cluster.coordinator, old_disk):
+        assert_refused(cluster, "the coordinator's disk is an old copy")
+        # Using up transaction ids must not let the copy catch up.
+        cluster.execute("DO $$ BEGIN FOR i IN 1..999 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$")
+        cluster.stop(cluster.coordinator)
+        run_mppctl("start", "--dir", cluster.directory, "--node", "coordinator", check=False)
+        assert_refused(cluster, "the coordinator's disk is an old copy")
+    assert cluster.fetch_value(BALANCE) == 1
+
+
+def test_empty_coordinator_disk(cluster):
+    with replace_disk(cluster, cluster.coordinator):
+        log_message = "the coordinator's disk was replaced by an empty one"
+        wait_until(lambda: log_message in cluster.coordinator.read_log())
+    assert cluster.fetch_value(BALANCE) == 0
