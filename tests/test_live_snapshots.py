@@ -1,6 +1,7 @@
 """Every kind of snapshot keeps its row versions while cleanup removes the later ones."""
 
 import pytest
+
 from harness import wait_until
 from harness.accounts import ACCOUNT_COUNT, create_accounts, make_balance_query, run_in_background
 
@@ -32,9 +33,10 @@ def update_and_clean(cluster, retained_version_count):
 
     def is_cleaned():
         cluster.execute("VACUUM accounts")
-        return cluster.fetch_value(
-            "SELECT sum(dead_row_count) FROM mpp.table_sizes WHERE table_name = 'accounts'::regclass"
-        ) <= retained_version_count * ACCOUNT_COUNT
+        return (
+            cluster.fetch_value("SELECT sum(dead_row_count) FROM mpp.get_node_sizes('accounts')")
+            <= retained_version_count * ACCOUNT_COUNT
+        )
 
     wait_until(is_cleaned)
 
@@ -55,7 +57,7 @@ def test_snapshots_that_have_not_read_a_distributed_table_yet(cluster):
     cluster.execute(DEPOSIT)
     lock_holder, _ = open_transaction(cluster, "SELECT pg_advisory_lock(1)")
     statement = run_in_background(cluster.execute, "SELECT read_balance() FROM pg_advisory_lock(1)")
-    wait_until(lambda: cluster.execute("SELECT FROM pg_locks WHERE NOT granted"))
+    wait_until(lambda: cluster.execute("SELECT 1 FROM pg_locks WHERE NOT granted"))
     # An idle writer needs no snapshot, and must not delay cleanup.
     open_transaction(cluster, "CREATE TABLE unrelated AS SELECT 1")
 

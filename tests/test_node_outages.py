@@ -5,6 +5,7 @@ import stat
 
 import psycopg
 import pytest
+
 from harness import wait_until
 from harness.accounts import ACCOUNT_COUNT, create_accounts, make_balance_query, run_in_background
 
@@ -38,7 +39,7 @@ def test_paused_node(cluster):
     with cluster.data_nodes[1].pause():
         with pytest.raises(psycopg.OperationalError, match='"data1".*mpp.peer_timeout'):
             cluster.execute(DEPOSIT)
-        wait_until(lambda: cluster.execute("SELECT FROM mpp.nodes WHERE state = 'down'"))
+        wait_until(lambda: cluster.execute("SELECT 1 FROM mpp.nodes WHERE state = 'down'"))
         assert [cluster.fetch_value("TABLE rates") for _ in range(4)] == [7] * 4
         connection = cluster.connect()
         committed_count = 0

@@ -5,6 +5,7 @@ from contextlib import contextmanager
 
 import psycopg
 import pytest
+
 from harness import run_mppctl, wait_until
 from harness.accounts import create_accounts, make_balance_query, run_in_background
 
@@ -51,7 +52,7 @@ def replace_disk(cluster, node, directory=None):
 
 
 def assert_refused(cluster, reason):
-    wait_until(lambda: cluster.execute("SELECT FROM mpp.nodes WHERE state = 'refused'"))
+    wait_until(lambda: cluster.execute("SELECT 1 FROM mpp.nodes WHERE state = 'refused'"))
     for statement in [BALANCE, DEPOSIT]:
         with pytest.raises(psycopg.OperationalError, match=reason):
             cluster.execute(statement)
@@ -105,7 +106,9 @@ def test_old_coordinator_disk(cluster, tmp_path, is_restarted):
     with replace_disk(cluster, cluster.coordinator, old_disk):
         assert_refused(cluster, "the coordinator's disk is an old copy")
         # Using up transaction ids must not let the copy catch up.
-        cluster.execute("DO $$ BEGIN FOR i IN 1..999 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$")
+        cluster.execute(
+            "DO $$ BEGIN FOR i IN 1..999 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$"
+        )
         cluster.stop(cluster.coordinator)
         run_mppctl("start", "--dir", cluster.directory, "--node", "coordinator", check=False)
         assert_refused(cluster, "the coordinator's disk is an old copy")

@@ -4,6 +4,7 @@ import signal
 
 import psycopg
 import pytest
+
 from harness import wait_until
 from harness.accounts import create_accounts, make_balance_query, run_in_background
 
