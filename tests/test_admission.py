@@ -17,7 +17,8 @@ def module_cluster(start_module_cluster):
     cluster = start_module_cluster(1, {"mpp.max_running_queries": 1, "mpp.peer_timeout": "60s"})
     cluster.execute(
         f"""
-        CREATE TABLE large AS SELECT id, md5(id::text) FROM generate_series(1, {LARGE_ROW_COUNT}) id;
+        CREATE TABLE large AS
+            SELECT id, md5(id::text) FROM generate_series(1, {LARGE_ROW_COUNT}) id;
         CREATE TABLE medium AS SELECT generate_series(1, {MEDIUM_ROW_COUNT}) AS id;
         CREATE TABLE counters AS SELECT 1 AS id, 0 AS count;
         CREATE ROLE analyst LOGIN PASSWORD 'password';
@@ -60,15 +61,16 @@ def test_idle_cursors_and_stalled_clients_hold_no_capacity(cluster):
 def test_lock_waiter_does_not_block_the_lock_holder(cluster):
     holder = cluster.connect(autocommit=False)
     holder.execute("UPDATE counters SET count = count + 1")
-    _, waiter = start_query(
-        cluster,
-        "UPDATE counters SET count = count + 1 FROM large WHERE large.id % 2 = counters.id"
-        " RETURNING count",
-        "suspended",
+    waiter = cluster.connect(autocommit=False)
+    waiter.execute("DECLARE rows NO SCROLL CURSOR FOR TABLE large; FETCH 1 FROM rows")
+    update = run_in_background(
+        waiter.execute, "UPDATE counters SET count = 2 * count RETURNING count"
     )
+    wait_until(lambda: cluster.execute("SELECT 1 FROM pg_locks WHERE NOT granted"))
+    wait_for_state(cluster, waiter, "suspended")
     assert holder.execute(LARGE_QUERY).fetchone() == (LARGE_ROW_COUNT,)
     holder.commit()
-    assert waiter.result() == (2,)
+    assert update.result().fetchone() == (2,)
 
 
 def test_nested_query_uses_the_grant_of_its_session(cluster):
@@ -92,7 +94,9 @@ def test_queue_order_overtaking_and_cancellation(cluster):
         canceled.cancel_safe()
         assert isinstance(canceled_future.exception(), psycopg.errors.QueryCanceled)
         cluster.execute(f"SELECT pg_terminate_backend({terminated.info.backend_pid}, 60000)")
-        assert cluster.execute("SELECT pid FROM mpp.queries WHERE state = 'queued'") == [
+        assert cluster.execute(
+            "SELECT pid FROM mpp.queries WHERE state = 'queued' ORDER BY position"
+        ) == [
             (urgent.info.backend_pid,),
             (first.info.backend_pid,),
         ]

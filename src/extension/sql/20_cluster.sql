@@ -23,7 +23,9 @@ AS 'MODULE_PATHNAME', 'mpp_get_admission_entries' LANGUAGE C ROWS 100;
 -- pg_stat_activity hides the query text of other roles.
 CREATE VIEW mpp.queries AS
 SELECT entry.*, activity.datname, activity.usename, activity.query
-FROM mpp.get_admission_entries() AS entry
+FROM mpp.get_admission_entries() WITH ORDINALITY
+  AS entry (pid, state, priority, estimated_rows, estimated_memory_bytes, queued_at, admitted_at,
+            position)
 JOIN pg_catalog.pg_stat_activity AS activity USING (pid);
 COMMENT ON VIEW mpp.queries IS
   'Queries under admission control: queued, running, or suspended by a client or a lock';
