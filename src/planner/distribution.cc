@@ -76,10 +76,11 @@ double CostModel::get_broadcast_cost(RowVolume rows, const Distribution& source,
 }
 
 bool CostModel::is_gather_cheaper(RowVolume rows) const {
-  // The coordinator has more cores than a data node, and most results go there in the end.
+  // Only a repartition's fixed cost is worth saving: all queries share the coordinator, so it must
+  // not take on work that grows with the data. It has more cores than a data node.
   constexpr double kCoordinatorWeight = 0.25;
   return (get_transfer_cost(rows) + kGroupRowCost * rows.row_count) * kCoordinatorWeight <
-         get_repartition_cost(rows, {}) + kGroupRowCost * rows.row_count / node_count_;
+         kStreamCost * node_count_;
 }
 
 double CostModel::get_join_cost(double probe_rows, RowVolume build, double output_rows,
