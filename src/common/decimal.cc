@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "common/simd.h"
 #include "common/string_arena.h"
 
 namespace mpp {
@@ -59,6 +60,28 @@ bool rescale_values(const Vector& source, uint32_t count, int exponent, Output* 
   return true;
 }
 
+MPP_VECTORIZED void multiply_values(const int64_t* __restrict input, size_t count, uint64_t factor,
+                                    int64_t* __restrict output) {
+  for (size_t index = 0; index < count; ++index) {
+    output[index] = static_cast<int64_t>(static_cast<uint64_t>(input[index]) * factor);
+  }
+}
+
+// As rescale_values(), without a check per row. Returns false unless the range proves that safe.
+bool rescale_by_range(const Vector& source, uint32_t count, int exponent, Vector& result) {
+  IntegerRange range;
+  const Int128 factor = kPowersOfTen[exponent];
+  if (source.physical_type != PhysicalType::kInt64 ||
+      result.physical_type != PhysicalType::kInt64 || !source.range || factor > INT64_MAX ||
+      __builtin_mul_overflow(source.range->min, factor, &range.min) ||
+      __builtin_mul_overflow(source.range->max, factor, &range.max)) {
+    return false;
+  }
+  multiply_values(source.get_values<int64_t>(), count, factor, result.get_values<int64_t>());
+  result.range = range;
+  return true;
+}
+
 std::optional<Vector> convert_to_scaled(const Vector& source, uint32_t stored_count,
                                         PhysicalType physical_type, int scale) {
   if (source.physical_type == PhysicalType::kString || scale > kMaxDecimalDigits) return {};
@@ -69,11 +92,12 @@ std::optional<Vector> convert_to_scaled(const Vector& source, uint32_t stored_co
                ? rescale_values<int64_t>(source, stored_count, exponent, output)
                : rescale_values<Int128>(source, stored_count, exponent, output);
   };
-  if (physical_type == PhysicalType::kInt64 ? !rescale_into(result.get_values<int64_t>())
-                                            : !rescale_into(result.get_values<Int128>())) {
-    return {};
+  if (physical_type == PhysicalType::kInt128) {
+    if (!rescale_into(result.get_values<Int128>())) return {};
+  } else if (!rescale_by_range(source, stored_count, scale - source.scale, result)) {
+    if (!rescale_into(result.get_values<int64_t>())) return {};
+    result.range = compute_range(result);
   }
-  if (physical_type == PhysicalType::kInt64) result.range = compute_range(result);
   result.scale = scale;
   result.display_scales = source.display_scales;
   if (!result.display_scales && scale != source.scale) {

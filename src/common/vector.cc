@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "common/decimal.h"
+#include "common/memory_pool.h"
 #include "common/simd.h"
 #include "common/vector_builder.h"
 
@@ -73,7 +74,12 @@ MPP_VECTORIZED IntegerRange compute_bounds(const int64_t* values, const uint8_t*
 }  // namespace
 
 std::shared_ptr<void> allocate_bytes(size_t byte_count) {
-  return std::make_shared_for_overwrite<Int128[]>((byte_count + kArrayPaddingBytes) / 16 + 1);
+  struct alignas(kCacheLineBytes) CacheLine {
+    std::byte bytes[kCacheLineBytes];
+  };
+  return std::allocate_shared_for_overwrite<CacheLine[]>(
+      PoolAllocator<CacheLine>(),
+      (byte_count + kArrayPaddingBytes + kCacheLineBytes - 1) / kCacheLineBytes);
 }
 
 bool Vector::is_null(uint32_t row_index) const {

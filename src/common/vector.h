@@ -18,7 +18,7 @@ inline constexpr uint32_t kBatchRowCount = 2048;
 // Kernels may read and write this many bytes past the end of any allocate_array() result.
 inline constexpr size_t kArrayPaddingBytes = 128;
 
-// Returns uninitialized, 16-byte aligned memory.
+// Returns uninitialized, 64-byte aligned memory.
 std::shared_ptr<void> allocate_bytes(size_t byte_count);
 
 template <typename T>

@@ -93,7 +93,7 @@ void VectorBuilder::append_decimal(Int128 unscaled, int scale) {
     append_numeric_text(format_decimal({unscaled, scale}));
   } else if (scale == vector_.scale && vector_.physical_type == PhysicalType::kInt128) {
     push_value(unscaled);
-  } else {
+  } else if (!append_rescaled(unscaled, scale)) {
     auto narrow = static_cast<int64_t>(unscaled);
     void* value = is_int64 ? static_cast<void*>(&narrow) : &unscaled;
     append_flat({.type_id = TypeId::kNumeric,
@@ -102,6 +102,29 @@ void VectorBuilder::append_decimal(Int128 unscaled, int scale) {
                  .row_count = 1,
                  .values = {std::shared_ptr<void>(), value}});
   }
+}
+
+// Returns false, with nothing appended, if the stored rows must be widened to hold the value.
+bool VectorBuilder::append_rescaled(Int128 unscaled, int scale) {
+  const Int128 limit = get_power_of_ten(kMaxDecimalDigits);
+  if (scale >= vector_.scale ||
+      __builtin_mul_overflow(unscaled, get_power_of_ten(vector_.scale - scale), &unscaled)) {
+    return false;
+  }
+  if (vector_.physical_type == PhysicalType::kInt128 && unscaled < limit && unscaled > -limit) {
+    push_value(unscaled);
+  } else if (vector_.physical_type == PhysicalType::kInt64 &&
+             unscaled == static_cast<int64_t>(unscaled)) {
+    push_value(static_cast<int64_t>(unscaled));
+  } else {
+    return false;
+  }
+  if (!vector_.display_scales) {
+    vector_.display_scales = allocate_array<uint8_t>(capacity_);
+    std::fill_n(vector_.display_scales.get(), vector_.row_count, vector_.scale);
+  }
+  vector_.display_scales[vector_.row_count - 1] = scale;
+  return true;
 }
 
 void VectorBuilder::append_numeric_text(std::string_view text) {

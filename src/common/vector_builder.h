@@ -40,6 +40,7 @@ class VectorBuilder {
   template <typename T>
   void push_value(T value);
   void allocate_nulls();
+  bool append_rescaled(Int128 unscaled, int scale);
   void append_flat(const Vector& source);
   Vector align_numeric(Vector source);
 

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "common/memory_pool.h"
 #include "datanode/engine_status.h"
 #include "datanode/evaluator_pool.h"
 #include "datanode/heap_store.h"
@@ -38,6 +39,9 @@ void raise_file_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Enough for the hash tables of the queries that run at one time on a small node.
+constexpr size_t kMaxBlockCacheBytes = 256 << 20;
+
 void prepare_directories() {
   std::filesystem::remove_all(kTemporaryDirectory);
   std::filesystem::create_directory(kTemporaryDirectory);
@@ -65,6 +69,7 @@ void run_engine() {
   prepare_directories();
   // Never destroyed; see exit_without_destructors().
   DurableStore& store = *open_heap_store().release();
+  set_block_cache_limit(std::min(get_memory_limit_bytes() / 8, kMaxBlockCacheBytes));
   Engine& engine = *Engine::create(make_engine_options(), store, *new EvaluatorPool).release();
   auto next_report_time = std::chrono::steady_clock::now();
   while (!ShutdownRequestPending) {

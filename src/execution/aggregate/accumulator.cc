@@ -78,7 +78,7 @@ class FloatSumAccumulator final : public Accumulator {
   }
 
   AggregateCall call_;
-  std::vector<double> sums_;
+  PooledVector<double> sums_;
   std::vector<uint8_t> is_empty_;
 };
 
@@ -128,7 +128,7 @@ class AnyValueAccumulator final : public Accumulator {
   AggregateCall call_;
   VectorBuilder builder_;
   std::optional<Vector> values_;
-  std::vector<uint32_t> value_indexes_;
+  PooledVector<uint32_t> value_indexes_;
 };
 
 }  // namespace

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/align/aligned_allocator.hpp>
-
 #include <memory>
 #include <vector>
 
@@ -31,7 +29,7 @@ class CounterMatrix {
   [[nodiscard]] size_t get_byte_count() const { return counters_.capacity() * sizeof(int64_t); }
 
  private:
-  using Counters = std::vector<int64_t, boost::alignment::aligned_allocator<int64_t, 64>>;
+  using Counters = PooledVector<int64_t>;
 
   struct Addends {
     // If absent, every row adds `constant`.

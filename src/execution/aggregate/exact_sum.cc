@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "execution/aggregate/accumulator.h"
 #include "execution/expression/big_numeric.h"
@@ -243,7 +244,7 @@ class ExactSumAccumulator final : public Accumulator {
   int64_t headroom_ = INT64_MAX;
   uint64_t rows_since_carry_ = 0;
   DisplayScales display_scales_;
-  std::vector<Int128> carries_;
+  PooledVector<Int128> carries_;
   absl::flat_hash_map<uint32_t, BigNumeric> big_sums_;
   size_t big_byte_count_ = 0;
 };

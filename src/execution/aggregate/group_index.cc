@@ -51,7 +51,7 @@ bool are_all_equal(const Word* words, uint32_t count) {
 }
 
 template <typename T>
-T* reserve_buffer(std::vector<T>& buffer, size_t count) {
+T* reserve_buffer(PooledVector<T>& buffer, size_t count) {
   if (buffer.size() < count) buffer.resize(count);
   return buffer.data();
 }
@@ -96,7 +96,7 @@ bool GroupIndex::widen_fields(std::span<const KeyPart> parts, uint32_t row_count
     Field& field = new_fields[index];
     const IntegerRange new_values = range;
     if (!is_first_batch) {
-      std::vector<int64_t> stored(group_count_);
+      PooledVector<int64_t> stored(group_count_);
       read_part(index, 0, stored);
       const IntegerRange old_range = compute_bounds(stored.data(), stored.size());
       range = {std::min(range.min, old_range.min), std::max(range.max, old_range.max)};
@@ -138,8 +138,8 @@ void GroupIndex::repack_keys(std::vector<Field> new_fields) {
     total_bit_count_ += field.bit_count;
   }
   const size_t word_count = used_bit_counts.size();
-  std::vector<uint64_t> keys(group_count_ * word_count);
-  std::vector<int64_t> values(group_count_);
+  PooledVector<uint64_t> keys(group_count_ * word_count);
+  PooledVector<int64_t> values(group_count_);
   for (size_t index = 0; index < fields_.size() && group_count_ != 0; ++index) {
     read_part(index, 0, values);
     const Field field = new_fields[index];
@@ -229,10 +229,9 @@ bool GroupIndex::look_up_in_array(std::span<const KeyPart> parts, uint32_t row_c
   if (is_single_group) row_count = 1;
   uint32_t* groups = groups_.data();
   uint32_t* table = group_of_key_.data();
-  for_each_row(row_count, [=](size_t row) { groups[row] = table[keys[row]]; });
-  const auto is_unresolved = [=](size_t row) { return groups[row] == kNoGroup; };
-  if (sum_rows<uint32_t>(row_count, is_unresolved) == 0) return is_single_group;
+  if (look_up_rows(table, keys, row_count, groups) != kNoGroup) return is_single_group;
 
+  const auto is_unresolved = [=](size_t row) { return groups[row] == kNoGroup; };
   collect_set_rows(make_mask(row_count, is_unresolved).get(), row_count, unresolved_rows_);
   // Branch-free, because a key's first row is not predictable among its repetitions.
   first_rows_.resize(unresolved_rows_.size());

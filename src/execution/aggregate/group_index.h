@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/memory_pool.h"
 #include "execution/expression/vector_operations.h"
 
 namespace mpp {
@@ -95,20 +96,20 @@ class GroupIndex {
   uint32_t group_count_ = 0;
   uint64_t input_row_count_ = 0;
   // `word_count_` words per group.
-  std::vector<uint64_t> keys_;
+  PooledVector<uint64_t> keys_;
 
   // Exactly one of the two is in use after the first batch.
-  std::vector<uint32_t> group_of_key_;
-  std::vector<Entry> entries_;
+  PooledVector<uint32_t> group_of_key_;
+  PooledVector<Entry> entries_;
   uint32_t slot_shift_ = 0;
 
   // Per-batch buffers. `words_` holds word 0 of all rows, then word 1, and so on.
-  std::vector<uint32_t> groups_;
+  PooledVector<uint32_t> groups_;
   std::vector<uint32_t> first_rows_;
-  std::vector<uint32_t> slots_;
+  PooledVector<uint32_t> slots_;
   std::vector<uint32_t> unresolved_rows_;
-  std::vector<uint64_t> words_;
-  std::vector<uint64_t> hashes_;
+  PooledVector<uint64_t> words_;
+  PooledVector<uint64_t> hashes_;
 };
 
 }  // namespace mpp

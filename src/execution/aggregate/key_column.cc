@@ -87,13 +87,8 @@ const uint32_t* KeyColumn::translate_codes(const Vector& column) {
 
   const auto buffer = allocate_array<uint32_t>(column.row_count);
   uint32_t* ids = buffer.get();
-  const auto translate_rows = [&] {
-    for_each_row(column.row_count,
-                 [=, map = id_of_code_.data()](size_t row) { ids[row] = map[codes[row]]; });
-  };
-  translate_rows();
-  const auto is_untranslated = [=](size_t row) { return ids[row] == kUntranslated; };
-  if (sum_rows<uint32_t>(column.row_count, is_untranslated) != 0) {
+  if (look_up_rows(id_of_code_.data(), codes, column.row_count, ids) == kUntranslated) {
+    const auto is_untranslated = [=](size_t row) { return ids[row] == kUntranslated; };
     std::vector<uint32_t> new_codes;
     collect_set_rows(make_mask(column.row_count, is_untranslated).get(), column.row_count,
                      new_codes);
@@ -102,7 +97,7 @@ const uint32_t* KeyColumn::translate_codes(const Vector& column) {
     for (size_t index = 0; index < new_codes.size(); ++index) {
       id_of_code_[new_codes[index]] = ids[index];
     }
-    translate_rows();
+    look_up_rows(id_of_code_.data(), codes, column.row_count, ids);
   }
   return retain_array(buffer);
 }

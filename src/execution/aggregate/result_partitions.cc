@@ -1,6 +1,7 @@
 #include "execution/aggregate/result_partitions.h"
 
 #include <array>
+#include <utility>
 
 #include "common/hash.h"
 

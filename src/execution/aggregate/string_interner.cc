@@ -15,7 +15,7 @@ constexpr uint32_t kPrefetchDistance = 16;
 
 void StringInterner::reserve_entries(size_t id_count) {
   if (2 * id_count <= entries_.size()) return;
-  std::vector<Entry> entries(std::bit_ceil(2 * id_count));
+  PooledVector<Entry> entries(std::bit_ceil(2 * id_count));
   const size_t mask = entries.size() - 1;
   for (const Entry entry : entries_) {
     if (entry.id == kNoId) continue;

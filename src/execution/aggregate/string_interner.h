@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/memory_pool.h"
 #include "common/string_arena.h"
 #include "common/vector.h"
 
@@ -31,8 +32,8 @@ class StringInterner {
   void reserve_entries(size_t id_count);
   uint32_t find_or_add_string(std::string_view text, uint32_t hash);
 
-  std::vector<Entry> entries_;
-  std::vector<std::string_view> strings_;
+  PooledVector<Entry> entries_;
+  PooledVector<std::string_view> strings_;
   uint32_t null_id_ = kNoId;
   std::shared_ptr<StringArena> arena_ = std::make_shared<StringArena>();
 };

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "execution/expression/kernel.h"
 

@@ -1,6 +1,7 @@
 // AND, OR, CASE and COALESCE: expressions whose arguments are reached by only some of the rows.
 
 #include <algorithm>
+#include <utility>
 
 #include "common/error.h"
 #include "execution/expression/node.h"

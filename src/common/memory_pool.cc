@@ -1,0 +1,148 @@
+#include "common/memory_pool.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <mutex>
+#include <new>
+#include <utility>
+
+namespace mpp {
+namespace {
+
+#ifdef __SANITIZE_ADDRESS__
+// Rounding and reuse would hide overruns and dangling pointers.
+constexpr bool kIsPoolEnabled = false;
+#else
+constexpr bool kIsPoolEnabled = true;
+#endif
+
+constexpr size_t kMinBlockBytes = 256;
+constexpr size_t kMaxThreadBlockBytes = 128 << 10;
+constexpr size_t kMaxThreadCacheBytes = 2 << 20;
+constexpr size_t kHugePageBytes = 2 << 20;
+constexpr size_t kMaxBlockBytes = size_t{1} << 48;
+constexpr std::align_val_t kAlignment{kCacheLineBytes};
+
+// There are four classes per power of two.
+struct SizeClass {
+  explicit constexpr SizeClass(size_t requested_byte_count) {
+    const size_t last_offset = std::max(requested_byte_count, kMinBlockBytes) - 1;
+    const size_t step_bit_count = std::bit_width(last_offset) - 3;
+    index = step_bit_count * 4 + (last_offset >> step_bit_count) % 4;
+    byte_count = ((last_offset >> step_bit_count) + 1) << step_bit_count;
+  }
+
+  size_t index = 0;
+  size_t byte_count = 0;
+};
+
+void* create_block(size_t byte_count) {
+  if (byte_count < kHugePageBytes) return ::operator new(byte_count, kAlignment);
+  void* mapping = mmap(nullptr, byte_count + kHugePageBytes, PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapping == MAP_FAILED) throw std::bad_alloc();
+  const size_t offset = -reinterpret_cast<uintptr_t>(mapping) % kHugePageBytes;
+  char* block = static_cast<char*>(mapping) + offset;
+  if (offset != 0) munmap(mapping, offset);
+  munmap(block + byte_count, kHugePageBytes - offset);
+  madvise(block, byte_count, MADV_HUGEPAGE);
+  return block;
+}
+
+void destroy_block(void* block, size_t byte_count) {
+  if (byte_count < kHugePageBytes) {
+    ::operator delete(block, kAlignment);
+  } else {
+    munmap(block, byte_count);
+  }
+}
+
+// Last-in, first-out lists of the released blocks of each size class.
+class FreeLists {
+ public:
+  // Returns null if the list is empty.
+  void* pop_block(SizeClass size_class) {
+    Link* link = heads_[size_class.index];
+    if (link == nullptr) return nullptr;
+    heads_[size_class.index] = link->next;
+    byte_count_ -= size_class.byte_count;
+    return link;
+  }
+
+  // Keeps at most `limit_bytes`, by destroying `block` or older blocks.
+  void push_block(void* block, SizeClass size_class, size_t limit_bytes) {
+    if (size_class.byte_count > limit_bytes / 2) return destroy_block(block, size_class.byte_count);
+    trim_lists(limit_bytes - size_class.byte_count);
+    heads_[size_class.index] = new (block) Link{heads_[size_class.index], size_class.byte_count};
+    byte_count_ += size_class.byte_count;
+  }
+
+  // Visits the classes in turn, so that no class that has fallen out of use keeps its blocks.
+  void trim_lists(size_t limit_bytes) {
+    while (byte_count_ > limit_bytes) {
+      victim_index_ = (victim_index_ + 1) % heads_.size();
+      if (const Link* link = heads_[victim_index_]) {
+        const SizeClass size_class(link->byte_count);
+        destroy_block(pop_block(size_class), size_class.byte_count);
+      }
+    }
+  }
+
+ private:
+  struct Link {
+    Link* next;
+    size_t byte_count;
+  };
+
+  std::array<Link*, SizeClass(kMaxBlockBytes).index + 1> heads_{};
+  size_t byte_count_ = 0;
+  size_t victim_index_ = 0;
+};
+
+// These have no destructors, so blocks can be released while the thread or the process exits.
+constinit thread_local FreeLists thread_lists;
+constinit thread_local size_t thread_limit_bytes = kMaxThreadCacheBytes;
+constinit FreeLists shared_lists;
+constinit size_t shared_limit_bytes = 0;
+constinit std::mutex shared_mutex;
+
+struct ThreadCacheCleanup {
+  ~ThreadCacheCleanup() { thread_lists.trim_lists(thread_limit_bytes = 0); }
+};
+
+}  // namespace
+
+void* allocate_block(size_t byte_count) {
+  if (!kIsPoolEnabled) return ::operator new(byte_count, kAlignment);
+  if (byte_count > kMaxBlockBytes) throw std::bad_alloc();
+  const SizeClass size_class(byte_count);
+  void* block = nullptr;
+  if (byte_count <= kMaxThreadBlockBytes) {
+    block = thread_lists.pop_block(size_class);
+  } else {
+    const std::scoped_lock lock(shared_mutex);
+    block = shared_lists.pop_block(size_class);
+  }
+  return block != nullptr ? block : create_block(size_class.byte_count);
+}
+
+void release_block(void* block, size_t byte_count) noexcept {
+  if (!kIsPoolEnabled) return ::operator delete(block, kAlignment);
+  if (byte_count <= kMaxThreadBlockBytes) {
+    thread_local ThreadCacheCleanup cleanup;
+    return thread_lists.push_block(block, SizeClass(byte_count), thread_limit_bytes);
+  }
+  const std::scoped_lock lock(shared_mutex);
+  shared_lists.push_block(block, SizeClass(byte_count), shared_limit_bytes);
+}
+
+void set_block_cache_limit(size_t byte_count) {
+  const std::scoped_lock lock(shared_mutex);
+  shared_lists.trim_lists(shared_limit_bytes = byte_count);
+}
+
+}  // namespace mpp
