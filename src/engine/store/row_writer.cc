@@ -4,6 +4,7 @@
 #include <future>
 
 #include "common/batch_codec.h"
+#include "common/vector_builder.h"
 #include "engine/store/row_lookup.h"
 #include "engine/store/segment_insertion.h"
 
@@ -27,11 +28,6 @@ Batch decode_rows(const WriteRows& request) {
                              ? make_constant_vector(TypeId::kInt64, kInvalidRowId, rows.row_count)
                              : make_row_id_vector(request.origins));
   return rows;
-}
-
-// The memory of the rows once they are flat.
-uint64_t estimate_flat_bytes(const Batch& rows) {
-  return std::max(rows.get_byte_count(), rows.row_count * rows.columns.size() * sizeof(int64_t));
 }
 
 // Returns an undecided transaction that has deleted one of `positions` too, or kInvalidGxid.
@@ -94,66 +90,125 @@ Gxid delete_rows(WriteEnvironment& environment, const WriteRows& request,
   return kInvalidGxid;
 }
 
-WriteRowsReply insert_rows(WriteEnvironment& environment, const WriteRows& request,
-                           std::vector<Batch> batches, SegmentInsertion::Numbering numbering,
-                           std::span<const ReplacedRows> replaced_rows = {}) {
-  std::erase_if(batches, [](const Batch& batch) { return batch.row_count == 0; });
-  if (batches.empty()) return {};
-  SegmentInsertion insertion(environment.store, request);
-  insertion.build(std::move(batches), numbering, environment.builder);
-  insertion.inherit_keys(replaced_rows);
-  return insertion.install();
+std::vector<TypeId> get_type_ids(const Batch& rows) {
+  std::vector<TypeId> type_ids;
+  for (const Vector& column : rows.columns) type_ids.push_back(column.type_id);
+  return type_ids;
 }
-
-// Rows that count toward WriteEnvironment::buffered_byte_count while they exist.
-struct BufferedRows {
-  explicit BufferedRows(std::atomic<uint64_t>& total) : total_byte_count(total) {}
-  BufferedRows(const BufferedRows&) = delete;
-  ~BufferedRows() { total_byte_count -= byte_count; }
-
-  void append(Batch rows) {
-    const uint64_t added_byte_count = estimate_flat_bytes(rows);
-    byte_count += added_byte_count;
-    total_byte_count += added_byte_count;
-    row_count += rows.row_count;
-    batches.push_back(std::move(rows));
-  }
-
-  std::atomic<uint64_t>& total_byte_count;
-  std::vector<Batch> batches;
-  uint64_t row_count = 0;
-  uint64_t byte_count = 0;
-};
 
 }  // namespace
 
 // The rows of one command for one storage that are acknowledged but not yet in the table.
-struct RowWriter::Buffer {
-  StorageId storage_id;
-  uint32_t command_id;
-  uint32_t subtransaction_id;
-  std::unique_ptr<BufferedRows> rows;
-  // The rows before those. The result is null if they were installed; if they met a conflict, it
-  // becomes `conflicting_insertion`.
-  std::future<std::unique_ptr<SegmentInsertion>> build;
-  std::unique_ptr<SegmentInsertion> conflicting_insertion;
-  // Once a build has failed, acknowledged rows are missing and only a rollback removes the buffer.
-  std::optional<ErrorInfo> error;
+class RowWriter::Buffer {
+ public:
+  Buffer(WriteEnvironment& environment, const WriteRows& request, const Batch& rows)
+      : environment_(environment),
+        storage_id_(request.schema.storage_id),
+        command_id_(request.transaction.command_id),
+        subtransaction_id_(request.transaction.subtransaction_id),
+        type_ids_(get_type_ids(rows)),
+        rows_(type_ids_) {
+    ++environment_.buffer_count;
+  }
+  Buffer(const Buffer&) = delete;
+  ~Buffer() { --environment_.buffer_count; }
 
-  // Waits until the earlier rows are installed, unless the reply names their conflict.
-  WriteRowsReply await_build() {
-    if (error) throw Error(*error);
+  [[nodiscard]] bool belongs_to(const WriteRows& request) const {
+    return storage_id_ == request.schema.storage_id &&
+           command_id_ == request.transaction.command_id &&
+           subtransaction_id_ == request.transaction.subtransaction_id;
+  }
+
+  // Returns whether the buffer is obsolete. Its build must not install rows between the store's
+  // rollback and a later vote, so this waits for it.
+  bool roll_back(const AbortedSubtransactions& aborted) {
+    if (!aborted.contains(subtransaction_id_)) return false;
+    if (build_.valid()) build_.wait();
+    return true;
+  }
+
+  // Takes `rows` unless the reply names a conflict of earlier rows.
+  WriteRowsReply append_rows(const WriteRows& request, const Batch& rows) {
+    if (get_type_ids(rows) != type_ids_) {
+      throw_error(sqlstate::kProtocolViolation, "the columns of storage {} changed during a load",
+                  storage_id_);
+    }
+    // Each load holds up to two buffers.
+    const uint64_t max_bytes = environment_.write_buffer_bytes;
+    const uint64_t limit_bytes =
+        std::clamp(3 * max_bytes / (2 * environment_.buffer_count), max_bytes / 16, max_bytes);
+    if (rows_.get_row_count() + rows.row_count > kMaxSegmentRowCount ||
+        rows_.get_byte_count() >= limit_bytes) {
+      if (WriteRowsReply reply = start_build(request); has_conflict(reply)) return reply;
+    }
+    return run_or_fail([&] {
+      rows_.append_batch(rows);
+      return WriteRowsReply{};
+    });
+  }
+
+  // Returns when all rows are in the table, unless the reply names a conflict.
+  WriteRowsReply flush(const WriteRows& request) {
+    const WriteRowsReply reply = start_build(request);
+    return has_conflict(reply) ? reply : await_build();
+  }
+
+ private:
+  // After a failure acknowledged rows may be missing, so every later request fails too.
+  template <typename Action>
+  WriteRowsReply run_or_fail(Action action) {
+    if (error_) throw Error(*error_);
     try {
-      if (build.valid()) conflicting_insertion = build.get();
+      return action();
     } catch (...) {
-      error = describe_current_exception();
+      error_ = describe_current_exception();
       throw;
     }
-    if (!conflicting_insertion) return {};
-    WriteRowsReply reply = conflicting_insertion->install();
-    if (!has_conflict(reply)) conflicting_insertion.reset();
-    return reply;
   }
+
+  WriteRowsReply await_build() {
+    return run_or_fail([&] {
+      if (build_.valid()) conflicting_insertion_ = build_.get();
+      if (!conflicting_insertion_) return WriteRowsReply{};
+      WriteRowsReply reply = conflicting_insertion_->install();
+      if (!has_conflict(reply)) conflicting_insertion_.reset();
+      return reply;
+    });
+  }
+
+  // Waits for the previous build first, and returns its conflict.
+  WriteRowsReply start_build(const WriteRows& request) {
+    if (WriteRowsReply reply = await_build(); has_conflict(reply)) return reply;
+    const uint32_t row_count = rows_.get_row_count();
+    if (row_count == 0) return {};
+    return run_or_fail([&] {
+      std::packaged_task<std::unique_ptr<SegmentInsertion>()> task(
+          [&builder = environment_.builder, rows = rows_.finish(),
+           insertion = std::make_unique<SegmentInsertion>(environment_.store, request)]() mutable {
+            // The future keeps the captures alive, so they are moved out.
+            auto pending = std::move(insertion);
+            pending->build(std::move(rows), SegmentInsertion::Numbering::kStoredOrder, builder);
+            return has_conflict(pending->install()) ? std::move(pending) : nullptr;
+          });
+      build_ = task.get_future();
+      environment_.run_build(std::move(task));
+      for (size_t index = 0; request.has_more_rows && index < type_ids_.size(); ++index) {
+        rows_.get_column(index).reserve_rows(row_count + row_count / 8);
+      }
+      return WriteRowsReply{};
+    });
+  }
+
+  WriteEnvironment& environment_;
+  const StorageId storage_id_;
+  const uint32_t command_id_;
+  const uint32_t subtransaction_id_;
+  const std::vector<TypeId> type_ids_;
+  BatchBuilder rows_;
+  // The rows before those. The result is null if they were installed.
+  std::future<std::unique_ptr<SegmentInsertion>> build_;
+  std::unique_ptr<SegmentInsertion> conflicting_insertion_;
+  std::optional<ErrorInfo> error_;
 };
 
 RowWriter::RowWriter(WriteEnvironment& environment) : environment_(environment) {}
@@ -166,23 +221,7 @@ void RowWriter::roll_back(const TransactionContext& transaction) {
   if (buffers_.empty()) return;
   AbortedSubtransactions aborted;
   aborted.add_ranges(transaction.aborted_subtransactions);
-  std::erase_if(buffers_, [&](const auto& buffer) {
-    if (!aborted.contains(buffer->subtransaction_id)) return false;
-    // The build must not install its rows between the store's rollback and a later vote.
-    if (buffer->build.valid()) buffer->build.wait();
-    return true;
-  });
-}
-
-RowWriter::Buffer* RowWriter::find_buffer(const WriteRows& request) {
-  for (const auto& buffer : buffers_) {
-    if (buffer->storage_id == request.schema.storage_id &&
-        buffer->command_id == request.transaction.command_id &&
-        buffer->subtransaction_id == request.transaction.subtransaction_id) {
-      return buffer.get();
-    }
-  }
-  return nullptr;
+  std::erase_if(buffers_, [&](const auto& buffer) { return buffer->roll_back(aborted); });
 }
 
 WriteRowsReply RowWriter::write_rows(const WriteRows& request) {
@@ -201,60 +240,27 @@ WriteRowsReply RowWriter::write_rows(const WriteRows& request) {
   }
   if (blocking_gxid != kInvalidGxid) return {.blocking_gxid = blocking_gxid};
 
-  Buffer* buffer = find_buffer(request);
+  auto buffer =
+      std::ranges::find_if(buffers_, [&](const auto& each) { return each->belongs_to(request); });
   if (request.has_more_rows && !request.is_replicated) {
     if (rows.row_count == 0) return {};
-    if (buffer == nullptr) {
-      buffers_.push_back(std::make_unique<Buffer>(
-          request.schema.storage_id, request.transaction.command_id,
-          request.transaction.subtransaction_id,
-          std::make_unique<BufferedRows>(environment_.buffered_byte_count)));
-      buffer = buffers_.back().get();
+    if (buffer == buffers_.end()) {
+      buffer = buffers_.insert(buffer, std::make_unique<Buffer>(environment_, request, rows));
     }
-    return append_rows(request, std::move(rows), *buffer);
+    return (*buffer)->append_rows(request, rows);
   }
-  if (buffer != nullptr) return finish_buffer(request, std::move(rows), *buffer);
-  return insert_rows(environment_, request, {std::move(rows)},
-                     SegmentInsertion::Numbering::kInputOrder, replaced_rows);
-}
-
-WriteRowsReply RowWriter::append_rows(const WriteRows& request, Batch rows, Buffer& buffer) {
-  const uint64_t limit_bytes = environment_.write_buffer_bytes;
-  const bool is_node_full = environment_.buffered_byte_count > 3 * limit_bytes;
-  const bool is_full = buffer.rows->row_count + rows.row_count > kMaxSegmentRowCount ||
-                       buffer.rows->byte_count >= (is_node_full ? limit_bytes / 16 : limit_bytes);
-  if (is_full && buffer.rows->row_count > 0) {
-    if (WriteRowsReply reply = buffer.await_build(); has_conflict(reply)) return reply;
-    std::packaged_task<std::unique_ptr<SegmentInsertion>()> task(
-        [&builder = environment_.builder,
-         insertion = std::make_unique<SegmentInsertion>(environment_.store, request),
-         full_rows = std::exchange(buffer.rows, std::make_unique<BufferedRows>(
-                                                    environment_.buffered_byte_count))]() mutable {
-          // The future keeps the captures alive, so they are moved out.
-          auto pending = std::move(insertion);
-          const auto input = std::move(full_rows);
-          pending->build(std::move(input->batches), SegmentInsertion::Numbering::kStoredOrder,
-                         builder);
-          return has_conflict(pending->install()) ? std::move(pending) : nullptr;
-        });
-    buffer.build = task.get_future();
-    environment_.run_build(std::move(task));
+  // The last request's rows get their own segment, because after a conflict they are sent again.
+  if (buffer != buffers_.end()) {
+    if (WriteRowsReply reply = (*buffer)->flush(request); has_conflict(reply)) return reply;
+    buffers_.erase(buffer);
+    // A buffered row may have taken the key of a row that this request deleted.
+    replaced_rows.clear();
   }
-  buffer.rows->append(std::move(rows));
-  return {};
-}
-
-WriteRowsReply RowWriter::finish_buffer(const WriteRows& request, Batch rows, Buffer& buffer) {
-  WriteRowsReply reply = buffer.await_build();
-  if (has_conflict(reply)) return reply;
-  // A copy, because the buffer must survive a conflict without this request's rows.
-  std::vector<Batch> batches = buffer.rows->batches;
-  batches.push_back(std::move(rows));
-  reply = insert_rows(environment_, request, std::move(batches),
-                      SegmentInsertion::Numbering::kStoredOrder);
-  if (has_conflict(reply)) return reply;
-  std::erase_if(buffers_, [&](const auto& each) { return each.get() == &buffer; });
-  return {};
+  if (rows.row_count == 0) return {};
+  SegmentInsertion insertion(environment_.store, request);
+  insertion.build(std::move(rows), SegmentInsertion::Numbering::kInputOrder, environment_.builder);
+  insertion.inherit_keys(replaced_rows);
+  return insertion.install();
 }
 
 }  // namespace mpp

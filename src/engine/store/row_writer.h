@@ -22,7 +22,8 @@ struct WriteEnvironment {
   uint64_t write_buffer_bytes;
   // Runs the task, on another thread or at once, or destroys it at shutdown.
   std::function<void(absl::AnyInvocable<void()>)> run_build;
-  std::atomic<uint64_t> buffered_byte_count = 0;
+  // The loads that have buffered rows.
+  std::atomic<uint64_t> buffer_count = 0;
 };
 
 // Applies the WriteRows requests of one transaction. A bulk load fills one buffer while the
@@ -40,11 +41,7 @@ class RowWriter {
   [[nodiscard]] bool has_buffered_rows() const;
 
  private:
-  struct Buffer;
-
-  Buffer* find_buffer(const WriteRows& request);
-  WriteRowsReply append_rows(const WriteRows& request, Batch rows, Buffer& buffer);
-  WriteRowsReply finish_buffer(const WriteRows& request, Batch rows, Buffer& buffer);
+  class Buffer;
 
   WriteEnvironment& environment_;
   std::vector<std::unique_ptr<Buffer>> buffers_;

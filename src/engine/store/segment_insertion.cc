@@ -2,33 +2,9 @@
 
 #include <algorithm>
 
-#include "common/vector_builder.h"
 #include "engine/store/key_checks.h"
 
 namespace mpp {
-namespace {
-
-// Frees each input column as soon as it is copied.
-NumberedRows concatenate_rows(const TableSchema& schema, std::vector<Batch> batches) {
-  NumberedRows rows;
-  for (const Batch& batch : batches) rows.batch.row_count += batch.row_count;
-  const auto add_column = [&](size_t index, ColumnNumber column_number, TypeId type_id) {
-    if (batches.size() == 1) {
-      return rows.add_column(column_number, flatten_vector(batches.front().columns[index]));
-    }
-    VectorBuilder values(type_id);
-    values.reserve_rows(rows.batch.row_count);
-    for (Batch& batch : batches) values.append_vector(std::exchange(batch.columns[index], {}));
-    rows.add_column(column_number, values.finish());
-  };
-  for (size_t index = 0; index < schema.columns.size(); ++index) {
-    add_column(index, schema.columns[index].column_number, schema.columns[index].type.id);
-  }
-  add_column(schema.columns.size(), kOriginColumn, TypeId::kInt64);
-  return rows;
-}
-
-}  // namespace
 
 SegmentInsertion::SegmentInsertion(NodeStore& store, const WriteRows& request)
     : store_(store),
@@ -37,9 +13,12 @@ SegmentInsertion::SegmentInsertion(NodeStore& store, const WriteRows& request)
       is_replica_(request.is_replicated && request.first_row_id != kInvalidRowId),
       first_row_id_(request.first_row_id) {}
 
-void SegmentInsertion::build(std::vector<Batch> batches, Numbering numbering,
-                             const SegmentBuilder& builder) {
-  NumberedRows rows = concatenate_rows(schema_, std::move(batches));
+void SegmentInsertion::build(Batch batch, Numbering numbering, const SegmentBuilder& builder) {
+  NumberedRows rows{.batch = std::move(batch)};
+  for (Vector& column : rows.batch.columns) column = flatten_vector(column);
+  for (const ColumnSchema& column : schema_.columns)
+    rows.column_numbers.push_back(column.column_number);
+  rows.column_numbers.push_back(kOriginColumn);
   const uint32_t row_count = rows.batch.row_count;
   if (!is_replica_) {
     for (const UniqueKey& key : schema_.unique_keys) {

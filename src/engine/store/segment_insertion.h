@@ -30,8 +30,8 @@ class SegmentInsertion {
   // Ignores the rows and the deletes of `request`.
   SegmentInsertion(NodeStore& store, const WriteRows& request);
 
-  // The batches have the schema's columns and then the origins, and are not all empty.
-  void build(std::vector<Batch> batches, Numbering numbering, const SegmentBuilder& builder);
+  // `batch` has the schema's columns and then the origins, and is not empty.
+  void build(Batch batch, Numbering numbering, const SegmentBuilder& builder);
   // Drops the check of each unique key whose new values all belonged to `replaced_rows`, as in most
   // updates. No other row can have them: the deleted rows still block other transactions.
   void inherit_keys(std::span<const ReplacedRows> replaced_rows);

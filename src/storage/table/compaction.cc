@@ -11,6 +11,8 @@ namespace {
 
 constexpr uint32_t kMaxSmallMergeRowCount = 8192;
 constexpr uint64_t kMaxSmallMergeByteCount = uint64_t{8} << 20;
+// A larger segment gains little from a merge, and its row ids would start to take space.
+constexpr uint32_t kMaxMergeInputRowCount = 1 << 17;
 // The fixed cost of a segment, in rows.
 constexpr uint64_t kSegmentOverheadRowCount = 8;
 // A segment is rewritten when one in this many of its rows is dead.
@@ -38,7 +40,7 @@ bool needs_rewrite(const Candidate& candidate, const MergePolicy& policy) {
 }
 
 bool is_mergeable(const Candidate& candidate, const MergePolicy& policy) {
-  if (candidate.row_count > kMaxSegmentRowCount / 4 ||
+  if (candidate.row_count > kMaxMergeInputRowCount ||
       candidate.byte_count > policy.max_byte_count / 4) {
     return false;
   }
