@@ -45,7 +45,7 @@ struct WriteRowsReply {
   Gxid blocking_gxid = kInvalidGxid;
   // The request's rows were not inserted.
   std::optional<DuplicateKey> duplicate_key;
-  // The rows are numbered in order from here, unless the statement has buffered rows on the node.
+  // Unless has_more_rows is set, the request's rows are numbered in order from here.
   RowId first_row_id = kInvalidRowId;
 };
 

@@ -240,6 +240,8 @@ WriteRowsReply RowWriter::write_rows(const WriteRows& request) {
   }
   if (blocking_gxid != kInvalidGxid) return {.blocking_gxid = blocking_gxid};
 
+  // A buffered row may take the key of a row that this request has deleted.
+  if (!buffers_.empty()) replaced_rows.clear();
   auto buffer =
       std::ranges::find_if(buffers_, [&](const auto& each) { return each->belongs_to(request); });
   if (request.has_more_rows && !request.is_replicated) {
@@ -253,8 +255,6 @@ WriteRowsReply RowWriter::write_rows(const WriteRows& request) {
   if (buffer != buffers_.end()) {
     if (WriteRowsReply reply = (*buffer)->flush(request); has_conflict(reply)) return reply;
     buffers_.erase(buffer);
-    // A buffered row may have taken the key of a row that this request deleted.
-    replaced_rows.clear();
   }
   if (rows.row_count == 0) return {};
   SegmentInsertion insertion(environment_.store, request);

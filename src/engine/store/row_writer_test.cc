@@ -159,7 +159,8 @@ TEST_F(RowWriterTest, BulkLoadFindsDuplicateInEarlierSegment) {
   const TransactionContext transaction = begin();
   for (int64_t batch = 0; batch < 30; ++batch)
     insert(transaction, make_accounts(batch * 100, 100), true);
-  EXPECT_TRUE(insert(transaction, {{5, 0}}).duplicate_key);
+  insert(transaction, {{5, 0}}, true);
+  EXPECT_TRUE(insert(transaction, {}).duplicate_key);
   EXPECT_EQ(get_sqlstate([&] { prepare(transaction); }), sqlstate::kProtocolViolation);
 }
 
