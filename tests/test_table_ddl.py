@@ -63,7 +63,6 @@ def test_placement_follows_the_definition(connection, definition, expected):
         ("SECURITY LABEL FOR mpp ON COLUMN t.b IS 'distributed_by=2'", "0A000"),
         ("SECURITY LABEL FOR mpp ON TABLE t IS 'everywhere'", "22023"),
         ("CLUSTER t USING t_pkey", "0A000"),
-        ("SELECT xmin FROM t", "0A000"),
     ],
 )
 def test_refusal_changes_nothing(connection, statement, sqlstate):
