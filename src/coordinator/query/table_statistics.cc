@@ -1,7 +1,7 @@
 #include "coordinator/query/table_statistics.h"
 
 #include "coordinator/cluster/node_client.h"
-#include "coordinator/query/open_relation.h"
+#include "host/host_objects.h"
 #include "coordinator/table/table_descriptor.h"
 #include "host/datum_conversion.h"
 #include "planner/optimizer.h"

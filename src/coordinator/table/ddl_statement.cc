@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/table/host_objects.h"
+#include "host/host_objects.h"
 #include "coordinator/table/placement_rules.h"
 #include "coordinator/table/storage_file.h"
 #include "coordinator/table/table_storage.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/table/host_objects.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "commands/defrem.h"

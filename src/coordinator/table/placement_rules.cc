@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "coordinator/table/host_objects.h"
+#include "host/host_objects.h"
 #include "coordinator/table/table_descriptor.h"
 #include "host/datum_conversion.h"
 

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "coordinator/table/host_objects.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "executor/executor.h"

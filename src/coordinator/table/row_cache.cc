@@ -5,7 +5,7 @@
 #include "common/batch_codec.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/transaction.h"
-#include "coordinator/table/host_objects.h"
+#include "host/host_objects.h"
 #include "coordinator/table/write_buffer.h"
 
 extern "C" {

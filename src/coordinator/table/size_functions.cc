@@ -1,6 +1,6 @@
 #include "coordinator/table/size_functions.h"
 
-#include "coordinator/table/host_objects.h"
+#include "host/host_objects.h"
 #include "coordinator/table/table_storage.h"
 #include "host/settings.h"
 

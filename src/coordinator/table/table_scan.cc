@@ -2,7 +2,7 @@
 
 #include "common/hash.h"
 #include "coordinator/query/distributed_query.h"
-#include "coordinator/table/host_objects.h"
+#include "host/host_objects.h"
 #include "coordinator/table/row_slot.h"
 #include "coordinator/table/table_descriptor.h"
 #include "coordinator/table/table_storage.h"

@@ -7,7 +7,7 @@
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/query/distributed_query.h"
-#include "coordinator/table/host_objects.h"
+#include "host/host_objects.h"
 #include "coordinator/table/storage_file.h"
 #include "coordinator/table/table_writer.h"
 

@@ -5,7 +5,7 @@
 #include "common/batch_codec.h"
 #include "common/hash.h"
 #include "coordinator/cluster/transaction.h"
-#include "coordinator/table/host_objects.h"
+#include "host/host_objects.h"
 #include "host/datum_conversion.h"
 
 extern "C" {

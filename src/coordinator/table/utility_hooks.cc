@@ -3,7 +3,7 @@
 #include <list>
 
 #include "coordinator/table/ddl_statement.h"
-#include "coordinator/table/host_objects.h"
+#include "host/host_objects.h"
 #include "coordinator/table/storage_file.h"
 #include "coordinator/table/table_descriptor.h"
 #include "host/datum_conversion.h"

@@ -1,5 +1,5 @@
 #include "coordinator/query/binder/binder.h"
-#include "coordinator/query/open_relation.h"
+#include "host/host_objects.h"
 #include "coordinator/table/table_descriptor.h"
 #include "host/datum_conversion.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/query/binder/bound_query.h"
-#include "coordinator/query/open_relation.h"
+#include "host/host_objects.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/table_statistics.h"
 #include "coordinator/table/table_descriptor.h"

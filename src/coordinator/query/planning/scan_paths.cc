@@ -1,7 +1,7 @@
 #include "coordinator/query/planning/scan_paths.h"
 
 #include "coordinator/query/binder/bound_query.h"
-#include "coordinator/query/open_relation.h"
+#include "host/host_objects.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/table/table_descriptor.h"

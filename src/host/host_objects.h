@@ -9,6 +9,7 @@
 
 extern "C" {
 #include "access/relation.h"
+#include "access/table.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
@@ -19,7 +20,7 @@ namespace mpp {
 // Keeps the lock until the transaction ends.
 class OpenRelation {
  public:
-  OpenRelation(Oid relation_oid, LOCKMODE lock_mode)
+  explicit OpenRelation(Oid relation_oid, LOCKMODE lock_mode = AccessShareLock)
       : relation_(call_host([&] { return relation_open(relation_oid, lock_mode); })) {}
   OpenRelation(const OpenRelation&) = delete;
   OpenRelation& operator=(const OpenRelation&) = delete;
