@@ -61,6 +61,10 @@ struct AcquireRowLocks {
   // The rows after the first kBlocked one are only read, and repeat its status and gxid. Callers
   // that lock in row id order then cannot deadlock on this node.
   bool stops_at_conflict = false;
+  // In place of `row_ids`: encode_batch() of the columns of key `key_id`. Selects the live holder
+  // of each key if the transaction's snapshot sees it; the reply omits the other keys.
+  uint32_t key_id = 0;
+  std::string keys;
 };
 
 enum class RowStatus : uint8_t {

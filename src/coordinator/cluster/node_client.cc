@@ -167,6 +167,8 @@ ControlBody PendingReply::await_body() {
   return reply;
 }
 
+void send_queued_requests() { get_session().link.flush(); }
+
 void notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notification) {
   Session& session = get_session();
   session.queue_control(session.make_dependency(node_indexes).routes,

@@ -37,6 +37,9 @@ class PendingReply {
   uint64_t request_id_ = 0;
 };
 
+// Small requests are otherwise sent by the next wait.
+void send_queued_requests();
+
 // Sends one notification to each of the nodes. Throws if one of them is down.
 void notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notification);
 

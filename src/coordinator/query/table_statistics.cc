@@ -1,9 +1,9 @@
 #include "coordinator/query/table_statistics.h"
 
 #include "coordinator/cluster/node_client.h"
-#include "host/host_objects.h"
 #include "coordinator/table/table_descriptor.h"
 #include "host/datum_conversion.h"
+#include "host/host_objects.h"
 #include "planner/optimizer.h"
 
 extern "C" {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "host/host_objects.h"
 #include "coordinator/table/placement_rules.h"
 #include "coordinator/table/storage_file.h"
 #include "coordinator/table/table_storage.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "catalog/index.h"

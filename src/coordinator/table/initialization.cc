@@ -25,7 +25,7 @@ ExecutorFinish_hook_type next_finish_hook;
 // alone.
 void flush_statement_writes(const QueryDesc* query) {
   if (query->operation == CMD_SELECT && !query->plannedstmt->hasModifyingCTE) return;
-  call_cpp([&] { flush_writes(query->estate->es_output_cid); });
+  call_cpp([&] { complete_statement_writes(query->estate->es_output_cid); });
 }
 
 void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
@@ -70,7 +70,7 @@ void initialize_tables() {
   next_finish_hook = std::exchange(ExecutorFinish_hook, finish_executor);
   RegisterXactCallback(handle_transaction_event, nullptr);
   RegisterSubXactCallback(handle_subtransaction_event, nullptr);
-  set_write_flush_callback([] { flush_writes(); });
+  set_write_flush_callback(flush_writes);
 }
 
 }  // namespace mpp

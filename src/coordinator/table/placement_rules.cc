@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "host/host_objects.h"
 #include "coordinator/table/table_descriptor.h"
 #include "host/datum_conversion.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "access/nbtree.h"

@@ -33,6 +33,13 @@ class ReadAhead {
   ~ReadAhead() { instances.erase(source_); }
 
   TupleTableSlot* emit_row() {
+    if (!std::exchange(is_started_, true) &&
+        call_cpp([&] { return prefetcher_->find_only_row(); })) {
+      is_exhausted_ = true;
+      source_->ps_ExprContext->ecxt_scantuple =
+          reinterpret_cast<ScanState*>(source_)->ss_ScanTupleSlot;
+      return ExecProject(source_->ps_ProjInfo);
+    }
     if (next_index_ == tuples_.size()) fill_batch();
     if (next_index_ == tuples_.size()) return output_slot_;
     call_cpp([&] { prefetcher_->prepare_row(next_index_); });
@@ -106,6 +113,7 @@ class ReadAhead {
   TupleTableSlot* output_slot_;
   Tuplesortstate* sort_ = nullptr;
   TupleTableSlot* sorted_slot_ = nullptr;
+  bool is_started_ = false;
   bool is_exhausted_ = false;
   std::vector<MinimalTuple> tuples_;
   size_t next_index_ = 0;

@@ -298,7 +298,9 @@ TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot
     const TM_Result result =
         claim_version(relation, cache, locator, static_cast<RowLockMode>(*lock_mode), command_id,
                       crosscheck, *failure);
-    if (result == TM_Ok) buffer_row(relation, command_id, slot, {locator, old_row.result.origin});
+    if (result == TM_Ok)
+      buffer_row(relation, command_id, slot,
+                 {locator, old_row.result.origin, *lock_mode == LockTupleNoKeyExclusive});
     return result;
   });
   if (outcome != TM_Ok) return outcome;

@@ -5,8 +5,9 @@
 #include "common/batch_codec.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/transaction.h"
-#include "host/host_objects.h"
+#include "coordinator/table/key_lookup.h"
 #include "coordinator/table/write_buffer.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -43,30 +44,69 @@ CachedRow* RowCache::find_row(int64_t locator) {
   return found == rows_.end() ? nullptr : &found->second;
 }
 
-size_t RowCache::request_rows(std::span<const int64_t> locators, const RowRequest& request) {
-  // A single row is read while the caller relies on other entries, so it rarely evicts them.
-  const size_t max_byte_count = (request.mode || locators.size() > 1 ? 1 : 2) * kMaxCacheBytes;
-  if (cached_byte_count > max_byte_count) {
-    for (auto& entry : caches) entry.second.rows_.clear();
+AcquireRowLocks RowCache::make_message(NodeIndex node_index, const RowRequest& request) {
+  // A row is read while the caller relies on other entries, so a read evicts them later than a
+  // lock.
+  if (cached_byte_count > (request.mode ? 1 : 2) * kMaxCacheBytes) {
+    for (auto& [storage_id, cache] : caches) {
+      cache.rows_.clear();
+      cache.key_holders_.clear();
+    }
     cached_byte_count = 0;
   }
+  return {.transaction = request.mode ? make_write_context({&node_index, 1}, request.command_id,
+                                                           GetCurrentSubTransactionId())
+                                      : make_lookup_context(),
+          .schema = table_->schema,
+          .mode = request.mode,
+          .is_newest_version_requested = request.is_newest_version_requested,
+          .stops_at_conflict = request.stops_at_conflict && request.mode};
+}
+
+size_t RowCache::request_rows(std::span<const int64_t> locators, const RowRequest& request) {
   const NodeIndex node_index = get_locator_node(locators.front());
-  AcquireRowLocks message{
-      .transaction = request.mode ? make_write_context({&node_index, 1}, request.command_id,
-                                                       GetCurrentSubTransactionId())
-                                  : make_lookup_context(),
-      .schema = table_->schema,
-      .mode = request.mode,
-      .is_newest_version_requested = request.is_newest_version_requested};
-  message.stops_at_conflict = request.stops_at_conflict && request.mode;
+  AcquireRowLocks message = make_message(node_index, request);
   for (const int64_t locator : locators) message.row_ids.push_back(get_locator_row_id(locator));
+  return store_reply(PendingReply(node_index, std::move(message)).await<AcquireRowLocksReply>(),
+                     locators, request);
+}
+
+std::optional<int64_t> RowCache::request_key(const KeyCondition& condition,
+                                             const RowRequest& request, bool may_be_stale) {
+  std::pair<uint32_t, std::string> key(condition.key.key_id, "");
+  encode_batch(condition.values, key.second);
+  if (const auto holder = key_holders_.find(key); may_be_stale && holder != key_holders_.end()) {
+    const CachedRow& row = rows_.at(holder->second);
+    if (row.result.status == RowStatus::kOk && row.held_mode >= request.mode) return holder->second;
+  }
+  const NodeIndex node_index = locate_keys(*table_, condition.key, condition.values).front();
+  AcquireRowLocks message = make_message(node_index, request);
+  message.is_newest_version_requested = false;
+  std::tie(message.key_id, message.keys) = key;
   const auto reply = PendingReply(node_index, std::move(message)).await<AcquireRowLocksReply>();
+  if (reply.results.empty()) return std::nullopt;
+  const RowResult& result = reply.results.front();
+  const int64_t locator = make_row_locator(node_index, result.row_id);
+  store_reply(reply, {&locator, 1}, request);
+  // An older snapshot may also see the row whose deletion made the key free for this transaction.
+  const bool may_have_twin =
+      IsolationUsesXactSnapshot() && result.creator_gxid == GetTopFullTransactionIdIfAny().value;
+  if (may_have_twin || rows_.at(locator).result.status == RowStatus::kSelfModified)
+    return std::nullopt;
+  if (may_be_stale) key_holders_[std::move(key)] = locator;
+  return locator;
+}
+
+size_t RowCache::store_reply(const AcquireRowLocksReply& reply, std::span<const int64_t> locators,
+                             const RowRequest& request) {
+  const NodeIndex node_index = get_locator_node(locators.front());
   const auto batch = std::make_shared<const Batch>(decode_batch(reply.rows));
   if (reply.results.size() != locators.size() || batch->row_count != locators.size()) {
     throw_error(sqlstate::kProtocolViolation, "a data node returned {} of {} requested rows",
                 batch->row_count, locators.size());
   }
-  cached_byte_count += batch->get_byte_count() + locators.size() * sizeof(CachedRow);
+  cached_byte_count += batch->get_byte_count() + locators.size() * sizeof(CachedRow) +
+                       batch->columns.size() * (sizeof(Vector) + kArrayPaddingBytes);
 
   size_t first_blocked_index = locators.size();
   for (uint32_t index = 0; index < locators.size(); ++index) {

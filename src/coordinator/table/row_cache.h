@@ -10,6 +10,7 @@
 #include <optional>
 #include <span>
 
+#include "coordinator/table/key_condition.h"
 #include "coordinator/table/row_slot.h"
 #include "coordinator/table/table_descriptor.h"
 #include "engine/write_protocol.h"
@@ -52,15 +53,26 @@ class RowCache {
   // One round trip. Returns the index of the first blocked row, or else the row count.
   // Precondition: the rows are on one node.
   size_t request_rows(std::span<const int64_t> locators, const RowRequest& request);
+  // One round trip. Returns the row with the key, unless only a scan can tell which row the active
+  // snapshot sees. With `may_be_stale`, a row that is already locked needs no round trip, but may
+  // have been updated since.
+  std::optional<int64_t> request_key(const KeyCondition& condition, const RowRequest& request,
+                                     bool may_be_stale);
   // Returns the version with its content, reading it if necessary.
   CachedRow load_row(int64_t locator);
   // The slot owns the datums afterwards.
   void store_row(const CachedRow& row, int64_t locator, TupleTableSlot* slot) const;
 
  private:
+  AcquireRowLocks make_message(NodeIndex node_index, const RowRequest& request);
+  size_t store_reply(const AcquireRowLocksReply& reply, std::span<const int64_t> locators,
+                     const RowRequest& request);
+
   std::shared_ptr<const TableDescriptor> table_;
   RowConverter converter_;
   absl::flat_hash_map<int64_t, CachedRow> rows_;
+  // By key id and encoded key.
+  absl::flat_hash_map<std::pair<uint32_t, std::string>, int64_t> key_holders_;
 };
 
 // Returns the context for a request that reads rows or keys regardless of any snapshot.

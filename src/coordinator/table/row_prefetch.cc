@@ -42,11 +42,28 @@ struct LockPlan {
   AttrNumber table_oid_column = InvalidAttrNumber;
   absl::flat_hash_map<Oid, LockTarget> targets;
   bool is_merge = false;
+  // Set if the source is a scan for one key.
+  std::optional<KeyCondition> key_condition;
+  TupleTableSlot* scan_slot = nullptr;
+  // The query returns no column of the row, like the check of a foreign key.
+  bool is_existence_test = false;
 };
 
 class RowLockPrefetcher : public Prefetcher {
  public:
   explicit RowLockPrefetcher(LockPlan plan) : plan_(std::move(plan)) {}
+
+  // Finds, locks and fetches the row in one round trip, instead of two with a scan.
+  bool find_only_row() override {
+    if (!plan_.key_condition) return false;
+    const LockTarget& target = plan_.targets.begin()->second;
+    RowCache& cache = RowCache::get(target.relation);
+    note_row_lock_request(*target.request.mode, 1);
+    const auto locator =
+        cache.request_key(*plan_.key_condition, target.request, plan_.is_existence_test);
+    if (locator) cache.store_row(cache.load_row(*locator), *locator, plan_.scan_slot);
+    return locator.has_value();
+  }
 
   void start_batch() override {
     rows_.clear();
@@ -141,6 +158,20 @@ RowLockMode choose_lock_mode(ModifyTableState* node, ResultRelInfo* table) {
       call_host([&] { return ExecUpdateLockMode(node->ps.state, table); }));
 }
 
+void find_key_condition(PlanState* source, LockPlan& plan) {
+  if (plan.targets.size() != 1 || plan.is_merge || source->ps_ProjInfo == nullptr) return;
+  plan.key_condition = evaluate_key_condition(source, plan.targets.begin()->second.relation);
+  if (plan.key_condition) plan.scan_slot = reinterpret_cast<ScanState*>(source)->ss_ScanTupleSlot;
+}
+
+bool has_only_constants(const List* targets) {
+  for (int index = 0; index < list_length(targets); ++index) {
+    const auto* target = list_nth_node(TargetEntry, targets, index);
+    if (!target->resjunk && !IsA(target->expr, Const)) return false;
+  }
+  return true;
+}
+
 // Statements that lock their rows in ctid order cannot deadlock with each other.
 void prefetch_for_modification(ModifyTableState* node) {
   if (node->operation == CMD_INSERT) return install_upsert_prefetch(node);
@@ -153,8 +184,9 @@ void prefetch_for_modification(ModifyTableState* node) {
         table.ri_RelationDesc, make_request(node->ps.state, choose_lock_mode(node, &table), true)};
   }
   if (plan.targets.empty()) return;
+  find_key_condition(outerPlanState(node), plan);
   std::vector<SortColumn> sort_columns;
-  if (!plan.is_merge) {
+  if (!plan.is_merge && !plan.key_condition) {
     if (plan.table_oid_column != InvalidAttrNumber) {
       sort_columns.push_back({plan.table_oid_column, kOidLessOperator});
     }
@@ -165,7 +197,7 @@ void prefetch_for_modification(ModifyTableState* node) {
 }
 
 // Locking ahead in one of several tables would change the order of the locks.
-void prefetch_for_locks(LockRowsState* node) {
+void prefetch_for_locks(LockRowsState* node, bool is_run_to_completion) {
   if (list_length(node->lr_arowMarks) != 1) return;
   const auto* mark = static_cast<ExecAuxRowMark*>(linitial(node->lr_arowMarks));
   const ExecRowMark& row_mark = *mark->rowmark;
@@ -175,6 +207,10 @@ void prefetch_for_locks(LockRowsState* node) {
   LockPlan plan{.ctid_column = mark->ctidAttNo, .table_oid_column = mark->toidAttNo};
   plan.targets[row_mark.relid] = {
       row_mark.relation, make_request(node->ps.state, mode, row_mark.waitPolicy != LockWaitSkip)};
+  find_key_condition(outerPlanState(node), plan);
+  // Below a limit or in a cursor, rows are locked only as they are consumed.
+  if (!is_run_to_completion && !plan.key_condition) return;
+  plan.is_existence_test = has_only_constants(outerPlan(node->ps.plan)->targetlist);
   install_read_ahead(outerPlanState(node), std::make_unique<RowLockPrefetcher>(std::move(plan)));
 }
 
@@ -205,16 +241,13 @@ bool refers_to_ctid(Node* node, void* context) {
 }
 
 void install_prefetcher(PlanState* node) {
-  if (IsA(node, ModifyTableState) &&
-      refers_to_ctid(reinterpret_cast<Node*>(castNode(ModifyTable, node->plan)->returningLists),
+  if (refers_to_ctid(reinterpret_cast<Node*>(castNode(ModifyTable, node->plan)->returningLists),
                      nullptr)) {
     call_cpp([&] { require_final_ctids(node->state->es_output_cid); });
   }
   if (has_read_ahead(outerPlanState(node))) return;
-  if (IsA(node, LockRowsState)) {
-    call_cpp([&] { prefetch_for_locks(castNode(LockRowsState, node)); });
-  } else if (node->state->es_plannedstmt->invalItems == NIL ||
-             !may_read_own_changes(outerPlanState(node), nullptr)) {
+  if (node->state->es_plannedstmt->invalItems == NIL ||
+      !may_read_own_changes(outerPlanState(node), nullptr)) {
     call_cpp([&] { prefetch_for_modification(castNode(ModifyTableState, node)); });
   }
 }
@@ -223,10 +256,10 @@ void install_prefetcher(PlanState* node) {
 
 void install_row_prefetch(QueryDesc* query, bool is_run_to_completion) {
   MemoryContext previous_context = MemoryContextSwitchTo(query->estate->es_query_cxt);
-  // Below a limit or in a cursor, rows are locked only as they are consumed.
-  if (IsA(query->planstate, ModifyTableState) ||
-      (IsA(query->planstate, LockRowsState) && is_run_to_completion)) {
-    install_prefetcher(query->planstate);
+  PlanState* root = query->planstate;
+  if (IsA(root, ModifyTableState)) install_prefetcher(root);
+  if (IsA(root, LockRowsState) && !query->already_executed) {
+    call_cpp([&] { prefetch_for_locks(castNode(LockRowsState, root), is_run_to_completion); });
   }
   const List* modifications = query->estate->es_auxmodifytables;
   for (int index = 0; index < list_length(modifications); ++index) {

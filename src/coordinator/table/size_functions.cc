@@ -1,7 +1,7 @@
 #include "coordinator/table/size_functions.h"
 
-#include "host/host_objects.h"
 #include "coordinator/table/table_storage.h"
+#include "host/host_objects.h"
 #include "host/settings.h"
 
 extern "C" {

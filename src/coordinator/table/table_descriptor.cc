@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "host/host_objects.h"
 #include "coordinator/table/placement_labels.h"
 #include "coordinator/table/storage_file.h"
 #include "host/datum_conversion.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "access/htup_details.h"

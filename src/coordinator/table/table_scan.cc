@@ -2,10 +2,10 @@
 
 #include "common/hash.h"
 #include "coordinator/query/distributed_query.h"
-#include "host/host_objects.h"
 #include "coordinator/table/row_slot.h"
 #include "coordinator/table/table_descriptor.h"
 #include "coordinator/table/table_storage.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "access/tsmapi.h"

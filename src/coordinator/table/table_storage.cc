@@ -7,9 +7,9 @@
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/query/distributed_query.h"
-#include "host/host_objects.h"
 #include "coordinator/table/storage_file.h"
 #include "coordinator/table/table_writer.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "access/multixact.h"

@@ -5,8 +5,8 @@
 #include "common/batch_codec.h"
 #include "common/hash.h"
 #include "coordinator/cluster/transaction.h"
-#include "host/host_objects.h"
 #include "host/datum_conversion.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "access/genam.h"

@@ -15,6 +15,8 @@ struct RowVersion {
   int64_t locator = 0;
   // kInvalidRowId if there is no such version.
   RowId origin = kInvalidRowId;
+  // The new version has this one's values in all unique keys.
+  bool has_same_keys = false;
 };
 
 // The transaction has locked every version that these changes remove.

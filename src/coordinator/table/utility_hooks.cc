@@ -3,10 +3,10 @@
 #include <list>
 
 #include "coordinator/table/ddl_statement.h"
-#include "host/host_objects.h"
 #include "coordinator/table/storage_file.h"
 #include "coordinator/table/table_descriptor.h"
 #include "host/datum_conversion.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "access/tableam.h"

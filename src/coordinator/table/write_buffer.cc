@@ -48,12 +48,14 @@ class WriteBuffer {
 
   [[nodiscard]] CommandId get_command_id() const { return command_id_; }
   [[nodiscard]] SubTransactionId get_subtransaction_id() const { return subtransaction_id_; }
+  [[nodiscard]] bool may_conflict() const { return may_conflict_; }
   [[nodiscard]] bool has_removed(int64_t locator) const {
     return removed_locators_.contains(static_cast<uint64_t>(locator));
   }
 
   void add_row(TupleTableSlot* slot, RowVersion replaced_version, size_t max_byte_count) {
     slot->tts_tid = make_item_pointer(make_provisional_locator());
+    may_conflict_ |= !replaced_version.has_same_keys;
     if (replaced_version.origin != kInvalidRowId) {
       changes_.replaced_versions.resize(builder_.get_row_count());
       changes_.replaced_versions.push_back(replaced_version);
@@ -118,6 +120,7 @@ class WriteBuffer {
   roaring::Roaring64Map removed_locators_;
   int64_t first_provisional_locator_ = 0;
   size_t next_measured_row_count_ = 0;
+  bool may_conflict_ = false;
   std::optional<ErrorInfo> failure_;
 };
 
@@ -205,11 +208,23 @@ std::span<const int64_t> list_following_locators(const TableDescriptor& table,
   throw_error(sqlstate::kInternalError, "the ctid of a buffered row cannot be resolved");
 }
 
-void flush_writes(CommandId first_command_id) {
+void flush_writes() {
+  while (!buffers.empty()) flush_storage(buffers.begin()->first);
+}
+
+void complete_statement_writes(CommandId command_id) {
+  bool has_unacknowledged_writes = false;
   for (auto entry = buffers.begin(); entry != buffers.end();) {
-    const auto& [storage_id, buffer] = *entry++;
-    if (buffer.get_command_id() >= first_command_id) flush_storage(storage_id);
+    auto& [storage_id, buffer] = *entry++;
+    if (buffer.get_command_id() < command_id) continue;
+    if (buffer.may_conflict()) {
+      flush_storage(storage_id);
+    } else {
+      buffer.send_changes(false);
+      has_unacknowledged_writes = true;
+    }
   }
+  if (has_unacknowledged_writes) send_queued_requests();
 }
 
 void discard_writes(SubTransactionId subtransaction_id) {

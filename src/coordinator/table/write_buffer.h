@@ -32,8 +32,11 @@ int64_t resolve_item_pointer(const TableDescriptor& table, const ItemPointerData
 std::span<const int64_t> list_following_locators(const TableDescriptor& table,
                                                  const ItemPointerData& item_pointer);
 
-// Returns once the nodes have applied the writes of `first_command_id` and later commands.
-void flush_writes(CommandId first_command_id = FirstCommandId);
+// Returns once the nodes have applied all writes.
+void flush_writes();
+// Sends the writes of this and later commands, and waits for those that may have a key conflict.
+// The others can fail only with their node, which the next flush or the commit reports.
+void complete_statement_writes(CommandId command_id);
 
 // Forgets the writes of this subtransaction and its descendants. Does not throw.
 void discard_writes(SubTransactionId subtransaction_id);

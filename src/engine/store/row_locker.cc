@@ -7,6 +7,7 @@
 
 #include "common/batch_codec.h"
 #include "common/vector_builder.h"
+#include "engine/store/key_checks.h"
 #include "engine/store/row_lookup.h"
 
 namespace mpp {
@@ -250,7 +251,19 @@ AcquireRowLocksReply acquire_row_locks(NodeStore& store, const AcquireRowLocks& 
     throw_error(sqlstate::kProtocolViolation, "row lock mode {} is out of range",
                 static_cast<int>(*request.mode));
   }
-  return RowLocker(store, request).run();
+  if (request.keys.empty()) return RowLocker(store, request).run();
+
+  const TransactionContext& transaction = request.transaction;
+  AcquireRowLocks by_row_id = request;
+  for (const RowResult& holder :
+       find_keys(store, {transaction, request.schema, request.key_id, request.keys}).results) {
+    const bool is_visible = holder.creator_gxid == transaction.gxid
+                                ? holder.creator_command_id < transaction.command_id
+                                : transaction.snapshot.is_finished(holder.creator_gxid);
+    if (holder.status == RowStatus::kOk && is_visible) by_row_id.row_ids.push_back(holder.row_id);
+  }
+  if (by_row_id.row_ids.empty()) return {};
+  return RowLocker(store, by_row_id).run();
 }
 
 }  // namespace mpp

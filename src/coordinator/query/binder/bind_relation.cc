@@ -1,7 +1,7 @@
 #include "coordinator/query/binder/binder.h"
-#include "host/host_objects.h"
 #include "coordinator/table/table_descriptor.h"
 #include "host/datum_conversion.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "access/attmap.h"

@@ -5,6 +5,7 @@
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/table_statistics.h"
 #include "coordinator/table/table_descriptor.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "access/sysattr.h"
@@ -13,20 +14,6 @@ extern "C" {
 }
 
 namespace mpp {
-namespace {
-
-class MemoryContextScope {
- public:
-  explicit MemoryContextScope(MemoryContext context) : previous_(MemoryContextSwitchTo(context)) {}
-  MemoryContextScope(const MemoryContextScope&) = delete;
-  MemoryContextScope& operator=(const MemoryContextScope&) = delete;
-  ~MemoryContextScope() { MemoryContextSwitchTo(previous_); }
-
- private:
-  MemoryContext previous_;
-};
-
-}  // namespace
 
 EngineScan::EngineScan(CustomScanState* state)
     : state_(state), node_(as<CustomScan>(state->ss.ps.plan)) {

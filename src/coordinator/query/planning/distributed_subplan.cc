@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "coordinator/query/binder/bound_query.h"
-#include "host/host_objects.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/table_statistics.h"
 #include "coordinator/table/table_descriptor.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "catalog/pg_inherits.h"

@@ -1,10 +1,10 @@
 #include "coordinator/query/planning/scan_paths.h"
 
 #include "coordinator/query/binder/bound_query.h"
-#include "host/host_objects.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/table/table_descriptor.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "access/sysattr.h"

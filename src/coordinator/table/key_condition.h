@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/vector.h"
+#include "coordinator/table/table_descriptor.h"
+
+extern "C" {
+#include "nodes/execnodes.h"
+}
+
+namespace mpp {
+
+// The filter of a scan that selects a row by all columns of a unique key, and by nothing else.
+struct KeyCondition {
+  UniqueKey key;
+  // One row.
+  Batch values;
+};
+
+// Returns nullopt unless `node` is such a scan of `relation`. Throws Error or HostError.
+std::optional<KeyCondition> evaluate_key_condition(PlanState* node, Relation relation);
+
+}  // namespace mpp
