@@ -54,6 +54,15 @@ def test_paused_node(cluster):
     assert cluster.fetch_value("SELECT sum(balance) FROM accounts") == committed_count
 
 
+def test_node_whose_disk_hangs_fails_the_commit(cluster):
+    cluster.data_nodes[1].arm_fault("vote_before_flush", "pause")
+    with pytest.raises(psycopg.OperationalError, match='"data1".*did not flush'):
+        cluster.execute(DEPOSIT)
+    cluster.data_nodes[1].disarm_fault("vote_before_flush")
+    cluster.wait_until_available()
+    assert cluster.fetch_value(BALANCE) == 0
+
+
 def test_node_that_dies_during_a_query_fails_it(cluster):
     query = start_paused_query(cluster)
     cluster.data_nodes[1].kill()

@@ -52,11 +52,12 @@ void run_dispatcher() {
   ClusterHistory history = begin_epoch();
   call_host([] { CommitTransactionCommand(); });
   ++get_shared_state().dispatcher_start_count;
-  supervisor = new NodeSupervisor(load_mesh_options(), std::move(history),
+  const MeshOptions options = load_mesh_options();
+  supervisor = new NodeSupervisor(options, std::move(history),
                                   raise_open_file_limit_and_get_max_session_count(),
                                   [latch = MyLatch] { SetLatch(latch); });
   get_shared_state().dispatcher_process_number = MyProcNumber;
-  Resolver resolver(*supervisor);
+  Resolver resolver(*supervisor, options.peer_timeout);
   while (!ShutdownRequestPending) {
     std::chrono::milliseconds timeout = resolver.run_due_work();
     if (admit_queued_queries()) timeout = std::min(timeout, kAdmissionPollInterval);

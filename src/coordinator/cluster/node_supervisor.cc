@@ -77,6 +77,14 @@ void NodeSupervisor::send(NodeRoute route, const ControlMessage& control) {
       });
 }
 
+void NodeSupervisor::disconnect(NodeRoute route, std::string reason) {
+  asio::post(mesh_.get_io_context(), [this, route, reason = std::move(reason)] {
+    if (get_node_status(route.node_index).is_reachable(route.generation)) {
+      mesh_.disconnect(route.node_index, reason);
+    }
+  });
+}
+
 std::vector<NodeMessage> NodeSupervisor::take_messages() {
   const std::lock_guard lock(mutex_);
   return std::exchange(messages_, {});

@@ -27,6 +27,8 @@ class NodeSupervisor {
 
   // Drops the message unless the node is up and its connection has that generation.
   void send(NodeRoute route, const ControlMessage& control);
+  // Closes the node's connection, if it still has that generation.
+  void disconnect(NodeRoute route, std::string reason);
   // Returns the messages that nodes have sent to the dispatcher itself.
   std::vector<NodeMessage> take_messages();
   [[nodiscard]] EpochPosition get_epoch_position(NodeIndex node_index) const;

@@ -17,11 +17,16 @@ namespace mpp {
 namespace {
 
 constexpr std::chrono::milliseconds kRoundInterval{500};
+// A node whose disk hangs still sends heartbeats. It is disconnected if it cannot flush within this
+// multiple of mpp.peer_timeout, so that the commits which wait for its vote fail.
+constexpr int kFlushTimeoutFactor = 6;
 
 }  // namespace
 
-Resolver::Resolver(NodeSupervisor& supervisor)
-    : supervisor_(supervisor), nodes_(get_data_nodes().size()) {}
+Resolver::Resolver(NodeSupervisor& supervisor, std::chrono::milliseconds peer_timeout)
+    : supervisor_(supervisor),
+      flush_timeout_(kFlushTimeoutFactor * peer_timeout),
+      nodes_(get_data_nodes().size()) {}
 
 std::chrono::milliseconds Resolver::run_due_work() {
   const auto now = std::chrono::steady_clock::now();
@@ -41,7 +46,16 @@ void Resolver::synchronize_node(NodeIndex node_index, bool is_round_due) {
   const uint32_t generation = get_node_status(node_index).get_generation();
   if (!get_node_status(node_index).is_reachable(generation)) return;
   const bool is_new_connection = node.request_generation != generation;
-  if (!is_new_connection && (!is_round_due || node.request_id != 0)) return;
+  if (!is_new_connection && !is_round_due) return;
+  if (!is_new_connection && node.request_id != 0) {
+    if (++node.unanswered_round_count * kRoundInterval > flush_timeout_) {
+      supervisor_.disconnect(
+          {node_index, generation},
+          fmt::format("its engine did not flush its disk within {} ms", flush_timeout_.count()));
+    }
+    return;
+  }
+  node.unanswered_round_count = 0;
   node.request_id = supervisor_.allocate_request_id();
   node.request_generation = generation;
   node.request_floor_gxid = get_oldest_running_gxid(live_snapshots_.floor);

@@ -12,7 +12,7 @@ namespace mpp {
 // live snapshots. Runs on the dispatcher's main thread, outside a transaction.
 class Resolver {
  public:
-  explicit Resolver(NodeSupervisor& supervisor);
+  Resolver(NodeSupervisor& supervisor, std::chrono::milliseconds peer_timeout);
 
   // Does the work that is due, and returns the time until more is. Throws Error or HostError.
   std::chrono::milliseconds run_due_work();
@@ -22,6 +22,7 @@ class Resolver {
     // Of the latest SynchronizeNode; 0 once it is answered.
     uint64_t request_id = 0;
     std::optional<uint32_t> request_generation;
+    int unanswered_round_count = 0;
     // The node refuses late writes and votes of the transactions below this id.
     Gxid request_floor_gxid = kInvalidGxid;
     Gxid oldest_unsettled_gxid = kInvalidGxid;
@@ -33,6 +34,7 @@ class Resolver {
   void advance_oldest_unsettled_gxid();
 
   NodeSupervisor& supervisor_;
+  const std::chrono::milliseconds flush_timeout_;
   SnapshotPublisher publisher_;
   LiveSnapshots live_snapshots_;
   std::vector<Node> nodes_;
