@@ -14,10 +14,6 @@
 #include "host/host_expression.h"
 #include "planner/optimizer.h"
 
-extern "C" {
-#include "common/pg_prng.h"
-}
-
 namespace mpp {
 namespace {
 
@@ -131,22 +127,6 @@ class RunningQuery final : public DistributedQuery {
   std::unique_ptr<RootExecution> execution_;
 };
 
-// Returns a predicate that holds for about `fraction` of the row locators. Multiplying by the
-// modulus over the golden ratio spreads the sample evenly, also over periodic data.
-Expression make_sample_filter(ColumnId locator_column, double fraction) {
-  constexpr int64_t kModulus = 2147483647;
-  constexpr int64_t kMultiplier = 1327217885;
-  const Type type{TypeId::kInt64};
-  const auto apply = [&](const char* function, Expression left, int64_t right) {
-    return make_function(function, type, {std::move(left), make_constant(right, type)});
-  };
-  Expression position = apply("int8pl", make_column(locator_column, type),
-                              int64_t{pg_prng_uint32(&pg_global_prng_state)});
-  position = apply("int8mul", apply("int8mod", std::move(position), kModulus), kMultiplier);
-  return make_comparison(Comparison::kLess, apply("int8mod", std::move(position), kModulus),
-                         make_constant(static_cast<int64_t>(fraction * kModulus) + 1, type));
-}
-
 }  // namespace
 
 std::unique_ptr<DistributedQuery> DistributedQuery::start(
@@ -162,20 +142,11 @@ std::unique_ptr<DistributedQuery> DistributedQuery::start_table_scan(
   check_storage_is_visible(relation, snapshot);
   const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
   auto plan = std::make_shared<QueryPlan>();
-  ScanOperator scan{.storage_id = table->schema.storage_id};
+  ScanOperator scan{.storage_id = table->schema.storage_id, .sample_fraction = sample_fraction};
   std::vector<ColumnId> output_columns;
-  std::optional<ColumnId> locator_column;
   for (ColumnSchema& column : columns) {
     output_columns.push_back(plan->add_column(column.type));
-    if (column.column_number == kRowLocatorColumn) locator_column = output_columns.back();
     scan.columns.push_back({output_columns.back(), std::move(column)});
-  }
-  if (sample_fraction < 1) {
-    if (!locator_column) {
-      locator_column = plan->add_column({TypeId::kInt64});
-      scan.columns.push_back({*locator_column, {kRowLocatorColumn, {TypeId::kInt64}}});
-    }
-    scan.filters.push_back(make_sample_filter(*locator_column, sample_fraction));
   }
 
   ExchangeOperator gather{.receivers = {kCoordinatorIndex}};

@@ -22,35 +22,67 @@ struct Callback {
   }
 };
 
-bool has_descendant_at(Node* node, Index depth,
-                       absl::FunctionRef<bool(Node*, Index depth)> predicate) {
-  if (predicate(node, depth)) return true;
-  if (IsA(node, Var) || IsA(node, Const)) return false;
-  const Index child_depth = depth + (IsA(node, Query) ? 1 : 0);
-  return has_child(node,
-                   [&](Node* child) { return has_descendant_at(child, child_depth, predicate); });
+// Host code.
+bool walk_children(Node* node, tree_walker_callback walker, void* context) {
+  if (IsA(node, RangeTblEntry)) {
+    return range_table_entry_walker_impl(as<RangeTblEntry>(node), walker, context,
+                                         QTW_IGNORE_JOINALIASES);
+  }
+  if (!IsA(node, Query)) return expression_tree_walker_impl(node, walker, context);
+  return query_tree_walker_impl(as<Query>(node), walker, context, QTW_IGNORE_RANGE_TABLE) ||
+         walker(as_node(as<Query>(node)->rtable), context);
+}
+
+// Recurses in the host's frames, which need far less stack than a call_host() per level.
+struct DescendantSearch {
+  Callback<bool> callback;
+  Index query_depth = 0;
+  int node_depth = 0;
+
+  static bool walk(Node* node, void* context) {
+    auto& search = *static_cast<DescendantSearch*>(context);
+    if (node == nullptr) return false;
+    if (Callback<bool>::invoke(node, &search.callback) || search.callback.exception) return true;
+    const Index query_count = IsA(node, Query) ? 1 : 0;
+    search.query_depth += query_count;
+    ++search.node_depth;
+    const bool is_found = walk_children(node, walk, context);
+    --search.node_depth;
+    search.query_depth -= query_count;
+    return is_found;
+  }
+};
+
+bool search_descendants(void* node,
+                        absl::FunctionRef<bool(Node*, const DescendantSearch&)> predicate) {
+  const DescendantSearch* state = nullptr;
+  const auto test_node = [&](Node* descendant) { return predicate(descendant, *state); };
+  DescendantSearch search{{test_node}};
+  state = &search;
+  const bool is_found = call_host([&] { return DescendantSearch::walk(as_node(node), &search); });
+  if (search.callback.exception) std::rethrow_exception(search.callback.exception);
+  return is_found;
 }
 
 }  // namespace
 
 bool has_child(Node* node, absl::FunctionRef<bool(Node*)> predicate) {
   Callback<bool> callback{predicate};
-  const auto walker = Callback<bool>::invoke;
-  const bool is_found = call_host([&] {
-    if (IsA(node, RangeTblEntry)) {
-      return range_table_entry_walker_impl(as<RangeTblEntry>(node), walker, &callback,
-                                           QTW_IGNORE_JOINALIASES);
-    }
-    if (!IsA(node, Query)) return expression_tree_walker_impl(node, walker, &callback);
-    return query_tree_walker_impl(as<Query>(node), walker, &callback, QTW_IGNORE_RANGE_TABLE) ||
-           walker(as_node(as<Query>(node)->rtable), &callback);
-  });
+  const bool is_found =
+      call_host([&] { return walk_children(node, Callback<bool>::invoke, &callback); });
   if (callback.exception) std::rethrow_exception(callback.exception);
   return is_found;
 }
 
 bool has_descendant(void* node, absl::FunctionRef<bool(Node*, Index depth)> predicate) {
-  return node != nullptr && has_descendant_at(as_node(node), 0, predicate);
+  return search_descendants(node, [&](Node* descendant, const DescendantSearch& search) {
+    return predicate(descendant, search.query_depth);
+  });
+}
+
+bool is_deeper_than(void* node, int level_count) {
+  return search_descendants(
+      node, [&](Node*, const DescendantSearch& search) { return search.node_depth > level_count; });
 }
 
 void visit_descendants(void* node, absl::FunctionRef<void(Node*, Index depth)> visit) {

@@ -45,6 +45,7 @@ Node* transform_children(Node* node, absl::FunctionRef<Node*(Node*)> transform);
 bool has_outer_reference(void* node);
 
 bool has_sublink(void* expression);
+bool is_deeper_than(void* node, int level_count);
 
 // Returns a SELECT of `targets`, a list of expressions, from one range table entry. `permission`
 // may be null. Host code.

@@ -19,7 +19,7 @@ bool accepts_arguments(const KernelEntry& entry, std::span<const Expression> arg
   if (arguments.size() > parameter_count && !entry.traits.is_variadic) return false;
   for (size_t index = 0; index < arguments.size(); ++index) {
     const TypeId type_id = arguments[index].type.id;
-    if (type_id == TypeId::kOpaque ||
+    if ((type_id == TypeId::kOpaque && !entry.traits.accepts_opaque) ||
         get_value_class(type_id) != entry.signature[std::min(index, parameter_count - 1)]) {
       return false;
     }

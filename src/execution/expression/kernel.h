@@ -36,6 +36,7 @@ struct KernelTraits {
   bool is_expensive = true;
   // The last element of the signature may be repeated.
   bool is_variadic = false;
+  bool accepts_opaque = false;
 };
 
 inline constexpr KernelTraits kCheap{.is_expensive = false};

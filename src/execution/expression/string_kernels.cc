@@ -205,6 +205,15 @@ void register_casts(KernelRegistry& registry) {
                             [](int64_t value) -> Text { return value != 0 ? "true" : "false"; });
   registry.add_row_function({"int2out", "int4out", "int8out"}, kExpensiveAndTotal,
                             [](int64_t value) { return absl::StrCat(value); });
+  // Has no host function: gives the same bytes another string type.
+  registry.add_vector_function(
+      {"relabel"}, {kString},
+      {.can_raise_error = false, .is_expensive = false, .accepts_opaque = true},
+      [](TypeId type_id, Arguments arguments) {
+        Vector result = arguments[0];
+        result.type_id = type_id;
+        return result;
+      });
   registry.add_row_function({"uuid_out"}, kExpensiveAndTotal,
                             [](Int128 value) { return format_uuid(value); });
   registry.add_vector_function(

@@ -12,9 +12,6 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// A square root is computed with this many more digits than its result has, and then rounded.
-constexpr int64_t kGuardDigitCount = 30;
-
 class AggregateExpander {
  public:
   AggregateExpander(const AggregateCall& call, const CallBuilder& calls,
@@ -88,31 +85,14 @@ class AggregateExpander {
     return apply(F_NUMERIC_DIV, add_numeric_sum(value), calls_.cast_to_numeric(add_count(value)));
   }
 
-  // The host's formula: (n * sum(x^2) - sum(x)^2) / (n * (n - 1)), with the scale of that division.
+  // The kernels reproduce the host's final functions from the count and the two sums.
   Expression expand_exact_variance(const Expression& value, bool is_sample, bool is_root) {
-    const Expression count = add_count(value);
-    const Expression size = calls_.cast_to_numeric(count);
-    const Expression sum = add_numeric_sum(value);
     const Expression number = calls_.cast_to_numeric(value);
-    const Expression square_sum = add_numeric_sum(apply(F_NUMERIC_MUL, number, number));
-    const Expression numerator = apply(F_NUMERIC_SUB, apply(F_NUMERIC_MUL, size, square_sum),
-                                       apply(F_NUMERIC_MUL, sum, sum));
-    const Expression denominator = apply(
-        F_NUMERIC_MUL, size, is_sample ? apply(F_NUMERIC_SUB, size, make_numeric("1")) : size);
-    Expression result = apply(F_NUMERIC_DIV, numerator, denominator);
-    if (is_root) {
-      // NaN has no scale.
-      const Expression scale =
-          make_coalesce(calls_.make_call(F_SCALE, {result}), make_constant(int64_t{0}, kInt32Type));
-      const Expression padded =
-          apply(F_ROUND_NUMERIC_INT4, result,
-                apply(F_INT4PL, scale, make_constant(kGuardDigitCount, kInt32Type)));
-      result = apply(F_ROUND_NUMERIC_INT4, calls_.make_call(F_SQRT_NUMERIC, {padded}), scale);
-    }
-    return require_count(
-        count, is_sample,
-        make_conditional(make_comparison(Comparison::kLessEqual, numerator, make_numeric("0")),
-                         make_numeric("0"), std::move(result)));
+    return make_function(
+        fmt::format("numeric_{}_{}", is_root ? "stddev" : "var", is_sample ? "samp" : "pop"),
+        kNumericType,
+        {add_count(value), add_numeric_sum(value),
+         add_numeric_sum(apply(F_NUMERIC_MUL, number, number))});
   }
 
   Expression center(const Expression& value) {

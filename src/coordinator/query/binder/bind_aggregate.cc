@@ -299,7 +299,8 @@ Expression Binder::bind_ordered_set_aggregate(Aggref* aggregate, AggregateOperat
   const ColumnId value_column = define_local_column(scope, value, projection);
   scope.node = add_projection(std::move(scope.node), std::move(projection));
   SortKey order =
-      make_sort_key(*linitial_node(SortGroupClause, aggregate->aggorder), argument, value_column);
+      make_sort_key(plan_, scope.node, *linitial_node(SortGroupClause, aggregate->aggorder),
+                    argument, value_column);
   order.are_nulls_first = false;
 
   // For the mode it is the frequency of the row's value, else the number of values in the group.

@@ -1,5 +1,6 @@
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/opaque_types.h"
 #include "host/datum_conversion.h"
 
 extern "C" {
@@ -33,21 +34,39 @@ std::optional<Comparison> get_comparison(Oid operator_oid) {
   return static_cast<Comparison>(entry - kNames);
 }
 
-bool is_collation_native(Comparison comparison, Oid collation_oid) {
-  return comparison == Comparison::kEqual || comparison == Comparison::kNotEqual
-             ? has_bytewise_equality(collation_oid)
-             : has_bytewise_order(collation_oid);
+bool is_equality_test(Comparison comparison) {
+  return comparison == Comparison::kEqual || comparison == Comparison::kNotEqual;
+}
+
+bool has_volatile_function(void* node) {
+  return call_host([&] { return contain_volatile_functions(as_node(node)); });
+}
+
+bool can_compare(Comparison comparison, Node* left, Node* right, Oid collation_oid) {
+  const Type type = get_type(left);
+  if (type.id != TypeId::kOpaque) {
+    return are_comparable(type.id, get_type(right).id) &&
+           (is_equality_test(comparison) ? has_bytewise_equality(collation_oid)
+                                         : has_bytewise_order(collation_oid));
+  }
+  if (type.host_oid != get_type(right).host_oid) return false;
+  if (is_equality_test(comparison)) return has_native_equality(type);
+  return has_native_order(type) && !has_volatile_function(left) && !has_volatile_function(right);
 }
 
 // Returns the comparison that `operation` is, if the engine evaluates it as the host does.
 std::optional<Comparison> get_native_comparison(const OpExpr& operation) {
   const std::optional<Comparison> comparison = get_comparison(operation.opno);
-  if (comparison && is_collation_native(*comparison, operation.inputcollid) &&
-      are_comparable(get_type(as_node(linitial(operation.args))).id,
-                     get_type(as_node(lsecond(operation.args))).id)) {
-    return comparison;
+  if (!comparison || !can_compare(*comparison, as_node(linitial(operation.args)),
+                                  as_node(lsecond(operation.args)), operation.inputcollid)) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  return comparison;
+}
+
+Expression compare_operands(Comparison comparison, Expression left, Expression right) {
+  const auto get_key = is_equality_test(comparison) ? get_equality_key : get_order_key;
+  return make_comparison(comparison, get_key(std::move(left)), get_key(std::move(right)));
 }
 
 // Converts a date or timestamp constant to the other of these types if that is exact, so that the
@@ -106,18 +125,23 @@ std::optional<List*> get_array_elements(Node* array) {
 }
 
 Expression make_in_list(Expression operand, List* constants) {
-  Expression in_list = make_operation(ExpressionKind::kInList, kBoolType, {std::move(operand)});
+  Expression in_list =
+      make_operation(ExpressionKind::kInList, kBoolType, {get_equality_key(std::move(operand))});
   const Type type = get_type(as_node(linitial(constants)));
   const DatumConverter converter(type);
   foreach_node(Const, constant, constants) {
-    in_list.arguments.push_back(
-        make_constant(converter.to_value(constant->constvalue, constant->constisnull), type));
+    in_list.arguments.push_back(get_equality_key(
+        make_constant(converter.to_value(constant->constvalue, constant->constisnull), type)));
   }
   return in_list;
 }
 
-bool has_volatile_function(void* node) {
-  return call_host([&] { return contain_volatile_functions(as_node(node)); });
+// concat() accepts any type, but its kernel does not call output functions.
+bool has_kernel_argument_types(const Expression& call) {
+  return call.text != "text_concat" ||
+         std::ranges::all_of(call.arguments, [](const Expression& argument) {
+           return argument.type.id == TypeId::kText;
+         });
 }
 
 // The engine computes these nodes; they are the arguments of a host call that contains them.
@@ -171,9 +195,17 @@ Expression Binder::bind_expression(Node* node, Scope& scope) {
     }
     case T_RelabelType: {
       Node* argument = as_node(as<RelabelType>(node)->arg);
-      if (get_type(argument).id != get_type(node).id) break;
+      const Type from = get_type(argument);
+      const Type to = get_type(node);
+      if (from.id == TypeId::kText && to.id == TypeId::kBpchar)
+        return make_relabel(bind_expression(argument, scope), to);
+      if (from.id != to.id || (from.id == TypeId::kOpaque && from.host_oid != to.host_oid)) break;
       return bind_expression(argument, scope);
     }
+    case T_CoerceViaIO:
+      if (std::optional<Expression> text = bind_text_cast(as<CoerceViaIO>(node), scope))
+        return *text;
+      break;
     case T_NullTest: {
       const auto* test = as<NullTest>(node);
       if (test->argisrow) break;
@@ -190,7 +222,7 @@ Expression Binder::bind_expression(Node* node, Scope& scope) {
       if (IsA(node, DistinctExpr)) {
         return make_not(make_and(make_null_safe_equalities(operands[0], operands[1])));
       }
-      return make_conditional(make_comparison(Comparison::kEqual, operands[0], operands[1]),
+      return make_conditional(compare_operands(Comparison::kEqual, operands[0], operands[1]),
                               make_null(operands[0].type), operands[0]);
     }
     case T_MinMaxExpr: {
@@ -245,7 +277,8 @@ Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, 
   }
   Expression call =
       make_function(std::string(symbol), get_type(node), bind_expressions(arguments, scope));
-  if (has_native_function(call, calls_.get_settings())) return call;
+  if (has_native_function(call, calls_.get_settings()) && has_kernel_argument_types(call))
+    return call;
   if (const char* name = find_side_effect(node)) {
     throw UnsupportedQuery(fmt::format("volatile function {}", name));
   }
@@ -273,10 +306,28 @@ Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, 
   return make_host_call(expression, std::move(host_arguments));
 }
 
+// Returns a cast to text as a call of the output function, if that has a kernel.
+std::optional<Expression> Binder::bind_text_cast(CoerceViaIO* cast, Scope& scope) {
+  Node* argument = as_node(cast->arg);
+  const Type type = get_type(as_node(cast));
+  if (type.id != TypeId::kText) return std::nullopt;
+  if (is_enum(get_type(argument)) && !has_volatile_function(argument)) {
+    return get_enum_label(bind_expression(argument, scope));
+  }
+  Oid output_function_oid = InvalidOid;
+  bool is_varlena = false;
+  call_host([&] { getTypeOutputInfo(exprType(argument), &output_function_oid, &is_varlena); });
+  Expression call = make_function(std::string(get_builtin_symbol(output_function_oid)), type,
+                                  {make_column(0, get_type(argument))});
+  if (!has_native_function(call, calls_.get_settings())) return std::nullopt;
+  call.arguments[0] = bind_expression(argument, scope);
+  return call;
+}
+
 Expression Binder::bind_operator(OpExpr* operation, Scope& scope) {
   if (const std::optional<Comparison> comparison = get_native_comparison(*operation)) {
     std::vector<Expression> operands = bind_expressions(operation->args, scope);
-    return make_comparison(*comparison, std::move(operands[0]), std::move(operands[1]));
+    return compare_operands(*comparison, std::move(operands[0]), std::move(operands[1]));
   }
   call_host([&] { set_opfuncid(operation); });
   Expression call = bind_function(as_node(operation), operation->opfuncid, operation->args, scope);
@@ -301,8 +352,7 @@ Expression Binder::bind_array_operator(ScalarArrayOpExpr* operation, Scope& scop
   }
   const Comparison list_comparison = operation->useOr ? Comparison::kEqual : Comparison::kNotEqual;
   if (IsA(array, Const) && get_comparison(operation->opno) == list_comparison &&
-      has_bytewise_equality(operation->inputcollid) &&
-      are_comparable(get_type(operand).id, get_type(as_node(linitial(*elements))).id)) {
+      can_compare(list_comparison, operand, as_node(linitial(*elements)), operation->inputcollid)) {
     Expression in_list = make_in_list(bind_expression(operand, scope), *elements);
     return operation->useOr ? in_list : make_not(std::move(in_list));
   }

@@ -1,5 +1,6 @@
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/opaque_types.h"
 #include "host/datum_conversion.h"
 
 extern "C" {
@@ -12,8 +13,8 @@ extern "C" {
 namespace mpp {
 namespace {
 
-const TypeCacheEntry& get_default_operators(Oid type_oid) {
-  if (get_engine_type(type_oid, -1).id == TypeId::kOpaque) {
+const TypeCacheEntry& get_default_operators(Oid type_oid, bool (*is_supported)(Type)) {
+  if (!is_supported(get_engine_type(type_oid, -1))) {
     throw UnsupportedQuery(fmt::format("grouping or sorting by type {}",
                                        call_host([&] { return format_type_be(type_oid); })));
   }
@@ -30,7 +31,7 @@ const TypeCacheEntry& get_default_operators(Oid type_oid) {
 }  // namespace
 
 void require_native_equality(const SortGroupClause& clause, Oid type_oid, Oid collation_oid) {
-  if (clause.eqop != get_default_operators(type_oid).eq_opr) {
+  if (clause.eqop != get_default_operators(type_oid, has_native_equality).eq_opr) {
     throw UnsupportedQuery("grouping by an operator that is not the type's default");
   }
   if (!has_bytewise_equality(collation_oid)) refuse_collation(collation_oid);
@@ -40,13 +41,15 @@ void require_native_equality(const SortGroupClause& clause, Node* expression) {
   require_native_equality(clause, exprType(expression), exprCollation(expression));
 }
 
-SortKey make_sort_key(const SortGroupClause& clause, Node* expression, ColumnId column_id) {
-  const TypeCacheEntry& operators = get_default_operators(exprType(expression));
+SortKey make_sort_key(QueryPlan& plan, PlanNode& node, const SortGroupClause& clause,
+                      Node* expression, ColumnId column_id) {
+  const TypeCacheEntry& operators = get_default_operators(exprType(expression), has_native_order);
   if (clause.sortop != operators.lt_opr && clause.sortop != operators.gt_opr) {
     throw UnsupportedQuery("sorting by an operator that is not the type's default");
   }
   if (!has_bytewise_order(exprCollation(expression))) refuse_collation(exprCollation(expression));
-  return {column_id, clause.sortop == operators.gt_opr, clause.nulls_first};
+  return {project_expression(plan, node, get_order_key(make_column(plan, column_id))),
+          clause.sortop == operators.gt_opr, clause.nulls_first};
 }
 
 Node* get_clause_expression(const SortGroupClause& clause, List* targets) {
@@ -126,26 +129,26 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
   }
   PlanNode node = add_projection(std::move(scope.node), std::move(projection));
 
+  std::vector<ColumnId> distinct_keys;
+  foreach_node(SortGroupClause, clause, query.distinctClause) {
+    require_native_equality(*clause, get_clause_expression(*clause, targets));
+    append_unique(distinct_keys, column_by_reference.at(clause->tleSortGroupRef));
+  }
+  if (!distinct_keys.empty() && !query.hasDistinctOn) {
+    node = make_node(AggregateOperator{distinct_keys}, std::move(node));
+  }
   std::vector<SortKey> order;
   foreach_node(SortGroupClause, clause, query.sortClause) {
-    order.push_back(make_sort_key(*clause, get_clause_expression(*clause, targets),
+    order.push_back(make_sort_key(plan_, node, *clause, get_clause_expression(*clause, targets),
                                   column_by_reference.at(clause->tleSortGroupRef)));
   }
-  if (query.distinctClause != NIL) {
-    std::vector<ColumnId> keys;
-    foreach_node(SortGroupClause, clause, query.distinctClause) {
-      require_native_equality(*clause, get_clause_expression(*clause, targets));
-      append_unique(keys, column_by_reference.at(clause->tleSortGroupRef));
-    }
-    if (query.hasDistinctOn) {
-      std::vector<SortKey> row_order = order;
-      std::erase_if(row_order, [&](const SortKey& key) { return contains(keys, key.column_id); });
-      const Expression rank =
-          add_ranking(plan_, node, WindowFunctionKind::kRowNumber, keys, std::move(row_order));
-      filter_by_rank(node, rank, {1});
-    } else {
-      node = make_node(AggregateOperator{std::move(keys)}, std::move(node));
-    }
+  if (query.hasDistinctOn) {
+    std::vector<SortKey> row_order = order;
+    std::erase_if(row_order,
+                  [&](const SortKey& key) { return contains(distinct_keys, key.column_id); });
+    const Expression rank = add_ranking(plan_, node, WindowFunctionKind::kRowNumber, distinct_keys,
+                                        std::move(row_order));
+    filter_by_rank(node, rank, {1});
   }
 
   LimitOperator limit{bind_row_count(query.limitCount, "LIMIT"),

@@ -132,8 +132,9 @@ void Binder::bind_windows(List* targets, Scope& scope) {
     }
     foreach_node(SortGroupClause, key, clause->orderClause) {
       Node* expression = get_clause_expression(*key, targets);
-      window.order_keys.push_back(
-          make_sort_key(*key, expression, define(bind_window_key(expression, scope))));
+      const ColumnId column_id = define(bind_window_key(expression, scope));
+      scope.node = add_projection(std::move(scope.node), std::exchange(projection, {}));
+      window.order_keys.push_back(make_sort_key(plan_, scope.node, *key, expression, column_id));
     }
     if ((clause->frameOptions & FRAMEOPTION_ROWS) != 0) window.frame_unit = FrameUnit::kRows;
     if ((clause->frameOptions & FRAMEOPTION_GROUPS) != 0) window.frame_unit = FrameUnit::kGroups;

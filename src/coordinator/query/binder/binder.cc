@@ -12,6 +12,14 @@ void check_plan_depth(const PlanNode& node, int depth) {
   for (const PlanNode& child : node.children) check_plan_depth(child, depth + 1);
 }
 
+// Folding recurses with large frames, and could overflow the stack where the host does not. An
+// operator takes two levels: its node and the list of its arguments.
+void check_tree_depth(void* node) {
+  if (is_deeper_than(node, 2 * kMaxNestingDepth)) {
+    throw UnsupportedQuery(fmt::format("more than {} levels of nesting", kMaxNestingDepth));
+  }
+}
+
 ColumnSet collect_used_columns(BoundSelect& select) {
   ColumnSet columns(select.columns.begin(), select.columns.end());
   visit_plan(select.node, [&](PlanNode& node) {
@@ -127,6 +135,7 @@ BoundQuery Binder::finish_query(BoundSelect select) {
 }
 
 QueryAnalysis analyze_query(Query* query) {
+  check_tree_depth(query);
   Binder binder(query, std::nullopt);
   return binder.finish_analysis(binder.bind_select(query, nullptr));
 }
@@ -134,6 +143,7 @@ QueryAnalysis analyze_query(Query* query) {
 bool can_filter_on_nodes(Oid relation_oid, Node* filter) {
   Binder binder(nullptr, std::nullopt);
   try {
+    check_tree_depth(filter);
     BoundSelect scan =
         binder.bind_table_scan(relation_oid, NIL, call_host([&] { return lappend(NIL, filter); }));
     const auto* bound = get_operator<FilterOperator>(scan.node);

@@ -84,6 +84,7 @@ class Binder {
   Expression bind_single_evaluation(Node* node, Scope& scope);
   Expression bind_variable(Var* variable, Scope& scope);
   Expression bind_function(Node* node, Oid function_oid, List* arguments, Scope& scope);
+  std::optional<Expression> bind_text_cast(CoerceViaIO* cast, Scope& scope);
   Expression bind_operator(OpExpr* operation, Scope& scope);
   Expression bind_array_operator(ScalarArrayOpExpr* operation, Scope& scope);
   Expression bind_case(CaseExpr* expression, Scope& scope);
@@ -155,7 +156,9 @@ class Binder {
 // Throws UnsupportedQuery unless the engine compares values of `expression` as `clause` does.
 void require_native_equality(const SortGroupClause& clause, Oid type_oid, Oid collation_oid);
 void require_native_equality(const SortGroupClause& clause, Node* expression);
-SortKey make_sort_key(const SortGroupClause& clause, Node* expression, ColumnId column_id);
+// Returns the key that sorts the column of `expression` as `clause` does. May extend `node`.
+SortKey make_sort_key(QueryPlan& plan, PlanNode& node, const SortGroupClause& clause,
+                      Node* expression, ColumnId column_id);
 
 // Returns the expression of the entry of `targets` that `clause` refers to.
 Node* get_clause_expression(const SortGroupClause& clause, List* targets);

@@ -116,6 +116,7 @@ Node* ConstantFolder::fold_stable_parts(Node* node, bool is_conditional) {
     return is_conditional && !IsA(node, Param) ? evaluate_in_subtransaction(node) : evaluate(node);
   }
   if (plan_state_ != nullptr) {
+    // Neither kernels nor the evaluators of the data nodes know the session's role.
     call_host([&] { check_functions_in_node(node, check_function_privilege, nullptr); });
   }
   const bool has_branches = IsA(node, CaseExpr) || IsA(node, CoalesceExpr) || is_orclause(node);

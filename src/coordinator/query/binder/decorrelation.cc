@@ -314,9 +314,6 @@ class Decorrelator {
     PlanNode copy = clone_plan(plan_, outer_, copied_columns);
     AggregateOperator distinct;
     for (const ColumnId column_id : correlated_columns_) {
-      if (plan_.column_types[column_id].id == TypeId::kOpaque) {
-        throw UnsupportedQuery("a correlated column of a type that the engine cannot compare");
-      }
       distinct.keys.push_back(copied_columns.at(column_id));
       domain_columns[column_id] = distinct.keys.back();
     }

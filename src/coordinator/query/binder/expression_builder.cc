@@ -55,7 +55,18 @@ Expression make_conditional(Expression condition, Expression result,
   return make_moved_operation(ExpressionKind::kCase, type, condition, result, *otherwise);
 }
 
+Expression make_relabel(Expression value, Type type) {
+  if (value.kind == ExpressionKind::kConstant) return make_constant(std::move(value.value), type);
+  return make_function("relabel", type, {std::move(value)});
+}
+
+Expression get_equality_key(Expression value) {
+  return value.type.id == TypeId::kOpaque ? make_relabel(std::move(value), kTextType) : value;
+}
+
 std::vector<Expression> make_null_safe_equalities(Expression left, Expression right) {
+  left = get_equality_key(std::move(left));
+  right = get_equality_key(std::move(right));
   const auto replace_null = [](const Expression& value) {
     return make_coalesce(value, make_zero(value.type));
   };

@@ -16,6 +16,7 @@ inline constexpr Type kInt32Type{TypeId::kInt32};
 inline constexpr Type kInt64Type{TypeId::kInt64};
 inline constexpr Type kFloat64Type{TypeId::kFloat64};
 inline constexpr Type kNumericType{TypeId::kNumeric};
+inline constexpr Type kTextType{TypeId::kText};
 
 inline Expression make_null(Type type) { return make_constant({}, type); }
 inline Expression make_boolean(bool value) { return make_constant(int64_t{value}, kBoolType); }
@@ -33,8 +34,13 @@ Expression make_coalesce(Expression first, Expression second);
 Expression make_conditional(Expression condition, Expression result,
                             std::optional<Expression> otherwise = std::nullopt);
 
+// Returns the bytes of the string or opaque `value` as a value of the string type `type`.
+Expression make_relabel(Expression value, Type type);
+// Returns the bytes of an opaque value as text, and any other value as it is.
+Expression get_equality_key(Expression value);
+
 // Returns two equalities that both hold exactly if `left` IS NOT DISTINCT FROM `right`. Neither is
-// ever NULL, and both can be keys of a hash join.
+// ever NULL, and both can be keys of a hash join. Opaque values are compared by their bytes.
 std::vector<Expression> make_null_safe_equalities(Expression left, Expression right);
 
 // Returns a kHostCall of `expression`, in which the external parameter $N is arguments[N - 1].

@@ -21,12 +21,17 @@ struct Slice {
   std::string location = "coordinator";
 };
 
+PlanDescriber make_describer(EngineScan& scan) {
+  const BoundQuery& bound = scan.get_explained_query();
+  return {bound, scan.get_plan()};
+}
+
 class PlanPrinter {
  public:
   PlanPrinter(EngineScan& scan, ExplainState* explain)
       : scan_(scan),
         explain_(explain),
-        describer_(scan.get_explained_query(), scan.get_plan()),
+        describer_(make_describer(scan)),
         is_text_(explain->format == EXPLAIN_FORMAT_TEXT) {}
 
   void print_plan() {

@@ -1,6 +1,7 @@
 #include "coordinator/query/executor/plan_description.h"
 
 #include <absl/functional/overload.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
@@ -49,7 +50,10 @@ std::string format_constant(const Expression& constant) {
   }
   if (const auto* number = std::get_if<double>(&constant.value)) return fmt::to_string(*number);
   if (constant.type.id == TypeId::kNumeric) return std::get<std::string>(constant.value);
-  if (constant.type.host_oid == InvalidOid) return "constant";
+  if (constant.type.host_oid == InvalidOid) {
+    const auto* bytes = std::get_if<std::string>(&constant.value);
+    return bytes != nullptr ? fmt::format("'{}'", absl::CHexEscape(*bytes)) : "constant";
+  }
   const Datum datum = DatumConverter(constant.type).to_datum(constant.value);
   return call_host([&] {
     Oid output_function = InvalidOid;

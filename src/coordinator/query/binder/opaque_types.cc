@@ -1,0 +1,81 @@
+#include "coordinator/query/binder/opaque_types.h"
+
+#include "host/datum_conversion.h"
+
+extern "C" {
+#include "access/htup_details.h"
+#include "catalog/pg_enum.h"
+#include "catalog/pg_type.h"
+#include "utils/catcache.h"
+#include "utils/inval.h"
+#include "utils/lsyscache.h"
+#include "utils/syscache.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr Oid kBinaryEqualityTypes[] = {BYTEAOID, CHAROID,     OIDOID,   MACADDROID,
+                                        MONEYOID, MACADDR8OID, PG_LSNOID};
+
+// In sort order. A label of a row that the query sees was committed before its snapshot.
+std::vector<FormData_pg_enum> get_enum_members(Type type) {
+  CatCList* list = call_host([&] {
+    AcceptInvalidationMessages();
+    return SearchSysCacheList1(ENUMTYPOIDNAME, ObjectIdGetDatum(type.host_oid));
+  });
+  std::vector<FormData_pg_enum> members;
+  for (const CatCTup* member : std::span(list->members, list->n_members)) {
+    members.push_back(*as<FormData_pg_enum>(GETSTRUCT(&member->tuple)));
+  }
+  ReleaseCatCacheList(list);
+  std::ranges::sort(members, {}, &FormData_pg_enum::enumsortorder);
+  return members;
+}
+
+Expression map_enum(
+    const Expression& value, Type result_type,
+    absl::FunctionRef<Value(const FormData_pg_enum&, int64_t position)> get_result) {
+  const DatumConverter converter(value.type);
+  Expression result = make_operation(ExpressionKind::kCase, result_type, {});
+  int64_t position = 0;
+  for (const FormData_pg_enum& member : get_enum_members(value.type)) {
+    const Value bytes = converter.to_value(ObjectIdGetDatum(member.oid), false);
+    Expression mapped = make_constant(get_result(member, position++), result_type);
+    if (value.kind == ExpressionKind::kConstant && value.value == bytes) return mapped;
+    result.arguments.push_back(make_comparison(Comparison::kEqual, get_equality_key(value),
+                                               make_constant(bytes, kTextType)));
+    result.arguments.push_back(std::move(mapped));
+  }
+  if (result.arguments.empty()) return make_null(result_type);
+  result.arguments.push_back(make_null(result_type));
+  return result;
+}
+
+}  // namespace
+
+bool is_enum(Type type) {
+  return type.id == TypeId::kOpaque && call_host([&] { return type_is_enum(type.host_oid); });
+}
+
+bool has_native_equality(Type type) {
+  return type.id != TypeId::kOpaque || contains(kBinaryEqualityTypes, type.host_oid) ||
+         is_enum(type);
+}
+
+bool has_native_order(Type type) {
+  return type.id != TypeId::kOpaque || type.host_oid == BYTEAOID || is_enum(type);
+}
+
+Expression get_order_key(Expression value) {
+  if (!is_enum(value.type)) return get_equality_key(std::move(value));
+  return map_enum(value, kInt64Type, [](const auto&, int64_t position) { return position; });
+}
+
+Expression get_enum_label(const Expression& value) {
+  return map_enum(value, kTextType, [](const FormData_pg_enum& member, int64_t) {
+    return std::string(NameStr(member.enumlabel));
+  });
+}
+
+}  // namespace mpp

@@ -1,0 +1,20 @@
+#pragma once
+
+// Comparison of the opaque types whose bytes decide it: enums, bytea and a few identifier types.
+
+#include "coordinator/query/binder/expression_builder.h"
+
+namespace mpp {
+
+// Returns whether the engine can test two values of `type` for equality, after get_equality_key().
+bool has_native_equality(Type type);
+
+// As has_native_equality(), for the default order and get_order_key().
+bool has_native_order(Type type);
+bool is_enum(Type type);
+
+// These two evaluate an enum `value` once per label, so it must not be volatile.
+Expression get_order_key(Expression value);
+Expression get_enum_label(const Expression& value);
+
+}  // namespace mpp

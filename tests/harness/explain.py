@@ -1,0 +1,36 @@
+"""Reads the JSON form of EXPLAIN."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import psycopg
+from psycopg.rows import TupleRow
+
+PlanNode = dict[str, Any]
+
+
+def explain(
+    connection: psycopg.Connection[TupleRow], statement: str, options: str = ""
+) -> PlanNode:
+    """Returns the root of the plan. `options` continues the option list, as in ", ANALYZE"."""
+    row = connection.execute(f"EXPLAIN (FORMAT JSON{options}) {statement}".encode()).fetchone()
+    assert row is not None
+    root: PlanNode = row[0][0]["Plan"]
+    return root
+
+
+def iterate_nodes(node: PlanNode) -> Iterator[PlanNode]:
+    """Yields the host's plan nodes and the engine's operators, parents first."""
+    yield node
+    nested = [node[key] for key in ("Distributed Plan", "Plan") if key in node]
+    for child in nested + node.get("Plans", []):
+        yield from iterate_nodes(child)
+
+
+def find_nodes(root: PlanNode, node_type: str) -> list[PlanNode]:
+    return [node for node in iterate_nodes(root) if node["Node Type"] == node_type]
+
+
+def is_wholly_distributed(root: PlanNode) -> bool:
+    """Returns whether the host executor runs no part of the plan."""
+    return root.get("Custom Plan Provider") == "MppQuery" and not find_nodes(root, "Host Scan")
