@@ -12,27 +12,18 @@
 namespace mpp {
 namespace {
 
-// Calls visit(group index, selection) for each row group with stored keys that satisfy `predicate`.
-template <typename Visitor>
-void visit_matches(const EncodedColumn& column, const IntegerPredicate& predicate,
-                   const Visitor& visit) {
-  if (column.match_column(predicate, false) == Match::kNone) return;
+std::vector<uint32_t> find_matches(const EncodedColumn& column, const IntegerPredicate& predicate) {
+  std::vector<uint32_t> positions;
   RowSelection selection;
   for (uint32_t group = 0; group < get_row_group_count(column.get_row_count()); ++group) {
     if (column.match_group(group, predicate, false) == Match::kNone) continue;
     selection.select_all(column.get_group_row_count(group));
     column.filter_group(group, predicate, false, selection);
-    if (!selection.is_empty()) visit(group, selection);
-  }
-}
-
-std::vector<uint32_t> find_matches(const EncodedColumn& column, const IntegerPredicate& predicate) {
-  std::vector<uint32_t> positions;
-  visit_matches(column, predicate, [&](uint32_t group, const RowSelection& selection) {
+    if (selection.is_empty()) continue;
     for (const uint32_t row : selection.get_row_indexes()) {
       positions.push_back(group * kRowGroupRowCount + row);
     }
-  });
+  }
   return positions;
 }
 
@@ -43,22 +34,26 @@ std::vector<uint32_t> search_index(const EncodedColumn& index, const Vector& key
   if (first_entries.size() > 1) {
     hwy::VQSort(first_entries.data(), first_entries.size(), hwy::SortAscending());
   }
-  IntervalSet intervals;
-  intervals.reserve(first_entries.size());
-  for (const int64_t entry : first_entries) {
-    intervals.push_back({entry, entry | layout.get_position_mask()});
-  }
+  first_entries.erase(std::ranges::unique(first_entries).begin(), first_entries.end());
+  const int64_t position_mask = layout.get_position_mask();
   std::vector<uint32_t> positions;
-  visit_matches(
-      index, IntegerPredicate::from_intervals(merge_intervals(std::move(intervals))),
-      [&](uint32_t group, const RowSelection& selection) {
-        ColumnCollector collector(TypeId::kInt64, selection.get_row_count());
-        index.read_group(group, selection, collector);
-        const Vector entries = collector.finish();
-        for (uint32_t row = 0; row < entries.row_count; ++row) {
-          positions.push_back(entries.get_values<int64_t>()[row] & layout.get_position_mask());
-        }
-      });
+  auto first_key = first_entries.begin();
+  for (uint32_t group = 0; group < get_row_group_count(index.get_row_count()); ++group) {
+    const IntegerRange bounds = index.get_group_bounds(group);
+    while (first_key != first_entries.end() && (*first_key | position_mask) < bounds.min)
+      ++first_key;
+    if (first_key == first_entries.end()) break;
+    if (*first_key > bounds.max) continue;
+    const IntegerStream entries = index.open_integers(group);
+    const uint32_t entry_count = index.get_group_row_count(group);
+    for (auto key = first_key; key != first_entries.end() && *key <= bounds.max; ++key) {
+      for (uint32_t row = entries.find_lower_bound(*key, entry_count); row < entry_count; ++row) {
+        const int64_t entry = entries.get_value(row);
+        if (entry > (*key | position_mask)) break;
+        positions.push_back(entry & position_mask);
+      }
+    }
+  }
   std::ranges::sort(positions);
   return positions;
 }

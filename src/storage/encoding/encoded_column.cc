@@ -196,6 +196,13 @@ void EncodedColumn::filter_group(uint32_t group_index, const IntegerPredicate& p
   if (has_nulls) selection.retain_values(values, chunk.validity, accepts_null);
 }
 
+IntegerStream EncodedColumn::open_integers(uint32_t group_index) const {
+  const RowSelection no_rows;
+  ChunkReader chunk(*this, group_index, no_rows);
+  chunk.reader.require(chunk.summary.null_count == 0, "a key index has NULLs");
+  return {chunk.reader, chunk.summary.value_count, chunk.summary.bounds};
+}
+
 void EncodedColumn::read_codes(ChunkReader& chunk, const RowSelection& selection,
                                ColumnCollector& collector) const {
   const RowSelection& values = chunk.get_values(selection);

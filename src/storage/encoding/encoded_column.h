@@ -8,7 +8,7 @@
 #include "common/vector.h"
 #include "storage/encoding/column_collector.h"
 #include "storage/encoding/compact_bytes.h"
-#include "storage/encoding/integer_predicate.h"
+#include "storage/encoding/integer_stream.h"
 #include "storage/encoding/lazy_pointer.h"
 #include "storage/encoding/row_selection.h"
 #include "storage/encoding/segment_bytes.h"
@@ -51,6 +51,12 @@ class EncodedColumn {
   // Precondition: `selection` is not empty.
   void read_group(uint32_t group_index, const RowSelection& selection,
                   ColumnCollector& collector) const;
+
+  // Returns the stored keys of a row group. Precondition: they are codes or integers.
+  [[nodiscard]] IntegerStream open_integers(uint32_t group_index) const;
+  [[nodiscard]] IntegerRange get_group_bounds(uint32_t group_index) const {
+    return chunks_[group_index].summary.bounds;
+  }
 
   // Precondition: `positions` is ascending.
   [[nodiscard]] Vector read_rows(std::span<const uint32_t> positions) const;

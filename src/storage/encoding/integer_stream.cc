@@ -88,6 +88,25 @@ int64_t IntegerStream::get_value(uint32_t index) const {
                             block.residuals.get_code(index % 64));
 }
 
+uint32_t IntegerStream::find_lower_bound(int64_t value, uint32_t value_count) const {
+  if (value <= bounds_.min) return 0;
+  if (value > bounds_.max) return value_count;
+  // The result is in [begin, end]. Interpolation steps come first; bisection bounds the worst case.
+  const double density = value_count / static_cast<double>(get_span(bounds_));
+  double estimate = static_cast<double>(get_span({bounds_.min, value})) * density;
+  uint32_t begin = 0;
+  uint32_t end = value_count;
+  for (int step = 0; begin < end; ++step) {
+    const uint32_t index = step < 12
+                               ? static_cast<uint32_t>(std::clamp<double>(estimate, begin, end - 1))
+                               : (begin + end) / 2;
+    const int64_t found = get_value(index);
+    found < value ? begin = index + 1 : end = index;
+    estimate = index + (static_cast<double>(value) - static_cast<double>(found)) * density;
+  }
+  return begin;
+}
+
 void IntegerStream::decode(const RowSelection& selection, int64_t* values) const {
   if (encoding_ == Encoding::kPacked) return unpack_values(codes_, mapping_, selection, values);
   if (encoding_ == Encoding::kConstant) {

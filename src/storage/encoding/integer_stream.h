@@ -27,6 +27,9 @@ class IntegerStream {
 
   [[nodiscard]] IntegerRange get_bounds() const { return bounds_; }
   [[nodiscard]] int64_t get_value(uint32_t index) const;
+  // Returns the index of the first value that is at least `value`, or `value_count`. Takes a few
+  // reads if the values are uniform. Precondition: the values are ascending.
+  [[nodiscard]] uint32_t find_lower_bound(int64_t value, uint32_t value_count) const;
   // The outputs need kOutputPaddingCount elements of padding.
   void decode(const RowSelection& selection, int64_t* values) const;
   // Precondition: the bounds fit in 32 unsigned bits.
