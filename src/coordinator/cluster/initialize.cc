@@ -3,6 +3,7 @@
 #include "coordinator/cluster/shared_state.h"
 #include "coordinator/cluster/snapshot_registry.h"
 #include "coordinator/cluster/transaction.h"
+#include "coordinator/cluster/transaction_wait.h"
 #include "coordinator/coordinator.h"
 
 namespace mpp {
@@ -12,6 +13,7 @@ void initialize_cluster() {
   initialize_admission();
   initialize_snapshot_registry();
   initialize_transactions();
+  initialize_transaction_waits();
   register_dispatcher();
 }
 

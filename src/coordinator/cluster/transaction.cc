@@ -8,6 +8,7 @@
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/shared_state.h"
 #include "coordinator/cluster/snapshot_registry.h"
+#include "coordinator/cluster/transaction_wait.h"
 #include "host/error_boundary.h"
 
 extern "C" {
@@ -15,7 +16,6 @@ extern "C" {
 #include "access/xact.h"
 #include "access/xlog.h"
 #include "commands/tablecmds.h"
-#include "storage/lmgr.h"
 #include "utils/guc.h"
 #include "utils/snapmgr.h"
 }
@@ -156,14 +156,19 @@ void roll_back_subtransactions(SubTransactionId first_id) {
   ranges.push_back({first_id, state.last_started_subtransaction_id});
   state.last_written_subtransaction_id = first_id - 1;
   try_notify_nodes(state.participants, RollbackSubtransactions{state.context});
+  note_subtransaction_rollback();
 }
 
 void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransaction_id,
                                  SubTransactionId /*parent_id*/, void* /*argument*/) {
   state.last_started_subtransaction_id =
       std::max(state.last_started_subtransaction_id, subtransaction_id);
-  if (event == SUBXACT_EVENT_ABORT_SUB)
+  if (event == SUBXACT_EVENT_ABORT_SUB) {
     call_cpp([&] { roll_back_subtransactions(subtransaction_id); });
+  }
+  if (event == SUBXACT_EVENT_ABORT_SUB || event == SUBXACT_EVENT_COMMIT_SUB) {
+    note_subtransaction_end();
+  }
 }
 
 }  // namespace
@@ -185,6 +190,7 @@ TransactionContext make_write_context(std::span<const NodeIndex> node_indexes, C
     state.context.gxid = assign_durable_gxid();
     hit_fault_point("write_after_gxid");
   }
+  note_subtransaction_write(state.context.gxid);
   for (const NodeIndex index : node_indexes) add_participant(index);
   state.last_written_subtransaction_id =
       std::max(state.last_written_subtransaction_id, subtransaction_id);
@@ -200,9 +206,9 @@ bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional) 
   Outcome outcome = find_outcome(gxid);
   if (outcome == Outcome::kRunning) {
     if (is_conditional) return false;
-    call_host(
-        [&] { XactLockTableWait(static_cast<TransactionId>(gxid), nullptr, nullptr, XLTW_None); });
+    wait_for_lock_release(gxid);
     outcome = find_outcome(gxid);
+    if (outcome == Outcome::kRunning) return true;
   }
   if (outcome == Outcome::kUnknown) {
     throw_error(sqlstate::kDataCorrupted, "pg_xact has no status for transaction {}", gxid);

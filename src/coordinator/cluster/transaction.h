@@ -25,9 +25,9 @@ TransactionContext make_read_context(Snapshot snapshot);
 TransactionContext make_write_context(std::span<const NodeIndex> node_indexes, CommandId command_id,
                                       SubTransactionId subtransaction_id);
 
-// Waits in the host's lock manager, without an admission grant, until `gxid` has finished. Then
-// sends its outcome to the node, ahead of the caller's retry. Returns false without waiting if
-// `is_conditional` and the transaction is still running.
+// Waits in the host's lock manager, without an admission grant, until `gxid` has finished or has
+// ended a savepoint. If it has finished, sends its outcome to the node, ahead of the caller's
+// retry. Returns false without waiting if `is_conditional` and the transaction is still running.
 bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional = false);
 
 // Returns whether phase one has begun. The transaction cannot write after that.

@@ -1,0 +1,23 @@
+#pragma once
+
+// Waits for the holder of a row lock. Nodes name only its top-level transaction, but ROLLBACK TO
+// SAVEPOINT releases locks too, so each session publishes the subtransaction to wait for.
+
+#include "transaction/snapshot.h"
+
+namespace mpp {
+
+// Called before the current subtransaction of `gxid` writes or locks rows. Throws HostError.
+void note_subtransaction_write(Gxid gxid);
+// Called after the nodes were told to drop the writes and locks of a subtransaction.
+void note_subtransaction_rollback();
+// Called when the innermost subtransaction ends, before the host releases its locks.
+void note_subtransaction_end();
+
+// Returns when `gxid` may have released row locks, which can be before it ends. Throws HostError.
+void wait_for_lock_release(Gxid gxid);
+
+// Called from _PG_init.
+void initialize_transaction_waits();
+
+}  // namespace mpp
