@@ -105,7 +105,7 @@ def run_workload(cluster, faults):
 
 
 def test_transfers_survive_random_kills(start_cluster):
-    cluster = start_cluster(3)
+    cluster = start_cluster(3, {"mpp.encrypt_loopback": "on"})
     create_tables(cluster)
     generator = random.Random(SEED)
 

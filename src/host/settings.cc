@@ -31,6 +31,7 @@ char* listen_address;
 char* secret_file;
 char* fault_directory;
 int peer_timeout_ms;
+bool is_loopback_encrypted;
 int memory_limit_kb;
 int exchange_memory_kb;
 int stream_window_bytes;
@@ -110,6 +111,9 @@ void define_cluster_settings() {
                 &secret_file, "mpp_secret");
   define_string("mpp.fault_directory", "Directory that arms fault points; for tests only.",
                 &fault_directory, "");
+  DefineCustomBoolVariable("mpp.encrypt_loopback", "Uses TLS also between nodes on one machine.",
+                           "Connections between machines always use TLS.", &is_loopback_encrypted,
+                           false, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
   define_integer("mpp.peer_timeout", "Silence after which another node counts as down.",
                  &peer_timeout_ms, 5000, 100, GUC_UNIT_MS);
   define_integer("mpp.memory_limit", "Memory for the joins, aggregates and sorts of a data node.",
@@ -142,7 +146,8 @@ MeshOptions load_mesh_options() {
           .data_nodes = data_nodes,
           .listen_host = listen_address,
           .secret = read_secret(),
-          .peer_timeout = std::chrono::milliseconds(peer_timeout_ms)};
+          .peer_timeout = std::chrono::milliseconds(peer_timeout_ms),
+          .is_loopback_encrypted = is_loopback_encrypted};
 }
 
 StreamOptions get_stream_options() {

@@ -79,7 +79,7 @@ std::span<int> get_members() { return {members, static_cast<size_t>(queue->membe
 
 size_t get_max_running_query_count() {
   return max_running_query_count > 0 ? max_running_query_count
-                                     : 4 + 2 * get_executor_thread_count();
+                                     : 10 + 2 * get_executor_thread_count();
 }
 
 // Returns whether a holder uses the nodes. The others must not count: the host's deadlock detector
@@ -284,8 +284,8 @@ bool admit_queued_queries() {
 
 void initialize_admission() {
   DefineCustomIntVariable("mpp.max_running_queries", "Queries that may use the data nodes at once.",
-                          "0 means 4 plus twice mpp.executor_threads.", &max_running_query_count, 0,
-                          0, INT_MAX, PGC_SIGHUP, 0, nullptr, nullptr, nullptr);
+                          "0 means 10 plus twice mpp.executor_threads.", &max_running_query_count,
+                          0, 0, INT_MAX, PGC_SIGHUP, 0, nullptr, nullptr, nullptr);
   DefineCustomIntVariable("mpp.priority", "Queries of higher priority are admitted first.",
                           "Each level is worth 10 seconds of waiting.", &query_priority, 0, -100,
                           100, PGC_SUSET, 0, nullptr, nullptr, nullptr);
