@@ -263,6 +263,10 @@ AcquireRowLocksReply acquire_row_locks(NodeStore& store, const AcquireRowLocks& 
     if (holder.status == RowStatus::kOk && is_visible) by_row_id.row_ids.push_back(holder.row_id);
   }
   if (by_row_id.row_ids.empty()) return {};
+  {
+    const NodeStore::Lock lock = store.acquire_lock();
+    store.check_coverage(transaction.snapshot);
+  }
   return RowLocker(store, by_row_id).run();
 }
 

@@ -112,6 +112,22 @@ TEST_F(RowLockerTest, BatchStopsAtConflictAndReturnsRowsInRequestOrder) {
   EXPECT_EQ(lock_row(begin(), first, kExclusive).status, RowStatus::kOk);
 }
 
+TEST_F(RowLockerTest, LockByKeySelectsOnlyAVersionThatTheSnapshotSees) {
+  const auto lock_by_key = [&](const TransactionContext& transaction) {
+    AcquireRowLocks request{transaction, schema, {}, kShare};
+    request.key_id = 7;
+    request.keys = encode_columns({make_constant_vector(TypeId::kInt64, int64_t{1}, 1)});
+    return call<AcquireRowLocksReply>(request).results;
+  };
+  const TransactionContext old_transaction = begin();
+  update_all_and_commit();
+  EXPECT_TRUE(lock_by_key(old_transaction).empty());
+  EXPECT_EQ(lock_by_key(begin()).at(0).row_id, get_current_row_id());
+  synchronize();
+  call(CompactStorage{schema});
+  EXPECT_EQ(get_sqlstate([&] { lock_by_key(old_transaction); }), sqlstate::kSnapshotTooOld);
+}
+
 TEST_F(RowLockerTest, UnknownRowCanBeReadButNotLocked) {
   EXPECT_EQ(lock_row({}, 99, std::nullopt).status, RowStatus::kDeleted);
   EXPECT_EQ(get_sqlstate([&] { lock_row(begin(), 99, kShare); }), sqlstate::kSnapshotTooOld);

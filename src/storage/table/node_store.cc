@@ -177,17 +177,21 @@ std::vector<StorageId> NodeStore::take_written_storage_ids() {
   return {storage_ids.begin(), storage_ids.end()};
 }
 
+void NodeStore::check_coverage(const DistributedSnapshot& snapshot) const {
+  if (!is_covered(coverage_, snapshot)) {
+    throw Error(sqlstate::kSnapshotTooOld, "snapshot too old",
+                fmt::format("The snapshot has xmax {}; it is not listed as live, and cleanup has "
+                            "advanced to xmax {}.",
+                            snapshot.xmax, coverage_.floor.xmax));
+  }
+}
+
 std::set<Gxid> NodeStore::find_unknown_outcomes(const TransactionContext& transaction,
                                                 std::span<const StorageId> storage_ids) {
   observe_transaction(transaction);
   std::set<Gxid> gxids;
   if (storage_ids.empty()) return gxids;
-  if (!is_covered(coverage_, transaction.snapshot)) {
-    throw Error(sqlstate::kSnapshotTooOld, "snapshot too old",
-                fmt::format("The snapshot has xmax {}; it is not listed as live, and cleanup has "
-                            "advanced to xmax {}.",
-                            transaction.snapshot.xmax, coverage_.floor.xmax));
-  }
+  check_coverage(transaction.snapshot);
   for (const StorageId storage_id : storage_ids) {
     const Table* table = find_table(storage_id);
     if (table == nullptr) continue;

@@ -50,6 +50,8 @@ class NodeStore {
   // Returns the storages that were written or committed to since the last call.
   std::vector<StorageId> take_written_storage_ids();
 
+  // Throws unless the stamps that were read so far are valid for `snapshot`.
+  void check_coverage(const DistributedSnapshot& snapshot) const;
   // Returns the prepared transactions whose outcomes a statement needs before capture_table().
   // Throws if its snapshot is not covered.
   std::set<Gxid> find_unknown_outcomes(const TransactionContext& transaction,
