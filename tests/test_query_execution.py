@@ -80,7 +80,8 @@ def test_function_privileges_are_checked(connection, analyst):
 def test_hidden_rows_reach_no_expression(connection, analyst, pushdown, relation, policy):
     connection.execute(f"""
         SET mpp.enable_query_pushdown = {pushdown};
-        CREATE VIEW public_accounts WITH (security_barrier) AS SELECT * FROM accounts WHERE {policy};
+        CREATE VIEW public_accounts WITH (security_barrier) AS SELECT * FROM accounts
+            WHERE {policy};
         CREATE POLICY visible ON accounts USING ({policy});
         ALTER TABLE accounts ENABLE ROW LEVEL SECURITY;
         GRANT SELECT ON accounts, branches, public_accounts TO {analyst};
@@ -204,7 +205,7 @@ def test_sources_of_writes_are_distributed(accounts, connection):
         f"INSERT INTO totals {source}",
         f"WITH t AS ({source}) INSERT INTO totals SELECT t.* FROM t JOIN branches ON id = branch",
         f"UPDATE branches SET is_public = total > 18000000 FROM ({source}) t WHERE branch = id",
-        f"DELETE FROM branches WHERE id IN (SELECT branch FROM ({source}) t WHERE total > 18010000)",
+        f"DELETE FROM branches WHERE id IN (SELECT branch FROM ({source}) t WHERE total > 1.8e7)",
     ):
         assert find_nodes(explain(connection, statement), "Partial Aggregate"), statement
         accounts.assert_same_result(statement)

@@ -56,7 +56,8 @@ EXPRESSIONS = """
     SELECT id FROM orders WHERE day < date '2025-01-01' + interval '9 days';
     SELECT id FROM orders WHERE day >= timestamp '2025-01-09 00:00:01';
     SELECT id::text, price::text, day::text, tags::text, state::text, ratio::text FROM orders;
-    SELECT concat(note, code, quantity, tags), concat(note, 'x'), note || id, lpad(note, 9),
+    SELECT concat(note, code, quantity, tags), concat(note, 'x', code, id, price, day, state),
+           note || id, lpad(note, 9),
            concat(VARIADIC ARRAY[note, note]) FROM orders;
     SELECT upper(note), upper(note COLLATE "C"), upper(note COLLATE "unicode"), note ILIKE 'é%',
            note COLLATE "C" ILIKE 'é%', note < 'b' COLLATE "unicode" FROM orders;
@@ -142,16 +143,19 @@ SET_OPERATIONS = """
 """
 
 SUBQUERIES = """
-    SELECT id FROM customers c WHERE EXISTS (SELECT 1 / 0 FROM orders WHERE customer = c.id LIMIT 1);
+    SELECT id FROM customers c WHERE EXISTS (SELECT 1 / 0 FROM orders
+        WHERE customer = c.id LIMIT 1);
     SELECT id FROM customers c WHERE NOT EXISTS (SELECT FROM orders WHERE customer > c.id);
     SELECT id, EXISTS (SELECT FROM orders WHERE customer = c.id), id > ALL (SELECT id FROM regions),
            region < ANY (SELECT id FROM regions r WHERE r.id < c.id),
            (id, region) IN (SELECT customer, quantity FROM orders) FROM customers c;
     SELECT id FROM customers c WHERE id < 3 OR region IN (SELECT quantity FROM orders o
                                                           WHERE o.id = c.id);
-    SELECT id FROM customers c WHERE region <> ALL (SELECT quantity FROM orders WHERE id = c.id + 4);
+    SELECT id FROM customers c WHERE region <> ALL (SELECT quantity FROM orders
+        WHERE id = c.id + 4);
     SELECT id FROM customers c WHERE id >= ALL (SELECT customer FROM orders WHERE id < c.id);
-    SELECT id FROM orders o WHERE price > (SELECT avg(price) FROM orders WHERE customer = o.customer);
+    SELECT id FROM orders o WHERE price > (SELECT avg(price) FROM orders
+        WHERE customer = o.customer);
     SELECT id, (SELECT count(*) FROM orders WHERE customer < c.region) FROM customers c;
     SELECT id, (SELECT count(*) FROM orders WHERE customer = c.id HAVING count(*) < 24),
            (SELECT sum(quantity * c.id) FROM orders WHERE customer = c.id OR c.region IS NULL)
@@ -167,7 +171,8 @@ SUBQUERIES = """
     SELECT id, (SELECT (SELECT count(*) FROM orders WHERE customer = c.id AND quantity = r.id)
         FROM regions r WHERE r.id = 5) FROM customers c;
     SELECT id, (SELECT 12 / quantity FROM orders WHERE id = c.id) FROM customers c WHERE id < 7;
-    SELECT id, (SELECT sum(12 / quantity) FROM orders WHERE id = c.id) FROM customers c WHERE id < 7;
+    SELECT id, (SELECT sum(12 / quantity) FROM orders WHERE id = c.id) FROM customers c
+        WHERE id < 7;
     SELECT id, CASE WHEN region <> 1 THEN (SELECT label FROM regions WHERE id = c.region) END,
            coalesce(id, (SELECT id FROM regions)) FROM customers c;
     SELECT region, (SELECT count(*) FROM regions WHERE id = c.region) FROM customers c
@@ -183,7 +188,10 @@ SUBQUERIES = """
 MIXED_QUERIES = """
     SELECT o.id, n.body FROM orders o JOIN notes n USING (customer) WHERE n.customer < 3;
     SELECT c.id, n.body FROM customers c LEFT JOIN notes n ON n.customer = c.id WHERE body IS NULL;
-    SELECT n, count(o.id) FROM generate_series(0, 9) n LEFT JOIN orders o ON quantity = n GROUP BY n;
+    SELECT id FROM (SELECT customer, body FROM notes) n JOIN customers ON id = customer;
+    SELECT id FROM customers UNION SELECT unnest(tags) FROM orders;
+    SELECT n, count(o.id)
+        FROM generate_series(0, 9) n LEFT JOIN orders o ON quantity = n GROUP BY n;
     SELECT customer, (SELECT count(*) FROM orders o WHERE o.customer < n.customer) FROM notes n;
     WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 5)
         SELECT n, count(*) FROM r JOIN orders ON quantity = n GROUP BY n;
@@ -191,7 +199,8 @@ MIXED_QUERIES = """
         SELECT * FROM r;
     WITH some_orders AS (SELECT id FROM orders LIMIT 5)
         SELECT count(*) FROM some_orders a JOIN some_orders b USING (id) JOIN orders USING (id);
-    SELECT customer, string_agg(note, ',' ORDER BY id) FROM orders JOIN regions USING (id) GROUP BY 1;
+    SELECT customer, string_agg(note, ',' ORDER BY id)
+        FROM orders JOIN regions USING (id) GROUP BY 1;
     SELECT code, quantity, array_agg(id ORDER BY id) FROM orders GROUP BY CUBE (code, quantity);
     SELECT array_agg(id) FROM (SELECT id FROM orders ORDER BY price, id) s;
     SELECT tags, count(*) FROM orders GROUP BY tags;

@@ -136,12 +136,31 @@ Expression make_in_list(Expression operand, List* constants) {
   return in_list;
 }
 
-// concat() accepts any type, but its kernel does not call output functions.
-bool has_kernel_argument_types(const Expression& call) {
-  return call.text != "text_concat" ||
-         std::ranges::all_of(call.arguments, [](const Expression& argument) {
-           return argument.type.id == TypeId::kText;
-         });
+// Returns the result of the output function of the value's type, if the engine can compute it.
+std::optional<Expression> convert_to_text(Expression value, const SessionSettings& settings) {
+  if (value.type.id == TypeId::kText) return value;
+  if (value.type.id == TypeId::kBpchar || value.type.host_oid == UNKNOWNOID) {
+    return make_relabel(std::move(value), kTextType);
+  }
+  if (value.type.host_oid == InvalidOid || is_volatile(value)) return std::nullopt;
+  if (is_enum(value.type)) return get_enum_label(value);
+  Oid function_oid = InvalidOid;
+  bool is_varlena = false;
+  call_host([&] { getTypeOutputInfo(value.type.host_oid, &function_oid, &is_varlena); });
+  Expression call =
+      make_function(std::string(get_builtin_symbol(function_oid)), kTextType, {std::move(value)});
+  if (!has_native_function(call, settings)) return std::nullopt;
+  return call;
+}
+
+// concat() accepts any type, but its kernel only text.
+std::optional<Expression> make_native_concat(Expression call, const SessionSettings& settings) {
+  for (Expression& argument : call.arguments) {
+    std::optional<Expression> text = convert_to_text(std::move(argument), settings);
+    if (!text) return std::nullopt;
+    argument = std::move(*text);
+  }
+  return call;
 }
 
 // The engine computes these nodes; they are the arguments of a host call that contains them.
@@ -203,9 +222,7 @@ Expression Binder::bind_expression(Node* node, Scope& scope) {
       return bind_expression(argument, scope);
     }
     case T_CoerceViaIO:
-      if (std::optional<Expression> text = bind_text_cast(as<CoerceViaIO>(node), scope))
-        return *text;
-      break;
+      return bind_text_cast(as<CoerceViaIO>(node), scope);
     case T_NullTest: {
       const auto* test = as<NullTest>(node);
       if (test->argisrow) break;
@@ -256,7 +273,10 @@ Expression Binder::bind_variable(Var* variable, Scope& scope) {
   Scope* owner = &scope;
   for (Index level = 0; level < variable->varlevelsup; ++level) owner = owner->parent;
   const auto entry = owner->columns.find({variable->varno, variable->varattno});
-  if (entry != owner->columns.end()) return make_column(plan_, entry->second);
+  if (entry != owner->columns.end()) {
+    if (!host_sources_.empty()) referenced_columns_.insert(entry->second);
+    return make_column(plan_, entry->second);
+  }
   if (variable->varattno <= 0) {
     throw UnsupportedQuery(variable->varattno == 0 ? "a whole-row reference" : "a system column");
   }
@@ -277,8 +297,12 @@ Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, 
   }
   Expression call =
       make_function(std::string(symbol), get_type(node), bind_expressions(arguments, scope));
-  if (has_native_function(call, calls_.get_settings()) && has_kernel_argument_types(call))
+  if (symbol == "text_concat") {
+    if (std::optional<Expression> native = make_native_concat(call, calls_.get_settings()))
+      return *native;
+  } else if (has_native_function(call, calls_.get_settings())) {
     return call;
+  }
   if (const char* name = find_side_effect(node)) {
     throw UnsupportedQuery(fmt::format("volatile function {}", name));
   }
@@ -306,22 +330,15 @@ Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, 
   return make_host_call(expression, std::move(host_arguments));
 }
 
-// Returns a cast to text as a call of the output function, if that has a kernel.
-std::optional<Expression> Binder::bind_text_cast(CoerceViaIO* cast, Scope& scope) {
+Expression Binder::bind_text_cast(CoerceViaIO* cast, Scope& scope) {
   Node* argument = as_node(cast->arg);
-  const Type type = get_type(as_node(cast));
-  if (type.id != TypeId::kText) return std::nullopt;
-  if (is_enum(get_type(argument)) && !has_volatile_function(argument)) {
-    return get_enum_label(bind_expression(argument, scope));
+  if (get_type(as_node(cast)).id == TypeId::kText && !has_sublink(argument)) {
+    Expression value = bind_expression(argument, scope);
+    value.type.host_oid = get_type(argument).host_oid;
+    if (std::optional<Expression> text = convert_to_text(std::move(value), calls_.get_settings()))
+      return *text;
   }
-  Oid output_function_oid = InvalidOid;
-  bool is_varlena = false;
-  call_host([&] { getTypeOutputInfo(exprType(argument), &output_function_oid, &is_varlena); });
-  Expression call = make_function(std::string(get_builtin_symbol(output_function_oid)), type,
-                                  {make_column(0, get_type(argument))});
-  if (!has_native_function(call, calls_.get_settings())) return std::nullopt;
-  call.arguments[0] = bind_expression(argument, scope);
-  return call;
+  return bind_host_call(as_node(cast), scope);
 }
 
 Expression Binder::bind_operator(OpExpr* operation, Scope& scope) {

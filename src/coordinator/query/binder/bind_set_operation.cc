@@ -48,6 +48,7 @@ BoundSelect Binder::bind_set_operation(Node* node, Scope& scope) {
     const auto* entry = list_nth_node(RangeTblEntry, scope.query->rtable, index - 1);
     for (int number = 1; number <= list_length(entry->eref->colnames); ++number) {
       select.columns.push_back(scope.columns.at({index, number}));
+      referenced_columns_.insert(select.columns.back());
     }
     return select;
   }

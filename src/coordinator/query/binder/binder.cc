@@ -86,7 +86,7 @@ QueryAnalysis Binder::finish_analysis(BoundSelect select) {
   bool has_table_scan = false;
   std::vector<Bitmapset*> used_positions(host_sources_.size());
   std::vector<bool> is_referenced(host_sources_.size());
-  const ColumnSet used_columns = host_sources_.empty() ? ColumnSet() : collect_used_columns(select);
+
   visit_plan(select.node, [&](PlanNode& node) {
     has_table_scan |= get_operator<ScanOperator>(node) != nullptr;
     const auto* scan = get_operator<ExternalScanOperator>(node);
@@ -94,7 +94,7 @@ QueryAnalysis Binder::finish_analysis(BoundSelect select) {
     is_referenced[scan->source_index] = true;
     Bitmapset*& positions = used_positions[scan->source_index];
     for (size_t position = 0; position < scan->columns.size(); ++position) {
-      if (!used_columns.contains(scan->columns[position])) continue;
+      if (!referenced_columns_.contains(scan->columns[position])) continue;
       positions = call_host([&] { return bms_add_member(positions, static_cast<int>(position)); });
     }
   });

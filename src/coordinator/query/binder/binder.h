@@ -84,7 +84,7 @@ class Binder {
   Expression bind_single_evaluation(Node* node, Scope& scope);
   Expression bind_variable(Var* variable, Scope& scope);
   Expression bind_function(Node* node, Oid function_oid, List* arguments, Scope& scope);
-  std::optional<Expression> bind_text_cast(CoerceViaIO* cast, Scope& scope);
+  Expression bind_text_cast(CoerceViaIO* cast, Scope& scope);
   Expression bind_operator(OpExpr* operation, Scope& scope);
   Expression bind_array_operator(ScalarArrayOpExpr* operation, Scope& scope);
   Expression bind_case(CaseExpr* expression, Scope& scope);
@@ -149,6 +149,8 @@ class Binder {
   std::vector<HostSource> host_sources_;
   std::vector<double> source_row_counts_;
   absl::flat_hash_map<void*, int> node_numbers_;
+  // The columns that a Var refers to, even if no operator reads them in the end.
+  ColumnSet referenced_columns_;
   List* relation_oids_ = NIL;
   int nesting_depth_ = 0;
 };
