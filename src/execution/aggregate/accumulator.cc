@@ -1,5 +1,7 @@
 #include "execution/aggregate/accumulator.h"
 
+#include <limits>
+
 #include "common/error.h"
 #include "common/vector_builder.h"
 #include "execution/expression/float_arithmetic.h"
@@ -47,12 +49,31 @@ class FloatSumAccumulator final : public Accumulator {
   void add_batch(const Batch& batch, const GroupedRows& rows) override {
     resize_groups(rows.group_count);
     const Vector input = flatten_vector(batch.columns[*call_.argument_index]);
-    for_each_included_row(rows, call_.get_skipped_rows(batch),
-                          [values = input.get_values<double>(), sums = sums_.data(),
-                           is_empty = is_empty_.data()](uint32_t row, uint32_t group) {
-                            sums[group] = add_floats<Float>(sums[group], values[row]);
-                            is_empty[group] = 0;
-                          });
+    const Mask skipped = call_.get_skipped_rows(batch);
+    const double* values = input.get_values<double>();
+    double* sums = sums_.data();
+    uint8_t* is_empty = is_empty_.data();
+    may_overflow_ |= sum_rows<uint64_t>(rows.row_count, [=](size_t row) {
+                       return std::abs(values[row]) > kMaxSafeMagnitude;
+                     }) != 0;
+    if (may_overflow_) {
+      for_each_included_row(rows, skipped, [=](uint32_t row, uint32_t group) {
+        sums[group] = add_floats<Float>(sums[group], values[row]);
+        is_empty[group] = 0;
+      });
+    } else if (rows.is_single_group && !skipped) {
+      // Rows are added in order, so that one node's sum equals the host's.
+      const uint32_t group = rows.groups[0];
+      auto sum = static_cast<Float>(sums[group]);
+      for (const double value : std::span(values, rows.row_count)) sum += static_cast<Float>(value);
+      sums[group] = sum;
+      is_empty[group] = 0;
+    } else {
+      for_each_included_row(rows, skipped, [=](uint32_t row, uint32_t group) {
+        sums[group] = static_cast<Float>(sums[group]) + static_cast<Float>(values[row]);
+        is_empty[group] = 0;
+      });
+    }
   }
 
   Vector read_results(uint32_t first_group, uint32_t group_count) override {
@@ -70,6 +91,9 @@ class FloatSumAccumulator final : public Accumulator {
   }
 
  private:
+  // No possible number of values of up to this magnitude has an infinite sum.
+  static constexpr double kMaxSafeMagnitude = std::numeric_limits<Float>::max() / 0x1p64;
+
   void resize_groups(size_t group_count) {
     if (group_count <= sums_.size()) return;
     // Negative zero is the identity of addition: 0 + -0 would lose the sign.
@@ -78,6 +102,7 @@ class FloatSumAccumulator final : public Accumulator {
   }
 
   AggregateCall call_;
+  bool may_overflow_ = false;
   PooledVector<double> sums_;
   std::vector<uint8_t> is_empty_;
 };

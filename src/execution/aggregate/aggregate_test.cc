@@ -227,13 +227,12 @@ TEST(Aggregate, MatchesReferenceForRandomTypesAndLayouts) {
 }
 
 TEST(Aggregate, KeepsGroupsWhileKeyRangesDriftAndWiden) {
-  for (uint64_t seed = 0; seed < 60 && !HasFailure(); ++seed) {
+  for (uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     const size_t key_count = 1 + random() % 3;
     AggregationFixture fixture(std::vector(key_count, TypeId::kInt64), key_count, kNoLimit);
-    fixture.add_aggregate(kCountRows, TypeId::kInt64);
-    fixture.add_aggregate(kSum, TypeId::kNumeric, 0);
+    if (random() % 2 == 0) fixture.add_aggregate(kSum, TypeId::kNumeric, 0);
     std::vector<uint64_t> centers(key_count);
     for (uint64_t& center : centers) center = std::array{0UL, 1UL << 63, random()}[random() % 3];
     std::vector<Batch> input(12);

@@ -68,7 +68,7 @@ AggregationTable::AggregationTable(const Aggregation& aggregation) : aggregation
   for (const TypeId type_id : aggregation.key_types) {
     part_count += key_columns_.emplace_back(type_id, part_count).get_part_count();
   }
-  index_.emplace(part_count);
+  index_.emplace(part_count, !aggregation.calls.empty());
   for (const AggregateCall& call : aggregation.calls) {
     accumulators_.push_back(make_accumulator(call, counters_));
   }

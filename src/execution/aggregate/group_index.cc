@@ -3,23 +3,27 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <utility>
 
 #include "common/error.h"
 
 namespace mpp {
 namespace {
 
-constexpr uint32_t kNoGroup = ~uint32_t{0};
 constexpr uint32_t kMaxGroupCount = uint32_t{1} << 30;
 
-// An array of this many bits is always used. A larger one must be paid for by rows or groups.
-constexpr uint32_t kSmallArrayBitCount = 14;
-constexpr uint32_t kCachedArrayBitCount = 21;
+// An array of this many slots is always used. A larger one must be paid for by rows or groups.
+constexpr uint64_t kSmallArraySize = 1 << 14;
+constexpr uint64_t kCachedArraySize = 1 << 21;
 constexpr uint32_t kMaxArrayBitCount = 30;
 constexpr uint64_t kArraySlotsPerRow = 32;
 constexpr uint64_t kArraySlotsPerGroup = 16;
 
-constexpr uint32_t kPrefetchDistance = 24;
+constexpr uint32_t kBitmapSlotsPerArraySlot = 32;
+
+// A field takes the declared range of its part if that costs few bits, which saves computing the
+// true range of each batch.
+constexpr uint32_t kFreeBitCount = 5;
 
 // Unrelated to hash_integer(), whose bits are equal for all keys of one node or partition.
 constexpr uint64_t mix_bits(uint64_t bits) {
@@ -28,7 +32,11 @@ constexpr uint64_t mix_bits(uint64_t bits) {
 }
 
 constexpr uint64_t combine_hash(uint64_t hash, uint64_t word) {
-  return std::rotl(mix_bits(hash), 32) ^ word;
+  return mix_bits(std::rotl(hash, 32) ^ word);
+}
+
+uint32_t get_bit_count(IntegerRange range) {
+  return std::bit_width(static_cast<uint64_t>(range.max) - static_cast<uint64_t>(range.min));
 }
 
 template <typename Values>
@@ -65,11 +73,30 @@ bool GroupIndex::Field::covers_range(IntegerRange range) const {
   return low <= high && high <= get_mask();
 }
 
-GroupIndex::GroupIndex(size_t part_count) : fields_(part_count) {}
+void GroupIndex::Field::resize(IntegerRange range, IntegerRange new_values) {
+  // A field is rebased at most once per width, which bounds the number of repackings.
+  const uint32_t min_bit_count = std::min(bit_count + (was_rebased ? 1 : 0), 64U);
+  const uint32_t old_bit_count =
+      std::exchange(bit_count, std::max(get_bit_count(range), min_bit_count));
+  was_rebased = bit_count == old_bit_count && bit_count != 0;
+
+  // The unused values go to the side on which the range grew.
+  const auto min = static_cast<uint64_t>(range.min);
+  const uint64_t slack = get_mask() - (static_cast<uint64_t>(range.max) - min);
+  const bool grew_down = new_values.min == range.min;
+  const bool grew_up = new_values.max == range.max;
+  const uint64_t slack_below = !grew_down ? 0 : grew_up ? slack / 2 : slack;
+  // Codes and most identifiers are not negative, and no value is below INT64_MIN.
+  const uint64_t lowest = range.min >= 0 ? 0 : static_cast<uint64_t>(INT64_MIN);
+  base = min - std::min(slack_below, min - lowest);
+}
+
+GroupIndex::GroupIndex(size_t part_count, bool reports_groups)
+    : fields_(part_count), reports_groups_(reports_groups) {}
 
 size_t GroupIndex::get_byte_count() const {
-  return keys_.capacity() * sizeof(uint64_t) + group_of_key_.size() * sizeof(uint32_t) +
-         entries_.size() * sizeof(Entry);
+  return (keys_.capacity() + key_bitmap_.size()) * sizeof(uint64_t) +
+         group_of_key_.size() * sizeof(uint32_t) + hash_table_.get_byte_count();
 }
 
 void GroupIndex::read_part(size_t part_index, uint32_t first_group,
@@ -87,38 +114,26 @@ bool GroupIndex::widen_fields(std::span<const KeyPart> parts, uint32_t row_count
   const bool is_first_batch = group_count_ == 0;
   std::vector<Field> new_fields;
   for (size_t index = 0; index < parts.size(); ++index) {
-    if (!is_first_batch && fields_[index].covers_range(parts[index].range)) continue;
-    IntegerRange range = std::visit(
-        [=](auto values) { return compute_part_range(values, row_count); }, parts[index].values);
-    if (!is_first_batch && fields_[index].covers_range(range)) continue;
-
-    if (new_fields.empty()) new_fields = fields_;
-    Field& field = new_fields[index];
-    const IntegerRange new_values = range;
+    const auto is_covered = [&](IntegerRange range) {
+      return !is_first_batch && fields_[index].covers_range(range);
+    };
+    IntegerRange new_values = parts[index].range;
+    if (is_covered(new_values)) continue;
+    if (get_bit_count(new_values) > kFreeBitCount) {
+      const IntegerRange tight = std::visit(
+          [=](auto values) { return compute_part_range(values, row_count); }, parts[index].values);
+      if (get_bit_count(new_values) > get_bit_count(tight)) new_values = tight;
+      if (is_covered(new_values)) continue;
+    }
+    IntegerRange range = new_values;
     if (!is_first_batch) {
       PooledVector<int64_t> stored(group_count_);
       read_part(index, 0, stored);
       const IntegerRange old_range = compute_bounds(stored.data(), stored.size());
       range = {std::min(range.min, old_range.min), std::max(range.max, old_range.max)};
     }
-    const uint64_t span = static_cast<uint64_t>(range.max) - static_cast<uint64_t>(range.min);
-    // A field is rebased at most once per width, which bounds the number of repackings.
-    const auto required_bit_count = static_cast<uint32_t>(std::bit_width(span));
-    const bool must_grow = field.was_rebased && required_bit_count <= field.bit_count;
-    const uint32_t bit_count =
-        std::min(std::max(required_bit_count, field.bit_count + (must_grow ? 1 : 0)), 64U);
-    field.was_rebased = !is_first_batch && bit_count == field.bit_count;
-    field.bit_count = bit_count;
-
-    // The unused values go to the side on which the range grew.
-    const uint64_t slack = field.get_mask() - span;
-    const bool grew_down = new_values.min == range.min;
-    const bool grew_up = new_values.max == range.max;
-    uint64_t slack_below = !grew_down ? 0 : grew_up ? slack / 2 : slack;
-    // Codes and most identifiers are not negative, and a run that wraps around covers no range.
-    const uint64_t lowest = range.min >= 0 ? 0 : static_cast<uint64_t>(INT64_MIN);
-    slack_below = std::min(slack_below, static_cast<uint64_t>(range.min) - lowest);
-    field.base = static_cast<uint64_t>(range.min) - slack_below;
+    if (new_fields.empty()) new_fields = fields_;
+    new_fields[index].resize(range, new_values);
   }
   if (new_fields.empty()) return false;
   repack_keys(std::move(new_fields));
@@ -153,45 +168,40 @@ void GroupIndex::repack_keys(std::vector<Field> new_fields) {
   word_count_ = word_count;
 }
 
-bool GroupIndex::should_use_array() const {
-  if (total_bit_count_ > kMaxArrayBitCount) return false;
-  const uint64_t slot_count = uint64_t{1} << total_bit_count_;
-  return total_bit_count_ <= kSmallArrayBitCount ||
-         slot_count <= kArraySlotsPerGroup * group_count_ ||
-         (total_bit_count_ <= kCachedArrayBitCount &&
-          slot_count <= kArraySlotsPerRow * input_row_count_);
-}
-
-size_t GroupIndex::get_home_slot(uint64_t fingerprint) const {
-  return mix_bits(fingerprint) >> slot_shift_;
+GroupIndex::Lookup GroupIndex::choose_lookup() const {
+  if (total_bit_count_ > kMaxArrayBitCount) return Lookup::kHashTable;
+  const uint64_t size =
+      (uint64_t{1} << total_bit_count_) / (reports_groups_ ? 1 : kBitmapSlotsPerArraySlot);
+  const bool is_affordable =
+      size <= kSmallArraySize || size <= kArraySlotsPerGroup * group_count_ ||
+      size <= std::min(kCachedArraySize, kArraySlotsPerRow * input_row_count_);
+  if (!is_affordable) return Lookup::kHashTable;
+  // In a small bitmap, each update would wait for the previous one.
+  return reports_groups_ || (uint64_t{1} << total_bit_count_) <= kSmallArraySize ? Lookup::kArray
+                                                                                 : Lookup::kBitmap;
 }
 
 // Leaves room for `row_count` more groups.
 void GroupIndex::rebuild_lookup_table(uint32_t row_count) {
-  group_of_key_ = {};
-  entries_ = {};
-  group_of_key_.shrink_to_fit();
-  entries_.shrink_to_fit();
-  if (should_use_array()) {
-    group_of_key_.assign(size_t{1} << total_bit_count_, kNoGroup);
+  group_of_key_ = PooledVector<uint32_t>();
+  key_bitmap_ = PooledVector<uint64_t>();
+  hash_table_ = {};
+  lookup_ = choose_lookup();
+  if (lookup_ == Lookup::kArray) {
+    group_of_key_.assign(size_t{1} << total_bit_count_, kNoId);
     for (uint32_t group = 0; group < group_count_; ++group) group_of_key_[keys_[group]] = group;
-    return;
-  }
-  const size_t capacity = std::bit_ceil(3 * (size_t{group_count_} + row_count));
-  slot_shift_ = 64 - std::countr_zero(capacity);
-  entries_.assign(capacity, {0, kNoGroup});
-  const auto get_fingerprint = [&](size_t group) {
-    const uint64_t* key = &keys_[group * word_count_];
-    return std::accumulate(key + 1, key + word_count_, key[0], combine_hash);
-  };
-  for (uint32_t group = 0; group < group_count_; ++group) {
-    if (group + kPrefetchDistance < group_count_) {
-      __builtin_prefetch(&entries_[get_home_slot(get_fingerprint(group + kPrefetchDistance))]);
-    }
-    const uint64_t fingerprint = get_fingerprint(group);
-    size_t slot = get_home_slot(fingerprint);
-    while (entries_[slot].group != kNoGroup) slot = (slot + 1) & (capacity - 1);
-    entries_[slot] = {fingerprint, group};
+  } else if (lookup_ == Lookup::kBitmap) {
+    key_bitmap_.resize((size_t{1} << total_bit_count_) / 64);
+    for (const uint64_t key : keys_) key_bitmap_[key / 64] |= uint64_t{1} << key % 64;
+  } else if (word_count_ == 1) {
+    hash_table_.rebuild(group_count_, row_count, [keys = keys_.data()](size_t group) {
+      return combine_hash(0, keys[group]);
+    });
+  } else {
+    hash_table_.rebuild(group_count_, row_count, [this](size_t group) {
+      const uint64_t* key = &keys_[group * word_count_];
+      return std::accumulate(key, key + word_count_, uint64_t{0}, combine_hash);
+    });
   }
 }
 
@@ -223,15 +233,15 @@ void GroupIndex::pack_word(std::span<const KeyPart> parts, uint32_t row_count, u
 // This and look_up_in_hash_table() return true if all rows are in one group, and then set only
 // groups_[0].
 bool GroupIndex::look_up_in_array(std::span<const KeyPart> parts, uint32_t row_count) {
-  uint32_t* keys = reserve_buffer(slots_, row_count);
+  uint32_t* keys = reserve_buffer(narrow_keys_, row_count);
   pack_word(parts, row_count, 0, keys);
   const bool is_single_group = are_all_equal(keys, row_count);
   if (is_single_group) row_count = 1;
   uint32_t* groups = groups_.data();
   uint32_t* table = group_of_key_.data();
-  if (look_up_rows(table, keys, row_count, groups) != kNoGroup) return is_single_group;
+  if (look_up_rows(table, keys, row_count, groups) != kNoId) return is_single_group;
 
-  const auto is_unresolved = [=](size_t row) { return groups[row] == kNoGroup; };
+  const auto is_unresolved = [=](size_t row) { return groups[row] == kNoId; };
   collect_set_rows(make_mask(row_count, is_unresolved).get(), row_count, unresolved_rows_);
   // Branch-free, because a key's first row is not predictable among its repetitions.
   first_rows_.resize(unresolved_rows_.size());
@@ -242,81 +252,94 @@ bool GroupIndex::look_up_in_array(std::span<const KeyPart> parts, uint32_t row_c
     const uint32_t stored = table[keys[row]];
     groups[row] = table[keys[row]] = std::min(stored, old_group_count + added_count);
     first_rows[added_count] = row;
-    added_count += stored == kNoGroup ? 1 : 0;
+    added_count += stored == kNoId ? 1 : 0;
   }
-  first_rows_.resize(added_count);
-  group_count_ += added_count;
-  keys_.resize(group_count_);
-  for (uint32_t index = 0; index < added_count; ++index) {
-    keys_[old_group_count + index] = keys[first_rows[index]];
-  }
+  store_narrow_keys(keys, added_count);
   return is_single_group;
 }
 
-uint32_t GroupIndex::find_or_add_group(uint64_t fingerprint, uint32_t row, uint32_t row_count) {
-  const auto has_key = [&](size_t group) {
-    for (size_t word = 1; word < word_count_; ++word) {
-      if (keys_[group * word_count_ + word] != words_[word * row_count + row]) return false;
-    }
-    return true;
-  };
-  for (size_t slot = slots_[row];; slot = (slot + 1) & (entries_.size() - 1)) {
-    Entry& entry = entries_[slot];
-    if (entry.group == kNoGroup) {
-      for (size_t word = 0; word < word_count_; ++word) {
-        keys_.push_back(words_[word * row_count + row]);
-      }
-      first_rows_.push_back(row);
-      entry = {fingerprint, group_count_};
-      return group_count_++;
-    }
-    // combine_hash() is a bijection of its first argument, so word 0 need not be compared.
-    if (entry.fingerprint == fingerprint && has_key(entry.group)) return entry.group;
+void GroupIndex::look_up_in_bitmap(std::span<const KeyPart> parts, uint32_t row_count) {
+  uint32_t* keys = reserve_buffer(narrow_keys_, row_count);
+  pack_word(parts, row_count, 0, keys);
+  first_rows_.resize(row_count);
+  uint32_t* first_rows = first_rows_.data();
+  uint64_t* bitmap = key_bitmap_.data();
+  uint32_t added_count = 0;
+  for (uint32_t row = 0; row < row_count; ++row) {
+    const uint64_t word = bitmap[keys[row] / 64];
+    const uint64_t bit = uint64_t{1} << keys[row] % 64;
+    bitmap[keys[row] / 64] = word | bit;
+    first_rows[added_count] = row;
+    added_count += (word & bit) == 0 ? 1 : 0;
   }
+  store_narrow_keys(keys, added_count);
+}
+
+// Adds the groups of the first `added_count` elements of first_rows_.
+void GroupIndex::store_narrow_keys(const uint32_t* keys, uint32_t added_count) {
+  first_rows_.resize(added_count);
+  keys_.resize(group_count_ + added_count);
+  uint64_t* output = keys_.data() + group_count_;
+  for (const uint32_t row : first_rows_) *output++ = keys[row];
+  group_count_ += added_count;
+}
+
+// Resolves unresolved_rows_ one at a time.
+void GroupIndex::add_hashed_groups(uint32_t row_count) {
+  const size_t word_count = word_count_;
+  const uint32_t old_group_count = group_count_;
+  keys_.resize((old_group_count + unresolved_rows_.size()) * word_count);
+  first_rows_.resize(unresolved_rows_.size());
+  uint64_t* keys = keys_.data();
+  const uint64_t* words = words_.data();
+  const uint64_t* hashes = hashes_.data();
+  uint32_t* groups = groups_.data();
+  uint32_t* first_rows = first_rows_.data();
+  uint32_t new_group = old_group_count;
+  for (const uint32_t row : unresolved_rows_) {
+    uint64_t* new_key = keys + new_group * word_count;
+    for (size_t word = 0; word < word_count; ++word) new_key[word] = words[word * row_count + row];
+    groups[row] = hash_table_.find_or_insert(hashes[row], new_group, [&](size_t group) {
+      const uint64_t* key = keys + group * word_count;
+      return key[0] == new_key[0] && std::equal(key + 1, key + word_count, new_key + 1);
+    });
+    first_rows[new_group - old_group_count] = row;
+    new_group += groups[row] == new_group ? 1 : 0;
+  }
+  group_count_ = new_group;
+  keys_.resize(group_count_ * word_count);
+  first_rows_.resize(group_count_ - old_group_count);
 }
 
 bool GroupIndex::look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t row_count) {
   uint64_t* words = reserve_buffer(words_, size_t{row_count} * word_count_);
-  const uint64_t* fingerprints = words;
-  pack_word(parts, row_count, 0, words);
-  for (uint32_t word_index = 1; word_index < word_count_; ++word_index) {
+  uint64_t* hashes = reserve_buffer(hashes_, row_count);
+  for (uint32_t word_index = 0; word_index < word_count_; ++word_index) {
     uint64_t* word = words + size_t{word_index} * row_count;
-    uint64_t* hashes = reserve_buffer(hashes_, row_count);
     pack_word(parts, row_count, word_index, word);
-    for_each_row(row_count,
-                 [=](size_t row) { hashes[row] = combine_hash(fingerprints[row], word[row]); });
-    fingerprints = hashes;
+    for_each_row(row_count, [=, kept_bits = word_index == 0 ? 0 : ~uint64_t{0}](size_t row) {
+      hashes[row] = combine_hash(hashes[row] & kept_bits, word[row]);
+    });
   }
-  const bool is_single_group = word_count_ == 1 && are_all_equal(fingerprints, row_count);
+  const bool is_single_group = word_count_ == 1 && are_all_equal(words, row_count);
   if (is_single_group) row_count = 1;
 
-  // The slots past the last row are stale or 0, and are only prefetched.
-  uint32_t* slots = reserve_buffer(slots_, row_count + kPrefetchDistance);
-  for_each_row(row_count, [=, shift = slot_shift_](size_t row) {
-    slots[row] = mix_bits(fingerprints[row]) >> shift;
-  });
-  // The first pass tries only the home slot and has no branches, so its cache misses overlap.
-  const Entry* entries = entries_.data();
+  // These passes have no data-dependent branches, so their cache misses overlap.
   uint32_t* groups = groups_.data();
-  const size_t slot_mask = entries_.size() - 1;
-  for (uint32_t row = 0; row < row_count; ++row) {
-    __builtin_prefetch(&entries[slots[row + kPrefetchDistance] & slot_mask]);
-    const Entry& entry = entries[slots[row]];
-    groups[row] = entry.group | -static_cast<uint32_t>(entry.fingerprint != fingerprints[row]);
+  hash_table_.guess_ids(hashes, row_count, groups);
+  for (size_t word = 0; word < word_count_ && group_count_ != 0; ++word) {
+    const uint64_t* stored = keys_.data() + word;
+    const uint64_t* expected = words + word * row_count;
+    const size_t stride = word_count_;
+    const uint32_t last_group = group_count_ - 1;
+    for_each_row(row_count, [=](size_t row) {
+      groups[row] |= -static_cast<uint32_t>(stored[std::min(groups[row], last_group) * stride] !=
+                                            expected[row]);
+    });
   }
-  for (size_t word = 1; word < word_count_ && group_count_ != 0; ++word) {
-    for (uint32_t row = 0; row < row_count; ++row) {
-      const size_t group = groups[row] == kNoGroup ? 0 : groups[row];
-      groups[row] |= -static_cast<uint32_t>(keys_[group * word_count_ + word] !=
-                                            words[word * row_count + row]);
-    }
-  }
-  const Mask is_unresolved =
-      make_mask(row_count, [=](size_t row) { return groups[row] == kNoGroup; });
+  const Mask is_unresolved = make_mask(row_count, [=](size_t row) { return groups[row] == kNoId; });
   collect_set_rows(is_unresolved.get(), row_count, unresolved_rows_);
-  for (const uint32_t row : unresolved_rows_) {
-    groups[row] = find_or_add_group(fingerprints[row], row, row_count);
-  }
+  add_hashed_groups(row_count);
   return is_single_group;
 }
 
@@ -327,15 +350,19 @@ GroupedRows GroupIndex::find_groups(std::span<const KeyPart> parts, uint32_t row
   }
   input_row_count_ += row_count;
   const bool has_new_layout = widen_fields(parts, row_count);
-  const bool is_hash_table_outgrown =
-      group_of_key_.empty() &&
-      (should_use_array() || 2 * (size_t{group_count_} + row_count) > entries_.size());
-  if (has_new_layout || is_hash_table_outgrown) rebuild_lookup_table(row_count);
-
+  if (has_new_layout || lookup_ != choose_lookup() ||
+      (lookup_ == Lookup::kHashTable && !hash_table_.has_capacity(group_count_ + row_count))) {
+    rebuild_lookup_table(row_count);
+  }
   first_rows_.clear();
+  if (lookup_ == Lookup::kBitmap) {
+    look_up_in_bitmap(parts, row_count);
+    return {nullptr, row_count, group_count_, first_rows_};
+  }
   uint32_t* groups = reserve_buffer(groups_, row_count);
-  const bool is_single_group = group_of_key_.empty() ? look_up_in_hash_table(parts, row_count)
-                                                     : look_up_in_array(parts, row_count);
+  const bool is_single_group = lookup_ == Lookup::kHashTable
+                                   ? look_up_in_hash_table(parts, row_count)
+                                   : look_up_in_array(parts, row_count);
   if (is_single_group) {
     for_each_row(row_count, [=, group = groups[0]](size_t row) { groups[row] = group; });
   }

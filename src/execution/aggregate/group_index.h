@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/memory_pool.h"
+#include "execution/aggregate/id_table.h"
 #include "execution/expression/vector_operations.h"
 
 namespace mpp {
@@ -46,7 +47,9 @@ struct GroupedRows {
 // A value outside its field widens the field, which repacks all keys but renumbers no group.
 class GroupIndex {
  public:
-  explicit GroupIndex(size_t part_count);
+  // Unless `reports_groups` is set, find_groups() sets only the counts and `first_rows`, and a key
+  // of moderate width needs only one bit.
+  GroupIndex(size_t part_count, bool reports_groups);
 
   // The result is valid until the next call. Precondition: `row_count` > 0.
   GroupedRows find_groups(std::span<const KeyPart> parts, uint32_t row_count);
@@ -70,27 +73,27 @@ class GroupIndex {
       return bit_count == 0 ? 0 : ~uint64_t{0} >> (64 - bit_count);
     }
     [[nodiscard]] bool covers_range(IntegerRange range) const;
+    // Makes the field cover `range`, which is `new_values` extended by the stored values.
+    void resize(IntegerRange range, IntegerRange new_values);
   };
 
-  // The fingerprint is the key if that is one word, and else its hash.
-  struct __attribute__((packed, aligned(4))) Entry {
-    uint64_t fingerprint;
-    uint32_t group;
-  };
+  enum class Lookup : uint8_t { kNone, kArray, kBitmap, kHashTable };
 
   bool widen_fields(std::span<const KeyPart> parts, uint32_t row_count);
   void repack_keys(std::vector<Field> new_fields);
-  [[nodiscard]] bool should_use_array() const;
+  [[nodiscard]] Lookup choose_lookup() const;
   void rebuild_lookup_table(uint32_t row_count);
   template <typename Word>
   void pack_word(std::span<const KeyPart> parts, uint32_t row_count, uint32_t word_index,
                  Word* output) const;
   bool look_up_in_array(std::span<const KeyPart> parts, uint32_t row_count);
   bool look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t row_count);
-  [[nodiscard]] size_t get_home_slot(uint64_t fingerprint) const;
-  uint32_t find_or_add_group(uint64_t fingerprint, uint32_t row, uint32_t row_count);
+  void look_up_in_bitmap(std::span<const KeyPart> parts, uint32_t row_count);
+  void store_narrow_keys(const uint32_t* keys, uint32_t added_count);
+  void add_hashed_groups(uint32_t row_count);
 
   std::vector<Field> fields_;
+  bool reports_groups_;
   uint32_t word_count_ = 1;
   uint32_t total_bit_count_ = 0;
   uint32_t group_count_ = 0;
@@ -98,15 +101,15 @@ class GroupIndex {
   // `word_count_` words per group.
   PooledVector<uint64_t> keys_;
 
-  // Exactly one of the two is in use after the first batch.
+  Lookup lookup_ = Lookup::kNone;
   PooledVector<uint32_t> group_of_key_;
-  PooledVector<Entry> entries_;
-  uint32_t slot_shift_ = 0;
+  PooledVector<uint64_t> key_bitmap_;
+  IdTable hash_table_;
 
   // Per-batch buffers. `words_` holds word 0 of all rows, then word 1, and so on.
   PooledVector<uint32_t> groups_;
   std::vector<uint32_t> first_rows_;
-  PooledVector<uint32_t> slots_;
+  PooledVector<uint32_t> narrow_keys_;
   std::vector<uint32_t> unresolved_rows_;
   PooledVector<uint64_t> words_;
   PooledVector<uint64_t> hashes_;

@@ -10,7 +10,6 @@
 namespace mpp {
 namespace {
 
-constexpr uint32_t kUntranslated = ~uint32_t{0};
 constexpr IntegerRange kAnyWord{INT64_MIN, INT64_MAX};
 
 // A dictionary of up to this many rows is interned whole, even if the batch is smaller.
@@ -82,13 +81,13 @@ const uint32_t* KeyColumn::translate_codes(const Vector& column) {
   dictionary_use_count_ += column.row_count;
   if (id_of_code_.empty()) {
     if (dictionary_size > dictionary_use_count_ * kMapEntriesPerRow) return nullptr;
-    id_of_code_.assign(dictionary_size, kUntranslated);
+    id_of_code_.assign(dictionary_size, kNoId);
   }
 
   const auto buffer = allocate_array<uint32_t>(column.row_count);
   uint32_t* ids = buffer.get();
-  if (look_up_rows(id_of_code_.data(), codes, column.row_count, ids) == kUntranslated) {
-    const auto is_untranslated = [=](size_t row) { return ids[row] == kUntranslated; };
+  if (look_up_rows(id_of_code_.data(), codes, column.row_count, ids) == kNoId) {
+    const auto is_untranslated = [=](size_t row) { return ids[row] == kNoId; };
     std::vector<uint32_t> new_codes;
     collect_set_rows(make_mask(column.row_count, is_untranslated).get(), column.row_count,
                      new_codes);
@@ -221,7 +220,13 @@ Vector KeyColumn::read_keys(const GroupIndex& index, uint32_t first_group, uint3
   const int64_t* first_values = first_part.get_values<int64_t>();
   const PhysicalType physical_type = get_physical_type(type_id_);
   if (physical_type == PhysicalType::kString) {
-    return interner_.get_strings(type_id_, {first_values, group_count});
+    if (!strings_) strings_ = std::make_shared<const Vector>(interner_.get_strings(type_id_));
+    auto ids = allocate_array<uint32_t>(group_count);
+    std::copy_n(first_values, group_count, ids.get());
+    // A consumer gains from a dictionary only if its rows repeat.
+    return 2 * strings_->row_count <= index.get_group_count()
+               ? make_dictionary_vector(strings_, std::move(ids), group_count)
+               : select_rows(*strings_, {ids.get(), group_count});
   }
   Vector keys = read_part(1);
   if (physical_type == PhysicalType::kInt128) {

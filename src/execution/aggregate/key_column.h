@@ -47,6 +47,8 @@ class KeyColumn {
   std::optional<int64_t> null_filler_;
 
   StringInterner interner_;
+  // The interned strings, once keys are read.
+  std::shared_ptr<const Vector> strings_;
   std::shared_ptr<const Vector> dictionary_;
   uint64_t dictionary_use_count_ = 0;
   // Indexed by the codes of `dictionary_`, and filled on demand.

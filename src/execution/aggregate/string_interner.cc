@@ -2,85 +2,64 @@
 
 #include <absl/hash/hash.h>
 
-#include <bit>
-
 #include "execution/expression/vector_operations.h"
 
 namespace mpp {
 namespace {
 
-constexpr uint32_t kPrefetchDistance = 16;
+// Below this many strings, their views and bytes stay in the cache.
+constexpr size_t kMinPrefetchedStringCount = 1 << 13;
 
 }  // namespace
 
-void StringInterner::reserve_entries(size_t id_count) {
-  if (2 * id_count <= entries_.size()) return;
-  PooledVector<Entry> entries(std::bit_ceil(2 * id_count));
-  const size_t mask = entries.size() - 1;
-  for (const Entry entry : entries_) {
-    if (entry.id == kNoId) continue;
-    size_t slot = entry.hash & mask;
-    while (entries[slot].id != kNoId) slot = (slot + 1) & mask;
-    entries[slot] = entry;
-  }
-  entries_ = std::move(entries);
-}
-
-uint32_t StringInterner::find_or_add_string(std::string_view text, uint32_t hash) {
-  const size_t mask = entries_.size() - 1;
-  for (size_t slot = hash & mask;; slot = (slot + 1) & mask) {
-    Entry& entry = entries_[slot];
-    if (entry.id == kNoId) {
-      entry = {hash, get_id_count()};
-      strings_.push_back(arena_->copy_string(text));
-      return entry.id;
-    }
-    if (entry.hash == hash && strings_[entry.id] == text) return entry.id;
-  }
+uint32_t StringInterner::add_string(std::string_view text, uint64_t hash) {
+  strings_.push_back(arena_->copy_string(text));
+  hashes_.push_back(hash);
+  return get_id_count() - 1;
 }
 
 void StringInterner::intern_strings(const Vector& strings, uint32_t* ids) {
   const uint32_t row_count = strings.row_count;
   const auto* values = strings.get_values<std::string_view>();
-  reserve_entries(strings_.size() + row_count);
-  // `ids` holds the hashes of the rows that are not yet processed.
-  for (uint32_t row = 0; row < row_count; ++row) ids[row] = absl::HashOf(values[row]);
-  const size_t mask = entries_.size() - 1;
+  if (!table_.has_capacity(strings_.size() + row_count)) {
+    table_.rebuild(get_id_count(), row_count, [this](uint32_t id) { return hashes_[id]; });
+  }
+  const auto hashes = allocate_array<uint64_t>(row_count);
+  for (uint32_t row = 0; row < row_count; ++row) hashes[row] = absl::HashOf(values[row]);
+  table_.guess_ids(hashes.get(), row_count, ids);
+  if (strings_.size() >= kMinPrefetchedStringCount) {
+    for (uint32_t row = 0; row < row_count; ++row) {
+      __builtin_prefetch(strings_[std::min(ids[row], get_id_count() - 1)].data(), 0, 2);
+    }
+  }
   for (uint32_t row = 0; row < row_count; ++row) {
-    if (row + 3 * kPrefetchDistance < row_count) {
-      // A lookup is a chain of three dependent loads: the entry, the view and the bytes.
-      __builtin_prefetch(&entries_[ids[row + 3 * kPrefetchDistance] & mask]);
-      const uint32_t far_id = entries_[ids[row + 2 * kPrefetchDistance] & mask].id;
-      if (far_id != kNoId) __builtin_prefetch(&strings_[far_id]);
-      const uint32_t near_id = entries_[ids[row + kPrefetchDistance] & mask].id;
-      if (near_id != kNoId) __builtin_prefetch(strings_[near_id].data());
+    const auto has_text = [&](uint32_t id) {
+      return strings_[id] == values[row] && id != null_id_;
+    };
+    if (strings.nulls && strings.nulls[row] != 0) {
+      if (null_id_ == kNoId) null_id_ = add_string("", 0);
+      ids[row] = null_id_;
+    } else if (ids[row] == kNoId || !has_text(ids[row])) {
+      ids[row] = table_.find_or_insert(hashes[row], get_id_count(), has_text);
+      if (ids[row] == get_id_count()) add_string(values[row], hashes[row]);
     }
-    if (!strings.nulls || strings.nulls[row] == 0) {
-      ids[row] = find_or_add_string(values[row], ids[row]);
-      continue;
-    }
-    if (null_id_ == kNoId) {
-      null_id_ = get_id_count();
-      strings_.emplace_back("");
-    }
-    ids[row] = null_id_;
   }
 }
 
-Vector StringInterner::get_strings(TypeId type_id, std::span<const int64_t> ids) const {
+Vector StringInterner::get_strings(TypeId type_id) const {
   Vector result = generate_vector<std::string_view>(
-      type_id, ids.size(),
-      [ids, strings = strings_.data()](size_t row) { return strings[ids[row]]; });
+      type_id, get_id_count(), [strings = strings_.data()](size_t id) { return strings[id]; });
   if (null_id_ != kNoId) {
-    result.nulls = make_mask(ids.size(),
-                             [ids, null_id = null_id_](size_t row) { return ids[row] == null_id; });
+    result.nulls =
+        make_mask(get_id_count(), [null_id = null_id_](size_t id) { return id == null_id; });
   }
   result.string_owner = arena_;
   return result;
 }
 
 size_t StringInterner::get_byte_count() const {
-  return entries_.size() * sizeof(Entry) + strings_.capacity() * sizeof(std::string_view) +
+  return table_.get_byte_count() +
+         strings_.capacity() * (sizeof(std::string_view) + sizeof(uint64_t)) +
          arena_->get_byte_count();
 }
 

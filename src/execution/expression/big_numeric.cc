@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "execution/expression/kernel.h"
@@ -38,27 +39,32 @@ struct LeadingLimb {
   int value = 0;
 };
 
-LeadingLimb get_leading_limb(std::string_view digits, int scale) {
-  if (digits == "0") return {};
-  const int exponent = static_cast<int>(digits.size()) - 1 - scale;
-  LeadingLimb limb{.weight = divide_and_round(exponent, kDigitsPerLimb, Rounding::kDown)};
-  const auto digit_count = static_cast<size_t>(exponent - limb.weight * kDigitsPerLimb + 1);
-  for (size_t index = 0; index < digit_count; ++index) {
-    limb.value = limb.value * 10 + (index < digits.size() ? digits[index] - '0' : 0);
-  }
-  return limb;
+// `get_power` returns the powers of ten as an Integer.
+template <typename Integer, typename GetPower>
+LeadingLimb get_leading_limb(const Integer& magnitude, int bit_count, int scale,
+                             GetPower get_power) {
+  if (magnitude == 0) return {};
+  // The estimate from log10(2) is exact or one too high.
+  int exponent = static_cast<int>(bit_count * 0.301029995663981);
+  if (magnitude < get_power(exponent)) --exponent;
+  const int weight = divide_and_round(exponent - scale, kDigitsPerLimb, Rounding::kDown);
+  const int shift = scale + weight * kDigitsPerLimb;
+  return {weight, static_cast<int>(shift >= 0 ? magnitude / get_power(shift)
+                                              : magnitude * get_power(-shift))};
 }
 
 LeadingLimb get_leading_limb(const BigNumeric& number) {
-  return get_leading_limb(abs(number.unscaled).str(), number.scale);
+  const BigInteger magnitude = abs(number.unscaled);
+  return get_leading_limb(magnitude, static_cast<int>(msb(magnitude | 1)) + 1, number.scale,
+                          get_big_power_of_ten);
 }
 
 LeadingLimb get_leading_limb(Decimal decimal) {
-  char digits[kMaxDecimalDigits + 2];
   const Int128 magnitude = decimal.unscaled < 0 ? -decimal.unscaled : decimal.unscaled;
-  char* end = magnitude <= INT64_MAX ? fmt::format_to(digits, "{}", static_cast<int64_t>(magnitude))
-                                     : fmt::format_to(digits, "{}", magnitude);
-  return get_leading_limb({digits, end}, decimal.scale);
+  const auto high_word = static_cast<uint64_t>(magnitude >> 64);
+  const int bit_count = high_word != 0 ? 64 + std::bit_width(high_word)
+                                       : std::bit_width(static_cast<uint64_t>(magnitude));
+  return get_leading_limb(magnitude, bit_count, decimal.scale, get_power_of_ten);
 }
 
 template <typename Number>

@@ -31,11 +31,8 @@ void set_time_zone_directory(std::string directory) {
   get_time_zone_directory() = std::move(directory);
 }
 
-int64_t check_timestamp(Int128 timestamp) {
-  if (!is_valid_timestamp(timestamp)) {
-    throw Error(sqlstate::kDatetimeFieldOverflow, "timestamp out of range");
-  }
-  return static_cast<int64_t>(timestamp);
+void throw_timestamp_overflow() {
+  throw Error(sqlstate::kDatetimeFieldOverflow, "timestamp out of range");
 }
 
 std::optional<TimeZone> TimeZone::find(std::string_view name) {
@@ -64,8 +61,8 @@ int64_t TimeZone::look_up_offset(int64_t instant) const {
   return rules_->At(absl::FromUnixSeconds(seconds)).offset * kMicrosecondsPerSecond;
 }
 
-Int128 TimeZone::convert_to_utc(Int128 local_time) const {
-  if (!rules_ || local_time <= INT64_MIN || local_time >= INT64_MAX) return local_time;
+Int128 TimeZone::look_up_instant(Int128 local_time) const {
+  if (local_time <= INT64_MIN || local_time >= INT64_MAX) return local_time;
   const int64_t seconds = divide_down(static_cast<int64_t>(local_time), kMicrosecondsPerSecond);
   const CivilDate date = get_civil_date(divide_down(seconds, kSecondsPerDay));
   const int64_t second = get_positive_remainder(seconds, kSecondsPerDay);

@@ -35,8 +35,12 @@ constexpr bool is_valid_timestamp(Int128 timestamp) {
   return timestamp >= kMinDate * kMicrosecondsPerDay &&
          timestamp < kEndTimestampDate * kMicrosecondsPerDay;
 }
+[[noreturn]] void throw_timestamp_overflow();
 // Returns `timestamp`, or raises the host's error if it is not a valid finite one.
-int64_t check_timestamp(Int128 timestamp);
+inline int64_t check_timestamp(Int128 timestamp) {
+  if (!is_valid_timestamp(timestamp)) throw_timestamp_overflow();
+  return static_cast<int64_t>(timestamp);
+}
 
 // Returns -1 or 1 for an infinite interval, else 0.
 constexpr int get_infinity_sign(IntervalValue interval) {
@@ -99,10 +103,13 @@ class TimeZone {
     return rules_ ? look_up_offset(instant) : 0;
   }
   // The result is unchecked. A skipped or repeated local time resolves as it does in the host.
-  [[nodiscard]] Int128 convert_to_utc(Int128 local_time) const;
+  [[nodiscard]] Int128 convert_to_utc(Int128 local_time) const {
+    return rules_ ? look_up_instant(local_time) : local_time;
+  }
 
  private:
   [[nodiscard]] int64_t look_up_offset(int64_t instant) const;
+  [[nodiscard]] Int128 look_up_instant(Int128 local_time) const;
 
   std::optional<absl::TimeZone> rules_;
 };

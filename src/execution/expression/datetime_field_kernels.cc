@@ -9,6 +9,7 @@
 
 #include "common/vector_builder.h"
 #include "execution/expression/calendar.h"
+#include "execution/expression/integer_arithmetic.h"
 #include "execution/expression/kernel.h"
 
 namespace mpp {
@@ -81,11 +82,41 @@ int64_t truncate_date(int64_t date, Unit unit) {
   }
 }
 
-int64_t truncate_timestamp(int64_t timestamp, Unit unit, const TimeZone& zone) {
+// Remembers a function of the date, since the timestamps of a table fall on few dates.
+class DateCache {
+ public:
+  using Function = int64_t (*)(int64_t date, Unit unit);
+
+  DateCache(Function function, Unit unit) : function_(function), unit_(unit) {}
+
+  int64_t get_result(int64_t date) {
+    if (entries_.empty()) entries_.resize(kEntryCount);
+    Entry& entry = entries_[static_cast<uint64_t>(date) % kEntryCount];
+    if (entry.date != date) {
+      entry = {static_cast<int32_t>(date), static_cast<int32_t>(function_(date, unit_))};
+    }
+    return entry.result;
+  }
+
+ private:
+  // Eleven years.
+  static constexpr size_t kEntryCount = 4096;
+
+  struct Entry {
+    int32_t date = INT32_MIN;
+    int32_t result = 0;
+  };
+
+  Function function_;
+  Unit unit_;
+  std::vector<Entry> entries_;
+};
+
+int64_t truncate_timestamp(int64_t timestamp, Unit unit, const TimeZone& zone, DateCache& dates) {
   if (!is_finite_timestamp(timestamp)) return timestamp;
   const int64_t local_time = timestamp + zone.get_offset(timestamp);
   if (unit >= Unit::kDay) {
-    const Int128 date = truncate_date(divide_down(local_time, kMicrosecondsPerDay), unit);
+    const Int128 date = dates.get_result(divide_down(local_time, kMicrosecondsPerDay));
     return check_timestamp(zone.convert_to_utc(date * kMicrosecondsPerDay));
   }
   constexpr std::array<int64_t, 5> kDurations{1, 1000, kMicrosecondsPerSecond,
@@ -98,9 +129,12 @@ Kernel make_truncation_kernel(const Expression& call, const SessionSettings& set
   const std::optional<Unit> unit = find_unit(call.arguments[0]);
   const std::optional<TimeZone> zone = find_call_time_zone(call, settings);
   if (!unit || *unit > Unit::kMillennium || !zone) return nullptr;
-  return make_row_kernel(call.type.id, [unit, zone](std::string_view, int64_t timestamp) {
-    return truncate_timestamp(timestamp, *unit, *zone);
-  });
+  return [unit, zone, type_id = call.type.id,
+          dates = DateCache(truncate_date, *unit)](Arguments arguments) mutable {
+    return map_rows(type_id, arguments.subspan(1), [&](int64_t timestamp) {
+      return truncate_timestamp(timestamp, *unit, *zone, dates);
+    });
+  };
 }
 
 // Precondition: `unit` is kDay or later, and not kEpoch.
@@ -143,7 +177,7 @@ int64_t get_time_field(int64_t microseconds, Unit unit) {
 class FieldExtractor {
  public:
   FieldExtractor(TypeId source_type, Unit unit, TimeZone zone)
-      : source_type_(source_type), unit_(unit), zone_(zone) {}
+      : source_type_(source_type), unit_(unit), zone_(zone), date_fields_(get_date_field, unit) {}
 
   [[nodiscard]] bool is_supported() const {
     if (unit_ == Unit::kEpoch) return true;
@@ -154,6 +188,15 @@ class FieldExtractor {
 
   [[nodiscard]] Vector extract(TypeId result_type, const Vector& input) const {
     const bool is_numeric = result_type == TypeId::kNumeric;
+    const bool is_timestamp =
+        source_type_ == TypeId::kTimestamp || source_type_ == TypeId::kTimestampTz;
+    if (is_numeric && is_timestamp && unit_ != Unit::kEpoch &&
+        is_within_limits(input, {INT64_MIN + 1, INT64_MAX - 1})) {
+      Vector fields = map_rows(result_type, {&input, 1},
+                               [this](int64_t timestamp) { return get_local_field(timestamp); });
+      fields.scale = get_scale();
+      return fields;
+    }
     VectorBuilder builder(result_type);
     for (uint32_t row = 0; row < input.row_count; ++row) {
       if (input.nulls && input.nulls[row] != 0) {
@@ -234,11 +277,14 @@ class FieldExtractor {
       return is_epoch ? value * kSecondsPerDay + kUnixEpochSeconds : get_date_field(value, unit_);
     }
     if (source_type_ == TypeId::kTime) return is_epoch ? value : get_time_field(value, unit_);
-    if (is_epoch) return get_timestamp_epoch(value);
-    const int64_t local_time = value + zone_.get_offset(value);
+    return is_epoch ? get_timestamp_epoch(value) : get_local_field(value);
+  }
+
+  [[nodiscard]] int64_t get_local_field(int64_t timestamp) const {
+    const int64_t local_time = timestamp + zone_.get_offset(timestamp);
     return unit_ < Unit::kDay
                ? get_time_field(get_positive_remainder(local_time, kMicrosecondsPerDay), unit_)
-               : get_date_field(divide_down(local_time, kMicrosecondsPerDay), unit_);
+               : date_fields_.get_result(divide_down(local_time, kMicrosecondsPerDay));
   }
 
   // Beyond 64 bits the host uses numeric division, which keeps only 4 fractional digits there.
@@ -271,6 +317,7 @@ class FieldExtractor {
   TypeId source_type_;
   Unit unit_;
   TimeZone zone_;
+  mutable DateCache date_fields_;
 };
 
 Kernel make_extraction_kernel(const Expression& call, const SessionSettings& settings) {

@@ -80,7 +80,7 @@ int64_t move_local_date(int64_t timestamp, const TimeZone& zone, Function move_d
 int64_t add_interval(int64_t timestamp, IntervalValue interval, const TimeZone& zone) {
   if (const int sign = get_infinity_sign(interval)) {
     if (get_timestamp_infinity_sign(timestamp) == -sign) {
-      throw_datetime_overflow("timestamp out of range");
+      throw_timestamp_overflow();
     }
     return sign < 0 ? INT64_MIN : INT64_MAX;
   }

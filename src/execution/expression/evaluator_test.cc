@@ -173,9 +173,11 @@ Value interpret(const Expression& expression, const Batch& input, uint32_t row) 
       return get_argument(get_argument(2) == make_boolean(true) ? 3 : 4);
     case kCoalesce:
       return is_null(first) ? get_argument(1) : first;
-    case kFunction:
-      return call_kernel(expression, arguments.size() == 1 ? std::vector{first}
-                                                           : std::vector{first, get_argument(1)});
+    case kFunction: {
+      std::vector values{first};
+      if (arguments.size() == 2) values.push_back(get_argument(1));
+      return call_kernel(expression, values);
+    }
     default:
       const Value second = get_argument(1);
       const auto is_better = expression.kind == kLeast ? Comparison::kLess : Comparison::kGreater;
