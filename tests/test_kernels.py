@@ -109,6 +109,7 @@ TYPES = {
     "b": "bool",
 }
 COLUMNS = {f"{prefix}_{side}": name for prefix, name in TYPES.items() for side in "ab"}
+COLUMN_DEFINITIONS = ", ".join(f"{name} {type_name}" for name, type_name in COLUMNS.items())
 
 
 def expand(template, *choices):
@@ -245,8 +246,7 @@ def loaded_oracle(request, oracle):
     """An oracle whose table `operands` has the values of one tier."""
     generator = random.Random(request.param)
     oracle.execute("SET TimeZone = 'UTC'; SET jit = off")
-    definitions = ", ".join(f"{name} {type_name}" for name, type_name in COLUMNS.items())
-    oracle.execute(f"CREATE TABLE operands (id int, {definitions})")
+    oracle.execute(f"CREATE TABLE operands (id int, {COLUMN_DEFINITIONS})")
     rows = (
         [
             str(row_id),
@@ -288,6 +288,23 @@ def assert_same_behavior(oracle: Oracle, expression):
 def test_kernels_match_postgresql(loaded_oracle, family):
     for expression in EXPRESSIONS[family]:
         assert_same_behavior(loaded_oracle, expression)
+
+
+@pytest.mark.parametrize("zone", ["UTC", "America/New_York"])
+def test_compared_expressions_have_native_kernels(connection, zone):
+    """An expression that the host evaluates would only be compared with itself."""
+    connection.execute(
+        f"SET TimeZone = '{zone}'; CREATE TABLE operands ({COLUMN_DEFINITIONS})".encode()
+    )
+
+    def is_native(expression):
+        rows = capture_outcome(connection, f"EXPLAIN SELECT {expression} FROM operands").rows
+        plan = "\n".join(line for (line,) in rows)
+        return "MppQuery" in plan and "evaluator[" not in plan and "coordinator[" not in plan
+
+    assert not is_native("md5(s_a)")
+    expressions = itertools.chain(*EXPRESSIONS.values())
+    assert [expression for expression in expressions if not is_native(expression)] == []
 
 
 def test_time_zones_match_postgresql(loaded_oracle):
