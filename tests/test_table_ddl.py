@@ -2,6 +2,7 @@
 
 import psycopg
 import pytest
+
 from harness import wait_until
 
 
@@ -142,6 +143,38 @@ def test_column_changes(oracle):
             "INSERT INTO t (z) VALUES (1), (2)",
         ],
     )
+
+
+def test_like_including_all_copies_the_placement(connection):
+    connection.execute(
+        "CREATE TABLE t (a int, b int) WITH (mpp.distributed_by = 'b', mpp.order_by = 'a');"
+        "CREATE TABLE u (c int, LIKE t INCLUDING ALL); CREATE TABLE v (LIKE t)"
+    )
+    assert get_placement(connection, "u") == ("hash", ["b"], ["a"])
+    assert get_placement(connection, "v") == ("round-robin", None, None)
+
+
+def test_storage_ids_survive_a_coordinator_crash(start_cluster):
+    cluster = start_cluster(2)
+    cluster.run_psql(
+        """
+        SET allow_in_place_tablespaces = on;
+        CREATE TABLESPACE other LOCATION '';
+        CREATE TABLE moved AS SELECT 1 AS a;
+        ALTER TABLE moved SET TABLESPACE other;
+        CREATE UNLOGGED TABLE unlogged AS SELECT 2 AS a;
+        BEGIN;
+        CREATE TABLE truncated AS SELECT 0 AS a;
+        TRUNCATE truncated;
+        INSERT INTO truncated VALUES (3);
+        COMMIT;
+        """
+    )
+    cluster.coordinator.kill()
+    cluster.start(cluster.coordinator)
+    cluster.wait_until_available()
+    query = "TABLE moved UNION ALL TABLE unlogged UNION ALL TABLE truncated ORDER BY 1"
+    assert cluster.execute(query) == [(1,), (2,), (3,)]
 
 
 def test_changing_the_access_method_keeps_keys(connection):

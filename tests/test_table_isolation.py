@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+
 from harness import wait_until
 from harness.oracle import PLACEMENT_CLAUSE, capture_outcome
 
@@ -181,6 +182,39 @@ def test_concurrent_whole_table_updates_do_not_deadlock(connect):
     with ThreadPoolExecutor(4) as executor:
         list(executor.map(run_updates, [connect() for _ in range(4)]))
     assert connect().execute("SELECT DISTINCT value FROM t").fetchall() == [(40,)]
+
+
+@pytest.mark.parametrize("action", ["NOTHING", "UPDATE SET value = t.value + 1"])
+def test_concurrent_bulk_upserts_do_not_deadlock(connect, action):
+    connect().execute("CREATE TABLE t (id int PRIMARY KEY, value int)")
+    upsert = (
+        "INSERT INTO t SELECT n, 1 FROM generate_series({}, {}) n ON CONFLICT (id) DO " + action
+    )
+
+    def run_upserts(connection):
+        return sum(
+            connection.execute(upsert.format(n, n + 199)).rowcount for n in range(0, 2000, 200)
+        )
+
+    with ThreadPoolExecutor(4) as executor:
+        row_count = sum(executor.map(run_upserts, [connect() for _ in range(4)]))
+    assert row_count == (2000 if action == "NOTHING" else 8000)
+    assert connect().execute("SELECT count(*), sum(value) FROM t").fetchone() == (2000, row_count)
+
+
+def test_deadlock_with_a_bulk_update_aborts_the_smaller_transaction(connect):
+    setup = SETUP.format(options=HASH) + "; INSERT INTO t SELECT generate_series(9, 2000), 0"
+    begin = "SET deadlock_timeout = '200ms'; BEGIN"
+    steps = [
+        ("point", f"{begin}; {ADD_ONE} WHERE id = 1"),
+        ("bulk", f"{begin}; {ADD_ONE} WHERE id > 1"),
+        ("point", f"{ADD_ONE} WHERE id = 2"),
+        # The first deadlock check of the waiter passes before the cycle exists.
+        ("bulk", f"SELECT pg_sleep(0.3); {ADD_ONE} WHERE id = 1; COMMIT"),
+    ]
+    outcomes, rows = run_interleaving(connect, setup, steps)
+    assert [outcome[2] for outcome in outcomes] == [None, None, "40P01", None]
+    assert rows[:2] == [(1, 11), (2, 21)]
 
 
 def test_bulk_update_finishes_among_point_updates(connect):

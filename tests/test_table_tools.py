@@ -2,6 +2,7 @@
 
 import psycopg
 import pytest
+
 from harness import wait_until
 
 WAREHOUSE = """

@@ -199,9 +199,11 @@ def test_copy_is_atomic_across_several_buffers(connection, placement):
     connection.execute(f"CREATE TABLE events (id int PRIMARY KEY, name text) {placement}")
     lines = "".join(f"{n}\tevent {n}\n" for n in range(60_000))
     for last_line, error in [("3\tagain\n", "23505"), ("x\tbad\n", "22P02")]:
-        with pytest.raises(psycopg.Error) as raised:
-            with connection.cursor().copy("COPY events FROM STDIN") as copy:
-                copy.write(lines + last_line)
+        with (
+            pytest.raises(psycopg.Error) as raised,
+            connection.cursor().copy("COPY events FROM STDIN") as copy,
+        ):
+            copy.write(lines + last_line)
         assert raised.value.sqlstate == error
     with connection.cursor().copy("COPY events FROM STDIN") as copy:
         copy.write(lines)
@@ -304,6 +306,26 @@ def test_volatile_function_sees_the_statements_earlier_changes(accounts):
     accounts.assert_same_result(
         "INSERT INTO accounts SELECT get_next_id() FROM generate_series(1, 70)"
         " ON CONFLICT DO NOTHING RETURNING id"
+    )
+
+
+def test_statements_by_key_within_a_transaction(accounts):
+    add_one = "UPDATE accounts SET balance = balance + 1 WHERE"
+    assert_same_outcomes(
+        accounts,
+        [
+            "BEGIN",
+            f"{add_one} id = 1; {add_one} 1 = id; {add_one} id = 1::bigint RETURNING *",
+            f"{add_one} id = 4294967297; {add_one} id = NULL; {add_one} id = 99",
+            f"{add_one} id = 2 AND note = 'other'",
+            f"{add_one} id = 2; DELETE FROM accounts WHERE id = 2; {add_one} id = 2",
+            f"INSERT INTO accounts VALUES (2); {add_one} id = 2; SAVEPOINT s; {add_one} id = 2",
+            f"ROLLBACK TO s; {add_one} id = 2; ALTER TABLE accounts ADD extra int DEFAULT 5",
+            f"WITH first AS ({add_one} id = 3) {add_one} id = 3 RETURNING *",
+            "SELECT 1 FROM accounts WHERE id = 4 FOR KEY SHARE; DELETE FROM accounts WHERE id = 4",
+            "SELECT 1 FROM accounts WHERE id = 4 FOR KEY SHARE",
+            "COMMIT",
+        ],
     )
 
 

@@ -77,8 +77,8 @@ void prepare_column_drop(Relation table, ColumnNumber column) {
 
 }  // namespace
 
-void DdlStatement::expect_table(std::string name, PlacementOptions options, Oid parent_oid) {
-  expected_table_ = {std::move(name), std::move(options), parent_oid};
+void DdlStatement::expect_table(std::string name, PlacementOptions options, Oid source_oid) {
+  expected_table_ = {std::move(name), std::move(options), source_oid};
 }
 
 void DdlStatement::change_placement(Oid table_oid, bool includes_partitions,
@@ -121,9 +121,9 @@ void DdlStatement::note_created_table(Relation table) {
   if (!expected.options.is_empty()) require_distributed_table(table);
   if (!is_distributed_table(table) && !is_partitioned(table)) return;
   PlacementLabels labels;
-  if (expected.parent_oid != InvalidOid) {
-    const OpenRelation parent(expected.parent_oid, AccessShareLock);
-    apply_placement_options(table, get_inherited_options(parent.get()), labels);
+  if (expected.source_oid != InvalidOid) {
+    const OpenRelation source(expected.source_oid, AccessShareLock);
+    apply_placement_options(table, get_inherited_options(source.get()), labels);
   }
   apply_placement_options(table, expected.options, labels);
   check_placement(table, labels);

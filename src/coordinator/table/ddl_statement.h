@@ -18,8 +18,9 @@ namespace mpp {
 
 class DdlStatement {
  public:
-  // The next table with this name that the host creates gets the options.
-  void expect_table(std::string name, PlacementOptions options, Oid parent_oid);
+  // The next table with this name that the host creates gets the placement of `source_oid`, if
+  // that is valid, and then the options.
+  void expect_table(std::string name, PlacementOptions options, Oid source_oid);
   void change_placement(Oid table_oid, bool includes_partitions, const PlacementOptions& options);
 
   void note_created_relation(Oid relation_oid);
@@ -30,7 +31,7 @@ class DdlStatement {
   struct ExpectedTable {
     std::string name;
     PlacementOptions options;
-    Oid parent_oid = InvalidOid;
+    Oid source_oid = InvalidOid;
   };
 
   struct TableChange {

@@ -127,10 +127,11 @@ class RowLockPrefetcher : public Prefetcher {
       groups[{row.target, get_locator_node(locator)}].push_back(locator);
     }
     for (auto& [group, locators] : groups) {
-      RowCache& cache = RowCache::get(group.first->relation);
-      cache.request_rows(locators, {});
-      if (matched_count_ >= kMinMergeLockRowCount) {
-        lock_rows_in_order(group.first->relation, std::move(locators), group.first->request);
+      const LockTarget& target = *group.first;
+      if (matched_count_ < kMinMergeLockRowCount) {
+        RowCache::get(target.relation).request_rows(locators, {});
+      } else {
+        lock_rows_in_order(target.relation, std::move(locators), target.request);
       }
     }
   }

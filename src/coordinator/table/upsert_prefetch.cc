@@ -85,31 +85,41 @@ class UpsertPrefetcher : public Prefetcher {
     std::vector<uint64_t> hashes(rows.row_count);
     hash_keys(keys.columns, hashes);
     for (auto& [node_index, pending_rows] : node_rows) {
-      std::vector<int64_t> holders;
       while (!pending_rows.empty()) {
-        const auto found =
+        const auto holders =
             find_key_holders(*table_, key, node_index, select_rows(keys, pending_rows));
-        pending_rows = insert_free_keys(rows, hashes, pending_rows, found, holders);
+        if (lock_holders(holders))
+          pending_rows = insert_free_keys(rows, hashes, pending_rows, holders);
       }
-      if (!lock_mode_) continue;
-      lock_rows_in_order(relation_, std::move(holders),
-                         {.mode = lock_mode_, .command_id = command_id_});
     }
+  }
+
+  // Returns false if another transaction has changed one of the rows since the lookup.
+  bool lock_holders(const std::vector<std::optional<int64_t>>& holders) {
+    if (!lock_mode_) return true;
+    std::vector<int64_t> locators;
+    for (const std::optional<int64_t>& holder : holders) {
+      if (holder) locators.push_back(*holder);
+    }
+    lock_rows_in_order(relation_, locators, {.mode = lock_mode_, .command_id = command_id_});
+    RowCache& cache = RowCache::get(relation_);
+    return std::ranges::all_of(locators, [&](int64_t locator) {
+      const CachedRow* row = cache.find_row(locator);
+      return row == nullptr || row->result.status == RowStatus::kOk;
+    });
   }
 
   // Inserts the first row of each free key. Returns the rows whose keys must be looked up again.
   std::vector<uint32_t> insert_free_keys(const Batch& rows, const std::vector<uint64_t>& hashes,
                                          const std::vector<uint32_t>& pending_rows,
-                                         const std::vector<std::optional<int64_t>>& found,
-                                         std::vector<int64_t>& holders) {
+                                         const std::vector<std::optional<int64_t>>& holders) {
     absl::flat_hash_set<uint64_t> inserted_hashes;
     std::vector<uint32_t> new_rows;
     std::vector<uint32_t> remaining_rows;
     for (size_t index = 0; index < pending_rows.size(); ++index) {
       const uint32_t row = pending_rows[index];
-      if (found[index]) {
-        prepared_rows_[row] = {.locator = *found[index]};
-        holders.push_back(*found[index]);
+      if (holders[index]) {
+        prepared_rows_[row] = {.locator = *holders[index]};
       } else {
         (inserted_hashes.insert(hashes[row]).second ? new_rows : remaining_rows).push_back(row);
       }

@@ -18,6 +18,7 @@ extern "C" {
 #include "commands/defrem.h"
 #include "commands/extension.h"
 #include "commands/seclabel.h"
+#include "commands/tablecmds.h"
 #include "nodes/makefuncs.h"
 #include "parser/parse_coerce.h"
 #include "parser/parse_type.h"
@@ -76,7 +77,7 @@ void ensure_extension_exists() {
 
 // Temporary tables and those of other extensions are local unless they ask otherwise.
 void prepare_table_creation(RangeVar* name, List*& definitions, char*& access_method,
-                            Oid parent_oid, bool is_partitioned) {
+                            Oid source_oid, bool is_partitioned) {
   PlacementOptions options;
   extract_placement_options(definitions, false, options);
   const bool is_requested = access_method != nullptr
@@ -102,7 +103,7 @@ void prepare_table_creation(RangeVar* name, List*& definitions, char*& access_me
     if (is_requested) access_method = pstrdup(kAccessMethodName);
   });
   if (DdlStatement* statement = get_current_statement()) {
-    statement->expect_table(name->relname, std::move(options), parent_oid);
+    statement->expect_table(name->relname, std::move(options), source_oid);
   }
 }
 
@@ -179,13 +180,32 @@ void prepare_alter_table(AlterTableStmt* statement, PlacementOptions& options) {
   }
 }
 
-void check_index_statement(const IndexStmt* statement) {
-  if (statement->unique && statement->concurrent &&
-      may_be_distributed(find_relation(statement->relation), false)) {
+// A new key needs a rewrite. Upgrading the host's ShareLock for it could deadlock with the
+// creation of another key.
+void prepare_index_creation(const IndexStmt* statement) {
+  if (!statement->unique || !may_be_distributed(find_relation(statement->relation), false)) return;
+  if (statement->concurrent) {
     throw Error(sqlstate::kFeatureNotSupported,
                 "a unique index on a distributed table cannot be created concurrently", "",
                 "Remove CONCURRENTLY.");
   }
+  call_host([&] {
+    RangeVarGetRelidExtended(statement->relation, AccessExclusiveLock, 0,
+                             RangeVarCallbackOwnsRelation, nullptr);
+  });
+}
+
+// Returns the table whose placement the new one inherits, or InvalidOid.
+Oid find_placement_source(const CreateStmt* statement) {
+  if (statement->partbound != nullptr) {
+    return find_relation(linitial_node(RangeVar, statement->inhRelations));
+  }
+  foreach_ptr(TableLikeClause, element, statement->tableElts) {
+    if (IsA(element, TableLikeClause) && (element->options & CREATE_TABLE_LIKE_STORAGE) != 0) {
+      return find_relation(element->relation);
+    }
+  }
+  return InvalidOid;
 }
 
 void check_database_template(const CreatedbStmt* statement) {
@@ -208,17 +228,15 @@ PlacementOptions prepare_statement(Node* statement) {
   PlacementOptions options;
   if (IsA(statement, CreateStmt)) {
     auto* create = castNode(CreateStmt, statement);
-    const Oid parent_oid = create->partbound != nullptr
-                               ? find_relation(linitial_node(RangeVar, create->inhRelations))
-                               : InvalidOid;
-    prepare_table_creation(create->relation, create->options, create->accessMethod, parent_oid,
-                           create->partspec != nullptr);
+
+    prepare_table_creation(create->relation, create->options, create->accessMethod,
+                           find_placement_source(create), create->partspec != nullptr);
   } else if (IntoClause* into = find_into_clause(statement)) {
     prepare_table_creation(into->rel, into->options, into->accessMethod, InvalidOid, false);
   } else if (IsA(statement, AlterTableStmt)) {
     prepare_alter_table(castNode(AlterTableStmt, statement), options);
   } else if (IsA(statement, IndexStmt)) {
-    check_index_statement(castNode(IndexStmt, statement));
+    prepare_index_creation(castNode(IndexStmt, statement));
   } else if (IsA(statement, CreatedbStmt)) {
     check_database_template(castNode(CreatedbStmt, statement));
   }

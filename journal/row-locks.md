@@ -1,0 +1,58 @@
+# UPDATE, DELETE and row locks
+
+READ COMMITTED must recheck the newest version of a row exactly as PostgreSQL does, with triggers,
+constraints and RETURNING. The host's executor does all that, but calls the access method twice per
+row. At 1.6 ms per round trip, a correction of 200,000 rows would take 640 s.
+
+## Where the statement runs
+
+| Option | Result |
+|---|---|
+| On the nodes, rerun after a conflict | Rejected. A rerun is not PostgreSQL's recheck, and a bulk statement starves while point updates keep hitting its rows. |
+| In the host, with a plan node that batches | The first design. It needs the planner's cooperation, and EvalPlanQual copies the node. |
+| In the host, replacing `ExecProcNode` of the node below ModifyTable | Chosen. No plan changes, and rechecks do not read ahead. |
+
+PostgreSQL's `transactions` regression test found the one visible effect of reading ahead: a volatile
+function in `SET` must see the statement's earlier changes (expected 787, 797, 807; got 787 three
+times). Plans that call a user's volatile function now run row by row.
+
+## Deadlocks that PostgreSQL does not have
+
+Two whole-table updates on a heap lock rows in the same order. Sent to all nodes at once, each wins on
+some node, and they deadlock.
+
+| Option | Result |
+|---|---|
+| A per-table lock for multi-row statements | Held during a row wait, it blocks statements on disjoint rows. Released during the wait, a third statement takes the free rows and deadlocks with the waiter. |
+| Lock everywhere, and release beyond the first conflict | Needs a release message, and others see locks that come and go. |
+| Sort by ctid, visit the nodes in order, stop at the first conflict | Chosen. It costs one round trip per node and 8,192 rows, and the sort is about 7% of the session's profile. |
+
+A transfer that holds one row of a bulk statement and wants another is a true deadlock. The host aborts
+whoever checks first after the cycle closes, and checks only once per wait. The transfer has usually
+had its check by then, so the bulk statement would be the victim. Waiters for a transaction with 1,000
+or more row locks therefore repeat the check, and that transaction delays its own. Repeating it for all
+waiters was rejected, because it changes the victim of ordinary deadlocks from PostgreSQL's.
+
+## Round trips
+
+Measured with 3 nodes on 8 cores of a machine that other work kept at a load of 25 to 80, so only large
+differences mean anything. The table has 1 million rows of 4 columns.
+
+| Change | Before | After |
+|---|---|---|
+| Lock by key in one request, and do not wait for a write that keeps its keys (one commit; 7 sequential round trips become 4 per two-row transfer) | 140 transfers/s with 1 client, 1,700 with 32 | 225 and 2,450 (one run each) |
+| Foreign key checks use that path, and remember locked keys (5,000 rows, 20 parents) | 1,900 to 2,600 ms | 77 ms |
+| Batched `ON CONFLICT DO UPDATE`, 200,000 rows, half of them new | 2 or 3 round trips per row, not timed | 670 to 830 ms |
+| Batched `UPDATE`, 200,000 rows | 2 round trips per row, not timed | 580 to 810 ms; 805 ms with 24 columns |
+
+The bulk update's profile is flat: datum conversion is about 20% and the row cache about 15%.
+
+For upserts, buffering the inserts is unsafe: a key that another session takes in the meantime cannot
+be turned into an update after RETURNING has run. A conditional table lock per batch would fix that,
+but never succeeds beside a steady loader. The batch's free keys are instead inserted first, and the
+host is told row by row what happened. That requires one unique key, and no BEFORE trigger or stored
+generated column; other tables take the row-by-row path.
+
+The first version left a holder that changed during a lock wait to the row-by-row path. By then the
+statement held rows on later nodes, and four concurrent upserts of the same keys deadlocked. A node is
+now finished, with repeated lookups, before the next one is touched.
