@@ -20,6 +20,7 @@ inline constexpr std::string_view kDatetimeFieldOverflow = "22008";
 inline constexpr std::string_view kDivisionByZero = "22012";
 inline constexpr std::string_view kInvalidParameterValue = "22023";
 inline constexpr std::string_view kInvalidTextRepresentation = "22P02";
+inline constexpr std::string_view kBadCopyFileFormat = "22P04";
 inline constexpr std::string_view kUniqueViolation = "23505";
 inline constexpr std::string_view kInvalidAuthorization = "28000";
 inline constexpr std::string_view kTransactionRollback = "40000";

@@ -7,5 +7,6 @@ namespace mpp {
 void initialize_cluster();
 void initialize_tables();
 void initialize_queries();
+void initialize_loads();
 
 }  // namespace mpp

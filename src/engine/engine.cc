@@ -21,7 +21,8 @@ class NodeEngine final : public Engine {
              .on_disconnect = std::bind_front(&NodeEngine::handle_disconnect, this)})),
         store_(options, durable_store, *mesh_),
         queries_(QueryManager::create(options.mesh, *mesh_, options.queries, host_evaluator,
-                                      std::bind_front(&StoreService::capture_tables, &store_))) {
+                                      std::bind_front(&StoreService::capture_tables, &store_),
+                                      std::bind_front(&StoreService::buffer_rows, &store_))) {
     mesh_->start();
   }
 

@@ -47,7 +47,8 @@ void collect_dependencies(const PlanNode& node, NodeIndex node_index, bool is_lo
 class NodeQueryManager final : public QueryManager {
  public:
   NodeQueryManager(const MeshOptions& mesh_options, Mesh& mesh, QueryManagerOptions options,
-                   HostEvaluator& host_evaluator, CaptureTables capture_tables)
+                   HostEvaluator& host_evaluator, CaptureTables capture_tables,
+                   BufferRows buffer_rows)
       : data_nodes_(mesh_options.data_nodes),
         node_index_(mesh_options.node_index),
         retention_time_(2 * mesh_options.peer_timeout),
@@ -55,6 +56,7 @@ class NodeQueryManager final : public QueryManager {
         options_(std::move(options)),
         host_evaluator_(host_evaluator),
         capture_tables_(std::move(capture_tables)),
+        buffer_rows_(std::move(buffer_rows)),
         memory_budget_(options_.memory_limit_bytes),
         streams_(StreamManager::create(mesh, options_.streams)),
         pool_(std::make_shared<ExecutorPool>(options_.thread_count)) {}
@@ -97,6 +99,7 @@ class NodeQueryManager final : public QueryManager {
   const QueryManagerOptions options_;
   HostEvaluator& host_evaluator_;
   const CaptureTables capture_tables_;
+  const BufferRows buffer_rows_;
   MemoryBudget memory_budget_;
   const std::unique_ptr<StreamManager> streams_;
   // Shared with the queries, because a capture may complete after this object is destroyed.
@@ -133,6 +136,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
 
   void cancel(const Error& error) {
     std::unique_lock lock(mutex_);
+    is_cancelled_ = true;
     const bool is_running = state_ == State::kRunning;
     if (!is_running && !error_) error_ = std::make_exception_ptr(error);
     lock.unlock();
@@ -194,6 +198,13 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
     pool_->schedule(shared_from_this(), false);
   }
 
+  // A write that followed the cancellation could also follow the transaction's vote.
+  void buffer_rows(const WriteOperator& write, std::string rows, BufferRowsCallback done) {
+    const std::lock_guard lock(mutex_);
+    if (is_cancelled_) throw Error(sqlstate::kQueryCanceled, "the query was cancelled");
+    manager_.buffer_rows_(write, std::move(rows), std::move(done));
+  }
+
   // Called with mutex_ held.
   void create_runtime() {
     try {
@@ -207,7 +218,8 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
            .host_evaluator = &manager_.host_evaluator_,
            .settings = std::move(request_.settings),
            .is_timed = request_.is_analyzed,
-           .tables = std::move(tables_)},
+           .tables = std::move(tables_),
+           .buffer_rows = std::bind_front(&Query::buffer_rows, this)},
           manager_.options_.thread_count,
           {.on_ready =
                [weak_query = weak_from_this()] {
@@ -243,6 +255,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   State state_ = State::kReceived;
   std::vector<bool> is_peer_;
   bool is_capture_done_ = false;
+  bool is_cancelled_ = false;
   TableSnapshots tables_;
   // The first error before kRunning.
   std::exception_ptr error_;
@@ -333,9 +346,10 @@ void NodeQueryManager::send_result(QueryFinished result) {
 std::unique_ptr<QueryManager> QueryManager::create(const MeshOptions& mesh_options, Mesh& mesh,
                                                    QueryManagerOptions options,
                                                    HostEvaluator& host_evaluator,
-                                                   CaptureTables capture_tables) {
+                                                   CaptureTables capture_tables,
+                                                   BufferRows buffer_rows) {
   return std::make_unique<NodeQueryManager>(mesh_options, mesh, std::move(options), host_evaluator,
-                                            std::move(capture_tables));
+                                            std::move(capture_tables), std::move(buffer_rows));
 }
 
 }  // namespace mpp

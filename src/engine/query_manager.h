@@ -33,7 +33,8 @@ class QueryManager {
   static std::unique_ptr<QueryManager> create(const MeshOptions& mesh_options, Mesh& mesh,
                                               QueryManagerOptions options,
                                               HostEvaluator& host_evaluator,
-                                              CaptureTables capture_tables);
+                                              CaptureTables capture_tables,
+                                              BufferRows buffer_rows = {});
   virtual ~QueryManager() = default;
 
   virtual void start_query(StartQuery request) = 0;

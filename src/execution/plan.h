@@ -9,7 +9,9 @@
 #include <vector>
 
 #include "execution/expression.h"
+#include "execution/load/copy_format.h"
 #include "storage/schema.h"
+#include "transaction/snapshot.h"
 
 namespace mpp {
 
@@ -211,10 +213,44 @@ struct ExchangeOperator {
   std::vector<NodeIndex> receivers;
 };
 
-using Operator =
-    std::variant<ScanOperator, ValuesOperator, ExternalScanOperator, FilterOperator,
-                 ProjectOperator, JoinOperator, AggregateOperator, ExpandOperator, SortOperator,
-                 LimitOperator, WindowOperator, AppendOperator, ExchangeOperator>;
+// No children. Data nodes only; never in the optimizer's input. Emits the rows of a COPY input that
+// it can convert, and sends the session a ChunkReport for every chunk.
+struct CopyScanOperator {
+  CopyFormat format;
+  // Empty if all lines are left to the host.
+  std::vector<CopyField> fields;
+  std::vector<ColumnId> columns;
+  // Predicates on `columns`. A row for which one is true or fails is left to the host.
+  std::vector<Expression> violations;
+  // By node index. Empty if the session sends the chunks.
+  std::vector<CopySource> sources;
+  uint32_t chunk_bytes = 0;
+};
+
+// Data nodes only; never in the optimizer's input. Adds its child's rows to this node's buffer for
+// the table, which the session flushes afterwards. Emits no rows, and sends the session
+// WriteReports.
+struct WriteOperator {
+  TransactionContext transaction;
+  TableSchema schema;
+  // One for each of schema.columns.
+  std::vector<ColumnId> columns;
+  // Predicates on `columns` that are true for a row that violates a constraint.
+  std::vector<Expression> violations;
+};
+
+struct WriteReport {
+  // Only in a node's last report: all its rows, written or not.
+  uint64_t row_count = 0;
+  // Empty, or encode_batch() of rows that met a constraint or a key conflict. The session raises
+  // the error, or waits for the other transaction and writes them.
+  std::string unwritten_rows;
+};
+
+using Operator = std::variant<ScanOperator, ValuesOperator, ExternalScanOperator, FilterOperator,
+                              ProjectOperator, JoinOperator, AggregateOperator, ExpandOperator,
+                              SortOperator, LimitOperator, WindowOperator, AppendOperator,
+                              ExchangeOperator, CopyScanOperator, WriteOperator>;
 
 struct PlanNode {
   Operator operation;

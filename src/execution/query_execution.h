@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "common/error.h"
 #include "common/vector.h"
 #include "execution/expression_evaluator.h"
 #include "execution/memory_budget.h"
@@ -30,6 +31,13 @@ struct OperatorStatistics {
 // Sets the next batch of an ExternalScanOperator, with all its `columns`; returns false at the end.
 using ExternalSource = std::function<bool(Batch&)>;
 
+// Adds encode_batch() rows to the node's buffer for the table. Does not block. Calls `done` once,
+// on any thread, with the rows if a key conflict prevented that, or with an error.
+using BufferRowsCallback =
+    std::function<void(std::string unwritten_rows, std::optional<ErrorInfo>)>;
+using BufferRows =
+    std::function<void(const WriteOperator& write, std::string rows, BufferRowsCallback done)>;
+
 // What one process supplies to run its slices of a query. Pointers outlive the execution.
 struct QueryEnvironment {
   QueryId query_id;
@@ -42,6 +50,8 @@ struct QueryEnvironment {
   bool is_timed = false;
   std::map<StorageId, std::shared_ptr<const TableSnapshot>> tables;
   std::vector<ExternalSource> external_sources;
+  // Data nodes only.
+  BufferRows buffer_rows;
 };
 
 enum class FetchResult {

@@ -23,6 +23,7 @@ void _PG_init() {
     mpp::initialize_cluster();
     mpp::initialize_tables();
     mpp::initialize_queries();
+    mpp::initialize_loads();
     // Only the coordinator defines every setting, and all servers share one configuration.
     MarkGUCPrefixReserved("mpp");
   }

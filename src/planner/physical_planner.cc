@@ -130,6 +130,14 @@ class PhysicalPlanner {
                          : make_single_distribution(kCoordinatorIndex));
   }
 
+  template <typename LoadOperator>
+    requires std::same_as<LoadOperator, CopyScanOperator> ||
+             std::same_as<LoadOperator, WriteOperator>
+  Subplan plan_operator(LoadOperator& /*operation*/, PlanNode& /*node*/,
+                        const Requirement& /*requirement*/) {
+    throw Error(sqlstate::kInternalError, "the optimizer's input has a load operator");
+  }
+
   Subplan plan_operator(ExternalScanOperator& /*scan*/, PlanNode& node,
                         Requirement /*requirement*/) {
     return plan_leaf(node, node.estimated_row_count, make_single_distribution(kCoordinatorIndex));

@@ -86,6 +86,13 @@ class RunningQuery final : public DistributedQuery {
     return false;
   }
 
+  FetchResult try_fetch_batch(Batch& batch) override {
+    registration_->check_for_errors();
+    return execution_->fetch(batch);
+  }
+
+  [[nodiscard]] QueryId get_query_id() const override { return registration_->get_query_id(); }
+
   std::vector<OperatorStatistics> collect_statistics() override {
     if (execution_) stop_execution();
     return statistics_;

@@ -31,6 +31,9 @@ class DistributedQuery {
 
   // Returns false after the last row of a complete result.
   virtual bool fetch_batch(Batch& batch) = 0;
+  // Does one step without waiting. After kFinished, the query's streams stay open.
+  virtual FetchResult try_fetch_batch(Batch& batch) = 0;
+  [[nodiscard]] virtual QueryId get_query_id() const = 0;
   // Stops the query and returns the statistics of the session and of all nodes.
   virtual std::vector<OperatorStatistics> collect_statistics() = 0;
 };

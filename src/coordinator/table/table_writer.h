@@ -53,6 +53,8 @@ class TableWriter {
   void write(RowChanges changes);
   // Waits until the nodes have applied all changes.
   void finish();
+  // Makes finish() also flush the rows that the command's WriteOperator has buffered on the node.
+  void adopt_buffer(NodeIndex node_index) { last_writes_[node_index].request.has_more_rows = true; }
 
   [[nodiscard]] const std::optional<DuplicateKey>& get_duplicate_key() const {
     return duplicate_key_;

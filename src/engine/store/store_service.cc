@@ -7,6 +7,7 @@
 #include "common/log.h"
 #include "engine/store/key_checks.h"
 #include "engine/store/row_locker.h"
+#include "engine/store/segment_insertion.h"
 
 namespace mpp {
 namespace {
@@ -134,6 +135,26 @@ void StoreService::capture_tables(const TransactionContext& transaction,
       [this, done = std::move(done)](TableSnapshots tables, std::optional<ErrorInfo> error) {
         if (error) error = name_node(std::move(*error));
         done(std::move(tables), std::move(error));
+      });
+}
+
+void StoreService::buffer_rows(const WriteOperator& write, std::string rows,
+                               BufferRowsCallback done) {
+  WriteRows request{.transaction = write.transaction,
+                    .schema = write.schema,
+                    .rows = std::move(rows),
+                    .has_more_rows = true};
+  transactions_.submit(
+      write.transaction.gxid, Cost::kBulk,
+      [this, request = std::move(request), done = std::move(done)](RowWriter& writer) mutable {
+        std::optional<ErrorInfo> error;
+        try {
+          hit_fault_point("write_before_apply");
+          if (!has_conflict(writer.write_rows(request))) request.rows.clear();
+        } catch (...) {
+          error = name_node(describe_current_exception());
+        }
+        done(std::move(request.rows), std::move(error));
       });
 }
 

@@ -29,6 +29,8 @@ class StoreService {
   // See CaptureTables.
   void capture_tables(const TransactionContext& transaction, std::vector<StorageId> storage_ids,
                       CaptureQueue::Callback done);
+  // See BufferRows.
+  void buffer_rows(const WriteOperator& write, std::string rows, BufferRowsCallback done);
 
   // See Engine.
   std::chrono::milliseconds run_main_thread_work();

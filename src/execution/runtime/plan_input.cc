@@ -4,6 +4,7 @@
 
 #include "execution/exchange/exchange.h"
 #include "execution/join/hash_join.h"
+#include "execution/load/load_operators.h"
 #include "execution/operators/operators.h"
 #include "execution/runtime/pipeline.h"
 
@@ -33,6 +34,10 @@ std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice, const
     factory = make_append_operator;
   } else if (is_operator<ExchangeOperator>(node)) {
     factory = make_exchange_receiver;
+  } else if (is_operator<CopyScanOperator>(node)) {
+    factory = make_copy_scan;
+  } else if (is_operator<WriteOperator>(node)) {
+    factory = make_write_operator;
   }
   return factory(slice, node, std::move(demand));
 }

@@ -143,6 +143,29 @@ class NodeValidator {
     require(processes_.front() == kCoordinatorIndex, "an external scan is not in the session");
     define_columns(scan.columns);
   }
+  void check_operator(const CopyScanOperator& scan) {
+    check_child_count(0);
+    require(processes_.front() != kCoordinatorIndex && scan.fields.size() == scan.columns.size(),
+            "a COPY scan is in the session, or has a wrong number of columns");
+    define_columns(scan.columns);
+    check_predicates(scan.violations);
+    for (size_t index = 0; index < scan.fields.size(); ++index) {
+      check_representation(scan.fields[index].type.id, scan.columns[index]);
+    }
+  }
+  void check_operator(const WriteOperator& write) {
+    check_child_count(1);
+    check_columns(write.columns);
+    available_columns_ = {write.columns.begin(), write.columns.end()};
+    check_predicates(write.violations);
+    require(processes_.front() != kCoordinatorIndex &&
+                write.columns.size() == write.schema.columns.size(),
+            "a write is in the session, or its columns do not match its schema");
+    for (size_t index = 0; index < write.columns.size(); ++index) {
+      check_representation(write.schema.columns[index].type.id, write.columns[index]);
+    }
+    available_columns_.clear();
+  }
   void check_operator(const FilterOperator& filter) const {
     check_child_count(1);
     check_predicates(filter.filters);

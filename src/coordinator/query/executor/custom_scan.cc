@@ -114,6 +114,12 @@ Node* create_scan_state(CustomScan* /*plan*/) {
 
 }  // namespace
 
+EngineScan* find_engine_scan(PlanState* node) {
+  const bool is_engine_scan =
+      IsA(node, CustomScanState) && as<CustomScanState>(node)->methods == &kExecutorMethods;
+  return is_engine_scan ? get_state(node).engine_scan : nullptr;
+}
+
 const CustomScanMethods kQueryScanMethods{"MppQuery", create_scan_state};
 const CustomScanMethods kTableScanMethods{"MppTableScan", create_scan_state};
 

@@ -66,6 +66,7 @@ void EngineScan::prepare_plan() {
   const MemoryContextScope scope(memory_);
   bound_ = bind_plan();
   optimize_bound_query(bound_, state_->ss.ps.state->es_snapshot);
+  if (destination_ && !destination_->redirect_plan(bound_.plan)) destination_.reset();
   plan_ = std::make_shared<const QueryPlan>(std::move(bound_.plan));
   optimization_milliseconds_ +=
       std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start_time)
@@ -94,6 +95,11 @@ void EngineScan::start_query() {
   for (const size_t index : bound_.host_source_indexes) {
     sources.push_back(host_statements_[index]->create_reader());
   }
+  if (destination_) {
+    statistics_ =
+        destination_->run_plan(*plan_, std::move(sources), state_->ss.ps.instrument != nullptr);
+    return;
+  }
   query_ = DistributedQuery::start(plan_, state_->ss.ps.state->es_snapshot, std::move(sources),
                                    state_->ss.ps.instrument != nullptr);
 }
@@ -112,7 +118,7 @@ bool EngineScan::fetch_batch() {
     return true;
   }
   if (!query_) start_query();
-  if (!query_->fetch_batch(batch_)) {
+  if (destination_ || !query_->fetch_batch(batch_)) {
     batch_ = {};
     return false;
   }

@@ -11,6 +11,18 @@
 
 namespace mpp {
 
+// Lets the data nodes write the rows of a query to a table, instead of sending them to the session.
+class RowDestination {
+ public:
+  virtual ~RowDestination() = default;
+  // Returns false, and leaves the optimized plan as it is, if its rows must reach the session.
+  virtual bool redirect_plan(QueryPlan& plan) = 0;
+  // Runs a redirected plan to its end. Returns the statistics if `is_analyzed`.
+  virtual std::vector<OperatorStatistics> run_plan(QueryPlan plan,
+                                                   std::vector<ExternalSource> external_sources,
+                                                   bool is_analyzed) = 0;
+};
+
 // The C++ state of either CustomScan. It binds and optimizes when the first row is requested, and
 // again after a parameter has changed. Methods throw Error or HostError; the destructor does not.
 class EngineScan {
@@ -19,6 +31,10 @@ class EngineScan {
 
   // Fills the scan slot, with datums in the per-tuple memory context. Leaves it empty at the end.
   void fetch_row(TupleTableSlot* slot);
+  // Precondition: no row was fetched. If the plan is redirected, the scan returns no rows.
+  void set_destination(std::unique_ptr<RowDestination> destination) {
+    destination_ = std::move(destination);
+  }
   void restart(bool have_parameters_changed);
   // Stops the query and releases the host's resources.
   void finish();
@@ -56,6 +72,8 @@ class EngineScan {
   // Its plan is moved to `plan_`.
   BoundQuery bound_;
   std::shared_ptr<const QueryPlan> plan_;
+  // Reset if it does not redirect the plan.
+  std::unique_ptr<RowDestination> destination_;
   double optimization_milliseconds_ = 0;
   std::vector<std::unique_ptr<HostStatement>> host_statements_;
   std::unique_ptr<DistributedQuery> query_;
@@ -68,5 +86,8 @@ class EngineScan {
   size_t cached_byte_count_ = 0;
   size_t next_cached_index_ = 0;
 };
+
+// Returns the state of `node` if it is one of the two CustomScans, else null.
+EngineScan* find_engine_scan(PlanState* node);
 
 }  // namespace mpp

@@ -241,6 +241,8 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
                     table.alias,
                     {{"Filter", format_conjunction(scan.filters)}}};
           },
+          [&](const CopyScanOperator&) -> Description { return {"Copy Scan"}; },
+          [&](const WriteOperator&) -> Description { return {"Insert"}; },
           [&](const ValuesOperator&) -> Description { return {"Values"}; },
           [&](const ExternalScanOperator&) -> Description { return {"Host Scan"}; },
           [&](const FilterOperator& filter) -> Description {

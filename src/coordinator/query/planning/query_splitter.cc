@@ -253,7 +253,8 @@ bool split_subqueries(Node* node, void* context) {
   auto* query = as<Query>(node);
   auto& result = *as<SplitResult>(context);
   if (!reads_distributed_table(query)) return false;
-  const bool is_self_contained = !is_plain_scan(*query) && query->commandType == CMD_SELECT &&
+  const bool is_self_contained = (!is_plain_scan(*query) || query == result.insert_source) &&
+                                 query->commandType == CMD_SELECT &&
                                  !call_cpp([&] { return has_outer_reference(query); });
   DistributedSubplan* subplan =
       is_self_contained ? try_distribute(copy_shallow(query), &result.fallback_reason) : nullptr;
@@ -285,6 +286,9 @@ void split_query(Query* query, bool is_self_contained, SplitResult& result) {
 }  // namespace
 
 void split_statement(Query* statement, SplitResult& result) {
+  if (statement->commandType == CMD_INSERT && list_length(statement->rtable) == 2) {
+    result.insert_source = lsecond_node(RangeTblEntry, statement->rtable)->subquery;
+  }
   split_query(statement, statement->commandType == CMD_SELECT, result);
 }
 

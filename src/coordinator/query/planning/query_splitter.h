@@ -9,6 +9,8 @@ struct SplitResult {
   const char* fallback_reason = nullptr;
   // DistributedSubplans.
   List* subplans = NIL;
+  // The SELECT of an INSERT. Distributed as a whole, its rows can be written by the data nodes.
+  const Query* insert_source = nullptr;
 };
 
 // Rewrites `statement`, which the engine cannot run as a whole, so that the largest parts that it

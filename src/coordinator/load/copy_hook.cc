@@ -1,0 +1,244 @@
+// Takes over COPY FROM in text and CSV format. The host's CopyFrom() always runs; it reads from a
+// callback that yields either the whole input or the lines that the data nodes defer.
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_replace.h>
+
+#include "coordinator/load/copy_plan.h"
+#include "coordinator/load/hooks.h"
+#include "coordinator/load/parallel_copy.h"
+#include "host/error_boundary.h"
+#include "host/settings.h"
+
+extern "C" {
+#include "access/sysattr.h"
+#include "access/table.h"
+#include "access/xact.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_authid.h"
+#include "commands/defrem.h"
+#include "executor/executor.h"
+#include "parser/parse_relation.h"
+#include "tcop/utility.h"
+#include "utils/acl.h"
+#include "utils/guc.h"
+#include "utils/rls.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr std::string_view kNodesOptionName = "on_nodes";
+
+ProcessUtility_hook_type next_utility_hook;
+int chunk_bytes;
+
+class CopyFeeder;
+// Of the innermost COPY; the host's callback has no argument.
+CopyFeeder* current_feeder;
+
+// Supplies the bytes that the host parses.
+class CopyFeeder {
+ public:
+  // `sources` is empty if the host has opened the input.
+  CopyFeeder(CopyFromState state, std::vector<CopySource> sources)
+      : state_(state), sources_(std::move(sources)) {
+    if (sources_.empty()) input_.emplace(state, read_for_host);
+  }
+
+  static int read_for_host(void* buffer, int /*min_count*/, int max_count) {
+    return call_cpp([&] {
+      return static_cast<int>(current_feeder->read_bytes(static_cast<char*>(buffer), max_count));
+    });
+  }
+
+  uint64_t run_copy() {
+    CopyFeeder* const enclosing_feeder = std::exchange(current_feeder, this);
+    const absl::Cleanup restore_feeder = [=] { current_feeder = enclosing_feeder; };
+    const uint64_t host_row_count = call_host([this] {
+      ErrorContextCallback callback{error_context_stack, describe_source, this};
+      error_context_stack = &callback;
+      const uint64_t row_count = CopyFrom(state_);
+      error_context_stack = callback.previous;
+      return row_count;
+    });
+    if (input_) input_->skip_remainder();
+    if (parallel_copy_ && !parallel_copy_->get_row_count()) {
+      throw Error(sqlstate::kBadCopyFileFormat, "the COPY input ends within a line");
+    }
+    return host_row_count + (parallel_copy_ ? *parallel_copy_->get_row_count() : 0);
+  }
+
+ private:
+  static void describe_source(void* argument) {
+    const auto* feeder = static_cast<CopyFeeder*>(argument);
+    const auto& copy = feeder->parallel_copy_;
+    if (!copy || copy->get_current_source() == kCoordinatorIndex || feeder->state_->relname_only)
+      return;
+    errcontext("input of data node \"%s\"",
+               get_data_nodes()[copy->get_current_source()].name.c_str());
+  }
+
+  // Runs at the host's first read, after its own checks and BEFORE STATEMENT triggers.
+  void start_input() {
+    // A small input would not repay the messages to all nodes, and may not need all of them.
+    if (!input_ || input_->fill_string(bytes_, chunk_bytes)) {
+      if (std::optional<QueryPlan> plan = plan_copy(state_, std::move(sources_), chunk_bytes)) {
+        parallel_copy_.emplace(state_, std::move(*plan), input_ ? &*input_ : nullptr,
+                               std::exchange(bytes_, {}));
+        return;
+      }
+    }
+    if (is_utf8_input(state_) && bytes_.starts_with(kByteOrderMark))
+      offset_ = kByteOrderMark.size();
+  }
+
+  size_t read_bytes(char* buffer, size_t capacity) {
+    // An error from here on has nothing to do with the host's current line.
+    state_->relname_only = true;
+    if (!std::exchange(is_started_, true)) start_input();
+    if (parallel_copy_ && offset_ == bytes_.size()) {
+      bytes_ = parallel_copy_->fetch_deferred_lines();
+      offset_ = 0;
+    }
+    state_->relname_only = false;
+    size_t byte_count = bytes_.copy(buffer, capacity, offset_);
+    offset_ += byte_count;
+    if (byte_count == 0 && !parallel_copy_) byte_count = input_->read_bytes(buffer, capacity);
+    // The host adds the result to this field and publishes it as the progress.
+    state_->bytes_processed =
+        (input_ ? input_->get_byte_count() : parallel_copy_->get_byte_count()) - byte_count;
+    return byte_count;
+  }
+
+  CopyFromState state_;
+  std::vector<CopySource> sources_;
+  std::optional<CopyInput> input_;
+  std::optional<ParallelCopy> parallel_copy_;
+  bool is_started_ = false;
+  std::string bytes_;
+  size_t offset_ = 0;
+};
+
+std::vector<CopySource> list_sources(const CopyStmt& statement) {
+  const std::vector<Endpoint>& nodes = get_data_nodes();
+  const std::string_view text = statement.filename;
+  std::vector<CopySource> sources;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    sources.push_back({nodes[index].name,
+                       absl::StrReplaceAll(text, {{"{node_index}", std::to_string(index)},
+                                                  {"{node_count}", std::to_string(nodes.size())}}),
+                       statement.is_program});
+  }
+  // On a shared file system, one file would be loaded once for each node.
+  if (text.find("{node_index}") == text.npos) {
+    throw Error(sqlstate::kInvalidParameterValue,
+                "COPY with ON_NODES needs {node_index} in its file name or command", "",
+                "Every data node reads its own input, named by its index.");
+  }
+  return sources;
+}
+
+// Host code, as are the functions below. Returns the other options.
+List* extract_nodes_option(List* options, bool& reads_on_nodes) {
+  List* other_options = NIL;
+  foreach_node(DefElem, option, options) {
+    if (option->defname == kNodesOptionName) {
+      reads_on_nodes = defGetBoolean(option);
+    } else {
+      other_options = lappend(other_options, option);
+    }
+  }
+  return other_options;
+}
+
+// Returns whether the host would refuse the statement before it opens the table or the input.
+bool is_refused_by_host(const CopyStmt& statement) {
+  const Oid role_oid =
+      statement.is_program ? ROLE_PG_EXECUTE_SERVER_PROGRAM : ROLE_PG_READ_SERVER_FILES;
+  return XactReadOnly || IsInParallelMode() ||
+         (statement.filename != nullptr && !has_privs_of_role(GetUserId(), role_oid));
+}
+
+void check_insert_privilege(ParseState* parse_state, Relation relation, List* column_names) {
+  RTEPermissionInfo* permissions =
+      addRangeTableEntryForRelation(parse_state, relation, RowExclusiveLock, nullptr, false, false)
+          ->p_perminfo;
+  permissions->requiredPerms = ACL_INSERT;
+  foreach_int(number, CopyGetAttnums(RelationGetDescr(relation), relation, column_names)) {
+    permissions->insertedCols =
+        bms_add_member(permissions->insertedCols, number - FirstLowInvalidHeapAttributeNumber);
+  }
+  ExecCheckPermissions(parse_state->p_rtable, parse_state->p_rteperminfos, true);
+}
+
+// Returns the row count, or nullopt to leave the statement to the host.
+std::optional<uint64_t> try_copy_from(const CopyStmt& statement, bool reads_on_nodes,
+                                      ParseState* parse_state) {
+  if (is_refused_by_host(statement)) return std::nullopt;
+  Relation relation = table_openrv(statement.relation, RowExclusiveLock);
+  check_insert_privilege(parse_state, relation, statement.attlist);
+  CopyFormatOptions options{};
+  ProcessCopyOptions(parse_state, &options, true, statement.options);
+  const bool is_supported = !options.binary && statement.whereClause == nullptr;
+  if (reads_on_nodes && (!is_supported || statement.filename == nullptr)) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("COPY with ON_NODES does not support STDIN, WHERE or the binary format"),
+            errhint("Name a file or a program with text or CSV data."));
+  }
+  const bool may_be_distributed =
+      is_distributed_table(relation) || relation->rd_rel->relkind == RELKIND_PARTITIONED_TABLE;
+  if (!is_supported || (!may_be_distributed && !reads_on_nodes) ||
+      check_enable_rls(RelationGetRelid(relation), InvalidOid, false) == RLS_ENABLED) {
+    table_close(relation, NoLock);
+    return std::nullopt;
+  }
+  CopyFromState state = BeginCopyFrom(
+      parse_state, relation, nullptr, reads_on_nodes ? nullptr : statement.filename,
+      statement.is_program && !reads_on_nodes, reads_on_nodes ? CopyFeeder::read_for_host : nullptr,
+      statement.attlist, statement.options);
+  const uint64_t row_count = call_cpp([&] {
+    return CopyFeeder(state, reads_on_nodes ? list_sources(statement) : std::vector<CopySource>())
+        .run_copy();
+  });
+  EndCopyFrom(state);
+  table_close(relation, NoLock);
+  return row_count;
+}
+
+void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_only_tree,
+                     ProcessUtilityContext context, ParamListInfo parameters,
+                     ::QueryEnvironment* environment, DestReceiver* receiver,
+                     QueryCompletion* completion) {
+  if (IsA(plan->utilityStmt, CopyStmt) && castNode(CopyStmt, plan->utilityStmt)->is_from) {
+    plan = static_cast<PlannedStmt*>(copyObjectImpl(plan));
+    CopyStmt& statement = *castNode(CopyStmt, plan->utilityStmt);
+    bool reads_on_nodes = false;
+    List* const all_options = statement.options;
+    statement.options = extract_nodes_option(all_options, reads_on_nodes);
+    ParseState* parse_state = make_parsestate(nullptr);
+    parse_state->p_sourcetext = query_text;
+    if (const auto row_count = try_copy_from(statement, reads_on_nodes, parse_state)) {
+      if (completion != nullptr) SetQueryCompletion(completion, CMDTAG_COPY, *row_count);
+      CommandCounterIncrement();
+      return;
+    }
+    // The host is about to raise an error, and must in no case read the input in place of the
+    // nodes.
+    if (reads_on_nodes) statement.options = all_options;
+  }
+  (next_utility_hook != nullptr ? next_utility_hook : standard_ProcessUtility)(
+      plan, query_text, is_read_only_tree, context, parameters, environment, receiver, completion);
+}
+
+}  // namespace
+
+void install_copy_hook() {
+  DefineCustomIntVariable("mpp.copy_chunk_size",
+                          "Size of the parts of a COPY input that the data nodes parse.",
+                          "The coordinator itself parses a shorter input.", &chunk_bytes, 256 << 10,
+                          16, 256 << 20, PGC_USERSET, GUC_UNIT_BYTE, nullptr, nullptr, nullptr);
+  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
+}
+
+}  // namespace mpp

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+
+#include "host/server.h"
+
+extern "C" {
+#include "commands/copy.h"
+#include "commands/copyfrom_internal.h"
+}
+
+namespace mpp {
+
+// The raw bytes of the client, file or program that BeginCopyFrom() has opened. The host then reads
+// from a callback instead. Methods throw HostError.
+class CopyInput {
+ public:
+  CopyInput(CopyFromState state, copy_data_source_cb callback);
+
+  // Returns the number of bytes, or 0 at the end.
+  size_t read_bytes(char* buffer, size_t capacity);
+  // Appends to `bytes` until it has `byte_count` bytes. Returns false if the input ends before.
+  bool fill_string(std::string& bytes, size_t byte_count);
+  // Consumes what a client sends after the end marker.
+  void skip_remainder();
+  [[nodiscard]] uint64_t get_byte_count() const { return byte_count_; }
+
+ private:
+  CopyFromState state_;
+  bool is_client_;
+  bool is_at_end_ = false;
+  uint64_t byte_count_ = 0;
+};
+
+}  // namespace mpp

@@ -1,0 +1,178 @@
+#include "coordinator/load/copy_plan.h"
+
+#include <algorithm>
+
+#include "coordinator/load/write_plan.h"
+#include "coordinator/query/binder/expression_builder.h"
+#include "host/datum_conversion.h"
+
+extern "C" {
+#include "catalog/pg_type.h"
+#include "executor/executor.h"
+#include "mb/pg_wchar.h"
+#include "nodes/makefuncs.h"
+#include "optimizer/optimizer.h"
+#include "pgtime.h"
+#include "utils/array.h"
+#include "utils/lsyscache.h"
+}
+
+namespace mpp {
+namespace {
+
+// The size of the input is unknown; admission treats the load as a long query.
+constexpr double kAssumedRowCount = 1e7;
+
+// The input functions of these types, and of arrays of them, use neither the catalog nor a setting
+// that the evaluators lack.
+constexpr Oid kNativeTypes[] = {BOOLOID,   INT2OID,    INT4OID,      INT8OID,        FLOAT4OID,
+                                FLOAT8OID, NUMERICOID, UUIDOID,      TEXTOID,        VARCHAROID,
+                                BPCHAROID, DATEOID,    TIMESTAMPOID, TIMESTAMPTZOID, TIMEOID};
+constexpr Oid kEvaluatedTypes[] = {
+    JSONOID,      JSONBOID,    BYTEAOID,     INTERVALOID, INETOID,     CIDROID,
+    MACADDROID,   BITOID,      VARBITOID,    MONEYOID,    POINTOID,    INT4RANGEOID,
+    INT8RANGEOID, NUMRANGEOID, DATERANGEOID, TSRANGEOID,  TSTZRANGEOID};
+constexpr Oid kClockTypes[] = {DATEOID,      TIMEOID,    TIMESTAMPOID, TIMESTAMPTZOID,
+                               DATERANGEOID, TSRANGEOID, TSTZRANGEOID};
+
+bool contains_type(std::span<const Oid> type_oids, Oid type_oid) {
+  return std::ranges::count(type_oids, type_oid) > 0;
+}
+
+CopyFormat describe_format(CopyFromState state) {
+  const CopyFormatOptions& options = state->opts;
+  long utc_offset = 0;
+  return {
+      .is_csv = options.csv_mode,
+      .delimiter = options.delim[0],
+      .quote = options.csv_mode ? options.quote[0] : '"',
+      .escape = options.csv_mode ? options.escape[0] : '"',
+      .null_text = options.null_print,
+      .is_utf8 = is_utf8_input(state),
+      .is_time_zone_utc = pg_get_timezone_offset(session_timezone, &utc_offset) && utc_offset == 0};
+}
+
+Expression make_input_call(CopyFromState state, Form_pg_attribute attribute, Type type) {
+  Node* text = make_argument_parameter(0, TEXTOID, InvalidOid);
+  const char* serialized_call = call_host([&] {
+    const auto make_integer = [](Oid type_oid, Datum value) {
+      return makeConst(type_oid, -1, InvalidOid, sizeof(int32), value, false, true);
+    };
+    CoerceViaIO* cstring = makeNode(CoerceViaIO);
+    cstring->arg = as<Expr>(text);
+    cstring->resulttype = CSTRINGOID;
+    const int index = attribute->attnum - 1;
+    List* arguments =
+        lappend(lappend(lappend(NIL, cstring), make_integer(OIDOID, state->typioparams[index])),
+                make_integer(INT4OID, Int32GetDatum(attribute->atttypmod)));
+    return nodeToString(makeFuncExpr(state->in_functions[index].fn_oid, attribute->atttypid,
+                                     arguments, InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL));
+  });
+  return {.kind = ExpressionKind::kHostCall, .type = type, .text = serialized_call};
+}
+
+std::optional<CopyField> describe_field(CopyFromState state, const ColumnSchema& column) {
+  const int index = column.column_number - 1;
+  Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(state->rel), index);
+  const Oid element_oid = call_host([&] {
+    return type_is_array(attribute->atttypid) && Array_nulls &&
+                   get_array_type(get_element_type(attribute->atttypid)) == attribute->atttypid
+               ? get_element_type(attribute->atttypid)
+               : attribute->atttypid;
+  });
+  if (!contains_type(kNativeTypes, element_oid) && !contains_type(kEvaluatedTypes, element_oid)) {
+    return std::nullopt;
+  }
+  CopyField field{.type = {column.type.id, attribute->atttypmod, column.type.host_oid},
+                  .is_native = contains_type(kNativeTypes, attribute->atttypid),
+                  .is_never_null = state->opts.force_notnull_flags[index],
+                  .is_quoted_null = state->opts.force_null_flags[index],
+                  .can_read_clock = contains_type(kClockTypes, element_oid)};
+  field.input_call = make_input_call(state, attribute, column.type);
+  return field;
+}
+
+// Returns the value of a column that the statement omits, if that is the same for all rows.
+std::optional<Value> evaluate_default(CopyFromState state, const ColumnSchema& column) {
+  const int index = column.column_number - 1;
+  ExprState* expression = state->defexprs[index];
+  bool is_null = true;
+  Datum datum = 0;
+  if (expression != nullptr) {
+    // Identity columns count as volatile too.
+    if (call_host([&] { return contain_volatile_functions(as_node(expression->expr)); })) {
+      return std::nullopt;
+    }
+    datum = call_host(
+        [&] { return ExecEvalExpr(expression, CreateStandaloneExprContext(), &is_null); });
+  }
+  return DatumConverter(column.type).to_value(datum, is_null);
+}
+
+// Fills the fields of `scan`, and returns the source of each column of the table.
+std::optional<std::vector<ColumnSource>> describe_columns(CopyFromState state, QueryPlan& plan,
+                                                          CopyScanOperator& scan) {
+  const std::shared_ptr<const TableDescriptor> table = describe_table(state->rel);
+  const std::vector<ColumnSchema>& columns = table->schema.columns;
+  std::vector<ColumnSource> sources(columns.size());
+  foreach_int(column_number, state->attnumlist) {
+    const size_t index = table->get_column_index(column_number);
+    std::optional<CopyField> field = describe_field(state, columns[index]);
+    if (!field) return std::nullopt;
+    scan.fields.push_back(std::move(*field));
+    scan.columns.push_back(plan.add_column(columns[index].type));
+    sources[index] = scan.columns.back();
+  }
+  for (size_t index = 0; index < columns.size(); ++index) {
+    if (std::holds_alternative<ColumnId>(sources[index])) continue;
+    std::optional<Value> value = evaluate_default(state, columns[index]);
+    if (!value) return std::nullopt;
+    sources[index] = std::move(*value);
+  }
+  return sources;
+}
+
+}  // namespace
+
+bool is_utf8_input(CopyFromState state) {
+  return GetDatabaseEncoding() == PG_UTF8 && !state->need_transcoding;
+}
+
+std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> sources,
+                                   uint32_t chunk_bytes) {
+  const bool reads_on_nodes = !sources.empty();
+  // A byte of a multibyte character can look like a backslash or a quote in these encodings.
+  if (PG_ENCODING_IS_CLIENT_ONLY(state->file_encoding)) {
+    if (!reads_on_nodes) return std::nullopt;
+    throw Error(sqlstate::kFeatureNotSupported,
+                fmt::format("COPY with ON_NODES does not support the encoding {}",
+                            pg_encoding_to_char(state->file_encoding)),
+                "", "Convert the input to UTF8, for example with a PROGRAM that runs iconv.");
+  }
+  QueryPlan plan;
+  CopyScanOperator scan{
+      .format = describe_format(state), .sources = std::move(sources), .chunk_bytes = chunk_bytes};
+  std::optional<std::vector<ColumnSource>> columns;
+  if (can_write_on_nodes(state->rel) && state->opts.default_print == nullptr &&
+      !state->opts.convert_selectively) {
+    columns = describe_columns(state, plan, scan);
+  }
+  if (!columns) {
+    if (!reads_on_nodes) return std::nullopt;
+    scan.fields.clear();
+    scan.columns.clear();
+  }
+  PlanNode input{.output_columns = scan.columns, .estimated_row_count = kAssumedRowCount};
+  input.operation = std::move(scan);
+  if (columns) {
+    set_write_root(plan, std::move(input), list_data_nodes(), state->rel, *columns);
+  } else {
+    plan.root = {ExchangeOperator{.senders = list_data_nodes(), .receivers = {kCoordinatorIndex}},
+                 {std::move(input)},
+                 {},
+                 1};
+  }
+  return plan;
+}
+
+}  // namespace mpp

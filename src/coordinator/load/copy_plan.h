@@ -1,0 +1,20 @@
+#pragma once
+
+// Translates an opened COPY FROM for the data nodes. Functions throw Error or HostError.
+
+#include <optional>
+
+#include "coordinator/load/copy_input.h"
+#include "execution/plan.h"
+
+namespace mpp {
+
+// Returns whether the host reads the input as UTF-8.
+bool is_utf8_input(CopyFromState state);
+
+// Returns a plan whose leaf is a CopyScanOperator, or nullopt if the host must parse every line. A
+// statement with `sources` always has a plan, since only the nodes can read them.
+std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> sources,
+                                   uint32_t chunk_bytes);
+
+}  // namespace mpp

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "coordinator/query/distributed_query.h"
+#include "coordinator/table/table_writer.h"
+
+namespace mpp {
+
+// The session's side of a running plan from set_write_root(), or of a gather without a write.
+// Methods throw Error or HostError; the destructor cancels the plan.
+class DistributedLoad {
+ public:
+  DistributedLoad(QueryPlan plan, Relation relation, CommandId command_id, Snapshot snapshot,
+                  std::vector<ExternalSource> external_sources = {}, bool is_analyzed = false);
+
+  [[nodiscard]] QueryId get_query_id() const { return query_->get_query_id(); }
+  // Handles what has arrived. If it returns false, there is nothing to do until the next message.
+  bool make_progress();
+  // Waits for the plan and flushes the nodes' buffers. Returns the number of rows of the write.
+  uint64_t finish();
+  // Precondition: finish() has returned.
+  std::vector<OperatorStatistics> collect_statistics() { return query_->collect_statistics(); }
+
+ private:
+  void write_returned_rows(Batch rows);
+
+  Relation relation_;
+  std::vector<NodeIndex> written_nodes_;
+  std::optional<TableWriter> writer_;
+  std::unique_ptr<DistributedQuery> query_;
+  // Reset after the last report.
+  std::unique_ptr<StreamReceiver> reports_;
+  bool is_plan_finished_ = false;
+  uint64_t row_count_ = 0;
+};
+
+// The addresses of the engines of these nodes.
+std::vector<Address> get_node_addresses(const std::vector<NodeIndex>& node_indexes);
+
+}  // namespace mpp

@@ -1,0 +1,162 @@
+#include "coordinator/load/parallel_copy.h"
+
+#include "common/serialization.h"
+#include "coordinator/load/write_plan.h"
+#include "host/error_boundary.h"
+#include "host/settings.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "commands/progress.h"
+#include "pgstat.h"
+#include "utils/snapmgr.h"
+}
+
+namespace mpp {
+namespace {
+
+// Bounds the deferred lines that wait for the report of an earlier chunk.
+uint64_t get_max_pending_chunk_count() { return 32 + 4 * uint64_t{get_node_count()}; }
+
+const PlanNode& find_leaf(const PlanNode& node) {
+  return node.children.empty() ? node : find_leaf(node.children[0]);
+}
+
+EolType get_host_line_end(LineEnd line_end) {
+  if (line_end == LineEnd::kCarriageReturnNewline) return EOL_CRNL;
+  return line_end == LineEnd::kCarriageReturn ? EOL_CR : EOL_NL;
+}
+
+}  // namespace
+
+ParallelCopy::ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input,
+                           std::string prefix)
+    : state_(state), input_(input) {
+  const PlanNode& leaf = find_leaf(plan.root);
+  const uint32_t scan_id = leaf.id;
+  const auto& scan = std::get<CopyScanOperator>(leaf.operation);
+  if (input != nullptr) chunker_.emplace(scan.format, scan.chunk_bytes, std::move(prefix));
+  const CommandId command_id = call_host([] { return GetCurrentCommandId(true); });
+  load_.emplace(std::move(plan), state->rel, command_id, GetActiveSnapshot());
+  const QueryId query_id = load_->get_query_id();
+  const std::vector<Address> nodes = get_node_addresses(list_data_nodes());
+  reports_ = get_session_streams().open_receiver({query_id, scan_id}, nodes, [] {});
+  if (input != nullptr) {
+    chunks_ =
+        get_session_streams().open_sender({query_id, get_chunk_stream_id(scan_id)}, nodes, [] {});
+  }
+}
+
+std::string ParallelCopy::fetch_deferred_lines() {
+  while (!is_host_input_closed_) {
+    if (!host_lines_.empty()) {
+      HostLines entry = std::move(host_lines_.front());
+      host_lines_.pop_front();
+      if (is_repeated_header(entry)) continue;
+      // The host also reads ahead, after a carriage return or an invalid byte.
+      if (state_->raw_buf_len == 0 && INPUT_BUF_BYTES(state_) == 0) {
+        current_source_ = entry.source_index;
+        state_->cur_lineno = entry.lines.line_index + 1;
+        state_->eol_type =
+            entry.lines.line_index == 0 ? EOL_UNKNOWN : get_host_line_end(entry.line_end);
+      }
+      // Lines of another input must not continue this one.
+      is_host_input_closed_ = entry.lines.is_incomplete;
+      return std::move(entry.lines.bytes);
+    }
+    if (!reports_) {
+      finish_plan();
+    } else if (!receive_report() && !load_->make_progress() && !send_chunk()) {
+      wait_for_messages();
+    }
+  }
+  return {};
+}
+
+bool ParallelCopy::send_chunk() {
+  if (!chunks_ || sent_chunk_count_ - positions_[kCoordinatorIndex].next_sequence >=
+                      get_max_pending_chunk_count()) {
+    return false;
+  }
+  if (!pending_payload_) {
+    std::optional<CopyChunk> chunk =
+        chunker_->read_chunk(std::bind_front(&CopyInput::read_bytes, input_));
+    if (!chunk) {
+      std::exchange(chunks_, nullptr)->finish();
+      return true;
+    }
+    pending_payload_ = encode_chunk(std::move(*chunk));
+  }
+  for (uint32_t attempt = 0; attempt < get_node_count(); ++attempt) {
+    // A closed receiver belongs to a node that has failed, and whose error will arrive.
+    if (chunks_->send(next_node_index_++ % get_node_count(), *pending_payload_, 1) ==
+        SendResult::kSent) {
+      pending_payload_.reset();
+      ++sent_chunk_count_;
+      return true;
+    }
+  }
+  return false;
+}
+
+bool ParallelCopy::receive_report() {
+  std::string payload;
+  const ReceiveResult result = reports_->receive(payload);
+  if (result == ReceiveResult::kFinished) reports_.reset();
+  if (result != ReceiveResult::kPayload) return result == ReceiveResult::kFinished;
+  auto report = deserialize<ChunkReport>(payload);
+  InputPosition& position = positions_[report.source_index];
+  position.early_reports.emplace(report.sequence, std::move(report));
+  while (auto entry = position.early_reports.extract(position.next_sequence)) {
+    accept_report(std::move(entry.mapped()), position);
+  }
+  return true;
+}
+
+void ParallelCopy::accept_report(ChunkReport report, InputPosition& position) {
+  for (DeferredLines& lines : report.deferred_lines) {
+    lines.line_index += position.line_count;
+    host_lines_.push_back({report.source_index, report.line_end, std::move(lines)});
+  }
+  ++position.next_sequence;
+  position.line_count += report.line_count;
+  reported_byte_count_ += report.byte_count;
+  reported_row_count_ += report.row_count;
+  if (input_ == nullptr) {
+    pgstat_progress_update_param(PROGRESS_COPY_BYTES_PROCESSED,
+                                 static_cast<int64>(reported_byte_count_));
+  }
+  pgstat_progress_update_param(PROGRESS_COPY_TUPLES_PROCESSED,
+                               static_cast<int64>(reported_row_count_));
+}
+
+// The host reads one header, which is the first line that it gets.
+bool ParallelCopy::is_repeated_header(const HostLines& entry) {
+  if (entry.lines.line_index > 0 || state_->opts.header_line == COPY_HEADER_FALSE) return false;
+  const std::string& bytes = entry.lines.bytes;
+  const std::string header = bytes.substr(0, bytes.find_last_not_of("\r\n") + 1);
+  if (!header_) {
+    header_ = header;
+    return false;
+  }
+  if (state_->opts.header_line == COPY_HEADER_MATCH && header != *header_) {
+    throw_error(sqlstate::kBadCopyFileFormat,
+                "the header line on data node \"{}\" differs from that on another node",
+                get_data_nodes()[entry.source_index].name);
+  }
+  return true;
+}
+
+void ParallelCopy::finish_plan() {
+  const uint64_t row_count = load_->finish();
+  if (row_count != reported_row_count_ ||
+      positions_[kCoordinatorIndex].next_sequence != sent_chunk_count_) {
+    throw_error(sqlstate::kInternalError, "the data nodes wrote {} rows, but reported {}",
+                row_count, reported_row_count_);
+  }
+  load_.reset();
+  final_row_count_ = row_count;
+  is_host_input_closed_ = true;
+}
+
+}  // namespace mpp

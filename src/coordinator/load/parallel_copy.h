@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "coordinator/load/copy_input.h"
+#include "coordinator/load/distributed_load.h"
+#include "execution/load/copy_lines.h"
+
+namespace mpp {
+
+// Runs a plan from plan_copy(), and yields the lines that the nodes defer to the host, in the order
+// of each input. Methods throw Error or HostError.
+class ParallelCopy {
+ public:
+  // `input` is null if the nodes read the sources. `prefix` has the bytes already read from it.
+  ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input, std::string prefix);
+
+  // Returns the next lines for the host, and sets the host's line number to that of the first.
+  // Returns an empty string after the last, when the nodes have written all other lines.
+  std::string fetch_deferred_lines();
+  // The rows that the nodes wrote; nullopt until the plan has finished.
+  [[nodiscard]] std::optional<uint64_t> get_row_count() const { return final_row_count_; }
+  [[nodiscard]] uint64_t get_byte_count() const { return reported_byte_count_; }
+  // The node whose input the host is parsing, or kCoordinatorIndex.
+  [[nodiscard]] NodeIndex get_current_source() const { return current_source_; }
+
+ private:
+  struct InputPosition {
+    uint64_t next_sequence = 0;
+    uint64_t line_count = 0;
+    // Reports that overtook an earlier one, by sequence.
+    std::map<uint64_t, ChunkReport> early_reports;
+  };
+  struct HostLines {
+    NodeIndex source_index;
+    LineEnd line_end;
+    // Its line_index is within the whole input.
+    DeferredLines lines;
+  };
+
+  bool send_chunk();
+  bool receive_report();
+  void accept_report(ChunkReport report, InputPosition& position);
+  [[nodiscard]] bool is_repeated_header(const HostLines& entry);
+  void finish_plan();
+
+  CopyFromState state_;
+  CopyInput* input_;
+  std::optional<CopyChunker> chunker_;
+  std::optional<DistributedLoad> load_;
+  // Each is reset at its end.
+  std::unique_ptr<StreamSender> chunks_;
+  std::unique_ptr<StreamReceiver> reports_;
+  // Read, but not yet accepted by a stream.
+  std::optional<std::string> pending_payload_;
+  uint64_t sent_chunk_count_ = 0;
+  size_t next_node_index_ = 0;
+
+  std::map<NodeIndex, InputPosition> positions_;
+  std::deque<HostLines> host_lines_;
+  std::optional<std::string> header_;
+  NodeIndex current_source_ = kCoordinatorIndex;
+  bool is_host_input_closed_ = false;
+  uint64_t reported_byte_count_ = 0;
+  uint64_t reported_row_count_ = 0;
+  std::optional<uint64_t> final_row_count_;
+};
+
+}  // namespace mpp

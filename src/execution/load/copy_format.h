@@ -1,0 +1,84 @@
+#pragma once
+
+// What the data nodes know of a COPY FROM statement, and what they report to its session.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "execution/expression.h"
+
+namespace mpp {
+
+enum class LineEnd : uint8_t { kUnknown, kNewline, kCarriageReturn, kCarriageReturnNewline };
+
+struct CopyFormat {
+  bool is_csv = false;
+  char delimiter = '\t';
+  char quote = '"';
+  char escape = '"';
+  std::string null_text = "\\N";
+  // Otherwise only ASCII has the same meaning in the input and in the database.
+  bool is_utf8 = true;
+  // Whether a timestamp without an offset is in UTC.
+  bool is_time_zone_utc = false;
+};
+
+// One field of every line.
+struct CopyField {
+  Type type;
+  // Whether the native parser of type.id applies.
+  bool is_native = true;
+  // The options FORCE_NOT_NULL and FORCE_NULL.
+  bool is_never_null = false;
+  bool is_quoted_null = false;
+  // Whether the input function knows words such as "now", which an evaluator cannot resolve.
+  bool can_read_clock = false;
+  // A kHostCall of the type's input function on text, for the values that are not parsed natively.
+  std::optional<Expression> input_call;
+};
+
+struct CopySource {
+  std::string node_name;
+  // A path or a shell command.
+  std::string text;
+  bool is_program = false;
+};
+
+// Whole lines of one input. Only the last chunk may end in an incomplete line, which is an error.
+struct CopyChunk {
+  std::string bytes;
+  uint64_t sequence = 0;
+  LineEnd line_end = LineEnd::kUnknown;
+};
+
+// Consecutive lines that the host must parse.
+struct DeferredLines {
+  // Counted from 0 within the chunk, as the host counts lines.
+  uint64_t line_index = 0;
+  std::string bytes;
+  // The input ends within this line.
+  bool is_incomplete = false;
+};
+
+// Data node to session, for every chunk.
+struct ChunkReport {
+  // The node that read the input, or kCoordinatorIndex.
+  NodeIndex source_index = kCoordinatorIndex;
+  uint64_t sequence = 0;
+  LineEnd line_end = LineEnd::kUnknown;
+  uint64_t byte_count = 0;
+  uint64_t line_count = 0;
+  uint64_t row_count = 0;
+  // The first line of an input, which may be a header, is always an entry of its own.
+  std::vector<DeferredLines> deferred_lines;
+};
+
+// The payload of the session's stream to a node.
+std::string encode_chunk(CopyChunk chunk);
+CopyChunk decode_chunk(std::string payload);
+
+// The session's stream to a CopyScanOperator has this id; the reports use the plan node's own.
+constexpr uint32_t get_chunk_stream_id(uint32_t plan_node_id) { return plan_node_id | 1U << 31; }
+
+}  // namespace mpp

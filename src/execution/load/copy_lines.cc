@@ -1,0 +1,195 @@
+#include "execution/load/copy_lines.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/serialization.h"
+#include "common/simd.h"
+
+namespace mpp {
+namespace {
+
+// The host's limit.
+constexpr size_t kMaxLineBytes = (size_t{1} << 30) - 1;
+// Room for a chunk's trailer and the stream's, and for the tokenizer's padding.
+constexpr size_t kSpareCapacity = 256;
+constexpr std::string_view kEndMarker = "\\.";
+
+struct ChunkTrailer {
+  uint64_t sequence;
+  LineEnd line_end;
+};
+constexpr size_t kChunkTrailerBytes = sizeof(uint64_t) + sizeof(LineEnd);
+
+std::string_view get_line_break(LineEnd line_end) {
+  if (line_end == LineEnd::kCarriageReturnNewline) return "\r\n";
+  return line_end == LineEnd::kCarriageReturn ? "\r" : "\n";
+}
+
+MPP_VECTORIZED bool has_odd_count(std::string_view bytes, char character) {
+  uint8_t count = 0;
+  for (const char byte : bytes) count += byte == character;
+  return count % 2 == 1;
+}
+
+bool ends_with_escape(std::string_view bytes) {
+  return (bytes.size() - (bytes.find_last_not_of('\\') + 1)) % 2 == 1;
+}
+
+}  // namespace
+
+std::string encode_chunk(CopyChunk chunk) {
+  ByteWriter(chunk.bytes).write(ChunkTrailer{chunk.sequence, chunk.line_end});
+  return std::move(chunk.bytes);
+}
+
+CopyChunk decode_chunk(std::string payload) {
+  const size_t byte_count = payload.size() - std::min(payload.size(), kChunkTrailerBytes);
+  const auto trailer = deserialize<ChunkTrailer>(std::string_view(payload).substr(byte_count));
+  payload.resize(byte_count);
+  return {std::move(payload), trailer.sequence, trailer.line_end};
+}
+
+LineExtent measure_line(std::string_view bytes, const CopyFormat& format, LineEnd line_end) {
+  const char last_break = get_line_break(line_end).back();
+  const char counted_break = line_end == LineEnd::kNewline ? '\n' : '\r';
+  uint64_t line_count = 1;
+  bool is_quoted = false;
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    const char byte = bytes[index];
+    const char next_byte = index + 1 < bytes.size() ? bytes[index + 1] : '\0';
+    if (is_quoted) {
+      if (byte == format.escape && (next_byte == format.escape || next_byte == format.quote)) {
+        ++index;
+      } else {
+        is_quoted = byte != format.quote;
+        line_count += byte == counted_break;
+      }
+    } else if (format.is_csv && byte == format.quote) {
+      is_quoted = true;
+    } else if (!format.is_csv && byte == '\\') {
+      ++index;
+    } else if (byte == last_break) {
+      return {index + 1, line_count};
+    } else if (line_end == LineEnd::kUnknown && byte == '\r') {
+      return {index + (next_byte == '\n' ? 2 : 1), line_count};
+    }
+  }
+  return {bytes.size(), line_count, false};
+}
+
+CopyChunker::CopyChunker(CopyFormat format, size_t chunk_bytes, std::string prefix)
+    : format_(std::move(format)),
+      chunk_bytes_(std::max(chunk_bytes, kByteOrderMark.size())),
+      buffer_(std::move(prefix)) {}
+
+std::optional<CopyChunk> CopyChunker::read_chunk(ReadFunction read) {
+  size_t end = 0;
+  for (size_t byte_count = chunk_bytes_; end == 0; byte_count *= 2) {
+    if (buffer_.size() >= kMaxLineBytes) {
+      throw Error(sqlstate::kProgramLimitExceeded, "a line of the COPY input is longer than 1 GB",
+                  "", format_.is_csv ? "Check the input for an unterminated quoted field." : "");
+    }
+    fill_buffer(read, std::min(byte_count, kMaxLineBytes));
+    if (std::exchange(is_at_start_, false) && format_.is_utf8 &&
+        buffer_.starts_with(kByteOrderMark)) {
+      buffer_.erase(0, kByteOrderMark.size());
+    }
+    if (line_end_ == LineEnd::kUnknown) detect_line_end();
+    if (line_end_ != LineEnd::kUnknown) end = find_last_line_end();
+    if (!is_at_end_) continue;
+    if (buffer_.empty()) return std::nullopt;
+    if (end < buffer_.size()) terminate_last_line(end);
+    end = buffer_.size();
+  }
+  std::string bytes = std::exchange(buffer_, buffer_.substr(end));
+  bytes.resize(end);
+  if (!format_.is_csv) apply_end_marker(bytes);
+  if (bytes.empty()) return std::nullopt;
+  return CopyChunk{std::move(bytes), sequence_++, line_end_};
+}
+
+void CopyChunker::fill_buffer(ReadFunction read, size_t byte_count) {
+  size_t filled_count = buffer_.size();
+  if (is_at_end_ || filled_count >= byte_count) return;
+  buffer_.reserve(byte_count + kSpareCapacity);
+  buffer_.resize(byte_count);
+  while (!is_at_end_ && filled_count < byte_count) {
+    const size_t read_count = read(buffer_.data() + filled_count, byte_count - filled_count);
+    filled_count += read_count;
+    is_at_end_ = read_count == 0;
+  }
+  buffer_.resize(filled_count);
+}
+
+void CopyChunker::detect_line_end() {
+  const LineExtent line = measure_line(buffer_, format_, LineEnd::kUnknown);
+  // The byte after a carriage return decides, so it must have been read.
+  if (!is_at_end_ && line.byte_count == buffer_.size()) return;
+  const std::string_view text(buffer_.data(), line.byte_count);
+  if (line.is_complete && text.ends_with('\r')) {
+    line_end_ = LineEnd::kCarriageReturn;
+  } else if (line.is_complete && text.ends_with("\r\n") &&
+             (format_.is_csv || !ends_with_escape(text.substr(0, text.size() - 2)))) {
+    line_end_ = LineEnd::kCarriageReturnNewline;
+  } else {
+    line_end_ = LineEnd::kNewline;
+  }
+}
+
+size_t CopyChunker::find_last_line_end() const {
+  const std::string_view bytes = buffer_;
+  if (format_.is_csv && format_.escape != format_.quote &&
+      bytes.find(format_.quote) != bytes.npos) {
+    for (size_t end = 0;;) {
+      const LineExtent line = measure_line(bytes.substr(end), format_, line_end_);
+      if (!line.is_complete) return end;
+      end += line.byte_count;
+    }
+  }
+  // A doubled quote does not change the parity, which therefore tells whether a byte is quoted.
+  bool is_quoted = format_.is_csv && has_odd_count(bytes, format_.quote);
+  const char last_break = get_line_break(line_end_).back();
+  for (size_t end = bytes.size(); end > 0; --end) {
+    if (format_.is_csv && bytes[end - 1] == format_.quote) is_quoted = !is_quoted;
+    if (bytes[end - 1] != last_break || is_quoted) continue;
+    if (format_.is_csv || !ends_with_escape(bytes.substr(0, end - 1))) return end;
+  }
+  return 0;
+}
+
+// Leaves the line incomplete only if the host will raise an error for it.
+void CopyChunker::terminate_last_line(size_t line_start) {
+  if (!format_.is_csv) {
+    if (std::string_view(buffer_).substr(line_start).starts_with(kEndMarker)) return;
+    // The host ignores a backslash at the end of the input.
+    if (ends_with_escape(buffer_)) buffer_.pop_back();
+  }
+  const size_t byte_count = buffer_.size();
+  buffer_ += get_line_break(line_end_);
+  if (!measure_line(std::string_view(buffer_).substr(line_start), format_, line_end_).is_complete) {
+    buffer_.resize(byte_count);
+  }
+}
+
+// Any other use of the marker makes the host raise an error when it gets the line.
+void CopyChunker::apply_end_marker(std::string& bytes) {
+  const std::string_view line_break = get_line_break(line_end_);
+  const std::string marker = std::string(kEndMarker).append(line_break);
+  for (size_t offset = 0;; ++offset) {
+    const void* match =
+        memmem(bytes.data() + offset, bytes.size() - offset, marker.data(), marker.size());
+    if (match == nullptr) return;
+    offset = static_cast<const char*>(match) - bytes.data();
+    const std::string_view earlier_bytes(bytes.data(), offset);
+    if (offset == 0 || (earlier_bytes.ends_with(line_break.back()) &&
+                        !ends_with_escape(earlier_bytes.substr(0, offset - 1)))) {
+      bytes.resize(offset);
+      buffer_.clear();
+      is_at_end_ = true;
+      return;
+    }
+  }
+}
+
+}  // namespace mpp

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <exception>
+#include <mutex>
+#include <thread>
+
+#include "execution/load/copy_lines.h"
+#include "execution/plan.h"
+#include "network/stream.h"
+
+namespace mpp {
+
+// Reads a file or a program's output on a thread of its own, because an executor thread must not
+// wait for a pipe. Thread-safe. The destructor kills the program.
+class NodeInput {
+ public:
+  // `wake` is called when receive_chunk() may have a new result.
+  NodeInput(const CopyScanOperator& scan, const CopySource& source, WakeCallback wake);
+  ~NodeInput();
+
+  // Throws Error if the input cannot be read or the program fails.
+  ReceiveResult receive_chunk(CopyChunk& chunk);
+
+ private:
+  void read_input();
+
+  const CopyScanOperator& scan_;
+  const CopySource& source_;
+  const WakeCallback wake_;
+  std::mutex mutex_;
+  std::condition_variable has_room_;
+  std::deque<CopyChunk> chunks_;
+  std::exception_ptr error_;
+  bool is_finished_ = false;
+  std::atomic<bool> is_stopped_ = false;
+  std::thread thread_;
+};
+
+}  // namespace mpp

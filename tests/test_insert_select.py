@@ -1,0 +1,79 @@
+"""INSERT ... SELECT and CREATE TABLE AS, written from node to node."""
+
+import psycopg
+import pytest
+
+HASHED = "WITH (mpp.distributed_by = 'k')"
+
+
+@pytest.fixture
+def oracle(oracle):
+    oracle.execute(
+        """
+        CREATE TABLE source (id int PRIMARY KEY, k int, amount numeric(9, 3), note text, j jsonb);
+        INSERT INTO source SELECT n, nullif(n % 5003, 7), n / 7.0, 'n' || n % 9, to_jsonb(n)
+        FROM generate_series(1, 20000) n;
+        ANALYZE source"""
+    )
+    return oracle
+
+
+def is_written_on_nodes(connection, statement):
+    with connection.transaction(force_rollback=True):
+        lines = [line for (line,) in connection.execute(f"EXPLAIN ANALYZE {statement}")]
+    return any("Insert" in line and "Insert on" not in line for line in lines)
+
+
+@pytest.mark.parametrize("placement", [HASHED, ""])
+@pytest.mark.parametrize(
+    ("statement", "expects_nodes"),
+    [
+        ("INSERT INTO t SELECT k, amount, note, j FROM source", True),
+        ("INSERT INTO t (note, k) SELECT id, id FROM source ORDER BY amount", True),
+        ("INSERT INTO t (k, amount) SELECT k, sum(amount) FROM source GROUP BY k", True),
+        (
+            """WITH small AS (SELECT * FROM source WHERE id < 15000)
+               INSERT INTO t (k, j) SELECT a.id, b.j FROM small a JOIN source b ON a.k = b.id""",
+            True,
+        ),
+        ("INSERT INTO t (k) SELECT id FROM source ORDER BY id LIMIT 5", False),
+        ("INSERT INTO t (k) SELECT id FROM source RETURNING k", False),
+    ],
+)
+def test_insert_select(oracle, placement, statement, expects_nodes):
+    oracle.execute(
+        f"""CREATE TABLE t (k int8, x int, amount numeric(12, 1) DEFAULT 2.5, note varchar(8), j jsonb)
+            {placement};
+            ALTER TABLE t DROP COLUMN x"""
+    )
+    assert is_written_on_nodes(oracle.mpp, statement) == expects_nodes
+    oracle.assert_same_result(statement)
+    oracle.assert_same_result("INSERT INTO t SELECT * FROM t")
+    oracle.assert_same_result("SELECT * FROM t")
+    oracle.assert_same_result("SELECT * FROM t WHERE k = 3")
+
+
+@pytest.mark.parametrize("kind", ["TABLE", "MATERIALIZED VIEW"])
+def test_create_table_as(oracle, kind):
+    statement = f"CREATE {kind} t {HASHED} AS SELECT k, amount / 3 AS third, k AS copy FROM source"
+    assert is_written_on_nodes(oracle.mpp, statement)
+    oracle.assert_same_result(statement)
+    if kind != "TABLE":
+        oracle.execute("DELETE FROM source WHERE id < 50; REFRESH MATERIALIZED VIEW t")
+    oracle.assert_same_result("SELECT * FROM t")
+    oracle.assert_same_result("SELECT * FROM t WHERE k = 3")
+
+
+@pytest.mark.parametrize("constraint", ["NOT NULL", "UNIQUE", "CHECK (k <> 4000)"])
+def test_violation_writes_nothing(oracle, constraint):
+    oracle.execute(f"CREATE TABLE t (k int {constraint}) {HASHED}")
+    assert oracle.assert_same_error("INSERT INTO t SELECT k FROM source").startswith("23")
+    oracle.assert_same_result("INSERT INTO t SELECT id FROM source WHERE id > 4000")
+    oracle.assert_same_result("SELECT * FROM t")
+
+
+def test_violation_has_host_message(oracle):
+    oracle.execute("CREATE TABLE t (id int, k int NOT NULL)")
+    with pytest.raises(psycopg.errors.NotNullViolation) as error:
+        oracle.mpp.execute("INSERT INTO t SELECT id, k FROM source WHERE id < 5000")
+    assert error.value.diag.message_detail == "Failing row contains (7, null)."

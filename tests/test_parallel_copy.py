@@ -1,0 +1,298 @@
+"""COPY parsed on the data nodes must equal PostgreSQL's in rows, errors and notices."""
+
+import random
+import threading
+
+import psycopg
+import pytest
+
+from harness import wait_until
+from harness.node import is_process_alive
+
+SMALL_CHUNKS = "SET mpp.copy_chunk_size = 64"
+
+# Usual, unusual and invalid spellings of each type.
+VALUES = {
+    "int2": ["0", "-32768", "32767", "32768", " 7", "+7", "1_0", "0x1F", "-", "1.0", "007"],
+    "int4": ["12345678", "123456789", "-2147483648", "2147483648", "-0", "1e3", "12a", "9:"],
+    "int8": ["9223372036854775807", "9223372036854775808", "-9223372036854775808", "1" * 17],
+    "numeric(6, 2)": ["1.5", "-1.005", "9999.994", "9999.995", "10000", ".5", "5.", "NaN", "1e2"],
+    "numeric(18, 0)": ["999999999999999999", "0.5", "-0.4", "1" * 19, "12.", "1.2.3"],
+    "numeric(3, 3)": ["0.123", "0.9996", "1", "-0.0005", "12.345"],
+    "numeric(24, 4)": ["1234567890123456789.5", "-0.00005", "7", "1" * 21],
+    "numeric(4, -2)": ["12345", "49", "999950"],
+    "numeric": ["1.50", "-0.00", "00012", "Infinity", "1" * 45, "0." + "3" * 25, "-.", "2e-3"],
+    "float4": ["0.1", "1e39", "1e-46", "1e-40", "-0", "nan", "+1", "1.", "0x10", "1e", "16777217"],
+    "float8": ["0.1", "1e309", "1e-400", "4.9e-324", "-Infinity", " 1", "1,5", ".5e1"],
+    "bool": ["t", "f", "TRUE", "False", "1", "0", "yes", "o", "10"],
+    "date": ["2024-02-29", "1900-02-29", "0000-01-01", "2024-13-01", "1/2/2024", "infinity"],
+    "time(1)": ["23:59:59.9", "23:59:59.99", "24:00:00", "12:60:00", "1:02", "01:02:03."],
+    "timestamp": ["2024-01-02 03:04:05", "2024-01-02T03:04:05.1234565", "2024-01-02 03:04:05+09"],
+    "timestamptz": [
+        "2024-03-10 02:30:00",
+        "1999-12-31T23:59:59.000001Z",
+        "2024-01-02 03:04:05-03:30",
+        "2024-01-02 03:04:05+16",
+        "2024-01-02 03:04:05 Asia/Tokyo",
+        "2024-01-02",
+    ],
+    "uuid": [
+        "a0eebc99-9C0B-4ef8-bb6d-6bb9bd380a11",
+        "0" * 32,
+        "g" + "0" * 7 + "-0000" * 4 + "0" * 8,
+    ],
+    "text": ["a", "é€😀", 'say "x"', "a,b", "a\tb", "a\nb", "a\r\nb", "\\", "\\N", "\\.", " ", "N"],
+    "varchar(3)": ["abc", "ééé", "abc  ", "abcd"],
+    "char(3)": ["a", "é", "abc ", "abcd"],
+    "jsonb": ['{"b": 1, "a": [2]}', "null", "{"],
+    "numeric(3, 1)[]": ["{1.25,NULL}", "{}", "{100}"],
+    "interval": ["1 day 02:00:00", "P1Y", "1 parsec"],
+    "bytea": ["\\x00ff", "abc", "\\xg"],
+}
+
+
+def run_copy(connection, options, data, columns=""):
+    """Returns everything that the client can observe."""
+    notices = []
+
+    def record_notice(notice):
+        notices.append(notice.message_primary)
+
+    connection.add_notice_handler(record_notice)
+    try:
+        cursor = connection.cursor()
+        with cursor.copy(f"COPY t {columns} FROM STDIN ({options})") as copy:
+            copy.write(data)
+        outcome = cursor.statusmessage
+    except psycopg.Error as error:
+        diagnostics = error.diag
+        outcome = (error.sqlstate, diagnostics.message_primary, diagnostics.context)
+    connection.remove_notice_handler(record_notice)
+    return outcome, notices
+
+
+def assert_same_copy(oracle, options, data, columns=""):
+    expected = run_copy(oracle.reference, options, data, columns)
+    assert run_copy(oracle.mpp, options, data, columns) == expected, (options, data)
+    oracle.assert_same_result("SELECT * FROM t")
+    return expected[0]
+
+
+def encode_field(value, is_csv, generator):
+    if value is None:
+        return "" if is_csv else "\\N"
+    if not is_csv:
+        return value.translate({92: "\\\\", 9: "\\t", 10: "\\n", 13: "\\r"})
+    if value == "" or set(value) & set(',"\r\n') or generator.random() < 0.1:
+        return '"' + value.replace('"', '""') + '"'
+    return value
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_values_equal_postgres(oracle, seed):
+    generator = random.Random(seed)
+    is_csv = seed % 2 == 0
+    types = sorted(VALUES)[seed // 2 :: 3]
+    definitions = ", ".join(f"c{index} {name}" for index, name in enumerate(types))
+    oracle.execute(f"CREATE TABLE t (id int PRIMARY KEY, {definitions})")
+    oracle.execute(f"SET TimeZone = '{'UTC' if is_csv else 'America/New_York'}'; {SMALL_CHUNKS}")
+    lines = []
+    for index, name in enumerate(types):
+        for value in [*VALUES[name], ""] * 3:
+            row = [None] * len(types)
+            row[index] = value
+            fields = [encode_field(field, is_csv, generator) for field in [str(len(lines)), *row]]
+            lines.append(("," if is_csv else "\t").join(fields) + "\n")
+    options = f"FORMAT {'csv' if is_csv else 'text'}"
+    data = "".join(lines).encode()
+    assert assert_same_copy(oracle, options, data)[0].startswith("22")
+    outcome = assert_same_copy(oracle, f"{options}, ON_ERROR ignore, LOG_VERBOSITY verbose", data)
+    assert outcome.startswith("COPY")
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "FORMAT csv",
+        "FORMAT csv, HEADER, ESCAPE '\\', NULL 'N'",
+        "FORMAT csv, FORCE_NULL (a), FORCE_NOT_NULL (b), ENCODING 'LATIN1'",
+        "FORMAT text, DELIMITER ','",
+        "FORMAT text, DELIMITER ',', HEADER, NULL ''",
+    ],
+)
+def test_random_syntax_equals_postgres(oracle, options):
+    generator = random.Random(options)
+    oracle.execute(f"CREATE TABLE t (a text, b text); {SMALL_CHUNKS}")
+    fields = ["", "x", "N", "é", "\\N", "\\\\", "\\t", "\\101"]
+    if "csv" in options:
+        fields += ['""', '"N"', '"a\nb"', '"a\r\nb"', '"a,""b"', 'a"b"c']
+    noise = [b'"', b"\\", b",", b"\n", b"\r", b"\0", b"\xff", b"\xed\xa0\x80", b"\n\\.\n", b"\\."]
+    outcomes = set()
+    for _ in range(40):
+        line_end = generator.choice(["\n", "\n", "\r\n", "\r"])
+        lines = [",".join(generator.choices(fields, k=2)) for _ in range(generator.randint(20, 50))]
+        data = (line_end.join(lines) + generator.choice([line_end, ""])).encode()
+        if generator.random() < 0.6 and line_end != "\r":
+            offset = generator.choice([generator.randrange(len(data)), len(data)])
+            data = data[:offset] + generator.choice(noise) + data[offset:]
+        expected, _ = run_copy(oracle.reference, options, data)
+        actual, _ = run_copy(oracle.mpp, options, data)
+        if isinstance(expected, tuple) and expected[0] == "22021":
+            # The message quotes the following bytes, which may be in another chunk.
+            expected, actual = expected[::2], actual[::2]
+        assert actual == expected, data
+        outcomes.add(type(expected))
+    oracle.assert_same_result("SELECT * FROM t")
+    assert outcomes == {str, tuple}
+
+
+def make_rows(first_id, row_count):
+    return "".join(f"{id},v{id}\n" for id in range(first_id, first_id + row_count)).encode()
+
+
+@pytest.mark.parametrize("row_count", [2, 500])
+def test_byte_order_mark_is_skipped(connection, row_count):
+    connection.execute(f"CREATE TABLE t (id int, v text); {SMALL_CHUNKS}")
+    data = b"\xef\xbb\xbfid,v\n" + make_rows(0, row_count)
+    assert run_copy(connection, "FORMAT csv, HEADER match", data) == (f"COPY {row_count}", [])
+
+
+@pytest.mark.parametrize(
+    "extra_column",
+    [
+        "d int DEFAULT 7",
+        "d serial",
+        "d int NOT NULL",
+        "d int GENERATED ALWAYS AS (id * 2) STORED",
+        "d int DEFAULT 1 CHECK (id <> 300 * d)",
+        "d int CHECK (id > d AND v ~ '^v')",
+        "d int CHECK (true) CHECK (false) NOT ENFORCED",
+        "d int CHECK (100 / (id - 400) < 1000 AND tableoid > 0)",
+        "d int CHECK (100 / (id - 400) < 1000)",
+    ],
+)
+def test_defaults_and_constraints(oracle, extra_column):
+    oracle.execute(f"CREATE TABLE t (id int PRIMARY KEY, x int, {extra_column}, v text)")
+    oracle.execute(f"ALTER TABLE t DROP COLUMN x; {SMALL_CHUNKS}")
+    assert_same_copy(oracle, "FORMAT csv", make_rows(0, 500), "(id, v)")
+
+
+def test_first_bad_line_is_reported(oracle):
+    oracle.execute(f"CREATE TABLE t (id int, v text NOT NULL); {SMALL_CHUNKS}")
+    data = make_rows(0, 700) + b"700,\n" + make_rows(701, 9) + b"x,y\n" + make_rows(711, 300)
+    assert assert_same_copy(oracle, "FORMAT csv", data)[2] == 'COPY t, line 701: "700,"'
+
+
+def test_duplicate_key_rolls_back_to_savepoint(connection):
+    connection.execute(f"CREATE TABLE t (id int PRIMARY KEY, v text); {SMALL_CHUNKS}")
+    connection.execute("BEGIN")
+    assert run_copy(connection, "FORMAT csv", make_rows(0, 300))[0] == "COPY 300"
+    connection.execute("SAVEPOINT s")
+    assert run_copy(connection, "FORMAT csv", make_rows(300, 300) + b"5,x\n")[0][0] == "23505"
+    connection.execute("ROLLBACK TO s; COMMIT")
+    assert connection.execute("SELECT count(*), max(id) FROM t").fetchall() == [(300, 299)]
+
+
+@pytest.mark.parametrize(("ending", "expected"), [("ROLLBACK", "COPY 60000"), ("COMMIT", "23505")])
+def test_copy_waits_for_undecided_key(start_cluster, ending, expected):
+    cluster = start_cluster(2, {"mpp.write_buffer": "64kB"})
+    holder, loader = cluster.connect(), cluster.connect()
+    holder.execute("CREATE TABLE t (id int PRIMARY KEY, v text)")
+    holder.execute("BEGIN; INSERT INTO t VALUES (100, 'held')")
+    loader.execute("SET mpp.copy_chunk_size = '8kB'")
+    data = "".join(f"{id},{'v' * 200}\n" for id in range(60000)).encode()
+    outcomes = []
+    thread = threading.Thread(target=lambda: outcomes.append(run_copy(loader, "FORMAT csv", data)))
+    thread.start()
+    wait_until(lambda: cluster.fetch_value("SELECT count(*) FROM pg_locks WHERE NOT granted"))
+    holder.execute(ending)
+    thread.join()
+    assert expected in outcomes[0][0]
+    assert cluster.fetch_value("SELECT count(*) FROM t") == (60000 if ending == "ROLLBACK" else 1)
+
+
+def test_progress_is_reported(cluster, connection):
+    connection.execute(f"CREATE TABLE t (id int, v text); {SMALL_CHUNKS}")
+    query = f"""SELECT bytes_processed > 20000 AND tuples_processed > 1000
+                FROM pg_stat_progress_copy WHERE pid = {connection.info.backend_pid}"""
+    with connection.cursor().copy("COPY t FROM STDIN (FORMAT csv)") as copy:
+        copy.write(make_rows(0, 10000))
+        wait_until(lambda: cluster.execute(query) == [(True,)])
+
+
+def copy_on_nodes(connection, source, options="FORMAT csv"):
+    kind, _, text = source.partition(" ")
+    prefix = "PROGRAM" if kind == "program" else ""
+    literal = psycopg.sql.quote(text, connection)
+    return connection.execute(f"COPY t FROM {prefix} {literal} ({options}, ON_NODES)").rowcount
+
+
+@pytest.mark.parametrize("placement", ["mpp.distributed_by = 'id'", "mpp.replicated"])
+def test_files_on_nodes(cluster, connection, placement):
+    connection.execute(f"CREATE TABLE t (id int, v text) WITH ({placement}); {SMALL_CHUNKS}")
+    contents = [
+        b"\xef\xbb\xbfid,v\r\n" + make_rows(0, 100).replace(b"\n", b"\r\n"),
+        b"id,v\n" + make_rows(100, 100).rstrip(),
+        b"",
+    ]
+    for index, node in enumerate(cluster.data_nodes):
+        (node.data_directory / f"part{index}.csv").write_bytes(contents[index])
+    source = "file part{node_index}.csv"
+    assert copy_on_nodes(connection, source, "FORMAT csv, HEADER match") == 200
+    assert connection.execute("SELECT * FROM t ORDER BY id").fetchall() == [
+        (id, f"v{id}") for id in range(200)
+    ]
+    (cluster.data_nodes[2].data_directory / "part2.csv").write_bytes(contents[1] + b"\nx,y\n")
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation) as error:
+        copy_on_nodes(connection, source, "FORMAT csv, HEADER")
+    assert error.value.diag.context == (
+        'COPY t, line 102, column id: "x"\ninput of data node "data2"'
+    )
+
+
+@pytest.mark.parametrize(
+    ("source", "message"),
+    [
+        ("file missing{node_index}", 'could not open file "missing." on data node'),
+        ("file same.csv", "needs {node_index}"),
+        ("program seq 1000; exit {node_index}", "failed on data node"),
+        ("program seq 9; test {node_index} != 1 || printf '\"'", "unterminated CSV quoted field"),
+    ],
+)
+def test_bad_input_on_nodes_loads_nothing(connection, source, message):
+    connection.execute("CREATE TABLE t (id int)")
+    with pytest.raises(psycopg.Error, match=message):
+        copy_on_nodes(connection, source)
+    assert copy_on_nodes(connection, "program seq {node_index} {node_count} 2999") == 3000
+    assert (
+        connection.execute("SELECT count(*), count(DISTINCT id) FROM t").fetchone() == (3000,) * 2
+    )
+
+
+def test_cancel_kills_programs(cluster, connection):
+    connection.execute("CREATE TABLE t (id int)")
+    paths = [node.data_directory / f"pid{index}" for index, node in enumerate(cluster.data_nodes)]
+
+    def cancel_when_started():
+        wait_until(lambda: all(path.exists() and path.read_text() for path in paths))
+        connection.cancel()
+
+    thread = threading.Thread(target=cancel_when_started)
+    thread.start()
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        copy_on_nodes(connection, "program echo $$ > pid{node_index}; exec sleep 600")
+    thread.join()
+    wait_until(lambda: not any(is_process_alive(int(path.read_text())) for path in paths))
+
+
+def test_privileges_are_required(connection):
+    connection.execute("CREATE TABLE t (id int, v text)")
+    with connection.transaction(force_rollback=True):
+        ((schema,),) = connection.execute("SELECT current_schema()")
+        connection.execute(f"CREATE ROLE loader; GRANT USAGE ON SCHEMA {schema} TO loader")
+        connection.execute("GRANT INSERT (id) ON t TO loader; SET ROLE loader")
+        for source in ("file part{node_index}", "program true {node_index}"):
+            with pytest.raises(psycopg.errors.InsufficientPrivilege), connection.transaction():
+                copy_on_nodes(connection, source)
+        assert run_copy(connection, "FORMAT csv", b"1\n", "(id)")[0] == "COPY 1"
+        assert run_copy(connection, "FORMAT csv", b"1,x\n")[0][0] == "42501"
