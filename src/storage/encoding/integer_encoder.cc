@@ -128,6 +128,25 @@ bool try_encode_piecewise_linear(std::span<const uint64_t> codes, uint32_t bit_w
   return false;
 }
 
+// Decoding costs a function call per run, so runs must be long.
+bool try_encode_runs(std::span<const uint64_t> codes, std::string& output) {
+  constexpr size_t kMinAverageRunLength = 64;
+  int64_t run_codes[kRowGroupRowCount / kMinAverageRunLength];
+  int64_t run_ends[std::size(run_codes)];
+  size_t run_count = 0;
+  for (size_t end = 1; end <= codes.size(); ++end) {
+    if (end < codes.size() && codes[end] == codes[end - 1]) continue;
+    if (run_count == codes.size() / kMinAverageRunLength) return false;
+    run_codes[run_count] = static_cast<int64_t>(codes[end - 1]);
+    run_ends[run_count++] = static_cast<int64_t>(end);
+  }
+  output.push_back(static_cast<char>(Encoding::kRunLength));
+  write_varint(run_count, output);
+  write_block_field({run_codes, run_count}, output);
+  write_block_field({run_ends, run_count}, output);
+  return true;
+}
+
 void encode_within_bounds(std::span<const int64_t> values, IntegerRange bounds,
                           std::string& output) {
   if (bounds.min == bounds.max) return;
@@ -137,6 +156,7 @@ void encode_within_bounds(std::span<const int64_t> values, IntegerRange bounds,
   const uint32_t bit_width = get_bit_width(get_span(bounds) / divisor);
   write_varint(divisor, output);
   if (is_sequence(codes)) return output.push_back(static_cast<char>(Encoding::kSequence));
+  if (try_encode_runs(codes, output)) return;
   output.push_back(static_cast<char>(Encoding::kPiecewiseLinear));
   if (try_encode_piecewise_linear(codes, bit_width, output)) return;
   output.back() = static_cast<char>(Encoding::kPacked);

@@ -165,6 +165,22 @@ void IntegerPredicate::set_bit(int64_t value) {
   words_[bit / 32] |= 1U << bit % 32;
 }
 
+void IntegerPredicate::set_bits(std::span<const int64_t> values) {
+  const int64_t min = bounds_.min;
+  // Dense values often share a word. Storing bytes avoids the dependency between their updates.
+  constexpr uint32_t kMaxFlagCount = 1 << 20;
+  if (get_span(bounds_) >= std::min<uint64_t>(kMaxFlagCount, values.size() * 16)) {
+    for (const int64_t value : values) set_bit(value);
+    return;
+  }
+  std::vector<uint8_t> flag_buffer(get_span(bounds_) + 65);
+  uint8_t* const flags = flag_buffer.data();
+  for (const int64_t value : values) flags[value - min] = 1;
+  std::vector<uint64_t> bits(get_word_count(get_span(bounds_) + 1));
+  pack_flags(flags, get_span(bounds_) + 1, bits.data());
+  std::memcpy(words_.data(), bits.data(), bits.size() * sizeof(uint64_t));
+}
+
 IntegerPredicate IntegerPredicate::from_range(IntegerRange range) {
   IntegerPredicate predicate;
   predicate.kind_ = range.min <= range.max ? Kind::kRange : Kind::kEmpty;
@@ -210,7 +226,7 @@ IntegerPredicate IntegerPredicate::from_values(std::span<const int64_t> values) 
   predicate.bounds_ = compute_bounds(values);
   if (is_bitmap_suitable(predicate.bounds_, values.size())) {
     predicate.allocate_bitmap();
-    for (const int64_t value : values) predicate.set_bit(value);
+    predicate.set_bits(values);
     if (get_span(predicate.bounds_) >= values.size()) return predicate;
     uint64_t distinct_count = 0;
     for (const uint32_t word : predicate.words_) distinct_count += std::popcount(word);
@@ -247,6 +263,14 @@ Match IntegerPredicate::match_overlapping_range(IntegerRange range) const {
     if (has_member && has_non_member) return Match::kSome;
   }
   return has_member ? Match::kAll : Match::kNone;
+}
+
+std::optional<IntegerPredicate> IntegerPredicate::simplify_within(IntegerRange range) const {
+  if (kind_ != Kind::kIntervals) return std::nullopt;
+  const std::span<const IntegerRange> overlapping = find_intervals(intervals_, range);
+  if (overlapping.size() == 1) return from_range(overlapping[0]);
+  if (get_span(range) >= 256) return std::nullopt;
+  return from_intervals(intersect_intervals({range}, intervals_));
 }
 
 void IntegerPredicate::test_values(std::span<const int64_t> values, uint8_t* flags) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -48,6 +49,9 @@ class IntegerPredicate {
     if (kind_ != Kind::kRange) return match_overlapping_range(range);
     return range.min >= bounds_.min && range.max <= bounds_.max ? Match::kAll : Match::kSome;
   }
+  // Returns a range or bitmap that agrees with a kIntervals predicate within `range`, if that is
+  // cheap to build.
+  [[nodiscard]] std::optional<IntegerPredicate> simplify_within(IntegerRange range) const;
   // Sets flags[i] to whether the set contains values[i].
   void test_values(std::span<const int64_t> values, uint8_t* flags) const;
 
@@ -55,6 +59,7 @@ class IntegerPredicate {
   [[nodiscard]] Match match_overlapping_range(IntegerRange range) const;
   void allocate_bitmap();
   void set_bit(int64_t value);
+  void set_bits(std::span<const int64_t> values);
 
   Kind kind_ = Kind::kEmpty;
   IntegerRange bounds_;

@@ -1,6 +1,7 @@
 #include "storage/encoding/integer_stream.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/simd.h"
 
@@ -24,6 +25,11 @@ MPP_VECTORIZED void fill_values(std::span<int64_t> values, int64_t value) {
   for (int64_t& element : values) element = value;
 }
 
+MPP_VECTORIZED void map_row_indexes(CodeMapping mapping, std::span<const uint16_t> rows,
+                                    int64_t* __restrict values) {
+  for (const uint16_t row : rows) *values++ = mapping.get_value(row);
+}
+
 }  // namespace
 
 IntegerStream::IntegerStream(CompactReader& reader, uint32_t value_count, IntegerRange bounds)
@@ -39,6 +45,13 @@ IntegerStream::IntegerStream(CompactReader& reader, uint32_t value_count, Intege
   if (encoding_ == Encoding::kPacked) {
     codes_ = read_packed_array(reader, value_count, mapping_.max_code);
     return;
+  }
+  if (encoding_ == Encoding::kRunLength) {
+    run_count_ = reader.read_count(value_count);
+    run_codes_ = read_block_field(reader, run_count_);
+    run_ends_ = read_block_field(reader, run_count_);
+    reader.require(run_count_ > 0 && run_ends_.get_value(run_count_ - 1) == value_count,
+                   "the runs do not cover their row group");
   }
   if (encoding_ == Encoding::kPiecewiseLinear) {
     const uint32_t block_count = get_word_count(value_count);
@@ -80,7 +93,25 @@ inline IntegerRange IntegerStream::get_block_bounds(const LinearBlock& block) co
   return {mapping_.get_value(std::min(min_code, max_code)), mapping_.get_value(max_code)};
 }
 
+template <typename Visitor>
+void IntegerStream::visit_runs(const RowSelection& selection, Visitor visit) const {
+  const uint32_t selection_end = selection.get_end_word() * 64;
+  uint32_t begin_row = selection.get_begin_word() * 64;
+  for (uint32_t run = 0; run < run_count_ && begin_row < selection_end; ++run) {
+    const uint32_t end_row = std::min<uint64_t>(run_ends_.get_value(run), selection_end);
+    if (end_row <= begin_row) continue;
+    visit(mapping_.get_value(run_codes_.get_value(run)), begin_row, end_row);
+    begin_row = end_row;
+  }
+}
+
 int64_t IntegerStream::get_value(uint32_t index) const {
+  if (encoding_ == Encoding::kRunLength) {
+    const auto earlier_runs = std::views::iota(0U, run_count_ - 1);
+    const auto next_run = std::ranges::partition_point(
+        earlier_runs, [&](uint32_t run) { return run_ends_.get_value(run) <= index; });
+    return mapping_.get_value(run_codes_.get_value(next_run - earlier_runs.begin()));
+  }
   if (encoding_ == Encoding::kConstant) return bounds_.min;
   if (encoding_ == Encoding::kPacked) return mapping_.get_value(codes_.get_code(index));
   const LinearBlock block = get_block(index / 64);
@@ -111,6 +142,16 @@ void IntegerStream::decode(const RowSelection& selection, int64_t* values) const
   if (encoding_ == Encoding::kPacked) return unpack_values(codes_, mapping_, selection, values);
   if (encoding_ == Encoding::kConstant) {
     return fill_values({values, selection.get_row_count()}, bounds_.min);
+  }
+  if (encoding_ == Encoding::kSequence) {
+    return map_row_indexes(mapping_, selection.get_row_indexes(), values);
+  }
+  if (encoding_ == Encoding::kRunLength) {
+    return visit_runs(selection, [&](int64_t value, uint32_t begin_row, uint32_t end_row) {
+      const uint32_t row_count = selection.count_rows(begin_row, end_row);
+      fill_values({values, row_count}, value);
+      values += row_count;
+    });
   }
   for (uint32_t word = selection.get_begin_word(); word < selection.get_end_word(); ++word) {
     const uint64_t mask = selection.get_words()[word];
@@ -165,9 +206,20 @@ void IntegerStream::skip_blocks(const IntegerPredicate& predicate, RowSelection&
 }
 
 void IntegerStream::filter(const IntegerPredicate& predicate, RowSelection& selection) const {
+  if (const std::optional<IntegerPredicate> simpler = predicate.simplify_within(bounds_)) {
+    return filter(*simpler, selection);
+  }
   const Match match = predicate.match_range(bounds_);
   if (match == Match::kNone) return selection.clear();
   if (match == Match::kAll || try_filter_packed(predicate, selection)) return;
+  if (encoding_ == Encoding::kRunLength) {
+    visit_runs(selection, [&](int64_t value, uint32_t begin_row, uint32_t end_row) {
+      uint8_t is_member = 0;
+      predicate.test_values({&value, 1}, &is_member);
+      if (is_member == 0) selection.remove_rows(begin_row, end_row);
+    });
+    return selection.finish_update();
+  }
   if (encoding_ == Encoding::kSequence || encoding_ == Encoding::kPiecewiseLinear) {
     skip_blocks(predicate, selection);
   }

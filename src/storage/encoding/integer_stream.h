@@ -37,7 +37,7 @@ class IntegerStream {
   void filter(const IntegerPredicate& predicate, RowSelection& selection) const;
 
   // Values are part of the segment format, except kConstant, which the bounds imply.
-  enum class Encoding : uint8_t { kPacked, kSequence, kPiecewiseLinear, kConstant };
+  enum class Encoding : uint8_t { kPacked, kSequence, kPiecewiseLinear, kRunLength, kConstant };
 
  private:
   struct BlockField {
@@ -54,6 +54,9 @@ class IntegerStream {
   [[nodiscard]] IntegerRange get_block_bounds(const LinearBlock& block) const;
   [[nodiscard]] bool try_filter_packed(const IntegerPredicate& predicate,
                                        RowSelection& selection) const;
+  // Calls visit(value, first row, end row) for the runs, clipped to the words of `selection`.
+  template <typename Visitor>
+  void visit_runs(const RowSelection& selection, Visitor visit) const;
   void skip_blocks(const IntegerPredicate& predicate, RowSelection& selection) const;
 
   Encoding encoding_ = Encoding::kConstant;
@@ -63,6 +66,8 @@ class IntegerStream {
   PackedArray codes_;
   BlockField intercepts_, slopes_, residual_offsets_;
   uint64_t residual_word_count_ = 0;
+  BlockField run_codes_, run_ends_;
+  uint32_t run_count_ = 0;
   std::string_view source_name_;
 };
 

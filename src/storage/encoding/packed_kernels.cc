@@ -29,7 +29,8 @@ constexpr ValueTag kValueTag;
 constexpr uint32_t kLaneCount = hn::MaxLanes(kCodeTag);
 constexpr uint32_t kValueLaneCount = kLaneCount / 2;
 // Hardware prefetchers stop at page boundaries; this distance also reaches the next row group.
-constexpr size_t kPrefetchDistanceBytes = 2048;
+constexpr size_t kPrefetchDistanceBytes = 8192;
+constexpr size_t kCacheLineBytes = 64;
 
 #if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX2
 HWY_INLINE uint64_t extract_word_bits(uint64_t word, uint64_t mask) {
@@ -116,10 +117,33 @@ class WordUnpacker {
   LaneUnpacker even_, odd_;
 };
 
+// Calls visit(code) for each selected row. The loads are too irregular for the hardware prefetcher,
+// so unless they touch few cache lines, those of the next row group are requested along with them.
+template <typename Visitor>
+HWY_INLINE void gather_codes(PackedArray array, const RowSelection& selection, Visitor visit) {
+  const std::span<const uint16_t> rows = selection.get_row_indexes();
+  const size_t word_byte_count = size_t{8} * array.bit_width;
+  const size_t byte_count =
+      (selection.get_end_word() - selection.get_begin_word()) * word_byte_count;
+  if (rows.size() * 10 * kCacheLineBytes <= byte_count) {
+    for (const uint32_t row : rows) visit(array.get_code(row));
+    return;
+  }
+  const uint8_t* ahead =
+      array.data + (kRowGroupWordCount + selection.get_begin_word()) * word_byte_count;
+  const size_t stride = byte_count / std::max<size_t>(1, rows.size()) + 1;
+  for (const uint32_t row : rows) {
+    for (size_t offset = 0; offset < stride; offset += kCacheLineBytes) {
+      __builtin_prefetch(ahead + offset, 0, 2);
+    }
+    ahead += stride;
+    visit(array.get_code(row));
+  }
+}
+
 void unpack_codes(PackedArray array, const RowSelection& selection, uint32_t* codes) {
   if (selection.is_sparse()) {
-    for (const uint32_t row : selection.get_row_indexes()) *codes++ = array.get_code(row);
-    return;
+    return gather_codes(array, selection, [&](uint64_t code) { *codes++ = code; });
   }
   const WordUnpacker unpacker(array);
   const uint32_t end_word = selection.get_end_word();
@@ -150,10 +174,8 @@ HWY_INLINE hn::Vec<ValueTag> load_widened(const uint32_t* codes) {
 void unpack_values(PackedArray array, CodeMapping mapping, const RowSelection& selection,
                    int64_t* values) {
   if (array.bit_width > kMaxNarrowBitWidth) {
-    for (const uint32_t row : selection.get_row_indexes()) {
-      *values++ = mapping.get_value(array.get_code(row));
-    }
-    return;
+    return gather_codes(array, selection,
+                        [&](uint64_t code) { *values++ = mapping.get_value(code); });
   }
   HWY_ALIGN uint32_t codes[kRowGroupRowCount + kOutputPaddingCount];
   HWY_NAMESPACE::unpack_codes(array, selection, codes);

@@ -1,6 +1,7 @@
 #include "storage/encoding/row_selection.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "storage/encoding/packed_kernels.h"
 
@@ -10,6 +11,23 @@ std::span<const uint16_t> RowSelection::get_row_indexes() const {
   if (!has_row_indexes_) list_set_bits(words_, begin_word_, end_word_, row_indexes_);
   has_row_indexes_ = true;
   return {row_indexes_, row_count_};
+}
+
+uint32_t RowSelection::count_rows(uint32_t begin_row, uint32_t end_row) const {
+  const auto count_leading_rows = [this](uint32_t row) {
+    return row % 64 == 0 ? 0 : std::popcount(words_[row / 64] << (64 - row % 64));
+  };
+  return count_set_bits(words_ + begin_row / 64, end_row / 64 - begin_row / 64) +
+         count_leading_rows(end_row) - count_leading_rows(begin_row);
+}
+
+void RowSelection::remove_rows(uint32_t begin_row, uint32_t end_row) {
+  for (uint32_t word = begin_row / 64; word * 64 < end_row; ++word) {
+    uint64_t mask = ~uint64_t{0};
+    if (word == begin_row / 64) mask <<= begin_row % 64;
+    if (word == end_row / 64) mask &= (uint64_t{1} << end_row % 64) - 1;
+    words_[word] &= ~mask;
+  }
 }
 
 void RowSelection::select_range(uint32_t begin_word, uint32_t end_row) {

@@ -35,6 +35,11 @@ class RowSelection {
   // The ascending indexes of the selected rows. Valid until the selection changes.
   [[nodiscard]] std::span<const uint16_t> get_row_indexes() const;
 
+  // Precondition for both: the rows are within the defined words.
+  [[nodiscard]] uint32_t count_rows(uint32_t begin_row, uint32_t end_row) const;
+  // Call finish_update() afterwards.
+  void remove_rows(uint32_t begin_row, uint32_t end_row);
+
   // Selects rows [begin_word * 64, end_row).
   void select_range(uint32_t begin_word, uint32_t end_row);
   void select_all(uint32_t row_count) { select_range(0, row_count); }

@@ -17,6 +17,7 @@ namespace {
 
 // Smaller files are copied, which is faster and saves entries of vm.max_map_count.
 constexpr size_t kMinMappedByteCount = size_t{32} << 10;
+constexpr size_t kHugePageBytes = size_t{2} << 20;
 
 [[noreturn]] void throw_io_error(std::string_view action, std::string_view name) {
   throw_error(sqlstate::kIoError, "could not {} {}: {}", action, name,
@@ -45,7 +46,7 @@ SegmentBytes::SegmentBytes(const std::filesystem::path& path)
 }
 
 SegmentBytes::~SegmentBytes() {
-  if (mapped_byte_count_ > 0) munmap(const_cast<char*>(bytes_.data()), mapped_byte_count_);
+  if (mapped_byte_count_ > 0) munmap(mapped_region_, mapped_byte_count_);
 }
 
 void SegmentBytes::read_file(int descriptor, size_t byte_count) {
@@ -61,15 +62,19 @@ void SegmentBytes::read_file(int descriptor, size_t byte_count) {
 
 void SegmentBytes::map_file(int descriptor, size_t byte_count) {
   // Pages wholly past the end of a file raise SIGBUS, so anonymous memory supplies the padding.
-  const size_t padded_byte_count = byte_count + kPackedPaddingBytes;
-  void* address = mmap(nullptr, padded_byte_count, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) throw_io_error("map", name_);
-  absl::Cleanup unmap = [&] { munmap(address, padded_byte_count); };
+  const size_t padded_byte_count = byte_count + kPackedPaddingBytes + kHugePageBytes;
+  void* region = mmap(nullptr, padded_byte_count, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (region == MAP_FAILED) throw_io_error("map", name_);
+  absl::Cleanup unmap = [&] { munmap(region, padded_byte_count); };
+  // At an aligned address, the kernel maps large folios of the page cache with huge pages.
+  char* address =
+      static_cast<char*>(region) + -reinterpret_cast<uintptr_t>(region) % kHugePageBytes;
   if (mmap(address, byte_count, PROT_READ, MAP_SHARED | MAP_FIXED, descriptor, 0) == MAP_FAILED) {
     throw_io_error("map", name_);
   }
   std::move(unmap).Cancel();
-  bytes_ = {static_cast<const char*>(address), byte_count};
+  bytes_ = {address, byte_count};
+  mapped_region_ = region;
   mapped_byte_count_ = padded_byte_count;
 }
 

@@ -31,6 +31,7 @@ class SegmentBytes {
   std::string name_;
   std::string buffer_;
   std::string_view bytes_;
+  void* mapped_region_ = nullptr;
   size_t mapped_byte_count_ = 0;
 };
 
