@@ -11,7 +11,7 @@ namespace {
 // Parallel arrays.
 struct KeyHolders {
   std::vector<RowIdentity> identities;
-  std::vector<KeyIndex::Match> matches;
+  std::vector<UniqueKeySet::Match> matches;
 
   [[nodiscard]] bool empty() const { return matches.empty(); }
 };
@@ -37,24 +37,25 @@ RowResult get_key_status(const RowVersions& versions, uint32_t position, Gxid gx
 
 std::optional<WriteRowsReply> find_key_conflict(NodeStore& store, NodeStore::Lock& lock,
                                                 StorageId storage_id, Gxid gxid,
-                                                std::span<const KeyIndex> indexes) {
-  if (indexes.empty()) return std::nullopt;
+                                                std::span<const UniqueKeySet> key_sets) {
+  if (key_sets.empty()) return std::nullopt;
   const auto probe = [&](const ProbeTarget& target) {
-    std::vector<std::pair<const KeyIndex*, KeyIndex::Match>> matches;
-    for (const KeyIndex& index : indexes) {
-      for (const auto& match : index.find_matches(*target.stored, target.deleted_positions.get())) {
-        matches.emplace_back(&index, match);
+    std::vector<std::pair<const UniqueKeySet*, UniqueKeySet::Match>> matches;
+    for (const UniqueKeySet& key_set : key_sets) {
+      for (const auto& match :
+           key_set.find_matches(*target.stored, target.deleted_positions.get())) {
+        matches.emplace_back(&key_set, match);
       }
     }
     return matches;
   };
   std::optional<WriteRowsReply> conflict;
   for (const auto& result : probe_segments(store, lock, storage_id, has_undeleted_rows, probe)) {
-    for (const auto& [index, match] : result.matches) {
+    for (const auto& [key_set, match] : result.matches) {
       const RowResult holder = get_key_status(result.segment->versions, match.position, gxid);
       if (holder.status == RowStatus::kOk) {
         return WriteRowsReply{.duplicate_key = DuplicateKey{
-                                  index->get_key_id(), index->get_key_values(match.row_index)}};
+                                  key_set->get_key_id(), key_set->get_key_values(match.row_index)}};
       }
       if (holder.status == RowStatus::kBlocked) conflict = {.blocking_gxid = holder.gxid};
     }
@@ -70,11 +71,11 @@ FindKeysReply find_keys(NodeStore& store, const FindKeys& request) {
                 request.key_id);
   }
   Batch keys = decode_batch(request.keys);
-  const KeyIndex index(schema, *key, std::move(keys.columns));
+  const UniqueKeySet key_set(schema, *key, std::move(keys.columns));
   const auto probe = [&](const ProbeTarget& target) {
-    auto matches = index.find_matches(*target.stored, target.deleted_positions.get());
+    auto matches = key_set.find_matches(*target.stored, target.deleted_positions.get());
     std::vector<uint32_t> positions;
-    for (const KeyIndex::Match& match : matches) positions.push_back(match.position);
+    for (const UniqueKeySet::Match& match : matches) positions.push_back(match.position);
     return KeyHolders{read_identities(*target.stored, positions), std::move(matches)};
   };
 
@@ -96,7 +97,7 @@ FindKeysReply find_keys(NodeStore& store, const FindKeys& request) {
       result.gxid = holder.gxid;
     }
   }
-  for (const auto& [row, first_row] : index.get_duplicates()) {
+  for (const auto& [row, first_row] : key_set.get_duplicates()) {
     reply.results[row] = reply.results[first_row];
   }
   return reply;

@@ -4,8 +4,8 @@
 #include <span>
 
 #include "engine/write_protocol.h"
-#include "storage/table/key_index.h"
 #include "storage/table/node_store.h"
+#include "storage/table/unique_key_set.h"
 
 namespace mpp {
 
@@ -14,7 +14,7 @@ namespace mpp {
 // caller releases it.
 std::optional<WriteRowsReply> find_key_conflict(NodeStore& store, NodeStore::Lock& lock,
                                                 StorageId storage_id, Gxid gxid,
-                                                std::span<const KeyIndex> indexes);
+                                                std::span<const UniqueKeySet> key_sets);
 
 // Serves the request. Takes the store's lock, and may read segments. Throws Error.
 FindKeysReply find_keys(NodeStore& store, const FindKeys& request);

@@ -26,9 +26,10 @@ void SegmentInsertion::build(Batch batch, Numbering numbering, const SegmentBuil
       for (const ColumnNumber column_number : key.columns) {
         if (const Vector* column = rows.find_column(column_number)) key_columns.push_back(*column);
       }
-      const KeyIndex& index = key_indexes_.emplace_back(schema_, key, std::move(key_columns));
-      if (!index.get_duplicates().empty()) {
-        duplicate_key_ = {key.key_id, index.get_key_values(index.get_duplicates().front().first)};
+      const UniqueKeySet& key_set = key_sets_.emplace_back(schema_, key, std::move(key_columns));
+      if (!key_set.get_duplicates().empty()) {
+        duplicate_key_ = {key.key_id,
+                          key_set.get_key_values(key_set.get_duplicates().front().first)};
         return;
       }
     }
@@ -49,14 +50,14 @@ void SegmentInsertion::build(Batch batch, Numbering numbering, const SegmentBuil
 }
 
 void SegmentInsertion::inherit_keys(std::span<const ReplacedRows> replaced_rows) {
-  std::erase_if(key_indexes_, [&](const KeyIndex& index) {
+  std::erase_if(key_sets_, [&](const UniqueKeySet& key_set) {
     PositionSet inheriting_rows;
     for (const auto& [stored, positions] : replaced_rows) {
-      for (const KeyIndex::Match& match : index.match_positions(*stored, positions)) {
+      for (const UniqueKeySet::Match& match : key_set.match_positions(*stored, positions)) {
         inheriting_rows.add(match.row_index);
       }
     }
-    return inheriting_rows.cardinality() == index.get_key_count();
+    return inheriting_rows.cardinality() == key_set.get_key_count();
   });
 }
 
@@ -65,7 +66,7 @@ WriteRowsReply SegmentInsertion::install() {
   NodeStore::Lock lock = store_.acquire_lock();
   store_.observe_transaction(transaction_);
   if (auto conflict =
-          find_key_conflict(store_, lock, schema_.storage_id, transaction_.gxid, key_indexes_)) {
+          find_key_conflict(store_, lock, schema_.storage_id, transaction_.gxid, key_sets_)) {
     return *conflict;
   }
   Table& table = store_.open_table(transaction_, schema_.storage_id);

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "engine/write_protocol.h"
-#include "storage/table/key_index.h"
 #include "storage/table/node_store.h"
+#include "storage/table/unique_key_set.h"
 
 namespace mpp {
 
@@ -45,7 +45,7 @@ class SegmentInsertion {
   // Node 0 has numbered the rows and checked their keys.
   bool is_replica_;
   RowId first_row_id_;
-  std::vector<KeyIndex> key_indexes_;
+  std::vector<UniqueKeySet> key_sets_;
   std::optional<DuplicateKey> duplicate_key_;
   std::vector<std::shared_ptr<const StoredSegment>> segments_;
 };

@@ -1,4 +1,4 @@
-#include "storage/table/key_index.h"
+#include "storage/table/unique_key_set.h"
 
 #include <algorithm>
 #include <bit>
@@ -30,19 +30,20 @@ bool are_values_equal(const Vector& left, uint32_t left_row, const Vector& right
 
 }  // namespace
 
-KeyIndex::NormalizedKeys::NormalizedKeys(std::span<const Vector> key_columns)
+UniqueKeySet::NormalizedKeys::NormalizedKeys(std::span<const Vector> key_columns)
     : hashes(key_columns.empty() ? 0 : key_columns.front().row_count) {
   hash_keys(key_columns, hashes);
   for (const Vector& column : key_columns)
     columns.push_back(flatten_vector(normalize_keys(column)));
 }
 
-bool KeyIndex::NormalizedKeys::has_null(uint32_t row) const {
+bool UniqueKeySet::NormalizedKeys::has_null(uint32_t row) const {
   return std::ranges::any_of(
       columns, [&](const Vector& column) { return column.nulls && column.nulls[row] != 0; });
 }
 
-KeyIndex::KeyIndex(const TableSchema& schema, const UniqueKey& key, std::vector<Vector> key_columns)
+UniqueKeySet::UniqueKeySet(const TableSchema& schema, const UniqueKey& key,
+                           std::vector<Vector> key_columns)
     : key_id_(key.key_id),
       are_nulls_distinct_(key.are_nulls_distinct),
       key_columns_(std::move(key_columns)),
@@ -79,13 +80,13 @@ KeyIndex::KeyIndex(const TableSchema& schema, const UniqueKey& key, std::vector<
   }
 }
 
-std::vector<Value> KeyIndex::get_key_values(uint32_t row_index) const {
+std::vector<Value> UniqueKeySet::get_key_values(uint32_t row_index) const {
   std::vector<Value> values;
   for (const Vector& column : key_columns_) values.push_back(column.get_value(row_index));
   return values;
 }
 
-size_t KeyIndex::find_slot(const NormalizedKeys& keys, uint32_t row) const {
+size_t UniqueKeySet::find_slot(const NormalizedKeys& keys, uint32_t row) const {
   const size_t mask = slots_.size() - 1;
   for (size_t slot = keys.hashes[row] & mask;; slot = (slot + 1) & mask) {
     const uint32_t indexed_row = slots_[slot];
@@ -98,7 +99,7 @@ size_t KeyIndex::find_slot(const NormalizedKeys& keys, uint32_t row) const {
   }
 }
 
-std::vector<uint32_t> KeyIndex::find_candidates(const StoredSegment& stored) const {
+std::vector<uint32_t> UniqueKeySet::find_candidates(const StoredSegment& stored) const {
   const auto indexed = std::ranges::find_first_of(column_schemas_, stored.metadata.lookup_columns,
                                                   {}, &ColumnSchema::column_number);
   const size_t index = indexed == column_schemas_.end() ? 0 : indexed - column_schemas_.begin();
@@ -112,8 +113,8 @@ std::vector<uint32_t> KeyIndex::find_candidates(const StoredSegment& stored) con
   return stored.segment->find_rows(column_schemas_[index], values);
 }
 
-std::vector<KeyIndex::Match> KeyIndex::find_matches(const StoredSegment& stored,
-                                                    const PositionSet* skipped_positions) const {
+std::vector<UniqueKeySet::Match> UniqueKeySet::find_matches(
+    const StoredSegment& stored, const PositionSet* skipped_positions) const {
   std::vector<uint32_t> positions = find_candidates(stored);
   if (skipped_positions != nullptr) {
     roaring::BulkContext context;
@@ -124,8 +125,8 @@ std::vector<KeyIndex::Match> KeyIndex::find_matches(const StoredSegment& stored,
   return match_positions(stored, positions);
 }
 
-std::vector<KeyIndex::Match> KeyIndex::match_positions(const StoredSegment& stored,
-                                                       std::span<const uint32_t> positions) const {
+std::vector<UniqueKeySet::Match> UniqueKeySet::match_positions(
+    const StoredSegment& stored, std::span<const uint32_t> positions) const {
   std::vector<Match> matches;
   if (positions.empty()) return matches;
   std::vector<Vector> columns;

@@ -12,7 +12,7 @@ namespace mpp {
 
 // A hash table of the values of one unique key in a request's rows, for finding equal keys in
 // segments. Immutable.
-class KeyIndex {
+class UniqueKeySet {
  public:
   struct Match {
     uint32_t position;
@@ -21,7 +21,7 @@ class KeyIndex {
   };
 
   // key_columns[i] holds the values of key.columns[i]. Throws if the schema lacks a column.
-  KeyIndex(const TableSchema& schema, const UniqueKey& key, std::vector<Vector> key_columns);
+  UniqueKeySet(const TableSchema& schema, const UniqueKey& key, std::vector<Vector> key_columns);
 
   [[nodiscard]] uint32_t get_key_id() const { return key_id_; }
   [[nodiscard]] std::vector<Value> get_key_values(uint32_t row_index) const;
