@@ -33,6 +33,10 @@ had its check by then, so the bulk statement would be the victim. Waiters for a 
 or more row locks therefore repeat the check, and that transaction delays its own. Repeating it for all
 waiters was rejected, because it changes the victim of ordinary deadlocks from PostgreSQL's.
 
+Nodes report only the holder's top-level id, so `ROLLBACK TO SAVEPOINT` at first woke nobody. Waiters
+now wait for the holder's innermost open subtransaction, which they find in its `PGPROC`, and then ask
+the node again. Polling the node instead would restart the deadlock timer with every attempt.
+
 ## Round trips
 
 Measured with 3 nodes on 8 cores of a machine that other work kept at a load of 25 to 80, so only large

@@ -126,6 +126,23 @@ def test_repeatable_read_after_a_committed_update(compare_interleaving, statemen
     )
 
 
+@pytest.mark.parametrize("statement", [f"{ADD_ONE} WHERE id = 1", "INSERT INTO t VALUES (9, 0)"])
+def test_rollback_to_savepoint_wakes_the_waiter(connect, statement):
+    holder, waiter = connect(), connect()
+    holder.execute(SETUP.format(options=HASH))
+    holder.execute(f"BEGIN; SAVEPOINT s; {statement}; SAVEPOINT t; {ADD_ONE} WHERE id = 2")
+    is_waiting = f"SELECT cardinality(pg_blocking_pids({waiter.info.backend_pid})) > 0"
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(waiter.execute, statement)
+        try:
+            for savepoint in "ts":
+                wait_until(lambda: holder.execute(is_waiting).fetchone()[0])
+                holder.execute(f"ROLLBACK TO {savepoint}")
+            assert future.result(60).rowcount == 1
+        finally:
+            holder.execute("COMMIT")
+
+
 def test_deadlock_across_nodes_is_detected(compare_interleaving):
     outcomes = compare_interleaving(
         [

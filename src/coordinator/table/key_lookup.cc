@@ -4,8 +4,8 @@
 
 #include "common/batch_codec.h"
 #include "coordinator/cluster/node_client.h"
-#include "coordinator/cluster/transaction.h"
 #include "coordinator/table/row_cache.h"
+#include "coordinator/table/row_wait.h"
 #include "coordinator/table/table_writer.h"
 
 namespace mpp {
@@ -31,7 +31,7 @@ std::vector<std::optional<int64_t>> find_key_holders(const TableDescriptor& tabl
     const auto rows = PendingReply(node_index, request).await<FindKeysReply>().results;
     const auto blocked_row = std::ranges::find(rows, RowStatus::kBlocked, &RowResult::status);
     if (blocked_row != rows.end()) {
-      wait_for_transaction(blocked_row->gxid, node_index);
+      wait_for_writer(blocked_row->gxid, node_index);
       continue;
     }
     std::vector<std::optional<int64_t>> holders(keys.row_count);

@@ -13,6 +13,7 @@ extern "C" {
 #include "access/xact.h"
 #include "storage/lmgr.h"
 #include "storage/proc.h"
+#include "storage/procarray.h"
 #include "utils/timeout.h"
 #include "utils/timestamp.h"
 }
@@ -58,9 +59,35 @@ bool can_queue(RowLockMode mode) {
   return mode >= RowLockMode::kNoKeyExclusive && (requested_modes.to_ulong() & weaker_modes) == 0;
 }
 
+// Every rollback to a savepoint ends the innermost open subtransaction. The list is read without a
+// lock; a stale entry costs a retry, and a missed one a wait for the whole transaction.
+bool wait_for_innermost_subtransaction(TransactionId xid) {
+  const PGPROC* writer = BackendPidGetProc(BackendXidGetPid(xid));
+  if (writer == nullptr) return false;
+  for (int index = writer->subxidStatus.count - 1; index >= 0; --index) {
+    const TransactionId subtransaction_xid = writer->subxids.xids[index];
+    if (writer->xid != xid) return false;
+    LOCKTAG tag;
+    SET_LOCKTAG_TRANSACTION(tag, subtransaction_xid);
+    const bool is_open = LockAcquire(&tag, ShareLock, false, true) == LOCKACQUIRE_NOT_AVAIL;
+    if (is_open) LockAcquire(&tag, ShareLock, false, false);
+    LockRelease(&tag, ShareLock, false);
+    if (is_open) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
+void wait_for_writer(Gxid gxid, NodeIndex node_index) {
+  const auto xid = static_cast<TransactionId>(gxid);
+  if (call_host([&] { return wait_for_innermost_subtransaction(xid); })) return;
+  wait_for_transaction(gxid, node_index);
+}
+
 void note_row_lock_request(RowLockMode mode, size_t row_count) {
+  // Waiters use the subtransaction's xid.
+  call_host([] { GetCurrentTransactionId(); });
   requested_modes.set(static_cast<size_t>(mode));
   const bool was_bulk_writer = requested_row_count >= kBulkRowCount;
   requested_row_count += row_count;
@@ -116,7 +143,7 @@ void RowWaiter::wait_for_holder(NodeIndex node_index, const RowResult& conflict)
     call_host([&] { LockTuple(relation_, &tag, ExclusiveLock); });
     queue_tag_ = tag;
   }
-  wait_for_transaction(conflict.gxid, node_index);
+  wait_for_writer(conflict.gxid, node_index);
 }
 
 }  // namespace mpp

@@ -18,6 +18,10 @@ void note_row_lock_request(RowLockMode mode, size_t row_count);
 // Call when the transaction ends. Does not throw.
 void reset_row_lock_requests();
 
+// Returns when the transaction has ended or may have rolled back to a savepoint, so that a request
+// which it blocked on the node should be sent again.
+void wait_for_writer(Gxid gxid, NodeIndex node_index);
+
 // Locks rows of one node in ascending order, waiting for each conflict. Skips rows that are gone.
 void lock_rows_in_order(Relation relation, std::vector<int64_t> locators,
                         const RowRequest& request);

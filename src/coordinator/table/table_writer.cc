@@ -5,6 +5,7 @@
 #include "common/batch_codec.h"
 #include "common/hash.h"
 #include "coordinator/cluster/transaction.h"
+#include "coordinator/table/row_wait.h"
 #include "host/datum_conversion.h"
 #include "host/host_objects.h"
 
@@ -21,7 +22,10 @@ TableWriter::TableWriter(std::shared_ptr<const TableDescriptor> table, CommandId
       command_id_(command_id),
       subtransaction_id_(GetCurrentSubTransactionId()),
       duplicate_key_action_(duplicate_key_action),
-      last_writes_(get_node_count()) {}
+      last_writes_(get_node_count()) {
+  // Waiters use the subtransaction's xid.
+  call_host([] { GetCurrentTransactionId(); });
+}
 
 std::vector<NodeIndex> TableWriter::choose_nodes(const RowChanges& changes) const {
   const uint32_t row_count = changes.rows.row_count;
@@ -132,7 +136,7 @@ std::optional<RowId> TableWriter::await_reply(NodeIndex node_index) {
     auto reply = write.reply->await<WriteRowsReply>();
     write.reply.reset();
     if (reply.blocking_gxid != kInvalidGxid) {
-      wait_for_transaction(reply.blocking_gxid, node_index);
+      wait_for_writer(reply.blocking_gxid, node_index);
       send_request(node_index);
     } else if (!reply.duplicate_key) {
       for (size_t index = 0; write.new_locators && index < write.row_indexes.size(); ++index) {
