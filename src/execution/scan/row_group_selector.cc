@@ -1,5 +1,7 @@
 #include "execution/scan/row_group_selector.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <random>
 #include <utility>
@@ -11,6 +13,7 @@ namespace mpp {
 namespace {
 
 constexpr uint32_t kMorselGroupCount = 8;
+constexpr uint32_t kColdCheckPeriod = 4;
 
 // Depends only on its arguments, so all readers of a segment agree on the sample.
 std::vector<uint32_t> draw_sample(uint32_t row_count, double fraction, uint64_t seed) {
@@ -23,6 +26,14 @@ std::vector<uint32_t> draw_sample(uint32_t row_count, double fraction, uint64_t 
     positions.push_back(position);
   }
   return positions;
+}
+
+// Returns whether this thread has read from disk since its previous call.
+bool has_read_from_disk() {
+  thread_local int64_t previous_block_count = 0;
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return std::exchange(previous_block_count, usage.ru_inblock) != usage.ru_inblock;
 }
 
 }  // namespace
@@ -94,7 +105,39 @@ bool RowGroupSelector::select_next_group(RowSelection& selection) {
   for (ScanFilter* filter : undecided_filters_) {
     if (!selection.is_empty()) filter->apply(cursor_, group_index_, selection);
   }
+  matched_group_count_ += selection.is_empty() ? 0 : 1;
+  if (++scanned_group_count_ % kColdCheckPeriod == 0) prefetch_if_cold();
   return true;
+}
+
+// Requesting cached pages would slow a warm scan, so the rest of a segment is requested only after
+// the scan has caused a read.
+void RowGroupSelector::prefetch_if_cold() {
+  if (is_segment_prefetched_ || candidate_positions_ || !has_read_from_disk()) return;
+  is_segment_prefetched_ = true;
+  const uint32_t group_count = get_row_group_count(cursor_.get_row_count());
+  for (uint32_t begin = group_index_ + 1, end = begin; begin < group_count; begin = ++end) {
+    while (end < group_count &&
+           std::ranges::none_of(
+               filters_,
+               [end](const auto& filter) { return filter->match_group(end) == Match::kNone; })) {
+      ++end;
+    }
+    if (end > begin) prefetch_groups(begin, end);
+  }
+}
+
+void RowGroupSelector::prefetch_groups(uint32_t begin_group, uint32_t end_group) {
+  const auto prefetch_columns = [&](std::span<const size_t> column_indexes) {
+    for (const size_t index : column_indexes) {
+      const EncodedColumn* column = cursor_.find_encoded_column(index);
+      if (column != nullptr) column->prefetch_groups(begin_group, end_group);
+    }
+  };
+  for (const FilterDefinition& filter : state_.filters) prefetch_columns(filter.column_indexes);
+  if (matched_group_count_ * 4 >= scanned_group_count_) {
+    prefetch_columns(state_.output_column_indexes);
+  }
 }
 
 bool RowGroupSelector::begin_segment() {
@@ -102,6 +145,7 @@ bool RowGroupSelector::begin_segment() {
   for (const std::unique_ptr<ScanFilter>& filter : filters_) {
     if (filter->begin_segment(cursor_) == Match::kNone) return false;
   }
+  is_segment_prefetched_ = false;
   candidate_positions_.reset();
   if (state_.scan.sample_fraction < 1) {
     candidate_positions_ = draw_sample(cursor_.get_row_count(), state_.scan.sample_fraction,

@@ -67,6 +67,8 @@ class RowGroupSelector {
   bool is_group_pruned();
   void select_candidates(RowSelection& selection);
   void remove_deleted_rows(RowSelection& selection) const;
+  void prefetch_if_cold();
+  void prefetch_groups(uint32_t begin_group, uint32_t end_group);
 
   ScanState& state_;
   SegmentCursor cursor_;
@@ -79,6 +81,10 @@ class RowGroupSelector {
   // If set, only these positions of the segment can pass.
   std::optional<std::vector<uint32_t>> candidate_positions_;
   std::span<const uint32_t> group_candidates_;
+
+  bool is_segment_prefetched_ = false;
+  uint64_t scanned_group_count_ = 0;
+  uint64_t matched_group_count_ = 0;
 };
 
 }  // namespace mpp

@@ -12,9 +12,15 @@
 namespace mpp {
 namespace {
 
+// An estimate for prefetching: a full segment has 128 entries of up to 32 bytes.
+constexpr size_t kMaxDirectoryBytes = 4200;
+
 // Moves the `value_count` leading values to the positions of the non-NULL rows.
 template <typename T>
 void spread_values(T* values, uint32_t value_count, std::span<const uint8_t> nulls, T null_value) {
+  if constexpr (std::is_same_v<T, int64_t>) {
+    return spread_words(reinterpret_cast<uint64_t*>(values), value_count, nulls, null_value);
+  }
   size_t row = nulls.size();
   for (uint32_t remaining_count = value_count; remaining_count > 0;) {
     const uint8_t is_null = nulls[--row];
@@ -27,8 +33,9 @@ void spread_values(T* values, uint32_t value_count, std::span<const uint8_t> nul
 
 // A nested column has neither a dictionary nor an index, which bounds the recursion.
 std::string_view read_nested_column(CompactReader& directory, CompactReader& data,
-                                    bool has_checksums) {
+                                    const SegmentBytes& source, bool has_checksums) {
   const std::string_view bytes = data.read_bytes(directory.read_varint());
+  source.prefetch(bytes.substr(0, 1));
   CompactReader nested(bytes, data.get_source_name());
   nested.read_varint();
   if (has_checksums) nested.read_uint32();
@@ -62,6 +69,7 @@ class EncodedColumn::ChunkReader {
               const RowSelection& selection)
       : summary(chunk.summary), reader(chunk.bytes, column.source_->get_name()) {
     if (!chunk.is_verified.load(std::memory_order_relaxed)) {
+      column.source_->prefetch(chunk.bytes);
       if (compute_checksum(chunk.bytes) != chunk.checksum) {
         throw_corruption(reader.get_source_name(),
                          fmt::format("checksum mismatch in row group {} at offset {}", group_index,
@@ -98,6 +106,7 @@ class EncodedColumn::ChunkReader {
 EncodedColumn::EncodedColumn(std::shared_ptr<const SegmentBytes> source, std::string_view bytes,
                              TypeId type_id, uint32_t row_count, bool has_checksums)
     : source_(std::move(source)), bytes_(bytes), type_id_(type_id), row_count_(row_count) {
+  source_->prefetch(bytes.substr(0, kMaxDirectoryBytes));
   CompactReader data(bytes, source_->get_name());
   const uint64_t directory_byte_count = data.read_varint();
   const uint32_t checksum = has_checksums ? data.read_uint32() : 0;
@@ -116,14 +125,14 @@ EncodedColumn::EncodedColumn(std::shared_ptr<const SegmentBytes> source, std::st
   if ((flags & kHasDictionaryFlag) != 0) {
     const uint32_t entry_count = directory.read_count(row_count);
     data.require(entry_count > 0, "a dictionary is empty");
-    dictionary_column_ =
-        std::make_unique<EncodedColumn>(source_, read_nested_column(directory, data, has_checksums),
-                                        type_id, entry_count, has_checksums);
+    dictionary_column_ = std::make_unique<EncodedColumn>(
+        source_, read_nested_column(directory, data, *source_, has_checksums), type_id, entry_count,
+        has_checksums);
   }
   if ((flags & kHasIndexFlag) != 0) {
-    index_column_ =
-        std::make_unique<EncodedColumn>(source_, read_nested_column(directory, data, has_checksums),
-                                        TypeId::kInt64, row_count, has_checksums);
+    index_column_ = std::make_unique<EncodedColumn>(
+        source_, read_nested_column(directory, data, *source_, has_checksums), TypeId::kInt64,
+        row_count, has_checksums);
   }
   read_chunk_entries(directory, data, (flags & kHasBoundsFlag) != 0, has_checksums);
   data.require(!has_dictionary() || (summary_.bounds.min >= 0 &&
@@ -288,6 +297,7 @@ Vector EncodedColumn::read_rows(std::span<const uint32_t> positions) const {
 }
 
 Vector EncodedColumn::read_all_rows() const {
+  prefetch_groups(0, get_row_group_count(row_count_));
   ColumnCollector collector(type_id_, row_count_);
   RowSelection selection;
   for (uint32_t group_index = 0; group_index < get_row_group_count(row_count_); ++group_index) {

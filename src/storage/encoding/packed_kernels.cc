@@ -369,6 +369,22 @@ void unpack_inverted_flags(const uint64_t* bits, uint32_t flag_count, uint8_t* f
   }
 }
 
+void spread_words(uint64_t* values, uint32_t value_count, std::span<const uint8_t> nulls,
+                  uint64_t null_value) {
+  const hn::Rebind<uint8_t, ValueTag> flag_tag;
+  const auto null_values = hn::Set(kValueTag, null_value);
+  // Going backwards, no store overwrites a value that is still to be loaded.
+  for (size_t step = (nulls.size() + kValueLaneCount - 1) / kValueLaneCount; step-- > 0;) {
+    const size_t row = step * kValueLaneCount;
+    const auto flags = hn::PromoteTo(kValueTag, hn::LoadU(flag_tag, nulls.data() + row));
+    const auto is_valid =
+        hn::And(hn::Eq(flags, hn::Zero(kValueTag)), hn::FirstN(kValueTag, nulls.size() - row));
+    value_count -= hn::CountTrue(kValueTag, is_valid);
+    const auto expanded = hn::Expand(hn::LoadU(kValueTag, values + value_count), is_valid);
+    hn::StoreU(hn::IfThenElse(is_valid, expanded, null_values), kValueTag, values + row);
+  }
+}
+
 }  // namespace
 }  // namespace mpp::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -452,6 +468,11 @@ uint32_t extract_bits(const uint64_t* words, const uint64_t* masks, uint32_t wor
 void deposit_bits(const uint64_t* bits, uint32_t bit_offset, const uint64_t* masks,
                   uint32_t word_count, uint64_t* output) {
   MPP_DISPATCH(deposit_bits, bits, bit_offset, masks, word_count, output);
+}
+
+void spread_words(uint64_t* values, uint32_t value_count, std::span<const uint8_t> nulls,
+                  uint64_t null_value) {
+  MPP_DISPATCH(spread_words, values, value_count, nulls, null_value);
 }
 
 void pack_flags(const uint8_t* flags, uint32_t flag_count, uint64_t* bits) {

@@ -94,6 +94,10 @@ uint32_t extract_bits(const uint64_t* words, const uint64_t* masks, uint32_t wor
 // The inverse of extract_bits(). `output` may be `masks`.
 void deposit_bits(const uint64_t* bits, uint32_t bit_offset, const uint64_t* masks,
                   uint32_t word_count, uint64_t* output);
+// Moves the `value_count` leading values to the rows whose null flag is 0, and fills the others.
+// `nulls` has 64 bytes of padding.
+void spread_words(uint64_t* values, uint32_t value_count, std::span<const uint8_t> nulls,
+                  uint64_t null_value);
 // Convert between one byte and one bit per flag, in whole words.
 void pack_flags(const uint8_t* flags, uint32_t flag_count, uint64_t* bits);
 void unpack_inverted_flags(const uint64_t* bits, uint32_t flag_count, uint8_t* flags);

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <system_error>
 
@@ -17,6 +18,8 @@ namespace {
 
 // Smaller files are copied, which is faster and saves entries of vm.max_map_count.
 constexpr size_t kMinMappedByteCount = size_t{32} << 10;
+// The kernel truncates a longer request to the device's read-ahead size, by default this one.
+constexpr size_t kMaxPrefetchBytes = size_t{128} << 10;
 constexpr size_t kHugePageBytes = size_t{2} << 20;
 
 [[noreturn]] void throw_io_error(std::string_view action, std::string_view name) {
@@ -76,13 +79,19 @@ void SegmentBytes::map_file(int descriptor, size_t byte_count) {
   bytes_ = {address, byte_count};
   mapped_region_ = region;
   mapped_byte_count_ = padded_byte_count;
+  prefetch(bytes_.substr(0, 4096));
 }
 
 void SegmentBytes::prefetch(std::string_view section) const {
   if (mapped_byte_count_ == 0 || section.empty()) return;
-  const size_t page_offset = reinterpret_cast<uintptr_t>(section.data()) % getpagesize();
-  madvise(const_cast<char*>(section.data()) - page_offset, section.size() + page_offset,
-          MADV_WILLNEED);
+  const size_t section_offset = section.data() - bytes_.data();
+  const size_t end_offset =
+      std::min(bytes_.size(), section_offset + section.size() + kPackedPaddingBytes);
+  for (size_t offset = section_offset - section_offset % getpagesize(); offset < end_offset;
+       offset += kMaxPrefetchBytes) {
+    madvise(const_cast<char*>(bytes_.data()) + offset,
+            std::min(kMaxPrefetchBytes, end_offset - offset), MADV_WILLNEED);
+  }
 }
 
 }  // namespace mpp

@@ -21,7 +21,8 @@ class SegmentBytes {
   [[nodiscard]] std::string_view get_name() const {
     return name_.empty() ? std::string_view("a segment held in memory") : name_;
   }
-  // Starts reading `section`, a part of get_bytes(), from disk unless it is cached.
+  // Starts reading `section`, a part of get_bytes(), from disk unless it is cached. Touching a
+  // page that was not requested reads around it, by up to megabytes of other columns.
   void prefetch(std::string_view section) const;
 
  private:
