@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <utility>
 
@@ -17,6 +18,12 @@ constexpr int kMaxStoredScale = 16383;
 constexpr int kMaxSelectedScale = 1000;
 constexpr int kMinSignificantDigitCount = 16;
 constexpr int kDigitsPerLimb = 4;
+
+constexpr auto kWordPowersOfTen = [] {
+  std::array<uint64_t, 20> powers{1};
+  for (size_t index = 1; index < powers.size(); ++index) powers[index] = powers[index - 1] * 10;
+  return powers;
+}();
 
 constexpr std::string_view kInvalidArgumentForPower = "2201F";
 
@@ -46,11 +53,12 @@ LeadingLimb get_leading_limb(const Integer& magnitude, int bit_count, int scale,
   if (magnitude == 0) return {};
   // The estimate from log10(2) is exact or one too high.
   int exponent = static_cast<int>(bit_count * 0.301029995663981);
-  if (magnitude < get_power(exponent)) --exponent;
-  const int weight = divide_and_round(exponent - scale, kDigitsPerLimb, Rounding::kDown);
+  exponent -= magnitude < get_power(exponent) ? 1 : 0;
+  static_assert(kDigitsPerLimb == 1 << 2);
+  const int weight = (exponent - scale) >> 2;
   const int shift = scale + weight * kDigitsPerLimb;
-  return {weight, static_cast<int>(shift >= 0 ? magnitude / get_power(shift)
-                                              : magnitude * get_power(-shift))};
+  return {weight, static_cast<int>(magnitude * get_power(std::max(-shift, 0)) /
+                                   get_power(std::max(shift, 0)))};
 }
 
 LeadingLimb get_leading_limb(const BigNumeric& number) {
@@ -61,10 +69,13 @@ LeadingLimb get_leading_limb(const BigNumeric& number) {
 
 LeadingLimb get_leading_limb(Decimal decimal) {
   const Int128 magnitude = decimal.unscaled < 0 ? -decimal.unscaled : decimal.unscaled;
-  const auto high_word = static_cast<uint64_t>(magnitude >> 64);
-  const int bit_count = high_word != 0 ? 64 + std::bit_width(high_word)
-                                       : std::bit_width(static_cast<uint64_t>(magnitude));
-  return get_leading_limb(magnitude, bit_count, decimal.scale, get_power_of_ten);
+  if (const auto high_word = static_cast<uint64_t>(magnitude >> 64); high_word != 0) {
+    return get_leading_limb(magnitude, 64 + std::bit_width(high_word), decimal.scale,
+                            get_power_of_ten);
+  }
+  const auto low_word = static_cast<uint64_t>(magnitude);
+  return get_leading_limb(low_word, std::bit_width(low_word), decimal.scale,
+                          [](int exponent) { return kWordPowersOfTen[exponent]; });
 }
 
 template <typename Number>

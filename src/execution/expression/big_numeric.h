@@ -37,7 +37,7 @@ Integer divide_and_round(const Integer& dividend, const Integer& divisor, Roundi
   const Integer remainder = dividend - quotient * divisor;
   switch (rounding) {
     case Rounding::kHalfAwayFromZero:
-      if (remainder > 0) return quotient + static_cast<int>(remainder >= divisor - remainder);
+      if (dividend >= 0) return quotient + static_cast<int>(remainder >= divisor - remainder);
       return quotient - static_cast<int>(-remainder >= divisor + remainder);
     case Rounding::kDown:
       return quotient - static_cast<int>(remainder < 0);

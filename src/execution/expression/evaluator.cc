@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "common/vector_builder.h"
 #include "execution/expression/comparison.h"
 #include "execution/expression/kernel.h"
 #include "execution/expression/node.h"
@@ -31,8 +32,11 @@ class ConstantNode final : public ExpressionNode {
 
 class KernelNode final : public ExpressionNode {
  public:
-  KernelNode(Kernel kernel, std::vector<NodePointer> children)
-      : kernel_(std::move(kernel)), children_(std::move(children)) {}
+  KernelNode(Kernel kernel, const Expression& call, const CompilationScope& scope)
+      : kernel_(std::move(kernel)),
+        type_id_(call.type.id),
+        context_(scope.context),
+        children_(compile_arguments(call, scope)) {}
 
   Vector evaluate(const Batch& input) override {
     std::vector<Vector> arguments;
@@ -42,7 +46,10 @@ class KernelNode final : public ExpressionNode {
       arguments.push_back(decode_dictionary(child->evaluate(input)));
       is_constant &= arguments.back().layout == Layout::kConstant;
     }
-    if (!is_constant) return kernel_(arguments);
+    if (!is_constant) {
+      return std::ranges::any_of(arguments, has_long_numerics) ? evaluate_cancellably(arguments)
+                                                               : kernel_(arguments);
+    }
     for (Vector& argument : arguments) argument.row_count = 1;
     Vector result = decode_dictionary(kernel_(arguments));
     result.layout = Layout::kConstant;
@@ -51,7 +58,32 @@ class KernelNode final : public ExpressionNode {
   }
 
  private:
+  // Arithmetic takes time quadratic in the number of digits: up to a second per row.
+  static bool has_long_numerics(const Vector& vector) {
+    constexpr size_t kLongDigitCount = 2000;
+    if (vector.type_id != TypeId::kNumeric || vector.physical_type != PhysicalType::kString) {
+      return false;
+    }
+    const std::span texts(vector.get_values<std::string_view>(),
+                          vector.layout == Layout::kConstant ? 1 : vector.row_count);
+    return std::ranges::any_of(texts, [](auto text) { return text.size() > kLongDigitCount; });
+  }
+
+  Vector evaluate_cancellably(Arguments arguments) {
+    VectorBuilder builder(type_id_);
+    std::vector<Vector> row_arguments(arguments.size());
+    for (uint32_t row = 0; row < arguments[0].row_count; ++row) {
+      if (context_.is_cancelled) throw Error(sqlstate::kQueryCanceled, "the query was cancelled");
+      std::ranges::transform(arguments, row_arguments.begin(),
+                             [=](const Vector& argument) { return slice_rows(argument, row, 1); });
+      builder.append_vector(kernel_(row_arguments));
+    }
+    return builder.finish();
+  }
+
   Kernel kernel_;
+  TypeId type_id_;
+  const EvaluationContext& context_;
   std::vector<NodePointer> children_;
 };
 
@@ -222,8 +254,7 @@ NodePointer compile_expression(const Expression& expression, const CompilationSc
     case ExpressionKind::kHostCall:
       return std::make_unique<HostCallNode>(expression, scope);
     default:
-      return std::make_unique<KernelNode>(make_kernel(expression, scope.context.settings),
-                                          compile_arguments(expression, scope));
+      return std::make_unique<KernelNode>(make_kernel(expression, scope.context.settings), expression, scope);
   }
 }
 

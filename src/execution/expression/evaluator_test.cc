@@ -134,7 +134,8 @@ Value call_kernel(Expression call, std::span<const Value> values) {
     columns.push_back(index);
     call.arguments[index] = make_column(index, type);
   }
-  return ExpressionEvaluator::create(call, columns, {})->evaluate(input).get_value(0);
+  const EvaluationContext context;
+ return ExpressionEvaluator::create(call, columns, context)->evaluate(input).get_value(0);
 }
 
 // A row-at-a-time interpreter with the host's order of evaluation.
@@ -251,6 +252,20 @@ TEST(ExpressionEvaluator, CallsHostOncePerReferencedValueUnlessVolatile) {
       EXPECT_EQ(host.row_count, is_volatile ? 2 * kRowCount : 3);
     }
   }
+}
+
+TEST(ExpressionEvaluator, StopsLongArithmeticWhenCancelled) {
+  const Value digits = std::string(3000, '7');
+  const Batch input{{make_vector(TypeId::kNumeric, std::array{digits, Value()})}, 2};
+  const Expression number = make_column(0, kNumeric);
+  EvaluationContext context;
+  const auto evaluator = ExpressionEvaluator::create(
+      make_function("numeric_sub", kNumeric, {number, number}), std::array{ColumnId{0}}, context);
+  const Vector differences = evaluator->evaluate(input);
+  EXPECT_EQ(differences.get_value(0), Value("0"));
+  EXPECT_TRUE(differences.is_null(1));
+  context.is_cancelled = true;
+  EXPECT_THROW(evaluator->evaluate(input), Error);
 }
 
 TEST(ExpressionEvaluator, RefusesCallsWithoutAnExactKernel) {

@@ -15,18 +15,20 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr size_t kNotFound = std::string_view::npos;
 
-// Tests 16 positions at a time for the first and the last byte of `needle`, which is not empty.
+// Tests 16 positions at a time for the first and the last byte of `needle`, which is not empty and
+// has no zero byte, like any text.
 size_t find_literal(std::string_view text, std::string_view needle, size_t start) {
   constexpr size_t kBlockSize = 16;
-  if (text.size() < needle.size() + kBlockSize - 1) return text.find(needle, start);
+  if (text.size() < needle.size()) return kNotFound;
   const hn::FixedTag<uint8_t, kBlockSize> tag;
   const auto* bytes = reinterpret_cast<const uint8_t*>(text.data());
   const size_t position_count = text.size() - needle.size() + 1;
+  // No load passes the end of the text: a short block is partial, or overlaps the previous one.
+  const size_t block_size = std::min(position_count, kBlockSize);
   for (; start < position_count; start += kBlockSize) {
-    // The last block overlaps the previous one, so that no load passes the end of the text.
-    const size_t block = std::min(start, position_count - kBlockSize);
+    const size_t block = std::min(start, position_count - block_size);
     const auto match_byte = [&](size_t offset) {
-      return hn::Eq(hn::LoadU(tag, bytes + block + offset), hn::Set(tag, needle[offset]));
+      return hn::Eq(hn::LoadN(tag, bytes + block + offset, block_size), hn::Set(tag, needle[offset]));
     };
     uint64_t candidates =
         hn::BitsFromMask(tag, hn::And(match_byte(0), match_byte(needle.size() - 1)));
@@ -74,6 +76,7 @@ struct PatternSegment {
   }
 
   [[nodiscard]] bool matches_end(std::string_view text) const {
+    if (character_count == 0) return true;
     if (literals.size() == 1) return text.ends_with(literals.front());
     size_t position = text.size();
     for (size_t count = 0; count < character_count && position > 0;) {

@@ -13,6 +13,8 @@
 namespace mpp {
 namespace {
 
+// The results count against no memory budget, and are computed without yielding.
+constexpr uint32_t kMaxDictionarySize = 1 << 18;
 constexpr uint64_t kMaxIntegerDomainSize = 1 << 15;
 // Integer domains begin and end at multiples of this, so that a drifting range rarely rebuilds one.
 constexpr int64_t kIntegerDomainAlignment = 256;
@@ -58,6 +60,7 @@ class MemoizedNode final : public ExpressionNode {
   // Returns each row's index in the domain, or null if the column has no usable domain.
   std::shared_ptr<uint32_t[]> encode_column(const Vector& column) {
     if (column.layout == Layout::kDictionary) {
+ if (column.dictionary->row_count > kMaxDictionarySize) return nullptr;
       if (column.dictionary != domain_) set_domain(column.dictionary, column.row_count);
       return column.codes;
     }

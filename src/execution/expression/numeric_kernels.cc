@@ -17,6 +17,8 @@ namespace {
 using enum ValueClass;
 
 constexpr int kMaxInt64Digits = 18;
+// Beyond this, the power of ten that rounding needs takes too long to compute for each row.
+constexpr int64_t kMaxRoundingScale = 1000;
 
 bool is_scaled(const Vector& vector) { return vector.physical_type != PhysicalType::kString; }
 bool is_narrow(const Vector& vector) { return vector.physical_type == PhysicalType::kInt64; }
@@ -203,7 +205,7 @@ KernelFactory make_rounding_factory(Rounding rounding) {
     const int64_t zero = 0;
     const auto* scale =
         call.arguments.size() == 1 ? &zero : get_constant<int64_t>(call.arguments[1]);
-    if (scale == nullptr) return nullptr;
+    if (scale == nullptr || std::abs(*scale) > kMaxRoundingScale) return nullptr;
     return [rounding, scale = static_cast<int>(*scale)](Arguments arguments) {
       return round_vector(arguments[0], scale, rounding);
     };
