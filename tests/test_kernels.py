@@ -163,6 +163,8 @@ EXPRESSIONS = {
         *expand("d_a {} {}", "+ -", "i4_b iv_b 1"),
         *expand("{0}_a - {0}_b", "d ts tz iv"),
         *expand("ts_a {} iv_b", "+ -"),
+        *expand("iv_a {} {}", "* /", "f8_b i2_b"),
+        "f8_a * iv_b",
         *expand("date_trunc('{}', ts_a)", f"{DATE_UNITS} {TIME_UNITS}"),
         *expand("extract({} FROM {}_a)", DATE_FIELDS, "d ts"),
         *expand("extract({} FROM {}_a)", TIME_UNITS, "ts t iv"),
@@ -206,6 +208,8 @@ AGGREGATES = [
     *expand("{}(c_a)::text", "min max"),
     *expand("justify_interval({}(iv_a) FILTER (WHERE b_a))", "min"),
     *expand("{} FILTER (WHERE b_b)", "count(*) sum(n_a) max(s_a)"),
+    *expand("{}({})", "sum avg", ["t_a - t_b + i2_a * interval '1 mon 1 day'"]),
+    *expand("{}(iv_a) FILTER (WHERE NOT isfinite(iv_a) OR id < 70)", "sum avg"),
     *expand("count(DISTINCT {}_a)", list(TYPES)),
     *["bool_and(b_a)", "bool_or(b_a)", "sum(i2_a::float8)", "avg(i2_a::float4)"],
 ]
@@ -320,6 +324,12 @@ def test_aggregates_match_postgresql(loaded_oracle):
     for condition in ("b_a", "id < 0"):
         query = f"SELECT {', '.join(AGGREGATES[:60])} FROM operands WHERE {condition}"
         loaded_oracle.assert_same_result(query)
+
+
+def test_interval_sums_over_windows_match_postgresql(loaded_oracle):
+    loaded_oracle.assert_same_result(
+        "SELECT id, avg(t_a - t_b) OVER (ORDER BY id ROWS 2 PRECEDING) FROM operands"
+    )
 
 
 def test_grouping_keys_match_postgresql(loaded_oracle):

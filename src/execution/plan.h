@@ -94,7 +94,7 @@ struct JoinOperator {
 enum class AggregateFunction : uint8_t {
   kCountRows,  // No argument.
   kCount,
-  kSum,  // Integers, numeric and floats; the result has the type of `column_id`.
+  kSum,  // Integers, numeric, floats and intervals; the result has the type of `column_id`.
   kMin,  // Any comparable type.
   kMax,
   kAnyValue,  // Any type.

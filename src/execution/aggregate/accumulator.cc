@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "common/vector_builder.h"
 #include "execution/expression/float_arithmetic.h"
+#include "execution/expression/interval_arithmetic.h"
 
 namespace mpp {
 namespace {
@@ -107,6 +108,35 @@ class FloatSumAccumulator final : public Accumulator {
   std::vector<uint8_t> is_empty_;
 };
 
+class IntervalSumAccumulator final : public Accumulator {
+ public:
+  explicit IntervalSumAccumulator(const AggregateCall& call) : call_(call) {}
+
+  void add_batch(const Batch& batch, const GroupedRows& rows) override {
+    sums_.resize(rows.group_count);
+    const Vector input = flatten_vector(batch.columns[*call_.argument_index]);
+    for_each_included_row(rows, call_.get_skipped_rows(batch), [&](uint32_t row, uint32_t group) {
+      sums_[group] = add_intervals(sums_[group].value_or(0), input.get_values<Int128>()[row]);
+    });
+  }
+
+  Vector read_results(uint32_t first_group, uint32_t group_count) override {
+    VectorBuilder builder(TypeId::kInterval);
+    for (uint32_t group = first_group; group < first_group + group_count; ++group) {
+      builder.append_value(group < sums_.size() && sums_[group] ? *sums_[group] : Value());
+    }
+    return builder.finish();
+  }
+
+  [[nodiscard]] size_t get_byte_count() const override {
+    return sums_.capacity() * sizeof(std::optional<Int128>);
+  }
+
+ private:
+  AggregateCall call_;
+  PooledVector<std::optional<Int128>> sums_;
+};
+
 // Keeps the first value of each group. While no group lacks one, it reads only first rows.
 class AnyValueAccumulator final : public Accumulator {
  public:
@@ -199,6 +229,9 @@ std::unique_ptr<Accumulator> make_accumulator(const AggregateCall& call, Counter
       }
       if (call.result_type == TypeId::kFloat64) {
         return std::make_unique<FloatSumAccumulator<double>>(call);
+      }
+      if (call.result_type == TypeId::kInterval) {
+        return std::make_unique<IntervalSumAccumulator>(call);
       }
       return make_exact_sum(call, counters);
     case AggregateFunction::kAnyValue:

@@ -42,13 +42,6 @@ inline int64_t check_timestamp(Int128 timestamp) {
   return static_cast<int64_t>(timestamp);
 }
 
-// Returns -1 or 1 for an infinite interval, else 0.
-constexpr int get_infinity_sign(IntervalValue interval) {
-  const auto [microseconds, days, months] = interval;
-  if (months == INT32_MIN && days == INT32_MIN && microseconds == INT64_MIN) return -1;
-  return months == INT32_MAX && days == INT32_MAX && microseconds == INT64_MAX ? 1 : 0;
-}
-
 // Precondition for both: `divisor` > 0.
 constexpr int64_t divide_down(int64_t dividend, int64_t divisor) {
   return dividend / divisor - (dividend % divisor < 0 ? 1 : 0);

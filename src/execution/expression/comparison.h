@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bit>
 #include <string_view>
 
 #include "common/decimal.h"
@@ -35,13 +34,12 @@ struct FloatOrder {
 
 struct IntervalOrder {
   using Operand = Int128;
-  static Int128 get_span(Int128 bits) {
-    const auto interval = std::bit_cast<IntervalValue>(bits);
-    return Int128{interval.months * int64_t{30} + interval.days} * 86'400'000'000 +
-           interval.microseconds;
+  static bool is_less(Int128 left, Int128 right) {
+    return get_interval_span(left) < get_interval_span(right);
   }
-  static bool is_less(Int128 left, Int128 right) { return get_span(left) < get_span(right); }
-  static bool is_equal(Int128 left, Int128 right) { return get_span(left) == get_span(right); }
+  static bool is_equal(Int128 left, Int128 right) {
+    return get_interval_span(left) == get_interval_span(right);
+  }
 };
 
 struct BpcharOrder {

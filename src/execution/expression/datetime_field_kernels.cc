@@ -4,12 +4,12 @@
 #include <absl/strings/strip.h>
 
 #include <array>
-#include <bit>
 #include <cmath>
 
 #include "common/vector_builder.h"
 #include "execution/expression/calendar.h"
 #include "execution/expression/integer_arithmetic.h"
+#include "execution/expression/interval_arithmetic.h"
 #include "execution/expression/kernel.h"
 
 namespace mpp {
@@ -220,7 +220,7 @@ class FieldExtractor {
 
  private:
   static IntervalValue get_interval(const Vector& input, uint32_t row) {
-    return std::bit_cast<IntervalValue>(input.get_values<Int128>()[row]);
+    return to_interval(input.get_values<Int128>()[row]);
   }
 
   [[nodiscard]] int get_row_infinity_sign(const Vector& input, uint32_t row) const {

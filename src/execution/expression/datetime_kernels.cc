@@ -1,11 +1,11 @@
 // Arithmetic, casts and cross-type comparisons of dates, timestamps and intervals.
 
 #include <array>
-#include <bit>
 
 #include "execution/expression/calendar.h"
 #include "execution/expression/comparison.h"
 #include "execution/expression/integer_arithmetic.h"
+#include "execution/expression/interval_arithmetic.h"
 #include "execution/expression/kernel.h"
 
 namespace mpp {
@@ -19,41 +19,8 @@ constexpr IntegerRange kDateLimits{kMinDate, kEndDate - 1};
   throw Error(sqlstate::kDatetimeFieldOverflow, std::move(message));
 }
 
-IntervalValue to_interval(Int128 bits) { return std::bit_cast<IntervalValue>(bits); }
-
-Int128 make_infinite_interval(int sign) {
-  return std::bit_cast<Int128>(sign < 0 ? IntervalValue{INT64_MIN, INT32_MIN, INT32_MIN}
-                                        : IntervalValue{INT64_MAX, INT32_MAX, INT32_MAX});
-}
-
-Int128 make_finite_interval(Int128 microseconds, int64_t days, int64_t months) {
-  const IntervalValue interval{static_cast<int64_t>(microseconds), static_cast<int32_t>(days),
-                               static_cast<int32_t>(months)};
-  if (interval.microseconds != microseconds || interval.days != days || interval.months != months ||
-      get_infinity_sign(interval) != 0) {
-    throw_datetime_overflow("interval out of range");
-  }
-  return std::bit_cast<Int128>(interval);
-}
-
-// Returns the infinite sum of two values whose infinity signs are not both 0.
-Int128 add_infinities(int left_sign, int right_sign) {
-  if (left_sign + right_sign == 0) throw_datetime_overflow("interval out of range");
-  return make_infinite_interval(left_sign + right_sign);
-}
-
-// Returns left + sign * right.
-Int128 add_intervals(IntervalValue left, IntervalValue right, int sign) {
-  if (get_infinity_sign(left) != 0 || get_infinity_sign(right) != 0) {
-    return add_infinities(get_infinity_sign(left), sign * get_infinity_sign(right));
-  }
-  return make_finite_interval(left.microseconds + Int128{sign} * right.microseconds,
-                              left.days + int64_t{sign} * right.days,
-                              left.months + int64_t{sign} * right.months);
-}
-
 IntervalValue apply_sign(Int128 interval, int sign) {
-  return to_interval(sign > 0 ? interval : add_intervals({}, to_interval(interval), -1));
+  return to_interval(sign > 0 ? interval : subtract_intervals(0, interval));
 }
 
 int get_timestamp_infinity_sign(int64_t timestamp) {
@@ -220,15 +187,23 @@ void register_arithmetic(KernelRegistry& registry) {
     const int64_t midnight = convert_date_to_timestamp(date, {});
     return is_finite_date(date) ? check_timestamp(midnight + time) : midnight;
   });
-  registry.add_row_function({"interval_um"}, kExpensive, [](Int128 interval) {
-    return add_intervals({}, to_interval(interval), -1);
+  registry.add_row_function({"interval_um"}, kExpensive,
+                            [](Int128 interval) { return subtract_intervals(0, interval); });
+  registry.add_row_function({"interval_mul"}, kExpensive, [](Int128 interval, double factor) {
+    return multiply_interval(interval, factor);
+  });
+  registry.add_row_function({"mul_d_interval"}, kExpensive, [](double factor, Int128 interval) {
+    return multiply_interval(interval, factor);
+  });
+  registry.add_row_function({"interval_div"}, kExpensive, [](Int128 interval, double divisor) {
+    return divide_interval(interval, divisor);
   });
   for (const int sign : {1, -1}) {
     const std::string_view verb = sign > 0 ? "pl" : "mi";
-    registry.add_row_function({fmt::format("interval_{}", verb)}, kExpensive,
-                              [sign](Int128 left, Int128 right) {
-                                return add_intervals(to_interval(left), to_interval(right), sign);
-                              });
+    registry.add_row_function(
+        {fmt::format("interval_{}", verb)}, kExpensive, [sign](Int128 left, Int128 right) {
+          return sign > 0 ? add_intervals(left, right) : subtract_intervals(left, right);
+        });
     registry.add_row_function({fmt::format("date_{}_interval", verb)}, kExpensive,
                               [sign](int64_t date, Int128 interval) {
                                 const int64_t midnight = convert_date_to_timestamp(date, {});

@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "execution/expression/big_numeric.h"
 #include "execution/expression/float_arithmetic.h"
+#include "execution/expression/interval_arithmetic.h"
 #include "execution/expression/vector_operations.h"
 #include "execution/sort/row_order.h"
 #include "execution/window/window_functions.h"
@@ -164,6 +165,11 @@ Vector sum_frames(const WindowCall& call, const IncludedRows& is_included) {
         call, is_included, [&](uint32_t row) { return values.get_values<double>()[row]; },
         call.result_type_id == TypeId::kFloat32 ? add_floats<float> : add_floats<double>,
         [](VectorBuilder& result, double sum) { result.append_double(sum); });
+  }
+  if (values.type_id == TypeId::kInterval) {
+    return sum_in_order<Int128>(
+        call, is_included, [&](uint32_t row) { return values.get_values<Int128>()[row]; },
+        add_intervals, [](VectorBuilder& result, Int128 sum) { result.append_int128(sum); });
   }
   std::optional<Vector> sums;
   if (values.physical_type == PhysicalType::kInt64) sums = sum_exactly<int64_t>(call, is_included);

@@ -36,6 +36,11 @@ class AggregateExpander {
         return add(AggregateFunction::kMax, value, call_.result_type);
       }
     }
+    if (type_id == TypeId::kInterval && (name == "sum" || name == "avg")) {
+      const Expression sum = add(AggregateFunction::kSum, value, call_.result_type);
+      if (name == "sum") return sum;
+      return apply(F_INTERVAL_DIV, sum, calls_.cast_to_float64(add_count(value)));
+    }
     if (is_integer(type_id) || is_float(type_id) || type_id == TypeId::kNumeric) {
       if (name == "sum") return add(AggregateFunction::kSum, value, call_.result_type);
       if (name == "avg") return expand_average(value);
