@@ -22,6 +22,8 @@ constexpr size_t kCiphertextBufferBytes = size_t{64} << 10;
 
 struct DeferredFlushes {
   int batch_depth = 0;
+  // Set on the threads that read connections.
+  asio::io_context* event_loop = nullptr;
   std::vector<std::weak_ptr<Connection>> connections;
 };
 
@@ -89,6 +91,7 @@ void Connection::read_next() {
 }
 
 void Connection::handle_received_bytes(size_t byte_count) {
+  deferred_flushes.event_loop = &socket_.get_executor().context();
   try {
     if (!tls_) {
       decode(byte_count);
@@ -116,7 +119,6 @@ void Connection::decode(size_t byte_count) {
 }
 
 void Connection::send(const FrameHeader& header, std::string payload) {
-  const auto executor = socket_.get_executor();
   const bool is_in_batch = deferred_flushes.batch_depth > 0;
   {
     const std::lock_guard lock(mutex_);
@@ -134,13 +136,13 @@ void Connection::send(const FrameHeader& header, std::string payload) {
     send_activity_.has_sent_frame = true;
     send_activity_.has_carried_message |= header.kind != FrameKind::kHeartbeat;
     if (is_write_blocked_) return;
-    if (!is_in_batch && !executor.running_in_this_thread()) return write_buffers();
+    if (!is_in_batch && deferred_flushes.event_loop == nullptr) return write_buffers();
     // Only the short delay of the io_context may be imposed on the frames of other threads.
     if (!is_in_batch && std::exchange(is_flush_scheduled_, true)) return;
   }
   // The posted handler runs after the reads that are ready now, and writes all that they caused.
   if (!is_in_batch && deferred_flushes.connections.empty()) {
-    asio::post(executor, run_deferred_flushes);
+    asio::post(*deferred_flushes.event_loop, run_deferred_flushes);
   }
   deferred_flushes.connections.push_back(weak_from_this());
 }

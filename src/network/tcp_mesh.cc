@@ -148,6 +148,14 @@ void TcpMesh::send(Message message) {
   }
 }
 
+bool TcpMesh::send_if(Message message, absl::FunctionRef<bool()> condition) {
+  Peer& peer = get_peer(message.destination.node_index);
+  const std::lock_guard lock(peer.mutex);
+  if (!peer.connection || !condition()) return false;
+  send_frame(*peer.connection, std::move(message));
+  return true;
+}
+
 void TcpMesh::send_frame(Connection& connection, Message message) const {
   const Address& coordinator_end =
       options_.node_index == kCoordinatorIndex ? message.source : message.destination;

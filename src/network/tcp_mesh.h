@@ -16,8 +16,8 @@
 
 namespace mpp {
 
-// The implementation of Mesh. The dispatcher uses it directly, so that its sessions' sockets share
-// the network thread. Each node connects to the nodes of lower index.
+// The implementation of Mesh, with the methods that only the dispatcher needs. Each node connects
+// to the nodes of lower index.
 class TcpMesh : public Mesh {
  public:
   TcpMesh(MeshOptions options, MeshCallbacks callbacks);
@@ -29,6 +29,9 @@ class TcpMesh : public Mesh {
   [[nodiscard]] bool is_local(const Address& address) const override;
   [[nodiscard]] bool is_connected(NodeIndex node_index) const override;
 
+  // Sends the message if the node is connected and `condition` holds, and returns whether it did.
+  // The connection is not replaced between the two. Thread-safe.
+  bool send_if(Message message, absl::FunctionRef<bool()> condition);
   // Joins the network thread; no callback runs afterwards.
   void stop();
   // Closes the connection, which is then established again. For the network thread.

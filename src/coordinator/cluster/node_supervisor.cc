@@ -58,6 +58,7 @@ NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
 }
 
 NodeSupervisor::~NodeSupervisor() {
+  router_.stop();
   mesh_.stop();
   for (NodeIndex index = 0; index < endpoints_.size(); ++index) {
     get_node_status(index).set_state(NodeState::kDown, "the dispatcher has stopped");
@@ -67,14 +68,7 @@ NodeSupervisor::~NodeSupervisor() {
 }
 
 void NodeSupervisor::send(NodeRoute route, const ControlMessage& control) {
-  // Only the network thread can be sure that the connection is still the one whose disk it checked.
-  asio::post(
-      mesh_.get_io_context(),
-      [this, route, message = encode_control_message({route.node_index}, control)]() mutable {
-        if (get_node_status(route.node_index).is_reachable(route.generation)) {
-          mesh_.send(std::move(message));
-        }
-      });
+  send_on_route(mesh_, route, encode_control_message({route.node_index}, control));
 }
 
 void NodeSupervisor::disconnect(NodeRoute route, std::string reason) {

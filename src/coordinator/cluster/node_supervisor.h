@@ -22,7 +22,7 @@ class NodeSupervisor {
   // `wake_main_thread` is called when a message has arrived or a node has come up.
   NodeSupervisor(MeshOptions options, ClusterHistory history, size_t max_session_count,
                  std::function<void()> wake_main_thread);
-  // Joins the thread and marks all nodes as down.
+  // Joins the threads and marks all nodes as down.
   ~NodeSupervisor();
 
   // Drops the message unless the node is up and its connection has that generation.

@@ -9,6 +9,7 @@
 
 #include "common/log.h"
 #include "common/serialization.h"
+#include "common/thread.h"
 #include "engine/protocol.h"
 
 namespace mpp {
@@ -20,28 +21,41 @@ void wake_session(Connection& connection) { connection.send({.kind = FrameKind::
 
 }  // namespace
 
+bool send_on_route(TcpMesh& mesh, NodeRoute route, Message message) {
+  // The generation changes before the next connection is installed.
+  return mesh.send_if(std::move(message), [&] {
+    return get_node_status(route.node_index).is_reachable(route.generation);
+  });
+}
+
 SessionRouter::SessionRouter(TcpMesh& mesh, size_t node_count, size_t max_session_count)
     : mesh_(mesh),
       node_count_(node_count),
       max_session_count_(max_session_count),
-      acceptor_(mesh.get_io_context(), stream_protocol()) {
+      acceptor_(io_context_, stream_protocol()) {
   namespace fs = std::filesystem;
   fs::remove(kDispatcherSocketPath);
   acceptor_.bind(kDispatcherSocketPath);
   // Sessions are not authenticated, so only the server's user may connect.
   fs::permissions(kDispatcherSocketPath, fs::perms::owner_read | fs::perms::owner_write);
   acceptor_.listen(static_cast<int>(max_session_count));
-  asio::co_spawn(mesh.get_io_context(), accept_sessions(), asio::detached);
+  asio::co_spawn(io_context_, accept_sessions(), asio::detached);
+  thread_ = start_thread("mpp sessions", [this] { io_context_.run(); });
+}
+
+void SessionRouter::stop() {
+  io_context_.stop();
+  if (thread_.joinable()) thread_.join();
 }
 
 asio::awaitable<void> SessionRouter::accept_sessions() {
   while (true) {
-    stream_protocol::socket socket(mesh_.get_io_context());
+    stream_protocol::socket socket(io_context_);
     const auto [error] =
         co_await acceptor_.async_accept(socket, asio::as_tuple(asio::use_awaitable));
     if (error) {
       write_log(fmt::format("the dispatcher could not accept a session: {}", error.message()));
-      asio::steady_timer timer(mesh_.get_io_context(), std::chrono::milliseconds(100));
+      asio::steady_timer timer(io_context_, std::chrono::milliseconds(100));
       co_await timer.async_wait(asio::use_awaitable);
     } else if (sessions_.size() >= max_session_count_) {
       write_log(fmt::format("the dispatcher rejected a session: its limit of open files allows {}",
@@ -53,11 +67,11 @@ asio::awaitable<void> SessionRouter::accept_sessions() {
 }
 
 void SessionRouter::add_session(stream_protocol::socket socket) {
+  std::unique_lock lock(mutex_);
   const auto session = sessions_.emplace(sessions_.end());
-  session->has_used_node.resize(node_count_);
+  session->has_used_node = std::vector<std::atomic<bool>>(node_count_);
   session->connection = std::make_shared<Connection>(
-      Connection::Socket(mesh_.get_io_context(), asio::generic::stream_protocol(AF_UNIX, 0),
-                         socket.release()),
+      Connection::Socket(io_context_, asio::generic::stream_protocol(AF_UNIX, 0), socket.release()),
       nullptr,
       Connection::Callbacks{
           .on_frame =
@@ -65,11 +79,13 @@ void SessionRouter::add_session(stream_protocol::socket socket) {
                 handle_frame(*session, header, std::move(payload));
               },
           .on_close = [this, session](const std::string&) { remove_session(session); }});
+  lock.unlock();
   session->connection->start();
 }
 
 void SessionRouter::handle_frame(Session& session, const FrameHeader& header, std::string payload) {
   if (session.id == 0) {
+    const std::lock_guard lock(mutex_);
     session.id = header.session_id;
     sessions_by_id_[session.id] = &session;
   }
@@ -79,12 +95,10 @@ void SessionRouter::handle_frame(Session& session, const FrameHeader& header, st
   }
   bool is_message_dropped = false;
   for (const NodeRoute& route : session.routes) {
-    if (!get_node_status(route.node_index).is_reachable(route.generation)) {
-      is_message_dropped = true;
-      continue;
-    }
-    session.has_used_node[route.node_index] = true;
-    mesh_.send(
+    // Set first, so that the loss of the node either drops the message or wakes the session.
+    session.has_used_node.at(route.node_index) = true;
+    is_message_dropped |= !send_on_route(
+        mesh_, route,
         {.source = {kCoordinatorIndex, session.id},
          .destination = {route.node_index},
          .channel = get_channel(header.kind),
@@ -98,13 +112,15 @@ void SessionRouter::remove_session(std::list<Session>::iterator session) {
     if (!session->has_used_node[index]) continue;
     Message message = encode_control_message({index}, {.body = CancelQuery{{session->id, 0}}});
     message.source.session_id = session->id;
-    mesh_.send(std::move(message));
+    send_on_route(mesh_, {index, get_node_status(index).get_generation()}, std::move(message));
   }
+  const std::lock_guard lock(mutex_);
   sessions_by_id_.erase(session->id);
   sessions_.erase(session);
 }
 
 void SessionRouter::forward_to_session(Message message) {
+  const std::lock_guard lock(mutex_);
   const auto entry = sessions_by_id_.find(message.destination.session_id);
   if (entry == sessions_by_id_.end()) return;
   entry->second->connection->send(
@@ -113,10 +129,9 @@ void SessionRouter::forward_to_session(Message message) {
 }
 
 void SessionRouter::announce_node_loss(NodeIndex node_index) {
+  const std::lock_guard lock(mutex_);
   for (Session& session : sessions_) {
-    if (!session.has_used_node[node_index]) continue;
-    session.has_used_node[node_index] = false;
-    wake_session(*session.connection);
+    if (session.has_used_node[node_index].exchange(false)) wake_session(*session.connection);
   }
 }
 

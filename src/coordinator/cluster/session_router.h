@@ -5,6 +5,8 @@
 
 #include <list>
 #include <memory>
+#include <mutex>
+#include <thread>
 #include <vector>
 
 #include "coordinator/cluster/shared_state.h"
@@ -12,13 +14,21 @@
 
 namespace mpp {
 
-// Forwards messages between the sessions' Unix sockets and the mesh. After construction it is used
-// only by the network thread, and so calls no host function.
+// Sends the message, unless the node is not up or its connection has another generation. So nothing
+// reaches a node whose disk was not checked on that connection. Thread-safe.
+bool send_on_route(TcpMesh& mesh, NodeRoute route, Message message);
+
+// Forwards messages between the sessions' Unix sockets and the mesh. Its own thread reads the
+// sessions and writes to the nodes, and the mesh's thread does the opposite, so no message passes
+// between threads. Calls no host function. Thread-safe.
 class SessionRouter {
  public:
   // Opens kDispatcherSocketPath. Throws if it cannot.
   SessionRouter(TcpMesh& mesh, size_t node_count, size_t max_session_count);
+  ~SessionRouter() { stop(); }
 
+  // Joins the thread.
+  void stop();
   // Drops the message if its session has ended.
   void forward_to_session(Message message);
   // Wakes the sessions that have used the node, so that they see its new generation.
@@ -31,7 +41,7 @@ class SessionRouter {
     std::shared_ptr<Connection> connection;
     std::vector<NodeRoute> routes;
     // By node: whether a message was forwarded on its current connection.
-    std::vector<bool> has_used_node;
+    std::vector<std::atomic<bool>> has_used_node;
   };
 
   asio::awaitable<void> accept_sessions();
@@ -42,9 +52,13 @@ class SessionRouter {
   TcpMesh& mesh_;
   const size_t node_count_;
   const size_t max_session_count_;
+  asio::io_context io_context_{1};
   asio::local::stream_protocol::acceptor acceptor_;
+  // Only the router's thread changes the two containers, with this mutex.
+  std::mutex mutex_;
   std::list<Session> sessions_;
   absl::flat_hash_map<uint64_t, Session*> sessions_by_id_;
+  std::thread thread_;
 };
 
 }  // namespace mpp
