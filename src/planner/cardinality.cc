@@ -207,6 +207,20 @@ double CardinalityEstimator::estimate_selectivity(const Expression& filter) {
   }
 }
 
+double CardinalityEstimator::estimate_shared_domain(ColumnId left, ColumnId right) {
+  // A sample counts this many distinct values reliably, even if they are skewed.
+  constexpr double kMaxReliableDistinctCount = 5000;
+  ColumnEstimate narrow = get_column(left);
+  ColumnEstimate wide = get_column(right);
+  if (narrow.distinct_count > wide.distinct_count) std::swap(narrow, wide);
+  // A calendar can span centuries while the facts span years. A filter that leaves few of its rows
+  // is taken to select keys that are in use.
+  const bool is_filtered_to_used_keys = wide.table_index &&
+                                        narrow.distinct_count <= kMaxReliableDistinctCount &&
+                                        scan_row_counts_[*wide.table_index] < narrow.distinct_count;
+  return is_filtered_to_used_keys ? narrow.distinct_count : wide.distinct_count;
+}
+
 double CardinalityEstimator::estimate_group_count(std::span<const ColumnId> keys,
                                                   double row_count) {
   if (keys.empty()) return 1;

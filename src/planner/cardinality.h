@@ -35,6 +35,8 @@ class CardinalityEstimator {
   double estimate_selectivity(std::span<const Expression> conjuncts);
   double estimate_selectivity(const Expression& filter);
   double estimate_distinct_count(const Expression& expression);
+  // Returns the number of values from which two join keys are drawn.
+  double estimate_shared_domain(ColumnId left, ColumnId right);
   double estimate_group_count(std::span<const ColumnId> keys, double row_count);
   double estimate_row_bytes(std::span<const ColumnId> columns);
 

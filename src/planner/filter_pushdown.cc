@@ -41,6 +41,19 @@ bool is_leakproof(const Expression& filter) {
   return !has_host_call && !can_raise_error(filter);
 }
 
+PlanNode make_empty_node(const PlanNode& replaced) {
+  const ColumnSet columns = get_available_columns(replaced);
+  ValuesOperator values{{columns.begin(), columns.end()}};
+  std::ranges::sort(values.columns);
+  return {std::move(values)};
+}
+
+bool is_empty(PlanNode& node) {
+  if (get_operator<ProjectOperator>(node) != nullptr) return is_empty(node.children[0]);
+  const auto* values = get_operator<ValuesOperator>(node);
+  return values != nullptr && values->rows.empty();
+}
+
 bool has_single_row(PlanNode& node) {
   if (get_operator<ProjectOperator>(node) != nullptr) return has_single_row(node.children[0]);
   const auto* aggregate = get_operator<AggregateOperator>(node);
@@ -53,6 +66,7 @@ class FilterPushdown {
 
   // Returns the rows of `node` that pass `filters`, which are split into conjuncts.
   PlanNode push_filters(PlanNode node, Filters filters) {
+    if (std::ranges::any_of(filters, is_never_true)) return make_empty_node(node);
     if (auto* filter = get_operator<FilterOperator>(node)) {
       Filters own_filters = std::exchange(filter->filters, {});
       if (!filter->is_barrier) {
@@ -116,8 +130,8 @@ class FilterPushdown {
     });
   }
 
-  void push_into_append(PlanNode& node, const AppendOperator& append, const Filters& filters) {
-    for (size_t child_index = 0; child_index < node.children.size(); ++child_index) {
+  void push_into_append(PlanNode& node, AppendOperator& append, const Filters& filters) {
+    for (size_t child_index = node.children.size(); child_index-- > 0;) {
       ColumnDefinitions definitions;
       for (size_t index = 0; index < append.columns.size(); ++index) {
         definitions.emplace(append.columns[index],
@@ -127,6 +141,11 @@ class FilterPushdown {
       for (Expression& filter : child_filters) substitute_columns(filter, definitions);
       PlanNode& child = node.children[child_index];
       child = push_filters(std::move(child), std::move(child_filters));
+      if (is_empty(child) && node.children.size() > 1) {
+        const auto offset = static_cast<ptrdiff_t>(child_index);
+        node.children.erase(node.children.begin() + offset);
+        append.child_columns.erase(append.child_columns.begin() + offset);
+      }
     }
   }
 

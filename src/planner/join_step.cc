@@ -31,11 +31,9 @@ void add_condition(JoinStep& step, const JoinPredicate& predicate, RelationSet l
   step.conditions.push_back(&predicate);
 }
 
-double get_domain_size(CardinalityEstimator& estimator, const ColumnList& equal_columns) {
-  double size = 1e18;
-  for (const ColumnId id : equal_columns)
-    size = std::min(size, estimator.get_column(id).distinct_count);
-  return size;
+ColumnId get_narrowest_column(CardinalityEstimator& estimator, const ColumnList& equal_columns) {
+  return std::ranges::min(equal_columns, {},
+                          [&](ColumnId id) { return estimator.get_column(id).distinct_count; });
 }
 
 // Returns the number of values from which both sides draw their keys.
@@ -45,8 +43,9 @@ double estimate_key_domain(const JoinGraph& graph, CardinalityEstimator& estimat
   double largest = 1;
   ColumnList key_columns;
   for (const KeyPair& key : step.keys) {
-    const double size = std::max(get_domain_size(estimator, key.columns[0]),
-                                 get_domain_size(estimator, key.columns[1]));
+    const double size =
+        estimator.estimate_shared_domain(get_narrowest_column(estimator, key.columns[0]),
+                                         get_narrowest_column(estimator, key.columns[1]));
     product = std::min(product * size, 1e18);
     largest = std::max(largest, size);
     for (const ColumnList& columns : key.columns) {

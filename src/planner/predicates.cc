@@ -69,16 +69,33 @@ bool is_null_if_columns_are(const Expression& expression, const ColumnSet& colum
   }
 }
 
+// Substituting a constant column, such as the label of a UNION ALL branch, leaves such comparisons.
+void fold_comparison(Expression& filter) {
+  if ((filter.kind != kCompare && filter.kind != kInList) ||
+      std::ranges::any_of(filter.arguments, [](const auto& e) { return e.kind != kConstant; })) {
+    return;
+  }
+  const EvaluationContext context;
+  const Batch one_row{.row_count = 1};
+  const Vector result = ExpressionEvaluator::create(filter, {}, context)->evaluate(one_row);
+  filter = make_constant(result.get_value(0), kBoolType);
+}
+
 }  // namespace
 
+bool is_never_true(const Expression& filter) {
+  return filter.kind == kConstant && filter.value != Value(int64_t{1});
+}
+
 void append_conjuncts(Expression filter, std::vector<Expression>& conjuncts) {
+  fold_comparison(filter);
   if (filter.kind == kAnd) {
     for (Expression& argument : filter.arguments) append_conjuncts(std::move(argument), conjuncts);
   } else if (is_volatile(filter)) {
     conjuncts.push_back(std::move(filter));
   } else if (filter.kind == kOr && !filter.arguments.empty()) {
     append_factored_disjunction(std::move(filter), conjuncts);
-  } else if (filter.kind != kConstant || filter.value != Value(int64_t{1})) {
+  } else if (filter.kind != kConstant || is_never_true(filter)) {
     if (filter.kind == kCompare && filter.arguments[0].kind == kConstant) {
       std::swap(filter.arguments[0], filter.arguments[1]);
       filter.comparison = commute_comparison(filter.comparison);

@@ -13,6 +13,7 @@ namespace mpp {
 // OR are factored out, and a constant operand of a comparison is moved to the right.
 void append_conjuncts(Expression filter, std::vector<Expression>& conjuncts);
 
+bool is_never_true(const Expression& filter);
 // Returns whether `filter` compares its first argument, a column, with constants.
 bool is_constant_comparison(const Expression& filter);
 bool is_equality(const Expression& filter);
