@@ -140,6 +140,25 @@ TEST(SegmentTest, OnlyUnclusteredKeysGetAnIndex) {
   EXPECT_TRUE(has_index(make_integers(50000, [&](uint32_t) { return random(); })));
 }
 
+TEST(SegmentTest, CompressesDistinctTexts) {
+  constexpr std::array kWords = {"parcel ",  "delayed ", "at ", "the ",
+                                 "customs ", "dépôt ",   "\xFF"};
+  std::mt19937_64 random(1);
+  std::vector<Value> texts(20000);
+  size_t byte_count = 0;
+  for (Value& value : texts) {
+    std::string text(random() % 100 == 0 ? 1 : 0, static_cast<char>(random()));
+    for (uint64_t count = random() % 30; count > 0; --count)
+      text += kWords[random() % kWords.size()];
+    byte_count += text.size();
+    value = text;
+  }
+  const Vector column = make_vector(TypeId::kText, texts);
+  const std::string bytes = encode_one_column(column);
+  EXPECT_LT(bytes.size(), byte_count / 3);
+  expect_identical_rows(Segment::from_bytes(bytes)->read_column({1, {TypeId::kText}}), column);
+}
+
 TEST(SegmentTest, StoresHugeOpaqueValues) {
   std::mt19937_64 random(1);
   std::string huge(5'000'000, '\0');

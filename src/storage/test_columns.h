@@ -57,7 +57,9 @@ inline Vector make_shaped_column(std::mt19937_64& random, int shape, uint32_t ro
         case 10:
           return fmt::format("{}", bits >> 2);
         case 11:
-          return fmt::format("https://example.org/{:x}/item?{}", bits % 4096, bits % 7 == 0);
+          return fmt::format("https://example.org/{:x}/item?{}{}", bits % (step * step),
+                             bits % 7 == 0,
+                             std::string(bits % 50 == 0 ? 2 : 0, static_cast<char>(bits / 50)));
         default:
           return format_decimal({static_cast<int64_t>(bits % 20000) - 1000, 2});
       }

@@ -2,13 +2,14 @@
 #include <charconv>
 
 #include "storage/encoding/integer_stream.h"
+#include "storage/encoding/symbol_table.h"
 #include "storage/encoding/value_streams.h"
 
 namespace mpp {
 namespace {
 
 // Values are part of the segment format.
-enum class StringEncoding : uint8_t { kPlain, kPrefixAndNumber };
+enum class StringEncoding : uint8_t { kPlain, kPrefixAndNumber, kSymbols };
 
 constexpr uint32_t kMaxDigitCount = 18;
 constexpr uint32_t kMaxPrefixLength = 255;
@@ -120,10 +121,42 @@ void read_concatenation(CompactReader& reader, uint32_t value_count, const RowSe
   }
 }
 
+// Plain strings are read without a copy, so compression must save 30%, and repay its training.
+bool try_encode_symbols(std::span<const std::string_view> values, std::string& output) {
+  constexpr size_t kMinByteCount = size_t{64} << 10;
+  constexpr double kMaxRatio = 0.7;
+  size_t byte_count = 0;
+  for (const std::string_view value : values) byte_count += value.size();
+  if (byte_count < kMinByteCount) return false;
+  const SymbolCompressor compressor(values);
+  if (compressor.get_estimated_ratio() > kMaxRatio) return false;
+  const auto buffer = std::make_unique_for_overwrite<char[]>(2 * byte_count);
+  std::vector<std::string_view> compressed_values;
+  compressed_values.reserve(values.size());
+  char* end = buffer.get();
+  for (const std::string_view value : values) {
+    const char* begin = end;
+    end = compressor.compress(value, end);
+    compressed_values.emplace_back(begin, end);
+  }
+  if (static_cast<double>(end - buffer.get()) > kMaxRatio * byte_count) return false;
+  output.push_back(static_cast<char>(StringEncoding::kSymbols));
+  compressor.write_table(output);
+  write_concatenation(compressed_values, output);
+  return true;
+}
+
+void decode_symbols(CompactReader& reader, uint32_t value_count, const RowSelection& selection,
+                    std::string_view* values, StringArena& arena) {
+  const SymbolDecompressor decompressor(reader);
+  read_concatenation(reader, value_count, selection, values);
+  decompressor.decompress({values, selection.get_row_count()}, arena);
+}
+
 }  // namespace
 
 void encode_values(std::span<const std::string_view> values, std::string& output) {
-  if (try_encode_numbers(values, output)) return;
+  if (try_encode_numbers(values, output) || try_encode_symbols(values, output)) return;
   output.push_back(static_cast<char>(StringEncoding::kPlain));
   write_concatenation(values, output);
 }
@@ -133,6 +166,8 @@ void decode_values(CompactReader& reader, uint32_t value_count, const RowSelecti
   switch (static_cast<StringEncoding>(reader.read_byte())) {
     case StringEncoding::kPlain:
       return read_concatenation(reader, value_count, selection, values);
+    case StringEncoding::kSymbols:
+      return decode_symbols(reader, value_count, selection, values, arena);
     case StringEncoding::kPrefixAndNumber:
       return decode_numbers(reader, value_count, selection, values, arena);
   }
