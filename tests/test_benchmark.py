@@ -1,0 +1,75 @@
+"""The main job is valid on a cluster, and each of its checks can fail."""
+
+import copy
+import dataclasses
+import shutil
+from collections import Counter
+from decimal import Decimal
+
+import pytest
+
+from bench.comparison import ComparisonOptions, compare_latency
+from bench.database import open_connection
+from bench.loading import LoadOptions, load_warehouse
+from bench.main_job import checks
+from bench.main_job.driver import record_history
+from bench.main_job.history import History, JobOptions, Write
+
+ROW_COUNT = 20000
+
+
+def replay_samples(options, history, directory):
+    with open_connection(str(shutil.copy(options.reference, directory))) as reference:
+        return list(checks.replay_samples(options, history, reference))
+
+
+def test_main_job(start_cluster, tmp_path):
+    target = start_cluster().get_connection_string()
+    reference = str(tmp_path / "reference.duckdb")
+    for destination in (target, reference):
+        load_warehouse(LoadOptions(destination, ROW_COUNT, stream_count=2))
+    assert compare_latency(ComparisonOptions(target, reference, ROW_COUNT, repeat_count=1))
+    options = JobOptions(
+        target,
+        ROW_COUNT,
+        reference,
+        duration=4,
+        warmup=0,
+        analyst_count=3,
+        process_count=1,
+        sample_count=20,
+        audit_interval=0.2,
+        bulk_corrections_per_minute=60,
+        dimension_updates_per_minute=60,
+    )
+    history, _ = record_history(options)
+    scratch_directory = tmp_path / "scratch"
+    scratch_directory.mkdir()
+    assert history.samples and history.writes
+    assert not [*checks.check_totals(history), *checks.check_snapshots(history)]
+    assert not replay_samples(options, history, scratch_directory)
+
+    lost_write = copy.deepcopy(history)
+    lost_write.writes.remove(next(write for write in lost_write.writes if write.transfers))
+    assert list(checks.check_totals(lost_write))
+    assert replay_samples(options, lost_write, scratch_directory)
+
+    wrong_answer = copy.deepcopy(history)
+    sample = next(sample for sample in wrong_answer.samples if sample.rows)
+    sample.rows[0] = tuple(
+        value + 1 if isinstance(value, int | Decimal) else value for value in sample.rows[0]
+    )
+    (violation,) = replay_samples(options, wrong_answer, scratch_directory)
+    assert violation.startswith("wrong answer")
+
+    stale_read = copy.deepcopy(history)
+    stale_read.audits[-1] = dataclasses.replace(
+        history.audits[-1], snapshot=history.audits[0].snapshot
+    )
+    assert list(checks.check_snapshots(stale_read))
+
+
+@pytest.mark.parametrize(("commit_count", "is_void"), [(94, True), (95, False)])
+def test_missed_commits_void_the_run(commit_count, is_void):
+    history = History(writes=[Write("load")] * commit_count, scheduled_counts=Counter(load=100))
+    assert bool(list(checks.check_commit_counts(history))) == is_void
