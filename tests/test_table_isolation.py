@@ -33,6 +33,13 @@ CONFLICTS = [
         f"{ADD_ONE} WHERE id = 1",
         "UPDATE t SET value = t.value + u.value FROM t u WHERE u.id = t.id",
     ),
+    (
+        f"{ADD_ONE} WHERE id < 3",
+        "UPDATE t SET value = value + s.n FROM (SELECT id, sum(value) AS n FROM t GROUP BY 1) s"
+        " WHERE s.id = t.id RETURNING *",
+    ),
+    (f"{ADD_ONE} WHERE id < 3", "DELETE FROM t WHERE value IN (SELECT value FROM t) RETURNING *"),
+    (f"{ADD_ONE} WHERE id < 3", "SELECT * FROM t JOIN t u USING (id) FOR UPDATE OF t"),
     ("DELETE FROM t WHERE id = 3", ADD_ONE),
     ("DELETE FROM t WHERE id = 3", "INSERT INTO t VALUES (3, 0)"),
     ("DELETE FROM t WHERE id = 3; INSERT INTO t VALUES (3, 0)", ADD_ONE),
