@@ -37,6 +37,13 @@ Nodes report only the holder's top-level id, so `ROLLBACK TO SAVEPOINT` at first
 now wait for the holder's innermost open subtransaction, which they find in its `PGPROC`, and then ask
 the node again. Polling the node instead would restart the deadlock timer with every attempt.
 
+## A lost update
+
+Explicit interleavings all passed, but 12 clients transferring among 12 rows lost about one update in
+several thousand. The node searched for a row's newest version only in segments with committed rows, and
+read them without its lock. A transaction that committed in that window had deleted the old version,
+while its own segment had been skipped, so the row looked deleted. Undecided segments are now searched.
+
 ## Round trips
 
 Measured with 3 nodes on 8 cores of a machine that other work kept at a load of 25 to 80, so only large

@@ -110,6 +110,29 @@ def test_psql_describes_tables_with_their_sizes(cluster, create_database):
         assert expected in output
 
 
+@pytest.mark.parametrize("options", ["mpp.distributed_by = 'id'", "mpp.replicated"])
+def test_transfers_between_hot_rows_lose_no_update(cluster, create_database, tmp_path, options):
+    connection = create_database("hot")
+    connection.execute(f"CREATE TABLE t (id int PRIMARY KEY, value int) WITH ({options})")
+    connection.execute("INSERT INTO t SELECT generate_series(1, 12), 0")
+    # \gset fails unless the statement finds its row.
+    (tmp_path / "transfer.sql").write_text(
+        """
+        \\set source random(1, 6)
+        \\set target random(7, 12)
+        BEGIN;
+        UPDATE t SET value = value - 2 WHERE id = :source RETURNING id \\gset
+        INSERT INTO t VALUES (:source) ON CONFLICT (id) DO UPDATE SET value = t.value + 1;
+        MERGE INTO t USING (SELECT :target AS n) s ON id = n
+            WHEN MATCHED THEN UPDATE SET value = value + 1 RETURNING id \\gset
+        COMMIT;
+        """
+    )
+    cluster.run_client("pgbench", "-n", "-c10", "-t100", "-f", tmp_path / "transfer.sql", "hot")
+    totals = "SELECT sum(value) FROM t GROUP BY id > 6 ORDER BY 1"
+    assert connection.execute(totals).fetchall() == [(-1000,), (1000,)]
+
+
 def test_pgbench_balances_agree(cluster, create_database):
     connection = create_database("bench")
     cluster.run_client("pgbench", "--initialize", "--foreign-keys", "bench")

@@ -70,7 +70,7 @@ bool evaluate_equality(PlanState* node, Node* filter, std::map<ColumnNumber, Vec
 
 }  // namespace
 
-std::optional<KeyCondition> evaluate_key_condition(PlanState* node, Relation relation) {
+std::optional<UniqueKeyFilter> evaluate_key_condition(PlanState* node, Relation relation) {
   if (!IsA(node, CustomScanState) || node->plan->qual != NIL ||
       castNode(CustomScan, node->plan)->methods != &kTableScanMethods ||
       castNode(CustomScanState, node)->ss.ss_currentRelation != relation) {
@@ -90,7 +90,7 @@ std::optional<KeyCondition> evaluate_key_condition(PlanState* node, Relation rel
     };
     if (key.columns.size() != values.size() || !std::ranges::all_of(values, is_key_column))
       continue;
-    KeyCondition condition{.key = key, .values = {.row_count = 1}};
+    UniqueKeyFilter condition{.key = key, .values = {.row_count = 1}};
     for (const ColumnNumber column : key.columns)
       condition.values.columns.push_back(values[column]);
     return condition;

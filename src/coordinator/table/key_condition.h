@@ -13,13 +13,13 @@ extern "C" {
 namespace mpp {
 
 // The filter of a scan that selects a row by all columns of a unique key, and by nothing else.
-struct KeyCondition {
+struct UniqueKeyFilter {
   UniqueKey key;
   // One row.
   Batch values;
 };
 
 // Returns nullopt unless `node` is such a scan of `relation`. Throws Error or HostError.
-std::optional<KeyCondition> evaluate_key_condition(PlanState* node, Relation relation);
+std::optional<UniqueKeyFilter> evaluate_key_condition(PlanState* node, Relation relation);
 
 }  // namespace mpp

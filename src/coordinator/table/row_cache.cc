@@ -71,7 +71,7 @@ size_t RowCache::request_rows(std::span<const int64_t> locators, const RowReques
                      locators, request);
 }
 
-std::optional<int64_t> RowCache::request_key(const KeyCondition& condition,
+std::optional<int64_t> RowCache::request_key(const UniqueKeyFilter& condition,
                                              const RowRequest& request, bool may_be_stale) {
   std::pair<uint32_t, std::string> key(condition.key.key_id, "");
   encode_batch(condition.values, key.second);

@@ -56,7 +56,7 @@ class RowCache {
   // One round trip. Returns the row with the key, unless only a scan can tell which row the active
   // snapshot sees. With `may_be_stale`, a row that is already locked needs no round trip, but may
   // have been updated since.
-  std::optional<int64_t> request_key(const KeyCondition& condition, const RowRequest& request,
+  std::optional<int64_t> request_key(const UniqueKeyFilter& condition, const RowRequest& request,
                                      bool may_be_stale);
   // Returns the version with its content, reading it if necessary.
   CachedRow load_row(int64_t locator);

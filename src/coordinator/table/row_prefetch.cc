@@ -43,7 +43,7 @@ struct LockPlan {
   absl::flat_hash_map<Oid, LockTarget> targets;
   bool is_merge = false;
   // Set if the source is a scan for one key.
-  std::optional<KeyCondition> key_condition;
+  std::optional<UniqueKeyFilter> key_condition;
   TupleTableSlot* scan_slot = nullptr;
   // The query returns no column of the row, like the check of a foreign key.
   bool is_existence_test = false;

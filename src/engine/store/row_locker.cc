@@ -25,9 +25,10 @@ struct RowAddress {
   uint32_t position = 0;
 };
 
-// A version that replaced one which a covered snapshot sees cannot have a frozen creator.
+// A version that replaced one which a covered snapshot sees cannot have a frozen creator. An
+// undecided owner may commit while the probes run without the lock.
 bool may_hold_newer_versions(const TableSegment& segment) {
-  return !segment.versions.get_insertions().empty();
+  return !segment.versions.get_insertions().empty() || segment.versions.get_owner() != kInvalidGxid;
 }
 
 // Returns, for each origin, the row with the highest row id among those that are not dead.
