@@ -8,6 +8,7 @@
 #include "common/fault_point.h"
 #include "common/serialization.h"
 #include "engine/protocol.h"
+#include "execution/join/join_table_cache.h"
 #include "execution/runtime/executor_pool.h"
 #include "execution/runtime/plan_validation.h"
 #include "execution/runtime/query_runtime.h"
@@ -58,6 +59,7 @@ class NodeQueryManager final : public QueryManager {
         capture_tables_(std::move(capture_tables)),
         buffer_rows_(std::move(buffer_rows)),
         memory_budget_(options_.memory_limit_bytes),
+        join_table_cache_(options_.memory_limit_bytes / 4),
         streams_(StreamManager::create(mesh, options_.streams)),
         pool_(std::make_shared<ExecutorPool>(options_.thread_count)) {}
   ~NodeQueryManager() override;
@@ -101,6 +103,7 @@ class NodeQueryManager final : public QueryManager {
   const CaptureTables capture_tables_;
   const BufferRows buffer_rows_;
   MemoryBudget memory_budget_;
+  JoinTableCache join_table_cache_;
   const std::unique_ptr<StreamManager> streams_;
   // Shared with the queries, because a capture may complete after this object is destroyed.
   const std::shared_ptr<ExecutorPool> pool_;
@@ -219,7 +222,8 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
            .settings = std::move(request_.settings),
            .is_timed = request_.is_analyzed,
            .tables = std::move(tables_),
-           .buffer_rows = std::bind_front(&Query::buffer_rows, this)},
+           .buffer_rows = std::bind_front(&Query::buffer_rows, this),
+           .join_table_cache = &manager_.join_table_cache_},
           manager_.options_.thread_count,
           {.on_ready =
                [weak_query = weak_from_this()] {

@@ -21,6 +21,7 @@ using CaptureTables =
 
 struct QueryManagerOptions {
   size_t thread_count = 1;
+  // For running queries. Join tables over dimensions are cached in a further quarter of it.
   size_t memory_limit_bytes = size_t{256} << 20;
   std::filesystem::path spill_directory;
   StreamOptions streams;

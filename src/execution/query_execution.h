@@ -38,6 +38,8 @@ using BufferRowsCallback =
 using BufferRows =
     std::function<void(const WriteOperator& write, std::string rows, BufferRowsCallback done)>;
 
+class JoinTableCache;
+
 // What one process supplies to run its slices of a query. Pointers outlive the execution.
 struct QueryEnvironment {
   QueryId query_id;
@@ -52,6 +54,8 @@ struct QueryEnvironment {
   std::vector<ExternalSource> external_sources;
   // Data nodes only.
   BufferRows buffer_rows;
+  // Optional.
+  JoinTableCache* join_table_cache = nullptr;
 };
 
 enum class FetchResult {

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "execution/join/join_prober.h"
+#include "execution/join/join_table_cache.h"
 #include "execution/join/spilled_join.h"
 #include "execution/operators/operators.h"
 
@@ -161,7 +162,16 @@ class HashJoin final : public PhysicalOperator {
       const bool is_on_probe = contains_column(node.children[0].output_columns, filter.column_id);
       (is_on_probe ? probe_filters_ : build_demand.join_filters).push_back(std::move(filter));
     }
-    build_input_.open(std::move(build_demand));
+    const QueryEnvironment& environment = slice.query.environment;
+    if (environment.join_table_cache != nullptr && build_demand.join_filters.empty()) {
+      cache_key_ = JoinTableCache::make_key(node.children[1], layout_, environment);
+    }
+    if (cache_key_) table_ = environment.join_table_cache->find_table(*cache_key_);
+    if (table_) {
+      slice.get_counters(node.children[1]).row_count += table_->get_row_count();
+    } else {
+      build_input_.open(std::move(build_demand));
+    }
   }
 
   std::optional<Pipeline> get_next_pipeline() override {
@@ -185,6 +195,7 @@ class HashJoin final : public PhysicalOperator {
 
  private:
   std::optional<Pipeline> get_next_build_pipeline() {
+    if (table_) return std::nullopt;
     if (std::optional<Pipeline> pipeline = build_input_.get_next_pipeline()) {
       if (pipeline->has_sink()) return pipeline;
       set_sink(*pipeline, counters_, [this] {
@@ -211,6 +222,7 @@ class HashJoin final : public PhysicalOperator {
     }
     table_ = std::move(new_table_);
     reservation_.resize(table_->get_byte_count());
+    if (cache_key_) slice_.query.environment.join_table_cache->add_table(*cache_key_, table_);
     return std::nullopt;
   }
 
@@ -281,6 +293,7 @@ class HashJoin final : public PhysicalOperator {
   BuildBuffer build_buffer_;
   SpilledSide spilled_build_;
   std::optional<SpilledSide> spilled_probe_;
+  std::optional<JoinTableCache::Key> cache_key_;
   std::shared_ptr<JoinTable> new_table_;
   std::shared_ptr<const JoinTable> table_;
   BuildMatches build_matches_;

@@ -8,6 +8,7 @@
 #include "common/error.h"
 #include "common/hash.h"
 #include "common/random_vectors.h"
+#include "execution/join/join_table_cache.h"
 #include "execution/runtime/columns.h"
 #include "execution/runtime/plan_validation.h"
 #include "execution/runtime/query_runtime.h"
@@ -45,9 +46,12 @@ class HashJoinTest : public testing::Test {
     const std::shared_ptr<QueryPlan> plan = builder_.finish(root);
     validate_plan(*plan, 1);
     MemoryBudget budget(memory_limit_bytes);
-    QueryEnvironment environment{.memory_budget = &budget, .spill_directory = spill_directory_};
+    QueryEnvironment environment{
+        .memory_budget = &budget, .spill_directory = spill_directory_, .join_table_cache = &cache_};
     for (const std::vector<Batch>& batches : inputs) {
-      environment.tables[environment.external_sources.size()] = make_table(batches);
+      const auto table = make_table(batches);
+      table->content_id = content_id_;
+      environment.tables[environment.external_sources.size()] = table;
       environment.external_sources.emplace_back(
           [&batches, index = size_t{0}](Batch& batch) mutable {
             if (index < batches.size()) batch = batches[index];
@@ -90,6 +94,8 @@ class HashJoinTest : public testing::Test {
   void check_random_join(uint64_t seed);
 
   PlanBuilder builder_;
+  JoinTableCache cache_{1 << 20};
+  uint64_t content_id_ = 0;
   std::vector<OperatorStatistics> statistics_;
   const std::filesystem::path spill_directory_ =
       std::filesystem::path(testing::TempDir()) / fmt::format("mpp_join_test_{}", getpid());
@@ -314,6 +320,31 @@ TEST_F(HashJoinTest, PushesFiltersThroughOuterJoinsAndGroupKeys) {
   // A filter on the NULL-extended side would not remove the rows that it rejects.
   const JoinOperator join{JoinKind::kSemi, optional_side.output_columns, dimension.output_columns};
   EXPECT_EQ(count_rows(run(builder_.make_join(join, outer_join, dimension), inputs)), 4);
+}
+
+TEST_F(HashJoinTest, ReusesATableOnlyForTheSameDefinitionAndContent) {
+  const Batch keys = make_integer_batch(1000, get_identity);
+  // Returns the joined row count and whether the dimension was scanned.
+  const auto join_below = [&](int64_t bound, uint32_t dimension_row_count) {
+    PlanNode dimension = builder_.make_integer_scan(1, 1);
+    const Expression key = builder_.make_reference(dimension.output_columns[0]);
+    std::get<ScanOperator>(dimension.operation).filters = {
+        make_comparison(Comparison::kLess, key, make_constant(bound, key.type))};
+    const size_t row_count = count_rows(
+        run(builder_.make_equijoin(JoinKind::kInner, builder_.make_integer_scan(0, 1), dimension),
+            {{keys}, {slice_rows(keys, 0, dimension_row_count)}}));
+    return std::pair(row_count, get_statistics(dimension).scanned_row_group_count > 0);
+  };
+  content_id_ = 1;
+  EXPECT_THAT(join_below(10, 1000), testing::Pair(10, true));
+  EXPECT_THAT(join_below(10, 1000), testing::Pair(10, false));
+  EXPECT_THAT(join_below(20, 1000), testing::Pair(20, true));
+  content_id_ = 2;
+  EXPECT_THAT(join_below(10, 5), testing::Pair(5, true));
+  EXPECT_THAT(join_below(10, 5), testing::Pair(5, false));
+  // The cache holds fewer than 256 tables.
+  for (int64_t bound = 100; bound < 356; ++bound) join_below(bound, 5);
+  EXPECT_THAT(join_below(10, 5), testing::Pair(5, true));
 }
 
 TEST_F(HashJoinTest, SkipsTheProbeSideOfAnEmptyBuild) {

@@ -11,6 +11,7 @@ namespace {
 
 // A hash, two slots and a link.
 constexpr size_t kIndexBytesPerRow = 36;
+constexpr size_t kFilterBytesPerRow = 4;
 constexpr size_t kMaxRowCount = size_t{1} << 30;
 
 }  // namespace
@@ -121,11 +122,12 @@ void JoinTable::create_indexes(std::vector<BuildJob>& jobs) {
 void JoinTable::finish_build() {
   for (size_t index = 0; index < columns_.size(); ++index) {
     Column& column = columns_[index];
-    byte_count_ +=
-        column.values->get_byte_count() + (column.codes ? row_count_ * sizeof(uint32_t) : 0);
     if (!layout_.is_payload[index]) column = {};
+    if (column.values) byte_count_ += column.values->get_byte_count();
+    if (column.codes) byte_count_ += row_count_ * sizeof(uint32_t);
   }
   for (const auto& index : indexes_) byte_count_ += index->get_byte_count();
+  for (const auto& filter : filters_) byte_count_ += filter ? row_count_ * kFilterBytesPerRow : 0;
 }
 
 Vector JoinTable::gather_column(size_t column_index, const std::shared_ptr<uint32_t[]>& rows,

@@ -301,7 +301,8 @@ size_t KeyIndex::get_byte_count() const {
   size_t byte_count =
       ((array_ ? array_size_ : 0) + (next_rows_ ? row_count_ : 0)) * sizeof(uint32_t);
   for (const Partition& partition : partitions_) byte_count += partition.capacity * sizeof(Slot);
-  return byte_count + keys_.size() * row_count_ * sizeof(std::string_view);
+  for (const Vector& key : keys_) byte_count += key.get_byte_count();
+  return byte_count;
 }
 
 }  // namespace mpp

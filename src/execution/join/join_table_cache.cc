@@ -1,0 +1,120 @@
+#include "execution/join/join_table_cache.h"
+
+#include "common/serialization.h"
+
+namespace mpp {
+namespace {
+
+constexpr size_t kMaxDimensionRowCount = size_t{4} << 20;
+constexpr size_t kEntryOverheadBytes = 4096;
+
+// Serializes operators, with their columns numbered in the order of appearance.
+class DefinitionWriter {
+ public:
+  explicit DefinitionWriter(std::string& output) : writer_(output) {}
+
+  void write_column(ColumnId column_id) { writer_.write(renumber_column(column_id)); }
+
+  // Returns the scan at the bottom, or null if the rows depend on more than its table.
+  const ScanOperator* write_subtree(const PlanNode& node) {
+    writer_.write(static_cast<uint8_t>(node.operation.index()));
+    if (const auto* scan = std::get_if<ScanOperator>(&node.operation)) {
+      writer_.write(std::pair(scan->storage_id, scan->columns.size()));
+      for (const ScanColumn& column : scan->columns) {
+        write_column(column.column_id);
+        writer_.write(column.schema);
+      }
+      return scan->sample_fraction >= 1 && write_expressions(scan->filters) ? scan : nullptr;
+    }
+    std::vector<Expression> expressions;
+    if (const auto* filter = std::get_if<FilterOperator>(&node.operation)) {
+      expressions = filter->filters;
+    } else if (const auto* project = std::get_if<ProjectOperator>(&node.operation)) {
+      for (const auto& [column_id, expression] : project->expressions) {
+        expressions.push_back(make_column(column_id, expression.type));
+        expressions.push_back(expression);
+      }
+    } else {
+      return nullptr;
+    }
+    return write_expressions(std::move(expressions)) ? write_subtree(node.children[0]) : nullptr;
+  }
+
+ private:
+  ColumnId renumber_column(ColumnId column_id) {
+    return new_ids_.try_emplace(column_id, new_ids_.size()).first->second;
+  }
+
+  bool write_expressions(std::vector<Expression> expressions) {
+    bool is_native = true;
+    for (Expression& root : expressions) {
+      visit_expression(root, [&](Expression& expression) {
+        is_native = is_native && expression.kind != ExpressionKind::kHostCall;
+        if (expression.kind != ExpressionKind::kColumn) return;
+        expression.column_id = renumber_column(expression.column_id);
+      });
+    }
+    writer_.write(expressions);
+    return is_native;
+  }
+
+  ByteWriter writer_;
+  absl::flat_hash_map<ColumnId, ColumnId> new_ids_;
+};
+
+}  // namespace
+
+std::optional<JoinTableCache::Key> JoinTableCache::make_key(const PlanNode& build_node,
+                                                            const JoinLayout& layout,
+                                                            const QueryEnvironment& environment) {
+  Key key;
+  DefinitionWriter writer(key.definition);
+  const ScanOperator* scan = writer.write_subtree(build_node);
+  if (scan == nullptr || layout.join.right_keys.empty()) return std::nullopt;
+  const auto table = environment.tables.find(scan->storage_id);
+  if (table == environment.tables.end() || table->second->content_id == 0) return std::nullopt;
+  size_t row_count = 0;
+  for (const VisibleSegment& visible : table->second->segments) {
+    row_count += visible.segment->get_row_count();
+  }
+  if (row_count > kMaxDimensionRowCount) return std::nullopt;
+  key.content_id = table->second->content_id;
+  ByteWriter(key.definition).write(std::tie(layout.build, environment.settings));
+  for (const ColumnId column_id : layout.build_columns) writer.write_column(column_id);
+  return key;
+}
+
+std::shared_ptr<const JoinTable> JoinTableCache::find_table(const Key& key) {
+  const std::lock_guard lock(mutex_);
+  const auto position = entries_by_definition_.find(key.definition);
+  if (position == entries_by_definition_.end() ||
+      position->second->key.content_id != key.content_id) {
+    return nullptr;
+  }
+  entries_.splice(entries_.begin(), entries_, position->second);
+  return entries_.front().table;
+}
+
+void JoinTableCache::add_table(Key key, std::shared_ptr<const JoinTable> table) {
+  const size_t byte_count = table->get_byte_count() + key.definition.size() + kEntryOverheadBytes;
+  if (byte_count > limit_bytes_ / 4 || !table->get_index(JoinTable::kKeys).is_unique()) return;
+  // Destroyed after the lock is released.
+  std::list<Entry> removed_entries;
+  const auto remove_entry = [&](std::list<Entry>::iterator entry) {
+    byte_count_ -= entry->byte_count;
+    entries_by_definition_.erase(entry->key.definition);
+    removed_entries.splice(removed_entries.end(), entries_, entry);
+  };
+  const std::lock_guard lock(mutex_);
+  const auto position = entries_by_definition_.find(key.definition);
+  if (position != entries_by_definition_.end()) {
+    if (position->second->key.content_id >= key.content_id) return;
+    remove_entry(position->second);
+  }
+  while (byte_count_ + byte_count > limit_bytes_) remove_entry(std::prev(entries_.end()));
+  entries_.push_front({std::move(key), std::move(table), byte_count});
+  entries_by_definition_[entries_.front().key.definition] = entries_.begin();
+  byte_count_ += byte_count;
+}
+
+}  // namespace mpp

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "execution/join/join_table.h"
+#include "execution/query_execution.h"
+
+namespace mpp {
+
+// A data node's join tables over dimensions, kept for later queries while the dimension's rows are
+// the same. Evicts the least recently used. Thread-safe.
+class JoinTableCache {
+ public:
+  struct Key {
+    // The build side and its layout, independent of the plan's column ids.
+    std::string definition;
+    uint64_t content_id = 0;
+  };
+
+  // Returns nullopt unless `build_node` only filters and projects one small table, with native
+  // expressions.
+  static std::optional<Key> make_key(const PlanNode& build_node, const JoinLayout& layout,
+                                     const QueryEnvironment& environment);
+
+  explicit JoinTableCache(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
+
+  // Returns null if there is no table for the key.
+  std::shared_ptr<const JoinTable> find_table(const Key& key);
+  // Replaces the table of any older content. Ignores a table that is large or has duplicate keys.
+  void add_table(Key key, std::shared_ptr<const JoinTable> table);
+
+ private:
+  struct Entry {
+    Key key;
+    std::shared_ptr<const JoinTable> table;
+    size_t byte_count = 0;
+  };
+
+  const size_t limit_bytes_;
+  std::mutex mutex_;
+  size_t byte_count_ = 0;
+  // Most recently used first.
+  std::list<Entry> entries_;
+  absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> entries_by_definition_;
+};
+
+}  // namespace mpp
