@@ -263,6 +263,32 @@ TEST_F(QueryManagerTest, SpillsOnManyThreadsWhileEachNodeInTurnStartsLate) {
   }
 }
 
+TEST_F(QueryManagerTest, JoinKeysFilterTheScansBelowAnExchange) {
+  start_cluster(5, 2);
+  const auto join_with_estimates = [&](PlanNode probe, PlanNode build) {
+    probe.estimated_row_count = 1e5;
+    return builder_.make_equijoin(JoinKind::kSemi, std::move(probe), std::move(build));
+  };
+  // The rows of kSkewed with other keys than 7 would raise an error in the scan's slice.
+  const PlanNode scan = make_scan(kSkewed);
+  const Expression key = builder_.make_reference(scan.output_columns[0]);
+  const Expression divisor =
+      make_function("int8mi", key.type, {key, make_constant(int64_t{50}, key.type)});
+  const PlanNode quotients = builder_.make_parent(
+      FilterOperator{{make_comparison(Comparison::kLess,
+                                      make_function("int8div", key.type, {key, divisor}), key)}},
+      scan);
+  const PlanNode probe = make_exchange(ExchangeKind::kRepartition, quotients);
+  for (const ExchangeKind kind : {ExchangeKind::kRepartition, ExchangeKind::kBroadcast}) {
+    const PlanNode join = join_with_estimates(probe, make_exchange(kind, make_scan(kSparse)));
+    EXPECT_EQ(finish_query(start_query(make_count(join))), get_six_slice_result());
+  }
+  EXPECT_EQ(finish_query(start_query(join_with_estimates(probe, make_scan(kEmpty)))).size(), 0);
+  // This build side has too many keys to send.
+  const PlanNode join = join_with_estimates(make_repartition(kSparse), make_repartition(kSkewed));
+  EXPECT_THAT(finish_query(start_query(join)), testing::ElementsAre("7|0|"));
+}
+
 TEST_F(QueryManagerTest, LimitEndsEverySliceBelowIt) {
   start_cluster(64);
   const PlanNode join =

@@ -25,6 +25,10 @@ std::unique_ptr<PhysicalOperator> make_exchange_receiver(const SliceContext& sli
 // Tells the senders that this process will read nothing. Replaces make_exchange_receiver().
 void close_exchange_receiver(const SliceContext& slice, const PlanNode& node);
 
+inline Address get_address(const QueryEnvironment& environment, NodeIndex node_index) {
+  return {node_index, node_index == kCoordinatorIndex ? environment.query_id.session_id : 0};
+}
+
 // Returns the addresses of `node_indexes` without this process, which uses a LocalQueue.
 std::vector<Address> get_remote_addresses(const QueryEnvironment& environment,
                                           std::span<const NodeIndex> node_indexes);

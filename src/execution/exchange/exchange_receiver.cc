@@ -2,6 +2,7 @@
 #include "common/error.h"
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/local_queue.h"
+#include "execution/exchange/remote_filter.h"
 #include "execution/operators/operators.h"
 
 namespace mpp {
@@ -98,19 +99,20 @@ std::vector<Address> get_remote_addresses(const QueryEnvironment& environment,
   std::vector<Address> addresses;
   for (const NodeIndex node_index : node_indexes) {
     if (node_index == environment.node_index) continue;
-    addresses.push_back(
-        {node_index, node_index == kCoordinatorIndex ? environment.query_id.session_id : 0});
+    addresses.push_back(get_address(environment, node_index));
   }
   return addresses;
 }
 
 std::unique_ptr<PhysicalOperator> make_exchange_receiver(const SliceContext& slice,
                                                          const PlanNode& node, Demand demand) {
+  send_remote_filter(slice, node, true);
   return make_source_operator(std::make_shared<ReceiverSource>(slice, node),
                               slice.get_counters(node), node.output_columns, demand.columns);
 }
 
 void close_exchange_receiver(const SliceContext& slice, const PlanNode& node) {
+  send_remote_filter(slice, node, false);
   const ReceiverSource source(slice, node);
 }
 

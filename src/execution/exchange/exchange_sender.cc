@@ -6,6 +6,7 @@
 #include "common/hash.h"
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/local_queue.h"
+#include "execution/exchange/remote_filter.h"
 #include "execution/operators/batch_buffer.h"
 #include "execution/operators/operators.h"
 
@@ -164,10 +165,14 @@ class SenderOperator final : public ExchangeSender {
                node.output_columns.size()},
         input_(slice, node.children[0]) {
     const ExchangeOperator& exchange = state_.exchange;
-    std::vector<ColumnId> input_columns = node.output_columns;
-    add_columns(input_columns, exchange.keys);
-    state_.key_indexes = find_column_indexes(input_columns, exchange.keys);
-    input_.open({std::move(input_columns)});
+    demand_.columns = node.output_columns;
+    add_columns(demand_.columns, exchange.keys);
+    state_.key_indexes = find_column_indexes(demand_.columns, exchange.keys);
+    if (slice.query.remote_filters.contains(node.id)) {
+      filter_receiver_.emplace(slice, node);
+    } else {
+      input_.open(std::move(demand_));
+    }
     const QueryEnvironment& environment = slice.query.environment;
     std::vector<Address> receivers = get_remote_addresses(environment, exchange.receivers);
     if (receivers.size() < exchange.receivers.size()) {
@@ -190,8 +195,11 @@ class SenderOperator final : public ExchangeSender {
   [[nodiscard]] bool is_input_finished() const override { return is_input_finished_; }
 
   std::optional<Pipeline> get_next_pipeline() override {
-    if (is_closed()) input_.close();
-    std::optional<Pipeline> pipeline = input_.get_next_pipeline();
+    if (is_closed()) {
+      input_.close();
+      filter_receiver_.reset();
+    }
+    std::optional<Pipeline> pipeline = get_next_input_pipeline();
     if (!pipeline && !std::exchange(is_input_finished_, true)) {
       pipeline = make_pipeline(
           make_function_source(1, [](Batch&) { return ReadResult::kFinished; }), state_.counters);
@@ -207,8 +215,25 @@ class SenderOperator final : public ExchangeSender {
   }
 
  private:
+  std::optional<Pipeline> get_next_input_pipeline() {
+    if (filter_receiver_ && !std::exchange(is_filter_awaited_, true)) {
+      return make_pipeline(
+          make_function_source(1, [this](Batch&) { return filter_receiver_->read(); }),
+          state_.counters);
+    }
+    if (filter_receiver_) {
+      demand_.join_filters = filter_receiver_->create_filters();
+      filter_receiver_.reset();
+      input_.open(std::move(demand_));
+    }
+    return input_.get_next_pipeline();
+  }
+
   SenderState state_;
   PlanInput input_;
+  Demand demand_;
+  std::optional<RemoteFilterReceiver> filter_receiver_;
+  bool is_filter_awaited_ = false;
   bool is_input_finished_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "execution/join/hash_join.h"
 
 #include <mutex>
+#include <numeric>
 
 #include "execution/join/join_prober.h"
 #include "execution/join/join_table_cache.h"
@@ -40,6 +41,10 @@ JoinLayout make_layout(const QueryContext& query, const PlanNode& node,
   build.is_payload.resize(layout.build_columns.size());
   build.type_ids = query.get_type_ids(layout.build_columns);
   build.key_indexes = find_column_indexes(layout.build_columns, join.right_keys);
+  for (const auto& [exchange_node_id, filter] : query.remote_filters) {
+    if (filter.join_node_id == node.id)
+      build.is_payload[build.key_indexes[filter.key_index]] = true;
+  }
   for (const ColumnId key : join.left_keys) {
     build.needs_filter.push_back(!needs_unmatched_probe_rows(join.kind) &&
                                  can_apply_join_filter(node.children[0], key));
@@ -237,6 +242,7 @@ class HashJoin final : public PhysicalOperator {
     const KeyIndex& index = table_->get_index(JoinTable::kKeys);
     if (index.is_empty() && !needs_unmatched_probe_rows(join.kind)) return probe_input_.close();
 
+    set_remote_filter_keys();
     bool is_filter_exact = false;
     for (size_t key_index = 0; key_index < join.left_keys.size(); ++key_index) {
       std::shared_ptr<const KeyFilter> filter = table_->get_filter(key_index);
@@ -254,6 +260,17 @@ class HashJoin final : public PhysicalOperator {
     }
     probe_input_.open({is_replaced_by_filter_ ? layout_.output_columns : layout_.probe_columns,
                        std::move(probe_filters_)});
+  }
+
+  void set_remote_filter_keys() const {
+    for (auto& [exchange_node_id, filter] : slice_.query.remote_filters) {
+      if (filter.join_node_id != context_.node.id) continue;
+      const uint32_t row_count = table_->get_row_count();
+      const std::shared_ptr<uint32_t[]> rows = allocate_array<uint32_t>(row_count);
+      std::iota(rows.get(), rows.get() + row_count, 0);
+      filter.keys =
+          table_->gather_column(layout_.build.key_indexes[filter.key_index], rows, row_count);
+    }
   }
 
   void add_probe(Pipeline& pipeline) {

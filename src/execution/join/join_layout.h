@@ -37,7 +37,7 @@ struct BuildLayout {
   std::vector<TypeId> type_ids;
   std::vector<size_t> key_indexes;
   std::optional<size_t> in_column_index;
-  // By column: whether the output or a condition reads it.
+  // By column: whether the output, a condition or a remote filter reads it.
   std::vector<bool> is_payload;
   // By key: whether a KeyFilter is needed.
   std::vector<bool> needs_filter;

@@ -3,6 +3,7 @@
 // The run-time form of a slice: a tree of physical operators that yields a sequence of pipelines.
 
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <functional>
@@ -75,6 +76,16 @@ class PhysicalOperator {
 
 class LocalQueue;
 
+// A join key whose build values are sent to the senders of an exchange; see remote_filter.h.
+struct RemoteFilter {
+  uint32_t join_node_id = 0;
+  size_t key_index = 0;
+  // The probe key, as the exchange emits it.
+  ColumnId column_id = 0;
+  // Set by the join before it opens its probe side, unless it spills.
+  std::optional<Vector> keys;
+};
+
 // What the operators of one query share in one process. The maps are filled before any task runs.
 struct QueryContext {
   std::shared_ptr<const QueryPlan> plan;
@@ -84,6 +95,7 @@ struct QueryContext {
   // By plan node id.
   absl::node_hash_map<uint32_t, PlanNodeCounters> counters;
   absl::node_hash_map<uint32_t, std::shared_ptr<LocalQueue>> local_queues;
+  absl::node_hash_map<uint32_t, RemoteFilter> remote_filters;
 
   [[nodiscard]] TypeId get_type_id(ColumnId column_id) const {
     return plan->column_types[column_id].id;
@@ -145,6 +157,11 @@ class PlanInput {
   std::unique_ptr<PhysicalOperator> operator_;
   bool is_closed_ = false;
 };
+
+// Follows a filter on the output column `column_id` of `node` down to the leaves and exchanges of
+// the slice. Returns whether it has the same effect there, and `visit` returned true for each.
+bool visit_filter_targets(const PlanNode& node, ColumnId column_id,
+                          absl::FunctionRef<bool(const PlanNode&, ColumnId)> visit);
 
 // Returns whether a filter on the output column `column_id` of `node` can be applied by scans in
 // the same slice, with the same result as applying it to the node's output.

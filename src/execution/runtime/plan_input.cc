@@ -76,12 +76,19 @@ void PlanInput::close() {
 }
 
 bool can_apply_join_filter(const PlanNode& node, ColumnId column_id) {
+  return visit_filter_targets(node, column_id, [](const PlanNode& target, ColumnId /*column_id*/) {
+    return is_operator<ScanOperator>(target);
+  });
+}
+
+bool visit_filter_targets(const PlanNode& node, ColumnId column_id,
+                          absl::FunctionRef<bool(const PlanNode&, ColumnId)> visit) {
   const auto can_child_apply = [&](size_t child_index, ColumnId child_column_id) {
     const PlanNode& child = node.children[child_index];
     return contains_column(child.output_columns, child_column_id) &&
-           can_apply_join_filter(child, child_column_id);
+           visit_filter_targets(child, child_column_id, visit);
   };
-  if (is_operator<ScanOperator>(node)) return true;
+  if (node.children.empty() || is_operator<ExchangeOperator>(node)) return visit(node, column_id);
   // An aggregate emits no column of its child apart from the keys.
   if (is_operator<FilterOperator, ExpandOperator, AggregateOperator>(node)) {
     return can_child_apply(0, column_id);

@@ -284,7 +284,8 @@ void validate_subtree(const QueryPlan& plan, const PlanNode& node,
                       std::span<const NodeIndex> processes, size_t node_count,
                       absl::flat_hash_set<uint32_t>& plan_node_ids) {
   NodeValidator validator(plan, node, processes, node_count);
-  validator.require(plan_node_ids.insert(node.id).second, "the id is not unique");
+  validator.require(node.id <= INT32_MAX && plan_node_ids.insert(node.id).second,
+                    "the id is too large or not unique");
   validator.validate();
   const auto* exchange = std::get_if<ExchangeOperator>(&node.operation);
   for (const PlanNode& child : node.children) {

@@ -4,6 +4,7 @@
 
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/local_queue.h"
+#include "execution/exchange/remote_filter.h"
 
 namespace mpp {
 namespace {
@@ -70,6 +71,7 @@ std::shared_ptr<QueryRuntime> QueryRuntime::create(std::shared_ptr<const QueryPl
   context.environment = std::move(environment);
   context.evaluation.host_evaluator = context.environment.host_evaluator;
   context.evaluation.settings = context.environment.settings;
+  plan_remote_filters(context);
 
   Slice* root_slice = nullptr;
   if (runtime->callbacks_.create_root_writer) {
