@@ -57,7 +57,7 @@ def assert_settled(cluster, expected_balance):
 
 @pytest.mark.parametrize("step", STEPS_BEFORE_DECISION + STEPS_AFTER_DECISION)
 def test_coordinator_crash(cluster, step):
-    # Local commits would otherwise not be flushed.
+    # The decision must be flushed whatever synchronous_commit says.
     cluster.coordinator.arm_fault(step, "crash")
     with pytest.raises(psycopg.OperationalError):
         cluster.execute(f"SET synchronous_commit = off; {DEPOSIT}")
@@ -149,7 +149,8 @@ def test_gxid_is_not_reused_after_a_crash(cluster, is_in_savepoint):
 def test_node_restart_dooms_the_transaction_that_wrote_there(cluster):
     connection = cluster.connect(autocommit=False)
     connection.execute(DEPOSIT)
-    connection.execute("SAVEPOINT first")
+    # A read waits for the acknowledgement of the writes.
+    connection.execute(f"{BALANCE}; SAVEPOINT first")
     cluster.data_nodes[0].kill()
     cluster.start()
     with pytest.raises(psycopg.Error, match="restart"):
@@ -162,7 +163,7 @@ def test_node_restart_dooms_the_transaction_that_wrote_there(cluster):
 
 def test_transaction_survives_a_restart_of_the_dispatcher_alone(cluster):
     connection = cluster.connect(autocommit=False)
-    connection.execute(DEPOSIT)
+    connection.execute(f"{DEPOSIT}; {BALANCE}")
     cluster.coordinator.kill(DISPATCHER, signal.SIGTERM)
     cluster.wait_until_available()
     connection.execute(DEPOSIT)

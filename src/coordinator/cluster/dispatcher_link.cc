@@ -56,7 +56,10 @@ NodeRoute DispatcherLink::get_route(NodeIndex node_index) {
   while (true) {
     const NodeRoute route{node_index, status.get_generation()};
     if (status.is_reachable(route.generation)) {
-      if (dispatcher_start_count_ != get_shared_state().dispatcher_start_count) disconnect();
+      if (dispatcher_start_count_ != get_shared_state().dispatcher_start_count) {
+        receive_available_messages();
+        disconnect();
+      }
       if (socket_ < 0) connect();
       return route;
     }
@@ -172,18 +175,16 @@ void DispatcherLink::receive_messages() {
     }
     return (event.events & WL_SOCKET_READABLE) != 0;
   });
-  if (is_readable) read_available();
+  if (is_readable) receive_available_messages();
 }
 
-void DispatcherLink::read_available() {
+void DispatcherLink::receive_available_messages() {
   try {
-    while (true) {
+    while (socket_ >= 0) {
       const std::span<char> buffer = decoder_.get_read_buffer();
       const ssize_t result = recv(socket_, buffer.data(), buffer.size(), 0);
       if (result < 0 && errno == EAGAIN) return;
-      if (result <= 0) {
-        throw Error(sqlstate::kConnectionFailure, "the connection to the dispatcher was lost");
-      }
+      if (result <= 0) return disconnect();
       decoder_.decode(result, [this](const FrameHeader& header, std::string payload) {
         if (!has_channel(header.kind)) return;
         handle_message_({.source = {header.node_index},

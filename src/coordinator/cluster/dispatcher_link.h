@@ -35,13 +35,14 @@ class DispatcherLink {
   void try_flush() noexcept;
   // Flushes, and then waits for at most a second for messages, which it handles.
   void receive_messages();
+  // Handles the messages that have arrived, without waiting. Closes a connection that has ended.
+  void receive_available_messages();
 
  private:
   void connect();
   void disconnect() noexcept;
   // Returns whether the queue is empty.
   bool write_available() noexcept;
-  void read_available();
 
   const std::function<void(Message)> handle_message_;
   const uint64_t session_id_;

@@ -42,13 +42,14 @@ class Session : public Transport {
     return dependency;
   }
 
-  void check_dependency(const Dependency& dependency) const {
+  [[nodiscard]] std::optional<Error> find_lost_connection(const Dependency& dependency) const {
     for (const auto& [node_index, generation] : dependency.routes) {
-      if (!get_node_status(node_index).is_reachable(generation)) throw make_node_error(node_index);
+      if (!get_node_status(node_index).is_reachable(generation)) return make_node_error(node_index);
     }
     if (!dependency.routes.empty() && dependency.disconnect_count != link.get_disconnect_count()) {
-      throw Error(sqlstate::kConnectionFailure, "the connection to the dispatcher was lost");
+      return Error(sqlstate::kConnectionFailure, "the connection to the dispatcher was lost");
     }
+    return std::nullopt;
   }
 
   void queue_control(std::span<const NodeRoute> routes, const ControlMessage& control) {
@@ -158,8 +159,13 @@ ControlBody PendingReply::await_body() {
   Session& session = get_session();
   Request& request = session.requests.at(request_id_);
   while (!request.reply) {
-    session.check_dependency(request.dependency);
-    session.link.receive_messages();
+    if (const auto error = session.find_lost_connection(request.dependency)) {
+      // The reply may have arrived before the loss, while the session was idle.
+      session.link.receive_available_messages();
+      if (!request.reply) throw *error;
+    } else {
+      session.link.receive_messages();
+    }
   }
   ControlBody reply = std::move(*request.reply);
   session.requests.erase(std::exchange(request_id_, 0));
@@ -211,7 +217,7 @@ QueryRegistration::~QueryRegistration() {
 // A node that has finished counts too, because QueryFinished may have overtaken its last rows.
 void QueryRegistration::check_for_errors() const {
   const Query& query = get_session().queries.at(query_id_.sequence);
-  get_session().check_dependency(query.dependency);
+  if (const auto error = get_session().find_lost_connection(query.dependency)) throw *error;
   if (query.error) throw Error(*query.error);
 }
 
