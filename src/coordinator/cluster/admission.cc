@@ -142,12 +142,15 @@ std::vector<int> grant_requests() {
   }
   // Once a query does not fit, no later one may take the capacity that it waits for.
   bool is_full = false;
+  const bool has_long_running_holder = std::ranges::any_of(
+      holders, [&](const Slot* holder) { return now - holder->admitted_at > kLongRunTime; });
   for (const int member : get_members()) {
     Slot& slot = slots[member];
     if (slot.state != GrantState::kQueued || !fits_role_limits(slot, holders)) continue;
     is_full =
         is_full || !fits(slot, holders, get_max_running_query_count(), get_memory_limit_bytes(),
                          [](const Slot& holder) { return holder.state == GrantState::kGranted; });
+    if (is_full && !has_long_running_holder) break;
     if (is_full && !may_overtake(slot, holders, now)) continue;
     holders.push_back(&slot);
     admitted.push_back(member);

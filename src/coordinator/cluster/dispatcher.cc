@@ -1,5 +1,6 @@
 #include "coordinator/cluster/dispatcher.h"
 
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -24,6 +25,7 @@ namespace mpp {
 namespace {
 
 constexpr std::chrono::milliseconds kAdmissionPollInterval{10};
+constexpr std::chrono::seconds kMemoryTrimInterval{5};
 
 // Not a static object, because exit() must not destroy it while its thread runs.
 NodeSupervisor* supervisor;
@@ -58,7 +60,13 @@ void run_dispatcher() {
                                   [latch = MyLatch] { SetLatch(latch); });
   get_shared_state().dispatcher_process_number = MyProcNumber;
   Resolver resolver(*supervisor, options.peer_timeout);
+  auto next_trim_time = std::chrono::steady_clock::now();
   while (!ShutdownRequestPending) {
+    // The allocator would otherwise keep the peak of the rows that waited for stalled sessions.
+    if (const auto now = std::chrono::steady_clock::now(); now >= next_trim_time) {
+      next_trim_time = now + kMemoryTrimInterval;
+      malloc_trim(0);
+    }
     std::chrono::milliseconds timeout = resolver.run_due_work();
     if (admit_queued_queries()) timeout = std::min(timeout, kAdmissionPollInterval);
     call_host([&] {

@@ -80,7 +80,7 @@ class Session : public Transport {
   std::unique_ptr<StreamManager> create_streams() {
     StreamOptions options = get_stream_options();
     // Hundreds of sessions have a budget each.
-    options.budget_bytes = std::min(options.budget_bytes, size_t{4} << 20);
+    options.budget_bytes = std::min(options.budget_bytes, size_t{2} << 20);
     // handle_message() drops the late messages.
     options.closed_query_count = 8;
     return StreamManager::create(*this, options);
