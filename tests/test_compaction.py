@@ -1,15 +1,19 @@
 """Compaction and cleanup on real data nodes: crashes, long snapshots, corrupt and full disks."""
 
+import random
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psycopg
 import pytest
+from psycopg import errors
 
 from harness import wait_until
 
 SETTINGS = {"mpp.segment_file_min_rows": 100}
 ROW_COUNT = 2000
+STRESS_STATEMENT_COUNT = 2500
 CHECKSUM_QUERY = "SELECT count(*), count(DISTINCT id), sum(amount) FROM accounts"
 
 
@@ -207,7 +211,7 @@ def test_full_disk_refuses_inserts_and_recovers(start_cluster):
     disk_megabytes = shutil.disk_usage(cluster.directory).total >> 20
     cluster.settings["mpp.reserved_disk_space"] = f"{disk_megabytes + 1}MB"
     cluster.start()
-    with pytest.raises(psycopg.errors.DiskFull, match="data0"):
+    with pytest.raises(errors.DiskFull, match="data0"):
         cluster.execute("UPDATE accounts SET amount = 1")
     assert cluster.execute(CHECKSUM_QUERY) == [get_expected_checksum(0)]
     cluster.execute("DELETE FROM accounts")
@@ -218,3 +222,37 @@ def test_full_disk_refuses_inserts_and_recovers(start_cluster):
     cluster.start()
     cluster.execute("INSERT INTO accounts VALUES (1, 5)")
     assert cluster.execute(CHECKSUM_QUERY) == [(1, 1, 5)]
+
+
+def test_concurrent_writers_keep_keys_unique_and_totals_exact(connect, connection):
+    """All writers work on a few keys, so that key checks and locks race with merges and cleanup."""
+    connection.execute("CREATE TABLE balances (id int PRIMARY KEY, amount bigint NOT NULL)")
+    statements = [
+        "INSERT INTO balances VALUES ({id}, 1) RETURNING 1",
+        "INSERT INTO balances SELECT {id} + g * 10, 1 FROM generate_series(0, 3) g RETURNING 1",
+        "INSERT INTO balances VALUES ({id}, 1)"
+        " ON CONFLICT (id) DO UPDATE SET amount = balances.amount + 1 RETURNING 1",
+        "UPDATE balances SET amount = amount + 1 WHERE id = {id} RETURNING 1",
+        "UPDATE balances SET amount = amount + 1 WHERE id % 7 = {id} % 7 RETURNING 1",
+        "UPDATE balances SET id = id + 10 WHERE id = {id} RETURNING 0",
+        "DELETE FROM balances WHERE id % 10 = {id} RETURNING -amount",
+    ]
+    conflicts = (errors.UniqueViolation, errors.SerializationFailure, errors.DeadlockDetected)
+
+    def run_writer(seed):
+        generator = random.Random(seed)
+        writer = connect()
+        writer.execute("SET deadlock_timeout = '20ms'")
+        total = 0
+        for _ in range(STRESS_STATEMENT_COUNT):
+            statement = generator.choice(statements).format(id=generator.randrange(10))
+            with suppress(*conflicts):
+                total += sum(change for (change,) in writer.execute(statement))
+            duplicates = writer.execute("SELECT count(*) - count(DISTINCT id) FROM balances")
+            assert duplicates.fetchone() == (0,)
+        return total
+
+    with ThreadPoolExecutor(6) as executor:
+        expected_total = sum(executor.map(run_writer, range(6)))
+    total = connection.execute("SELECT coalesce(sum(amount), 0) FROM balances").fetchone()
+    assert total == (expected_total,)
