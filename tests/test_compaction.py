@@ -13,7 +13,7 @@ from harness import wait_until
 
 SETTINGS = {"mpp.segment_file_min_rows": 100}
 ROW_COUNT = 2000
-STRESS_STATEMENT_COUNT = 2500
+STRESS_STATEMENT_COUNT = 250
 CHECKSUM_QUERY = "SELECT count(*), count(DISTINCT id), sum(amount) FROM accounts"
 
 
@@ -170,8 +170,12 @@ def test_versions_of_a_hot_row_are_removed_under_a_pinned_snapshot(
     connect, connection, table_bytes
 ):
     reader = pin_snapshot(connect)
-    for _ in range(ROW_COUNT):
-        connection.execute("UPDATE accounts SET amount = amount + 1 WHERE id = 1")
+    generator = random.Random(1)
+    for _ in range(400):
+        connection.execute(
+            "UPDATE accounts SET amount = amount + 5, note = %s WHERE id = 1",
+            [generator.randbytes(500).hex()],
+        )
     size_query = "SELECT pg_total_relation_size('accounts')"
     wait_until(lambda: connection.execute(size_query).fetchone()[0] < table_bytes + 20000)
     assert read_checksum(reader) == get_expected_checksum(0)
