@@ -1,6 +1,7 @@
 #include <fstream>
 #include <iterator>
 
+#include "common/hash.h"
 #include "common/random_vectors.h"
 #include "engine/store/test_node.h"
 
@@ -89,6 +90,45 @@ TEST_F(RowWriterTest, KeysOfAllTypesMatchTheModel) {
       if (!has_duplicate) model = rows;
     }
     settle(transaction, false);
+  }
+}
+
+TEST_F(RowWriterTest, RandomKeysAreFoundBeforeAndAfterTheFilterIsBuilt) {
+  const auto make_uuid = [](int64_t id) -> Value {
+    return Int128{static_cast<int64_t>(hash_integer(id))} * id;
+  };
+  const auto make_text = [](int64_t id) -> Value { return std::to_string(hash_integer(id)); };
+  const auto make_numeric = [](int64_t id) -> Value {
+    return fmt::format("{}.5{}", id, id % 2 == 0 ? "0" : "");
+  };
+  const std::pair<TypeId, Value (*)(int64_t)> kinds[] = {
+      {TypeId::kUuid, make_uuid}, {TypeId::kText, make_text}, {TypeId::kNumeric, make_numeric}};
+  for (size_t round = 0; round < 6; ++round) {
+    const auto& [type_id, make_value] = kinds[round % 3];
+    const bool is_composite = round >= 3;
+    schema = {schema.storage_id + 1, {{1, {type_id}}}, {}, {{.key_id = 7, .columns = {1}}}};
+    if (is_composite) {
+      schema.columns.insert(schema.columns.begin(), {2});
+      schema.unique_keys[0].columns = {2, 1};
+    }
+    const auto encode_keys = [&](int64_t first_id, int64_t count) {
+      std::vector<Value> values;
+      for (int64_t id = first_id; id < first_id + count; ++id) values.push_back(make_value(id));
+      std::vector<Vector> columns = {make_vector(type_id, values)};
+      if (is_composite)
+        columns.insert(columns.begin(), make_constant_vector(TypeId::kInt64, int64_t{1}, count));
+      return encode_columns(std::move(columns));
+    };
+    const TransactionContext transaction = begin();
+    call<WriteRowsReply>(WriteRows{transaction, schema, {}, {}, encode_keys(0, 5000)});
+    for (const int64_t count : {20, 2000, 20}) {
+      const auto reply = call<FindKeysReply>(
+          FindKeys{transaction, schema, 7, encode_keys(5000 - count / 2, count)});
+      for (int64_t row = 0; row < count; ++row) {
+        ASSERT_EQ(reply.results[row].status,
+                  row < count / 2 ? RowStatus::kOk : RowStatus::kDeleted);
+      }
+    }
   }
 }
 

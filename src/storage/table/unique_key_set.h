@@ -51,6 +51,8 @@ class UniqueKeySet {
 
   // Returns the slot that holds the key, or else the empty one where it belongs.
   [[nodiscard]] size_t find_slot(const NormalizedKeys& keys, uint32_t row) const;
+  // Returns the values of key column `index`, less some that `stored` does not hold.
+  [[nodiscard]] Vector filter_values(const StoredSegment& stored, size_t index) const;
   [[nodiscard]] std::vector<uint32_t> find_candidates(const StoredSegment& stored) const;
 
   uint32_t key_id_;
@@ -60,6 +62,8 @@ class UniqueKeySet {
   std::vector<ColumnSchema> column_schemas_;
   std::vector<Vector> key_columns_;
   NormalizedKeys keys_;
+  // Of each column alone. Empty if there is only one, whose hashes are those of keys_.
+  std::vector<std::vector<uint64_t>> column_hashes_;
   // Open addressing; a slot holds a row index.
   std::vector<uint32_t> slots_;
   std::vector<std::pair<uint32_t, uint32_t>> duplicates_;
