@@ -18,7 +18,8 @@ constexpr uint32_t kMaxDictionaryEntryCount = 1 << 16;
 constexpr uint32_t kMinSummarizedRowCount = 16;
 // Fewer rows are searched without an index.
 constexpr uint32_t kMinIndexedRowCount = 512;
-constexpr double kMaxExaminedRowCount = 16384;
+// An index costs 32 bits per row, so a lookup may test this many packed bits without one.
+constexpr double kMaxExaminedBitCount = 1 << 20;
 
 struct Dictionary {
   Vector entries;
@@ -89,7 +90,8 @@ bool needs_index(const Vector& flat) {
     weighted_span += static_cast<double>(get_span(block_bounds)) * 64;
     bounds = unite_ranges(bounds, block_bounds);
   }
-  return weighted_span > kMaxExaminedRowCount * static_cast<double>(get_span(bounds));
+  return weighted_span * get_bit_width(get_span(bounds)) >
+         kMaxExaminedBitCount * static_cast<double>(get_span(bounds));
 }
 
 Vector build_index(const Vector& flat) {

@@ -86,13 +86,14 @@ void write_block_field(std::span<int64_t> values, std::string& output) {
   pack_codes(offsets, get_bit_width(get_span(bounds)), output);
 }
 
-// Decodes more slowly than plain bit packing, so it is used only if it saves 30%.
+// Decodes more slowly than narrow packed codes, so it must save 30% of those, but only 10% of wide
+// ones.
 bool try_encode_piecewise_linear(std::span<const uint64_t> codes, uint32_t bit_width,
                                  std::string& output) {
   const uint32_t block_count = get_word_count(codes.size());
   if (block_count < 2 || bit_width > kMaxLinearBitWidth) return false;
   const auto is_worthwhile = [&](uint64_t bit_count, uint64_t code_count) {
-    return bit_count * 10 <= code_count * bit_width * 7;
+    return bit_count * 10 <= code_count * bit_width * (bit_width > kMaxNarrowBitWidth ? 9 : 7);
   };
   uint32_t min_sample_width = 64;
   for (uint32_t sample = 0; sample < 4; ++sample) {

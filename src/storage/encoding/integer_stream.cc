@@ -195,11 +195,17 @@ bool IntegerStream::try_filter_packed(const IntegerPredicate& predicate,
 }
 
 void IntegerStream::skip_blocks(const IntegerPredicate& predicate, RowSelection& selection) const {
+  // A dense set excludes few blocks, and testing their bounds then only adds to the decoding.
+  int remaining_miss_count =
+      predicate.get_kind() == IntegerPredicate::Kind::kRange ? kRowGroupWordCount : 8;
   uint64_t* words = selection.get_mutable_words();
   for (uint32_t word = selection.get_begin_word(); word < selection.get_end_word(); ++word) {
-    if (words[word] != 0 &&
-        predicate.match_range(get_block_bounds(get_block(word))) == Match::kNone) {
+    if (words[word] == 0) continue;
+    if (predicate.match_range(get_block_bounds(get_block(word))) == Match::kNone) {
       words[word] = 0;
+      ++remaining_miss_count;
+    } else if (--remaining_miss_count == 0) {
+      break;
     }
   }
   selection.finish_update();
