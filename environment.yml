@@ -10,6 +10,7 @@ dependencies:
   - gxx_linux-64=15.2
   - sysroot_linux-64=2.17
   - clang-tools=22.1.0
+  - clang-22=22.1.0  # Has the compiler headers that clang-tidy needs.
   - cmake=4.4.4
   - ninja=1.13.2
   - ccache=4.14
