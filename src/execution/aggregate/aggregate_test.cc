@@ -281,6 +281,22 @@ TEST(Aggregate, MergesLargeTablesAndSpillsRecursively) {
   }
 }
 
+TEST(Aggregate, KeepsManyGroupsWhileKeysAscendOrDescend) {
+  for (const int64_t step : {1, -3, 1001}) {
+    AggregationFixture fixture({TypeId::kInt64, TypeId::kInt64}, 2, kNoLimit);
+    fixture.add_aggregate(kCountRows, TypeId::kInt64);
+    std::vector<Batch> input(40);
+    int64_t row_index = 0;
+    for (Batch& batch : input) {
+      const auto get_key = [&] { return row_index++ % 70'000 * step; };
+      batch = {{make_constant_vector(TypeId::kInt64, row_index / 50'000, kBatchRowCount)},
+               kBatchRowCount};
+      batch.columns.push_back(generate_column(TypeId::kInt64, kBatchRowCount, get_key));
+    }
+    fixture.expect_correct_output(input, fixture.run_blocking(input, 1));
+  }
+}
+
 TEST(PartialAggregate, PreservesTotalsWhenItDrainsAndPassesRowsThrough) {
   const std::vector<Batch> input = make_many_groups(40, 20'000);
   std::map<Row, int64_t> expected;

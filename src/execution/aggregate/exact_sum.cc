@@ -25,6 +25,7 @@ class DisplayScales {
     if (group >= group_count_) return kEmpty;
     return scales_.empty() ? max_scale_ : scales_[group];
   }
+  [[nodiscard]] bool is_uniform() const { return final_count_ == group_count_; }
   [[nodiscard]] size_t get_byte_count() const { return scales_.capacity(); }
 
   // Rows in text form count as scale 0; their BigNumeric has its own scale.
@@ -100,6 +101,8 @@ class ExactSumAccumulator final : public Accumulator {
     Vector sums = counters_.read_column(column_, call_.result_type, first_group, group_count);
     sums.scale = scale_;
     if (!carries_.empty() || !big_sums_.empty()) return read_wide_results(first_group, sums);
+    if (display_scales_.is_uniform() && display_scales_.get_scale(first_group) == scale_)
+      return sums;
     const auto find_groups = [&](auto predicate) -> Mask {
       const Mask mask = make_mask(group_count, [=, this](size_t index) {
         return predicate(display_scales_.get_scale(first_group + index));

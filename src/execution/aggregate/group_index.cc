@@ -102,11 +102,21 @@ size_t GroupIndex::get_byte_count() const {
 void GroupIndex::read_part(size_t part_index, uint32_t first_group,
                            std::span<int64_t> output) const {
   const Field field = fields_[part_index];
-  const uint64_t* words = keys_.data() + size_t{first_group} * word_count_ + field.word_index;
-  for (size_t index = 0; index < output.size(); ++index) {
-    output[index] = static_cast<int64_t>(
-        field.base + (words[index * word_count_] >> field.shift & field.get_mask()));
-  }
+  const uint64_t* keys = keys_.data() + size_t{first_group} * word_count_;
+  for_each_row(output.size(), [=, stride = size_t{word_count_}](size_t index) {
+    output[index] = static_cast<int64_t>(field.read_value(keys + index * stride));
+  });
+}
+
+IntegerRange GroupIndex::get_stored_range(size_t part_index) const {
+  // The field's own bounds cost no pass over the keys, and keep its base when values ascend.
+  const Field& field = fields_[part_index];
+  const IntegerRange bounds{static_cast<int64_t>(field.base),
+                            static_cast<int64_t>(field.base + field.get_mask())};
+  if (group_count_ > kSmallArraySize && bounds.min <= bounds.max) return bounds;
+  PooledVector<int64_t> stored(group_count_);
+  read_part(part_index, 0, stored);
+  return compute_bounds(stored.data(), stored.size());
 }
 
 // Returns whether the layout changed.
@@ -127,9 +137,7 @@ bool GroupIndex::widen_fields(std::span<const KeyPart> parts, uint32_t row_count
     }
     IntegerRange range = new_values;
     if (!is_first_batch) {
-      PooledVector<int64_t> stored(group_count_);
-      read_part(index, 0, stored);
-      const IntegerRange old_range = compute_bounds(stored.data(), stored.size());
+      const IntegerRange old_range = get_stored_range(index);
       range = {std::min(range.min, old_range.min), std::max(range.max, old_range.max)};
     }
     if (new_fields.empty()) new_fields = fields_;
@@ -153,17 +161,22 @@ void GroupIndex::repack_keys(std::vector<Field> new_fields) {
     total_bit_count_ += field.bit_count;
   }
   const size_t word_count = used_bit_counts.size();
-  PooledVector<uint64_t> keys(group_count_ * word_count);
-  PooledVector<int64_t> values(group_count_);
-  for (size_t index = 0; index < fields_.size() && group_count_ != 0; ++index) {
-    read_part(index, 0, values);
-    const Field field = new_fields[index];
+  const auto keeps_bits = [](const Field& before, const Field& after) {
+    return before.base == after.base &&
+           (before.bit_count == 0 ||
+            (before.word_index == after.word_index && before.shift == after.shift));
+  };
+  if (word_count != word_count_ || !std::ranges::equal(fields_, new_fields, keeps_bits)) {
+    PooledVector<uint64_t> keys(group_count_ * word_count);
     for (size_t group = 0; group < group_count_; ++group) {
-      keys[group * word_count + field.word_index] |=
-          (static_cast<uint64_t>(values[group]) - field.base) << field.shift;
+      for (size_t index = 0; index < fields_.size(); ++index) {
+        const Field& field = new_fields[index];
+        const uint64_t value = fields_[index].read_value(&keys_[group * word_count_]);
+        keys[group * word_count + field.word_index] |= (value - field.base) << field.shift;
+      }
     }
+    keys_ = std::move(keys);
   }
-  keys_ = std::move(keys);
   fields_ = std::move(new_fields);
   word_count_ = word_count;
 }

@@ -72,6 +72,9 @@ class GroupIndex {
     [[nodiscard]] uint64_t get_mask() const {
       return bit_count == 0 ? 0 : ~uint64_t{0} >> (64 - bit_count);
     }
+    [[nodiscard]] uint64_t read_value(const uint64_t* key) const {
+      return base + (key[word_index] >> shift & get_mask());
+    }
     [[nodiscard]] bool covers_range(IntegerRange range) const;
     // Makes the field cover `range`, which is `new_values` extended by the stored values.
     void resize(IntegerRange range, IntegerRange new_values);
@@ -79,6 +82,7 @@ class GroupIndex {
 
   enum class Lookup : uint8_t { kNone, kArray, kBitmap, kHashTable };
 
+  [[nodiscard]] IntegerRange get_stored_range(size_t part_index) const;
   bool widen_fields(std::span<const KeyPart> parts, uint32_t row_count);
   void repack_keys(std::vector<Field> new_fields);
   [[nodiscard]] Lookup choose_lookup() const;

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "common/error.h"
+#include "execution/expression/integer_arithmetic.h"
 #include "execution/expression/kernel.h"
 
 namespace mpp {
@@ -54,6 +55,19 @@ std::optional<TimeZone> find_call_time_zone(const Expression& call,
     is_zoned |= argument.type.id == TypeId::kTimestampTz;
   }
   return is_zoned ? TimeZone::find(get_setting(settings, "TimeZone")) : TimeZone();
+}
+
+std::optional<Vector> TimeZone::compute_dates(const Vector& timestamps) const {
+  if (rules_ || !is_within_limits(timestamps, kExactDoubleLimits)) return std::nullopt;
+  Vector dates = visit_values<int64_t>(timestamps, [&](auto values) {
+    return generate_vector<int64_t>(TypeId::kDate, timestamps.row_count, [=](size_t row) {
+      const auto date =
+          static_cast<int64_t>(static_cast<double>(values[row]) / kMicrosecondsPerDay);
+      return date - (date * kMicrosecondsPerDay > values[row] ? 1 : 0);
+    });
+  });
+  dates.nulls = get_null_mask(timestamps);
+  return dates;
 }
 
 int64_t TimeZone::look_up_offset(int64_t instant) const {

@@ -91,6 +91,10 @@ class TimeZone {
   // Returns nullopt unless the rules of the zone are known to be those that the host uses.
   static std::optional<TimeZone> find(std::string_view name);
 
+  // Returns the local date of each row, without a branch per row. Returns nullopt unless the zone
+  // is UTC and all of the flat or constant `timestamps` are within 285 years of 2000.
+  [[nodiscard]] std::optional<Vector> compute_dates(const Vector& timestamps) const;
+
   // Returns the microseconds by which local time is ahead of UTC at `instant`.
   [[nodiscard]] int64_t get_offset(int64_t instant) const {
     return rules_ ? look_up_offset(instant) : 0;

@@ -98,6 +98,15 @@ class DateCache {
     return entry.result;
   }
 
+  // Returns `factor` times the result of each row of `dates`, whose values it overwrites.
+  Vector convert_dates(Vector dates, TypeId result_type, int64_t factor) {
+    for (int64_t& value : std::span(dates.get_values<int64_t>(), dates.row_count)) {
+      value = get_result(value) * factor;
+    }
+    dates.type_id = result_type;
+    return dates;
+  }
+
  private:
   // Eleven years.
   static constexpr size_t kEntryCount = 4096;
@@ -131,6 +140,9 @@ Kernel make_truncation_kernel(const Expression& call, const SessionSettings& set
   if (!unit || *unit > Unit::kMillennium || !zone) return nullptr;
   return [unit, zone, type_id = call.type.id,
           dates = DateCache(truncate_date, *unit)](Arguments arguments) mutable {
+    if (auto local_dates = unit >= Unit::kDay ? zone->compute_dates(arguments[1]) : std::nullopt) {
+      return dates.convert_dates(std::move(*local_dates), type_id, kMicrosecondsPerDay);
+    }
     return map_rows(type_id, arguments.subspan(1), [&](int64_t timestamp) {
       return truncate_timestamp(timestamp, *unit, *zone, dates);
     });
@@ -192,6 +204,9 @@ class FieldExtractor {
         source_type_ == TypeId::kTimestamp || source_type_ == TypeId::kTimestampTz;
     if (is_numeric && is_timestamp && unit_ != Unit::kEpoch &&
         is_within_limits(input, {INT64_MIN + 1, INT64_MAX - 1})) {
+      if (auto dates = unit_ >= Unit::kDay ? zone_.compute_dates(input) : std::nullopt) {
+        return date_fields_.convert_dates(std::move(*dates), result_type, 1);
+      }
       Vector fields = map_rows(result_type, {&input, 1},
                                [this](int64_t timestamp) { return get_local_field(timestamp); });
       fields.scale = get_scale();

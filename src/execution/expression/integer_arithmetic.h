@@ -14,6 +14,9 @@ enum class ArithmeticOperator : uint8_t { kAdd, kSubtract, kMultiply };
 inline constexpr IntegerRange kInt64Limits{std::numeric_limits<int64_t>::min(),
                                            std::numeric_limits<int64_t>::max()};
 
+// The integers that a double represents exactly.
+inline constexpr IntegerRange kExactDoubleLimits{1 - (int64_t{1} << 53), (int64_t{1} << 53) - 1};
+
 // Precondition for these three: is_integer(type_id).
 IntegerRange get_integer_limits(TypeId type_id);
 std::string_view get_integer_type_name(TypeId type_id);

@@ -43,10 +43,29 @@ Vector cast_integers(TypeId type_id, Arguments arguments) {
                   [=](int64_t value) { return narrow_integer(type_id, value); });
 }
 
-Vector divide_integers(TypeId type_id, Arguments arguments) {
-  return map_rows(type_id, arguments, [=](int64_t dividend, int64_t divisor) {
+// The quotient of two integers within kExactDoubleLimits never rounds across an integer, so the
+// vector unit's floating-point division gives the exact truncated result.
+std::optional<Vector> divide_as_doubles(bool is_remainder, TypeId type_id, Arguments arguments) {
+  if (!is_within_limits(arguments[0], kExactDoubleLimits) ||
+      !is_within_limits(arguments[1], {1, kExactDoubleLimits.max})) {
+    return std::nullopt;
+  }
+  Vector result = combine_values<int64_t, int64_t>(
+      type_id, arguments[0], arguments[1], [=](int64_t dividend, int64_t divisor) {
+        const auto quotient =
+            static_cast<int64_t>(static_cast<double>(dividend) / static_cast<double>(divisor));
+        return is_remainder ? dividend - quotient * divisor : quotient;
+      });
+  result.nulls = merge_null_masks(arguments);
+  return result;
+}
+
+Vector divide_integers(bool is_remainder, TypeId type_id, Arguments arguments) {
+  if (auto result = divide_as_doubles(is_remainder, type_id, arguments)) return std::move(*result);
+  return map_rows(type_id, arguments, [=](int64_t dividend, int64_t divisor) -> int64_t {
     if (divisor == 0) throw_division_by_zero();
-    return divisor == -1 ? narrow_integer(type_id, -Int128{dividend}) : dividend / divisor;
+    if (divisor == -1) return is_remainder ? 0 : narrow_integer(type_id, -Int128{dividend});
+    return is_remainder ? dividend % divisor : dividend / divisor;
   });
 }
 
@@ -107,13 +126,10 @@ void register_integer_kernels(KernelRegistry& registry) {
     add_operator("pl", std::bind_front(compute_checked, ArithmeticOperator::kAdd));
     add_operator("mi", std::bind_front(compute_checked, ArithmeticOperator::kSubtract));
     add_operator("mul", std::bind_front(compute_checked, ArithmeticOperator::kMultiply));
-    add_operator("div", divide_integers);
+    add_operator("div", std::bind_front(divide_integers, false));
   }
-  registry.add_row_function({"int2mod", "int4mod", "int8mod"}, kCheap,
-                            [](int64_t dividend, int64_t divisor) -> int64_t {
-                              if (divisor == 0) throw_division_by_zero();
-                              return divisor == -1 ? 0 : dividend % divisor;
-                            });
+  registry.add_vector_function({"int2mod", "int4mod", "int8mod"}, {kInteger, kInteger}, kCheap,
+                               std::bind_front(divide_integers, true));
   registry.add_vector_function(
       {"int2um", "int4um", "int8um"}, {kInteger}, kCheap, [](TypeId type_id, Arguments arguments) {
         const Vector zero = make_constant_vector(type_id, int64_t{0}, arguments[0].row_count);

@@ -115,6 +115,11 @@ Mask get_boolean_mask(const Vector& vector, bool value) {
     return fill_bytes(vector.row_count,
                       !vector.is_null(0) && *vector.get_values<int64_t>() == expected);
   }
+  if (vector.layout == Layout::kDictionary && vector.dictionary->row_count <= vector.row_count) {
+    const Mask by_code = get_boolean_mask(*vector.dictionary, value);
+    return make_mask(vector.row_count, [table = by_code.get(), codes = vector.codes.get()](
+                                           size_t row) { return table[codes[row]]; });
+  }
   const Vector flat = decode_dictionary(vector);
   const int64_t* values = flat.get_values<int64_t>();
   if (!flat.nulls) {
