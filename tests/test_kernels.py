@@ -35,7 +35,7 @@ def draw_text(generator, alphabet, max_length):
 
 
 def draw_timestamp(generator, tier):
-    years = range(2019, 2023) if tier == "small" else range(1, 9999)
+    years = [1750, 1999, 2020, 2021, 2031, 2280] if tier == "small" else range(1, 9999)
     era = generator.choice(["", " BC"]) if tier == "extreme" else ""
     return f"{draw_date(generator, range(1, 4700) if era else years)} {draw_time(generator)}{era}"
 
@@ -141,6 +141,7 @@ EXPRESSIONS = {
         *expand("{}({}_a)", "- abs ~", INTEGERS),
         *expand("{}_a::{}", INTEGERS, "int2 int4 int8 float4 float8 numeric text"),
         *expand("i8_a {} {}", "/ %", "7 -1 1000000007"),
+        *expand("(i8_a % 9007199254740992) {} {}", "/ %", ["3", "(abs(i2_b::int) + 1)"]),
         "i4_a::bool",
         "b_a::int4",
     ],

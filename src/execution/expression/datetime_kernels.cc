@@ -91,6 +91,16 @@ int64_t convert_timestamp_to_date(int64_t timestamp, const TimeZone& zone) {
   return divide_down(timestamp + zone.get_offset(timestamp), kMicrosecondsPerDay);
 }
 
+Kernel make_date_cast_kernel(const Expression& call, const SessionSettings& settings) {
+  const std::optional<TimeZone> zone = find_call_time_zone(call, settings);
+  if (!zone) return nullptr;
+  return [zone](Arguments arguments) {
+    if (auto dates = zone->compute_dates(arguments[0])) return std::move(*dates);
+    return map_rows(TypeId::kDate, arguments,
+                    [&](int64_t timestamp) { return convert_timestamp_to_date(timestamp, *zone); });
+  };
+}
+
 Vector add_days(ArithmeticOperator operation, TypeId type_id, Arguments arguments) {
   if (is_within_limits(arguments[0], kDateLimits)) {
     auto result = compute_unchecked(operation, type_id, arguments[0], arguments[1], kDateLimits);
@@ -136,12 +146,8 @@ void register_casts(KernelRegistry& registry) {
                      [](TimeZone zone) {
                        return [=](int64_t date) { return convert_date_to_timestamp(date, zone); };
                      });
-  add_zoned_function(registry, {"timestamp_date", "timestamptz_date"}, {kInteger},
-                     kExpensiveAndTotal, [](TimeZone zone) {
-                       return [=](int64_t timestamp) {
-                         return convert_timestamp_to_date(timestamp, zone);
-                       };
-                     });
+  registry.add_factory({"timestamp_date", "timestamptz_date"}, {kInteger}, kExpensiveAndTotal,
+                       make_date_cast_kernel);
   add_zoned_function(registry, {"timestamp_timestamptz"}, {kInteger}, kExpensive,
                      [](TimeZone zone) {
                        return [=](int64_t local_time) {
