@@ -29,3 +29,20 @@ move down to its table, with no separate rewrite.
   that domain are the selectivity of the join, which is what orders a star.
 - **Partial groups go to the coordinator when they are few.** A repartition sends at least one
   message per node pair, which costs more than a few thousand rows do.
+
+## Changes after TPC-H and TPC-DS at scale factor 10
+
+8 nodes on 8 cores of a busy machine, best of two runs, so differences under 1.5x are noise.
+
+| Change | Effect by itself |
+|---|---|
+| Gather partial groups only while they cost less than a repartition's fixed cost. The first rule compared total costs and weighted the coordinator by 1/4, so with 4 nodes or fewer it gathered any number of rows | TPC-H 17 on 3 nodes had gathered 3 million rows at scale factor 1 |
+| A filter that leaves few rows of a wide calendar selects dates that are in use. `date_dim` spans 200 years and the facts 5, so one year had been estimated at 0.5% of the facts instead of 20% | Estimates within 10% of the actual rows; no measurable change in time |
+| Fold constant comparisons, and drop the UNION ALL branches that they exclude | TPC-DS 4: 4,340 to 4,136 ms. A wrong guess: the dead branches were not the main cost |
+| Aggregate by the foreign key before joining a large dimension that only names the groups | TPC-DS 4: 3,072 to 1,142 ms; 11: 1,086 to 444; 74: 680 to 219; 22: 292 to 70 |
+
+Early aggregation evaluates the aggregates' arguments on rows that the join would have removed, so it
+is skipped if an argument can raise an error.
+
+Not built: a shared subplan for a CTE with several references. The references are planned
+separately, which lets each take its own filters and keeps the plan a tree.

@@ -2,6 +2,7 @@
 
 #include "planner/aggregate_lowering.h"
 #include "planner/column_pruning.h"
+#include "planner/eager_aggregation.h"
 #include "planner/filter_pushdown.h"
 #include "planner/physical_planner.h"
 #include "planner/plan_tree.h"
@@ -72,6 +73,7 @@ QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input) {
   lower_aggregates(plan, root);
   const std::vector<ColumnId> columns = remove_column_aliases(root, expected_columns);
   root = push_down_filters(plan, std::move(root));
+  aggregate_before_joins(plan, root, input);
   prune_columns(root, remove_duplicates(columns));
   root = distribute_plan(plan, std::move(root), input);
   prune_columns(root, remove_duplicates(columns));

@@ -1,0 +1,170 @@
+#include "planner/eager_aggregation.h"
+
+#include "execution/expression_evaluator.h"
+#include "planner/aggregate_lowering.h"
+#include "planner/cardinality.h"
+#include "planner/plan_tree.h"
+#include "planner/predicates.h"
+
+namespace mpp {
+namespace {
+
+constexpr double kMinDimensionRowCount = 50'000;
+constexpr double kMinFactRowsPerDimensionRow = 4;
+// A more selective dimension is worth more as a filter in the fact table's scan.
+constexpr double kMinDimensionSelectivity = 0.5;
+constexpr double kMinGroupsPerDimensionRow = 0.25;
+
+struct InnerScan {
+  PlanNode* join = nullptr;
+  size_t child_index = 0;
+
+  [[nodiscard]] PlanNode& get_node() const { return join->children[child_index]; }
+};
+
+// The inner joins below an aggregation, and the projections between them.
+struct JoinRegion {
+  std::vector<PlanNode*> nodes;
+  std::vector<InnerScan> scans;
+};
+
+// Returns whether the expression may run on rows that the deferred join would have removed. Numeric
+// arithmetic overflows only beyond 131,072 digits.
+bool is_safe_on_any_row(const Expression& expression) {
+  if (is_coordinator_only(expression)) return false;
+  if (!can_raise_error(expression)) return true;
+  const std::string& name = expression.text;
+  const bool is_safe_division =
+      name == "numeric_div" && expression.arguments[1].kind == ExpressionKind::kConstant &&
+      !is_null(expression.arguments[1].value) &&
+      compare_values(TypeId::kNumeric, expression.arguments[1].value, "0") != 0;
+  return expression.kind == ExpressionKind::kFunction &&
+         (name == "numeric_add" || name == "numeric_sub" || name == "numeric_mul" ||
+          is_safe_division) &&
+         std::ranges::all_of(expression.arguments, is_safe_on_any_row);
+}
+
+void collect_region(PlanNode& node, JoinRegion& region) {
+  const auto* join = get_operator<JoinOperator>(node);
+  const auto* project = get_operator<ProjectOperator>(node);
+  const bool is_inner_join = join != nullptr && join->kind == JoinKind::kInner &&
+                             std::ranges::none_of(join->conditions, is_coordinator_only);
+  const bool is_projection =
+      project != nullptr &&
+      std::ranges::all_of(project->expressions, is_safe_on_any_row, &NamedExpression::expression);
+  if (!is_inner_join && !is_projection) return;
+  region.nodes.push_back(&node);
+  for (size_t index = 0; index < node.children.size(); ++index) {
+    if (is_inner_join && get_operator<ScanOperator>(node.children[index]) != nullptr) {
+      region.scans.push_back({&node, index});
+    }
+    collect_region(node.children[index], region);
+  }
+}
+
+// Returns the equality that is the region's only reference to `columns`, and the list that holds
+// it.
+std::optional<std::pair<Expression, std::vector<Expression>*>> find_only_reference(
+    const JoinRegion& region, const ColumnSet& columns) {
+  size_t reference_count = 0;
+  std::optional<std::pair<Expression, std::vector<Expression>*>> equality;
+  for (PlanNode* node : region.nodes) {
+    visit_column_references(node->operation,
+                            [&](ColumnId id) { reference_count += columns.contains(id); });
+    auto* join = get_operator<JoinOperator>(*node);
+    for (size_t index = 0; join != nullptr && index < join->conditions.size(); ++index) {
+      const Expression& condition = join->conditions[index];
+      if (is_column_equality(condition) && (columns.contains(condition.arguments[0].column_id) ||
+                                            columns.contains(condition.arguments[1].column_id))) {
+        equality = {condition, &join->conditions};
+      }
+    }
+  }
+  return reference_count == 1 ? equality : std::nullopt;
+}
+
+class EagerAggregation {
+ public:
+  EagerAggregation(QueryPlan& plan, const OptimizerInput& input)
+      : plan_(plan), input_(input), estimator_(plan, input) {}
+
+  void rewrite_tree(PlanNode& node) {
+    for (PlanNode& child : node.children) rewrite_tree(child);
+    auto* grouping = get_operator<AggregateOperator>(node);
+    if (grouping == nullptr || grouping->keys.empty()) return;
+    JoinRegion region;
+    collect_region(node.children[0], region);
+    double fact_row_count = 0;
+    for (const InnerScan& scan : region.scans) {
+      fact_row_count = std::max(fact_row_count, get_table(scan.get_node()).row_count);
+    }
+    for (const InnerScan& scan : region.scans) {
+      const double row_count = get_table(scan.get_node()).row_count;
+      if (row_count >= kMinDimensionRowCount &&
+          row_count * kMinFactRowsPerDimensionRow <= fact_row_count &&
+          defer_dimension(node, *grouping, region, scan)) {
+        return;
+      }
+    }
+  }
+
+ private:
+  const TableInfo& get_table(PlanNode& scan) const {
+    return input_.tables.at(get_operator<ScanOperator>(scan)->table_index);
+  }
+
+  bool is_deferral_profitable(PlanNode& dimension, std::span<const ColumnId> dimension_keys) {
+    const double row_count = estimator_.describe_scan(*get_operator<ScanOperator>(dimension));
+    return row_count >= kMinDimensionSelectivity * get_table(dimension).row_count &&
+           estimator_.estimate_group_count(dimension_keys, row_count) >=
+               kMinGroupsPerDimensionRow * row_count;
+  }
+
+  // Returns false, and changes nothing, if the rewrite does not apply to `dimension`.
+  bool defer_dimension(PlanNode& node, AggregateOperator& grouping, const JoinRegion& region,
+                       const InnerScan& dimension) {
+    const ColumnSet columns = get_available_columns(dimension.get_node());
+    const auto reads_dimension = [&](const Aggregate& aggregate) {
+      return (aggregate.argument && columns.contains(*aggregate.argument)) ||
+             (aggregate.filter && columns.contains(*aggregate.filter));
+    };
+    AggregateOperator early;
+    std::vector<ColumnId> dimension_keys;
+    for (const ColumnId key : grouping.keys) {
+      (columns.contains(key) ? dimension_keys : early.keys).push_back(key);
+    }
+    if (dimension_keys.empty() || std::ranges::any_of(grouping.aggregates, reads_dimension))
+      return false;
+    const auto reference = find_only_reference(region, columns);
+    if (!reference || !is_deferral_profitable(dimension.get_node(), dimension_keys)) return false;
+
+    const auto& [equality, conditions] = *reference;
+    std::erase(*conditions, equality);
+    for (const Expression& operand : equality.arguments) {
+      if (!columns.contains(operand.column_id)) append_unique(early.keys, operand.column_id);
+    }
+    for (Aggregate& aggregate : grouping.aggregates) {
+      early.aggregates.push_back(split_aggregate(plan_, aggregate));
+    }
+    PlanNode scan = std::move(dimension.get_node());
+    PlanNode rest = add_filter(std::move(dimension.join->children[1 - dimension.child_index]),
+                               std::move(get_operator<JoinOperator>(*dimension.join)->conditions));
+    *dimension.join = std::move(rest);
+    node.children[0] =
+        make_node(JoinOperator{.conditions = {equality}},
+                  make_node(std::move(early), std::move(node.children[0])), std::move(scan));
+    return true;
+  }
+
+  QueryPlan& plan_;
+  const OptimizerInput& input_;
+  CardinalityEstimator estimator_;
+};
+
+}  // namespace
+
+void aggregate_before_joins(QueryPlan& plan, PlanNode& root, const OptimizerInput& input) {
+  EagerAggregation(plan, input).rewrite_tree(root);
+}
+
+}  // namespace mpp

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "planner/optimizer.h"
+
+namespace mpp {
+
+// Where an aggregation groups by nearly unique columns of a large dimension, aggregates by the
+// foreign key first and joins the dimension afterwards. The groups are about as many, but the wide
+// columns are then hashed and sent once per group instead of once per row or per node.
+// Precondition: aggregates are lowered and filters are pushed down.
+void aggregate_before_joins(QueryPlan& plan, PlanNode& root, const OptimizerInput& input);
+
+}  // namespace mpp

@@ -1,0 +1,96 @@
+"""The shapes of distributed plans, with results checked against PostgreSQL."""
+
+import pytest
+
+SCHEMA = """
+CREATE TABLE accounts (id integer PRIMARY KEY, name text NOT NULL, tier integer)
+    WITH (mpp.distributed_by = 'id');
+CREATE TABLE regions (id integer PRIMARY KEY, name text NOT NULL) WITH (mpp.replicated);
+CREATE TABLE orders (id integer PRIMARY KEY, account_id integer, region_id integer,
+    amount numeric(10, 2)) WITH (mpp.distributed_by = 'id');
+CREATE TABLE payments (order_id integer, amount numeric(10, 2))
+    WITH (mpp.distributed_by = 'order_id');
+INSERT INTO accounts SELECT n, 'account ' || n, n % 100 FROM generate_series(1, 300) n;
+INSERT INTO regions SELECT n, 'region ' || n FROM generate_series(0, 4) n;
+INSERT INTO orders SELECT n, n % 301, n % 5, n % 301 FROM generate_series(1, 1000) n;
+INSERT INTO payments SELECT n % 700, n FROM generate_series(1, 1000) n;
+ANALYZE accounts, regions, orders, payments
+"""
+STATED_ROW_COUNTS = {"accounts": 1e6, "orders": 1e8, "payments": 1e8}
+
+
+@pytest.fixture
+def get_operators(oracle, connection):
+    """get_operators(query) checks the result, and returns the plan's node types, root first."""
+    for statement in SCHEMA.split(";"):
+        oracle.execute(statement)
+    for table, row_count in STATED_ROW_COUNTS.items():
+        connection.execute(
+            "SELECT pg_restore_relation_stats('schemaname', current_schema::text,"
+            " 'relname', %s::text, 'reltuples', %s::real)",
+            [table, row_count],
+        )
+
+    def list_operators(node):
+        return [node["Node Type"]] + [n for c in node.get("Plans", []) for n in list_operators(c)]
+
+    def get_operators(query):
+        oracle.assert_same_result(query)
+        plan = connection.execute(f"EXPLAIN (FORMAT JSON) {query}").fetchone()[0][0]["Plan"]
+        return list_operators(plan["Distributed Plan"])
+
+    return get_operators
+
+
+def test_colocated_and_replicated_joins_move_no_rows(get_operators):
+    operators = get_operators(
+        "SELECT r.name, sum(p.amount) FROM regions r, payments p, orders o"
+        " WHERE p.order_id = o.id AND o.region_id = r.id GROUP BY 1"
+    )
+    assert "Repartition" not in operators
+    assert "Broadcast" not in operators
+    assert operators.index("Gather") < operators.index("Partial Aggregate")
+
+
+def test_a_selective_dimension_is_broadcast(get_operators):
+    operators = get_operators(
+        "SELECT count(*) FROM orders o JOIN accounts a ON a.id = o.account_id WHERE a.tier = 7"
+    )
+    assert "Broadcast" in operators
+    assert "Repartition" not in operators
+
+
+def test_a_large_join_is_repartitioned(get_operators):
+    operators = get_operators(
+        "SELECT count(*) FROM orders o LEFT JOIN payments p ON p.amount = o.account_id"
+    )
+    assert operators.count("Repartition") == 2
+
+
+def test_a_dimension_that_names_the_groups_is_joined_after_aggregation(get_operators):
+    operators = get_operators(
+        "SELECT a.name, count(*), sum(o.amount * 2) FROM orders o"
+        " JOIN accounts a ON a.id = o.account_id GROUP BY 1"
+    )
+    assert "Aggregate" in operators[operators.index("Hash Join") :]
+
+
+def test_early_aggregation_does_not_evaluate_unmatched_rows(get_operators):
+    operators = get_operators(
+        "SELECT a.name, sum(1 / o.amount) FROM orders o"
+        " JOIN accounts a ON a.id = o.account_id GROUP BY 1"
+    )
+    assert "Aggregate" not in operators[operators.index("Hash Join") :]
+
+
+def test_an_excluded_union_branch_is_not_scanned(get_operators):
+    operators = get_operators(
+        "SELECT sum(amount) FROM (SELECT 'o' AS kind, amount FROM orders"
+        " UNION ALL SELECT 'p', amount FROM payments) u WHERE kind = 'p'"
+    )
+    assert operators.count("Scan") == 1
+
+
+def test_a_join_of_seventy_tables_is_planned(get_operators):
+    joins = " ".join(f"JOIN regions r{n} ON r{n}.id = r{n - 1}.id" for n in range(1, 70))
+    assert get_operators(f"SELECT count(*) FROM regions r0 {joins}").count("Scan") == 70
