@@ -54,3 +54,17 @@ Variable-length metadata and one checksum for everything keep the fixed cost low
 | 125 | 5,240 | 16 us | 0.7 us |
 
 A primary key lookup in a segment of 280,000 shipments takes 8 us without an index.
+
+## Encoding speed
+
+A profile of 280,000 shipments showed bit packing (14%), a dictionary attempt on `tracking_number` that
+was abandoned at 65,536 entries (part of 25% for hashing), and the growing output buffer (17%). Packing
+several codes per store, rejecting dictionaries from a sample, and reserving the buffer were measured
+only together: 169 to 219 ns per row before, 95 to 115 after, in three alternating runs.
+
+## Damage to mapped files
+
+Copying verified chunks into a private cache would detect all damage, but duplicates the page cache and
+needs its own eviction. Verifying on every read would hash whole chunks to read a few rows. Mapped files
+are instead checked with `stat` once per clock tick, which catches truncation and overwriting for the
+price of a clock read per chunk.

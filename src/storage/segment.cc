@@ -131,6 +131,8 @@ std::string encode_segment(std::span<const ColumnNumber> column_numbers, const B
   const bool is_small = rows.row_count <= kMaxSmallRowCount;
   std::string entries;
   std::string data;
+  // Growing by doubling would copy and fault in the bytes again. Unused pages are never touched.
+  data.reserve(size_t{rows.row_count} * column_numbers.size() * 4);
   std::vector<std::pair<size_t, size_t>> extents;
   for (size_t index = 0; index < column_numbers.size(); ++index) {
     const size_t offset = data.size();

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <functional>
 #include <set>
+#include <thread>
 
 #include "common/error.h"
 #include "common/serialization.h"
@@ -185,6 +186,32 @@ TEST(SegmentTest, DamagedFileGivesAnErrorThatNamesIt) {
   std::filesystem::remove(path);
   EXPECT_THAT([&] { return Segment::open_file(path)->get_row_count(); },
               testing::ThrowsMessage<Error>(testing::HasSubstr(path)));
+}
+
+TEST(SegmentTest, DetectsDamageAndRepairOfAFileInUse) {
+  const std::string path = fmt::format("{}mapped_segment_{}", testing::TempDir(), getpid());
+  std::mt19937_64 random(1);
+  const Vector column = make_integers(50000, [&](uint32_t) { return random(); });
+  const std::string bytes = encode_one_column(column);
+  const auto write_file = [&](std::string_view content) {
+    // Both the modification time and the interval between checks have the resolution of a tick.
+    const auto wait_for_tick = [] { std::this_thread::sleep_for(std::chrono::milliseconds(25)); };
+    wait_for_tick();
+    std::ofstream(path) << content;
+    wait_for_tick();
+  };
+  write_file(bytes);
+  const auto segment = Segment::open_file(path);
+  std::string flipped = bytes;
+  flipped[bytes.size() / 2] ^= 1;
+  for (const std::string& damaged : {flipped, bytes.substr(0, 100)}) {
+    expect_identical_rows(segment->read_column({1}), column);
+    write_file(damaged);
+    EXPECT_THAT([&] { return segment->read_column({1}); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr(path)));
+    write_file(bytes);
+  }
+  std::filesystem::remove(path);
 }
 
 // Without checksums the mutations reach the decoders, which must stay within their buffers.

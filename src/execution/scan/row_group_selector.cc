@@ -142,8 +142,14 @@ void RowGroupSelector::prefetch_groups(uint32_t begin_group, uint32_t end_group)
 
 bool RowGroupSelector::begin_segment() {
   cursor_.set_segment(*state_.table->segments[morsel_.segment_index].segment);
-  for (const std::unique_ptr<ScanFilter>& filter : filters_) {
-    if (filter->begin_segment(cursor_) == Match::kNone) return false;
+  // Evaluating a dictionary is wasted if the bounds of another column exclude the segment.
+  for (const bool is_dictionary_pass : {false, true}) {
+    for (const std::unique_ptr<ScanFilter>& filter : filters_) {
+      if (filter->reads_dictionary(cursor_) == is_dictionary_pass &&
+          filter->begin_segment(cursor_) == Match::kNone) {
+        return false;
+      }
+    }
   }
   is_segment_prefetched_ = false;
   candidate_positions_.reset();

@@ -78,11 +78,20 @@ std::vector<FilterDefinition> define_filters(const ScanOperator& scan,
   return definitions;
 }
 
+const EncodedColumn* ScanFilter::find_bindable_column(SegmentCursor& cursor) const {
+  if (definition_.column_indexes.size() != 1 || definition_.can_raise_error) return nullptr;
+  return cursor.find_encoded_column(definition_.column_indexes[0]);
+}
+
+bool ScanFilter::reads_dictionary(SegmentCursor& cursor) const {
+  const EncodedColumn* column = find_bindable_column(cursor);
+  return column != nullptr && column->has_dictionary();
+}
+
 Match ScanFilter::begin_segment(SegmentCursor& cursor) {
   predicate_ = nullptr;
   is_predicate_sufficient_ = false;
-  const bool is_bindable = definition_.column_indexes.size() == 1 && !definition_.can_raise_error;
-  column_ = is_bindable ? cursor.find_encoded_column(definition_.column_indexes[0]) : nullptr;
+  column_ = find_bindable_column(cursor);
   if (column_ != nullptr && column_->has_dictionary()) {
     bind_dictionary(cursor);
   } else if (column_ != nullptr) {

@@ -37,6 +37,8 @@ class ScanFilter {
 
   [[nodiscard]] const FilterDefinition& get_definition() const { return definition_; }
 
+  // Returns whether begin_segment() would evaluate the filter on a dictionary.
+  [[nodiscard]] bool reads_dictionary(SegmentCursor& cursor) const;
   // Returns kNone if no row of the cursor's new segment can pass.
   Match begin_segment(SegmentCursor& cursor);
   // Uses only bounds. kAll means that apply() would keep every row.
@@ -48,6 +50,8 @@ class ScanFilter {
   [[nodiscard]] double get_rank() const;
 
  private:
+  // Returns null unless the filter may run on the encoded data of one column.
+  [[nodiscard]] const EncodedColumn* find_bindable_column(SegmentCursor& cursor) const;
   void bind_dictionary(const SegmentCursor& cursor);
   void bind_key_filter();
   void bind_expression();

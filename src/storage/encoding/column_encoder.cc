@@ -1,10 +1,12 @@
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
 #include <optional>
 
 #include "common/decimal.h"
+#include "common/hash.h"
 #include "storage/encoding/column_format.h"
 #include "storage/encoding/integer_stream.h"
 #include "storage/encoding/order_key.h"
@@ -27,8 +29,22 @@ struct Dictionary {
   Vector codes;
 };
 
+// By the birthday bound, n draws from d distinct values repeat about n^2 / 2d times or more.
+template <typename T>
+bool has_too_many_values(const Vector& flat) {
+  constexpr uint32_t kDrawCount = 4096;
+  constexpr uint32_t kMinRepeatCount = kDrawCount * kDrawCount / (2 * kMaxDictionaryEntryCount) / 2;
+  if (flat.row_count < 2 * kMaxDictionaryEntryCount) return false;
+  absl::flat_hash_set<T> values;
+  for (uint32_t draw = 1; draw <= kDrawCount; ++draw) {
+    values.insert(flat.get_values<T>()[hash_integer(draw) % flat.row_count]);
+  }
+  return kDrawCount - values.size() < kMinRepeatCount;
+}
+
 template <typename T>
 std::optional<Dictionary> try_build_dictionary(const Vector& flat) {
+  if (has_too_many_values<T>(flat)) return std::nullopt;
   const size_t max_entry_count = std::min(kMaxDictionaryEntryCount, flat.row_count / 2);
   Vector codes = make_flat_vector(TypeId::kInt64, flat.row_count);
   codes.nulls = flat.nulls;

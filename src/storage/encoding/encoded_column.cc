@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <optional>
+#include <tuple>
 
 #include "common/decimal.h"
+#include "common/vector_builder.h"
 #include "storage/encoding/column_format.h"
 #include "storage/encoding/integer_stream.h"
 #include "storage/encoding/order_key.h"
@@ -68,14 +70,16 @@ class EncodedColumn::ChunkReader {
   ChunkReader(const EncodedColumn& column, const Chunk& chunk, uint32_t group_index,
               const RowSelection& selection)
       : summary(chunk.summary), reader(chunk.bytes, column.source_->get_name()) {
-    if (!chunk.is_verified.load(std::memory_order_relaxed)) {
+    const uint32_t generation = column.source_->check_generation();
+    if (column.has_checksums_ && summary.value_count > 0 &&
+        chunk.verified_generation.load(std::memory_order_relaxed) != generation) {
       column.source_->prefetch(chunk.bytes);
       if (compute_checksum(chunk.bytes) != chunk.checksum) {
         throw_corruption(reader.get_source_name(),
                          fmt::format("checksum mismatch in row group {} at offset {}", group_index,
                                      chunk.bytes.data() - column.source_->get_bytes().data()));
       }
-      chunk.is_verified.store(true, std::memory_order_relaxed);
+      chunk.verified_generation.store(generation, std::memory_order_relaxed);
     }
     const uint32_t row_count = summary.value_count + summary.null_count;
     if (summary.null_count > 0) {
@@ -105,7 +109,12 @@ class EncodedColumn::ChunkReader {
 
 EncodedColumn::EncodedColumn(std::shared_ptr<const SegmentBytes> source, std::string_view bytes,
                              TypeId type_id, uint32_t row_count, bool has_checksums)
-    : source_(std::move(source)), bytes_(bytes), type_id_(type_id), row_count_(row_count) {
+    : source_(std::move(source)),
+      bytes_(bytes),
+      type_id_(type_id),
+      has_checksums_(has_checksums),
+      row_count_(row_count) {
+  std::ignore = source_->check_generation();
   source_->prefetch(bytes.substr(0, kMaxDirectoryBytes));
   CompactReader data(bytes, source_->get_name());
   const uint64_t directory_byte_count = data.read_varint();
@@ -134,14 +143,14 @@ EncodedColumn::EncodedColumn(std::shared_ptr<const SegmentBytes> source, std::st
         source_, read_nested_column(directory, data, *source_, has_checksums), TypeId::kInt64,
         row_count, has_checksums);
   }
-  read_chunk_entries(directory, data, (flags & kHasBoundsFlag) != 0, has_checksums);
+  read_chunk_entries(directory, data, (flags & kHasBoundsFlag) != 0);
   data.require(!has_dictionary() || (summary_.bounds.min >= 0 &&
                                      summary_.bounds.max < dictionary_column_->row_count_),
                "a dictionary code is out of range");
 }
 
 void EncodedColumn::read_chunk_entries(CompactReader& directory, CompactReader& data,
-                                       bool has_bounds, bool has_checksums) {
+                                       bool has_bounds) {
   chunks_ = std::make_unique<Chunk[]>(get_row_group_count(row_count_));
   for (uint32_t group_index = 0; group_index < get_row_group_count(row_count_); ++group_index) {
     Chunk& chunk = chunks_[group_index];
@@ -149,14 +158,13 @@ void EncodedColumn::read_chunk_entries(CompactReader& directory, CompactReader& 
     summary.null_count = directory.read_count(get_group_row_count(group_index));
     summary.value_count = get_group_row_count(group_index) - summary.null_count;
     summary_.null_count += summary.null_count;
-    chunk.is_verified.store(!has_checksums || summary.value_count == 0, std::memory_order_relaxed);
     if (summary.value_count == 0) {
       chunk.bytes = data.read_bytes(0);
       continue;
     }
     summary.bounds = has_bounds ? directory.read_range() : kFullRange;
     chunk.bytes = data.read_bytes(directory.read_varint());
-    if (has_checksums) chunk.checksum = directory.read_uint32();
+    if (has_checksums_) chunk.checksum = directory.read_uint32();
     summary_.bounds =
         summary_.value_count > 0 ? unite_ranges(summary_.bounds, summary.bounds) : summary.bounds;
     summary_.value_count += summary.value_count;
@@ -165,15 +173,12 @@ void EncodedColumn::read_chunk_entries(CompactReader& directory, CompactReader& 
 
 const std::shared_ptr<const Vector>& EncodedColumn::get_dictionary() const {
   return dictionary_.get_or_create([this] {
-    const Vector entries = dictionary_column_->read_all_rows();
-    ColumnCollector collector(type_id_, entries.row_count + 1);
-    collector.append_vector(entries);
-    if (summary_.null_count > 0) {
-      collector.append_vector(slice_rows(entries, 0, 1));
-      *collector.get_nulls() = 1;
-    }
+    // The builder copies the strings, which keeps them valid if the file is damaged later.
+    VectorBuilder builder(type_id_);
+    builder.append_vector(dictionary_column_->read_all_rows());
+    if (summary_.null_count > 0) builder.append_null();
     return std::make_unique<std::shared_ptr<const Vector>>(
-        std::make_shared<Vector>(collector.finish()));
+        std::make_shared<Vector>(builder.finish()));
   });
 }
 

@@ -76,12 +76,12 @@ class EncodedColumn {
     Summary summary;
     std::string_view bytes;
     uint32_t checksum = 0;
-    mutable std::atomic<bool> is_verified = false;
+    // The generation of the source in which the checksum last matched.
+    mutable std::atomic<uint32_t> verified_generation = 0;
   };
   class ChunkReader;
 
-  void read_chunk_entries(CompactReader& directory, CompactReader& data, bool has_bounds,
-                          bool has_checksums);
+  void read_chunk_entries(CompactReader& directory, CompactReader& data, bool has_bounds);
   void read_codes(ChunkReader& chunk, const RowSelection& selection,
                   ColumnCollector& collector) const;
   template <typename T>
@@ -94,6 +94,7 @@ class EncodedColumn {
   PhysicalType physical_type_ = PhysicalType::kInt64;
   uint8_t scale_ = 0;
   bool has_display_scales_ = false;
+  bool has_checksums_;
   uint32_t row_count_;
   Summary summary_;
   std::unique_ptr<Chunk[]> chunks_;

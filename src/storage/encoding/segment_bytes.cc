@@ -17,7 +17,7 @@ namespace mpp {
 namespace {
 
 // Smaller files are copied, which is faster and saves entries of vm.max_map_count.
-constexpr size_t kMinMappedByteCount = size_t{32} << 10;
+constexpr size_t kMinMappedByteCount = size_t{64} << 10;
 // The kernel truncates a longer request to the device's read-ahead size, by default this one.
 constexpr size_t kMaxPrefetchBytes = size_t{128} << 10;
 constexpr size_t kHugePageBytes = size_t{2} << 20;
@@ -26,6 +26,8 @@ constexpr size_t kHugePageBytes = size_t{2} << 20;
   throw_error(sqlstate::kIoError, "could not {} {}: {}", action, name,
               std::generic_category().message(errno));
 }
+
+int64_t get_nanoseconds(timespec time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
 
 }  // namespace
 
@@ -37,12 +39,14 @@ SegmentBytes::SegmentBytes(std::string bytes) : buffer_(std::move(bytes)) {
 }
 
 SegmentBytes::SegmentBytes(const std::filesystem::path& path)
-    : name_(fmt::format("segment file \"{}\"", path.native())) {
+    : path_(path), name_(fmt::format("segment file \"{}\"", path.native())) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) throw_io_error("open", name_);
   const absl::Cleanup close_file = [descriptor] { close(descriptor); };
   struct stat status{};
   if (fstat(descriptor, &status) != 0) throw_io_error("stat", name_);
+  inode_ = status.st_ino;
+  modification_time_ = get_nanoseconds(status.st_mtim);
   const auto byte_count = static_cast<size_t>(status.st_size);
   byte_count < kMinMappedByteCount ? read_file(descriptor, byte_count)
                                    : map_file(descriptor, byte_count);
@@ -80,6 +84,24 @@ void SegmentBytes::map_file(int descriptor, size_t byte_count) {
   mapped_region_ = region;
   mapped_byte_count_ = padded_byte_count;
   prefetch(bytes_.substr(0, 4096));
+}
+
+uint32_t SegmentBytes::check_generation() const {
+  if (mapped_byte_count_ == 0) return 1;
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+  if (check_time_.load(std::memory_order_relaxed) == get_nanoseconds(now)) return generation_;
+  // A mapping stays intact if its file is removed or replaced.
+  if (struct stat status{}; stat(path_.c_str(), &status) == 0 && status.st_ino == inode_) {
+    if (static_cast<size_t>(status.st_size) < bytes_.size()) {
+      throw_corruption(name_, fmt::format("it was truncated from {} to {} bytes", bytes_.size(),
+                                          status.st_size));
+    }
+    const int64_t modification_time = get_nanoseconds(status.st_mtim);
+    if (modification_time_.exchange(modification_time) != modification_time) ++generation_;
+  }
+  check_time_.store(get_nanoseconds(now), std::memory_order_relaxed);
+  return generation_;
 }
 
 void SegmentBytes::prefetch(std::string_view section) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -21,6 +23,10 @@ class SegmentBytes {
   [[nodiscard]] std::string_view get_name() const {
     return name_.empty() ? std::string_view("a segment held in memory") : name_;
   }
+  // Returns a positive number that changes when a mapped file is overwritten, which invalidates
+  // earlier verifications. Throws Error if it was truncated, since reading it would raise SIGBUS.
+  // Examines the file at most once per clock tick.
+  [[nodiscard]] uint32_t check_generation() const;
   // Starts reading `section`, a part of get_bytes(), from disk unless it is cached. Touching a
   // page that was not requested reads around it, by up to megabytes of other columns.
   void prefetch(std::string_view section) const;
@@ -29,11 +35,17 @@ class SegmentBytes {
   void map_file(int descriptor, size_t byte_count);
   void read_file(int descriptor, size_t byte_count);
 
+  std::filesystem::path path_;
   std::string name_;
   std::string buffer_;
   std::string_view bytes_;
   void* mapped_region_ = nullptr;
   size_t mapped_byte_count_ = 0;
+  uint64_t inode_ = 0;
+  // In nanoseconds.
+  mutable std::atomic<int64_t> modification_time_ = 0;
+  mutable std::atomic<int64_t> check_time_ = 0;
+  mutable std::atomic<uint32_t> generation_ = 1;
 };
 
 }  // namespace mpp
