@@ -19,7 +19,7 @@ Vector count_single_rows(const Mask& skipped, uint32_t row_count) {
 
 class CountAccumulator final : public Accumulator {
  public:
-  CountAccumulator(const AggregateCall& call, CounterMatrix& counters)
+  CountAccumulator(const AggregateDefinition& call, CounterMatrix& counters)
       : call_(call), counters_(counters), column_(counters.add_column()) {}
 
   void add_batch(const Batch& batch, const GroupedRows& /*rows*/) override {
@@ -37,7 +37,7 @@ class CountAccumulator final : public Accumulator {
   [[nodiscard]] size_t get_byte_count() const override { return 0; }
 
  private:
-  AggregateCall call_;
+  AggregateDefinition call_;
   CounterMatrix& counters_;
   size_t column_;
 };
@@ -45,7 +45,7 @@ class CountAccumulator final : public Accumulator {
 template <typename Float>
 class FloatSumAccumulator final : public Accumulator {
  public:
-  explicit FloatSumAccumulator(const AggregateCall& call) : call_(call) {}
+  explicit FloatSumAccumulator(const AggregateDefinition& call) : call_(call) {}
 
   void add_batch(const Batch& batch, const GroupedRows& rows) override {
     resize_groups(rows.group_count);
@@ -102,7 +102,7 @@ class FloatSumAccumulator final : public Accumulator {
     is_empty_.resize(group_count, 1);
   }
 
-  AggregateCall call_;
+  AggregateDefinition call_;
   bool may_overflow_ = false;
   PooledVector<double> sums_;
   std::vector<uint8_t> is_empty_;
@@ -110,7 +110,7 @@ class FloatSumAccumulator final : public Accumulator {
 
 class IntervalSumAccumulator final : public Accumulator {
  public:
-  explicit IntervalSumAccumulator(const AggregateCall& call) : call_(call) {}
+  explicit IntervalSumAccumulator(const AggregateDefinition& call) : call_(call) {}
 
   void add_batch(const Batch& batch, const GroupedRows& rows) override {
     sums_.resize(rows.group_count);
@@ -133,14 +133,14 @@ class IntervalSumAccumulator final : public Accumulator {
   }
 
  private:
-  AggregateCall call_;
+  AggregateDefinition call_;
   PooledVector<std::optional<Int128>> sums_;
 };
 
 // Keeps the first value of each group. While no group lacks one, it reads only first rows.
 class AnyValueAccumulator final : public Accumulator {
  public:
-  explicit AnyValueAccumulator(const AggregateCall& call)
+  explicit AnyValueAccumulator(const AggregateDefinition& call)
       : call_(call), builder_(call.result_type) {}
 
   void add_batch(const Batch& batch, const GroupedRows& rows) override {
@@ -180,7 +180,7 @@ class AnyValueAccumulator final : public Accumulator {
  private:
   static constexpr uint32_t kNoValue = ~uint32_t{0};
 
-  AggregateCall call_;
+  AggregateDefinition call_;
   VectorBuilder builder_;
   std::optional<Vector> values_;
   PooledVector<uint32_t> value_indexes_;
@@ -188,7 +188,7 @@ class AnyValueAccumulator final : public Accumulator {
 
 }  // namespace
 
-Mask AggregateCall::get_skipped_rows(const Batch& batch) const {
+Mask AggregateDefinition::get_skipped_rows(const Batch& batch) const {
   Mask skipped = argument_index ? get_null_mask(batch.columns[*argument_index]) : nullptr;
   if (filter_index) {
     const Mask passes = get_boolean_mask(batch.columns[*filter_index], true);
@@ -203,7 +203,7 @@ Mask AggregateCall::get_skipped_rows(const Batch& batch) const {
   return skipped && count_set_rows(skipped.get(), batch.row_count) != 0 ? skipped : nullptr;
 }
 
-Vector AggregateCall::aggregate_single_rows(const Batch& batch) const {
+Vector AggregateDefinition::aggregate_single_rows(const Batch& batch) const {
   const Mask skipped = get_skipped_rows(batch);
   if (function == AggregateFunction::kCountRows || function == AggregateFunction::kCount) {
     return skipped ? count_single_rows(skipped, batch.row_count)
@@ -215,7 +215,8 @@ Vector AggregateCall::aggregate_single_rows(const Batch& batch) const {
   return values;
 }
 
-std::unique_ptr<Accumulator> make_accumulator(const AggregateCall& call, CounterMatrix& counters) {
+std::unique_ptr<Accumulator> make_accumulator(const AggregateDefinition& call,
+                                              CounterMatrix& counters) {
   if (call.function != AggregateFunction::kCountRows && !call.argument_index) {
     throw Error(sqlstate::kInternalError, "an aggregate has no argument");
   }

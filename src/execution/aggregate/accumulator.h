@@ -9,7 +9,7 @@
 namespace mpp {
 
 // One aggregate, over the columns of the input batches.
-struct AggregateCall {
+struct AggregateDefinition {
   AggregateFunction function = AggregateFunction::kCountRows;
   TypeId result_type = TypeId::kInt64;
   std::optional<size_t> argument_index;
@@ -34,9 +34,11 @@ class Accumulator {
 };
 
 // `counters` outlives the accumulator.
-std::unique_ptr<Accumulator> make_accumulator(const AggregateCall& call, CounterMatrix& counters);
-std::unique_ptr<Accumulator> make_exact_sum(const AggregateCall& call, CounterMatrix& counters);
-std::unique_ptr<Accumulator> make_extremum(const AggregateCall& call);
+std::unique_ptr<Accumulator> make_accumulator(const AggregateDefinition& call,
+                                              CounterMatrix& counters);
+std::unique_ptr<Accumulator> make_exact_sum(const AggregateDefinition& call,
+                                            CounterMatrix& counters);
+std::unique_ptr<Accumulator> make_extremum(const AggregateDefinition& call);
 
 // Calls `function(row, group)` for each row that is not skipped.
 template <typename Function>

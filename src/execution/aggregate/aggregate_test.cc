@@ -297,6 +297,21 @@ TEST(Aggregate, KeepsManyGroupsWhileKeysAscendOrDescend) {
   }
 }
 
+TEST(Aggregate, KeepsStringExtremaWhileItDropsReplacedOnes) {
+  AggregationFixture fixture({TypeId::kInt64, TypeId::kText}, 1, kNoLimit);
+  fixture.add_aggregate(kMin, TypeId::kText, 1);
+  fixture.add_aggregate(kMax, TypeId::kText, 1);
+  std::vector<Batch> input(4);
+  int64_t counter = 100'000;
+  for (Batch& batch : input) {
+    const auto get_text = [&] { return std::to_string(++counter) + std::string(100, 'x'); };
+    batch = {{generate_column(TypeId::kInt64, kBatchRowCount, [&] { return ++counter % 5; }),
+              generate_column(TypeId::kText, kBatchRowCount, get_text)},
+             kBatchRowCount};
+  }
+  fixture.expect_correct_output(input, fixture.run_blocking(input, 1));
+}
+
 TEST(PartialAggregate, PreservesTotalsWhenItDrainsAndPassesRowsThrough) {
   const std::vector<Batch> input = make_many_groups(40, 20'000);
   std::map<Row, int64_t> expected;

@@ -22,7 +22,7 @@ Aggregation::Aggregation(const OperatorContext& context, std::span<const ColumnI
     key_types.push_back(context.plan.column_types.at(key).id);
   }
   for (const Aggregate& aggregate : operation.aggregates) {
-    AggregateCall& call = calls.emplace_back();
+    AggregateDefinition& call = calls.emplace_back();
     call.function = aggregate.function;
     call.result_type = context.plan.column_types.at(aggregate.column_id).id;
     if (aggregate.argument)
@@ -37,7 +37,7 @@ Aggregation Aggregation::get_merging_aggregation() const {
   Aggregation merging = *this;
   size_t column_index = 0;
   for (size_t& key_index : merging.key_indexes) key_index = column_index++;
-  for (AggregateCall& call : merging.calls) {
+  for (AggregateDefinition& call : merging.calls) {
     if (call.function == AggregateFunction::kCountRows ||
         call.function == AggregateFunction::kCount) {
       call.function = AggregateFunction::kSum;
@@ -51,7 +51,7 @@ Aggregation Aggregation::get_merging_aggregation() const {
 Batch Aggregation::aggregate_single_rows(const Batch& input) const {
   Batch results{.row_count = input.row_count};
   for (const size_t index : key_indexes) results.columns.push_back(input.columns[index]);
-  for (const AggregateCall& call : calls) {
+  for (const AggregateDefinition& call : calls) {
     results.columns.push_back(call.aggregate_single_rows(input));
   }
   return results;
@@ -69,7 +69,7 @@ AggregationTable::AggregationTable(const Aggregation& aggregation) : aggregation
     part_count += key_columns_.emplace_back(type_id, part_count).get_part_count();
   }
   index_.emplace(part_count, !aggregation.calls.empty());
-  for (const AggregateCall& call : aggregation.calls) {
+  for (const AggregateDefinition& call : aggregation.calls) {
     accumulators_.push_back(make_accumulator(call, counters_));
   }
 }

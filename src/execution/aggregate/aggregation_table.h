@@ -23,7 +23,7 @@ struct Aggregation {
 
   std::vector<size_t> key_indexes;
   std::vector<TypeId> key_types;
-  std::vector<AggregateCall> calls;
+  std::vector<AggregateDefinition> calls;
   std::vector<size_t> output_indexes;
 };
 

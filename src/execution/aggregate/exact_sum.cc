@@ -65,7 +65,7 @@ class DisplayScales {
 
 class ExactSumAccumulator final : public Accumulator {
  public:
-  ExactSumAccumulator(const AggregateCall& call, CounterMatrix& counters)
+  ExactSumAccumulator(const AggregateDefinition& call, CounterMatrix& counters)
       : call_(call), counters_(counters), column_(counters.add_column()) {}
 
   void add_batch(const Batch& batch, const GroupedRows& rows) override {
@@ -238,7 +238,7 @@ class ExactSumAccumulator final : public Accumulator {
     return builder.finish();
   }
 
-  AggregateCall call_;
+  AggregateDefinition call_;
   CounterMatrix& counters_;
   size_t column_;
   // Of the counters and the carries.
@@ -254,7 +254,8 @@ class ExactSumAccumulator final : public Accumulator {
 
 }  // namespace
 
-std::unique_ptr<Accumulator> make_exact_sum(const AggregateCall& call, CounterMatrix& counters) {
+std::unique_ptr<Accumulator> make_exact_sum(const AggregateDefinition& call,
+                                            CounterMatrix& counters) {
   return std::make_unique<ExactSumAccumulator>(call, counters);
 }
 

@@ -11,7 +11,7 @@ namespace {
 // of numeric representation is the usual conversion.
 class ExtremumAccumulator final : public Accumulator {
  public:
-  explicit ExtremumAccumulator(const AggregateCall& call)
+  explicit ExtremumAccumulator(const AggregateDefinition& call)
       : call_(call), state_(make_flat_vector(call.result_type, 0)) {
     state_.nulls = allocate_array<uint8_t>(0);
   }
@@ -28,7 +28,10 @@ class ExtremumAccumulator final : public Accumulator {
         update_groups<Order, false>(input, skipped, rows);
       }
     });
-    if (arena_->get_byte_count() > 2 * live_byte_count_ + kMinCompactedByteCount) compact_strings();
+    if (replaced_byte_count_ >
+        arena_->get_byte_count() / 2 + state_.row_count + kMinCompactedByteCount) {
+      compact_strings();
+    }
   }
 
   Vector read_results(uint32_t first_group, uint32_t group_count) override {
@@ -48,6 +51,7 @@ class ExtremumAccumulator final : public Accumulator {
 
  private:
   static constexpr size_t kMinCompactedByteCount = 1 << 16;
+  static constexpr uint32_t kMinPrefetchedGroupCount = 1 << 16;
 
   template <typename T>
   std::shared_ptr<T[]> extend_array(const T* array, uint32_t size, T filler) const {
@@ -91,7 +95,7 @@ class ExtremumAccumulator final : public Accumulator {
     }
     arena_ = std::move(arena);
     state_.string_owner = nullptr;
-    live_byte_count_ = arena_->get_byte_count() + state_.row_count;
+    replaced_byte_count_ = 0;
   }
 
   template <typename Order, bool kIsMin>
@@ -104,6 +108,17 @@ class ExtremumAccumulator final : public Accumulator {
     const auto is_better = [](T candidate, T current) {
       return kIsMin ? Order::is_less(candidate, current) : Order::is_less(current, candidate);
     };
+    // A mispredicted comparison would otherwise wait for memory, one row at a time.
+    if (rows.group_count >= kMinPrefetchedGroupCount) {
+      for (const uint32_t group : std::span(rows.groups, rows.row_count)) {
+        __builtin_prefetch(&is_empty[group], 1, 2);
+        if constexpr (std::is_same_v<T, std::string_view>) {
+          __builtin_prefetch(extrema[group].data(), 0, 2);
+        } else {
+          __builtin_prefetch(&extrema[group], 1, 2);
+        }
+      }
+    }
     if constexpr (std::is_same_v<T, int64_t>) {
       if (display_scales == nullptr) {
         const auto offer_value = [=](int64_t value, uint32_t group) {
@@ -127,6 +142,7 @@ class ExtremumAccumulator final : public Accumulator {
       if (is_empty[group] == 0 && !is_better(values[row], extrema[group])) return;
       is_empty[group] = 0;
       if constexpr (std::is_same_v<T, std::string_view>) {
+        replaced_byte_count_ += extrema[group].size();
         extrema[group] = arena_->copy_string(values[row]);
       } else {
         extrema[group] = values[row];
@@ -135,17 +151,17 @@ class ExtremumAccumulator final : public Accumulator {
     });
   }
 
-  AggregateCall call_;
+  AggregateDefinition call_;
   // Has spare rows. A row is NULL while its group is empty.
   Vector state_;
   bool has_input_ = false;
   std::shared_ptr<StringArena> arena_ = std::make_shared<StringArena>();
-  size_t live_byte_count_ = 0;
+  size_t replaced_byte_count_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<Accumulator> make_extremum(const AggregateCall& call) {
+std::unique_ptr<Accumulator> make_extremum(const AggregateDefinition& call) {
   return std::make_unique<ExtremumAccumulator>(call);
 }
 
