@@ -26,16 +26,9 @@ constexpr Gxid kFirstGxid = (Gxid{1} << 32) - 100;
 using Action = std::function<void()>;
 
 // What a crash of a data node destroys.
-struct NodeProcess {
-  NodeProcess(NodeIndex node_index, uint64_t incarnation, DurableStore& disk)
-      : store(node_index, incarnation, disk, files),
-        environment{node_index, store, files, builder, UINT32_MAX, [](auto task) { task(); }} {}
+struct NodeProcess : SingleThreadedStore {
+  using SingleThreadedStore::SingleThreadedStore;
 
-  // No segment is large enough for a file.
-  SegmentFiles files{{.directory = testing::TempDir()}};
-  SegmentBuilder builder{files, UINT32_MAX};
-  NodeStore store;
-  WriteEnvironment environment;
   std::vector<Action> replies_after_flush;
   std::list<std::pair<MergePlan, MergedSegment>> merges;
 };

@@ -2,12 +2,15 @@
 
 // Fakes and helpers for the store's tests.
 
+#include <gtest/gtest.h>
+
 #include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
 
 #include "common/batch_codec.h"
+#include "engine/store/row_writer.h"
 #include "engine/write_protocol.h"
 #include "storage/durable_store.h"
 #include "storage/table/segment_builder.h"
@@ -64,6 +67,18 @@ class LossyDurableStore final : public DurableStore {
   std::map<std::string, std::string> logged_files_;
   bool keeps_files_ = true;
   size_t flush_count_ = 0;
+};
+
+// A store without threads. No segment is large enough for a file.
+struct SingleThreadedStore {
+  SingleThreadedStore(NodeIndex node_index, uint64_t incarnation, DurableStore& disk)
+      : store(node_index, incarnation, disk, files),
+        environment{node_index, store, files, builder, UINT32_MAX, [](auto task) { task(); }} {}
+
+  SegmentFiles files{{.directory = testing::TempDir()}};
+  SegmentBuilder builder{files, UINT32_MAX};
+  NodeStore store;
+  WriteEnvironment environment;
 };
 
 // A row of the test table, which is ordered by balance and has a unique key on id.

@@ -30,7 +30,8 @@ struct ProbeResult {
 //
 // The probes read segments, so `lock` is released while they run. Segments that writes and merges
 // add meanwhile are probed in further rounds, the last of which keeps the lock. The result is
-// therefore complete for the table as it is when the function returns.
+// therefore complete for the table as it is when the function returns. Each segment is tested only
+// once, so `is_relevant` must hold for every segment for which it may come to hold.
 template <typename IsRelevant, typename Probe>
 auto probe_segments(NodeStore& store, NodeStore::Lock& lock, StorageId storage_id,
                     IsRelevant is_relevant, Probe probe) {
