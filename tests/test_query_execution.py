@@ -213,6 +213,33 @@ def test_sources_of_writes_are_distributed(accounts, connection):
     accounts.assert_same_result("TABLE branches")
 
 
+@pytest.mark.parametrize(
+    ("statement", "fetched_row_count"),
+    [
+        ("UPDATE accounts a SET balance = 0 FROM branches b WHERE a.id % 3000 = b.id % 5", 10),
+        ("UPDATE accounts a SET balance = b.id FROM accounts b WHERE a.id * 100 = b.balance", 600),
+        ("DELETE FROM accounts a USING generate_series(1, 7) n WHERE a.id = n", 7),
+        ("DELETE FROM accounts WHERE id IN (SELECT id FROM branches WHERE is_public)", 4),
+        ("DELETE FROM accounts WHERE balance > (SELECT max(balance) - 25 FROM accounts)", 3),
+    ],
+)
+def test_joins_of_writes_fetch_only_matching_rows(
+    accounts, connection, statement, fetched_row_count
+):
+    with connection.transaction(force_rollback=True):
+        plan = explain(connection, statement, ", ANALYZE")
+    scans = [n for n in find_nodes(plan, "Custom Scan") if n.get("Relation Name") == "accounts"]
+    assert {scan["Distributed Plan"]["Actual Rows"] for scan in scans} == {fetched_row_count}
+    accounts.assert_same_result(statement)
+    accounts.assert_same_result("TABLE accounts")
+
+
+def test_write_evaluates_an_arbitrary_subquery_once(accounts, connection):
+    for source in ("ORDER BY random() LIMIT 9", "ORDER BY branch LIMIT 9"):
+        statement = f"DELETE FROM accounts WHERE id IN (SELECT id FROM accounts {source})"
+        assert connection.execute(statement).rowcount == 9
+
+
 def test_explain_shows_slices_and_counters(accounts, connection):
     query = "SELECT owner, count(*) FROM accounts WHERE balance > 59000 GROUP BY owner"
     plan = explain(connection, query, ", ANALYZE, VERBOSE")

@@ -1,5 +1,6 @@
 """Each form of SELECT gives PostgreSQL's result, and runs where docs/sql.md says."""
 
+import functools
 from collections import Counter
 
 import pytest
@@ -126,6 +127,12 @@ AGGREGATES = """
     SELECT customer, rank() OVER (ORDER BY sum(price)), avg(sum(price)) OVER () FROM orders
         GROUP BY customer;
     SELECT id, sum(price) OVER (ORDER BY day RANGE '3 days' PRECEDING) FROM orders;
+    SELECT id, sum(price) OVER (ORDER BY moment RANGE BETWEEN '1 day 2 hours' PRECEDING
+                                                          AND '5 hours' FOLLOWING),
+           count(*) OVER (ORDER BY moment::timestamptz DESC RANGE '30 hours' PRECEDING)
+        FROM (SELECT *, CASE id % 50 WHEN 0 THEN 'infinity' WHEN 1 THEN '-infinity'
+                        ELSE day + quantity * interval '1 hour' END AS moment FROM orders) s;
+    SELECT DISTINCT ON (customer) id FROM (SELECT * FROM orders ORDER BY customer, id DESC) s;
     SELECT id, row_number() OVER (), lag(id) OVER () FROM (SELECT * FROM orders ORDER BY -id) s;
     SELECT quantity FROM orders ORDER BY quantity OFFSET 40 FETCH FIRST 9 ROWS WITH TIES;
     SELECT 1 / (id - 200) FROM orders ORDER BY id LIMIT 3
@@ -178,6 +185,7 @@ SUBQUERIES = """
     SELECT region, (SELECT count(*) FROM regions WHERE id = c.region) FROM customers c
         GROUP BY region HAVING count(*) > (SELECT count(*) FROM orders WHERE id < c.region);
     SELECT id, (SELECT count(*) FROM regions WHERE id < o.tags[1]) FROM orders o;
+    SELECT (SELECT id FROM regions) FROM orders WHERE id < 0;
     SELECT sum((SELECT count(*) FROM orders WHERE customer = c.id)) FROM customers c;
     SELECT (SELECT count(*) FROM orders), (SELECT id FROM orders WHERE id < 0);
     SELECT id FROM customers c WHERE EXISTS (SELECT FROM orders WHERE customer = c.id
@@ -216,6 +224,8 @@ MIXED_QUERIES = """
     SELECT region, (SELECT max(c.id) FROM regions LIMIT 1) FROM customers c GROUP BY region;
     SELECT id, (SELECT count(*) FROM orders TABLESAMPLE BERNOULLI (100)) FROM customers;
     SELECT count(DISTINCT ctid) FROM regions;
+    SELECT count(DISTINCT c.id) > 4 FROM orders o,
+        LATERAL (SELECT id FROM customers WHERE o.code IS NOT NULL ORDER BY random() LIMIT 1) c;
     SELECT id FROM customers ORDER BY id LIMIT (SELECT count(*) FROM regions);
     SELECT id, t.tableoid::regclass::text, t FROM customers t WHERE id < 4;
     SELECT count(o), count(o.*) FROM customers c LEFT JOIN orders o ON o.id = c.id - 10;
@@ -334,11 +344,26 @@ def test_only_portable_functions_run_on_the_nodes(tables):
         assert get_filter_location(condition) == "coordinator", condition
 
 
+def test_partitions_are_pruned_per_execution(tables):
+    tables.execute("""
+        SET plan_cache_mode = force_generic_plan;
+        PREPARE total(int) AS SELECT sum(amount) FROM events WHERE day = $1""")
+    for day, partition in [(3, "early_events"), (13, "late_events"), (99, "early_events")]:
+        tables.assert_same_result(f"EXECUTE total({day})")
+        scans = find_nodes(explain(tables.mpp, f"EXECUTE total({day})"), "Scan")
+        assert [scan["Relation Name"] for scan in scans] == [partition]
+
+
 def test_large_queries_run_or_are_refused(tables):
     tables.assert_same_result("SELECT " + " + ".join(["quantity"] * 1500) + " FROM orders")
     tables.assert_same_result(" UNION ALL ".join(["SELECT id FROM regions"] * 500))
     tables.assert_same_result(f"SELECT id FROM orders WHERE id IN {tuple(range(0, 90000, 3))}")
     tables.assert_same_result("SELECT * FROM (" * 300 + "SELECT id FROM regions" + ") s" * 300)
+    for template in ("nullif({}, 1)", "CASE {} WHEN 1 THEN 2 WHEN 2 THEN 1 END"):
+        nested = functools.reduce(
+            lambda inner, _, outer=template: outer.format(inner), range(60), "id"
+        )
+        tables.assert_same_result(f"SELECT {nested} FROM regions")
     doubling = ", ".join(
         f"t{n + 1} AS (SELECT max(a.id) AS id FROM t{n} a, t{n} b)" for n in range(30)
     )

@@ -157,7 +157,8 @@ enum class FrameBoundKind : uint8_t { kUnbounded, kCurrentRow, kPreceding, kFoll
 
 struct FrameBound {
   FrameBoundKind kind = FrameBoundKind::kUnbounded;
-  // kPreceding and kFollowing: non-negative. With kRange the one order key is an integer or a date.
+  // kPreceding and kFollowing: non-negative. With kRange the one order key is an integer, a date
+  // or a timestamp, and the offset is in its unit.
   int64_t offset = 0;
 };
 

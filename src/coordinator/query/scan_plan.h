@@ -28,7 +28,12 @@ enum QueryScanField {
 
 enum HostSourceField { kNodeNumberField, kSourceAttributesField, kStatementField };
 
-enum TableScanField { kScanAttributesField = 1 };
+enum TableScanField {
+  kScanAttributesField = 1,
+  // NIL, or the fields of a query scan that emits those attributes for a subset of the rows. Its
+  // Query implies the filters in custom_exprs.
+  kReductionField,
+};
 
 template <typename T>
 T* get_field(const List* fields, int field) {

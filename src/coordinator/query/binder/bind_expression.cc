@@ -16,6 +16,7 @@ namespace {
 
 // Longer lists for an operator other than equality are evaluated by the host.
 constexpr int kMaxExpandedListLength = 64;
+constexpr size_t kMaxExpressionNodeCount = 200'000;
 
 Type get_type(Node* node) { return get_engine_type(exprType(node), exprTypmod(node)); }
 
@@ -173,6 +174,23 @@ bool is_engine_value(Node* node) {
 
 Expression Binder::bind_expression(Node* node, Scope& scope) {
   const NestingGuard guard(*this);
+  Expression expression = bind_node(node, scope);
+  // These nodes repeat an operand, so nesting them multiplies the size of the expression.
+  if (is_analyzing() &&
+      (IsA(node, NullIfExpr) || IsA(node, DistinctExpr) || IsA(node, ScalarArrayOpExpr) ||
+       expression.kind == ExpressionKind::kCase)) {
+    visit_expression(expression, [&](const Expression& part) {
+      expression_node_count_ += part.kind != ExpressionKind::kConstant;
+    });
+    if (expression_node_count_ > kMaxExpressionNodeCount) {
+      throw UnsupportedQuery(
+          fmt::format("expressions with more than {} operations", kMaxExpressionNodeCount));
+    }
+  }
+  return expression;
+}
+
+Expression Binder::bind_node(Node* node, Scope& scope) {
   switch (nodeTag(node)) {
     case T_Var:
       return bind_variable(as<Var>(node), scope);
@@ -273,7 +291,7 @@ Expression Binder::bind_variable(Var* variable, Scope& scope) {
   Scope* owner = &scope;
   for (Index level = 0; level < variable->varlevelsup; ++level) owner = owner->parent;
   const auto entry = owner->columns.find({variable->varno, variable->varattno});
-  if (entry != owner->columns.end()) {
+  if (entry != owner->columns.end() && (variable->varattno > 0 || variable->vartype == INT8OID)) {
     if (!host_sources_.empty()) referenced_columns_.insert(entry->second);
     return make_column(plan_, entry->second);
   }

@@ -47,8 +47,8 @@ bool is_preserved(Node* item, int index) {
          ((is_inner || join->jointype == JOIN_RIGHT) && is_preserved(join->rarg, index));
 }
 
-// Returns a copy of the WHERE conjuncts that read only entry `index`, so that the host can use its
-// indexes. The engine applies them again.
+}  // namespace
+
 Node* copy_restrictions(Query* query, int index) {
   if (!is_preserved(as_node(query->jointree), index)) return nullptr;
   List* restrictions = NIL;
@@ -71,14 +71,13 @@ Node* copy_restrictions(Query* query, int index) {
   return as_node(call_host([&] { return make_ands_explicit(restrictions); }));
 }
 
-}  // namespace
-
 // A plan holds a copy of the Query, so a position identifies a node where a pointer would not.
 int Binder::get_node_number(void* identity) {
   if (node_numbers_.empty()) {
+    int node_count = 0;
     visit_descendants(root_, [&](Node* node, Index) {
       if (IsA(node, RangeTblEntry) || IsA(node, CommonTableExpr)) {
-        node_numbers_.try_emplace(node, node_numbers_.size());
+        node_numbers_.try_emplace(node, node_count++);
       }
     });
   }
@@ -119,6 +118,7 @@ size_t Binder::add_entry_source(int index, Scope& scope) {
   auto* copy = linitial_node(RangeTblEntry, query->rtable);
   if (entry->rtekind == RTE_RELATION) {
     call_host([&] { ChangeVarNodes(as_node(copy->securityQuals), index, 1, 0); });
+    // They let the host use its indexes; the engine applies them again.
     query->jointree->quals = copy_restrictions(scope.query, index);
   }
   if (entry->rtekind == RTE_RELATION ? has_outer_reference(query) : has_outer_reference(entry)) {

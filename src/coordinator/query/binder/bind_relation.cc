@@ -6,12 +6,29 @@
 extern "C" {
 #include "access/attmap.h"
 #include "access/sysattr.h"
+#include "catalog/partition.h"
 #include "catalog/pg_inherits.h"
+#include "optimizer/optimizer.h"
 #include "rewrite/rewriteHandler.h"
 #include "rewrite/rewriteManip.h"
+#include "utils/partcache.h"
 }
 
 namespace mpp {
+namespace {
+
+// Returns whether no row of `partition` can satisfy `restrictions`, whose Vars are of `parent`.
+bool is_partition_pruned(Relation partition, Relation parent, List* restrictions) {
+  if (restrictions == NIL || !partition->rd_rel->relispartition) return false;
+  return call_host([&] {
+    List* bounds =
+        map_partition_varattnos(RelationGetPartitionQual(partition), 1, parent, partition);
+    return predicate_refuted_by(as<List>(eval_const_expressions(nullptr, as_node(bounds))),
+                                restrictions, false);
+  });
+}
+
+}  // namespace
 
 // Sets `columns`, by attribute number minus one.
 PlanNode Binder::bind_stored_table(Relation relation, const char* alias,
@@ -31,6 +48,14 @@ PlanNode Binder::bind_stored_table(Relation relation, const char* alias,
     scan.columns.push_back({columns[position], column});
   }
   return {std::move(scan)};
+}
+
+ColumnId Binder::add_row_locator(PlanNode& node) {
+  auto& scan = std::get<ScanOperator>(node.operation);
+  const ColumnId column_id =
+      add_column(kInt64Type, bound_.tables[scan.table_index].alias.c_str(), "ctid");
+  scan.columns.push_back({column_id, {kRowLocatorColumn, kInt64Type}});
+  return column_id;
 }
 
 PlanNode Binder::bind_virtual_columns(Relation relation, int index, PlanNode node, Scope& scope) {
@@ -68,6 +93,10 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
   std::vector<PlanNode> scans;
   std::vector<ColumnId> columns;
   bool has_local_member = false;
+  List* restrictions = !is_analyzing() && list_length(member_oids) > 1
+                           ? folder_.fold_predicate(copy_restrictions(scope.query, index))
+                           : NIL;
+  bool is_first_scan_pruned = false;
   foreach_oid(member_oid, member_oids) {
     const OpenRelation member(member_oid);
     if (RELATION_IS_OTHER_TEMP(member.get()) && member_oid != entry->relid) continue;
@@ -79,6 +108,13 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
     if (!is_distributed_table(member.get())) {
       has_local_member = true;
       continue;
+    }
+    // One scan remains in any case, because it defines the columns.
+    const bool is_pruned = is_partition_pruned(member.get(), parent.get(), restrictions);
+    if (is_pruned && !scans.empty()) continue;
+    if (std::exchange(is_first_scan_pruned, is_pruned)) {
+      scans.clear();
+      append.child_columns.clear();
     }
     scans.push_back(bind_stored_table(member.get(), alias, columns));
     if (member_oid == entry->relid) {
@@ -100,6 +136,7 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
   PlanNode node;
   if (scans.size() == 1) {
     node = std::move(scans[0]);
+    scope.columns[{index, SelfItemPointerAttributeNumber}] = add_row_locator(node);
   } else {
     for (int position = 0; position < attribute_count; ++position) {
       if (columns[position] == kUnboundColumn) continue;
@@ -136,13 +173,8 @@ BoundSelect Binder::bind_table_scan(Oid relation_oid, List* attribute_numbers, L
   });
   BoundSelect select;
   foreach_int(number, attribute_numbers) {
-    if (number != SelfItemPointerAttributeNumber) {
-      select.columns.push_back(columns[number - 1]);
-      continue;
-    }
-    select.columns.push_back(add_column(kInt64Type, bound_.tables[0].alias.c_str(), "ctid"));
-    std::get<ScanOperator>(scope.node.operation)
-        .columns.push_back({select.columns.back(), {kRowLocatorColumn, kInt64Type}});
+    select.columns.push_back(number == SelfItemPointerAttributeNumber ? add_row_locator(scope.node)
+                                                                      : columns[number - 1]);
   }
   bind_filter(as<List>(folder_.fold_expression(filters)), scope);
   select.node = std::move(scope.node);

@@ -143,7 +143,8 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
                                   column_by_reference.at(clause->tleSortGroupRef)));
   }
   if (query.hasDistinctOn) {
-    std::vector<SortKey> row_order = order;
+    // Without ORDER BY, the host keeps the first rows of a sorted subquery.
+    std::vector<SortKey> row_order = order.empty() ? get_output_order(node) : order;
     std::erase_if(row_order,
                   [&](const SortKey& key) { return contains(distinct_keys, key.column_id); });
     const Expression rank = add_ranking(plan_, node, WindowFunctionKind::kRowNumber, distinct_keys,

@@ -65,6 +65,7 @@ Expression Binder::bind_sublink(SubLink* sublink, Scope& scope) {
     return make_column(plan_, mark);
   }
   std::optional<Expression> guard;
+  if (!scope.is_binding_filter) guard = make_boolean(true);
   if (!scope.guards.empty()) {
     // As nested CASEs, because each condition may rely on those before it.
     guard = scope.guards.back();
@@ -155,7 +156,9 @@ void Binder::bind_filter(List* conjuncts, Scope& scope) {
   scope.node = add_filter(std::move(scope.node), std::move(filters));
   for (Node* conjunct : subquery_conjuncts) {
     if (bind_as_semi_join(conjunct, scope)) continue;
+    scope.is_binding_filter = true;
     Expression filter = bind_expression(conjunct, scope);
+    scope.is_binding_filter = false;
     scope.node = add_filter(std::move(scope.node), {std::move(filter)});
   }
 }

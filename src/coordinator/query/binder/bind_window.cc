@@ -58,6 +58,22 @@ class WindowPrimitiveBuilder final : public PrimitiveBuilder {
   DefineColumn define_;
 };
 
+// Returns the length of `interval` in the unit of the order key, or -1 if it has no fixed length.
+int64_t convert_interval(const Interval& interval, TypeId order_type_id) {
+  constexpr int32_t kMaxDayCount = 1'000'000;
+  if (interval.month != 0 || interval.day < 0 || interval.day > kMaxDayCount || interval.time < 0 ||
+      interval.time > kMaxDayCount * USECS_PER_DAY) {
+    return -1;
+  }
+  if (order_type_id == TypeId::kDate && interval.time == 0) return interval.day;
+  // In a time zone, a day is not always 24 hours long.
+  if (order_type_id == TypeId::kTimestamp ||
+      (order_type_id == TypeId::kTimestampTz && interval.day == 0)) {
+    return interval.day * USECS_PER_DAY + interval.time;
+  }
+  return -1;
+}
+
 // Makes a window without ORDER BY see the rows in the order of a sorted subquery, as the host's
 // does. All rows of a partition remain peers.
 void inherit_order(WindowOperator& window, std::vector<SortKey> input_order) {
@@ -98,13 +114,13 @@ FrameBound Binder::bind_frame_bound(const WindowClause& clause, bool is_start, T
     if (is_integer(type.id) &&
         (is_integer(order_type.id) || (clause.frameOptions & FRAMEOPTION_RANGE) == 0)) {
       bound.offset = std::get<int64_t>(DatumConverter(type).to_value(constant->constvalue, false));
-    } else if (type.id == TypeId::kInterval && order_type.id == TypeId::kDate) {
-      const auto* interval = as<Interval>(DatumGetPointer(constant->constvalue));
-      if (interval->month == 0 && interval->time == 0) bound.offset = interval->day;
+    } else if (type.id == TypeId::kInterval) {
+      bound.offset =
+          convert_interval(*as<Interval>(DatumGetPointer(constant->constvalue)), order_type.id);
     }
   }
   if (bound.offset < 0) {
-    throw UnsupportedQuery("a window frame offset that is not a literal number of rows or days");
+    throw UnsupportedQuery("a window frame offset that is not a literal of a fixed length");
   }
   return bound;
 }

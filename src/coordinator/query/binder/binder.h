@@ -42,6 +42,9 @@ struct Scope {
   PlanNode node;
   // The enclosing CASE and COALESCE conditions under which the current expression is evaluated.
   std::vector<Expression> guards;
+  // A scalar subquery in a filter is evaluated even if no row needs it, in return for join
+  // ordering.
+  bool is_binding_filter = false;
   // The output columns of the subquery whose test expression is being bound.
   std::vector<ColumnId> sublink_columns;
 };
@@ -79,6 +82,7 @@ class Binder {
 
   // bind_expression.cc. The host expressions have been folded.
   Expression bind_expression(Node* node, Scope& scope);
+  Expression bind_node(Node* node, Scope& scope);
   std::vector<Expression> bind_expressions(List* nodes, Scope& scope);
   // The result may be copied: a volatile expression is first added to scope.node as a column.
   Expression bind_single_evaluation(Node* node, Scope& scope);
@@ -113,6 +117,8 @@ class Binder {
   // bind_relation.cc.
   std::optional<PlanNode> bind_relation(int index, Scope& scope);
   PlanNode bind_stored_table(Relation relation, const char* alias, std::vector<ColumnId>& columns);
+
+  ColumnId add_row_locator(PlanNode& scan);
   PlanNode bind_virtual_columns(Relation relation, int index, PlanNode node, Scope& scope);
 
   // bind_host_source.cc. `identity` is the RangeTblEntry or CommonTableExpr that the source is for.
@@ -153,6 +159,7 @@ class Binder {
   ColumnSet referenced_columns_;
   List* relation_oids_ = NIL;
   int nesting_depth_ = 0;
+  size_t expression_node_count_ = 0;
 };
 
 // Throws UnsupportedQuery unless the engine compares values of `expression` as `clause` does.
@@ -161,6 +168,9 @@ void require_native_equality(const SortGroupClause& clause, Node* expression);
 // Returns the key that sorts the column of `expression` as `clause` does. May extend `node`.
 SortKey make_sort_key(QueryPlan& plan, PlanNode& node, const SortGroupClause& clause,
                       Node* expression, ColumnId column_id);
+
+// Returns a copy of the WHERE conjuncts that restrict only range table entry `index`, as entry 1.
+Node* copy_restrictions(Query* query, int index);
 
 // Returns the expression of the entry of `targets` that `clause` refers to.
 Node* get_clause_expression(const SortGroupClause& clause, List* targets);

@@ -69,6 +69,7 @@ struct ExecutionBinding {
   bool are_names_requested = false;
 };
 
+// A Var of ctid with type bigint stands for the row locator of a table without children.
 // `host_sources` are those of analyze_query(), with their estimated row counts.
 BoundQuery bind_query(Query* query, const std::vector<HostSource>& host_sources,
                       const std::vector<double>& source_row_counts, ExecutionBinding execution);

@@ -59,6 +59,10 @@ class Decorrelator {
         if (outer_columns_.contains(column_id)) append_unique(correlated_columns_, column_id);
       });
     });
+    // The host evaluates a correlated subquery once per outer row, also for equal values.
+    if (is_correlated() && has_volatile_expression(inner)) {
+      throw UnsupportedQuery("a volatile function in a correlated subquery");
+    }
   }
 
   [[nodiscard]] bool is_correlated() const { return !correlated_columns_.empty(); }
@@ -100,7 +104,8 @@ class Decorrelator {
   // Adds the columns of `node`, which may have at most one row per outer row, to the outer plan.
   // They are meaningful where the returned condition holds, or everywhere if there is none.
   std::optional<Expression> attach_row(PlanNode node, std::optional<Expression> guard) {
-    if (auto* project = get_operator<ProjectOperator>(node)) {
+    auto* project = get_operator<ProjectOperator>(node);
+    if (project != nullptr && (is_correlated() || has_single_row_source(node))) {
       std::optional<Expression> presence = attach_row(std::move(node.children[0]), guard);
       for (NamedExpression& named : project->expressions) {
         if (presence) named.expression = make_conditional(*presence, std::move(named.expression));
@@ -361,7 +366,11 @@ void join_dependent_plan(QueryPlan& plan, PlanNode& outer, PlanNode inner, JoinO
 Expression join_scalar_subquery(QueryPlan& plan, PlanNode& outer, PlanNode inner,
                                 ColumnId column_id, std::optional<Expression> guard) {
   Decorrelator decorrelator(plan, outer, inner);
-  if (decorrelator.is_correlated() || guard) {
+  const bool is_always_used =
+      !guard || (guard == make_boolean(true) && has_single_row_source(inner));
+  // Without correlation the host evaluates a subquery once, which attach_value() does not promise.
+  if (decorrelator.is_correlated() || (!is_always_used && !has_volatile_expression(inner))) {
+    if (guard == make_boolean(true)) guard.reset();
     return decorrelator.attach_value(std::move(inner), column_id, std::move(guard));
   }
   // As a relation of exactly one row, the value can be joined with any table of the outer query.

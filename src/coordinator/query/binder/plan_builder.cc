@@ -50,20 +50,25 @@ bool is_window_repeatable(const QueryPlan& plan, const WindowOperator& window) {
   });
 }
 
+bool is_operator_volatile(const Operator& operation) {
+  return std::visit(absl::Overload{[](const FilterOperator& filter) {
+                                     return std::ranges::any_of(filter.filters, is_volatile);
+                                   },
+                                   [](const JoinOperator& join) {
+                                     return std::ranges::any_of(join.conditions, is_volatile);
+                                   },
+                                   [](const ProjectOperator& project) {
+                                     return std::ranges::any_of(project.expressions, is_volatile,
+                                                                &NamedExpression::expression);
+                                   },
+                                   [](const auto&) { return false; }},
+                    operation);
+}
+
 bool is_operator_repeatable(const QueryPlan& plan, const Operator& operation) {
   return std::visit(
       absl::Overload{
           [](const LimitOperator&) { return false; },
-          [](const FilterOperator& filter) {
-            return std::ranges::none_of(filter.filters, is_volatile);
-          },
-          [](const JoinOperator& join) {
-            return std::ranges::none_of(join.conditions, is_volatile);
-          },
-          [](const ProjectOperator& project) {
-            return std::ranges::none_of(project.expressions, is_volatile,
-                                        &NamedExpression::expression);
-          },
           [&](const AggregateOperator& grouping) {
             return std::ranges::none_of(grouping.aggregates, [&](const Aggregate& aggregate) {
               return is_float_sum(plan, aggregate.function, aggregate.column_id);
@@ -142,6 +147,12 @@ PlanNode clone_plan(QueryPlan& plan, const PlanNode& node, ColumnMap& columns) {
 bool is_repeatable(const QueryPlan& plan, PlanNode& node) {
   bool result = true;
   visit_plan(node, [&](PlanNode& part) { result &= is_operator_repeatable(plan, part.operation); });
+  return result && !has_volatile_expression(node);
+}
+
+bool has_volatile_expression(PlanNode& node) {
+  bool result = false;
+  visit_plan(node, [&](PlanNode& part) { result |= is_operator_volatile(part.operation); });
   return result;
 }
 

@@ -16,7 +16,10 @@ extern "C" {
 namespace mpp {
 
 EngineScan::EngineScan(CustomScanState* state)
-    : state_(state), node_(as<CustomScan>(state->ss.ps.plan)) {
+    : state_(state),
+      node_(as<CustomScan>(state->ss.ps.plan)),
+      query_fields_(is_table_scan() ? get_field<List>(node_->custom_private, kReductionField)
+                                    : node_->custom_private) {
   memory_ = call_host([&] {
     return AllocSetContextCreate(state->ss.ps.state->es_query_cxt, "mpp binder",
                                  ALLOCSET_DEFAULT_SIZES);
@@ -43,20 +46,19 @@ BoundQuery EngineScan::bind_plan() {
   const ExecutionBinding execution{
       &state_->ss.ps,
       executor.es_instrument != 0 || (executor.es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) != 0};
-  if (is_table_scan()) {
+  if (query_fields_ == NIL) {
     return bind_table_scan(RelationGetRelid(state_->ss.ss_currentRelation),
                            get_field<List>(node_->custom_private, kScanAttributesField),
                            node_->custom_exprs, execution);
   }
   std::vector<HostSource> sources;
   std::vector<double> row_counts;
-  foreach_ptr(List, source, get_field<List>(node_->custom_private, kHostSourcesField)) {
+  foreach_ptr(List, source, get_field<List>(query_fields_, kHostSourcesField)) {
     sources.push_back({intVal(list_nth(source, kNodeNumberField)),
                        get_field<List>(source, kSourceAttributesField)});
     row_counts.push_back(get_field<PlannedStmt>(source, kStatementField)->planTree->plan_rows);
   }
-  return bind_query(get_field<Query>(node_->custom_private, kQueryField), sources, row_counts,
-                    execution);
+  return bind_query(get_field<Query>(query_fields_, kQueryField), sources, row_counts, execution);
 }
 
 void EngineScan::prepare_plan() {
@@ -75,8 +77,8 @@ void EngineScan::prepare_plan() {
 
 void EngineScan::start_host_statements() {
   finish_host_statements();
-  if (is_table_scan()) return;
-  foreach_ptr(List, source, get_field<List>(node_->custom_private, kHostSourcesField)) {
+  if (query_fields_ == NIL) return;
+  foreach_ptr(List, source, get_field<List>(query_fields_, kHostSourcesField)) {
     host_statements_.push_back(std::make_unique<HostStatement>(
         get_field<PlannedStmt>(source, kStatementField), state_->ss.ps.state));
   }
@@ -159,6 +161,7 @@ void EngineScan::restart(bool have_parameters_changed) {
   batch_ = {};
   next_row_index_ = 0;
   next_cached_index_ = 0;
+  have_parameters_changed &= query_fields_ == NIL;
   if (cached_batches_ && !have_parameters_changed) return;
   const bool has_run = query_ != nullptr;
   stop_query();

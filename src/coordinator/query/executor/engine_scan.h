@@ -62,6 +62,8 @@ class EngineScan {
 
   CustomScanState* state_;
   CustomScan* node_;
+  // The fields of the Query that is run, or NIL for a plain table scan.
+  List* query_fields_;
   // For binding; a child of the executor's context.
   MemoryContext memory_ = nullptr;
   // Per column of a batch: its index in the scan slot, or -1 for the row locator.

@@ -1,5 +1,7 @@
 #include "coordinator/query/planning/query_splitter.h"
 
+#include "coordinator/query/planning/scan_reduction.h"
+
 extern "C" {
 #include "optimizer/optimizer.h"
 #include "optimizer/tlist.h"
@@ -206,22 +208,26 @@ bool is_plain_scan(const Query& query) {
          linitial_node(RangeTblEntry, query.rtable)->rtekind != RTE_CTE;
 }
 
-void replace_reference(Query* query, const CommonTableExpr& cte) {
+// The rewriter may have copied a reference, so even a CTE that is used once can have several.
+void replace_references(Query* query, const CommonTableExpr& cte) {
   call_cpp([&] {
-    has_descendant(query, [&](Node* node, Index depth) {
+    visit_descendants(query, [&](Node* node, Index depth) {
       auto* entry = as<RangeTblEntry>(node);
       if (!IsA(node, RangeTblEntry) || entry->rtekind != RTE_CTE ||
           entry->ctelevelsup + 1 != depth || std::string_view(entry->ctename) != cte.ctename) {
-        return false;
+        return;
       }
-      call_host([&] { IncrementVarSublevelsUp(cte.ctequery, static_cast<int>(depth) - 1, 1); });
+      Query* subquery = call_host([&] {
+        Node* copy = copy_node(cte.ctequery);
+        IncrementVarSublevelsUp(copy, static_cast<int>(depth) - 1, 1);
+        return as<Query>(copy);
+      });
       *entry = {.type = T_RangeTblEntry,
                 .alias = entry->alias,
                 .eref = entry->eref,
                 .rtekind = RTE_SUBQUERY,
-                .subquery = as<Query>(cte.ctequery),
+                .subquery = subquery,
                 .inFromCl = true};
-      return true;
     });
   });
 }
@@ -240,7 +246,7 @@ void inline_ctes(Query* query) {
           });
         })) {
       query->cteList = list_delete_nth_cell(query->cteList, position);
-      replace_reference(query, *cte);
+      replace_references(query, *cte);
     }
   }
 }
@@ -289,6 +295,7 @@ void split_statement(Query* statement, SplitResult& result) {
   if (statement->commandType == CMD_INSERT && list_length(statement->rtable) == 2) {
     result.insert_source = lsecond_node(RangeTblEntry, statement->rtable)->subquery;
   }
+  result.subplans = add_scan_reductions(statement);
   split_query(statement, statement->commandType == CMD_SELECT, result);
 }
 

@@ -2,6 +2,7 @@
 
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/planning/distributed_subplan.h"
+#include "coordinator/query/planning/scan_reduction.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/table/table_descriptor.h"
 #include "host/host_objects.h"
@@ -87,10 +88,10 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
   }
   // The host may still replace the target list by any expressions over the relation's columns.
   List* expressions = list_concat_copy(relation->reltarget->exprs, scan->scan.plan.qual);
-  scan->custom_private =
-      lappend(list_copy(path->custom_private),
-              collect_attribute_numbers(expressions, relation->relid,
-                                        planner_rt_fetch(relation->relid, root)->relid));
+  const RangeTblEntry* entry = planner_rt_fetch(relation->relid, root);
+  List* attribute_numbers = collect_attribute_numbers(expressions, relation->relid, entry->relid);
+  scan->custom_private = make_list({linitial(path->custom_private), attribute_numbers,
+                                    make_reduction_fields(*entry, attribute_numbers)});
   return &scan->scan.plan;
 }
 
