@@ -14,7 +14,7 @@ namespace {
 
 class AggregateExpander {
  public:
-  AggregateExpander(const AggregateCall& call, const CallBuilder& calls,
+  AggregateExpander(const HostAggregateCall& call, const CallBuilder& calls,
                     PrimitiveBuilder& primitives)
       : call_(call), calls_(calls), primitives_(primitives) {}
 
@@ -172,14 +172,14 @@ class AggregateExpander {
     return make_conditional(is_nonzero(sxx), std::move(result));
   }
 
-  const AggregateCall& call_;
+  const HostAggregateCall& call_;
   const CallBuilder& calls_;
   PrimitiveBuilder& primitives_;
 };
 
 }  // namespace
 
-Expression expand_aggregate(const AggregateCall& call, const CallBuilder& calls,
+Expression expand_aggregate(const HostAggregateCall& call, const CallBuilder& calls,
                             PrimitiveBuilder& primitives) {
   return AggregateExpander(call, calls, primitives).expand();
 }

@@ -21,7 +21,7 @@ class PrimitiveBuilder {
   virtual Expression get_pivot(const Expression& value) = 0;
 };
 
-struct AggregateCall {
+struct HostAggregateCall {
   Oid function_oid = InvalidOid;
   Oid collation_oid = InvalidOid;
   Type result_type;
@@ -30,7 +30,7 @@ struct AggregateCall {
 };
 
 // Returns the value of `call`, or throws UnsupportedQuery.
-Expression expand_aggregate(const AggregateCall& call, const CallBuilder& calls,
+Expression expand_aggregate(const HostAggregateCall& call, const CallBuilder& calls,
                             PrimitiveBuilder& primitives);
 
 // Returns the name of a built-in function, else an empty string.

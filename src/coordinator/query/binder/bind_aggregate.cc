@@ -242,8 +242,8 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
       values.emplace_back(function, bind_ordered_set_aggregate(aggregate, grouping, scope));
       continue;
     }
-    AggregateCall call{aggregate->aggfnoid, aggregate->inputcollid,
-                       get_engine_type(aggregate->aggtype, -1)};
+    HostAggregateCall call{aggregate->aggfnoid, aggregate->inputcollid,
+                           get_engine_type(aggregate->aggtype, -1)};
     call.is_distinct = aggregate->aggdistinct != NIL;
     foreach_node(SortGroupClause, clause, aggregate->aggdistinct) {
       require_native_equality(*clause, get_clause_expression(*clause, aggregate->args));

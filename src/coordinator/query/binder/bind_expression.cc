@@ -300,8 +300,8 @@ Expression Binder::bind_variable(Var* variable, Scope& scope) {
   }
   const auto* join = list_nth_node(RangeTblEntry, owner->query->rtable, variable->varno - 1);
   if (join->rtekind != RTE_JOIN) {
-    throw_error(sqlstate::kInternalError, "column {} of \"{}\" is not bound", variable->varattno,
-                join->eref->aliasname);
+    // The action of a rule can refer to a FROM item that comes after it.
+    throw UnsupportedQuery(fmt::format("a forward reference to \"{}\"", join->eref->aliasname));
   }
   // The definition of a merged column contains only Vars, casts and COALESCE.
   return bind_expression(

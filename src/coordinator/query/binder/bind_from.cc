@@ -14,7 +14,11 @@ RangeTblEntry* get_entry(const Scope& scope, int index) {
 }
 
 bool has_lateral_entry(Node* item, const Scope& scope) {
-  if (IsA(item, RangeTblRef)) return get_entry(scope, as<RangeTblRef>(item)->rtindex)->lateral;
+  if (IsA(item, RangeTblRef)) {
+    // The rewriter does not mark the VALUES of a rule's action that refer to OLD or NEW.
+    const RangeTblEntry* entry = get_entry(scope, as<RangeTblRef>(item)->rtindex);
+    return entry->lateral || entry->rtekind == RTE_VALUES;
+  }
   return !IsA(item, JoinExpr) || has_lateral_entry(as<JoinExpr>(item)->larg, scope) ||
          has_lateral_entry(as<JoinExpr>(item)->rarg, scope);
 }

@@ -161,8 +161,8 @@ void Binder::bind_windows(List* targets, Scope& scope) {
 
     for (WindowFunc* function : functions) {
       if (function->winref != clause->winref) continue;
-      AggregateCall call{function->winfnoid, function->inputcollid,
-                         get_engine_type(function->wintype, -1)};
+      HostAggregateCall call{function->winfnoid, function->inputcollid,
+                             get_engine_type(function->wintype, -1)};
       foreach_ptr(Node, argument, function->args) {
         call.arguments.push_back(bind_single_evaluation(argument, scope));
       }
