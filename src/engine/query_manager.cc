@@ -296,6 +296,7 @@ void NodeQueryManager::start_query(StartQuery request) {
     const std::lock_guard lock(mutex_);
     if (!queries_.try_emplace(query_id, query).second) return;
   }
+  streams_->open_query(query_id);
   pool_->schedule(std::move(query), false);
 }
 

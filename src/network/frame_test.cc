@@ -61,7 +61,7 @@ TEST(FrameDecoderTest, CorruptInputGivesAnErrorOrFramesWithinTheInput) {
     std::mt19937_64 random(seed);
     Frames ignored;
     std::string bytes = encode_random_frames(random, 5, ignored);
-    // Leaves the high bits of a length alone, since a valid gigabyte would only slow the test.
+    // Most other values would make a valid length of up to a gigabyte, which slows the test.
     bytes[random() % bytes.size()] = static_cast<char>(random() % 2 == 0 ? 0xFF : 0);
     try {
       size_t decoded_bytes = 0;

@@ -108,6 +108,11 @@ class CreditStreamManager : public StreamManager {
   CreditStreamManager(Transport& transport, StreamOptions options)
       : transport_(transport), options_(options) {}
 
+  void open_query(QueryId query_id) override {
+    const std::lock_guard lock(mutex_);
+    if (!is_closed(make_key(query_id))) queries_[make_key(query_id)].first_message_time.reset();
+  }
+
   std::unique_ptr<StreamSender> open_sender(ExchangeId id, std::vector<Address> receivers,
                                             WakeCallback wake) override {
     const std::lock_guard lock(mutex_);

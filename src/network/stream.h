@@ -71,7 +71,7 @@ struct StreamOptions {
   size_t initial_window_bytes = size_t{32} << 10;
   // At least this many closed queries are remembered, to tell late messages from early ones.
   size_t closed_query_count = size_t{16} << 10;
-  // Messages of a query that opens no stream for this long are dropped, and the query is closed.
+  // Messages of a query that is not opened for this long are dropped, and the query is closed.
   std::chrono::milliseconds early_message_timeout = std::chrono::minutes(10);
 };
 
@@ -85,6 +85,8 @@ class StreamManager {
   static std::unique_ptr<StreamManager> create(Transport& transport, StreamOptions options);
   virtual ~StreamManager() = default;
 
+  // Keeps the early messages of a running query, however late it opens its first stream.
+  virtual void open_query(QueryId query_id) = 0;
   virtual std::unique_ptr<StreamSender> open_sender(ExchangeId id, std::vector<Address> receivers,
                                                     WakeCallback wake) = 0;
   virtual std::unique_ptr<StreamReceiver> open_receiver(ExchangeId id, std::vector<Address> senders,

@@ -247,6 +247,16 @@ TEST(StreamTest, MessagesOfAQueryThatNeverStartsExpire) {
   EXPECT_THROW((void)network.open_receiver()->receive(payload), Error);
 }
 
+TEST(StreamTest, MessagesOfARunningQueryNeverExpire) {
+  SimulatedNetwork network(2, {.early_message_timeout = std::chrono::milliseconds(0)});
+  network.managers[1]->open_query(kExchangeId.query_id);
+  ASSERT_EQ(send_text(*network.open_sender(), "early"), SendResult::kSent);
+  network.deliver_all_messages();
+  network.managers[1]->close_query({8, 1});
+  std::string payload;
+  EXPECT_EQ(network.open_receiver()->receive(payload), ReceiveResult::kPayload);
+}
+
 TEST(StreamTest, StalledQueriesThatHoldTheBudgetDoNotStopOthers) {
   SimulatedNetwork network(2, {.budget_bytes = 10'000, .initial_window_bytes = 1});
   std::vector<std::unique_ptr<StreamReceiver>> stalled_receivers;

@@ -201,6 +201,7 @@ QueryRegistration::QueryRegistration(std::vector<NodeIndex> node_indexes) {
   const Dependency dependency = session.make_dependency(node_indexes);
   query_id_ = {session.link.get_session_id(), session.next_sequence++};
   session.queries.try_emplace(query_id_.sequence, dependency, dependency.routes);
+  session.streams->open_query(query_id_);
 }
 
 QueryRegistration::~QueryRegistration() {
