@@ -59,6 +59,12 @@ class ExchangeWriter final : public PipelineWriter {
   }
 
   void write(Batch batch) override {
+    // Very wide rows are sent in several messages, because the size of a message is limited.
+    while (batch.row_count > 1 && batch.get_byte_count() > kMaxBufferBytes) {
+      const uint32_t row_count = batch.row_count / 2;
+      deferred_batches_.push_back(slice_rows(batch, row_count, batch.row_count - row_count));
+      batch = slice_rows(batch, 0, row_count);
+    }
     if (buffer_.get_row_count() == 0) first_write_time_ = std::chrono::steady_clock::now();
     buffer_.append_batch(std::move(batch));
     if (buffer_.get_byte_count() >= buffer_limit_bytes_) queue_buffer();
@@ -79,14 +85,24 @@ class ExchangeWriter final : public PipelineWriter {
         std::chrono::steady_clock::now() - first_write_time_ >= kMaxGatherDelay) {
       queue_buffer();
     }
+    while (send_queued_rows()) {
+      if (deferred_batches_.empty()) return SinkState::kReady;
+      Batch batch = std::move(deferred_batches_.back());
+      deferred_batches_.pop_back();
+      write(std::move(batch));
+    }
+    return SinkState::kBlocked;
+  }
+
+ private:
+  // Returns whether nothing remains queued.
+  bool send_queued_rows() {
     if (local_batch_ && state_.local_queue->send(*local_batch_) != SendResult::kBlocked) {
       local_batch_.reset();
     }
     messages_.remove_if([this](QueuedMessage& message) { return send_message(message); });
-    return local_batch_ || !messages_.empty() ? SinkState::kBlocked : SinkState::kReady;
+    return !local_batch_ && messages_.empty();
   }
-
- private:
   struct QueuedMessage {
     std::vector<size_t> stream_indexes;
     uint32_t row_count = 0;
@@ -152,6 +168,7 @@ class ExchangeWriter final : public PipelineWriter {
   const uint32_t partition_count_;
   const size_t buffer_limit_bytes_;
   BatchBuffer buffer_;
+  std::vector<Batch> deferred_batches_;
   std::chrono::steady_clock::time_point first_write_time_;
   // Rows are buffered only while nothing is queued, so each receiver has at most one message.
   std::list<QueuedMessage> messages_;

@@ -125,16 +125,25 @@ class BuildWriter final : public PipelineWriter {
       : buffer_(buffer), spill_writer_(spilled_side), evaluation_(evaluation) {}
 
   void write(Batch batch) override {
-    if (buffer_.is_spilling()) return spill_writer_.write(std::move(batch));
     buffer_.add_batch(std::move(batch));
-    while (std::optional<Batch> spilled_batch = buffer_.take_spilled_batch()) {
-      if (evaluation_.is_cancelled) return;
-      spill_writer_.write(std::move(*spilled_batch));
-    }
+    spill_batches(kSpilledBatchesPerWrite);
   }
-  void finish() override { spill_writer_.flush(); }
+  void finish() override {
+    spill_batches(SIZE_MAX);
+    spill_writer_.flush();
+  }
 
  private:
+  // The buffer is emptied gradually, so that the task keeps to its time slice.
+  static constexpr size_t kSpilledBatchesPerWrite = 16;
+
+  void spill_batches(size_t max_count) {
+    for (size_t count = 0; count < max_count && !evaluation_.is_cancelled; ++count) {
+      std::optional<Batch> batch = buffer_.take_spilled_batch();
+      if (!batch) return;
+      spill_writer_.write(std::move(*batch));
+    }
+  }
   BuildBuffer& buffer_;
   SpilledSide::Writer spill_writer_;
   const EvaluationContext& evaluation_;

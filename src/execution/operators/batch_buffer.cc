@@ -13,7 +13,11 @@ constexpr size_t kMinEntriesForSampling = 8192;
 
 Vector concatenate_column(std::span<const Batch> batches, size_t column_index, uint32_t row_count) {
   const Vector& first = batches.front().columns[column_index];
-  if (first.layout != Layout::kFlat && get_physical_type(first.type_id) == PhysicalType::kString) {
+  const auto repeats_values = [&](const Batch& batch) {
+    return batch.columns[column_index].layout != Layout::kFlat;
+  };
+  if (get_physical_type(first.type_id) == PhysicalType::kString &&
+      std::ranges::any_of(batches, repeats_values)) {
     StringDictionaryBuilder builder(first.type_id, row_count);
     for (const Batch& batch : batches) builder.append_vector(batch.columns[column_index]);
     return builder.finish();
@@ -93,7 +97,10 @@ Vector StringDictionaryBuilder::finish() {
 
 Batch detach_small_batch(Batch batch) {
   if (batch.row_count >= kBatchRowCount / 8) return batch;
-  return concatenate_batches(std::span(&batch, 1));
+  for (size_t index = 0; index < batch.columns.size(); ++index) {
+    batch.columns[index] = concatenate_column(std::span(&batch, 1), index, batch.row_count);
+  }
+  return batch;
 }
 
 void BatchBuffer::append_batch(Batch batch) {
