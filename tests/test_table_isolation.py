@@ -1,6 +1,8 @@
 """Explicit interleavings of writers, run on distributed tables and on heap tables."""
 
+import os
 import random
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -148,6 +150,43 @@ def test_rollback_to_savepoint_wakes_the_waiter(connect, statement):
             assert future.result(60).rowcount == 1
         finally:
             holder.execute("COMMIT")
+
+
+def test_upsert_survives_the_cleanup_of_the_version_that_it_waited_for(connect):
+    upserter, first, second, monitor = (connect() for _ in range(4))
+    monitor.execute(SETUP.format(options=HASH))
+    update = f"{ADD_ONE} WHERE id = 1"
+    pid = upserter.info.backend_pid
+
+    def wait_until_blocked_by(blocker):
+        query = f"SELECT {blocker.info.backend_pid} = ANY (pg_blocking_pids({pid}))"
+        wait_until(lambda: monitor.execute(query).fetchone()[0])
+
+    def count_dead_rows():
+        monitor.execute("VACUUM t")
+        query = "SELECT sum(dead_row_count) FROM mpp.get_node_sizes('t')"
+        return monitor.execute(query).fetchone()[0]
+
+    # The advisory lock makes the upsert find a version that is newer than its snapshot.
+    first.execute("SELECT pg_advisory_lock(1)")
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(
+            upserter.execute,
+            "INSERT INTO t SELECT 1, 0 FROM pg_advisory_xact_lock(1)"
+            " ON CONFLICT (id) DO UPDATE SET value = t.value + 1 RETURNING value",
+        )
+        wait_until_blocked_by(first)
+        first.execute(update)
+        second.execute("BEGIN; SELECT * FROM t WHERE id = 1 FOR UPDATE")
+        first.execute("SELECT pg_advisory_unlock(1)")
+        wait_until_blocked_by(second)
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            second.execute(f"{update}; COMMIT")
+            wait_until(lambda: count_dead_rows() == 1)
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        assert future.result(60).fetchall() == [(13,)]
 
 
 def test_deadlock_across_nodes_is_detected(compare_interleaving):

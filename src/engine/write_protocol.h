@@ -65,6 +65,8 @@ struct AcquireRowLocks {
   // of each key if the transaction's snapshot sees it; the reply omits the other keys.
   uint32_t key_id = 0;
   std::string keys;
+  // The row ids come from FindKeys, so no snapshot protects them. A removed row is kDeleted.
+  bool may_be_removed = false;
 };
 
 enum class RowStatus : uint8_t {

@@ -114,11 +114,12 @@ TM_Result lock_version(Relation relation, RowCache& cache, int64_t& locator,
       }
     }
     note_row_lock_request(request.mode, is_reply_fresh ? 0 : 1);
-    cache.request_rows(
-        {&first_locator, 1},
-        {.mode = request.mode,
-         .command_id = request.command_id,
-         .is_newest_version_requested = request.follows_updates || request.expects_recheck});
+    // Otherwise the host retries the key lookup of ON CONFLICT, or raises a serialization failure.
+    const bool needs_newest_version = request.follows_updates || request.expects_recheck;
+    cache.request_rows({&first_locator, 1}, {.mode = request.mode,
+                                             .command_id = request.command_id,
+                                             .is_newest_version_requested = needs_newest_version,
+                                             .may_be_removed = !needs_newest_version});
   }
 }
 

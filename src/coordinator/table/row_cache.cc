@@ -60,7 +60,8 @@ AcquireRowLocks RowCache::make_message(NodeIndex node_index, const RowRequest& r
           .schema = table_->schema,
           .mode = request.mode,
           .is_newest_version_requested = request.is_newest_version_requested,
-          .stops_at_conflict = request.stops_at_conflict && request.mode};
+          .stops_at_conflict = request.stops_at_conflict && request.mode,
+          .may_be_removed = request.may_be_removed};
 }
 
 size_t RowCache::request_rows(std::span<const int64_t> locators, const RowRequest& request) {

@@ -34,6 +34,8 @@ struct RowRequest {
   CommandId command_id = InvalidCommandId;
   bool is_newest_version_requested = false;
   bool stops_at_conflict = true;
+  // The rows were found by key, so cleanup may remove them during a wait.
+  bool may_be_removed = false;
 };
 
 class RowCache {

@@ -101,7 +101,8 @@ class UpsertPrefetcher : public Prefetcher {
     for (const std::optional<int64_t>& holder : holders) {
       if (holder) locators.push_back(*holder);
     }
-    lock_rows_in_order(relation_, locators, {.mode = lock_mode_, .command_id = command_id_});
+    lock_rows_in_order(relation_, locators,
+                       {.mode = lock_mode_, .command_id = command_id_, .may_be_removed = true});
     RowCache& cache = RowCache::get(relation_);
     return std::ranges::all_of(locators, [&](int64_t locator) {
       const CachedRow* row = cache.find_row(locator);

@@ -127,7 +127,8 @@ class RowLocker {
   RowResult resolve_row(RowId row_id, RowAddress& address) {
     const auto entry = versions_.by_row_id.find(row_id);
     const bool is_found = entry != versions_.by_row_id.end();
-    if (request_.mode && (!is_found || entry->second.deleter == kFrozenGxid)) {
+    if (request_.mode && !request_.may_be_removed &&
+        (!is_found || entry->second.deleter == kFrozenGxid)) {
       throw Error(sqlstate::kSnapshotTooOld, "snapshot too old",
                   fmt::format("Row {} of storage {} does not exist or was removed by cleanup.",
                               row_id, request_.schema.storage_id));
