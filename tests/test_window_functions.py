@@ -73,6 +73,15 @@ def test_random_frames(events, unit):
         )
 
 
+def test_window_runs_in_the_engine(events):
+    plan = events.mpp.execute(
+        "EXPLAIN SELECT sum(amount) OVER (PARTITION BY part ORDER BY id ROWS 2 PRECEDING)"
+        " FROM events"
+    )
+    text = "\n".join(line for (line,) in plan)
+    assert "Window" in text and "WindowAgg" not in text
+
+
 @pytest.mark.parametrize(
     "call",
     [

@@ -46,6 +46,48 @@ uint64_t compute_codes(std::span<const int64_t> values, IntegerRange bounds, uin
   return divisor;
 }
 
+// Each store depends on the previous one, so it takes kStepCount codes, of at most 56 bits in all.
+template <size_t kStepCount>
+void pack_in_steps(std::span<const uint64_t> codes, uint32_t bit_width, char* data) {
+  uint64_t pending_bits = 0;
+  uint32_t pending_count = 0;
+  const auto append_codes = [&](const uint64_t* first_code, uint32_t count) {
+    uint64_t bits = 0;
+    for (uint32_t index = count; index-- > 0;) bits = bits << bit_width | first_code[index];
+    pending_bits |= bits << pending_count;
+    pending_count += count * bit_width;
+    std::memcpy(data, &pending_bits, sizeof pending_bits);
+    data += pending_count / 8;
+    pending_bits >>= pending_count & ~7U;
+    pending_count %= 8;
+  };
+  for (; codes.size() >= kStepCount; codes = codes.subspan(kStepCount)) {
+    append_codes(codes.data(), kStepCount);
+  }
+  append_codes(codes.data(), codes.size());
+}
+
+void pack_codes(std::span<const uint64_t> codes, uint32_t bit_width, std::string& output) {
+  if (bit_width == 64) {
+    output.append(reinterpret_cast<const char*>(codes.data()), codes.size_bytes());
+    return;
+  }
+  const size_t begin_offset = output.size();
+  const size_t end_offset = begin_offset + get_packed_byte_count(codes.size(), bit_width);
+  output.resize(end_offset + sizeof(uint64_t));
+  char* data = output.data() + begin_offset;
+  if (bit_width <= 7) {
+    pack_in_steps<8>(codes, bit_width, data);
+  } else if (bit_width <= 14) {
+    pack_in_steps<4>(codes, bit_width, data);
+  } else if (bit_width <= 28) {
+    pack_in_steps<2>(codes, bit_width, data);
+  } else {
+    pack_in_steps<1>(codes, bit_width, data);
+  }
+  output.resize(end_offset);
+}
+
 bool is_sequence(std::span<const uint64_t> codes) {
   for (size_t index = 0; index < codes.size(); ++index) {
     if (codes[index] != index) return false;

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <cstring>
 #include <span>
-#include <string>
 
 #include "storage/encoding/row_selection.h"
 
@@ -62,8 +61,6 @@ struct LinearBlock {
     return intercept + static_cast<uint64_t>(static_cast<int64_t>(slope * index) >> 6);
   }
 };
-
-void pack_codes(std::span<const uint64_t> codes, uint32_t bit_width, std::string& output);
 
 // Writes the codes of the selected rows. Precondition: bit_width <= kMaxNarrowBitWidth.
 void unpack_codes(PackedArray array, const RowSelection& selection, uint32_t* codes);
