@@ -33,3 +33,6 @@ reads all settings and exits before recovery.
 One `initdb` is copied to all nodes. They share a system identifier; nothing reads it, since the
 coordinator's handshake identifies a disk by cluster and node index. Mirrors should get distinct ones
 per pair.
+
+On 24 overloaded cores, 64 nodes were created and started in 9.5 s, stopped in 2.2 s and started again
+in 1.9 s.

@@ -9,6 +9,7 @@ import threading
 from contextlib import suppress
 
 import psycopg
+
 from harness import BIN_DIRECTORY, wait_until
 from harness.accounts import ACCOUNT_COUNT, create_accounts, run_in_background
 

@@ -11,7 +11,8 @@ from harness import wait_until
 EVALUATED_QUERY = "SELECT max(to_char(moment, 'YYYY-MM-DD HH24')) FROM t"
 CREATE_MOMENTS = """
     CREATE TABLE t AS
-    SELECT n, timestamptz '2024-01-01 00:00Z' AS moment, 'a' || n AS v FROM generate_series(1, 99) n"""
+    SELECT n, timestamptz '2024-01-01 00:00Z' AS moment, 'a' || n AS v
+    FROM generate_series(1, 99) n"""
 
 
 @pytest.fixture(scope="module")

@@ -42,7 +42,8 @@ def is_written_on_nodes(connection, statement):
 )
 def test_insert_select(oracle, placement, statement, expects_nodes):
     oracle.execute(
-        f"""CREATE TABLE t (k int8, x int, amount numeric(12, 1) DEFAULT 2.5, note varchar(8), j jsonb)
+        f"""CREATE TABLE t (k int8, x int, amount numeric(12, 1) DEFAULT 2.5,
+                            note varchar(8), j jsonb)
             {placement};
             ALTER TABLE t DROP COLUMN x"""
     )
@@ -77,3 +78,28 @@ def test_violation_has_host_message(oracle):
     with pytest.raises(psycopg.errors.NotNullViolation) as error:
         oracle.mpp.execute("INSERT INTO t SELECT id, k FROM source WHERE id < 5000")
     assert error.value.diag.message_detail == "Failing row contains (7, null)."
+
+
+def test_rolled_back_inserts_leave_no_rows(oracle):
+    oracle.execute(f"CREATE TABLE t (k int) {HASHED}; BEGIN")
+    for last_id in range(1000, 20000, 3000):
+        oracle.execute("SAVEPOINT s")
+        oracle.assert_same_error(f"INSERT INTO t SELECT id / (id - {last_id}) FROM source")
+        oracle.execute(f"ROLLBACK TO s; INSERT INTO t SELECT id FROM source WHERE id < {last_id}")
+    oracle.execute("COMMIT")
+    oracle.assert_same_result("SELECT k, count(*) FROM t GROUP BY k")
+
+
+def test_prepared_insert_in_function(oracle):
+    oracle.execute(
+        f"""CREATE TABLE t (k int8, note text DEFAULT current_user) {HASHED};
+            CREATE FUNCTION add_rows(last_id int) RETURNS int8 LANGUAGE plpgsql AS $$
+            DECLARE inserted_count int8;
+            BEGIN
+                INSERT INTO t (k) SELECT id + last_id FROM source WHERE id <= last_id;
+                GET DIAGNOSTICS inserted_count = ROW_COUNT;
+                RETURN inserted_count;
+            END $$"""
+    )
+    oracle.assert_same_result("SELECT add_rows(n * 100) FROM generate_series(0, 9) n")
+    oracle.assert_same_result("SELECT * FROM t")

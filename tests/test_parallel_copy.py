@@ -296,3 +296,20 @@ def test_privileges_are_required(connection):
                 copy_on_nodes(connection, source)
         assert run_copy(connection, "FORMAT csv", b"1\n", "(id)")[0] == "COPY 1"
         assert run_copy(connection, "FORMAT csv", b"1,x\n")[0][0] == "42501"
+
+
+@pytest.mark.parametrize("action", ["crash", "error"])
+def test_node_failure_loads_nothing(start_cluster, action):
+    cluster = start_cluster(2, {"mpp.write_buffer": "64kB"})
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE t (id int PRIMARY KEY)")
+    source = "program seq {node_index} {node_count} 999999"
+    cluster.data_nodes[1].arm_fault("segment_file_written", action)
+    with pytest.raises(psycopg.Error, match="data1"):
+        copy_on_nodes(connection, source)
+    cluster.wait_until_available()
+    assert cluster.fetch_value("SELECT count(*) FROM t") == 0
+    row_count = wait_until(
+        lambda: copy_on_nodes(connection, source), ignored_errors=(psycopg.OperationalError,)
+    )
+    assert row_count == cluster.fetch_value("SELECT count(DISTINCT id) FROM t") == 1000000

@@ -1,6 +1,7 @@
 """A session that waits for a row goes on when the holder rolls the lock back, as in PostgreSQL."""
 
 import pytest
+
 from harness import wait_until
 from harness.accounts import run_in_background
 

@@ -254,7 +254,7 @@ void start_cluster(const Options& options) {
   wait_for_data_nodes(config, directory, options, context.deadline);
   if (servers[0].get_node().is_coordinator()) {
     fmt::print(
-        "The cluster has {} data nodes. Connect with:\n"
+        "The cluster is running (data nodes: {}). Connect with:\n"
         "  PGPASSFILE={} {} -h {} -p {} -U postgres\n",
         config.get_data_node_count(), (directory / "pgpass").string(),
         (find_runtime().extension_prefix / "bin/psql").string(), config.nodes[0].host,

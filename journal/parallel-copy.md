@@ -1,0 +1,57 @@
+# Parallel COPY
+
+## Problem
+
+The host's COPY parses on one coordinator core: 1 million Jarrow shipments (146 MB) took 3.4 s, or
+43 MB/s. At that rate 200 GB take 77 minutes; the target is 5. Results and errors must stay
+PostgreSQL's.
+
+## Options
+
+- **The host's COPY in the evaluators** is exact, but each node would parse at about that same rate.
+- **A complete native parser** would have to reproduce every date spelling, every error message and
+  the `ON_ERROR` rules.
+- **A native parser for what is certain, with all other lines deferred to the host** (chosen). The
+  session runs the real `CopyFrom()` on a callback that yields only those lines, with their line
+  numbers. The native code has no error path for data. The same mechanism gives `ON_NODES` to tables
+  with triggers or partitions: all lines are deferred.
+
+Splitting one shared file by byte ranges was rejected: in CSV, a node cannot know whether its offset is
+inside quotes. Letting the write operator wait for a conflicting transaction was rejected because the
+deadlock detector would not see that wait; it returns the rows to the session.
+
+The tokenizer finds delimiters with SIMD masks. Conversion then runs column by column over a 256 kB
+chunk, so its branches are predictable and the chunk stays in cache.
+
+## Measurements
+
+10 million shipments (1.46 GB of CSV, page cache), 8 nodes and the coordinator on 8 virtual cores of an
+AMD EPYC, with the primary key enforced. DuckDB 1.5.1 had 8 threads, no key, and a checkpoint. The
+other 24 cores were overloaded, so absolute times vary by 2x. Runs alternated, in this order:
+
+| Series | One file through the coordinator (s) | 8 files with `ON_NODES` (s) | DuckDB (s) |
+|---|---|---|---|
+| 1 | 7.7, 2.8, 1.9 | | 7.8, 5.9, 5.3 |
+| 2 | 7.5, 3.4, 4.7 | 2.2, 2.1, 2.6 | 6.5, 8.2, 7.3 |
+
+`ON_NODES` is about 3 times DuckDB's rate. One stream is 1.6 to 2.8 times after its first run, and no
+faster than DuckDB in that one. The first run of a new cluster had about three times the system time of
+later ones; page faults were 15% of a later run's samples, so first-touched memory is the likely cause.
+`CREATE TABLE AS` of the same rows with another distribution key took 2.3 and 1.9 s.
+
+In the profile of one stream, tokenizing is 4 to 5% of the samples, conversion about 10%, `memmove` 9%
+and idle time 16 to 19%. So the parser is no longer the limit. Rows are copied for the exchange, encoded
+and decoded between the write operator and the store, and copied again into the segment.
+
+| Change | Result |
+|---|---|
+| 1 MB chunks | No gain: 4.1, 4.4, 4.2 s against 4.0, 4.1 s |
+| Higher `malloc` thresholds for `mmap` and trimming | No gain: 3.3, 3.7 s against 3.6, 3.1 s |
+
+Not yet tried: passing batches to the store without encoding them, and reusing the write buffers.
+
+## A bug that the random test found
+
+For invalid UTF-8 near the end of a deferred line, the error named line 19 instead of 16. The host reads
+ahead to complete the character, and the callback had already set the next line's number. It now sets the
+number only when the host's buffer is empty.
