@@ -38,7 +38,7 @@ class QueryRuntime : public std::enable_shared_from_this<QueryRuntime> {
   // Ends the query with `error` at the next batch boundary, unless it has already ended or failed.
   void cancel(std::exception_ptr error);
   void wake_slices();
-  [[nodiscard]] bool is_cancelled() const { return context_.evaluation.is_cancelled; }
+
   [[nodiscard]] std::vector<OperatorStatistics> get_statistics() const;
 
  private:
