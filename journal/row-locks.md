@@ -44,6 +44,11 @@ several thousand. The node searched for a row's newest version only in segments 
 read them without its lock. A transaction that committed in that window had deleted the old version,
 while its own segment had been skipped, so the row looked deleted. Undecided segments are now searched.
 
+A wider stress run (deletes, key updates, bulk statements, savepoints and DDL, about 4,800 transactions)
+raised one "snapshot too old". `ON CONFLICT` finds a version by key, which may be newer than every
+snapshot, so cleanup can remove it during the lock wait. Such a request now treats a removed row as
+deleted, and the host looks the key up again.
+
 ## Round trips
 
 Measured with 3 nodes on 8 cores of a machine that other work kept at a load of 25 to 80, so only large
