@@ -186,6 +186,7 @@ SUBQUERIES = """
         GROUP BY region HAVING count(*) > (SELECT count(*) FROM orders WHERE id < c.region);
     SELECT id, (SELECT count(*) FROM regions WHERE id < o.tags[1]) FROM orders o;
     SELECT (SELECT id FROM regions) FROM orders WHERE id < 0;
+    SELECT id FROM (SELECT id, (SELECT label FROM regions WHERE id = region) FROM customers) c;
     SELECT sum((SELECT count(*) FROM orders WHERE customer = c.id)) FROM customers c;
     SELECT (SELECT count(*) FROM orders), (SELECT id FROM orders WHERE id < 0);
     SELECT id FROM customers c WHERE EXISTS (SELECT FROM orders WHERE customer = c.id
@@ -214,6 +215,7 @@ MIXED_QUERIES = """
     SELECT tags, count(*) FROM orders GROUP BY tags;
     SELECT count(*) FROM orders GROUP BY note COLLATE any_case;
     SELECT note COLLATE "unicode", count(*) FROM orders GROUP BY 1 ORDER BY 1 LIMIT 2;
+    SELECT unnest(tags), count(*) FROM orders GROUP BY 1;
     SELECT unnest(tags), id FROM orders WHERE id < 9;
     SELECT id, t FROM orders, unnest(tags) t WHERE id < 9;
     SELECT negate(id), rank() OVER (ORDER BY price) FROM orders ORDER BY price, id LIMIT 5;
@@ -352,6 +354,16 @@ def test_partitions_are_pruned_per_execution(tables):
         tables.assert_same_result(f"EXECUTE total({day})")
         scans = find_nodes(explain(tables.mpp, f"EXECUTE total({day})"), "Scan")
         assert [scan["Relation Name"] for scan in scans] == [partition]
+
+
+def test_rule_action_refers_to_a_later_from_item(tables):
+    tables.execute("""
+        CREATE TABLE audit (id int, label text);
+        CREATE RULE record_changes AS ON UPDATE TO regions
+            DO ALSO INSERT INTO audit VALUES (old.id, old.label), (new.id, new.label);
+        CREATE RULE show_changes AS ON UPDATE TO regions DO ALSO VALUES (old.id), (new.id)""")
+    tables.assert_same_result("UPDATE regions SET id = id + 1")
+    assert len(tables.assert_same_result("TABLE audit")) == 10
 
 
 def test_large_queries_run_or_are_refused(tables):

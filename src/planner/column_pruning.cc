@@ -65,7 +65,15 @@ void remove_unused_definitions(PlanNode& node, const ColumnSet& required) {
   }
 }
 
-bool has_no_effect(PlanNode& node) {
+bool has_no_effect(PlanNode& node, const std::vector<ColumnId>& output_columns) {
+  // The host does not evaluate a subquery whose value is unused, so it raises no error for it.
+  if (const auto* join = get_operator<JoinOperator>(node)) {
+    if (join->kind == JoinKind::kMark) return !contains(output_columns, join->mark_column);
+    if (join->kind != JoinKind::kSingle) return false;
+    const ColumnSet right_columns = get_available_columns(node.children[1]);
+    return std::ranges::none_of(output_columns,
+                                [&](ColumnId id) { return right_columns.contains(id); });
+  }
   const auto* project = get_operator<ProjectOperator>(node);
   const auto* window = get_operator<WindowOperator>(node);
   return (project != nullptr && project->expressions.empty()) ||
@@ -85,7 +93,7 @@ std::vector<ColumnId> remove_column_aliases(PlanNode& root, std::vector<ColumnId
 
 void prune_columns(PlanNode& node, std::vector<ColumnId> output_columns) {
   remove_unused_definitions(node, {output_columns.begin(), output_columns.end()});
-  if (has_no_effect(node)) {
+  if (has_no_effect(node, output_columns)) {
     replace_by_child(node);
     return prune_columns(node, std::move(output_columns));
   }

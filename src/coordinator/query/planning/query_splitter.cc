@@ -85,6 +85,10 @@ Query* make_lower_part(const Query& query, SplitPoint point) {
   lower->jointree = makeFromExpr(query.jointree->fromlist, query.jointree->quals);
   lower->targetList = NIL;
   lower->hasTargetSRFs = false;
+  foreach_node(RangeTblEntry, entry, query.rtable) {
+    lower->hasTargetSRFs |=
+        point != SplitPoint::kJoin && expression_returns_set(as_node(entry->groupexprs));
+  }
   if (point == SplitPoint::kLimit) return lower;
   lower->hasWindowFuncs = lower->hasDistinctOn = false;
   lower->windowClause = lower->distinctClause = lower->sortClause = NIL;
