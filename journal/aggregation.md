@@ -57,11 +57,17 @@ vector. With few groups, rows rotate among four replicas, so that an addition do
 previous store. Overflow is excluded once per batch from the input's range. Floats are checked for
 overflow only after a huge value has appeared: 3.8 to 0.82 ns without keys.
 
+For millions of groups with `max(text)` and `min(date)`, prefetching the state and copying strings only
+when half of them are replaced took the nodes' CPU time from 4.6 to 3.3 s (one run each).
+
 ## Memory
 
 Wrong guess: that a pool with huge pages would speed up large tables much. It gave 35 to 30 ns for
 a million sparse integers and 54 to 48 for uuids, and nothing for ascending keys, where the kernel's
 zeroing of new pages takes a quarter of the time either way.
+
+With `mpp.memory_limit` at 32 MB, two nodes grouped 20 million rows into 12 million groups with the
+same answer as without a limit. They spilled 458 MB, and the anonymous memory of the node that was sampled peaked at 57 MB.
 
 ## Partial aggregation
 

@@ -135,7 +135,7 @@ Value call_kernel(Expression call, std::span<const Value> values) {
     call.arguments[index] = make_column(index, type);
   }
   const EvaluationContext context;
- return ExpressionEvaluator::create(call, columns, context)->evaluate(input).get_value(0);
+  return ExpressionEvaluator::create(call, columns, context)->evaluate(input).get_value(0);
 }
 
 // A row-at-a-time interpreter with the host's order of evaluation.
@@ -217,7 +217,12 @@ TEST(ExpressionEvaluator, MatchesRowInterpreterAndRaisesOnlyItsErrors) {
     for (int repetition = 0; repetition < 2; ++repetition) {
       const Vector actual = evaluator->evaluate(select_rows(input, valid_rows));
       ASSERT_EQ(actual.row_count, expected.size());
+      const Vector flat = flatten_vector(actual);
       for (uint32_t row = 0; row < actual.row_count; ++row) {
+        if (flat.range) {
+          const int64_t value = flat.get_values<int64_t>()[row];
+          ASSERT_TRUE(value >= flat.range->min && value <= flat.range->max) << "seed " << seed;
+        }
         ASSERT_EQ(actual.get_value(row), expected[row]) << "seed " << seed << ", row " << row;
       }
     }
