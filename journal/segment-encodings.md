@@ -36,6 +36,9 @@ Measured bits per shipment: `tracking_number` 47.0 (prefix and digits, instead o
   `claims` in a few interleaved runs of 1.9 bits per row, and gave them an index of 41 bits per row.
   That alone moved the warehouse from 79.8% to 80.02% of DuckDB's file. The limit is now in packed
   bits, and wide columns accept the piecewise encoding from a 10% saving.
+- **"Rows of one day arrive in key order."** Once COPY was parsed on the nodes they arrived in shuffled
+  chunks, `shipment_id` grew to 9.6 bits and the warehouse to 2,996 MB (80.3%). Bulk loads now break
+  ties in `mpp.order_by` by an integer key: 7.6 bits and 2,978 MB (79.8%).
 
 ## Text
 

@@ -37,7 +37,15 @@ void SegmentInsertion::build(Batch batch, Numbering numbering, const SegmentBuil
     first_row_id_ = store_.open_table(transaction_, schema_.storage_id).allocate_row_ids(row_count);
   }
   if (numbering == Numbering::kInputOrder) assign_row_ids(rows, first_row_id_);
-  sort_rows(rows, schema_.order_by);
+  std::vector<ColumnNumber> order_by = schema_.order_by;
+  // An integer key compresses better and is faster to look up if it ascends among tied rows. Row
+  // ids in input order would lose what it gains.
+  if (numbering == Numbering::kStoredOrder && !order_by.empty() && !schema_.unique_keys.empty()) {
+    const ColumnNumber key_column = schema_.unique_keys.front().columns.front();
+    const Vector* keys = rows.find_column(key_column);
+    if (keys != nullptr && is_integer(keys->type_id)) order_by.push_back(key_column);
+  }
+  sort_rows(rows, order_by);
   if (numbering == Numbering::kStoredOrder) assign_row_ids(rows, first_row_id_);
 
   for (uint32_t offset = 0; offset < row_count; offset += kMaxSegmentRowCount) {

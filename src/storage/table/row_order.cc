@@ -1,5 +1,7 @@
 #include "storage/table/row_order.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 #include <cmath>
 #include <limits>
@@ -24,6 +26,22 @@ bool try_counting_sort(const Vector& column, std::span<uint32_t> order) {
   return true;
 }
 
+// Returns false, with `order` unchanged, if a value and an index do not fit in 64 bits together.
+bool try_packed_sort(const Vector& column, std::span<uint32_t> order) {
+  const IntegerRange range = compute_range(column).value_or(IntegerRange());
+  if (static_cast<uint64_t>(range.max) - static_cast<uint64_t>(range.min) > UINT32_MAX)
+    return false;
+  std::vector<uint64_t> entries(order.size());
+  for (size_t index = 0; index < order.size(); ++index) {
+    const uint64_t distance = column.get_values<int64_t>()[order[index]] - range.min;
+    entries[index] = distance << 32 | index;
+  }
+  hwy::VQSort(entries.data(), entries.size(), hwy::SortAscending());
+  for (uint64_t& entry : entries) entry = order[static_cast<uint32_t>(entry)];
+  std::ranges::copy(entries, order.begin());
+  return true;
+}
+
 // Sorts the non-NULL rows in `order` stably.
 template <typename T>
 void sort_by_values(const Vector& column, std::span<uint32_t> order) {
@@ -34,7 +52,10 @@ void sort_by_values(const Vector& column, std::span<uint32_t> order) {
     return values[row];
   };
   if (std::ranges::is_sorted(order, {}, get_key)) return;
-  if (std::is_same_v<T, int64_t> && try_counting_sort(column, order)) return;
+  if (std::is_same_v<T, int64_t> &&
+      (try_counting_sort(column, order) || try_packed_sort(column, order))) {
+    return;
+  }
   std::vector<std::pair<T, uint32_t>> entries;
   entries.reserve(order.size());
   for (const uint32_t row : order) entries.emplace_back(get_key(row), row);
