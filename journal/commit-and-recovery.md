@@ -19,7 +19,7 @@ project several fixes. `pg_xact` needs neither, but three things about it had to
 
 **Phase two does not wait.** The commit callback cannot raise an error and cannot be interrupted. The
 session writes the outcome to the dispatcher and returns. A node that meets the prepared transaction
-first asks for it, and the resolver sweeps every node twice a second and on every reconnection.
+first asks for it, and the resolver sweeps every node at least twice a second and on every reconnection.
 
 **Vote numbers live in a relation without a catalog entry.**
 
@@ -57,3 +57,10 @@ may read one later.
 The last rule would let an idle transaction hold the floor for hours, since the portal of a finished
 `INSERT ... RETURNING` keeps `xmin` set. A session that waits for its client and has registered a
 snapshot in this transaction is therefore exempt.
+
+A replaced version stays on disk for about four rounds of the resolver. With rounds of 500 ms,
+back-to-back updates of a 200,000-row table (0.5 s each) under a pinned snapshot peaked at 5.0 times
+its size, in three runs. Rounds now take 150 ms while sessions write in bulk, and the peak was 4.0 in
+two runs. The first trigger, one request of 32 kB, changed nothing; the bytes of a session's writes are
+summed instead. Since the floor is then only 300 ms old, a session that is running may hold it for 20
+rounds, in case it is about to register the snapshot of a nested statement.

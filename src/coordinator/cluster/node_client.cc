@@ -14,6 +14,8 @@ namespace {
 
 // Smaller amounts wait for the session's next wait, so that they share one system call.
 constexpr size_t kFlushBytes = size_t{32} << 10;
+// After each such amount of writes, the resolver lets the nodes clean up sooner for a while.
+constexpr size_t kBulkWriteBytes = size_t{256} << 10;
 
 // The connections on which a request or query depends.
 struct Dependency {
@@ -53,7 +55,14 @@ class Session : public Transport {
   }
 
   void queue_control(std::span<const NodeRoute> routes, const ControlMessage& control) {
-    link.queue_message(routes, Channel::kControl, encode_control_message({}, control).payload);
+    const std::string payload = encode_control_message({}, control).payload;
+    link.queue_message(routes, Channel::kControl, payload);
+    if (!std::holds_alternative<WriteRows>(control.body)) return;
+    unreported_write_bytes_ += payload.size();
+    if (unreported_write_bytes_ >= kBulkWriteBytes) {
+      unreported_write_bytes_ = 0;
+      get_shared_state().last_bulk_request_time = std::chrono::steady_clock::now();
+    }
   }
 
   // For streams, whose destructors send too. The loss of a node is noticed by its queries.
@@ -110,6 +119,8 @@ class Session : public Transport {
     if (!query.error) query.error = std::move(finished.error);
     std::ranges::copy(finished.statistics, std::back_inserter(query.statistics));
   }
+
+  size_t unreported_write_bytes_ = 0;
 };
 
 // Never destroyed, because transaction cleanup uses it while the process exits.

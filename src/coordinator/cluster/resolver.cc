@@ -17,6 +17,10 @@ namespace mpp {
 namespace {
 
 constexpr std::chrono::milliseconds kRoundInterval{500};
+// A replaced row version stays on disk for about four rounds, so rounds are shorter during bulk
+// changes, until those rounds have passed.
+constexpr std::chrono::milliseconds kBulkRoundInterval{150};
+constexpr std::chrono::seconds kBulkPeriod{2};
 // A node whose disk hangs still sends heartbeats. It is disconnected if it cannot flush within this
 // multiple of mpp.peer_timeout, so that the commits which wait for its vote fail.
 constexpr int kFlushTimeoutFactor = 6;
@@ -32,7 +36,9 @@ std::chrono::milliseconds Resolver::run_due_work() {
   const auto now = std::chrono::steady_clock::now();
   const bool is_round_due = now >= next_round_time_;
   if (is_round_due) {
-    next_round_time_ = now + kRoundInterval;
+    const bool is_bulk = now - get_shared_state().last_bulk_request_time.load() < kBulkPeriod;
+    round_interval_ = is_bulk ? kBulkRoundInterval : kRoundInterval;
+    next_round_time_ = now + round_interval_;
     advance_oldest_unsettled_gxid();
     live_snapshots_ = publisher_.collect_live_snapshots();
   }
@@ -48,14 +54,15 @@ void Resolver::synchronize_node(NodeIndex node_index, bool is_round_due) {
   const bool is_new_connection = node.request_generation != generation;
   if (!is_new_connection && !is_round_due) return;
   if (!is_new_connection && node.request_id != 0) {
-    if (++node.unanswered_round_count * kRoundInterval > flush_timeout_) {
+    node.unanswered_time += round_interval_;
+    if (node.unanswered_time > flush_timeout_) {
       supervisor_.disconnect(
           {node_index, generation},
           fmt::format("its engine did not flush its disk within {} ms", flush_timeout_.count()));
     }
     return;
   }
-  node.unanswered_round_count = 0;
+  node.unanswered_time = {};
   node.request_id = supervisor_.allocate_request_id();
   node.request_generation = generation;
   node.request_floor_gxid = get_oldest_running_gxid(live_snapshots_.floor);

@@ -22,7 +22,8 @@ class Resolver {
     // Of the latest SynchronizeNode; 0 once it is answered.
     uint64_t request_id = 0;
     std::optional<uint32_t> request_generation;
-    int unanswered_round_count = 0;
+    // Summed over rounds, so that a pause of the dispatcher does not count.
+    std::chrono::milliseconds unanswered_time{};
     // The node refuses late writes and votes of the transactions below this id.
     Gxid request_floor_gxid = kInvalidGxid;
     Gxid oldest_unsettled_gxid = kInvalidGxid;
@@ -38,6 +39,7 @@ class Resolver {
   SnapshotPublisher publisher_;
   LiveSnapshots live_snapshots_;
   std::vector<Node> nodes_;
+  std::chrono::milliseconds round_interval_{};
   std::chrono::steady_clock::time_point next_round_time_;
 };
 

@@ -22,18 +22,22 @@ namespace {
 // registers it. A snapshot also stays listed for this many rounds, which covers its passing from
 // one holder to the next.
 constexpr size_t kDelayRoundCount = 2;
+// A session that has registered snapshots, and runs or waits for a core, may be about to register
+// another one. It holds the floor for at most this many rounds.
+constexpr uint64_t kMaxRunningHoldRoundCount = 20;
 
 DistributedSnapshot take_snapshot() {
   return widen_snapshot_ids(list_snapshot_ids(call_host([] { return GetTransactionSnapshot(); })));
 }
 
 // Returns whether the session may be between taking a snapshot and registering it.
-bool may_have_unregistered_snapshot(int process_number, const SessionSnapshots& session) {
+bool may_have_unregistered_snapshot(int process_number, const SessionSnapshots& session,
+                                    uint64_t held_round_count) {
   const volatile PGPROC* process = GetPGProcByNumber(process_number);
   // Maintenance processes hold snapshots too, but read no distributed table with them.
-  if (!session.snapshots.empty() || !process->isRegularBackend ||
-      !TransactionIdIsValid(process->xmin)) {
-    return false;
+  if (!process->isRegularBackend || !TransactionIdIsValid(process->xmin)) return false;
+  if (!session.snapshots.empty()) {
+    return process->wait_event_info == 0 && held_round_count < kMaxRunningHoldRoundCount;
   }
   // The portal of a finished statement may keep xmin set while the transaction is idle.
   return !session.has_registered || process->wait_event_info != WAIT_EVENT_CLIENT_READ;
@@ -75,7 +79,8 @@ void SnapshotPublisher::update_session(int process_number) {
   // that snapshot after the previous round.
   const bool has_changed = std::exchange(session.version, current->version) != current->version;
   if (!current->is_truncated &&
-      (has_changed || !may_have_unregistered_snapshot(process_number, *current))) {
+      (has_changed ||
+       !may_have_unregistered_snapshot(process_number, *current, round_ - session.floor->round))) {
     session.floor = floors_.front();
   }
 }
