@@ -254,7 +254,8 @@ NodePointer compile_expression(const Expression& expression, const CompilationSc
     case ExpressionKind::kHostCall:
       return std::make_unique<HostCallNode>(expression, scope);
     default:
-      return std::make_unique<KernelNode>(make_kernel(expression, scope.context.settings), expression, scope);
+      return std::make_unique<KernelNode>(make_kernel(expression, scope.context.settings),
+                                          expression, scope);
   }
 }
 

@@ -28,7 +28,8 @@ size_t find_literal(std::string_view text, std::string_view needle, size_t start
   for (; start < position_count; start += kBlockSize) {
     const size_t block = std::min(start, position_count - block_size);
     const auto match_byte = [&](size_t offset) {
-      return hn::Eq(hn::LoadN(tag, bytes + block + offset, block_size), hn::Set(tag, needle[offset]));
+      return hn::Eq(hn::LoadN(tag, bytes + block + offset, block_size),
+                    hn::Set(tag, needle[offset]));
     };
     uint64_t candidates =
         hn::BitsFromMask(tag, hn::And(match_byte(0), match_byte(needle.size() - 1)));

@@ -60,7 +60,7 @@ class MemoizedNode final : public ExpressionNode {
   // Returns each row's index in the domain, or null if the column has no usable domain.
   std::shared_ptr<uint32_t[]> encode_column(const Vector& column) {
     if (column.layout == Layout::kDictionary) {
- if (column.dictionary->row_count > kMaxDictionarySize) return nullptr;
+      if (column.dictionary->row_count > kMaxDictionarySize) return nullptr;
       if (column.dictionary != domain_) set_domain(column.dictionary, column.row_count);
       return column.codes;
     }

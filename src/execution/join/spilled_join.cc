@@ -151,7 +151,7 @@ class SpilledJoin final : public Source {
     JoinProber prober(layout_, table, matches, context_.evaluation);
     const bool has_states = (states || !is_last_chunk) && (is_existence_join(layout_.join.kind) ||
                                                            extends_probe_rows(layout_.join.kind));
-    const std::unique_ptr<SpillFile> old_states = std::move(states);
+    const std::unique_ptr<SpillFile> old_states = std::exchange(states, nullptr);
     if (old_states) old_states->rewind();
     if (has_states && !is_last_chunk) states = SpillFile::create(context_.spill_directory);
     if (pair.probe.file) pair.probe.file->rewind();
