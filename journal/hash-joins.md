@@ -35,7 +35,7 @@ build varied by 25% between runs. All variants returned the same rows.
 | claims_by_carrier | 58, 66, 67 | 856, 882, 914 | 71, 61, 68 | 48, 61, 64 |
 | All 12, weighted | 67, 85, 82 | 369, 361, 386 | 84, 76, 85 | 61, 82, 85 |
 
-Key filters are worth 4.3 to 5.5 times, with plans that were chosen on the assumption that they
+Key filters are worth 4.2 to 5.5 times, with plans that were chosen on the assumption that they
 exist. Skipping joins shows only on `monthly_revenue`.
 
 **Wrong guess:** that caching dimension tables would be a clear gain by itself. It was within the
