@@ -53,7 +53,8 @@ Three details decide correctness:
 - A subquery under CASE must not raise "more than one row" for rows that skip it, so the enclosing
   conditions join with it.
 
-All 22 TPC-H and 99 TPC-DS queries at scale factor 1 bind without any fallback.
+All 22 TPC-H and 99 TPC-DS queries at scale factor 1 bind without any fallback, and return the rows of
+plain PostgreSQL on 3 nodes.
 
 ## Float variance
 

@@ -88,6 +88,8 @@ JOINS = """
         AND EXISTS (SELECT FROM orders o WHERE o.quantity = r.id);
     SELECT * FROM customers c JOIN (VALUES (1, 'a'), (2, NULL), (1 + 2, 'c')) v (id, t) USING (id);
     SELECT count(*) FROM orders a JOIN orders b USING (state);
+    SELECT a.quantity, count(*) FROM orders a
+        LEFT JOIN orders b ON a.customer = b.id AND a.quantity = b.id GROUP BY a.quantity;
     SELECT day, sum(amount) FROM events WHERE day BETWEEN 8 AND 12 GROUP BY day;
     SELECT * FROM totals t JOIN customers c ON c.id = t.customer WHERE t.total > 1400;
     SELECT c.id, o.* FROM customers c, LATERAL (SELECT id, price + c.id FROM orders

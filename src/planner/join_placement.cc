@@ -71,6 +71,8 @@ class PlacementEnumerator {
       if (join_.kind == JoinKind::kInner) {
         for (const ColumnId column_id : other_columns) append_unique(equal_columns, column_id);
       } else if (can_copy_side(join_.kind, side)) {
+        // In a row without a match these columns can differ, and only one of them was hashed.
+        if (other_columns.size() > 1) return {result.locus, result.node_index};
         equal_columns = other_columns;
       }
     }
