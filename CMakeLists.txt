@@ -25,6 +25,8 @@ if(MPP_SANITIZE)
   add_compile_options(-fno-sanitize=null,nonnull-attribute,returns-nonnull-attribute)
   # Keeps the layout of Abseil's hash maps equal to that in its unsanitized library.
   add_compile_definitions(NDEBUG_SANITIZER)
+  # Asio uses fences, which GCC warns that ThreadSanitizer ignores.
+  add_compile_options(-Wno-tsan)
   add_link_options(-fsanitize=${MPP_SANITIZE})
 endif()
 
