@@ -81,6 +81,7 @@ NodeConfig parse_node(const toml::table& table, std::string default_name, bool i
       table, "listen_address",
       is_loopback ? node.host : (node.host == "localhost" ? kLoopbackAddress : "0.0.0.0"));
   if (!is_coordinator) {
+    node.role = Role::kData;
     node.engine_port = get_value<int>(table, "engine_port", std::min(node.port, kMaxPort) + 1);
     if (node.engine_port == 0) throw_error("engine_port of node \"{}\" must not be 0", node.name);
   }
@@ -153,6 +154,7 @@ ClusterConfig parse_config(const toml::table& table, const fs::path& path) {
     for (const toml::node& node : *data_nodes) {
       config.nodes.push_back(parse_node(require_table(&node, "data"),
                                         fmt::format("data{}", config.nodes.size() - 1), false));
+      config.nodes.back().data_index = config.nodes.size() - 2;
     }
   }
   validate_nodes(config.nodes);
@@ -168,12 +170,39 @@ void insert_settings(toml::table& table, const Settings& settings) {
 
 }  // namespace
 
+size_t ClusterConfig::get_data_node_count() const {
+  return std::ranges::count(nodes, Role::kData, &NodeConfig::role);
+}
+
+bool ClusterConfig::has_mirrors() const {
+  return std::ranges::count(nodes, Role::kMirror, &NodeConfig::role) > 0;
+}
+
+const NodeConfig* ClusterConfig::find_partner(const NodeConfig& node) const {
+  const auto partner = std::ranges::find_if(nodes, [&](const NodeConfig& other) {
+    return other.role != node.role && other.is_coordinator() == node.is_coordinator() &&
+           other.data_index == node.data_index;
+  });
+  return partner == nodes.end() ? nullptr : &*partner;
+}
+
+const char* get_role_name(Role role) {
+  constexpr const char* kNames[] = {"coordinator", "data", "mirror", "standby"};
+  return kNames[static_cast<int>(role)];
+}
+
 ClusterConfig make_local_config(int data_node_count, int port) {
   ClusterConfig config{.local_host = kLoopbackAddress};
   config.nodes.push_back({"coordinator", kLoopbackAddress, kLoopbackAddress, port});
   for (int index = 0; index < data_node_count; ++index) {
-    config.nodes.push_back({fmt::format("data{}", index), kLoopbackAddress, kLoopbackAddress,
-                            port + 2 * index + 1, port + 2 * index + 2});
+    config.nodes.push_back({fmt::format("data{}", index),
+                            kLoopbackAddress,
+                            kLoopbackAddress,
+                            port + 2 * index + 1,
+                            port + 2 * index + 2,
+                            {},
+                            Role::kData,
+                            static_cast<size_t>(index)});
   }
   validate_nodes(config.nodes);
   return config;

@@ -11,6 +11,9 @@ namespace mppctl {
 // Server settings by lower-case name.
 using Settings = std::map<std::string, std::string>;
 
+// The role that the layout gives a server. After a failover it may act in another one.
+enum class Role { kCoordinator, kData, kMirror, kStandby };
+
 struct NodeConfig {
   std::string name;
   std::string host;
@@ -20,12 +23,15 @@ struct NodeConfig {
   // The port of a data node's engine; 0 for the coordinator.
   int engine_port = 0;
   Settings settings;
+  Role role = Role::kCoordinator;
+  // For a data node and its mirror: the data node's index.
+  size_t data_index = 0;
 
   [[nodiscard]] bool is_coordinator() const { return engine_port == 0; }
 };
 
 struct ClusterConfig {
-  // The coordinator, then the data nodes in the order of their indexes.
+  // The coordinator, the data nodes by index, their mirrors (all or none), and then any standby.
   std::vector<NodeConfig> nodes;
   Settings settings;
   // The host whose nodes run on this machine.
@@ -35,8 +41,13 @@ struct ClusterConfig {
   std::string secret;
   std::string password;
 
-  [[nodiscard]] size_t get_data_node_count() const { return nodes.size() - 1; }
+  [[nodiscard]] size_t get_data_node_count() const;
+  [[nodiscard]] bool has_mirrors() const;
+  // Returns the server that `node` replicates from or to, or null.
+  [[nodiscard]] const NodeConfig* find_partner(const NodeConfig& node) const;
 };
+
+const char* get_role_name(Role role);
 
 // A cluster on loopback that uses the ports from `port` to `port` + 2 * `data_node_count`.
 ClusterConfig make_local_config(int data_node_count, int port);

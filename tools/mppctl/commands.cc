@@ -71,7 +71,7 @@ void print_status(const Options& options) {
   for (const Server& server : select_servers(config, directory, options.node_names)) {
     const NodeConfig& node = server.get_node();
     const ServerStatus status = server.get_status();
-    const char* role = node.is_coordinator() ? "coordinator" : "data";
+    const char* role = get_role_name(node.role);
     table += fmt::format(kRowFormat, node.name, role, node.host, node.port,
                          status.pid ? std::to_string(*status.pid) : "-", status.state);
     list.push_back({{"name", node.name},

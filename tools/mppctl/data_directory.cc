@@ -6,14 +6,11 @@
 
 #include <algorithm>
 
+#include "mppctl/replication.h"
+#include "mppctl/server_settings.h"
+
 namespace mppctl {
 namespace {
-
-void set_owner(const fs::path& path, std::optional<Account> account) {
-  if (!account) return;
-  check_system_call(lchown(path.c_str(), account->user_id, account->group_id),
-                    "change the owner of", path);
-}
 
 void run_initdb(const fs::path& directory, const LaunchContext& context,
                 const std::string& password) {
@@ -58,6 +55,24 @@ fs::path get_staging_directory(const fs::path& data_directory) {
 }
 
 }  // namespace
+
+void set_owner(const fs::path& path, std::optional<Account> account) {
+  if (!account) return;
+  check_system_call(lchown(path.c_str(), account->user_id, account->group_id),
+                    "change the owner of", path);
+}
+
+void configure_server(const ClusterConfig& config, const Server& server,
+                      const LaunchContext& context) {
+  const fs::path& directory = server.get_data_directory();
+  write_file(directory / kSettingsFileName,
+             format_settings(compute_settings(config, server.get_node(), context.runtime)), 0600,
+             context.account);
+  write_file(directory / "mpp_secret", config.secret + "\n", 0600, context.account);
+  if (config.find_partner(server.get_node()) != nullptr) {
+    write_replication_credentials(directory, config.secret, context.account);
+  }
+}
 
 void create_data_directories(const std::vector<Server>& servers, const LaunchContext& context,
                              const std::string& password, bool is_durable) {

@@ -10,6 +10,13 @@ namespace mppctl {
 // Holds the settings of mppctl; postgresql.conf includes it.
 inline constexpr char kSettingsFileName[] = "mpp.conf";
 
+// Does nothing without an account, and does not follow a symbolic link.
+void set_owner(const fs::path& path, std::optional<Account> account);
+
+// Writes the settings and the credentials of a stopped server.
+void configure_server(const ClusterConfig& config, const Server& server,
+                      const LaunchContext& context);
+
 // Creates the data directories that are absent or empty, by copying the result of one initdb. An
 // interruption leaves no partial directory.
 void create_data_directories(const std::vector<Server>& servers, const LaunchContext& context,

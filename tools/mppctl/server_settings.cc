@@ -10,6 +10,8 @@
 #include <algorithm>
 #include <span>
 
+#include "mppctl/replication.h"
+
 namespace mppctl {
 namespace {
 
@@ -71,10 +73,11 @@ void add_resource_settings(const ClusterConfig& config, const NodeConfig& node,
 
 Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
                           const Runtime& runtime) {
-  const std::string data_nodes = absl::StrJoin(
-      std::span(config.nodes).subspan(1), ",", [](std::string* text, const NodeConfig& entry) {
-        *text += fmt::format("{}={}:{}", entry.name, entry.host, entry.engine_port);
-      });
+  const std::string data_nodes =
+      absl::StrJoin(std::span(config.nodes).subspan(1, config.get_data_node_count()), ",",
+                    [](std::string* text, const NodeConfig& entry) {
+                      *text += fmt::format("{}={}:{}", entry.name, entry.host, entry.engine_port);
+                    });
   Settings settings = {{"cluster_name", node.name},
                        {"listen_addresses", node.listen_address},
                        {"port", std::to_string(node.port)},
@@ -96,7 +99,7 @@ Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
                      {"default_table_access_method", "mpp"}});
   } else {
     settings.insert({{"mpp.role", "data"},
-                     {"mpp.node_index", std::to_string(&node - &config.nodes[1])},
+                     {"mpp.node_index", std::to_string(node.data_index)},
                      {"max_connections", "20"},
                      {"max_files_per_process", "200"},
                      {"io_method", "sync"},
@@ -108,6 +111,11 @@ Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
                      // Above this level, every segment file is written a second time, to the WAL.
                      {"wal_level", "minimal"},
                      {"max_wal_senders", "0"}});
+  }
+  if (const NodeConfig* partner = config.find_partner(node)) {
+    for (const auto& [name, value] : make_replication_settings(node, *partner)) {
+      settings[name] = value;
+    }
   }
   add_resource_settings(config, node, settings);
   for (const Settings* overrides : {&config.settings, &node.settings}) {

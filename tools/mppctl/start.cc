@@ -109,6 +109,8 @@ std::optional<Account> resolve_account(const std::vector<Server>& servers,
 // only warns about an unknown or invalid one. Without an address it then exits, before recovery.
 void validate_settings(const Server& server, Settings settings, const LaunchContext& context) {
   settings["mpp.role"] = "coordinator";
+  // The certificates may not be written yet.
+  settings["ssl"] = "off";
   const fs::path path = server.get_data_directory() / "mpp_validation.conf";
   write_file(path, format_settings(settings), 0600, context.account);
   Command command = context.make_command(
@@ -181,17 +183,6 @@ void raise_file_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-void configure_servers(const ClusterConfig& config, const std::vector<Server>& servers,
-                       const LaunchContext& context) {
-  for (const Server& server : servers) {
-    const fs::path path = server.get_data_directory() / kSettingsFileName;
-    write_file(path, format_settings(compute_settings(config, server.get_node(), context.runtime)),
-               0600, context.account);
-    write_file(server.get_data_directory() / "mpp_secret", config.secret + "\n", 0600,
-               context.account);
-  }
-}
-
 }  // namespace
 
 void start_cluster(const Options& options) {
@@ -237,7 +228,7 @@ void start_cluster(const Options& options) {
     }
   }
   store_config(config, directory);
-  configure_servers(config, stopped_servers, context);
+  for (const Server& server : stopped_servers) configure_server(config, server, context);
 
   try {
     run_in_parallel(servers.size(), [&](size_t index) {

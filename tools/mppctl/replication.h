@@ -1,0 +1,44 @@
+#pragma once
+
+// Streaming replication between the servers of a cluster. Both ends prove over TLS that they know
+// the cluster secret, so no password is involved.
+
+#include <string>
+
+#include "mppctl/server.h"
+
+namespace mppctl {
+
+// A server whose data directory has this file starts as a replica.
+inline constexpr char kStandbySignalName[] = "standby.signal";
+
+// Returns the settings with which a server accepts replication connections and, while it is a
+// replica, follows `partner`. Its application_name there is `node.name`.
+Settings make_replication_settings(const NodeConfig& node, const NodeConfig& partner);
+
+// Writes a new certificate into `directory`. If that is a data directory, also lets the holders of
+// such certificates replicate from its server.
+void write_replication_credentials(const fs::path& directory, const std::string& secret,
+                                   std::optional<Account> account);
+
+// Returns a libpq connection string for `source`. It holds no secret. The credentials are in
+// `credential_directory`, by default the working directory.
+std::string make_replication_connection_string(const NodeConfig& source,
+                                               const fs::path& credential_directory = ".");
+
+// Makes `source` retain WAL for the replica from now on, and forgets the replica's earlier
+// position. The credentials in the replica's data directory are not needed.
+void reset_replication_slot(const Server& replica, const NodeConfig& source,
+                            const std::string& secret);
+
+// Returns the end of the flushed WAL of `source`, such as "0/3000060". Throws if it is unreachable.
+std::string fetch_wal_position(const Server& replica, const NodeConfig& source,
+                               const std::string& secret);
+
+// Replaces the data directory of the stopped server by a base backup of `source` that starts as a
+// replica. The old directory is removed only once the copy is complete and synced. The caller must
+// then write the server's own settings.
+void create_replica(const Server& replica, const NodeConfig& source, const std::string& secret,
+                    const LaunchContext& context);
+
+}  // namespace mppctl
