@@ -4,6 +4,7 @@ TARGET and --reference are libpq connection strings, or paths that end in ".duck
 """
 
 import argparse
+import dataclasses
 import subprocess
 import sys
 from collections.abc import Callable
@@ -14,11 +15,13 @@ import duckdb
 import psycopg
 
 from bench.comparison import ComparisonOptions, compare_latency, compare_throughput
+from bench.csv_load import CsvLoadOptions, compare_csv_load
 from bench.demo import run_demo
+from bench.key_access import KeyAccessOptions, compare_key_access
 from bench.loading import DIALECTS, LoadOptions, load_warehouse
 from bench.main_job.driver import run_main_job
 from bench.main_job.history import JobOptions
-from bench.workload import REPOSITORY_DIRECTORY, read_reports
+from bench.workload import REPOSITORY_DIRECTORY, WORKLOADS, read_reports
 
 # Each entry has the flag, the field of the options class, the minimum and the description.
 NumberOption = tuple[str, str, float, str]
@@ -44,6 +47,12 @@ COMPARISON_OPTIONS: list[NumberOption] = [
     ("--queries", "query_count", 1, "throughput: reports to run"),
 ]
 LOAD_OPTIONS: list[NumberOption] = [("--streams", "stream_count", 1, "parallel COPY streams")]
+REPEAT_OPTION: NumberOption = ("--repeats", "repeat_count", 1, "runs on each system")
+KEY_ACCESS_OPTIONS: list[NumberOption] = [
+    REPEAT_OPTION,
+    ("--clients", "client_count", 1, "concurrent sessions"),
+    ("--duration", "duration", 1, "seconds of each run"),
+]
 
 
 def make_number_parser(minimum: float) -> Callable[[str], float]:
@@ -69,7 +78,7 @@ def add_command(
     parser.set_defaults(run=lambda **arguments: function(options_class(**arguments)))
     parser.add_argument("target")
     parser.add_argument(
-        "--rows", dest="row_count", type=make_number_parser(100), required=True, help="shipments"
+        "--rows", dest="row_count", type=make_number_parser(100), required=True, help="fact rows"
     )
     for flag, field, minimum, description in [("--seed", "seed", 0, "seed"), *number_options]:
         parser.add_argument(
@@ -80,9 +89,13 @@ def add_command(
             metavar="N",
             help=f"{description} (default: %(default)s)",
         )
-    if options_class is not LoadOptions:
-        parser.add_argument("--reference", required=options_class is ComparisonOptions)
-        names = [report.name for report in read_reports()]
+    field_names = {field.name for field in dataclasses.fields(options_class)}
+    if "workload" in field_names:
+        parser.add_argument("--workload", choices=WORKLOADS, default=WORKLOADS[0])
+    if "reference" in field_names:
+        parser.add_argument("--reference", required=not hasattr(options_class, "reference"))
+    if "excluded_reports" in field_names:
+        names = [report.name for workload in WORKLOADS for report in read_reports((), workload)]
         parser.add_argument(
             "--exclude", dest="excluded_reports", nargs="*", default=(), choices=names, metavar="R"
         )
@@ -98,6 +111,8 @@ def make_parser() -> argparse.ArgumentParser:
     add_command(commands, "latency", compare_latency, ComparisonOptions, COMPARISON_OPTIONS)
     add_command(commands, "throughput", compare_throughput, ComparisonOptions, COMPARISON_OPTIONS)
     add_command(commands, "main-job", run_main_job, JobOptions, JOB_OPTIONS)
+    add_command(commands, "csv-load", compare_csv_load, CsvLoadOptions, [REPEAT_OPTION])
+    add_command(commands, "key-access", compare_key_access, KeyAccessOptions, KEY_ACCESS_OPTIONS)
     demo = commands.add_parser("demo", help="Starts a cluster and runs a short main job.")
     demo.set_defaults(run=run_demo)
     demo.add_argument("--dir", dest="directory", type=Path, default=REPOSITORY_DIRECTORY / "demo")

@@ -24,6 +24,7 @@ class ComparisonOptions:
     repeat_count: int = 3
     session_count: int = 300
     query_count: int = 1500
+    workload: str = "jarrow"
 
 
 def time_query(connection: Any, query: str) -> tuple[float, Rows]:
@@ -36,7 +37,7 @@ def compare_latency(options: ComparisonOptions) -> bool:
     """Runs each report alone, alternately on both targets. Returns whether all are right."""
     speedups, failure_count = [], 0
     with open_connection(options.target) as target, open_connection(options.reference) as reference:
-        for report in read_reports(options.excluded_reports):
+        for report in read_reports(options.excluded_reports, options.workload):
             generator = random.Random(f"{options.seed} {report.name}")
             target_times, reference_times = [], []
             try:
@@ -49,14 +50,14 @@ def compare_latency(options: ComparisonOptions) -> bool:
                     target_times.append(target_time)
                     reference_times.append(reference_time)
             except (psycopg.Error, ValueError) as error:
-                print(f"{report.name:20} FAILED {str(error).splitlines()[0]}")
+                print(f"{report.name:22} FAILED {str(error).splitlines()[0]}")
                 failure_count += 1
                 continue
             # The first run warms the caches.
             target_ms = 1000 * statistics.median(target_times[1:])
             reference_ms = 1000 * statistics.median(reference_times[1:])
             speedups.append(reference_ms / target_ms)
-            print(f"{report.name:20} target {target_ms:9.1f} ms  reference {reference_ms:9.1f} ms")
+            print(f"{report.name:22} target {target_ms:9.1f} ms  reference {reference_ms:9.1f} ms")
     speedup = statistics.geometric_mean(speedups) if speedups else 0
     print(f"geometric mean speedup {speedup:.3f}, {failure_count} reports failed")
     return failure_count == 0 and speedup >= options.min_speedup
@@ -84,7 +85,8 @@ def measure_throughput(
 
 def compare_throughput(options: ComparisonOptions) -> bool:
     """Runs one list of reports from many sessions on each target. Returns whether all are right."""
-    reports, generator = read_reports(options.excluded_reports), random.Random(options.seed)
+    reports = read_reports(options.excluded_reports, options.workload)
+    generator = random.Random(options.seed)
     drawn_reports = [draw_report(reports, generator) for _ in range(options.query_count)]
     queries = [draw_query(report, generator, options.row_count) for report in drawn_reports]
     rate, answers = measure_throughput(options.target, queries, options.session_count)

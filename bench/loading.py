@@ -4,16 +4,20 @@ import re
 import shlex
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
+from typing import IO
 
 from psycopg import sql
 
 from bench.database import connect_server, is_duckdb, open_connection
-from bench.workload import GENERATOR_PATH, JARROW_DIRECTORY
+from bench.generated_data import write_csv_file
+from bench.workload import BENCH_DIRECTORY, GENERATOR_PATH
 
 DIALECTS = ["pg_mpp", "postgres", "citus", "cloudberry"]
 FACT_TABLES = ("shipments", "claims")
@@ -28,11 +32,12 @@ class LoadOptions:
     stream_count: int = 4
     # The generator's path on the data nodes, which then produce the fact tables themselves.
     node_generator: str | None = None
+    workload: str = "jarrow"
 
 
-def translate_schema(dialect: str) -> Iterator[tuple[str, list[str]]]:
+def translate_schema(dialect: str, workload: str = "jarrow") -> Iterator[tuple[str, list[str]]]:
     """Yields (table, DDL statements). Peers get their fastest layout and no primary keys."""
-    text = (JARROW_DIRECTORY / "schema.sql").read_text()
+    text = (BENCH_DIRECTORY / workload / "schema.sql").read_text()
     for match in re.finditer(r"(CREATE TABLE (\w+) \(.*?\n\)) WITH \((.*?)\);", text, re.DOTALL):
         create, table = match[1].replace(" PRIMARY KEY", ""), match[2]
         order_by = re.search(r"order_by = '(\w+)'", match[3])
@@ -58,26 +63,38 @@ def translate_schema(dialect: str) -> Iterator[tuple[str, list[str]]]:
         yield table, statements
 
 
+def copy_file(target: str, table: str, file: IO[bytes], byte_counts: list[int], index: int) -> None:
+    """Loads the CSV in `file`, and adds the bytes sent to a server to `byte_counts[index]`."""
+    with open_connection(target) as connection:
+        if is_duckdb(target):
+            path = f"/dev/fd/{file.fileno()}"
+            connection.execute(f"COPY {table} FROM '{path}' (FORMAT csv, AUTO_DETECT false)")
+        else:
+            with connection.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv)") as copy:
+                while chunk := file.read(1 << 20):
+                    copy.write(chunk)
+                    byte_counts[index] += len(chunk)
+
+
 def copy_part(
     options: LoadOptions, table: str, part_count: int, index: int, byte_counts: list[int]
 ) -> None:
     arguments = map(str, (options.row_count, index, part_count, options.seed))
     command = [str(GENERATOR_PATH), table, *arguments]
-    with (
-        subprocess.Popen(command, stdout=subprocess.PIPE) as generator,
-        open_connection(options.target) as connection,
-    ):
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
         assert generator.stdout is not None
-        if is_duckdb(options.target):
-            path = f"/dev/fd/{generator.stdout.fileno()}"
-            connection.execute(f"COPY {table} FROM '{path}' (FORMAT csv, AUTO_DETECT false)")
-        else:
-            with connection.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv)") as copy:
-                while chunk := generator.stdout.read(1 << 20):
-                    copy.write(chunk)
-                    byte_counts[index] += len(chunk)
+        copy_file(options.target, table, generator.stdout, byte_counts, index)
     if generator.returncode != 0:
         raise RuntimeError(f"{command} exited with {generator.returncode}")
+
+
+def copy_view(options: LoadOptions, table: str, byte_counts: list[int]) -> None:
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory) / "rows.csv"
+        workload_directory = BENCH_DIRECTORY / options.workload
+        write_csv_file(workload_directory, table, options.row_count, options.seed, path)
+        with path.open("rb") as file:
+            copy_file(options.target, table, file, byte_counts, 0)
 
 
 def copy_on_nodes(options: LoadOptions, table: str, generator_path: str) -> None:
@@ -97,7 +114,9 @@ def copy_table(options: LoadOptions, table: str) -> None:
         partial(copy_part, options, table, part_count, index, byte_counts)
         for index in range(part_count)
     ]
-    if options.node_generator and table in FACT_TABLES:
+    if options.workload != "jarrow":
+        tasks = [partial(copy_view, options, table, byte_counts)]
+    elif options.node_generator and table in FACT_TABLES:
         tasks = [partial(copy_on_nodes, options, table, options.node_generator)]
     start_time = time.perf_counter()
 
@@ -118,13 +137,15 @@ def copy_table(options: LoadOptions, table: str) -> None:
 def load_warehouse(options: LoadOptions) -> None:
     """Replaces the warehouse's tables."""
     dialect = "duckdb" if is_duckdb(options.target) else options.dialect
+    if options.workload != "jarrow" and dialect in ("citus", "cloudberry"):
+        raise ValueError(f"--dialect {dialect} has no layout for --workload {options.workload}")
     start_time = time.perf_counter()
     with open_connection(options.target) as connection:
-        for table, statements in translate_schema(dialect):
+        for table, statements in translate_schema(dialect, options.workload):
             for statement in [f"DROP TABLE IF EXISTS {table}", *statements]:
                 connection.execute(statement)
             copy_table(options, table)
             connection.execute(f"ANALYZE {table}")
         if dialect == "duckdb":
             connection.execute("CHECKPOINT")
-    print(f"loaded {options.row_count} shipments in {time.perf_counter() - start_time:.1f} s")
+    print(f"loaded {options.row_count} rows in {time.perf_counter() - start_time:.1f} s")

@@ -1,4 +1,4 @@
-"""The Jarrow warehouse's data and reports."""
+"""The workloads' reports and their parameters."""
 
 import datetime
 import os
@@ -7,7 +7,8 @@ import re
 from dataclasses import dataclass
 from pathlib import Path
 
-JARROW_DIRECTORY = Path(__file__).parent / "jarrow"
+BENCH_DIRECTORY = Path(__file__).parent
+WORKLOADS = ["jarrow", "events", "billing"]
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[1]
 BIN_DIRECTORY = Path(os.environ.get("MPP_BIN_DIRECTORY", REPOSITORY_DIRECTORY / "build" / "bin"))
 GENERATOR_PATH = BIN_DIRECTORY / "jarrow_generate"
@@ -25,8 +26,8 @@ class Report:
     template: str
 
 
-def read_reports(excluded_names: tuple[str, ...] = ()) -> list[Report]:
-    text = (JARROW_DIRECTORY / "reports.sql").read_text()
+def read_reports(excluded_names: tuple[str, ...] = (), workload: str = "jarrow") -> list[Report]:
+    text = (BENCH_DIRECTORY / workload / "reports.sql").read_text()
     matches = re.findall(r"^-- report: (\w+) weight: (\d+)\n(.*?);", text, re.MULTILINE | re.DOTALL)
     return [
         Report(name, int(weight), template)
@@ -46,7 +47,9 @@ def draw_report(reports: list[Report], generator: random.Random) -> Report:
 def draw_query(report: Report, generator: random.Random, row_count: int) -> str:
     """Fills the placeholders of `report`; recent dates are drawn most often."""
     date = LAST_DATE - datetime.timedelta(days=min(int(generator.expovariate(1 / 200)), 1000))
+    codes = generator.sample(range(20000), 500) if "{code_list}" in report.template else []
     return report.template.format(
+        code_list=", ".join(f"'P{code:05}'" for code in codes),
         date=date,
         year=date.year,
         tier=generator.choice(["express", "standard", "economy"]),
