@@ -3,10 +3,12 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
-#include <cstring>
+#include <numeric>
 
 #include "common/decimal.h"
+#include "common/integer_codec.h"
 #include "common/serialization.h"
 #include "common/simd.h"
 
@@ -15,6 +17,15 @@ namespace {
 
 // Bounds the memory that a small, malformed input can make the decoder allocate.
 constexpr uint32_t kMaxEncodedRowCount = 1 << 26;
+constexpr size_t kMaxPrefixLength = 64;
+constexpr uint32_t kMinDeduplicatedRowCount = 16;
+// The search for duplicate strings ends when it has found this many more than half the rows so far.
+constexpr uint32_t kDistinctSampleCount = 48;
+// The same for dictionary codes, which are cheaper to compare.
+constexpr uint32_t kDistinctCodeSampleCount = 1024;
+
+template <typename T>
+using Words = std::array<int64_t, sizeof(T) / 8>;
 
 struct VectorHeader {
   TypeId type_id;
@@ -25,101 +36,125 @@ struct VectorHeader {
   bool has_display_scales;
 };
 
-// Followed by `value - min` of each value, in `byte_width` bytes.
-struct IntegerHeader {
-  int64_t min;
-  uint8_t byte_width;
-};
-
-template <typename Function>
-void visit_byte_width(uint8_t byte_width, Function function) {
-  if (byte_width == 1) function(uint8_t{});
-  if (byte_width == 2) function(uint16_t{});
-  if (byte_width == 4) function(uint32_t{});
-  if (byte_width == 8) function(uint64_t{});
-}
-
-MPP_VECTORIZED void narrow_integers(const int64_t* values, size_t count, IntegerHeader header,
-                                    char* __restrict output) {
-  visit_byte_width(header.byte_width, [&]<typename T>(T) {
-    for (size_t index = 0; index < count; ++index) {
-      const auto offset = static_cast<T>(static_cast<uint64_t>(values[index]) - header.min);
-      std::memcpy(output + index * sizeof(T), &offset, sizeof(T));
-    }
-  });
-}
-
-MPP_VECTORIZED void widen_integers(const char* input, size_t count, IntegerHeader header,
-                                   int64_t* __restrict values) {
-  if (header.byte_width == 0) std::fill_n(values, count, header.min);
-  visit_byte_width(header.byte_width, [&]<typename T>(T) {
-    for (size_t index = 0; index < count; ++index) {
-      T offset;
-      std::memcpy(&offset, input + index * sizeof(T), sizeof(T));
-      values[index] = static_cast<int64_t>(static_cast<uint64_t>(header.min) + offset);
-    }
-  });
-}
-
-void encode_integers(const int64_t* values, uint32_t count, std::string& output) {
-  const Vector view{.row_count = count,
-                    .values = {std::shared_ptr<void>(), const_cast<int64_t*>(values)}};
-  const IntegerRange range = compute_range(view).value_or(IntegerRange{});
-  const uint64_t span = static_cast<uint64_t>(range.max) - range.min;
-  const uint8_t byte_width = span == 0 ? 0 : std::bit_ceil((std::bit_width(span) + 7U) / 8);
-  const IntegerHeader header{range.min, byte_width};
-  ByteWriter(output).write(header);
-  const size_t offset = output.size();
-  output.resize(offset + size_t{count} * byte_width);
-  narrow_integers(values, count, header, output.data() + offset);
-}
-
-Vector decode_integers(ByteReader& reader, uint32_t count) {
-  const auto header = reader.read<IntegerHeader>();
-  reader.require(header.byte_width <= 8 && std::popcount(header.byte_width) <= 1,
-                 "an integer width is invalid");
-  const std::string_view bytes = reader.read_bytes(size_t{count} * header.byte_width);
-  Vector vector = make_flat_vector(TypeId::kInt64, count);
-  widen_integers(bytes.data(), count, header, vector.get_values<int64_t>());
-  vector.range = compute_range(vector).value_or(IntegerRange{});
-  return vector;
-}
-
 template <typename T>
 std::shared_ptr<T[]> decode_array(ByteReader& reader, size_t count) {
-  const std::string_view bytes = reader.read_bytes(count * sizeof(T));
   std::shared_ptr<T[]> array = allocate_array<T>(count);
-  std::ranges::copy(bytes, reinterpret_cast<char*>(array.get()));
+  decode_integers(reader, std::span(array.get(), count));
   return array;
 }
 
+// Encodes each 64-bit word of the values as an array of its own, so that the unused high words of
+// 128-bit sums and intervals take no space.
+template <typename T>
+void encode_words(std::span<const T> values, std::string& output) {
+  std::vector<int64_t> words(values.size());
+  for (size_t word_index = 0; word_index < sizeof(T) / 8; ++word_index) {
+    for (size_t index = 0; index < values.size(); ++index) {
+      words[index] = std::bit_cast<Words<T>>(values[index])[word_index];
+    }
+    encode_integers<int64_t>(words, output);
+  }
+}
+
+template <typename T>
+std::shared_ptr<T[]> decode_words(ByteReader& reader, size_t count) {
+  std::array<std::shared_ptr<int64_t[]>, sizeof(T) / 8> arrays;
+  for (auto& array : arrays) array = decode_array<int64_t>(reader, count);
+  std::shared_ptr<T[]> values = allocate_array<T>(count);
+  for (size_t index = 0; index < count; ++index) {
+    Words<T> words;
+    for (size_t word_index = 0; word_index < words.size(); ++word_index) {
+      words[word_index] = arrays[word_index][index];
+    }
+    values[index] = std::bit_cast<T>(words);
+  }
+  return values;
+}
+
+// Returns whether packing saves 2 to 7 bits of each byte, as it does for digits.
+MPP_VECTORIZED bool has_small_alphabet(std::span<const uint8_t> bytes) {
+  uint8_t min = UINT8_MAX;
+  uint8_t max = 0;
+  for (const uint8_t byte : bytes) {
+    min = byte < min ? byte : min;
+    max = byte > max ? byte : max;
+  }
+  return bytes.size() >= 128 && max > min && max - min < 64;
+}
+
+// Writes the common prefix, the lengths of the suffixes, and their bytes as integers.
 void encode_strings(std::span<const std::string_view> strings, std::string& output) {
-  std::vector<int64_t> lengths(strings.size());
+  std::string_view prefix = strings.empty() ? "" : strings[0].substr(0, kMaxPrefixLength);
+  for (size_t index = 1; index < strings.size() && !prefix.empty(); ++index) {
+    if (strings[index].starts_with(prefix)) continue;
+    prefix = {prefix.begin(), std::ranges::mismatch(prefix, strings[index]).in1};
+  }
+  ByteWriter(output).write(static_cast<uint8_t>(prefix.size()));
+  output += prefix;
+  std::vector<uint32_t> lengths(strings.size());
   size_t byte_count = 0;
   for (size_t index = 0; index < strings.size(); ++index) {
-    byte_count += lengths[index] = static_cast<int64_t>(strings[index].size());
+    byte_count += lengths[index] = strings[index].size() - prefix.size();
   }
-  encode_integers(lengths.data(), lengths.size(), output);
-  output.resize(output.size() + byte_count);
-  char* cursor = output.data() + output.size() - byte_count;
-  for (const std::string_view text : strings) cursor = std::ranges::copy(text, cursor).out;
+  encode_integers<uint32_t>(lengths, output);
+  const std::shared_ptr<char[]> bytes = allocate_array<char>(byte_count);
+  char* cursor = bytes.get();
+  for (const std::string_view text : strings) {
+    cursor = std::ranges::copy(text.substr(prefix.size()), cursor).out;
+  }
+  const std::span suffixes(reinterpret_cast<const uint8_t*>(bytes.get()), byte_count);
+  const uint8_t is_packed = has_small_alphabet(suffixes) ? 1 : 0;
+  ByteWriter(output).write(is_packed);
+  if (is_packed == 1) return encode_integers(suffixes, output);
+  output.append(bytes.get(), byte_count);
 }
 
 Vector decode_strings(ByteReader& reader, uint32_t count) {
-  const Vector length_vector = decode_integers(reader, count);
-  reader.require(length_vector.range->min >= 0 && length_vector.range->max <= INT32_MAX,
-                 "a string length is invalid");
-  const std::span lengths(length_vector.get_values<int64_t>(), count);
-  size_t byte_count = 0;
-  for (const int64_t length : lengths) byte_count += length;
-  const std::shared_ptr<char[]> bytes = decode_array<char>(reader, byte_count);
+  const std::string_view prefix = reader.read_bytes(reader.read<uint8_t>());
+  const std::shared_ptr<uint32_t[]> lengths = decode_array<uint32_t>(reader, count);
+  const size_t byte_count = std::accumulate(lengths.get(), lengths.get() + count, size_t{0});
+  reader.require(
+      prefix.size() <= kMaxPrefixLength && byte_count / 8 <= reader.get_remaining_bytes().size(),
+      "a string length is invalid");
+  std::shared_ptr<uint8_t[]> unpacked_bytes;
+  if (reader.read<uint8_t>() != 0) unpacked_bytes = decode_array<uint8_t>(reader, byte_count);
+  const char* suffix = unpacked_bytes ? reinterpret_cast<const char*>(unpacked_bytes.get())
+                                      : reader.read_bytes(byte_count).data();
+  const std::shared_ptr<char[]> bytes = allocate_array<char>(byte_count + prefix.size() * count);
+  if (prefix.empty()) std::copy_n(suffix, byte_count, bytes.get());
   Vector vector = make_flat_vector(TypeId::kText, count);
-  const char* cursor = bytes.get();
-  for (uint32_t index = 0; index < count; cursor += lengths[index++]) {
-    vector.get_values<std::string_view>()[index] = {cursor, static_cast<size_t>(lengths[index])};
+  char* cursor = bytes.get();
+  for (uint32_t index = 0; index < count; suffix += lengths[index++]) {
+    if (!prefix.empty()) std::copy_n(suffix, lengths[index], std::ranges::copy(prefix, cursor).out);
+    vector.get_values<std::string_view>()[index] = {cursor, prefix.size() + lengths[index]};
+    cursor += prefix.size() + lengths[index];
   }
   vector.string_owner = bytes;
   return vector;
+}
+
+// Returns the flat string vector as a dictionary vector if at most half its rows are distinct.
+Vector deduplicate_strings(const Vector& vector) {
+  if (vector.row_count < kMinDeduplicatedRowCount) return vector;
+  absl::flat_hash_map<std::string_view, uint32_t> codes_by_text;
+  std::optional<uint32_t> null_code;
+  std::vector<uint32_t> entries;
+  const std::shared_ptr<uint32_t[]> codes = allocate_array<uint32_t>(vector.row_count);
+  const auto* strings = vector.get_values<std::string_view>();
+  for (uint32_t index = 0; index < vector.row_count; ++index) {
+    if (vector.nulls && vector.nulls[index] != 0) {
+      codes[index] = *(null_code = null_code.value_or(entries.size()));
+    } else {
+      codes[index] = codes_by_text.try_emplace(strings[index], entries.size()).first->second;
+    }
+    if (codes[index] < entries.size()) continue;
+    entries.push_back(index);
+    if (entries.size() > std::min(vector.row_count / 2, kDistinctSampleCount + index / 2)) {
+      return vector;
+    }
+  }
+  return make_dictionary_vector(std::make_shared<Vector>(select_rows(vector, entries)), codes,
+                                vector.row_count);
 }
 
 // Returns `vector` with only the entries that it refers to, or flat if a dictionary does not pay.
@@ -132,36 +167,42 @@ Vector shrink_dictionary(const Vector& vector) {
   for (uint32_t index = 0; index < vector.row_count; ++index) {
     const auto [entry, is_new] = new_codes.try_emplace(vector.codes[index], entries.size());
     if (is_new) entries.push_back(vector.codes[index]);
-    if (entries.size() > vector.row_count / 2) return flatten_vector(vector);
+    if (entries.size() > std::min(vector.row_count / 2, kDistinctCodeSampleCount + index / 2))
+      return deduplicate_strings(flatten_vector(vector));
     codes[index] = entry->second;
   }
   return make_dictionary_vector(std::make_shared<Vector>(select_rows(*vector.dictionary, entries)),
                                 codes, vector.row_count);
 }
 
-void encode_vector(const Vector& input, std::string& output) {
-  const Vector vector = input.layout == Layout::kDictionary ? shrink_dictionary(input) : input;
+Vector choose_layout(const Vector& vector) {
+  if (vector.layout == Layout::kDictionary) return shrink_dictionary(vector);
+  const bool has_flat_strings =
+      vector.layout == Layout::kFlat && vector.physical_type == PhysicalType::kString;
+  return has_flat_strings ? deduplicate_strings(vector) : vector;
+}
+
+void encode_vector(const Vector& vector, std::string& output) {
   ByteWriter writer(output);
   writer.write(VectorHeader{vector.type_id, vector.physical_type, vector.layout, vector.scale,
                             !!vector.nulls, !!vector.display_scales});
   if (vector.layout == Layout::kDictionary) {
     writer.write(vector.dictionary->row_count);
     encode_vector(*vector.dictionary, output);
-    const std::vector<int64_t> codes(vector.codes.get(), vector.codes.get() + vector.row_count);
-    return encode_integers(codes.data(), vector.row_count, output);
+    return encode_integers<uint32_t>({vector.codes.get(), vector.row_count}, output);
   }
   const uint32_t count = vector.layout == Layout::kConstant ? 1 : vector.row_count;
   visit_physical_type(vector.physical_type, [&]<typename T>() {
     if constexpr (std::is_same_v<T, int64_t>) {
-      encode_integers(vector.get_values<T>(), count, output);
+      encode_integers<T>({vector.get_values<T>(), count}, output);
     } else if constexpr (std::is_same_v<T, std::string_view>) {
       encode_strings({vector.get_values<T>(), count}, output);
     } else {
-      writer.write_bytes(vector.values.get(), count * sizeof(T));
+      encode_words<T>({vector.get_values<T>(), count}, output);
     }
   });
-  if (vector.nulls) writer.write_bytes(vector.nulls.get(), count);
-  if (vector.display_scales) writer.write_bytes(vector.display_scales.get(), count);
+  if (vector.nulls) encode_integers<uint8_t>({vector.nulls.get(), count}, output);
+  if (vector.display_scales) encode_integers<uint8_t>({vector.display_scales.get(), count}, output);
 }
 
 bool is_header_valid(const VectorHeader& header) {
@@ -182,22 +223,23 @@ Vector decode_vector(ByteReader& reader, uint32_t row_count, bool must_be_flat) 
   if (header.layout == Layout::kDictionary) {
     const auto entry_count = reader.read<uint32_t>();
     auto dictionary = std::make_shared<Vector>(decode_vector(reader, entry_count, true));
-    const Vector wide_codes = decode_integers(reader, row_count);
-    reader.require(
-        row_count == 0 || (wide_codes.range->min >= 0 && wide_codes.range->max < entry_count),
-        "a dictionary code is out of range");
-    const std::shared_ptr<uint32_t[]> codes = allocate_array<uint32_t>(row_count);
-    std::copy_n(wide_codes.get_values<int64_t>(), row_count, codes.get());
+    const std::shared_ptr<uint32_t[]> codes = decode_array<uint32_t>(reader, row_count);
+    uint32_t max_code = 0;
+    for (const uint32_t code : std::span(codes.get(), row_count))
+      max_code = std::max(max_code, code);
+    reader.require(row_count == 0 || max_code < entry_count, "a dictionary code is out of range");
     return make_dictionary_vector(std::move(dictionary), codes, row_count);
   }
   const uint32_t count = header.layout == Layout::kConstant ? 1 : row_count;
   Vector vector = visit_physical_type(header.physical_type, [&]<typename T>() -> Vector {
     if constexpr (std::is_same_v<T, int64_t>) {
-      return decode_integers(reader, count);
+      Vector integers{.row_count = count, .values = decode_array<T>(reader, count)};
+      integers.range = compute_range(integers).value_or(IntegerRange{});
+      return integers;
     } else if constexpr (std::is_same_v<T, std::string_view>) {
       return decode_strings(reader, count);
     } else {
-      return {.physical_type = header.physical_type, .values = decode_array<T>(reader, count)};
+      return {.physical_type = header.physical_type, .values = decode_words<T>(reader, count)};
     }
   });
   vector.type_id = header.type_id;
@@ -221,11 +263,13 @@ Vector decode_vector(ByteReader& reader, uint32_t row_count, bool must_be_flat) 
 
 void encode_batch(const Batch& batch, std::string& output) {
   ByteWriter(output).write(std::pair(batch.row_count, static_cast<uint32_t>(batch.columns.size())));
-  for (const Vector& column : batch.columns) encode_vector(column, output);
+  for (const Vector& column : batch.columns) encode_vector(choose_layout(column), output);
+  output.append(kIntegerCodecPaddingBytes, '\0');
 }
 
 Batch decode_batch(std::string_view bytes) {
-  ByteReader reader(bytes);
+  ByteReader reader(
+      bytes.substr(0, bytes.size() - std::min(bytes.size(), kIntegerCodecPaddingBytes)));
   const auto [row_count, column_count] = reader.read<std::pair<uint32_t, uint32_t>>();
   Batch batch{.row_count = row_count};
   for (uint32_t index = 0; index < column_count; ++index) {

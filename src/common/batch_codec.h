@@ -8,7 +8,7 @@
 namespace mpp {
 
 // Appends the self-describing encoding of `batch` that messages and spill files use. Integers are
-// narrowed to their range, and small dictionaries stay dictionaries.
+// bit-packed, and repeated strings become dictionaries.
 void encode_batch(const Batch& batch, std::string& output);
 
 // The result does not refer to `bytes`. Throws Error on malformed input.

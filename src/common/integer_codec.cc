@@ -1,0 +1,264 @@
+#include "common/integer_codec.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <numeric>
+#include <vector>
+
+#include "common/simd.h"
+
+namespace mpp {
+namespace {
+
+// A multiple of 8, so that every block starts at a byte boundary.
+constexpr size_t kBlockValueCount = 32;
+constexpr size_t kMinBlockCount = 4;
+// A smaller divisor saves less transfer time than the divisions take.
+constexpr uint64_t kMinDivisor = 16;
+
+// An array starts with a tag. 0 to 64 is the bit width of its codes, which follow their base; a
+// value is `base + code`. Headers are short, because a repartition sends many small batches.
+// Followed by the arrays of the blocks' bases and bit widths, and by the blocks' codes.
+constexpr uint8_t kBlockwiseTag = 0xFF;
+// Followed by a base, a divisor and an array of quotients.
+constexpr uint8_t kDividedTag = 0xFE;
+
+// Zigzag and base-128 encoding, so that small magnitudes of either sign are short.
+void write_varint(uint64_t value, std::string& output) {
+  value = value << 1 ^ -(value >> 63);
+  for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
+  output.push_back(static_cast<char>(value));
+}
+
+uint64_t read_varint(ByteReader& reader) {
+  uint64_t value = 0;
+  for (uint32_t shift = 0;; shift += 7) {
+    reader.require(shift < 64, "a variable-length integer is too long");
+    const auto byte = reader.read<uint8_t>();
+    value |= uint64_t{byte & 0x7FU} << shift;
+    if (byte < 0x80) return value >> 1 ^ -(value & 1);
+  }
+}
+
+// Returns 0 to 56, or 64, so that one unaligned 64-bit load covers any code.
+uint8_t get_code_width(uint64_t max_code) {
+  const int bit_width = std::bit_width(max_code);
+  return bit_width > 56 ? 64 : bit_width;
+}
+
+size_t get_packed_size(size_t count, size_t bit_width) { return (count * bit_width + 7) / 8; }
+
+// Writes up to 8 bytes past the result, which is the end of the codes.
+template <typename T>
+MPP_VECTORIZED char* pack_codes(std::span<const T> values, uint64_t base, uint32_t bit_width,
+                                char* output) {
+  char* const end = output + get_packed_size(values.size(), bit_width);
+  if (bit_width == 8 * sizeof(T)) {
+    for (const T value : values) {
+      const auto code = static_cast<T>(value - base);
+      std::memcpy(output, &code, sizeof code);
+      output += sizeof code;
+    }
+  } else if (bit_width > 0) {
+    uint64_t bits = 0;
+    uint32_t bit_count = 0;
+    for (const T value : values) {
+      bits |= (value - base) << bit_count;
+      std::memcpy(output, &bits, sizeof bits);
+      bit_count += bit_width;
+      output += bit_count / 8;
+      bits >>= bit_count & ~7U;
+      bit_count %= 8;
+    }
+  }
+  return end;
+}
+
+template <typename T>
+MPP_VECTORIZED void unpack_codes(const char* input, uint64_t base, uint32_t bit_width,
+                                 std::span<T> values) {
+  if (bit_width == 0 || values.empty()) {
+    std::ranges::fill(values, static_cast<T>(base));
+    return;
+  }
+  if (bit_width == 8 * sizeof(T)) {
+    std::memcpy(values.data(), input, values.size_bytes());
+    for (T& value : values) value = static_cast<T>(base + value);
+    return;
+  }
+  const uint64_t mask = ~uint64_t{0} >> (64 - bit_width);
+  size_t bit_offset = 0;
+#pragma GCC unroll 4
+  for (T& value : values) {
+    uint64_t bits = 0;
+    std::memcpy(&bits, input + bit_offset / 8, sizeof bits);
+    value = static_cast<T>(base + (bits >> bit_offset % 8 & mask));
+    bit_offset += bit_width;
+  }
+}
+
+template <typename T>
+void read_codes(ByteReader& reader, uint64_t base, uint32_t bit_width, std::span<T> values) {
+  reader.require(bit_width <= 56 || bit_width == 64, "an integer width is invalid");
+  const std::string_view bytes = reader.read_bytes(get_packed_size(values.size(), bit_width));
+  unpack_codes(bytes.data(), base, bit_width, values);
+}
+
+template <typename T>
+MPP_VECTORIZED std::pair<T, T> find_bounds(std::span<const T> values) {
+  T min = values.empty() ? 0 : values[0];
+  T max = min;
+  for (const T value : values) {
+    min = value < min ? value : min;
+    max = value > max ? value : max;
+  }
+  return {min, max};
+}
+
+template <typename T>
+std::span<T> get_block(std::span<T> values, size_t block_index) {
+  const size_t offset = block_index * kBlockValueCount;
+  return values.subspan(offset, std::min(kBlockValueCount, values.size() - offset));
+}
+
+// Returns 1 unless the distances from `min` have a common divisor of at least kMinDivisor.
+uint64_t find_divisor(std::span<const int64_t> values, uint64_t min, uint64_t max_distance) {
+  uint64_t divisor = max_distance;
+  for (size_t index = 0; index < values.size() && divisor >= kMinDivisor; ++index) {
+    const uint64_t remainder = (values[index] - min) % divisor;
+    if (remainder != 0) divisor = std::gcd(divisor, remainder);
+  }
+  return divisor >= kMinDivisor ? divisor : 1;
+}
+
+template <typename Function>
+void append_packed_bytes(size_t byte_count, std::string& output, Function write_bytes) {
+  const size_t offset = output.size();
+  output.resize(offset + byte_count + sizeof(uint64_t));
+  write_bytes(output.data() + offset);
+  output.resize(offset + byte_count);
+}
+
+template <typename T>
+void encode_uniform(std::span<const T> values, std::pair<T, T> bounds, std::string& output) {
+  const auto base = static_cast<uint64_t>(bounds.first);
+  const uint8_t bit_width = get_code_width(bounds.second - base);
+  ByteWriter(output).write(bit_width);
+  write_varint(base, output);
+  append_packed_bytes(get_packed_size(values.size(), bit_width), output,
+                      [&](char* bytes) { pack_codes(values, base, bit_width, bytes); });
+}
+
+template <typename T>
+void decode_uniform(ByteReader& reader, std::span<T> values) {
+  const auto bit_width = reader.read<uint8_t>();
+  read_codes(reader, read_varint(reader), bit_width, values);
+}
+
+// Blocks pay for values that are nearly sorted or have rare outliers. Returns false, and appends
+// nothing, unless they save a bit per value.
+bool encode_blockwise(std::span<const int64_t> values, uint32_t uniform_width,
+                      std::string& output) {
+  const size_t block_count = (values.size() + kBlockValueCount - 1) / kBlockValueCount;
+  if (block_count < kMinBlockCount || uniform_width < 4) return false;
+  std::vector<int64_t> bases(block_count);
+  std::vector<int64_t> widths(block_count);
+  size_t byte_count = 0;
+  for (size_t index = 0; index < block_count; ++index) {
+    const auto [min, max] = find_bounds(get_block(values, index));
+    bases[index] = min;
+    widths[index] = get_code_width(static_cast<uint64_t>(max) - min);
+    byte_count += get_packed_size(get_block(values, index).size(), widths[index]);
+  }
+  if (byte_count + get_packed_size(block_count, uniform_width + 6) >
+      get_packed_size(values.size(), uniform_width - 1)) {
+    return false;
+  }
+  ByteWriter(output).write(kBlockwiseTag);
+  encode_uniform<int64_t>(bases, find_bounds<int64_t>(bases), output);
+  encode_uniform<int64_t>(widths, find_bounds<int64_t>(widths), output);
+  append_packed_bytes(byte_count, output, [&](char* bytes) {
+    for (size_t index = 0; index < block_count; ++index) {
+      bytes = pack_codes(get_block(values, index), bases[index], widths[index], bytes);
+    }
+  });
+  return true;
+}
+
+void encode_undivided(std::span<const int64_t> values, std::pair<int64_t, int64_t> bounds,
+                      std::string& output) {
+  const uint8_t bit_width = get_code_width(static_cast<uint64_t>(bounds.second) - bounds.first);
+  if (!encode_blockwise(values, bit_width, output)) encode_uniform(values, bounds, output);
+}
+
+void encode_wide_integers(std::span<const int64_t> values, std::string& output) {
+  const auto bounds = find_bounds(values);
+  const auto min = static_cast<uint64_t>(bounds.first);
+  const uint64_t divisor =
+      values.size() < kBlockValueCount ? 1 : find_divisor(values, min, bounds.second - min);
+  if (divisor == 1) return encode_undivided(values, bounds, output);
+  std::vector<int64_t> quotients(values.size());
+  for (size_t index = 0; index < values.size(); ++index) {
+    quotients[index] = static_cast<int64_t>((values[index] - min) / divisor);
+  }
+  ByteWriter(output).write(kDividedTag);
+  write_varint(min, output);
+  write_varint(divisor, output);
+  encode_undivided(quotients, {0, static_cast<int64_t>((bounds.second - min) / divisor)}, output);
+}
+
+// Returns whether the next byte is `tag`, and consumes it if so.
+bool read_tag(ByteReader& reader, uint8_t tag) {
+  return reader.get_remaining_bytes().starts_with(static_cast<char>(tag)) &&
+         reader.read<uint8_t>() == tag;
+}
+
+void decode_undivided(ByteReader& reader, std::span<int64_t> values) {
+  if (!read_tag(reader, kBlockwiseTag)) return decode_uniform(reader, values);
+  const size_t block_count = (values.size() + kBlockValueCount - 1) / kBlockValueCount;
+  std::vector<int64_t> bases(block_count);
+  std::vector<uint8_t> widths(block_count);
+  decode_uniform<int64_t>(reader, bases);
+  decode_uniform<uint8_t>(reader, widths);
+  for (size_t index = 0; index < block_count; ++index) {
+    read_codes(reader, bases[index], widths[index], get_block(values, index));
+  }
+}
+
+void decode_wide_integers(ByteReader& reader, std::span<int64_t> values) {
+  if (!read_tag(reader, kDividedTag)) return decode_undivided(reader, values);
+  const uint64_t base = read_varint(reader);
+  const uint64_t divisor = read_varint(reader);
+  decode_undivided(reader, values);
+  for (int64_t& value : values) value = static_cast<int64_t>(base + value * divisor);
+}
+
+}  // namespace
+
+template <typename T>
+void encode_integers(std::span<const T> values, std::string& output) {
+  if constexpr (std::is_same_v<T, int64_t>) {
+    encode_wide_integers(values, output);
+  } else {
+    encode_uniform(values, find_bounds(values), output);
+  }
+}
+
+template <typename T>
+void decode_integers(ByteReader& reader, std::span<T> values) {
+  if constexpr (std::is_same_v<T, int64_t>) {
+    decode_wide_integers(reader, values);
+  } else {
+    decode_uniform(reader, values);
+  }
+}
+
+template void encode_integers(std::span<const int64_t>, std::string&);
+template void encode_integers(std::span<const uint32_t>, std::string&);
+template void encode_integers(std::span<const uint8_t>, std::string&);
+template void decode_integers(ByteReader&, std::span<int64_t>);
+template void decode_integers(ByteReader&, std::span<uint32_t>);
+template void decode_integers(ByteReader&, std::span<uint8_t>);
+
+}  // namespace mpp
