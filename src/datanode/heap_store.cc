@@ -4,8 +4,10 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <ranges>
 
+#include "common/backup_and_standby.h"
 #include "datanode/segment_log.h"
 #include "datanode/worker.h"
 #include "host/error_boundary.h"
@@ -19,6 +21,7 @@ extern "C" {
 #include "catalog/namespace.h"
 #include "executor/spi.h"
 #include "nodes/makefuncs.h"
+#include "storage/lock.h"
 #include "utils/builtins.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
@@ -42,11 +45,12 @@ Oid find_record_table() {
 }
 
 // Runs inside a transaction. Reports errors with ereport.
-Oid create_record_table_if_absent() {
+Oid create_record_table_if_absent(const char* load_statement) {
   if (const Oid table_oid = find_record_table(); OidIsValid(table_oid)) return table_oid;
   PushActiveSnapshot(GetTransactionSnapshot());
   SPI_connect();
   SPI_execute(kCreateTableStatement, false, 0);
+  if (load_statement != nullptr) SPI_execute(load_statement, false, 0);
   SPI_finish();
   PopActiveSnapshot();
   CommandCounterIncrement();
@@ -57,15 +61,19 @@ Oid create_record_table_if_absent() {
 class HeapStore final : public DurableStore {
  public:
   HeapStore() {
-    run_in_transaction([this] {
-      call_host([this] {
-        table_oid_ = create_record_table_if_absent();
+    const bool is_restored = std::filesystem::exists(kRestoredRecordsFileName);
+    const std::string load_statement = fmt::format(
+        "COPY mpp_internal.records FROM '{}' (FORMAT binary)", kRestoredRecordsFileName);
+    run_in_transaction([&] {
+      call_host([&] {
+        table_oid_ = create_record_table_if_absent(is_restored ? load_statement.c_str() : nullptr);
         // Rows that an earlier engine committed without a flush are visible to this one. Flushing
         // a new record makes them durable before anything is reported.
         GetCurrentTransactionId();
         ForceSyncCommit();
       });
     });
+    if (is_restored) std::filesystem::remove(kRestoredRecordsFileName);
   }
 
   void load_records(const std::function<void(uint64_t, std::string_view)>& visit) override {
@@ -96,6 +104,16 @@ class HeapStore final : public DurableStore {
 
   void log_file_removal(std::string_view file_name) override {
     written_position_ = std::max(written_position_, log_segment_removal(file_name));
+  }
+
+  bool can_remove_files() override {
+    return call_host([] {
+      LOCKTAG tag;
+      // The tag of pg_advisory_lock_shared(bigint).
+      SET_LOCKTAG_ADVISORY(tag, MyDatabaseId, 0, kFileRetentionLockKey, 1);
+      return LockAcquire(&tag, ExclusiveLock, true, true) != LOCKACQUIRE_NOT_AVAIL &&
+             LockRelease(&tag, ExclusiveLock, true);
+    });
   }
 
  private:

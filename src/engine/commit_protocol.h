@@ -48,6 +48,8 @@ struct TransactionOutcome {
 // Phase two; a notification. Idempotent. Also releases the transactions' row locks.
 struct SettleTransactions {
   std::vector<TransactionOutcome> outcomes;
+  // The end of a commit record of these transactions in the coordinator's WAL, or 0.
+  uint64_t commit_position = 0;
 };
 
 // Notification that drops the writes and locks of transaction.aborted_subtransactions at once.

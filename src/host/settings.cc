@@ -146,9 +146,11 @@ MeshOptions load_mesh_options() {
           .data_nodes = data_nodes,
           .listen_host = listen_address,
           .secret = read_secret(),
-          .peer_timeout = std::chrono::milliseconds(peer_timeout_ms),
+          .peer_timeout = get_peer_timeout(),
           .is_loopback_encrypted = is_loopback_encrypted};
 }
+
+std::chrono::milliseconds get_peer_timeout() { return std::chrono::milliseconds(peer_timeout_ms); }
 
 StreamOptions get_stream_options() {
   return {.budget_bytes = static_cast<size_t>(exchange_memory_kb) << 10,

@@ -17,6 +17,8 @@ NodeRole get_node_role();
 const std::vector<Endpoint>& get_data_nodes();
 // Reads the cluster secret. Throws Error if its file is missing or accessible to other users.
 MeshOptions load_mesh_options();
+// mpp.peer_timeout.
+std::chrono::milliseconds get_peer_timeout();
 StreamOptions get_stream_options();
 // mpp.memory_limit: what the operators of one data node may hold together.
 size_t get_memory_limit_bytes();

@@ -33,6 +33,8 @@ class DurableStore {
   virtual void log_file_write(std::string_view file_name, uint64_t offset,
                               std::string_view bytes) = 0;
   virtual void log_file_removal(std::string_view file_name) = 0;
+  // Returns false while a backup may need the files of records that have been erased.
+  virtual bool can_remove_files() { return true; }
 };
 
 }  // namespace mpp

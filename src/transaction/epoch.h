@@ -14,6 +14,10 @@ struct EpochPosition {
   // These two let the coordinator detect a disk of another cluster or of another node.
   uint64_t cluster_id = 0;
   NodeIndex node_index = 0;
+  // The coordinator's timeline, which rises with every promotion of a standby.
+  uint32_t timeline = 0;
+  // The end of the last commit record in the coordinator's WAL that the node has heard of.
+  uint64_t commit_position = 0;
 };
 
 }  // namespace mpp

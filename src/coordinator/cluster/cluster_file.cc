@@ -9,6 +9,8 @@
 extern "C" {
 #include "access/generic_xlog.h"
 #include "access/transam.h"
+#include "access/xlog.h"
+#include "access/xlogrecovery.h"
 #include "access/xlogutils.h"
 #include "catalog/pg_tablespace_d.h"
 #include "storage/bufmgr.h"
@@ -21,7 +23,7 @@ namespace {
 // the host provides its WAL, checksums and backups. The host reserves the numbers from 8000 to 9999
 // for its own development, and releases use none of them.
 constexpr RelFileLocator kLocator = {GLOBALTABLESPACE_OID, InvalidOid, 9876};
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 // The content of block 0. The following blocks hold arrays of Epoch, which end at pd_lower.
 struct VotePage {
@@ -101,6 +103,13 @@ std::vector<Epoch> append_epoch(Epoch new_epoch) {
   return epochs;
 }
 
+// The records that end a recovery would hide a lost commit record of their size.
+uint64_t get_previous_epoch_end() {
+  const XLogRecPtr replay_end = GetXLogReplayRecPtr(nullptr);
+  const bool is_first_start = get_shared_state().dispatcher_start_count == 0;
+  return is_first_start && replay_end != InvalidXLogRecPtr ? replay_end : GetXLogInsertRecPtr();
+}
+
 }  // namespace
 
 ClusterHistory begin_epoch() {
@@ -111,8 +120,8 @@ ClusterHistory begin_epoch() {
     raise_atomic(get_node_status(index).vote_number, page.vote_numbers[index]);
     raise_atomic(get_node_status(index).logged_vote_number, page.vote_numbers[index]);
   }
-  ClusterHistory history{page.cluster_id, page.node_count,
-                         append_epoch({generate_random_id(), next_gxid})};
+  ClusterHistory history{page.cluster_id, page.node_count, GetWALInsertionTimeLine(),
+                         append_epoch({generate_random_id(), next_gxid, get_previous_epoch_end()})};
   call_host([] { XLogFlush(XactLastRecEnd); });
   return history;
 }
@@ -140,6 +149,11 @@ void log_vote_numbers(std::span<const NodeIndex> node_indexes) {
           nodes[index].logged_vote_number = numbers[index];
         }
       });
+}
+
+bool is_superseded(const ClusterHistory& history, const GetNodeStateReply& node_state) {
+  return node_state.epoch.cluster_id == history.cluster_id &&
+         node_state.epoch.timeline > history.timeline;
 }
 
 std::optional<std::string> find_disk_mismatch(const ClusterHistory& history, NodeIndex node_index,
@@ -173,6 +187,13 @@ std::optional<std::string> find_disk_mismatch(const ClusterHistory& history, Nod
         "the coordinator's disk is an old copy: its next transaction id was {} at a restart, but "
         "the node had seen {}",
         next->start_position, stored.position);
+  }
+  if (const auto next = epoch + 1;
+      next != history.epochs.end() && stored.commit_position > next->start_wal_position) {
+    return fmt::format(
+        "the coordinator's disk is an old copy: its WAL ended at byte {} at a restart, but the "
+        "node had seen a commit at byte {}",
+        next->start_wal_position, stored.commit_position);
   }
   if (node_state.vote_number < vote_number) {
     return fmt::format("its disk is an old copy: it has vote number {}, but had reached {}",

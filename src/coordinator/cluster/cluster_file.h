@@ -17,11 +17,14 @@ struct Epoch {
   uint64_t id = 0;
   // The next transaction id at its start, which bounds the positions of the previous epoch.
   Gxid start_position = kInvalidGxid;
+  // Bounds the commit records of the previous epoch in the same way.
+  uint64_t start_wal_position = 0;
 };
 
 struct ClusterHistory {
   uint64_t cluster_id = 0;
   uint32_t node_count = 0;
+  uint32_t timeline = 0;
   // Oldest first; the last is the current one.
   std::vector<Epoch> epochs;
 };
@@ -31,6 +34,9 @@ ClusterHistory begin_epoch();
 
 // Ensures that the highest vote numbers received from these nodes precede every later WAL record.
 void log_vote_numbers(std::span<const NodeIndex> node_indexes);
+
+// Returns whether the node follows a standby that was promoted in this coordinator's place.
+bool is_superseded(const ClusterHistory& history, const GetNodeStateReply& node_state);
 
 // Returns why the node must not be served, if its disk or the coordinator's lacks something that
 // the other has seen. Calls no host function.

@@ -7,11 +7,13 @@
 
 #include "coordinator/cluster/admission.h"
 #include "coordinator/cluster/resolver.h"
+#include "coordinator/cluster/standby.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
 
 extern "C" {
 #include "access/xact.h"
+#include "access/xlog.h"
 #include "postmaster/bgworker.h"
 #include "postmaster/interrupt.h"
 #include "storage/fd.h"
@@ -25,6 +27,7 @@ namespace mpp {
 namespace {
 
 constexpr std::chrono::milliseconds kAdmissionPollInterval{10};
+constexpr std::chrono::milliseconds kStandbyPollInterval{500};
 constexpr std::chrono::seconds kMemoryTrimInterval{5};
 
 // Not a static object, because exit() must not destroy it while its thread runs.
@@ -49,10 +52,25 @@ void stop_supervisor(int /*exit_code*/, Datum /*argument*/) {
   delete std::exchange(supervisor, nullptr);
 }
 
+// No node may hear of an epoch, or of a commit that recovery has made visible, that the standby
+// lacks. A coordinator whose standby has been promoted therefore waits here for ever.
+void wait_until_epoch_is_replicated() {
+  const uint64_t position = GetFlushRecPtr(nullptr);
+  while (!wait_for_standby(position, kStandbyPollInterval)) {
+    if (ShutdownRequestPending) proc_exit(1);
+    check_for_interrupts();
+    for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
+      get_node_status(index).set_state(NodeState::kConnecting,
+                                       "the coordinator is waiting for its standby");
+    }
+  }
+}
+
 void run_dispatcher() {
   call_host([] { StartTransactionCommand(); });
   ClusterHistory history = begin_epoch();
   call_host([] { CommitTransactionCommand(); });
+  wait_until_epoch_is_replicated();
   ++get_shared_state().dispatcher_start_count;
   const MeshOptions options = load_mesh_options();
   supervisor = new NodeSupervisor(options, std::move(history),
@@ -62,6 +80,7 @@ void run_dispatcher() {
   Resolver resolver(*supervisor, options.peer_timeout);
   auto next_trim_time = std::chrono::steady_clock::now();
   while (!ShutdownRequestPending) {
+    if (supervisor->has_seen_successor()) return stop_superseded_coordinator();
     // The allocator would otherwise keep the peak of the rows that waited for stalled sessions.
     if (const auto now = std::chrono::steady_clock::now(); now >= next_trim_time) {
       next_trim_time = now + kMemoryTrimInterval;

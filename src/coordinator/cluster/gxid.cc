@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/cluster/shared_state.h"
+#include "coordinator/cluster/standby.h"
 #include "host/error_boundary.h"
 
 extern "C" {
@@ -22,6 +23,21 @@ namespace {
 Gxid widen_xid(TransactionId xid, FullTransactionId next_xid) {
   return U64FromFullTransactionId(next_xid) -
          static_cast<TransactionId>(XidFromFullTransactionId(next_xid) - xid);
+}
+
+// Recovery advances the next id past the id of every record that it replays.
+Gxid assign_gxid(bool (*replicate)(uint64_t position)) {
+  const Gxid gxid = call_host([] { return U64FromFullTransactionId(GetTopFullTransactionId()); });
+  std::atomic<Gxid>& durable_gxid = get_shared_state().durable_gxid;
+  if (durable_gxid < gxid) {
+    // A record carries the id of the innermost subtransaction, which may not have one yet.
+    call_host([] { GetCurrentTransactionId(); });
+    const XLogRecPtr record_end = insert_empty_wal_record();
+    call_host([&] { XLogFlush(record_end); });
+    if (!replicate(record_end)) return kInvalidGxid;
+    raise_atomic(durable_gxid, gxid);
+  }
+  return gxid;
 }
 
 }  // namespace
@@ -63,18 +79,15 @@ uint64_t insert_empty_wal_record() {
   });
 }
 
-// Recovery advances the next id past the id of every record that it replays.
 Gxid assign_durable_gxid() {
-  const Gxid gxid = call_host([] { return U64FromFullTransactionId(GetTopFullTransactionId()); });
-  std::atomic<Gxid>& durable_gxid = get_shared_state().durable_gxid;
-  if (durable_gxid < gxid) {
-    // A record carries the id of the innermost subtransaction, which may not have one yet.
-    call_host([] { GetCurrentTransactionId(); });
-    const XLogRecPtr record_end = insert_empty_wal_record();
-    call_host([&] { XLogFlush(record_end); });
-    raise_atomic(durable_gxid, gxid);
-  }
-  return gxid;
+  return assign_gxid([](uint64_t position) {
+    require_replicated(position);
+    return true;
+  });
+}
+
+Gxid try_assign_durable_gxid() {
+  return is_standby_stalled() ? kInvalidGxid : assign_gxid(try_replicate_in_dispatcher);
 }
 
 Outcome find_outcome(Gxid gxid) {

@@ -20,8 +20,11 @@ std::vector<TransactionId> list_snapshot_ids(Snapshot snapshot);
 DistributedSnapshot widen_snapshot_ids(std::span<const TransactionId> snapshot_ids);
 Gxid get_oldest_running_gxid(const DistributedSnapshot& snapshot);
 
-// Assigns the current transaction's id, and ensures that it is not assigned again after a crash.
+// Assigns the current transaction's id, and ensures that it is not assigned again after a crash
+// or a promotion.
 Gxid assign_durable_gxid();
+// The same for the dispatcher. Returns kInvalidGxid if the standby does not confirm the id.
+Gxid try_assign_durable_gxid();
 // Inserts a WAL record without content into the current transaction, and returns its end.
 uint64_t insert_empty_wal_record();
 

@@ -88,7 +88,8 @@ EpochPosition NodeSupervisor::get_epoch_position(NodeIndex node_index) const {
   return {.epoch_id = history_.epochs.back().id,
           .position = get_shared_state().durable_gxid + 1,
           .cluster_id = history_.cluster_id,
-          .node_index = node_index};
+          .node_index = node_index,
+          .timeline = history_.timeline};
 }
 
 void NodeSupervisor::send_handshake_request(NodeIndex node_index, ControlBody request) {
@@ -100,6 +101,10 @@ void NodeSupervisor::continue_handshake(NodeIndex node_index, const ControlBody&
   if (const auto* error = std::get_if<ErrorInfo>(&reply)) {
     mesh_.disconnect(node_index, error->message);
   } else if (const auto* state = std::get_if<GetNodeStateReply>(&reply)) {
+    if (is_superseded(history_, *state)) {
+      is_superseded_ = true;
+      wake_main_thread_();
+    }
     if (const auto mismatch = find_disk_mismatch(history_, node_index, *state)) {
       return set_node_state(node_index, NodeState::kRefused, *mismatch);
     }

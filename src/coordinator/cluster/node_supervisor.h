@@ -32,6 +32,8 @@ class NodeSupervisor {
   // Returns the messages that nodes have sent to the dispatcher itself.
   std::vector<NodeMessage> take_messages();
   [[nodiscard]] EpochPosition get_epoch_position(NodeIndex node_index) const;
+  // Returns whether a node has reported that it follows a promoted standby.
+  [[nodiscard]] bool has_seen_successor() const { return is_superseded_; }
   // Thread-safe.
   uint64_t allocate_request_id() { return next_request_id_++; }
 
@@ -45,6 +47,7 @@ class NodeSupervisor {
   const ClusterHistory history_;
   const std::function<void()> wake_main_thread_;
   std::atomic<uint64_t> next_request_id_ = generate_random_id();
+  std::atomic<bool> is_superseded_ = false;
   // By node: the request whose reply continues the handshake.
   std::vector<uint64_t> handshake_request_ids_;
   // By node: the last state change in the log, which is not repeated.

@@ -5,12 +5,15 @@
 
 #include "common/fault_point.h"
 #include "common/log.h"
+#include "coordinator/cluster/commit_pause.h"
 #include "coordinator/cluster/gxid.h"
+#include "coordinator/cluster/standby.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
 
 extern "C" {
 #include "access/xact.h"
+#include "access/xlog.h"
 }
 
 namespace mpp {
@@ -40,7 +43,7 @@ std::chrono::milliseconds Resolver::run_due_work() {
     round_interval_ = is_bulk ? kBulkRoundInterval : kRoundInterval;
     next_round_time_ = now + round_interval_;
     advance_oldest_unsettled_gxid();
-    live_snapshots_ = publisher_.collect_live_snapshots();
+    if (auto live = publisher_.collect_live_snapshots()) live_snapshots_ = std::move(*live);
   }
   for (const NodeMessage& message : supervisor_.take_messages()) handle_message(message);
   for (NodeIndex index = 0; index < nodes_.size(); ++index) synchronize_node(index, is_round_due);
@@ -106,6 +109,12 @@ void Resolver::settle_transactions(NodeIndex node_index,
       settlement.outcomes.push_back({gxid, outcome == Outcome::kCommitted});
     }
   }
+  // A commit that was visible has been flushed, but the standby may lack it: the server may have
+  // restarted, or the session may have been terminated.
+  if (std::ranges::any_of(settlement.outcomes, &TransactionOutcome::is_committed) &&
+      !try_replicate_in_dispatcher(GetFlushRecPtr(nullptr))) {
+    std::erase_if(settlement.outcomes, std::mem_fn(&TransactionOutcome::is_committed));
+  }
   if (settlement.outcomes.empty()) return;
   hit_fault_point("resolver_before_settle");
   supervisor_.send({node_index, get_node_status(node_index).get_generation()},
@@ -118,8 +127,10 @@ void Resolver::advance_oldest_unsettled_gxid() {
   std::vector<NodeIndex> node_indexes(nodes_.size());
   std::iota(node_indexes.begin(), node_indexes.end(), 0);
   call_host([] { StartTransactionCommand(); });
-  log_vote_numbers(node_indexes);
+  const bool is_paused = !exclude_commit_pause(true);
+  if (!is_paused) log_vote_numbers(node_indexes);
   call_host([] { CommitTransactionCommand(); });
+  if (is_paused) return;
   raise_atomic(get_shared_state().oldest_unsettled_gxid,
                std::ranges::min(nodes_, {}, &Node::oldest_unsettled_gxid).oldest_unsettled_gxid);
 }

@@ -64,10 +64,12 @@ class NodeStatus {
 struct SharedState {
   // Starts at a random value, so that ids are not reused after a restart.
   std::atomic<uint64_t> next_session_id = 0;
-  // No transaction id up to this one is assigned again after a crash.
+  // No transaction id up to this one is assigned again after a crash or a promotion.
   std::atomic<Gxid> durable_gxid = kInvalidGxid;
   // No node can ask for the outcome of a transaction below this id. Invalid while unknown.
   std::atomic<Gxid> oldest_unsettled_gxid = kInvalidGxid;
+  // The WAL position of the last commit that became visible before the standby had it.
+  std::atomic<uint64_t> early_visible_commit_position = 0;
   // The host's ProcNumber of the dispatcher, or -1.
   std::atomic<int> dispatcher_process_number = -1;
   // Increases before a dispatcher opens its socket.

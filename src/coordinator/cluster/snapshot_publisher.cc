@@ -52,12 +52,16 @@ SnapshotPublisher::SnapshotPublisher()
 // Nodes treat the ids below a floor as finished, so those must never be assigned again. The new id
 // also advances the epoch's position after any commit, which exposes an old copy of this disk. An
 // idle coordinator uses no ids.
-DistributedSnapshot SnapshotPublisher::take_durable_snapshot() {
+std::optional<DistributedSnapshot> SnapshotPublisher::take_durable_snapshot() {
   call_host([] { StartTransactionCommand(); });
   DistributedSnapshot snapshot = take_snapshot();
   if (snapshot != snapshot_after_own_commit_) {
+    const Gxid gxid = try_assign_durable_gxid();
+    if (gxid == kInvalidGxid) {
+      call_host([] { CommitTransactionCommand(); });
+      return std::nullopt;
+    }
     snapshot_after_own_commit_ = snapshot;
-    const Gxid gxid = assign_durable_gxid();
     for (Gxid running = snapshot.xmax; running < gxid; ++running) {
       if (TransactionIdIsNormal(static_cast<TransactionId>(running))) {
         snapshot_after_own_commit_.running_gxids.push_back(running);
@@ -85,8 +89,10 @@ void SnapshotPublisher::update_session(int process_number) {
   }
 }
 
-LiveSnapshots SnapshotPublisher::collect_live_snapshots() {
-  floors_.push_back(std::make_shared<Floor>(++round_, take_durable_snapshot()));
+std::optional<LiveSnapshots> SnapshotPublisher::collect_live_snapshots() {
+  std::optional<DistributedSnapshot> newest = take_durable_snapshot();
+  if (!newest) return std::nullopt;
+  floors_.push_back(std::make_shared<Floor>(++round_, std::move(*newest)));
   registered_snapshots_.emplace_back();
   if (floors_.size() > kDelayRoundCount + 1) {
     floors_.pop_front();

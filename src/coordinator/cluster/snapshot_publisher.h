@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "transaction/snapshot.h"
@@ -13,8 +14,9 @@ class SnapshotPublisher {
  public:
   SnapshotPublisher();
 
-  // Runs its own transaction. Throws Error or HostError.
-  LiveSnapshots collect_live_snapshots();
+  // Runs its own transaction. Throws Error or HostError. Returns nullopt while the standby
+  // coordinator is lost; the previous result then stays valid.
+  std::optional<LiveSnapshots> collect_live_snapshots();
 
  private:
   // A snapshot of the publisher, and the round in which it was taken.
@@ -31,7 +33,7 @@ class SnapshotPublisher {
     std::vector<DistributedSnapshot> snapshots;
   };
 
-  DistributedSnapshot take_durable_snapshot();
+  std::optional<DistributedSnapshot> take_durable_snapshot();
   void update_session(int process_number);
 
   uint64_t round_ = 0;

@@ -4,10 +4,12 @@
 
 #include "common/fault_point.h"
 #include "coordinator/cluster/cluster_file.h"
+#include "coordinator/cluster/commit_pause.h"
 #include "coordinator/cluster/gxid.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/shared_state.h"
 #include "coordinator/cluster/snapshot_registry.h"
+#include "coordinator/cluster/standby.h"
 #include "coordinator/cluster/transaction_wait.h"
 #include "host/error_boundary.h"
 
@@ -58,6 +60,16 @@ TransactionContext make_context(Snapshot snapshot, CommandId command_id,
                 "distributed tables cannot be read with a snapshot of type {}",
                 static_cast<int>(snapshot->snapshot_type));
   }
+  // Such a snapshot lists its running transactions in another form, and may outlive a promotion.
+  if (snapshot->takenDuringRecovery) {
+    throw Error(sqlstate::kFeatureNotSupported,
+                "distributed tables cannot be used in a transaction that began on a standby "
+                "coordinator",
+                {}, "Connect to the coordinator, for example with target_session_attrs=primary.");
+  }
+  if (const uint64_t position = get_shared_state().early_visible_commit_position; position != 0) {
+    require_replicated(position);
+  }
   const std::vector<TransactionId> snapshot_ids = list_snapshot_ids(snapshot);
   ensure_snapshot_is_registered(snapshot_ids);
   TransactionContext context = state.context;
@@ -104,6 +116,7 @@ void run_phase_one() {
   }
   for (PendingReply& vote : votes) vote.await<PrepareTransactionReply>();
   hit_fault_point("commit_after_votes");
+  exclude_commit_pause();
   log_vote_numbers(state.participants);
   require_durable_commit_record();
   hit_fault_point("commit_before_decision");
@@ -112,11 +125,13 @@ void run_phase_one() {
 // An error here would be a PANIC. The resolver settles whatever this does not.
 void run_phase_two(bool is_committed) noexcept {
   TransactionState finished = std::exchange(state, {});
-  if (finished.participants.empty()) return;
+  if (!finish_commit_replication(is_committed) || finished.participants.empty()) return;
   const Gxid gxid = finished.context.gxid;
   try {
     hit_fault_point(is_committed ? "commit_after_decision" : "abort_before_settle");
-    try_notify_nodes(finished.participants, SettleTransactions{{{gxid, is_committed}}});
+    try_notify_nodes(
+        finished.participants,
+        SettleTransactions{{{gxid, is_committed}}, is_committed ? XactLastCommitEnd : 0});
     hit_fault_point("commit_after_settle");
   } catch (const std::exception&) {
     // Equivalent to the loss of the message.
@@ -134,7 +149,8 @@ void refuse_prepare_transaction() {
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
   switch (event) {
     case XACT_EVENT_PRE_COMMIT:
-      return call_cpp(run_phase_one);
+      call_cpp(run_phase_one);
+      return call_cpp(begin_commit_replication);
     case XACT_EVENT_PRE_PREPARE:
       return call_cpp(refuse_prepare_transaction);
     case XACT_EVENT_PARALLEL_PRE_COMMIT:
@@ -213,6 +229,7 @@ bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional) 
   if (outcome == Outcome::kUnknown) {
     throw_error(sqlstate::kDataCorrupted, "pg_xact has no status for transaction {}", gxid);
   }
+  if (outcome == Outcome::kCommitted) require_replicated(GetFlushRecPtr(nullptr));
   notify_nodes({&node_index, 1}, SettleTransactions{{{gxid, outcome == Outcome::kCommitted}}});
   return true;
 }

@@ -74,7 +74,10 @@ void GroupCommit::flush_changes(NodeStore& store, const SegmentFiles& files) {
     for (const auto& callback : callbacks) callback();
   }
   if (has_vote) hit_fault_point("vote_after_reply");
-  for (const std::string& file_name : released_files) {
+  // Asked after the records are erased, so that a backup which starts later does not name them.
+  retained_files_.insert(retained_files_.end(), released_files.begin(), released_files.end());
+  if (retained_files_.empty() || !durable_store_.can_remove_files()) return;
+  for (const std::string& file_name : std::exchange(retained_files_, {})) {
     hit_fault_point("file_removal_before_unlink");
     durable_store_.log_file_removal(file_name);
     files.remove_file(file_name);

@@ -50,6 +50,8 @@ class GroupCommit {
   std::vector<std::function<void()>> flush_callbacks_;
   bool has_vote_ = false;
   std::vector<std::string> released_files_;
+  // Released files that a backup keeps. Only the main thread uses this.
+  std::vector<std::string> retained_files_;
   std::deque<FileWrite> file_writes_;
   bool is_stopped_ = false;
 };

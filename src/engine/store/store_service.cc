@@ -207,6 +207,9 @@ void StoreService::handle(const Requester& /*requester*/, const SettleTransactio
     for (const TransactionOutcome& outcome : request.outcomes) {
       store_.settle(outcome.gxid, outcome.is_committed);
     }
+    EpochPosition epoch = store_.get_node_record().epoch;
+    epoch.commit_position = request.commit_position;
+    store_.set_epoch(epoch);
   }
   hit_fault_point("settle_after_apply");
   captures_.retry_captures();

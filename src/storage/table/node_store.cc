@@ -154,6 +154,7 @@ void NodeStore::settle(Gxid gxid, bool is_committed) {
 void NodeStore::set_epoch(EpochPosition epoch) {
   if (epoch.epoch_id == node_record_.epoch.epoch_id) {
     epoch.position = std::max(epoch.position, node_record_.epoch.position);
+    epoch.commit_position = std::max(epoch.commit_position, node_record_.epoch.commit_position);
   }
   node_record_.epoch = epoch;
   write_node_record();

@@ -1,0 +1,12 @@
+#pragma once
+
+// mpp.pause_commits() lets a backup take the state of all servers while no distributed transaction
+// is decided and no vote number is logged. Both wait for, or skip, the pause by a shared lock.
+
+namespace mpp {
+
+// Keeps a pause from starting until the current transaction ends. If `is_conditional`, returns
+// false instead of waiting for the end of a pause. Throws HostError.
+bool exclude_commit_pause(bool is_conditional = false);
+
+}  // namespace mpp
