@@ -1,5 +1,6 @@
 """A server that comes back with an old, empty or foreign disk is refused, and harms nothing."""
 
+import shutil
 import subprocess
 from contextlib import contextmanager
 
@@ -8,6 +9,7 @@ import pytest
 
 from harness import run_mppctl, wait_until
 from harness.accounts import create_accounts, make_balance_query, run_in_background
+from harness.node import FAULT_DIRECTORY_NAME
 
 BALANCE = make_balance_query()
 DEPOSIT = "UPDATE accounts SET balance = balance + 1"
@@ -112,6 +114,26 @@ def test_old_coordinator_disk(cluster, tmp_path, is_restarted):
         cluster.stop(cluster.coordinator)
         run_mppctl("start", "--dir", cluster.directory, "--node", "coordinator", check=False)
         assert_refused(cluster, "the coordinator's disk is an old copy")
+    assert cluster.fetch_value(BALANCE) == 1
+
+
+def test_coordinator_disk_copied_during_the_last_commit(cluster, tmp_path):
+    coordinator = cluster.coordinator
+    coordinator.arm_fault("commit_before_decision", "pause")
+    deposit = run_in_background(cluster.execute, DEPOSIT)
+    coordinator.wait_for_fault("commit_before_decision")
+    # The resolver must not advance the epoch's position after the copy.
+    coordinator.arm_fault("resolver_before_round", "pause")
+    coordinator.wait_for_fault("resolver_before_round")
+    old_disk = copy_disk(coordinator, tmp_path / "old")
+    coordinator.disarm_fault("commit_before_decision")
+    deposit.result()
+    wait_until(lambda: not cluster.execute("SELECT * FROM mpp.prepared_transactions"))
+    coordinator.kill()
+    coordinator.disarm_fault("resolver_before_round")
+    shutil.rmtree(old_disk / FAULT_DIRECTORY_NAME)
+    with replace_disk(cluster, coordinator, old_disk):
+        assert_refused(cluster, "the node had seen a commit at byte")
     assert cluster.fetch_value(BALANCE) == 1
 
 

@@ -39,7 +39,9 @@ class Cluster:
     ) -> None:
         self.directory = directory
         self.settings: dict[str, object] = {**TEST_SETTINGS, **(settings or {})}
-        self._ports = PortReservation(1 + 2 * node_count)
+        self._port_count = 1 + 2 * node_count
+        # One more port is for a standby.
+        self._ports = PortReservation(self._port_count + 1)
         self._connections: list[psycopg.Connection[TupleRow]] = []
         self.port = self._ports.first_port
         self.coordinator = self._make_node("coordinator", self.port)
@@ -48,6 +50,13 @@ class Cluster:
             for index in range(node_count)
         ]
         self.nodes = [self.coordinator, *self.data_nodes]
+
+    def add_standby(self) -> Node:
+        """Restarts the cluster with a standby coordinator, and returns that node."""
+        self.stop()
+        run_mppctl("start", "--dir", self.directory, "--standby")
+        self.nodes.append(self._make_node("standby", self.port + self._port_count))
+        return self.nodes[-1]
 
     def start(self, node: Node | None = None) -> None:
         """Starts `node`, or every stopped node, and waits until the coordinator can use it.

@@ -112,8 +112,11 @@ std::string read_credential(const toml::table& table, const std::string& key,
   return credential;
 }
 
+}  // namespace
+
 void validate_nodes(const std::vector<NodeConfig>& nodes) {
-  if (nodes.size() < 2 || nodes.size() - 1 > mpp::kMaxNodeCount) {
+  const auto data_node_count = std::ranges::count(nodes, Role::kData, &NodeConfig::role);
+  if (data_node_count < 1 || data_node_count > mpp::kMaxNodeCount) {
     throw_error("a cluster must have between 1 and {} data nodes", mpp::kMaxNodeCount);
   }
   std::set<std::string> names = {"logs", "runtime", "lock", "secret", "pgpass", "password"};
@@ -138,9 +141,11 @@ void validate_nodes(const std::vector<NodeConfig>& nodes) {
   }
 }
 
+namespace {
+
 ClusterConfig parse_config(const toml::table& table, const fs::path& path) {
   check_keys(table, {"directory", "local_host", "secret", "secret_file", "password",
-                     "password_file", "settings", "coordinator", "data"});
+                     "password_file", "settings", "coordinator", "data", "standby"});
   ClusterConfig config{.local_host = get_value<std::string>(table, "local_host", ""),
                        .secret = read_credential(table, "secret", path),
                        .password = read_credential(table, "password", path)};
@@ -156,6 +161,11 @@ ClusterConfig parse_config(const toml::table& table, const fs::path& path) {
                                         fmt::format("data{}", config.nodes.size() - 1), false));
       config.nodes.back().data_index = config.nodes.size() - 2;
     }
+  }
+  if (table.contains("standby")) {
+    config.nodes.push_back(
+        parse_node(require_table(table.get("standby"), "standby"), "standby", true));
+    config.nodes.back().role = Role::kStandby;
   }
   validate_nodes(config.nodes);
   return config;
@@ -233,7 +243,7 @@ std::string serialize_config(const ClusterConfig& config) {
                       {"port", node.port}};
     insert_settings(table, node.settings);
     if (node.is_coordinator()) {
-      root.insert("coordinator", std::move(table));
+      root.insert(get_role_name(node.role), std::move(table));
     } else {
       table.insert("engine_port", node.engine_port);
       data_nodes.push_back(std::move(table));

@@ -49,6 +49,8 @@ struct ClusterConfig {
 
 const char* get_role_name(Role role);
 
+// Throws for a bad node count, name, host or port.
+void validate_nodes(const std::vector<NodeConfig>& nodes);
 // A cluster on loopback that uses the ports from `port` to `port` + 2 * `data_node_count`.
 ClusterConfig make_local_config(int data_node_count, int port);
 // Throws for an unknown key, a bad value, or a secret that other users can read.

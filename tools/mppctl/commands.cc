@@ -4,17 +4,23 @@
 
 #include <algorithm>
 
+#include "mppctl/standby.h"
+
 namespace mppctl {
-namespace {
 
 ClusterConfig read_stored_config(const fs::path& directory) {
   if (!fs::exists(directory / kConfigFileName)) {
     throw_error("there is no cluster in \"{}\"", directory.string());
   }
-  return read_config(directory / kConfigFileName);
+  ClusterConfig config = read_config(directory / kConfigFileName);
+  const auto read_line = [&](const char* file_name) {
+    const std::string content = read_file(directory / file_name).value_or("");
+    return content.substr(0, content.find('\n'));
+  };
+  config.secret = read_line("secret");
+  config.password = read_line("password");
+  return config;
 }
-
-}  // namespace
 
 fs::path get_cluster_directory(const Options& options) {
   fs::path directory = options.directory;
@@ -56,7 +62,7 @@ void stop_cluster(const Options& options) {
   for (const bool is_coordinator : {true, false}) {
     const auto deadline = Clock::now() + std::chrono::seconds(options.timeout_seconds);
     run_in_parallel(servers.size(), [&](size_t index) {
-      if (servers[index].get_node().is_coordinator() != is_coordinator) return;
+      if (is_acting_coordinator(servers[index]) != is_coordinator) return;
       servers[index].stop(options.is_immediate, deadline);
     });
   }
@@ -71,7 +77,8 @@ void print_status(const Options& options) {
   for (const Server& server : select_servers(config, directory, options.node_names)) {
     const NodeConfig& node = server.get_node();
     const ServerStatus status = server.get_status();
-    const char* role = get_role_name(node.role);
+    const char* role =
+        get_role_name(node.is_coordinator() ? get_coordinator_role(server) : node.role);
     table += fmt::format(kRowFormat, node.name, role, node.host, node.port,
                          status.pid ? std::to_string(*status.pid) : "-", status.state);
     list.push_back({{"name", node.name},

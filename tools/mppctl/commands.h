@@ -22,12 +22,17 @@ struct Options {
   std::vector<std::string> settings;
   std::string user_name;
   int timeout_seconds = 120;
+  bool has_standby = false;
+  // Makes `start` replace the selected server by a copy of the coordinator.
+  bool is_attaching_standby = false;
   bool is_immediate = false;
   bool is_json = false;
 };
 
 // Returns the absolute directory that --dir or the configuration file names.
 fs::path get_cluster_directory(const Options& options);
+// Returns the description of an existing cluster, with its secret and password.
+ClusterConfig read_stored_config(const fs::path& directory);
 // Returns the servers of this machine; only those of `node_names` unless that is empty.
 std::vector<Server> select_servers(const ClusterConfig& config, const fs::path& directory,
                                    const std::vector<std::string>& node_names);
@@ -35,5 +40,8 @@ std::vector<Server> select_servers(const ClusterConfig& config, const fs::path& 
 void start_cluster(const Options& options);
 void stop_cluster(const Options& options);
 void print_status(const Options& options);
+void promote_standby(const Options& options);
+void detach_standby(const Options& options);
+void attach_standby(const Options& options);
 
 }  // namespace mppctl

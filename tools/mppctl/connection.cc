@@ -2,21 +2,35 @@
 
 namespace mppctl {
 
-Connection::Connection(const NodeConfig& node, const std::string& password, const char* database)
+const char* get_local_address(const NodeConfig& node) {
+  return node.listen_address == "0.0.0.0" ? "127.0.0.1" : node.listen_address.c_str();
+}
+
+Connection::Connection(const NodeConfig& node, const std::string& password, const char* database,
+                       ConnectOptions options)
     : node_name_(node.name), connection_(nullptr, PQfinish) {
   const std::string port = std::to_string(node.port);
+  const std::string timeout = std::to_string(options.timeout_seconds);
   const std::pair<const char*, const char*> parameters[] = {
-      {"hostaddr", node.listen_address == "0.0.0.0" ? "127.0.0.1" : node.listen_address.c_str()},
+      {"host", options.is_remote ? node.host.c_str() : get_local_address(node)},
+      {"sslmode", options.is_remote ? "require" : "disable"},
+      {"channel_binding", options.is_remote ? "require" : "disable"},
+      {"keepalives_idle", "10"},
+      {"keepalives_interval", "5"},
+      {"keepalives_count", "4"},
+      {"tcp_user_timeout", "30000"},
       {"port", port.c_str()},
       {"dbname", database},
       {"user", "postgres"},
       {"password", password.c_str()},
       {"gssencmode", "disable"},
-      {"connect_timeout", "30"},
+      {"connect_timeout", timeout.c_str()},
       {"application_name", "mppctl"},
       {"options",
        "-c default_table_access_method=heap -c client_min_messages=error -c statement_timeout=0 "
-       "-c default_transaction_read_only=off"},
+       "-c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed "
+       "-c transaction_timeout=0 -c idle_session_timeout=0 -c lock_timeout=0 "
+       "-c idle_in_transaction_session_timeout=0"},
       {nullptr, nullptr}};
   std::vector<const char*> keywords;
   std::vector<const char*> values;
@@ -31,14 +45,45 @@ Connection::Connection(const NodeConfig& node, const std::string& password, cons
   }
 }
 
-std::vector<std::vector<std::string>> Connection::execute_statement(const char* statement) {
-  const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQexec(connection_.get(), statement),
-                                                             PQclear);
-  const ExecStatusType status = PQresultStatus(result.get());
-  if (status != PGRES_TUPLES_OK && status != PGRES_COMMAND_OK) {
+Connection::Result Connection::check_result(PGresult* result, const char* statement) const {
+  Result owner(result, PQclear);
+  const ExecStatusType status = PQresultStatus(result);
+  if (status != PGRES_TUPLES_OK && status != PGRES_COMMAND_OK && status != PGRES_COPY_OUT) {
     throw_error("\"{}\" failed on node \"{}\": {}", statement, node_name_,
                 PQerrorMessage(connection_.get()));
   }
+  return owner;
+}
+
+std::string Connection::fetch_value(const std::string& statement) {
+  return execute_statement(statement.c_str()).at(0).at(0);
+}
+
+std::optional<std::string> Connection::fetch_bytes(const char* statement,
+                                                   const std::vector<std::string>& parameters) {
+  std::vector<const char*> values;
+  for (const std::string& parameter : parameters) values.push_back(parameter.c_str());
+  const Result result =
+      check_result(PQexecParams(connection_.get(), statement, static_cast<int>(values.size()),
+                                nullptr, values.data(), nullptr, nullptr, 1),
+                   statement);
+  if (PQgetisnull(result.get(), 0, 0) != 0) return std::nullopt;
+  return std::string(PQgetvalue(result.get(), 0, 0), PQgetlength(result.get(), 0, 0));
+}
+
+void Connection::copy_out(const char* statement,
+                          const std::function<void(std::string_view)>& consume) {
+  check_result(PQexec(connection_.get(), statement), statement);
+  char* data = nullptr;
+  for (int size = 0; (size = PQgetCopyData(connection_.get(), &data, 0)) > 0;) {
+    const std::unique_ptr<char, decltype(&PQfreemem)> owner(data, PQfreemem);
+    consume({data, static_cast<size_t>(size)});
+  }
+  check_result(PQgetResult(connection_.get()), statement);
+}
+
+std::vector<std::vector<std::string>> Connection::execute_statement(const char* statement) {
+  const Result result = check_result(PQexec(connection_.get(), statement), statement);
   std::vector<std::vector<std::string>> rows(PQntuples(result.get()));
   for (int row_index = 0; row_index < std::ssize(rows); ++row_index) {
     for (int column_index = 0; column_index < PQnfields(result.get()); ++column_index) {

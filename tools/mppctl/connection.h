@@ -2,6 +2,7 @@
 
 #include <libpq-fe.h>
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -10,15 +11,37 @@
 
 namespace mppctl {
 
-// A superuser session on a node of this machine. All methods throw on failure.
+struct ConnectOptions {
+  // A node on another machine must prove over TLS that it knows the password.
+  bool is_remote = false;
+  int timeout_seconds = 30;
+};
+
+// Returns the address at which this machine reaches one of its own nodes.
+const char* get_local_address(const NodeConfig& node);
+
+// A superuser session on a node. All methods throw on failure.
 class Connection {
  public:
-  Connection(const NodeConfig& node, const std::string& password, const char* database);
+  Connection(const NodeConfig& node, const std::string& password, const char* database,
+             ConnectOptions options = {});
 
   // Returns the rows as text; NULL is an empty string.
   std::vector<std::vector<std::string>> execute_statement(const char* statement);
+  // Returns the first field of the first row as text.
+  std::string fetch_value(const std::string& statement);
+  // Returns the first field of the first row in binary format, or nullopt for NULL.
+  std::optional<std::string> fetch_bytes(const char* statement,
+                                         const std::vector<std::string>& parameters);
+  // Passes the output of a COPY TO STDOUT to `consume`.
+  void copy_out(const char* statement, const std::function<void(std::string_view)>& consume);
 
  private:
+  using Result = std::unique_ptr<PGresult, decltype(&PQclear)>;
+
+  // Takes ownership of `result`, and throws if it is an error.
+  Result check_result(PGresult* result, const char* statement) const;
+
   std::string node_name_;
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
 };

@@ -9,6 +9,8 @@ namespace mppctl {
 
 // Holds the settings of mppctl; postgresql.conf includes it.
 inline constexpr char kSettingsFileName[] = "mpp.conf";
+// Exists once the extension has been created.
+inline constexpr char kExtensionMarkerName[] = "mpp_extension_created";
 
 // Does nothing without an account, and does not follow a symbolic link.
 void set_owner(const fs::path& path, std::optional<Account> account);

@@ -35,6 +35,7 @@ void add_commands(CLI::App& application, Options& options) {
                    "Port of the coordinator (default: 5432); each data node takes the next two")
       ->check(CLI::Range(1, 65535))
       ->excludes(config);
+  start->add_flag("--standby", options.has_standby, "Add a standby coordinator")->excludes(config);
   start->add_option("--set", options.settings, "Setting for all servers; kept for later starts")
       ->type_name("NAME=VALUE")
       ->allow_extra_args(false);
@@ -43,7 +44,18 @@ void add_commands(CLI::App& application, Options& options) {
   CLI::App* stop =
       add_cluster_command(application, "stop", "Stop the servers", stop_cluster, options);
   stop->add_flag("--immediate", options.is_immediate, "Exit without a checkpoint");
-  for (CLI::App* command : {start, stop}) {
+  CLI::App* promote =
+      add_cluster_command(application, "promote", "Make this machine's standby the coordinator",
+                          promote_standby, options);
+  CLI::App* detach = add_cluster_command(
+      application, "detach-standby",
+      "Restart this machine's coordinator so that it commits without its standby", detach_standby,
+      options);
+  CLI::App* attach = add_cluster_command(
+      application, "attach-standby",
+      "Replace this machine's standby or former coordinator by a copy of the coordinator",
+      attach_standby, options);
+  for (CLI::App* command : {start, stop, promote, detach, attach}) {
     command->add_option("--timeout", options.timeout_seconds, "Seconds to wait")
         ->check(CLI::Range(1, 86400))
         ->capture_default_str();

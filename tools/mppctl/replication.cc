@@ -14,8 +14,6 @@ namespace {
 constexpr char kAuthorityFileName[] = "mpp_authority.crt";
 constexpr char kCertificateFileName[] = "mpp_node.crt";
 constexpr char kKeyFileName[] = "mpp_node.key";
-// A server has at most one replica.
-constexpr char kSlotName[] = "mpp_replica";
 constexpr char kAuthenticationRule[] = "hostssl replication postgres all cert\n";
 
 std::string quote_path(const fs::path& path) {

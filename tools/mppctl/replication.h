@@ -11,6 +11,8 @@ namespace mppctl {
 
 // A server whose data directory has this file starts as a replica.
 inline constexpr char kStandbySignalName[] = "standby.signal";
+// A server has at most one replica.
+inline constexpr char kSlotName[] = "mpp_replica";
 
 // Returns the settings with which a server accepts replication connections and, while it is a
 // replica, follows `partner`. Its application_name there is `node.name`.

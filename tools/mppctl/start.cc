@@ -12,20 +12,24 @@
 #include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
 #include "mppctl/server_settings.h"
+#include "mppctl/standby.h"
 
 namespace mppctl {
 namespace {
 
 constexpr int kDefaultDataNodeCount = 4;
 constexpr int kDefaultPort = 5432;
-constexpr char kExtensionMarkerName[] = "mpp_extension_created";
 
 void check_same_nodes(const ClusterConfig& stored, const ClusterConfig& config) {
   if (stored.get_data_node_count() != config.get_data_node_count()) {
     throw_error("the cluster was created with {} data nodes and cannot be started with {}",
                 stored.get_data_node_count(), config.get_data_node_count());
   }
-  if (!std::ranges::equal(stored.nodes, config.nodes, {}, &NodeConfig::name, &NodeConfig::name)) {
+  // A standby can be added later.
+  std::vector<NodeConfig> nodes = config.nodes;
+  if (nodes.back().role == Role::kStandby && stored.nodes.back().role != Role::kStandby)
+    nodes.pop_back();
+  if (!std::ranges::equal(stored.nodes, nodes, {}, &NodeConfig::name, &NodeConfig::name)) {
     throw_error("the names or the order of the nodes differ from those of the existing cluster");
   }
 }
@@ -44,11 +48,13 @@ ClusterConfig resolve_config(const Options& options, const std::optional<Cluster
                                                                   : kDefaultDataNodeCount),
                           options.port.value_or(stored ? stored->nodes[0].port : kDefaultPort));
     if (stored) {
+      if (stored->nodes.back().role == Role::kStandby) add_local_standby(config);
       check_same_nodes(*stored, config);
       if (config.nodes[0].port == stored->nodes[0].port) config = *stored;
       config.settings = stored->settings;
     }
   }
+  if (options.has_standby) add_local_standby(config);
   if (stored) check_same_nodes(*stored, config);
   for (const std::string_view setting : options.settings) {
     const size_t equals = setting.find('=');
@@ -141,19 +147,19 @@ void create_extension(const Server& server, const ClusterConfig& config,
 // Waits until the coordinator, if it runs here, can use the data nodes that it should be able to.
 void wait_for_data_nodes(const ClusterConfig& config, const fs::path& directory,
                          const Options& options, Clock::time_point deadline) {
-  const Server coordinator(config.nodes[0], directory);
-  if (coordinator.get_status().state != "running") return;
+  const std::optional<Server> coordinator = find_local_coordinator(config, directory);
+  if (!coordinator) return;
   const auto is_selected = [&](const NodeConfig& node) {
     return options.node_names.empty() || std::ranges::count(options.node_names, node.name) > 0;
   };
   std::set<std::string> expected_names;
   for (const NodeConfig& node : config.nodes) {
-    if (is_selected(node) ||
-        (is_selected(config.nodes[0]) && Server(node, directory).get_status().state == "running")) {
+    if (is_selected(node) || (is_selected(coordinator->get_node()) &&
+                              Server(node, directory).get_status().state == "running")) {
       expected_names.insert(node.name);
     }
   }
-  Connection connection(config.nodes[0], config.password, "postgres");
+  Connection connection(coordinator->get_node(), config.password, "postgres");
   std::string problems;
   const auto are_all_up = [&] {
     problems.clear();
@@ -196,7 +202,7 @@ void start_cluster(const Options& options) {
   }
   ClusterConfig config = resolve_config(options, stored);
   const std::vector<Server> local_servers = select_servers(config, directory, {});
-  const std::vector<Server> servers = select_servers(config, directory, options.node_names);
+  std::vector<Server> servers = select_servers(config, directory, options.node_names);
   resolve_credential(config, directory / "secret", config.secret);
   resolve_credential(config, directory / "password", config.password);
   raise_file_limit();
@@ -204,6 +210,8 @@ void start_cluster(const Options& options) {
   const LaunchContext context{prepare_runtime(account, directory), account,
                               Clock::now() + std::chrono::seconds(options.timeout_seconds)};
 
+  const std::optional<Server> standby =
+      extract_unattached_standby(config, directory, options, servers);
   const auto is_started = [](const Server& server) { return server.get_status().pid.has_value(); };
   std::vector<Server> stopped_servers = servers;
   std::erase_if(stopped_servers, is_started);
@@ -220,7 +228,8 @@ void start_cluster(const Options& options) {
   const bool is_durable = !config.settings.contains("fsync") || config.settings["fsync"] != "off";
   create_data_directories(stopped_servers, context, config.password, is_durable);
   if (has_changed) {
-    if (stopped_servers.empty()) throw_error("the node is running; stop it to change settings");
+    if (stopped_servers.empty() && !standby)
+      throw_error("the node is running; stop it to change settings");
     for (const Server& server : stopped_servers) {
       if (&server != &stopped_servers[0] && server.get_node().settings.empty()) continue;
       validate_settings(server, compute_settings(config, server.get_node(), context.runtime),
@@ -242,14 +251,16 @@ void start_cluster(const Options& options) {
     }
     throw;
   }
+  if (standby) create_standby(config, *standby, context);
   wait_for_data_nodes(config, directory, options, context.deadline);
-  if (servers[0].get_node().is_coordinator()) {
+  if (const auto coordinator = std::ranges::find_if(servers, is_acting_coordinator);
+      coordinator != servers.end()) {
     fmt::print(
         "The cluster is running (data nodes: {}). Connect with:\n"
         "  PGPASSFILE={} {} -h {} -p {} -U postgres\n",
         config.get_data_node_count(), (directory / "pgpass").string(),
-        (find_runtime().extension_prefix / "bin/psql").string(), config.nodes[0].host,
-        config.nodes[0].port);
+        (find_runtime().extension_prefix / "bin/psql").string(), coordinator->get_node().host,
+        coordinator->get_node().port);
   }
 }
 

@@ -39,6 +39,7 @@ std::chrono::milliseconds Resolver::run_due_work() {
   const auto now = std::chrono::steady_clock::now();
   const bool is_round_due = now >= next_round_time_;
   if (is_round_due) {
+    hit_fault_point("resolver_before_round");
     const bool is_bulk = now - get_shared_state().last_bulk_request_time.load() < kBulkPeriod;
     round_interval_ = is_bulk ? kBulkRoundInterval : kRoundInterval;
     next_round_time_ = now + round_interval_;

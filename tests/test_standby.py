@@ -1,0 +1,235 @@
+"""A standby coordinator has every outcome that a client or a data node has heard of."""
+
+import json
+from contextlib import suppress
+
+import psycopg
+import pytest
+
+from harness import Node, run_mppctl, wait_until
+from harness.accounts import create_accounts, make_balance_query, run_in_background
+from harness.cluster import TEST_SETTINGS
+from harness.ports import PortReservation
+
+BALANCE = make_balance_query()
+DEPOSIT = "UPDATE accounts SET balance = balance + 1"
+SYNC_WAITERS = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = 'COMMIT'"
+
+
+class Hosts:
+    """Three cluster directories, so that mppctl cannot signal the other coordinator."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.ports = PortReservation(6)
+        port = self.ports.first_port
+        self.config_path = directory / "cluster.toml"
+        settings = {**TEST_SETTINGS, "mpp.peer_timeout": "3s"}
+        self.config_path.write_text(
+            'secret = "0123456789abcdef"\npassword = "password"\n[settings]\n'
+            + "".join(f'"{name}" = "{value}"\n' for name, value in settings.items())
+            + f'[coordinator]\nhost = "127.0.0.1"\nport = {port}\n'
+            + f'[standby]\nhost = "127.0.0.2"\nport = {port + 1}\n'
+            + f'[[data]]\nhost = "127.0.0.3"\nport = {port + 2}\n'
+            + f'[[data]]\nhost = "127.0.0.3"\nport = {port + 4}\n'
+        )
+        self.config_path.chmod(0o600)
+        self.coordinator = self.make_node("127.0.0.1", "coordinator", port)
+        self.standby = self.make_node("127.0.0.2", "standby", port + 1)
+        self.data_nodes = [
+            self.make_node("127.0.0.3", f"data{index}", port + 2 + 2 * index) for index in (0, 1)
+        ]
+        self.nodes = [self.coordinator, self.standby, *self.data_nodes]
+
+    def make_node(self, host, name, port):
+        directory = self.directory / host
+        return Node(name, port, directory / name, directory / "logs" / f"{name}.log")
+
+    def run(self, command, node, *arguments, check=True):
+        directory = node.data_directory.parent
+        layout = ["--config", self.config_path, "--host", directory.name]
+        return run_mppctl(command, "--dir", directory, *layout, *arguments, check=check)
+
+    def connect(self, node=None, autocommit=True):
+        node = node or self.coordinator
+        host = node.data_directory.parent.name
+        return psycopg.connect(
+            host=host, port=node.port, user="postgres", password="password", autocommit=autocommit
+        )
+
+    def execute(self, statement, node=None):
+        with self.connect(node) as connection:
+            cursor = connection.execute(statement)
+            return cursor.fetchall() if cursor.description else []
+
+    def fetch_balance(self):
+        return wait_until(lambda: self.execute(BALANCE), ignored_errors=(psycopg.Error,))[0][0]
+
+    def promote(self):
+        self.run("promote", self.standby)
+        self.coordinator, self.standby = self.standby, self.coordinator
+
+    def count_prepared(self):
+        query = "SELECT count(*) FROM mpp.prepared_transactions"
+        return sum(self.execute(query, node)[0][0] for node in self.data_nodes)
+
+
+@pytest.fixture(scope="module")
+def module_hosts(tmp_path_factory):
+    hosts = Hosts(tmp_path_factory.mktemp("hosts"))
+    try:
+        for start in [run_in_background(hosts.run, "start", node) for node in hosts.nodes[:3]]:
+            start.result()
+        yield hosts
+    finally:
+        for node in hosts.nodes:
+            node.kill()
+        hosts.ports.release()
+    for node in hosts.nodes:
+        assert "PANIC" not in node.read_log()
+        assert "Segmentation fault" not in node.read_log()
+
+
+@pytest.fixture
+def hosts(module_hosts):
+    """Each test starts with an attached standby, in whichever role the previous one left."""
+    if not module_hosts.standby.get_pid():
+        module_hosts.run("attach-standby", module_hosts.standby)
+    create_accounts(module_hosts)
+    return module_hosts
+
+
+def begin_unreplicated_commit(hosts):
+    """Returns a session whose commit record the stopped standby lacks, and its COMMIT."""
+    connection = hosts.connect(autocommit=False)
+    connection.execute(DEPOSIT)
+    hosts.standby.kill()
+    commit = run_in_background(connection.commit)
+    wait_until(lambda: hosts.execute(SYNC_WAITERS))
+    return connection, commit
+
+
+def promote_after_loss(hosts):
+    hosts.coordinator.kill()
+    hosts.run("start", hosts.standby)
+    hosts.promote()
+
+
+def test_standby_refuses_distributed_tables(hosts):
+    wait_until(lambda: hosts.execute("SELECT to_regclass('accounts')", hosts.standby) != [(None,)])
+    for statement in [BALANCE, "SELECT * FROM accounts WHERE id = 1"]:
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="standby coordinator"):
+            hosts.execute(statement, hosts.standby)
+    (status,) = json.loads(hosts.run("status", hosts.standby, "--json").stdout)
+    assert (status["role"], status["state"]) == ("standby", "running")
+
+
+def test_paused_coordinator_is_fenced_under_load(hosts):
+    old = hosts.coordinator
+    acknowledged = []
+    client_count = 3
+
+    def deposit_until_error():
+        with suppress(psycopg.Error), hosts.connect(old) as connection:
+            while True:
+                with connection.transaction():
+                    connection.execute("LOCK accounts IN EXCLUSIVE MODE")
+                    connection.execute(DEPOSIT)
+                acknowledged.append(1)
+
+    clients = [run_in_background(deposit_until_error) for _ in range(client_count)]
+    early_reader = hosts.connect(hosts.standby)
+    wait_until(lambda: len(acknowledged) > 30)
+    early_reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    with old.pause():
+        hosts.promote()
+        balance = hosts.fetch_balance()
+        with early_reader, pytest.raises(psycopg.errors.FeatureNotSupported, match="began on a"):
+            early_reader.execute(BALANCE)
+        hosts.execute(DEPOSIT)
+    wait_until(lambda: not old.get_pid())
+    for client in clients:
+        client.result(timeout=60)
+    assert len(acknowledged) <= balance <= len(acknowledged) + 1
+    assert hosts.fetch_balance() == balance + 1
+    assert "its standby has been promoted" in old.read_log()
+    refusal = hosts.run("start", old, "--node", old.name, check=False)
+    assert "was replaced by its promoted standby" in refusal.stderr
+
+
+def test_cancel_does_not_end_the_wait_for_the_standby(hosts):
+    connection, commit = begin_unreplicated_commit(hosts)
+    connection.cancel_safe()
+    with pytest.raises(psycopg.OperationalError, match="standby coordinator did not confirm"):
+        hosts.execute("INSERT INTO accounts VALUES (0, 0)")
+    assert hosts.execute(BALANCE) == [(0,)]
+    assert not commit.done()
+    hosts.run("start", hosts.standby)
+    commit.result(timeout=60)
+    assert hosts.fetch_balance() == 1
+    connection.close()
+
+
+def test_terminated_commit_reaches_no_node(hosts):
+    connection, commit = begin_unreplicated_commit(hosts)
+    hosts.execute(f"SELECT pg_terminate_backend({connection.info.backend_pid})")
+    gxid = hosts.execute("SELECT gxid FROM mpp.prepared_transactions")[0][0]
+    wait_until(lambda: hosts.execute(f"SELECT pg_xact_status('{gxid}')") == [("committed",)])
+    with pytest.raises(psycopg.OperationalError, match="standby coordinator did not confirm"):
+        hosts.execute(BALANCE)
+    assert hosts.count_prepared() == 2
+    promote_after_loss(hosts)
+    assert isinstance(commit.exception(timeout=60), psycopg.Error)
+    assert hosts.fetch_balance() == 0
+    wait_until(lambda: hosts.count_prepared() == 0)
+    connection.close()
+
+
+def test_recovered_commit_reaches_no_node(hosts):
+    connection, _ = begin_unreplicated_commit(hosts)
+    hosts.coordinator.kill()
+    start = hosts.run("start", hosts.coordinator, "--timeout=4", check=False)
+    assert "waiting for its standby" in start.stderr
+    assert hosts.count_prepared() == 2
+    promote_after_loss(hosts)
+    assert hosts.fetch_balance() == 0
+    connection.close()
+
+
+def test_replicated_commit_survives_without_phase_two(hosts):
+    hosts.coordinator.arm_fault("commit_after_decision", "pause")
+    run_in_background(hosts.execute, DEPOSIT)
+    hosts.coordinator.wait_for_fault("commit_after_decision")
+    promote_after_loss(hosts)
+    assert hosts.fetch_balance() == 1
+
+
+def test_detached_standby_cannot_take_over(hosts):
+    hosts.run("detach-standby", hosts.coordinator)
+    hosts.execute(DEPOSIT)
+    assert "is not attached" in hosts.run("promote", hosts.standby, check=False).stderr
+    hosts.coordinator.kill()
+    assert "lacks commits" in hosts.run("promote", hosts.standby, check=False).stderr
+    hosts.run("start", hosts.coordinator)
+    assert hosts.fetch_balance() == 1
+    hosts.run("attach-standby", hosts.standby)
+    promote_after_loss(hosts)
+    assert hosts.fetch_balance() == 1
+
+
+def test_standby_in_one_directory(start_cluster):
+    cluster = start_cluster(1)
+    create_accounts(cluster)
+    assert "no standby" in run_mppctl("promote", "--dir", cluster.directory, check=False).stderr
+    standby = cluster.add_standby()
+    cluster.execute(DEPOSIT)
+    run_mppctl("promote", "--dir", cluster.directory)
+    assert not cluster.coordinator.get_pid()
+    cluster.execute(DEPOSIT, standby)
+    cluster.restart()
+    assert not cluster.coordinator.get_pid()
+    run_mppctl("attach-standby", "--dir", cluster.directory)
+    cluster.restart()
+    status = json.loads(run_mppctl("status", "--dir", cluster.directory, "--json").stdout)
+    assert [node["role"] for node in status] == ["standby", "data", "coordinator"]
+    assert cluster.fetch_value(BALANCE, standby) == 2

@@ -1,0 +1,37 @@
+#pragma once
+
+// The coordinator and its standby. Either server may act in either role; a data directory with
+// standby.signal is the standby's.
+
+#include <optional>
+#include <vector>
+
+#include "mppctl/commands.h"
+
+namespace mppctl {
+
+// Appends a standby on the coordinator's host, with the first port above all others.
+void add_local_standby(ClusterConfig& config);
+
+// For a server of the coordinator's pair: kCoordinator if it acts as one, else kStandby.
+Role get_coordinator_role(const Server& server);
+bool is_acting_coordinator(const Server& server);
+
+// Returns the running server of this machine that acts as the coordinator.
+std::optional<Server> find_local_coordinator(const ClusterConfig& config,
+                                             const fs::path& directory);
+
+// Removes from `servers` those that `start` must not create or start in the usual way: a replaced
+// coordinator, and a standby that is not attached yet. Returns the latter.
+std::optional<Server> extract_unattached_standby(const ClusterConfig& config,
+                                                 const fs::path& directory, const Options& options,
+                                                 std::vector<Server>& servers);
+
+// Copies the coordinator to the server, and returns when every acknowledged commit is on both.
+void create_standby(const ClusterConfig& config, const Server& server,
+                    const LaunchContext& context);
+
+// Makes the coordinator in the data directory, which is not running, commit without a standby.
+void clear_standby_requirement(const fs::path& data_directory);
+
+}  // namespace mppctl
