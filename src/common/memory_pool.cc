@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
 #include <cstdint>
 #include <mutex>
@@ -64,6 +65,8 @@ void destroy_block(void* block, size_t byte_count) {
 // Last-in, first-out lists of the released blocks of each size class.
 class FreeLists {
  public:
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+
   // Returns null if the list is empty.
   void* pop_block(SizeClass size_class) {
     Link* link = heads_[size_class.index];
@@ -107,7 +110,7 @@ class FreeLists {
 constinit thread_local FreeLists thread_lists;
 constinit thread_local size_t thread_limit_bytes = kMaxThreadCacheBytes;
 constinit FreeLists shared_lists;
-constinit size_t shared_limit_bytes = 0;
+constinit std::atomic<size_t> shared_limit_bytes = 0;
 constinit std::mutex shared_mutex;
 
 struct ThreadCacheCleanup {
@@ -120,10 +123,8 @@ void* allocate_block(size_t byte_count) {
   if (!kIsPoolEnabled) return ::operator new(byte_count, kAlignment);
   if (byte_count > kMaxBlockBytes) throw std::bad_alloc();
   const SizeClass size_class(byte_count);
-  void* block = nullptr;
-  if (byte_count <= kMaxThreadBlockBytes) {
-    block = thread_lists.pop_block(size_class);
-  } else {
+  void* block = byte_count <= kMaxThreadBlockBytes ? thread_lists.pop_block(size_class) : nullptr;
+  if (block == nullptr) {
     const std::scoped_lock lock(shared_mutex);
     block = shared_lists.pop_block(size_class);
   }
@@ -132,7 +133,10 @@ void* allocate_block(size_t byte_count) {
 
 void release_block(void* block, size_t byte_count) noexcept {
   if (!kIsPoolEnabled) return ::operator delete(block, kAlignment);
-  if (byte_count <= kMaxThreadBlockBytes) {
+  // What a thread's cache has no room for goes to the shared lists, if the process has any.
+  if (byte_count <= kMaxThreadBlockBytes &&
+      (shared_limit_bytes == 0 ||
+       thread_lists.get_byte_count() + 2 * byte_count <= thread_limit_bytes)) {
     thread_local ThreadCacheCleanup cleanup;
     return thread_lists.push_block(block, SizeClass(byte_count), thread_limit_bytes);
   }

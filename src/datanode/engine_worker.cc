@@ -1,5 +1,6 @@
 // The background worker that holds the engine.
 
+#include <malloc.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -40,7 +41,7 @@ void raise_file_limit() {
 }
 
 // Enough for the hash tables of the queries that run at one time on a small node.
-constexpr size_t kMaxBlockCacheBytes = 256 << 20;
+constexpr size_t kMaxBlockCacheBytes = 1 << 30;
 
 void prepare_directories() {
   std::filesystem::remove_all(kTemporaryDirectory);
@@ -64,12 +65,23 @@ EngineOptions make_engine_options() {
           .wake_main_thread = [latch = MyLatch] { SetLatch(latch); }};
 }
 
+// A fresh page costs a fault and zeroing, and on a virtual machine a fault in the hypervisor too.
+void retain_freed_memory() {
+  constexpr size_t kMaxMmapThreshold = 32 << 20;
+  set_block_cache_limit(std::min(get_memory_limit_bytes() / 4, kMaxBlockCacheBytes));
+  const auto heap_bytes =
+      static_cast<int>(std::min(get_memory_limit_bytes() / 16, kMaxMmapThreshold));
+  mallopt(M_MMAP_THRESHOLD, heap_bytes);
+  mallopt(M_TRIM_THRESHOLD, 2 * heap_bytes);
+  mallopt(M_TOP_PAD, 2 * heap_bytes);
+}
+
 void run_engine() {
   raise_file_limit();
   prepare_directories();
   // Never destroyed; see exit_without_destructors().
   DurableStore& store = *open_heap_store().release();
-  set_block_cache_limit(std::min(get_memory_limit_bytes() / 8, kMaxBlockCacheBytes));
+  retain_freed_memory();
   Engine& engine = *Engine::create(make_engine_options(), store, *new EvaluatorPool).release();
   auto next_report_time = std::chrono::steady_clock::now();
   while (!ShutdownRequestPending) {

@@ -78,8 +78,9 @@ int grant_count = 0;
 std::span<int> get_members() { return {members, static_cast<size_t>(queue->member_count)}; }
 
 size_t get_max_running_query_count() {
-  return max_running_query_count > 0 ? max_running_query_count
-                                     : 10 + 2 * get_executor_thread_count();
+  if (max_running_query_count > 0) return max_running_query_count;
+  // A query waits for its slowest node, so more nodes need more queries to keep the others busy.
+  return 12 + 2 * get_executor_thread_count() + std::min<size_t>(get_data_nodes().size(), 64) / 4;
 }
 
 // Returns whether a holder uses the nodes. The others must not count: the host's deadlock detector
