@@ -21,8 +21,8 @@ schema_numbers = itertools.count()
 running_clusters = []
 
 
-def open_cluster(directory, node_count=3, settings=None):
-    cluster = Cluster(directory / "cluster", node_count, settings)
+def open_cluster(directory, node_count=3, settings=None, **options):
+    cluster = Cluster(directory / "cluster", node_count, settings, **options)
     running_clusters.append(cluster)
     return cluster
 
@@ -64,8 +64,10 @@ def shared_cluster(tmp_path_factory):
 def provide_cluster_factory(tmp_path_factory):
     clusters = []
 
-    def start_cluster(node_count=3, settings=None):
-        clusters.append(open_cluster(tmp_path_factory.mktemp("fresh"), node_count, settings))
+    def start_cluster(node_count=3, settings=None, **options):
+        clusters.append(
+            open_cluster(tmp_path_factory.mktemp("fresh"), node_count, settings, **options)
+        )
         clusters[-1].start()
         return clusters[-1]
 
@@ -78,7 +80,7 @@ def provide_cluster_factory(tmp_path_factory):
 
 @pytest.fixture
 def start_cluster(tmp_path_factory):
-    """start_cluster(node_count=3, settings=None) returns a new cluster for this test."""
+    """start_cluster(node_count=3, settings=None, has_mirrors=False) returns a new cluster for this test."""
     yield from provide_cluster_factory(tmp_path_factory)
 
 

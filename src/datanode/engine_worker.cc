@@ -8,6 +8,7 @@
 #include "datanode/engine_status.h"
 #include "datanode/evaluator_pool.h"
 #include "datanode/heap_store.h"
+#include "datanode/mirror.h"
 #include "datanode/worker.h"
 #include "engine/engine.h"
 #include "host/error_boundary.h"
@@ -62,6 +63,7 @@ EngineOptions make_engine_options() {
           .segment_file_min_rows = get_segment_file_min_rows(),
           .write_buffer_bytes = get_write_buffer_bytes(),
           .reserved_disk_bytes = get_reserved_disk_bytes(),
+          .mirror_timeout = get_failover_delay(),
           .wake_main_thread = [latch = MyLatch] { SetLatch(latch); }};
 }
 
@@ -77,6 +79,8 @@ void retain_freed_memory() {
 }
 
 void run_engine() {
+  wait_for_promotion();
+  if (ShutdownRequestPending) return;
   raise_file_limit();
   prepare_directories();
   // Never destroyed; see exit_without_destructors().

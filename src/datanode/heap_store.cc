@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "common/backup_and_standby.h"
+#include "datanode/mirror.h"
 #include "datanode/segment_log.h"
 #include "datanode/worker.h"
 #include "host/error_boundary.h"
@@ -94,8 +95,17 @@ class HeapStore final : public DurableStore {
   }
 
   void flush() override {
-    call_host([this] { XLogFlush(std::max(written_position_, XactLastCommitEnd)); });
+    flushed_position_ = std::max(written_position_, XactLastCommitEnd);
+    call_host([this] { XLogFlush(flushed_position_); });
   }
+
+  ReplicationPositions get_replication_positions() override {
+    ReplicationPositions positions = read_mirror_positions();
+    positions.flushed = flushed_position_;
+    return positions;
+  }
+
+  void wake_at_mirror_flush(uint64_t position) override { set_latch_at_mirror_flush(position); }
 
   void log_file_write(std::string_view file_name, uint64_t offset,
                       std::string_view bytes) override {
@@ -180,6 +190,7 @@ class HeapStore final : public DurableStore {
   absl::flat_hash_map<uint64_t, ItemPointerData> locations_;
   // The end of the last segment record.
   XLogRecPtr written_position_ = InvalidXLogRecPtr;
+  XLogRecPtr flushed_position_ = InvalidXLogRecPtr;
 };
 
 }  // namespace

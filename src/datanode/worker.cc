@@ -15,10 +15,11 @@ extern "C" {
 
 namespace mpp {
 
-void register_worker(const char* name, const char* function_name) {
+void register_worker(const char* name, const char* function_name, bool starts_on_mirror) {
   BackgroundWorker worker{};
   worker.bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION;
-  worker.bgw_start_time = BgWorkerStart_RecoveryFinished;
+  worker.bgw_start_time =
+      starts_on_mirror ? BgWorkerStart_ConsistentState : BgWorkerStart_RecoveryFinished;
   worker.bgw_restart_time = 1;
   strlcpy(worker.bgw_name, name, sizeof worker.bgw_name);
   strlcpy(worker.bgw_type, name, sizeof worker.bgw_type);

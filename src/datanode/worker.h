@@ -14,7 +14,8 @@ inline constexpr char kSegmentDirectory[] = "mpp_segments";
 inline constexpr char kTemporaryDirectory[] = "pgsql_tmp_mpp";
 
 // Called from _PG_init. The worker starts after recovery, and again a second after it exits.
-void register_worker(const char* name, const char* function_name);
+// With `starts_on_mirror`, it also runs on a server that replays another one's WAL.
+void register_worker(const char* name, const char* function_name, bool starts_on_mirror = false);
 
 // Unblocks signals and connects to the database. Reports errors with ereport.
 void connect_worker();

@@ -71,6 +71,9 @@ class NodeEngine final : public Engine {
     if (std::holds_alternative<GetNodeState>(control.body)) {
       queries_->handle_disconnect(kCoordinatorIndex, "the coordinator has reconnected");
     }
+    if (const auto* configuration = std::get_if<ConfigureReplication>(&control.body)) {
+      mesh_->set_terms(configuration->terms);
+    }
     store_.handle_request(source, std::move(control));
   }
 
@@ -81,7 +84,8 @@ class NodeEngine final : public Engine {
     if (node_index == kCoordinatorIndex) store_.handle_coordinator_disconnect();
   }
 
-  std::mutex callback_mutex_;
+  // Recursive, because a change of terms reports disconnects at once.
+  std::recursive_mutex callback_mutex_;
   bool is_stopped_ = false;
   std::unique_ptr<Mesh> mesh_;
   StoreService store_;

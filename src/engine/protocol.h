@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "engine/commit_protocol.h"
 #include "engine/query_protocol.h"
+#include "engine/replication_protocol.h"
 #include "engine/write_protocol.h"
 #include "network/message.h"
 
@@ -20,7 +21,8 @@ using ControlBody =
                  CompactStorage, GetStorageSizes, GetStorageSizesReply, DropStorages, GetNodeState,
                  GetNodeStateReply, ActivateNode, PrepareTransaction, PrepareTransactionReply,
                  SettleTransactions, RollbackSubtransactions, RequestOutcomes, SynchronizeNode,
-                 SynchronizeNodeReply, ListUndecidedTransactions>;
+                 SynchronizeNodeReply, ConfigureReplication, MirrorReport,
+                 ListUndecidedTransactions>;
 
 // The payload of every Channel::kControl message. A node applies the requests of one transaction in
 // the order of their arrival.

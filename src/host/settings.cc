@@ -27,6 +27,9 @@ constexpr config_enum_entry kRoleOptions[] = {
 int role;
 int node_index;
 char* data_node_list;
+char* mirror_list;
+bool is_mirror;
+int failover_delay_ms;
 char* listen_address;
 char* secret_file;
 char* fault_directory;
@@ -40,6 +43,7 @@ int segment_file_min_rows;
 int write_buffer_kb;
 int reserved_disk_kb;
 std::vector<Endpoint> data_nodes;
+std::vector<Endpoint> mirrors;
 
 std::vector<Endpoint> parse_data_nodes(std::string_view list) {
   std::vector<Endpoint> endpoints;
@@ -105,6 +109,14 @@ void define_cluster_settings() {
                  0);
   define_string("mpp.data_nodes", "Comma-separated NAME=HOST:PORT of every data node's engine.",
                 &data_node_list, "");
+  define_string("mpp.mirrors", "Like mpp.data_nodes, for each node's second server; may be empty.",
+                &mirror_list, "");
+  DefineCustomBoolVariable("mpp.is_mirror", "Whether this server is listed in mpp.mirrors.",
+                           nullptr, &is_mirror, false, PGC_POSTMASTER, 0, nullptr, nullptr,
+                           nullptr);
+  define_integer("mpp.failover_delay",
+                 "Time after which a pair goes on without one of its servers.", &failover_delay_ms,
+                 2000, 100, GUC_UNIT_MS);
   define_string("mpp.listen_address", "Interface on which a data node's engine listens.",
                 &listen_address, "127.0.0.1");
   define_string("mpp.secret_file", "File whose first line authenticates the nodes to each other.",
@@ -132,6 +144,12 @@ void define_cluster_settings() {
                  &reserved_disk_kb, 256 << 10, 0, GUC_UNIT_KB);
   call_cpp([] {
     data_nodes = parse_data_nodes(data_node_list);
+    if (*mirror_list != '\0' || is_mirror) mirrors = parse_data_nodes(mirror_list);
+    if (!mirrors.empty() && mirrors.size() != data_nodes.size()) {
+      throw_error(sqlstate::kInvalidParameterValue,
+                  "mpp.mirrors has {} entries, but mpp.data_nodes has {}", mirrors.size(),
+                  data_nodes.size());
+    }
     set_fault_directory(fault_directory);
   });
 }
@@ -140,6 +158,16 @@ NodeRole get_node_role() { return static_cast<NodeRole>(role); }
 
 const std::vector<Endpoint>& get_data_nodes() { return data_nodes; }
 
+const std::vector<Endpoint>& get_mirrors() { return mirrors; }
+
+const Endpoint& get_pair_server(NodeIndex index, uint32_t term) {
+  return (term % 2 == 0 || mirrors.empty() ? data_nodes : mirrors).at(index);
+}
+
+std::chrono::milliseconds get_failover_delay() {
+  return std::chrono::milliseconds(failover_delay_ms);
+}
+
 MeshOptions load_mesh_options() {
   const bool is_data_node = get_node_role() == NodeRole::kData;
   return {.node_index = is_data_node ? static_cast<NodeIndex>(node_index) : kCoordinatorIndex,
@@ -147,7 +175,9 @@ MeshOptions load_mesh_options() {
           .listen_host = listen_address,
           .secret = read_secret(),
           .peer_timeout = get_peer_timeout(),
-          .is_loopback_encrypted = is_loopback_encrypted};
+          .is_loopback_encrypted = is_loopback_encrypted,
+          .mirrors = mirrors,
+          .is_mirror = is_mirror};
 }
 
 std::chrono::milliseconds get_peer_timeout() { return std::chrono::milliseconds(peer_timeout_ms); }

@@ -15,6 +15,11 @@ void define_cluster_settings();
 NodeRole get_node_role();
 // Indexed by NodeIndex.
 const std::vector<Endpoint>& get_data_nodes();
+// Empty in a cluster without mirrors.
+const std::vector<Endpoint>& get_mirrors();
+// Returns the node's primary in `term`, which is its mirror in the next term.
+const Endpoint& get_pair_server(NodeIndex node_index, uint32_t term);
+std::chrono::milliseconds get_failover_delay();
 // Reads the cluster secret. Throws Error if its file is missing or accessible to other users.
 MeshOptions load_mesh_options();
 // mpp.peer_timeout.

@@ -26,6 +26,7 @@ struct Hello {
   uint16_t node_count = 0;
   bool is_encryption_required = false;
   Digest nonce{};
+  uint64_t terms_hash = 0;
 };
 
 std::string describe_node(NodeIndex node_index) {
@@ -33,11 +34,12 @@ std::string describe_node(NodeIndex node_index) {
                                          : fmt::format("data node {}", node_index);
 }
 
-Hello make_hello(const tcp::socket& socket, const MeshOptions& options) {
+Hello make_hello(const tcp::socket& socket, const MeshOptions& options, uint64_t terms_hash) {
   Hello hello{.node_index = options.node_index,
               .node_count = static_cast<uint16_t>(options.data_nodes.size()),
               .is_encryption_required = options.is_loopback_encrypted ||
-                                        !socket.remote_endpoint().address().is_loopback()};
+                                        !socket.remote_endpoint().address().is_loopback(),
+              .terms_hash = terms_hash};
   if (RAND_bytes(hello.nonce.data(), hello.nonce.size()) != 1) {
     throw_error(sqlstate::kInternalError, "could not generate a random nonce");
   }
@@ -64,6 +66,12 @@ void validate_hello(const Hello& peer, const Hello& own, std::optional<NodeIndex
   if (!expected_index && !may_connect) {
     throw_error(kCode, "the peer is {}, which does not connect to {}",
                 describe_node(peer.node_index), describe_node(own.node_index));
+  }
+  if (peer.node_index != kCoordinatorIndex && own.node_index != kCoordinatorIndex &&
+      (peer.terms_hash != own.terms_hash || own.terms_hash == kUnknownTermsHash)) {
+    throw_error(sqlstate::kConnectionFailure,
+                "{} and this node do not agree on which servers are primaries",
+                describe_node(peer.node_index));
   }
 }
 
@@ -116,9 +124,10 @@ asio::awaitable<void> run_tls_handshake(tcp::socket& socket, TlsSession& tls) {
 }  // namespace
 
 asio::awaitable<HandshakeResult> run_handshake(tcp::socket& socket, const MeshOptions& options,
+                                               uint64_t terms_hash,
                                                std::optional<NodeIndex> expected_peer_index) {
   const bool is_client = expected_peer_index.has_value();
-  const Hello own = make_hello(socket, options);
+  const Hello own = make_hello(socket, options, terms_hash);
   const std::string own_bytes = serialize(own);
   std::string peer_bytes(own_bytes.size(), '\0');
   co_await asio::async_write(socket, asio::buffer(own_bytes), use_awaitable);

@@ -22,11 +22,15 @@ struct HandshakeResult {
   std::unique_ptr<TlsSession> tls;
 };
 
+// Stands for the terms of a data node that the coordinator has not accepted.
+inline constexpr uint64_t kUnknownTermsHash = UINT64_MAX;
+
+// Two data nodes must have the same `terms_hash`.
 // `expected_peer_index` is set on the side that connected. Throws an exception that names the
 // cause. Reads only messages of a fixed size until the peer is authenticated. The caller sets the
 // timeout.
 asio::awaitable<HandshakeResult> run_handshake(asio::ip::tcp::socket& socket,
-                                               const MeshOptions& options,
+                                               const MeshOptions& options, uint64_t terms_hash,
                                                std::optional<NodeIndex> expected_peer_index);
 
 }  // namespace mpp

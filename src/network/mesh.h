@@ -27,6 +27,10 @@ struct MeshOptions {
   std::chrono::milliseconds peer_timeout{5000};
   // Connections between machines always use TLS; this extends it to loopback connections.
   bool is_loopback_encrypted = false;
+  // Empty, or the second server of each node, which is its primary in odd terms.
+  std::vector<Endpoint> mirrors;
+  // Whether this server is mirrors[node_index].
+  bool is_mirror = false;
 };
 
 // All callbacks run on the network thread and must not block.
@@ -52,6 +56,9 @@ class Mesh : public Transport {
 
   // Starts the network thread; the destructor stops and joins it.
   virtual void start() = 0;
+  // With mirrors, a data node connects only to nodes that were given the same terms, and to none
+  // before the first call. Disconnects the nodes whose term changes. For the network thread.
+  virtual void set_terms(const std::vector<uint32_t>& terms) = 0;
   [[nodiscard]] virtual bool is_connected(NodeIndex node_index) const = 0;
 };
 

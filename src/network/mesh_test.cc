@@ -304,7 +304,7 @@ TEST_P(MeshTest, WrongVersionNamesBothVersions) {
   reservations_.front().listen();
   TestNode peer(make_options(1));
   tcp::socket socket = reservations_.front().accept();
-  std::string hello(45, '\0');
+  std::string hello(53, '\0');
   asio::read(socket, asio::buffer(hello));
   hello[4] = 99;
   asio::write(socket, asio::buffer(hello));
@@ -316,7 +316,7 @@ TEST_P(MeshTest, RandomAndSilentClientsGetNothingAndBlockNobody) {
   std::mt19937_64 random(1);
   for (int iteration = 0; iteration < 50; ++iteration) {
     tcp::socket socket = connect_raw_socket();
-    std::string bytes(45, '\0');
+    std::string bytes(53, '\0');
     asio::read(socket, asio::buffer(bytes));
     // A valid greeting of the coordinator, followed by a random proof.
     bytes[8] = bytes[9] = '\xFF';
@@ -327,7 +327,7 @@ TEST_P(MeshTest, RandomAndSilentClientsGetNothingAndBlockNobody) {
   }
   std::vector<tcp::socket> silent_sockets;
   for (int index = 0; index < 100; ++index) silent_sockets.push_back(connect_raw_socket());
-  EXPECT_LE(read_until_closed(silent_sockets.front()).size(), 45);
+  EXPECT_LE(read_until_closed(silent_sockets.front()).size(), 53);
 
   TestNode coordinator(make_options(kCoordinatorIndex));
   EXPECT_THAT(node.wait_for(&TestNode::connections), testing::ElementsAre(kCoordinatorIndex));

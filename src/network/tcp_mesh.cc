@@ -75,7 +75,8 @@ TcpMesh::TcpMesh(MeshOptions options, MeshCallbacks callbacks)
 }
 
 void TcpMesh::open_port() {
-  const uint16_t port = options_.data_nodes.at(options_.node_index).port;
+  const uint16_t port =
+      (options_.is_mirror ? options_.mirrors : options_.data_nodes).at(options_.node_index).port;
   try {
     const std::string host = options_.listen_host == "*" ? "0.0.0.0" : options_.listen_host;
     const tcp::endpoint endpoint = *tcp::resolver(io_context_)
@@ -105,6 +106,33 @@ void TcpMesh::start() {
 void TcpMesh::stop() {
   io_context_.stop();
   if (thread_.joinable()) thread_.join();
+}
+
+void TcpMesh::set_terms(const std::vector<uint32_t>& terms) {
+  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  uint64_t hash = 0;
+  for (const uint32_t term : terms) hash = (hash + term) * kMultiplier;
+  if (std::exchange(terms_hash_, hash) == hash) return;
+  // The handshakes in progress have compared the previous terms.
+  for (const auto& socket : accepted_sockets_) close_socket(socket);
+  for (NodeIndex index = 0; index < options_.data_nodes.size(); ++index) {
+    Peer& peer = get_peer(index);
+    close_socket(peer.connecting_socket);
+    set_peer_term(index, terms.at(index));
+    peer.reconnect_timer.cancel();
+  }
+}
+
+void TcpMesh::set_peer_term(NodeIndex node_index, uint32_t term) {
+  Peer& peer = get_peer(node_index);
+  if (std::exchange(peer.term, term) == term) return;
+  close_socket(peer.connecting_socket);
+  disconnect(node_index, "the connection was directed to the other server of its pair");
+  peer.reconnect_timer.cancel();
+}
+
+bool TcpMesh::has_timed_out(NodeIndex node_index) const {
+  return peers_.at(node_index).silent_tick_count >= kTicksPerTimeout;
 }
 
 TcpMesh::Peer& TcpMesh::get_peer(NodeIndex node_index) {
@@ -216,10 +244,16 @@ asio::awaitable<void> TcpMesh::keep_connected(Peer& peer) {
       is_coordinator_link(peer) ? kMaxCoordinatorReconnectDelay : kMaxDataNodeReconnectDelay;
   milliseconds delay = kMinReconnectDelay;
   while (true) {
+    const uint32_t term = peer.term;
     try {
-      co_await establish_connection(std::make_shared<Socket>(io_context_), &peer);
-      delay = kMinReconnectDelay;
+      if (terms_hash_ != kUnknownTermsHash || is_coordinator_link(peer)) {
+        co_await establish_connection(std::make_shared<Socket>(io_context_), &peer);
+        delay = kMinReconnectDelay;
+      } else {
+        delay = max_delay;
+      }
     } catch (const std::exception& error) {
+      if (peer.term != term) continue;
       peer.last_error = error.what();
       if (callbacks_.on_connect_failure) {
         callbacks_.on_connect_failure(peer.node_index, describe_current_exception());
@@ -245,10 +279,15 @@ asio::awaitable<void> TcpMesh::establish_connection(std::shared_ptr<Socket> sock
     std::optional<NodeIndex> expected_peer_index;
     if (peer != nullptr) {
       expected_peer_index = peer->node_index;
-      co_await connect_socket(*socket, options_.data_nodes[peer->node_index]);
+      peer->connecting_socket = socket;
+      const uint32_t term = peer->term;
+      const auto& servers = term % 2 == 0 ? options_.data_nodes : options_.mirrors;
+      co_await connect_socket(*socket, servers.at(peer->node_index));
+      // Connecting by name reopens a socket that was closed during the lookup.
+      if (peer->term != term) throw asio::system_error(asio::error::operation_aborted);
     }
     configure_socket(*socket);
-    handshake = co_await run_handshake(*socket, options_, expected_peer_index);
+    handshake = co_await run_handshake(*socket, options_, terms_hash_, expected_peer_index);
     if (!socket->is_open()) throw asio::system_error(asio::error::operation_aborted);
   } catch (const asio::system_error& error) {
     if (std::chrono::steady_clock::now() >= deadline.expiry()) {

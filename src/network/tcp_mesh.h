@@ -24,6 +24,7 @@ class TcpMesh : public Mesh {
   ~TcpMesh() override { stop(); }
 
   void start() override;
+  void set_terms(const std::vector<uint32_t>& terms) override;
   // On the coordinator, message.source.session_id is kept.
   void send(Message message) override;
   [[nodiscard]] bool is_local(const Address& address) const override;
@@ -36,6 +37,10 @@ class TcpMesh : public Mesh {
   void stop();
   // Closes the connection, which is then established again. For the network thread.
   void disconnect(NodeIndex node_index, const std::string& reason);
+  // Directs the connection to the node's primary of that term. For the network thread.
+  void set_peer_term(NodeIndex node_index, uint32_t term);
+  // Whether the node's last connection was closed for its silence. For the network thread.
+  [[nodiscard]] bool has_timed_out(NodeIndex node_index) const;
   asio::io_context& get_io_context() { return io_context_; }
 
  private:
@@ -56,6 +61,8 @@ class TcpMesh : public Mesh {
     // that a process does not blame its peers after it was paused itself.
     asio::steady_timer reconnect_timer;
     std::string last_error = "the node has not connected";
+    uint32_t term = 0;
+    std::weak_ptr<Socket> connecting_socket;
     int silent_tick_count = 0;
     int holding_tick_count = 0;
     int remaining_monitored_tick_count = 0;
@@ -87,6 +94,7 @@ class TcpMesh : public Mesh {
   // Accepted and not yet authenticated, oldest first.
   std::list<std::weak_ptr<Socket>> accepted_sockets_;
   std::string last_rejection_;
+  uint64_t terms_hash_ = options_.mirrors.empty() ? 0 : kUnknownTermsHash;
   std::thread thread_;
 };
 

@@ -35,11 +35,15 @@ class Cluster:
     """A cluster on loopback that mppctl manages. `settings` override TEST_SETTINGS."""
 
     def __init__(
-        self, directory: Path, node_count: int = 3, settings: Mapping[str, object] | None = None
+        self,
+        directory: Path,
+        node_count: int = 3,
+        settings: Mapping[str, object] | None = None,
+        has_mirrors: bool = False,
     ) -> None:
         self.directory = directory
         self.settings: dict[str, object] = {**TEST_SETTINGS, **(settings or {})}
-        self._port_count = 1 + 2 * node_count
+        self._port_count = 1 + (4 if has_mirrors else 2) * node_count
         # One more port is for a standby.
         self._ports = PortReservation(self._port_count + 1)
         self._connections: list[psycopg.Connection[TupleRow]] = []
@@ -49,7 +53,11 @@ class Cluster:
             self._make_node(f"data{index}", self.port + 1 + 2 * index)
             for index in range(node_count)
         ]
-        self.nodes = [self.coordinator, *self.data_nodes]
+        self.mirrors = [
+            self._make_node(f"mirror{index}", self.port + 1 + 2 * (node_count + index))
+            for index in range(node_count if has_mirrors else 0)
+        ]
+        self.nodes = [self.coordinator, *self.data_nodes, *self.mirrors]
 
     def add_standby(self) -> Node:
         """Restarts the cluster with a standby coordinator, and returns that node."""
@@ -68,7 +76,7 @@ class Cluster:
             return
         layout = ("--dir", self.directory, "--nodes", len(self.data_nodes), "--port", self.port)
         settings = [f"--set={name}={value}" for name, value in self.settings.items()]
-        run_mppctl("start", *layout, *settings)
+        run_mppctl("start", *layout, *settings, *(["--mirrors"] if self.mirrors else []))
 
     def stop(self, node: Node | None = None, is_immediate: bool = False) -> None:
         selection = ["--node", node.name] if node else []

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "common/types.h"
+#include "mppctl/mirror_layout.h"
 
 namespace mppctl {
 namespace {
@@ -16,8 +17,9 @@ namespace {
 constexpr int kMaxPort = 65535;
 constexpr size_t kMinSecretLength = 16;
 constexpr char kLoopbackAddress[] = "127.0.0.1";
-constexpr std::string_view kDerivedSettings[] = {"port",     "data_directory", "mpp.data_nodes",
-                                                 "mpp.role", "mpp.node_index", "mpp.secret_file"};
+constexpr std::string_view kDerivedSettings[] = {"port",        "data_directory", "mpp.data_nodes",
+                                                 "mpp.role",    "mpp.node_index", "mpp.secret_file",
+                                                 "mpp.mirrors", "mpp.is_mirror"};
 
 bool is_identifier(std::string_view text, std::string_view punctuation) {
   return !text.empty() && text.size() < 256 && absl::ascii_isalnum(text[0]) &&
@@ -45,7 +47,9 @@ T get_value(const toml::table& table, std::string_view key, std::optional<T> fal
   }
   if (const std::optional<T> value = node->value<T>()) return *value;
   throw_error("\"{}\" in line {} must be {}", key, node->source().begin.line,
-              std::is_integral_v<T> ? "an integer" : "a string");
+              std::is_same_v<T, bool> ? "true or false"
+              : std::is_integral_v<T> ? "an integer"
+                                      : "a string");
 }
 
 const toml::table& require_table(const toml::node* node, std::string_view key) {
@@ -143,9 +147,39 @@ void validate_nodes(const std::vector<NodeConfig>& nodes) {
 
 namespace {
 
+// Reads the tables [[mirror]], each of which places the mirror of one data node.
+void parse_mirrors(const toml::table& table, ClusterConfig& config) {
+  const toml::array* mirrors = table["mirror"].as_array();
+  const bool has_several_hosts = list_data_hosts(config).size() > 1;
+  if (!get_value<bool>(table, "mirrors", has_several_hosts || mirrors != nullptr)) {
+    if (mirrors != nullptr) throw_error("[[mirror]] conflicts with \"mirrors = false\"");
+    return;
+  }
+  for (size_t index = 0; mirrors != nullptr && index < mirrors->size(); ++index) {
+    toml::table entry = require_table(mirrors->get(index), "mirror");
+    const auto name = get_value<std::string>(*mirrors->get(index)->as_table(), "of");
+    entry.erase("of");
+    const auto primary = std::ranges::find(config.nodes, name, &NodeConfig::name);
+    if (primary == config.nodes.end() || primary->role != Role::kData ||
+        config.find_partner(*primary) != nullptr) {
+      throw_error("\"{}\" in [[mirror]] is not a data node, or has two mirrors", name);
+    }
+    NodeConfig mirror = parse_node(entry, fmt::format("mirror{}", primary->data_index), false);
+    if (has_several_hosts && mirror.host == primary->host) {
+      throw_error("the mirror of \"{}\" must not be on its host \"{}\"", name, mirror.host);
+    }
+    mirror.role = Role::kMirror;
+    mirror.data_index = primary->data_index;
+    mirror.settings.insert(primary->settings.begin(), primary->settings.end());
+    config.nodes.push_back(std::move(mirror));
+  }
+  add_default_mirrors(config);
+}
+
 ClusterConfig parse_config(const toml::table& table, const fs::path& path) {
-  check_keys(table, {"directory", "local_host", "secret", "secret_file", "password",
-                     "password_file", "settings", "coordinator", "data", "standby"});
+  check_keys(table,
+             {"directory", "local_host", "secret", "secret_file", "password", "password_file",
+              "settings", "mirrors", "mirror", "coordinator", "data", "standby"});
   ClusterConfig config{.local_host = get_value<std::string>(table, "local_host", ""),
                        .secret = read_credential(table, "secret", path),
                        .password = read_credential(table, "password", path)};
@@ -162,6 +196,7 @@ ClusterConfig parse_config(const toml::table& table, const fs::path& path) {
       config.nodes.back().data_index = config.nodes.size() - 2;
     }
   }
+  parse_mirrors(table, config);
   if (table.contains("standby")) {
     config.nodes.push_back(
         parse_node(require_table(table.get("standby"), "standby"), "standby", true));
@@ -201,6 +236,11 @@ const char* get_role_name(Role role) {
   return kNames[static_cast<int>(role)];
 }
 
+void enable_mirrors(ClusterConfig& config) {
+  add_default_mirrors(config);
+  validate_nodes(config.nodes);
+}
+
 ClusterConfig make_local_config(int data_node_count, int port) {
   ClusterConfig config{.local_host = kLoopbackAddress};
   config.nodes.push_back({"coordinator", kLoopbackAddress, kLoopbackAddress, port});
@@ -233,9 +273,10 @@ ClusterConfig read_config(const fs::path& path) {
 }
 
 std::string serialize_config(const ClusterConfig& config) {
-  toml::table root{{"local_host", config.local_host}};
+  toml::table root{{"local_host", config.local_host}, {"mirrors", config.has_mirrors()}};
   insert_settings(root, config.settings);
   toml::array data_nodes;
+  toml::array mirrors;
   for (const NodeConfig& node : config.nodes) {
     toml::table table{{"name", node.name},
                       {"host", node.host},
@@ -246,10 +287,12 @@ std::string serialize_config(const ClusterConfig& config) {
       root.insert(get_role_name(node.role), std::move(table));
     } else {
       table.insert("engine_port", node.engine_port);
-      data_nodes.push_back(std::move(table));
+      if (node.role == Role::kMirror) table.insert("of", config.find_partner(node)->name);
+      (node.role == Role::kMirror ? mirrors : data_nodes).push_back(std::move(table));
     }
   }
   root.insert("data", std::move(data_nodes));
+  if (!mirrors.empty()) root.insert("mirror", std::move(mirrors));
   std::ostringstream text;
   text << root << '\n';
   return text.str();

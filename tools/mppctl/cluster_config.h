@@ -51,6 +51,8 @@ const char* get_role_name(Role role);
 
 // Throws for a bad node count, name, host or port.
 void validate_nodes(const std::vector<NodeConfig>& nodes);
+// Gives each data node a mirror, unless it has one.
+void enable_mirrors(ClusterConfig& config);
 // A cluster on loopback that uses the ports from `port` to `port` + 2 * `data_node_count`.
 ClusterConfig make_local_config(int data_node_count, int port);
 // Throws for an unknown key, a bad value, or a secret that other users can read.

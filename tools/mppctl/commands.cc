@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "mppctl/mirrors.h"
 #include "mppctl/standby.h"
 
 namespace mppctl {
@@ -68,10 +69,22 @@ void stop_cluster(const Options& options) {
   }
 }
 
+void rebalance_cluster(const Options& options) {
+  const fs::path directory = get_cluster_directory(options);
+  const ClusterConfig config = read_stored_config(directory);
+  if (!config.has_mirrors()) throw_error("the cluster has no mirrors");
+  const FileDescriptor lock = lock_directory(directory);
+  const std::vector<Server> servers = select_servers(config, directory, options.node_names);
+  const LaunchContext context = make_launch_context(config, directory, options);
+  run_in_parallel(servers.size(),
+                  [&](size_t index) { restore_preferred_role(config, servers[index], context); });
+}
+
 void print_status(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
   const ClusterConfig config = read_stored_config(directory);
   static constexpr char kRowFormat[] = "{:<14} {:<12} {:<16} {:>5} {:>8}  {}\n";
+  const std::vector<PairStatus> pairs = fetch_pair_statuses(config);
   std::string table = fmt::format(kRowFormat, "NAME", "ROLE", "HOST", "PORT", "PID", "STATE");
   auto list = nlohmann::ordered_json::array();
   for (const Server& server : select_servers(config, directory, options.node_names)) {
@@ -79,8 +92,16 @@ void print_status(const Options& options) {
     const ServerStatus status = server.get_status();
     const char* role =
         get_role_name(node.is_coordinator() ? get_coordinator_role(server) : node.role);
+    const bool is_paired = config.has_mirrors() && !node.is_coordinator();
+    const char* mirror_state = "unknown";
+    if (is_paired && !pairs.empty()) {
+      const PairStatus& pair = pairs.at(node.data_index);
+      role = get_role_name(pair.primary_name == node.name ? Role::kData : Role::kMirror);
+      mirror_state = pair.is_synchronized ? "synchronized" : "stale";
+    }
+    const std::string pair_text = is_paired ? fmt::format(", mirror {}", mirror_state) : "";
     table += fmt::format(kRowFormat, node.name, role, node.host, node.port,
-                         status.pid ? std::to_string(*status.pid) : "-", status.state);
+                         status.pid ? std::to_string(*status.pid) : "-", status.state + pair_text);
     list.push_back({{"name", node.name},
                     {"role", role},
                     {"host", node.host},
@@ -88,6 +109,9 @@ void print_status(const Options& options) {
                     {"data_directory", server.get_data_directory().string()},
                     {"pid", status.pid ? nlohmann::ordered_json(*status.pid) : nullptr},
                     {"state", status.state}});
+    if (is_paired)
+      list.back().update(
+          {{"preferred_role", get_role_name(node.role)}, {"mirror_state", mirror_state}});
   }
   fmt::print("{}", options.is_json ? list.dump(2) + "\n" : table);
 }

@@ -25,6 +25,7 @@ struct Options {
   bool has_standby = false;
   // Makes `start` replace the selected server by a copy of the coordinator.
   bool is_attaching_standby = false;
+  bool has_mirrors = false;
   bool is_immediate = false;
   bool is_json = false;
 };
@@ -37,8 +38,13 @@ ClusterConfig read_stored_config(const fs::path& directory);
 std::vector<Server> select_servers(const ClusterConfig& config, const fs::path& directory,
                                    const std::vector<std::string>& node_names);
 
+// Chooses the account and the runtime for this machine's servers.
+LaunchContext make_launch_context(const ClusterConfig& config, const fs::path& directory,
+                                  const Options& options);
+
 void start_cluster(const Options& options);
 void stop_cluster(const Options& options);
+void rebalance_cluster(const Options& options);
 void print_status(const Options& options);
 void promote_standby(const Options& options);
 void detach_standby(const Options& options);

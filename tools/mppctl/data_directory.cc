@@ -69,7 +69,7 @@ void configure_server(const ClusterConfig& config, const Server& server,
              format_settings(compute_settings(config, server.get_node(), context.runtime)), 0600,
              context.account);
   write_file(directory / "mpp_secret", config.secret + "\n", 0600, context.account);
-  if (config.find_partner(server.get_node()) != nullptr) {
+  if (needs_tls(config, server.get_node())) {
     write_replication_credentials(directory, config.secret, context.account);
   }
 }

@@ -39,11 +39,16 @@ void add_commands(CLI::App& application, Options& options) {
   start->add_option("--set", options.settings, "Setting for all servers; kept for later starts")
       ->type_name("NAME=VALUE")
       ->allow_extra_args(false);
+  start->add_flag("--mirrors", options.has_mirrors,
+                  "Give each data node a synchronous mirror; kept for later starts");
   start->add_option("--user", options.user_name, "User of the servers, when started as root");
 
   CLI::App* stop =
       add_cluster_command(application, "stop", "Stop the servers", stop_cluster, options);
   stop->add_flag("--immediate", options.is_immediate, "Exit without a checkpoint");
+  CLI::App* rebalance = add_cluster_command(application, "rebalance",
+                                            "Make this machine's promoted mirrors mirrors again",
+                                            rebalance_cluster, options);
   CLI::App* promote =
       add_cluster_command(application, "promote", "Make this machine's standby the coordinator",
                           promote_standby, options);
@@ -55,7 +60,7 @@ void add_commands(CLI::App& application, Options& options) {
       application, "attach-standby",
       "Replace this machine's standby or former coordinator by a copy of the coordinator",
       attach_standby, options);
-  for (CLI::App* command : {start, stop, promote, detach, attach}) {
+  for (CLI::App* command : {start, stop, rebalance, promote, detach, attach}) {
     command->add_option("--timeout", options.timeout_seconds, "Seconds to wait")
         ->check(CLI::Range(1, 86400))
         ->capture_default_str();

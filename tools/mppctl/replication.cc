@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <libpq-fe.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "mppctl/certificates.h"
@@ -77,6 +78,19 @@ class ReplicationConnection {
 
 }  // namespace
 
+Settings make_tls_settings() {
+  return {{"ssl", "on"},
+          {"ssl_ca_file", kAuthorityFileName},
+          {"ssl_cert_file", kCertificateFileName},
+          {"ssl_key_file", kKeyFileName}};
+}
+
+bool needs_tls(const ClusterConfig& config, const NodeConfig& node) {
+  return config.find_partner(node) != nullptr ||
+         (config.has_mirrors() && std::ranges::count(config.nodes, node.host, &NodeConfig::host) <
+                                      std::ssize(config.nodes));
+}
+
 Settings make_replication_settings(const NodeConfig& node, const NodeConfig& partner) {
   return {{"wal_level", "replica"},
           {"max_wal_senders", "8"},
@@ -84,10 +98,6 @@ Settings make_replication_settings(const NodeConfig& node, const NodeConfig& par
           {"wal_sender_timeout", "15s"},
           {"wal_receiver_timeout", "15s"},
           {"wal_retrieve_retry_interval", "1s"},
-          {"ssl", "on"},
-          {"ssl_ca_file", kAuthorityFileName},
-          {"ssl_cert_file", kCertificateFileName},
-          {"ssl_key_file", kKeyFileName},
           {"primary_slot_name", kSlotName},
           {"primary_conninfo",
            make_replication_connection_string(partner) + " application_name=" + node.name}};

@@ -14,6 +14,11 @@ inline constexpr char kStandbySignalName[] = "standby.signal";
 // A server has at most one replica.
 inline constexpr char kSlotName[] = "mpp_replica";
 
+// Returns the settings with which a server uses the files of write_replication_credentials().
+Settings make_tls_settings();
+// True for the servers of a pair, and for a coordinator that other machines ask for their roles.
+bool needs_tls(const ClusterConfig& config, const NodeConfig& node);
+
 // Returns the settings with which a server accepts replication connections and, while it is a
 // replica, follows `partner`. Its application_name there is `node.name`.
 Settings make_replication_settings(const NodeConfig& node, const NodeConfig& partner);

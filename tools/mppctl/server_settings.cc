@@ -1,14 +1,12 @@
 #include "mppctl/server_settings.h"
 
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <span>
 
 #include "mppctl/replication.h"
 
@@ -48,14 +46,44 @@ size_t get_core_count() {
 
 std::string format_megabytes(uint64_t count) { return fmt::format("{}MB", count); }
 
+std::string format_endpoints(const ClusterConfig& config, Role role) {
+  std::string text;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != role) continue;
+    text +=
+        fmt::format("{}{}={}:{}", text.empty() ? "" : ",", node.name, node.host, node.engine_port);
+  }
+  return text;
+}
+
+size_t count_servers(const ClusterConfig& config, const std::string& host, Role role) {
+  return std::ranges::count_if(
+      config.nodes, [&](const NodeConfig& node) { return node.host == host && node.role == role; });
+}
+
+void add_mirror_settings(const ClusterConfig& config, const NodeConfig& node, Settings& settings) {
+  settings["mpp.mirrors"] = format_endpoints(config, Role::kMirror);
+  if (node.is_coordinator()) return;
+  settings["mpp.is_mirror"] = node.role == Role::kMirror ? "on" : "off";
+  // The engine reads the mirror's position itself, and no commit blocks on it.
+  settings["synchronous_standby_names"] = fmt::format("\"{}\"", config.find_partner(node)->name);
+  settings["synchronous_commit"] = "local";
+  settings["hot_standby"] = "on";
+  // A former primary needs the WAL from the promotion on, before it has a slot.
+  settings["wal_keep_size"] = "64MB";
+}
+
 void add_resource_settings(const ClusterConfig& config, const NodeConfig& node,
                            Settings& settings) {
   // The coordinator admits queries by a data node's limits, and assumes a machine like its own.
   const std::string& host = node.is_coordinator() ? config.nodes[1].host : node.host;
   const size_t server_count = std::ranges::count(config.nodes, host, &NodeConfig::host);
-  const size_t data_node_count = server_count - (config.nodes[0].host == host ? 1 : 0);
+  const size_t data_node_count = std::max<size_t>(count_servers(config, host, Role::kData), 1);
   const uint64_t megabytes = get_memory_megabytes();
-  const uint64_t share = megabytes / server_count;
+  // A mirror needs memory only after a failover, which then takes it from the page cache.
+  const uint64_t share =
+      2 * megabytes /
+      std::max<size_t>(2 * server_count - count_servers(config, host, Role::kMirror), 2);
   settings["mpp.memory_limit"] =
       format_megabytes(std::max<uint64_t>(share * kOperatorMemoryPercent / 100, 16));
   settings["mpp.exchange_memory"] =
@@ -73,11 +101,6 @@ void add_resource_settings(const ClusterConfig& config, const NodeConfig& node,
 
 Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
                           const Runtime& runtime) {
-  const std::string data_nodes =
-      absl::StrJoin(std::span(config.nodes).subspan(1, config.get_data_node_count()), ",",
-                    [](std::string* text, const NodeConfig& entry) {
-                      *text += fmt::format("{}={}:{}", entry.name, entry.host, entry.engine_port);
-                    });
   Settings settings = {{"cluster_name", node.name},
                        {"listen_addresses", node.listen_address},
                        {"port", std::to_string(node.port)},
@@ -87,7 +110,7 @@ Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
                        {"jit", "off"},
                        {"max_worker_processes", "40"},
                        {"shared_preload_libraries", "pg_mpp"},
-                       {"mpp.data_nodes", data_nodes},
+                       {"mpp.data_nodes", format_endpoints(config, Role::kData)},
                        {"mpp.listen_address", node.listen_address}};
   if (runtime.extension_prefix != runtime.server_prefix) {
     settings["dynamic_library_path"] = (runtime.extension_prefix / "lib").string() + ":$libdir";
@@ -117,6 +140,8 @@ Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
       settings[name] = value;
     }
   }
+  if (needs_tls(config, node)) settings.merge(make_tls_settings());
+  if (config.has_mirrors()) add_mirror_settings(config, node, settings);
   add_resource_settings(config, node, settings);
   for (const Settings* overrides : {&config.settings, &node.settings}) {
     for (const auto& [name, value] : *overrides) settings[name] = value;

@@ -11,6 +11,8 @@
 #include "mppctl/commands.h"
 #include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
+#include "mppctl/mirrors.h"
+#include "mppctl/replication.h"
 #include "mppctl/server_settings.h"
 #include "mppctl/standby.h"
 
@@ -25,10 +27,12 @@ void check_same_nodes(const ClusterConfig& stored, const ClusterConfig& config) 
     throw_error("the cluster was created with {} data nodes and cannot be started with {}",
                 stored.get_data_node_count(), config.get_data_node_count());
   }
-  // A standby can be added later.
+  // A standby and mirrors can be added later.
   std::vector<NodeConfig> nodes = config.nodes;
   if (nodes.back().role == Role::kStandby && stored.nodes.back().role != Role::kStandby)
     nodes.pop_back();
+  if (!stored.has_mirrors())
+    std::erase_if(nodes, [](const NodeConfig& node) { return node.role == Role::kMirror; });
   if (!std::ranges::equal(stored.nodes, nodes, {}, &NodeConfig::name, &NodeConfig::name)) {
     throw_error("the names or the order of the nodes differ from those of the existing cluster");
   }
@@ -48,12 +52,14 @@ ClusterConfig resolve_config(const Options& options, const std::optional<Cluster
                                                                   : kDefaultDataNodeCount),
                           options.port.value_or(stored ? stored->nodes[0].port : kDefaultPort));
     if (stored) {
+      if (stored->has_mirrors()) enable_mirrors(config);
       if (stored->nodes.back().role == Role::kStandby) add_local_standby(config);
       check_same_nodes(*stored, config);
       if (config.nodes[0].port == stored->nodes[0].port) config = *stored;
       config.settings = stored->settings;
     }
   }
+  if (options.has_mirrors || (stored && stored->has_mirrors())) enable_mirrors(config);
   if (options.has_standby) add_local_standby(config);
   if (stored) check_same_nodes(*stored, config);
   for (const std::string_view setting : options.settings) {
@@ -136,10 +142,10 @@ void validate_settings(const Server& server, Settings settings, const LaunchCont
 void create_extension(const Server& server, const ClusterConfig& config,
                       const LaunchContext& context) {
   const fs::path marker = server.get_data_directory() / kExtensionMarkerName;
-  if (fs::exists(marker)) return;
+  if (fs::exists(marker) || fs::exists(server.get_data_directory() / kStandbySignalName)) return;
   for (const char* database : {"template1", "postgres"}) {
     Connection(server.get_node(), config.password, database)
-        .execute_statement("SET synchronous_commit = on; CREATE EXTENSION IF NOT EXISTS pg_mpp");
+        .execute_statement("SET synchronous_commit = local; CREATE EXTENSION IF NOT EXISTS pg_mpp");
   }
   write_file(marker, "", 0600, context.account);
 }
@@ -165,7 +171,7 @@ void wait_for_data_nodes(const ClusterConfig& config, const fs::path& directory,
     problems.clear();
     bool is_refused = false;
     for (const auto& row : connection.execute_statement(
-             "SELECT name, state, last_error FROM mpp.nodes WHERE state <> 'up'")) {
+             "SELECT primary_name, state, last_error FROM mpp.nodes WHERE state <> 'up'")) {
       if (!expected_names.contains(row[0])) continue;
       problems += fmt::format("\n  node \"{}\" is {}: {}", row[0], row[1], row[2]);
       is_refused |= row[1] == "refused";
@@ -191,6 +197,15 @@ void raise_file_limit() {
 
 }  // namespace
 
+LaunchContext make_launch_context(const ClusterConfig& config, const fs::path& directory,
+                                  const Options& options) {
+  raise_file_limit();
+  const std::optional<Account> account =
+      resolve_account(select_servers(config, directory, {}), options.user_name);
+  return {prepare_runtime(account, directory), account,
+          Clock::now() + std::chrono::seconds(options.timeout_seconds)};
+}
+
 void start_cluster(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
   fs::create_directories(directory);
@@ -205,10 +220,7 @@ void start_cluster(const Options& options) {
   std::vector<Server> servers = select_servers(config, directory, options.node_names);
   resolve_credential(config, directory / "secret", config.secret);
   resolve_credential(config, directory / "password", config.password);
-  raise_file_limit();
-  const std::optional<Account> account = resolve_account(local_servers, options.user_name);
-  const LaunchContext context{prepare_runtime(account, directory), account,
-                              Clock::now() + std::chrono::seconds(options.timeout_seconds)};
+  const LaunchContext context = make_launch_context(config, directory, options);
 
   const std::optional<Server> standby =
       extract_unattached_standby(config, directory, options, servers);
@@ -222,13 +234,19 @@ void start_cluster(const Options& options) {
   }
   for (const Server& server : stopped_servers) server.clean_up_after_crash(context.deadline);
   for (const Server& server : stopped_servers) server.check_ports();
+  const bool has_stopped_server = !stopped_servers.empty();
+  const std::vector<PairStatus> pairs = fetch_pair_statuses(config);
+  const auto is_deferred = [&](const Server& server) {
+    return !is_started(server) && needs_partner(config, server, pairs);
+  };
+  std::erase_if(stopped_servers, is_deferred);
 
   // The password is in the data directories from here on, even if the settings are rejected.
   write_file(directory / "password", config.password + "\n");
   const bool is_durable = !config.settings.contains("fsync") || config.settings["fsync"] != "off";
   create_data_directories(stopped_servers, context, config.password, is_durable);
   if (has_changed) {
-    if (stopped_servers.empty() && !standby)
+    if (!has_stopped_server && !standby)
       throw_error("the node is running; stop it to change settings");
     for (const Server& server : stopped_servers) {
       if (&server != &stopped_servers[0] && server.get_node().settings.empty()) continue;
@@ -241,6 +259,7 @@ void start_cluster(const Options& options) {
 
   try {
     run_in_parallel(servers.size(), [&](size_t index) {
+      if (is_deferred(servers[index])) return;
       servers[index].start(context);
       create_extension(servers[index], config, context);
     });
@@ -252,6 +271,15 @@ void start_cluster(const Options& options) {
     throw;
   }
   if (standby) create_standby(config, *standby, context);
+  if (config.has_mirrors()) {
+    // A coordinator of this machine first has to load the roles.
+    if (find_local_coordinator(config, directory)) {
+      wait_until([&] { return !fetch_pair_statuses(config).empty(); }, context.deadline);
+    }
+    run_in_parallel(servers.size(), [&](size_t index) {
+      if (!servers[index].get_node().is_coordinator()) join_pair(config, servers[index], context);
+    });
+  }
   wait_for_data_nodes(config, directory, options, context.deadline);
   if (const auto coordinator = std::ranges::find_if(servers, is_acting_coordinator);
       coordinator != servers.end()) {

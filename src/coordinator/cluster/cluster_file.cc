@@ -1,6 +1,7 @@
 #include "coordinator/cluster/cluster_file.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "coordinator/cluster/shared_state.h"
 #include "host/error_boundary.h"
@@ -14,6 +15,7 @@ extern "C" {
 #include "access/xlogutils.h"
 #include "catalog/pg_tablespace_d.h"
 #include "storage/bufmgr.h"
+#include "storage/fd.h"
 }
 
 namespace mpp {
@@ -23,6 +25,11 @@ namespace {
 // the host provides its WAL, checksums and backups. The host reserves the numbers from 8000 to 9999
 // for its own development, and releases use none of them.
 constexpr RelFileLocator kLocator = {GLOBALTABLESPACE_OID, InvalidOid, 9876};
+// One block with a PairRecord per node. Only a cluster with mirrors has this file.
+constexpr RelFileLocator kPairLocator = {GLOBALTABLESPACE_OID, InvalidOid, 9877};
+static_assert(kMaxNodeCount * sizeof(PairRecord) <= BLCKSZ - MAXALIGN(SizeOfPageHeaderData));
+// A restore creates this file in the data directory, since it restores only the first servers.
+constexpr char kResetRolesFileName[] = "mpp_reset_mirror_roles";
 constexpr uint32_t kFormatVersion = 2;
 
 // The content of block 0. The following blocks hold arrays of Epoch, which end at pd_lower.
@@ -38,9 +45,10 @@ static_assert(sizeof(VotePage) <= BLCKSZ - MAXALIGN(SizeOfPageHeaderData));
 // changes if it returns true. Then calls `on_logged`, still with the lock. Neither may throw.
 template <typename Update, typename Logged = void (*)()>
 void update_block(
-    BlockNumber block_number, bool may_create, Update update, Logged on_logged = [] {}) {
+    BlockNumber block_number, bool may_create, Update update, Logged on_logged = [] {},
+    RelFileLocator locator = kLocator) {
   call_host([&] {
-    Relation relation = CreateFakeRelcacheEntry(kLocator);
+    Relation relation = CreateFakeRelcacheEntry(locator);
     const Buffer buffer =
         may_create ? ExtendBufferedRelTo({.rel = relation}, MAIN_FORKNUM, nullptr,
                                          EB_CREATE_FORK_IF_NEEDED, block_number + 1, RBM_NORMAL)
@@ -110,6 +118,22 @@ uint64_t get_previous_epoch_end() {
   return is_first_start && replay_end != InvalidXLogRecPtr ? replay_end : GetXLogInsertRecPtr();
 }
 
+// Calls `update` with the records of all pairs, and flushes them.
+template <typename Update>
+void update_pair_records(Update update) {
+  const size_t pair_count = get_mirrors().size();
+  update_block(
+      0, true,
+      [&](Page page) {
+        const std::span records(reinterpret_cast<PairRecord*>(PageGetContents(page)), pair_count);
+        get_used_bytes(page) = PageGetContents(page) + records.size_bytes() - page;
+        update(records);
+        return true;
+      },
+      [] {}, kPairLocator);
+  call_host([] { XLogFlush(XactLastRecEnd); });
+}
+
 }  // namespace
 
 ClusterHistory begin_epoch() {
@@ -154,6 +178,24 @@ void log_vote_numbers(std::span<const NodeIndex> node_indexes) {
 bool is_superseded(const ClusterHistory& history, const GetNodeStateReply& node_state) {
   return node_state.epoch.cluster_id == history.cluster_id &&
          node_state.epoch.timeline > history.timeline;
+}
+
+void load_pair_records() {
+  if (get_mirrors().empty()) return;
+  const bool is_reset = std::filesystem::exists(kResetRolesFileName);
+  update_pair_records([&](std::span<PairRecord> records) {
+    for (NodeIndex index = 0; index < records.size(); ++index) {
+      if (is_reset) records[index] = {(records[index].term | 1U) + 1, false};
+      get_node_status(index).pair_record = records[index];
+    }
+  });
+  if (is_reset) call_host([] { durable_unlink(kResetRolesFileName, ERROR); });
+}
+
+void flush_pair_records(std::span<const std::pair<NodeIndex, PairRecord>> records) {
+  update_pair_records([&](std::span<PairRecord> stored) {
+    for (const auto& [node_index, record] : records) stored[node_index] = record;
+  });
 }
 
 std::optional<std::string> find_disk_mismatch(const ClusterHistory& history, NodeIndex node_index,

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/cluster/shared_state.h"
 #include "engine/commit_protocol.h"
 
 namespace mpp {
@@ -37,6 +38,10 @@ void log_vote_numbers(std::span<const NodeIndex> node_indexes);
 
 // Returns whether the node follows a standby that was promoted in this coordinator's place.
 bool is_superseded(const ClusterHistory& history, const GetNodeStateReply& node_state);
+
+// Loads the pair records into shared memory.
+void load_pair_records();
+void flush_pair_records(std::span<const std::pair<NodeIndex, PairRecord>> records);
 
 // Returns why the node must not be served, if its disk or the coordinator's lacks something that
 // the other has seen. Calls no host function.

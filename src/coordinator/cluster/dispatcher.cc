@@ -69,6 +69,7 @@ void wait_until_epoch_is_replicated() {
 void run_dispatcher() {
   call_host([] { StartTransactionCommand(); });
   ClusterHistory history = begin_epoch();
+  load_pair_records();
   call_host([] { CommitTransactionCommand(); });
   wait_until_epoch_is_replicated();
   ++get_shared_state().dispatcher_start_count;
@@ -86,6 +87,7 @@ void run_dispatcher() {
       next_trim_time = now + kMemoryTrimInterval;
       malloc_trim(0);
     }
+    supervisor->write_pair_records();
     std::chrono::milliseconds timeout = resolver.run_due_work();
     if (admit_queued_queries()) timeout = std::min(timeout, kAdmissionPollInterval);
     call_host([&] {

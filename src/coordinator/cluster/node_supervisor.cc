@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "common/log.h"
+#include "host/settings.h"
 
 namespace mpp {
 namespace {
@@ -37,14 +38,11 @@ NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
       logged_states_(endpoints_.size()),
       mesh_(std::move(options),
             {.on_message = [this](Message message) { handle_message(std::move(message)); },
-             .on_connect =
-                 [this](NodeIndex index) {
-                   get_node_status(index).set_state(NodeState::kConnecting);
-                   send_handshake_request(index, GetNodeState{});
-                 },
+             .on_connect = [this](NodeIndex index) { start_handshake(index); },
              .on_disconnect =
                  [this](NodeIndex index, const std::string& reason) {
                    set_node_state(index, NodeState::kDown, reason);
+                   if (failover_) failover_->handle_disconnect(index);
                    router_.announce_node_loss(index);
                  },
              .on_connect_failure =
@@ -54,6 +52,12 @@ NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
                                   error.message);
                  }}),
       router_(mesh_, endpoints_.size(), max_session_count) {
+  if (!get_mirrors().empty()) {
+    failover_.emplace(
+        mesh_, FailoverController::Callbacks{
+                   wake_main_thread_, [this] { return allocate_request_id(); },
+                   [this](NodeIndex index) { send_handshake_request(index, GetNodeState{}); }});
+  }
   mesh_.start();
 }
 
@@ -92,6 +96,23 @@ EpochPosition NodeSupervisor::get_epoch_position(NodeIndex node_index) const {
           .timeline = history_.timeline};
 }
 
+void NodeSupervisor::write_pair_records() {
+  if (failover_) failover_->write_records();
+}
+
+void NodeSupervisor::start_handshake(NodeIndex node_index) {
+  get_node_status(node_index).set_state(NodeState::kConnecting);
+  const auto request = failover_ ? failover_->handle_connect(node_index) : GetNodeState{};
+  if (request) send_handshake_request(node_index, *request);
+}
+
+void NodeSupervisor::refuse_node(NodeIndex node_index, const std::string& reason) {
+  if (failover_) failover_->handle_refusal(node_index, reason.starts_with("the coordinator"));
+  const bool is_mirror = failover_ && failover_->is_trying_mirror(node_index);
+  set_node_state(node_index, NodeState::kRefused,
+                 (is_mirror ? "its mirror cannot take over: " : "") + reason);
+}
+
 void NodeSupervisor::send_handshake_request(NodeIndex node_index, ControlBody request) {
   const uint64_t request_id = handshake_request_ids_[node_index] = allocate_request_id();
   mesh_.send(encode_control_message({node_index}, {request_id, std::move(request)}));
@@ -99,6 +120,9 @@ void NodeSupervisor::send_handshake_request(NodeIndex node_index, ControlBody re
 
 void NodeSupervisor::continue_handshake(NodeIndex node_index, const ControlBody& reply) {
   if (const auto* error = std::get_if<ErrorInfo>(&reply)) {
+    if (error->sqlstate == sqlstate::kObjectNotInPrerequisiteState) {
+      return refuse_node(node_index, error->message);
+    }
     mesh_.disconnect(node_index, error->message);
   } else if (const auto* state = std::get_if<GetNodeStateReply>(&reply)) {
     if (is_superseded(history_, *state)) {
@@ -106,11 +130,13 @@ void NodeSupervisor::continue_handshake(NodeIndex node_index, const ControlBody&
       wake_main_thread_();
     }
     if (const auto mismatch = find_disk_mismatch(history_, node_index, *state)) {
-      return set_node_state(node_index, NodeState::kRefused, *mismatch);
+      return refuse_node(node_index, *mismatch);
     }
+    if (failover_ && !failover_->accept_server(node_index)) return;
     get_node_status(node_index).incarnation = state->incarnation;
     send_handshake_request(node_index, ActivateNode{get_epoch_position(node_index)});
   } else {
+    if (failover_) failover_->handle_activation(node_index);
     set_node_state(node_index, NodeState::kUp);
     wake_main_thread_();
   }
@@ -128,6 +154,7 @@ void NodeSupervisor::handle_message(Message message) {
   }
   ControlMessage control = decode_control_message(message);
   if (is_up) {
+    if (failover_ && failover_->handle_message(node_index, control)) return;
     record_vote_number(status, control.body);
     {
       const std::lock_guard lock(mutex_);
@@ -141,6 +168,13 @@ void NodeSupervisor::handle_message(Message message) {
 
 void NodeSupervisor::set_node_state(NodeIndex node_index, NodeState state,
                                     const std::string& error) {
+  // While the mirror can take over, no operator needs to act.
+  if (state == NodeState::kRefused && get_node_status(node_index).may_fail_over)
+    state = NodeState::kDown;
+  // The primary's error stays, and the attempts to reach the mirror do not fill the log.
+  if (state == NodeState::kDown && failover_ && failover_->is_trying_mirror(node_index)) {
+    return get_node_status(node_index).set_state(state);
+  }
   get_node_status(node_index).set_state(state, error);
   const std::string description =
       state == NodeState::kUp

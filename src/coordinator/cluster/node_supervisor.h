@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "coordinator/cluster/cluster_file.h"
+#include "coordinator/cluster/failover.h"
 #include "coordinator/cluster/session_router.h"
 #include "engine/protocol.h"
 
@@ -34,10 +35,14 @@ class NodeSupervisor {
   [[nodiscard]] EpochPosition get_epoch_position(NodeIndex node_index) const;
   // Returns whether a node has reported that it follows a promoted standby.
   [[nodiscard]] bool has_seen_successor() const { return is_superseded_; }
+  // See FailoverController::write_records.
+  void write_pair_records();
   // Thread-safe.
   uint64_t allocate_request_id() { return next_request_id_++; }
 
  private:
+  void start_handshake(NodeIndex node_index);
+  void refuse_node(NodeIndex node_index, const std::string& reason);
   void send_handshake_request(NodeIndex node_index, ControlBody request);
   void continue_handshake(NodeIndex node_index, const ControlBody& reply);
   void handle_message(Message message);
@@ -56,6 +61,8 @@ class NodeSupervisor {
   std::vector<NodeMessage> messages_;
   TcpMesh mesh_;
   SessionRouter router_;
+  // Not set in a cluster without mirrors.
+  std::optional<FailoverController> failover_;
 };
 
 }  // namespace mpp

@@ -84,12 +84,12 @@ SharedState& get_shared_state() {
 }
 
 Error make_node_error(NodeIndex node_index) {
-  const Endpoint& endpoint = get_data_nodes().at(node_index);
   const NodeStatus& status = get_node_status(node_index);
+  const Endpoint& endpoint = get_pair_server(node_index, status.pair_record.load().term);
   const std::string reason = status.get_last_error();
   return Error(
       sqlstate::kConnectionFailure,
-      fmt::format("data node \"{}\" {}: {}", endpoint.name,
+      fmt::format("data node \"{}\" {}: {}", get_data_nodes()[node_index].name,
                   status.get_state() == NodeState::kUp ? "was disconnected" : "is not available",
                   reason.empty() ? "the dispatcher has not connected to it" : reason),
       fmt::format("Its engine is at host \"{}\", port {}.", endpoint.host, endpoint.port),

@@ -42,8 +42,8 @@ Datum return_rows(FunctionCallInfo call, void (*write_rows)(RowWriter),
   const auto* result = reinterpret_cast<ReturnSetInfo*>(call->resultinfo);
   call_cpp([&] {
     write_rows([&](std::initializer_list<Field> fields) {
-      Datum values[8];
-      bool nulls[8];
+      Datum values[16];
+      bool nulls[16];
       size_t index = 0;
       for (const Field& field : fields) {
         values[index] = field.value_or(0);
@@ -58,12 +58,21 @@ Datum return_rows(FunctionCallInfo call, void (*write_rows)(RowWriter),
 void write_nodes(RowWriter write_row) {
   constexpr const char* kStateNames[] = {"connecting", "up", "down", "refused"};
   for (NodeIndex index = 0; index < get_node_count(); ++index) {
-    const Endpoint& endpoint = get_data_nodes()[index];
     const NodeStatus& status = get_node_status(index);
-    write_row({Int32GetDatum(index), make_text(endpoint.name), make_text(endpoint.host),
-               Int32GetDatum(endpoint.port),
+    const PairRecord pair = status.pair_record;
+    const Endpoint& endpoint = get_pair_server(index, pair.term);
+    const Endpoint& mirror = get_pair_server(index, pair.term + 1);
+    const auto if_mirrored = [](Field field) {
+      const bool are_records_loaded = get_shared_state().dispatcher_start_count > 0;
+      return are_records_loaded && !get_mirrors().empty() ? field : Field();
+    };
+    write_row({Int32GetDatum(index), make_text(get_data_nodes()[index].name),
+               make_text(endpoint.host), Int32GetDatum(endpoint.port),
                make_text(kStateNames[static_cast<int>(status.get_state())]),
-               make_text(status.get_last_error())});
+               make_text(status.get_last_error()), make_text(endpoint.name),
+               if_mirrored(make_text(mirror.name)), if_mirrored(make_text(mirror.host)),
+               if_mirrored(make_text(pair.is_synchronized ? "synchronized" : "stale")),
+               if_mirrored(Int32GetDatum(pair.term))});
   }
 }
 

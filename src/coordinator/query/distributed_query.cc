@@ -7,11 +7,14 @@
 #include "common/serialization.h"
 #include "coordinator/cluster/admission.h"
 #include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/read_retry.h"
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/query/query_settings.h"
+#include "coordinator/query/source_recorder.h"
 #include "coordinator/table/table_descriptor.h"
 #include "host/error_boundary.h"
 #include "host/host_expression.h"
+#include "host/settings.h"
 #include "planner/optimizer.h"
 
 namespace mpp {
@@ -37,7 +40,7 @@ void summarize_plan(const PlanNode& node, PlanSummary& summary) {
 
 class RunningQuery final : public DistributedQuery {
  public:
-  RunningQuery(std::shared_ptr<const QueryPlan> plan, Snapshot snapshot,
+  RunningQuery(std::shared_ptr<const QueryPlan> plan, TransactionContext transaction,
                std::vector<ExternalSource> external_sources, bool is_analyzed)
       : is_analyzed_(is_analyzed) {
     const uint32_t node_count = get_node_count();
@@ -46,7 +49,6 @@ class RunningQuery final : public DistributedQuery {
     for (NodeIndex index = 0; index < node_count; ++index) {
       if (summary.is_participant[index]) node_indexes_.push_back(index);
     }
-    TransactionContext transaction = make_read_context(snapshot);
     grant_.emplace(AdmissionRequest{estimate_node_memory(*plan), summary.processed_row_count});
     registration_.emplace(node_indexes_);
     SessionSettings settings = capture_session_settings();
@@ -134,13 +136,68 @@ class RunningQuery final : public DistributedQuery {
   std::unique_ptr<RootExecution> execution_;
 };
 
+// Runs the query again, with the same snapshot, if a node is lost before the first row is returned.
+class RetryingQuery final : public DistributedQuery {
+ public:
+  RetryingQuery(std::shared_ptr<const QueryPlan> plan, TransactionContext transaction,
+                std::vector<ExternalSource> external_sources, bool is_analyzed)
+      : plan_(std::move(plan)),
+        transaction_(std::move(transaction)),
+        is_analyzed_(is_analyzed),
+        sources_(std::move(external_sources), get_session_memory_limit_bytes()) {
+    start_attempt();
+  }
+
+  bool fetch_batch(Batch& batch) override {
+    while (true) {
+      try {
+        const bool has_batch = attempt_->fetch_batch(batch);
+        sources_.stop_recording();
+        return has_batch;
+      } catch (const Error& error) {
+        if (!sources_.can_replay() || !retry_.should_retry(error)) throw;
+      }
+      start_attempt();
+    }
+  }
+
+  // The plans that are run in steps write rows, and are never repeated.
+  FetchResult try_fetch_batch(Batch& batch) override {
+    sources_.stop_recording();
+    return attempt_->try_fetch_batch(batch);
+  }
+
+  [[nodiscard]] QueryId get_query_id() const override { return attempt_->get_query_id(); }
+
+  std::vector<OperatorStatistics> collect_statistics() override {
+    return attempt_ ? attempt_->collect_statistics() : std::vector<OperatorStatistics>();
+  }
+
+ private:
+  void start_attempt() {
+    attempt_.emplace(plan_, transaction_, sources_.create_readers(), is_analyzed_);
+  }
+
+  const std::shared_ptr<const QueryPlan> plan_;
+  const TransactionContext transaction_;
+  const bool is_analyzed_;
+  SourceRecorder sources_;
+  ReadRetry retry_;
+  std::optional<RunningQuery> attempt_;
+};
+
 }  // namespace
 
 std::unique_ptr<DistributedQuery> DistributedQuery::start(
     std::shared_ptr<const QueryPlan> plan, Snapshot snapshot,
     std::vector<ExternalSource> external_sources, bool is_analyzed) {
-  return std::make_unique<RunningQuery>(std::move(plan), snapshot, std::move(external_sources),
-                                        is_analyzed);
+  TransactionContext transaction = make_read_context(snapshot);
+  if (!get_mirrors().empty()) {
+    return std::make_unique<RetryingQuery>(std::move(plan), std::move(transaction),
+                                           std::move(external_sources), is_analyzed);
+  }
+  return std::make_unique<RunningQuery>(std::move(plan), std::move(transaction),
+                                        std::move(external_sources), is_analyzed);
 }
 
 std::unique_ptr<DistributedQuery> DistributedQuery::start_table_scan(

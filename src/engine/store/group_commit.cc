@@ -4,7 +4,6 @@
 
 #include "common/error.h"
 #include "common/fault_point.h"
-#include "network/message.h"
 
 namespace mpp {
 namespace {
@@ -21,6 +20,11 @@ void GroupCommit::run_after_flush(std::function<void()> callback, bool is_vote) 
     has_vote_ |= is_vote;
     if (flush_callbacks_.size() > 1) return;
   }
+  wake_main_thread_();
+}
+
+void GroupCommit::set_mirror_required(bool is_required) {
+  mirror_queue_.set_required(is_required);
   wake_main_thread_();
 }
 
@@ -53,11 +57,11 @@ bool GroupCommit::run_round(NodeStore& store, const SegmentFiles& files) {
 void GroupCommit::flush_changes(NodeStore& store, const SegmentFiles& files) {
   // Taken before the changes, so that the flush includes all that they depend on.
   std::unique_lock lock(mutex_);
-  const auto callbacks = std::exchange(flush_callbacks_, {});
+  auto callbacks = std::exchange(flush_callbacks_, {});
   const auto released_files = std::exchange(released_files_, {});
   const bool has_vote = std::exchange(has_vote_, false);
   lock.unlock();
-  if (callbacks.empty() && released_files.empty()) return;
+  if (callbacks.empty() && released_files.empty()) return mirror_queue_.run_callbacks({});
 
   NodeStore::Lock store_lock = store.acquire_lock();
   const std::vector<RecordChange> changes = store.take_changes();
@@ -69,10 +73,7 @@ void GroupCommit::flush_changes(NodeStore& store, const SegmentFiles& files) {
     durable_store_.flush();
   }
   if (has_vote) hit_fault_point("vote_after_flush");
-  {
-    const SendBatch batch;
-    for (const auto& callback : callbacks) callback();
-  }
+  mirror_queue_.run_callbacks(std::move(callbacks));
   if (has_vote) hit_fault_point("vote_after_reply");
   // Asked after the records are erased, so that a backup which starts later does not name them.
   retained_files_.insert(retained_files_.end(), released_files.begin(), released_files.end());

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "engine/store/mirror_queue.h"
 #include "storage/durable_store.h"
 #include "storage/table/node_store.h"
 #include "storage/table/segment_files.h"
@@ -21,8 +22,10 @@ class GroupCommit {
   GroupCommit(DurableStore& durable_store, std::function<void()> wake_main_thread)
       : durable_store_(durable_store), wake_main_thread_(std::move(wake_main_thread)) {}
 
-  // Calls `callback` on the main thread once the changes that the NodeStore has now are flushed.
+  // Calls `callback` on the main thread once the changes that the NodeStore has now are flushed,
+  // also by the mirror if that is required.
   void run_after_flush(std::function<void()> callback, bool is_vote = false);
+  void set_mirror_required(bool is_required);
   // These two implement SegmentFileOptions. log_file() blocks, and throws after stop().
   void log_file(const std::string& file_name, std::string_view bytes);
   void release_file(std::string file_name);
@@ -30,6 +33,8 @@ class GroupCommit {
   // For the main thread. Makes at most one flush, and then logs one slice of a file, so that a vote
   // never waits for more than that. Returns whether work remains.
   bool run_round(NodeStore& store, const SegmentFiles& files);
+  // For the main thread.
+  MirrorQueue& get_mirror_queue() { return mirror_queue_; }
   // For the main thread. Fails all current and later log_file() calls.
   void stop();
 
@@ -46,6 +51,7 @@ class GroupCommit {
 
   DurableStore& durable_store_;
   std::function<void()> wake_main_thread_;
+  MirrorQueue mirror_queue_{durable_store_};
   std::mutex mutex_;
   std::vector<std::function<void()>> flush_callbacks_;
   bool has_vote_ = false;

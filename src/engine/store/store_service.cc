@@ -62,6 +62,8 @@ StoreService::StoreService(const EngineOptions& options, DurableStore& durable_s
                            Transport& transport)
     : node_name_(options.mesh.data_nodes.at(options.mesh.node_index).name),
       transport_(transport),
+      mirror_timeout_(options.mesh.mirrors.empty() ? std::nullopt
+                                                   : std::optional(options.mirror_timeout)),
       group_commit_(durable_store, options.wake_main_thread),
       files_({.directory = options.segment_directory,
               .incarnation = generate_incarnation(),
@@ -119,6 +121,8 @@ void StoreService::handle_request(Address source, ControlMessage request) {
 void StoreService::handle_coordinator_disconnect() {
   is_active_ = false;
   ++connection_number_;
+  // The replies that this releases belong to the previous connection, and are dropped.
+  if (mirror_timeout_) group_commit_.set_mirror_required(false);
   captures_.fail_captures(
       {std::string(sqlstate::kConnectionFailure), "the connection to the coordinator was lost"});
 }
@@ -161,6 +165,12 @@ void StoreService::buffer_rows(const WriteOperator& write, std::string rows,
 std::chrono::milliseconds StoreService::run_main_thread_work() {
   const bool has_more_work = group_commit_.run_round(store_, files_);
   captures_.retry_captures();
+  if (mirror_timeout_ && is_active_) {
+    if (const auto report = group_commit_.get_mirror_queue().make_report(MirrorQueue::Clock::now(),
+                                                                         *mirror_timeout_)) {
+      transport_.send(encode_control_message({}, {.body = *report}));
+    }
+  }
   return has_more_work ? std::chrono::milliseconds(0) : kTimeoutCheckInterval;
 }
 
@@ -186,6 +196,13 @@ void StoreService::handle(const Requester& requester, ActivateNode request) {
   for (std::string& file_name : store_.take_orphan_file_names()) {
     group_commit_.release_file(std::move(file_name));
   }
+  send_reply_after_flush(requester, EmptyReply{});
+}
+
+void StoreService::handle(const Requester& requester, const ConfigureReplication& request) {
+  group_commit_.set_mirror_required(request.is_mirror_required);
+  const NodeStore::Lock lock = store_.acquire_lock();
+  store_.raise_vote_number(get_first_vote_number(request.terms.at(write_environment_.node_index)));
   send_reply_after_flush(requester, EmptyReply{});
 }
 

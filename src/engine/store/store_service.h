@@ -47,6 +47,7 @@ class StoreService {
 
   void handle(const Requester& requester, GetNodeState request);
   void handle(const Requester& requester, ActivateNode request);
+  void handle(const Requester& requester, const ConfigureReplication& request);
   void handle(const Requester& requester, const SynchronizeNode& request);
   void handle(const Requester& requester, const SettleTransactions& request);
   void handle(const Requester& requester, ListUndecidedTransactions request);
@@ -72,6 +73,8 @@ class StoreService {
 
   const std::string node_name_;
   Transport& transport_;
+  // Not set in a cluster without mirrors.
+  const std::optional<std::chrono::milliseconds> mirror_timeout_;
   GroupCommit group_commit_;
   SegmentFiles files_;
   SegmentBuilder builder_;

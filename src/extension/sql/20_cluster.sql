@@ -1,6 +1,8 @@
 
 CREATE FUNCTION mpp.get_nodes()
-RETURNS TABLE (node_index integer, name text, host text, port integer, state text, last_error text)
+RETURNS TABLE (node_index integer, name text, host text, port integer, state text, last_error text,
+               primary_name text, mirror_name text, mirror_host text, mirror_state text,
+               term integer)
 AS 'MODULE_PATHNAME', 'mpp_get_nodes' LANGUAGE C ROWS 8;
 
 CREATE VIEW mpp.nodes AS SELECT * FROM mpp.get_nodes();

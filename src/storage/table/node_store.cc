@@ -160,6 +160,11 @@ void NodeStore::set_epoch(EpochPosition epoch) {
   write_node_record();
 }
 
+void NodeStore::raise_vote_number(uint64_t min_vote_number) {
+  participant_.restore_vote_number(std::max(participant_.get_vote_number(), min_vote_number));
+  write_node_record();
+}
+
 void NodeStore::synchronize(const LiveSnapshots& live_snapshots) {
   coverage_ = intersect_coverage(coverage_, live_snapshots);
   log_.replace_record(kCoverageRecordId, CoverageRecord{coverage_});

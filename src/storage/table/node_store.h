@@ -43,6 +43,7 @@ class NodeStore {
   void prepare(const TransactionContext& transaction, int64_t prepared_at);
   void settle(Gxid gxid, bool is_committed);
   void set_epoch(EpochPosition epoch);
+  void raise_vote_number(uint64_t min_vote_number);
   // Shrinks the coverage, aborts abandoned transactions and prepares a report of the others.
   void synchronize(const LiveSnapshots& live_snapshots);
   // Runs Table::clean_up for all tables.
