@@ -7,49 +7,28 @@ import os
 import time
 from collections import Counter
 
-from harness.accounts import run_in_background
-from history.checker import Checker, Limits
-from history.events import load_history
 from history.faults import FaultInjector
 from history.recorder import RecorderOptions, prepare_history, record_workload
-from history.report import format_report
+from history.runs import check_recording, record_in_background
 
 DURATION = float(os.environ.get("MPP_HISTORY_DURATION", "30"))
 SEED = int(os.environ.get("MPP_HISTORY_SEED", "1"))
 PEER_TIMEOUT = 2
 
 
-def check_recording(path):
-    history = load_history(path)
-    checker = Checker(history, Limits())
-    checker.check_history()
-    print(*format_report(history, checker), sep="\n")
-    return history, set(checker.violations)
-
-
 def test_random_faults_violate_no_guarantee(start_cluster, tmp_path):
     cluster = start_cluster(settings={"mpp.peer_timeout": f"{PEER_TIMEOUT}s"})
-    options = RecorderOptions(
-        cluster.get_connection_string(),
-        tmp_path / "history.jsonl",
-        duration=DURATION,
-        writer_count=16,
-        process_count=2,
-        seed=SEED,
-    )
-    prepare_history(options)
-    recording = run_in_background(record_workload, options)
     injector = FaultInjector(cluster, SEED, max_pause=1.5 * PEER_TIMEOUT)
-    start_time = time.monotonic()
-    kinds = []
-    while time.monotonic() < start_time + DURATION - 2:
-        time.sleep(1)
-        kinds = kinds or injector.draw_faults()
-        print(f"{time.monotonic() - start_time:.1f} s: {kinds[-1]}")
-        injector.inject_fault(kinds.pop())
-    recording.result()
+    with record_in_background(cluster, DURATION, SEED) as path:
+        start_time = time.monotonic()
+        kinds = []
+        while time.monotonic() < start_time + DURATION - 2:
+            time.sleep(1)
+            kinds = kinds or injector.draw_faults()
+            print(f"{time.monotonic() - start_time:.1f} s: {kinds[-1]}")
+            injector.inject_fault(kinds.pop())
 
-    history, violations = check_recording(options.output)
+    history, violations = check_recording(path)
     assert violations == set()
     assert Counter(item.outcome for item in history.transactions)["committed"] > 100
     assert any(not (failure.sqlstate or "").startswith("40") for failure in history.failures)

@@ -79,16 +79,48 @@ def test_snapshots_that_have_not_read_a_distributed_table_yet(cluster):
     update_and_clean(cluster, 0)
 
 
-def test_snapshot_that_was_taken_at_parse_time_holds_the_floor(cluster):
+def test_snapshot_that_was_taken_at_parse_time_is_kept_without_delaying_cleanup(cluster):
     reader = cluster.connect()
     reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
     reader.pgconn.prepare(b"unused", b"SELECT 1")
-    cluster.execute(DEPOSIT)
-    with pytest.raises(TimeoutError):
-        wait_until(lambda: cluster.execute("VACUUM accounts"), timeout=3)
-    assert reader.execute(BALANCE).fetchone() == (0,)
+    for _ in range(2):
+        update_and_clean(cluster, 1)
+        assert reader.execute(BALANCE).fetchone() == (0,)
+
+
+def test_session_that_waits_for_a_table_lock_while_parsing_does_not_delay_cleanup(cluster):
+    cluster.execute("CREATE TABLE locked USING heap AS SELECT")
+    lock_holder, _ = open_transaction(cluster, "LOCK locked")
+    reader = run_in_background(open_transaction, cluster, f"{BALANCE}, locked", "REPEATABLE READ")
+    wait_until(lambda: cluster.execute("SELECT 1 FROM pg_locks WHERE NOT granted"))
     update_and_clean(cluster, 1)
-    assert reader.execute(BALANCE).fetchone() == (0,)
+    lock_holder.close()
+    assert reader.result()[1] == (0,)
+
+
+def test_nested_statement_that_waits_for_a_table_lock_keeps_its_snapshot(cluster):
+    """The volatile function takes a snapshot, which the stable one uses after its lock wait."""
+    cluster.execute(
+        f"""
+        CREATE TABLE gate USING heap AS SELECT;
+        CREATE FUNCTION read_gated_balance() RETURNS bigint STABLE LANGUAGE plpgsql
+            AS $$ BEGIN RETURN ({BALANCE}, gate); END $$;
+        CREATE FUNCTION read_latest_balance() RETURNS bigint VOLATILE LANGUAGE plpgsql
+            AS $$ BEGIN RETURN read_gated_balance(); END $$
+        """
+    )
+    advisory_holder, _ = open_transaction(cluster, "SELECT pg_advisory_lock(1)")
+    statement = run_in_background(
+        cluster.execute, "SELECT read_latest_balance() FROM pg_advisory_lock(1)"
+    )
+    wait_until(lambda: cluster.execute("SELECT 1 FROM pg_locks WHERE NOT granted"))
+    cluster.execute(DEPOSIT)
+    table_holder, _ = open_transaction(cluster, "LOCK gate")
+    advisory_holder.close()
+    wait_until(lambda: cluster.execute("SELECT 1 FROM pg_locks WHERE relation > 0 AND NOT granted"))
+    update_and_clean(cluster, 2)
+    table_holder.close()
+    assert statement.result() == [(1,)]
 
 
 def test_more_cursors_than_fit_in_shared_memory(cluster):

@@ -109,6 +109,34 @@ def test_node_that_is_killed_after_its_vote_commits(cluster, step):
     assert_settled(cluster, 1)
 
 
+@pytest.mark.parametrize("step", ["vote_after_reply", "settle_before_apply", "settle_after_apply"])
+def test_node_crash_after_its_vote_arrives_commits(cluster, step):
+    node = cluster.data_nodes[1]
+    # This read makes the node settle the transaction that created the table.
+    assert cluster.fetch_value(BALANCE) == 0
+    node.arm_fault(step, "pause")
+    cluster.execute(DEPOSIT)
+    node.wait_for_fault(step)
+    node.kill()
+    node.disarm_fault(step)
+    cluster.start()
+    assert_settled(cluster, 1)
+
+
+@pytest.mark.parametrize("step", ["commit_before_decision", "commit_after_decision"])
+def test_resolver_crash_before_it_settles(cluster, step):
+    start_paused_deposit(cluster, step)
+    cluster.coordinator.kill()
+    cluster.coordinator.disarm_fault(step)
+    cluster.coordinator.arm_fault("resolver_before_settle", "pause")
+    cluster.start(cluster.coordinator)
+    cluster.coordinator.wait_for_fault("resolver_before_settle")
+    cluster.coordinator.kill()
+    cluster.coordinator.disarm_fault("resolver_before_settle")
+    cluster.start()
+    assert_settled(cluster, int(step in STEPS_AFTER_DECISION))
+
+
 def test_second_crash_during_recovery_with_a_node_down(cluster):
     start_paused_deposit(cluster, "commit_after_decision")
     with cluster.coordinator.pause(DISPATCHER):

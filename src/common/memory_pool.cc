@@ -1,5 +1,6 @@
 #include "common/memory_pool.h"
 
+#include <absl/base/no_destructor.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -10,6 +11,8 @@
 #include <mutex>
 #include <new>
 #include <utility>
+
+#include "common/file_backed_memory.h"
 
 namespace mpp {
 namespace {
@@ -117,9 +120,24 @@ struct ThreadCacheCleanup {
   ~ThreadCacheCleanup() { thread_lists.trim_lists(thread_limit_bytes = 0); }
 };
 
+class PoolResource final : public std::pmr::memory_resource {
+  void* do_allocate(size_t byte_count, size_t /*alignment*/) override {
+    return allocate_block(byte_count);
+  }
+  void do_deallocate(void* block, size_t byte_count, size_t /*alignment*/) override {
+    release_block(block, byte_count);
+  }
+  [[nodiscard]] bool do_is_equal(const memory_resource& other) const noexcept override {
+    return this == &other;
+  }
+};
+
 }  // namespace
 
 void* allocate_block(size_t byte_count) {
+  if (byte_count >= kMinFileBackedBytes) {
+    if (void* block = FileBackedScope::try_allocate_block(byte_count)) return block;
+  }
   if (!kIsPoolEnabled) return ::operator new(byte_count, kAlignment);
   if (byte_count > kMaxBlockBytes) throw std::bad_alloc();
   const SizeClass size_class(byte_count);
@@ -132,6 +150,9 @@ void* allocate_block(size_t byte_count) {
 }
 
 void release_block(void* block, size_t byte_count) noexcept {
+  if (byte_count >= kMinFileBackedBytes && FileBackedScope::try_release_block(block, byte_count)) {
+    return;
+  }
   if (!kIsPoolEnabled) return ::operator delete(block, kAlignment);
   // What a thread's cache has no room for goes to the shared lists, if the process has any.
   if (byte_count <= kMaxThreadBlockBytes &&
@@ -142,6 +163,11 @@ void release_block(void* block, size_t byte_count) noexcept {
   }
   const std::scoped_lock lock(shared_mutex);
   shared_lists.push_block(block, SizeClass(byte_count), shared_limit_bytes);
+}
+
+std::pmr::memory_resource* get_pool_resource() {
+  static absl::NoDestructor<PoolResource> resource;
+  return resource.get();
 }
 
 void set_block_cache_limit(size_t byte_count) {

@@ -4,6 +4,8 @@
 #include <memory_resource>
 #include <string_view>
 
+#include "common/memory_pool.h"
+
 namespace mpp {
 
 // Stable storage for string bytes; used as Vector::string_owner. Not thread-safe.
@@ -21,7 +23,7 @@ class StringArena {
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
 
  private:
-  std::pmr::monotonic_buffer_resource resource_;
+  std::pmr::monotonic_buffer_resource resource_{get_pool_resource()};
   size_t byte_count_ = 0;
 };
 

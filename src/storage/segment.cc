@@ -27,6 +27,7 @@ class SegmentContent {
   };
 
   explicit SegmentContent(std::shared_ptr<const SegmentBytes> source) : source_(std::move(source)) {
+    source_->load_section(source_->get_bytes().substr(0, 1));
     CompactReader file(source_->get_bytes(), source_->get_name());
     file.require(file.read_bytes(kMagic.size()) == kMagic, "it has no segment header");
     if (const uint8_t version = file.read_byte(); version != kFormatVersion) {
@@ -38,6 +39,7 @@ class SegmentContent {
     const uint64_t covered_byte_count = file.read_varint();
     CompactReader header = file;
     file.require(covered_byte_count <= file.get_remaining_bytes().size(), "it is truncated");
+    source_->load_section(file.get_remaining_bytes().substr(0, covered_byte_count));
     file.require(compute_checksum(file.read_bytes(covered_byte_count)) == checksum,
                  "checksum mismatch in the header");
     read_header(header);

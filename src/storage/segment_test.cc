@@ -214,6 +214,24 @@ TEST(SegmentTest, DetectsDamageAndRepairOfAFileInUse) {
   std::filesystem::remove(path);
 }
 
+// The size check does not find a renamed file, so its missing pages behave as unreadable sectors.
+TEST(SegmentTest, UnreadablePageGivesAnError) {
+  const std::string path = fmt::format("{}unreadable_segment_{}", testing::TempDir(), getpid());
+  std::mt19937_64 random(1);
+  const std::string bytes =
+      encode_one_column(make_integers(50000, [&](uint32_t) { return random(); }));
+  for (const size_t readable_byte_count : {size_t{0}, size_t{4096}, bytes.size() / 2}) {
+    std::ofstream(path) << bytes;
+    const auto segment = Segment::open_file(path);
+    ASSERT_EQ(segment->get_row_count(), 50000);
+    std::filesystem::rename(path, path + ".renamed");
+    std::filesystem::resize_file(path + ".renamed", readable_byte_count);
+    EXPECT_THAT([&] { return segment->read_column({1}); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr("the disk returned an error")));
+  }
+  std::filesystem::remove(path + ".renamed");
+}
+
 // Without checksums the mutations reach the decoders, which must stay within their buffers.
 TEST(SegmentTest, DecodersRejectOrSurviveMutatedColumns) {
   int rejected_count = 0;

@@ -22,7 +22,14 @@ FAULT_KINDS = (
     "kill cluster",
     "kill during recovery",
     "kill evaluator",
+    "crash coordinator",
+    "crash node",
 )
+# Fault points that the recorder's transactions reach continually.
+CRASH_POINTS = {
+    "coordinator": ("commit_after_votes", "commit_after_decision", "commit_after_settle"),
+    "node": ("vote_before_flush", "vote_after_flush", "vote_after_reply", "settle_before_apply"),
+}
 
 
 class FaultInjector:
@@ -46,6 +53,12 @@ class FaultInjector:
                 victim.kill()
                 time.sleep(duration / 4)
                 cluster.start(victim)
+            case ["crash", target]:
+                victim = node if target == "node" else coordinator
+                point_name = self._generator.choice(CRASH_POINTS[target])
+                victim.arm_fault(point_name, "crash")
+                time.sleep(0.5)
+                victim.disarm_fault(point_name)
             case ["kill", "cluster"]:
                 cluster.kill()
                 cluster.start()

@@ -57,8 +57,11 @@ class Session : public Transport {
   void queue_control(std::span<const NodeRoute> routes, const ControlMessage& control) {
     const std::string payload = encode_control_message({}, control).payload;
     link.queue_message(routes, Channel::kControl, payload);
-    if (!std::holds_alternative<WriteRows>(control.body)) return;
-    unreported_write_bytes_ += payload.size();
+    if (std::holds_alternative<WriteRows>(control.body)) count_written_bytes(payload.size());
+  }
+
+  void count_written_bytes(size_t byte_count) {
+    unreported_write_bytes_ += byte_count;
     if (unreported_write_bytes_ >= kBulkWriteBytes) {
       unreported_write_bytes_ = 0;
       get_shared_state().last_bulk_request_time = std::chrono::steady_clock::now();
@@ -183,6 +186,8 @@ ControlBody PendingReply::await_body() {
   if (auto* error = std::get_if<ErrorInfo>(&reply)) throw Error(std::move(*error));
   return reply;
 }
+
+void count_written_bytes(size_t byte_count) { get_session().count_written_bytes(byte_count); }
 
 void send_queued_requests() { get_session().link.flush(); }
 

@@ -37,6 +37,9 @@ class PendingReply {
   uint64_t request_id_ = 0;
 };
 
+// Large writes make cleanup run more often. WriteRows requests are counted without this call.
+void count_written_bytes(size_t byte_count);
+
 // Small requests are otherwise sent by the next wait.
 void send_queued_requests();
 

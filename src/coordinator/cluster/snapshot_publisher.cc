@@ -22,7 +22,7 @@ namespace {
 // registers it. A snapshot also stays listed for this many rounds, which covers its passing from
 // one holder to the next.
 constexpr size_t kDelayRoundCount = 2;
-// A session that has registered snapshots, and runs or waits for a core, may be about to register
+// A session that has registered snapshots, and runs or waits briefly, may be about to register
 // another one. It holds the floor for at most this many rounds.
 constexpr uint64_t kMaxRunningHoldRoundCount = 20;
 
@@ -37,7 +37,12 @@ bool may_have_unregistered_snapshot(int process_number, const SessionSnapshots& 
   // Maintenance processes hold snapshots too, but read no distributed table with them.
   if (!process->isRegularBackend || !TransactionIdIsValid(process->xmin)) return false;
   if (!session.snapshots.empty()) {
-    return process->wait_event_info == 0 && held_round_count < kMaxRunningHoldRoundCount;
+    // No hook sees the snapshot of a PL/pgSQL expression, or of a statement that is being planned.
+    const uint32 wait_event = process->wait_event_info;
+    const uint32 wait_class = get_wait_class(wait_event);
+    if (wait_class == PG_WAIT_LOCK || wait_event == WAIT_EVENT_PG_SLEEP) return true;
+    return (wait_event == 0 || wait_class == PG_WAIT_LWLOCK || wait_class == PG_WAIT_IO) &&
+           held_round_count < kMaxRunningHoldRoundCount;
   }
   // The portal of a finished statement may keep xmin set while the transaction is idle.
   return !session.has_registered || process->wait_event_info != WAIT_EVENT_CLIENT_READ;
@@ -82,11 +87,11 @@ void SnapshotPublisher::update_session(int process_number) {
   // A session with an unregistered snapshot holds the floor. If its version has changed, it took
   // that snapshot after the previous round.
   const bool has_changed = std::exchange(session.version, current->version) != current->version;
-  if (!current->is_truncated &&
-      (has_changed ||
-       !may_have_unregistered_snapshot(process_number, *current, round_ - session.floor->round))) {
-    session.floor = floors_.front();
-  }
+  const bool is_holding =
+      may_have_unregistered_snapshot(process_number, *current, round_ - session.floor->round);
+  if (!current->is_truncated && (has_changed || !is_holding)) session.floor = floors_.front();
+  // This changes the version of a blocked session, however long its wait lasts.
+  if (is_holding) request_snapshot_registration(process_number);
 }
 
 std::optional<LiveSnapshots> SnapshotPublisher::collect_live_snapshots() {

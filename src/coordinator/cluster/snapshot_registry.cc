@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <csignal>
 
 #include "coordinator/cluster/gxid.h"
 #include "coordinator/cluster/shared_state.h"
@@ -11,9 +12,13 @@ extern "C" {
 #include "access/parallel.h"
 #include "access/xact.h"
 #include "executor/executor.h"
+#include "libpq/auth.h"
+#include "replication/walsender.h"
+#include "storage/proc.h"
 #include "storage/procnumber.h"
 #include "tcop/utility.h"
 #include "utils/snapmgr.h"
+#include "utils/wait_event.h"
 }
 
 namespace mpp {
@@ -36,13 +41,18 @@ struct Registration {
   std::vector<TransactionId> snapshot_ids;
 };
 
+// The host ignores this signal in a session's backend.
+constexpr int kRegistrationSignal = SIGUSR2;
+
 char* slots;
+ClientAuthentication_hook_type previous_client_authentication;
 ExecutorStart_hook_type previous_executor_start;
 ProcessUtility_hook_type previous_process_utility;
 
 std::vector<Registration> registrations;
 uint64_t next_registration_id = 1;
 uint64_t unhooked_registration_id = 0;
+uint64_t blocked_registration_id = 0;
 bool has_registered_in_transaction = false;
 
 // Room for a few snapshots during which every backend had a transaction id, or for many small ones.
@@ -116,6 +126,41 @@ void remove_registration(uint64_t id) {
   }
 }
 
+// Keeps the snapshot until the next call with the same `registration_id`.
+void replace_registration(uint64_t& registration_id,
+                          const std::vector<TransactionId>& snapshot_ids) {
+  remove_registration(std::exchange(registration_id, add_registration(snapshot_ids)));
+}
+
+bool is_blocking_wait(uint32 wait_event) {
+  return get_wait_class(wait_event) == PG_WAIT_LOCK || wait_event == WAIT_EVENT_PG_SLEEP ||
+         wait_event == WAIT_EVENT_CLIENT_READ;
+}
+
+// The host has no hook between taking a snapshot and waiting for a lock, a timer or the client.
+// It reports those wait events only around WaitEventSetWait()'s system call, so the handler
+// interrupts neither the allocator, nor the snapshot manager, nor the code of this file.
+void handle_registration_signal(SIGNAL_ARGS) {
+  if (MyProc == nullptr || !is_blocking_wait(MyProc->wait_event_info) || !IsTransactionState()) {
+    return;
+  }
+  try {
+    register_transaction_snapshot();
+    if (ActiveSnapshotSet() && GetActiveSnapshot()->snapshot_type == SNAPSHOT_MVCC) {
+      replace_registration(blocked_registration_id, list_snapshot_ids(GetActiveSnapshot()));
+    }
+    write_slot();
+  } catch (const std::bad_alloc&) {
+    // The version is unchanged, so the session still holds the floor.
+    return;
+  }
+}
+
+void authenticate_client(Port* port, int status) {
+  if (previous_client_authentication != nullptr) previous_client_authentication(port, status);
+  if (!am_walsender) pqsignal(kRegistrationSignal, handle_registration_signal);
+}
+
 void start_executor(QueryDesc* query, int flags) {
   const uint64_t id = register_snapshot(query->snapshot);
   (previous_executor_start != nullptr ? previous_executor_start : standard_ExecutorStart)(query,
@@ -180,13 +225,22 @@ void ensure_snapshot_is_registered(const std::vector<TransactionId>& snapshot_id
       registrations.end()) {
     return;
   }
-  remove_registration(std::exchange(unhooked_registration_id, add_registration(snapshot_ids)));
+  replace_registration(unhooked_registration_id, snapshot_ids);
+}
+
+void request_snapshot_registration(int process_number) {
+  const volatile PGPROC* process = GetPGProcByNumber(process_number);
+  const int pid = process->pid;
+  if (pid != 0 && process->isRegularBackend && is_blocking_wait(process->wait_event_info)) {
+    kill(pid, kRegistrationSignal);
+  }
 }
 
 void initialize_snapshot_registry() {
   add_shared_memory(
       "mpp live snapshots", [] { return MaxBackends * get_slot_bytes(); },
       [](void* memory) { slots = static_cast<char*>(memory); });
+  previous_client_authentication = std::exchange(ClientAuthentication_hook, authenticate_client);
   previous_executor_start = std::exchange(ExecutorStart_hook, start_executor);
   previous_process_utility = std::exchange(ProcessUtility_hook, process_utility);
   RegisterXactCallback(handle_transaction_event, nullptr);

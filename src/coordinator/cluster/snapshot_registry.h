@@ -30,6 +30,12 @@ std::optional<SessionSnapshots> read_session_snapshots(int process_number);
 // Registers a snapshot that no hook has seen, until the next such call or the transaction's end.
 void ensure_snapshot_is_registered(const std::vector<TransactionId>& snapshot_ids);
 
+inline uint32 get_wait_class(uint32 wait_event) { return wait_event & 0xFF000000; }
+
+// Makes a session that sleeps, or waits for a lock or for its client register the snapshots that it
+// holds, which no hook may have seen yet. Does nothing if the session is in no such wait.
+void request_snapshot_registration(int process_number);
+
 // Called from _PG_init. Installs the hooks that register the snapshots of all statements, since any
 // statement may call a function that reads a distributed table much later.
 void initialize_snapshot_registry();

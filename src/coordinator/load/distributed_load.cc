@@ -87,6 +87,8 @@ bool DistributedLoad::make_progress() {
   if (received == ReceiveResult::kPayload) {
     const auto report = deserialize<WriteReport>(payload);
     row_count_ += report.row_count;
+    count_written_bytes(report.row_count * RelationGetNumberOfAttributes(relation_) *
+                        sizeof(int64_t));
     if (!report.unwritten_rows.empty()) write_returned_rows(decode_batch(report.unwritten_rows));
   }
   return has_progress || received != ReceiveResult::kBlocked;

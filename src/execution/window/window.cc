@@ -1,9 +1,10 @@
 // The window operator sorts its input, and evaluates the functions over one chunk of whole
-// partitions at a time. Only the functions' arguments and results of a chunk must fit in memory.
+// partitions at a time. If a chunk exceeds the budget, its arrays are mapped files.
 
 #include <deque>
 
 #include "common/error.h"
+#include "common/file_backed_memory.h"
 #include "common/vector_builder.h"
 #include "execution/operator.h"
 #include "execution/runtime/columns.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr uint32_t kMaxPartitionRowCount = (1U << 31) - 1;
 // The layout, the frames and the temporary arrays of a function.
 constexpr size_t kWorkingBytesPerRow = 40;
+constexpr size_t kResultBytesPerRow = 16;
 
 std::vector<ColumnId> get_argument_columns(const WindowOperator& window) {
   std::vector<ColumnId> columns;
@@ -141,22 +143,44 @@ class WindowReader final : public SourceReader {
       throw_error(sqlstate::kProgramLimitExceeded, "a window partition has more than {} rows",
                   kMaxPartitionRowCount);
     }
-    for (; added_row_count_ < end_row; ++added_row_count_) {
-      layout_.add_row(starts_partition_[added_row_count_], starts_peer_group_[added_row_count_]);
+    allocate_for_chunk([&] {
+      for (; added_row_count_ < end_row; ++added_row_count_) {
+        layout_.add_row(starts_partition_[added_row_count_], starts_peer_group_[added_row_count_]);
+      }
+      arguments_.append_batch(argument_selector_.copy_columns(rows));
+    });
+    const size_t row_bytes = kWorkingBytesPerRow + kResultBytesPerRow * window_.functions.size();
+    if (!is_file_backed_) {
+      is_file_backed_ =
+          !reservation_.resize(arguments_.get_byte_count() + layout_.get_row_count() * row_bytes);
+      // The working arrays and the results will not be in memory.
+      if (is_file_backed_) reservation_.resize(arguments_.get_byte_count());
     }
-    arguments_.append_batch(argument_selector_.copy_columns(rows));
-    reservation_.resize(arguments_.get_byte_count() +
-                        layout_.get_row_count() * kWorkingBytesPerRow);
     passed_rows_.push_batch(passed_selector_.copy_columns(rows));
+  }
+
+  template <typename Function>
+  void allocate_for_chunk(Function function) {
+    if (!is_file_backed_) return function();
+    const FileBackedScope scope(context_.spill_directory);
+    function();
+    context_.counters.spilled_byte_count += scope.get_allocated_byte_count();
   }
 
   void evaluate_chunk() {
     if (layout_.get_row_count() == 0) return;
+    allocate_for_chunk([this] { evaluate_functions(); });
+    layout_ = {};
+    emitted_row_count_ = 0;
+    reservation_.resize(std::exchange(is_file_backed_, false) ? 0 : results_->get_byte_count());
+  }
+
+  void evaluate_functions() {
     const Batch arguments = arguments_.finish();
     const auto get_argument = [&](ColumnId column_id) {
       return &arguments.columns[find_column_index(argument_columns_, column_id)];
     };
-    std::vector<RowRange> frames;
+    PooledVector<RowRange> frames;
     if (std::ranges::any_of(window_.functions, uses_frames)) {
       frames = compute_frames(window_, layout_, arguments.columns.data());
     }
@@ -173,9 +197,6 @@ class WindowReader final : public SourceReader {
       }
       results_->columns.push_back(evaluate_window_function(call));
     }
-    layout_ = {};
-    emitted_row_count_ = 0;
-    reservation_.resize(results_->get_byte_count());
   }
 
   void emit_rows(Batch& batch) {
@@ -215,6 +236,7 @@ class WindowReader final : public SourceReader {
   SpillingQueue passed_rows_;
   std::optional<Batch> results_;
   uint32_t emitted_row_count_ = 0;
+  bool is_file_backed_ = false;
   MemoryReservation reservation_;
 };
 

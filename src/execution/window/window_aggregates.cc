@@ -16,7 +16,7 @@ namespace mpp {
 namespace {
 
 // 1 for the rows that pass the filter and whose argument is not NULL.
-using IncludedRows = std::vector<uint8_t>;
+using IncludedRows = PooledVector<uint8_t>;
 
 IncludedRows get_included_rows(const WindowCall& call) {
   IncludedRows is_included(call.frames.size(), 1);
@@ -59,11 +59,11 @@ Vector count_rows(const WindowCall& call, const IncludedRows& is_included) {
 
 // Returns for each frame the row that no later row replaces(later, earlier), or kNullRow.
 template <typename Replaces>
-std::vector<uint32_t> find_extreme_rows(std::span<const RowRange> frames,
-                                        const IncludedRows& is_included, Replaces replaces) {
-  std::vector<uint32_t> extreme_rows(frames.size());
+PooledVector<uint32_t> find_extreme_rows(std::span<const RowRange> frames,
+                                         const IncludedRows& is_included, Replaces replaces) {
+  PooledVector<uint32_t> extreme_rows(frames.size());
   // From `first` on: the rows of the frame that become its extreme once the earlier ones leave.
-  std::vector<uint32_t> candidates;
+  PooledVector<uint32_t> candidates;
   size_t first = 0;
   slide_frame(
       frames, is_included,
@@ -101,7 +101,7 @@ std::optional<Vector> sum_exactly(const WindowCall& call, const IncludedRows& is
   const Vector& values = call.arguments[0];
   const uint8_t* scales = values.display_scales.get();
   // The display scale of a sum is the largest one in its frame.
-  const std::vector<uint32_t> scale_rows =
+  const PooledVector<uint32_t> scale_rows =
       find_extreme_rows(call.frames, is_included, [scales](uint32_t later, uint32_t earlier) {
         return scales == nullptr || scales[later] >= scales[earlier];
       });

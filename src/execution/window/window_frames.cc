@@ -79,11 +79,11 @@ bool has_range_offset(const WindowOperator& window) {
          (has_offset(window.frame_start) || has_offset(window.frame_end));
 }
 
-std::vector<RowRange> compute_frames(const WindowOperator& window, const WindowLayout& layout,
-                                     const Vector* order_key) {
+PooledVector<RowRange> compute_frames(const WindowOperator& window, const WindowLayout& layout,
+                                      const Vector* order_key) {
   BoundFinder begin_finder(window, layout, order_key, false);
   BoundFinder end_finder(window, layout, order_key, true);
-  std::vector<RowRange> frames(layout.get_row_count());
+  PooledVector<RowRange> frames(layout.get_row_count());
   layout.visit_rows([&](const WindowLayout::RowContext& context) {
     const uint32_t begin = begin_finder.find_bound(context);
     frames[context.row] = {begin, std::max(begin, end_finder.find_bound(context))};

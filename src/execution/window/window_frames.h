@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "common/memory_pool.h"
 #include "common/vector.h"
 #include "execution/plan.h"
 
@@ -58,8 +59,8 @@ class WindowLayout {
   }
 
  private:
-  std::vector<uint32_t> partition_first_groups_;
-  std::vector<uint32_t> group_first_rows_;
+  PooledVector<uint32_t> partition_first_groups_;
+  PooledVector<uint32_t> group_first_rows_;
   uint32_t row_count_ = 0;
 };
 
@@ -68,7 +69,7 @@ bool has_range_offset(const WindowOperator& window);
 
 // Returns each row's frame, with begin <= end. Neither bound decreases from one row to the next.
 // `order_key` is flat, and is read only if has_range_offset().
-std::vector<RowRange> compute_frames(const WindowOperator& window, const WindowLayout& layout,
-                                     const Vector* order_key);
+PooledVector<RowRange> compute_frames(const WindowOperator& window, const WindowLayout& layout,
+                                      const Vector* order_key);
 
 }  // namespace mpp

@@ -30,7 +30,7 @@ Vector map_rows(const WindowCall& call, Function function) {
 // get_source_row(context) returns a row of `values`, or kNullRow.
 template <typename Function>
 Vector pick_rows(const WindowCall& call, const Vector& values, Function get_source_row) {
-  std::vector<uint32_t> source_rows(call.layout.get_row_count());
+  PooledVector<uint32_t> source_rows(call.layout.get_row_count());
   call.layout.visit_rows(
       [&](const RowContext& context) { source_rows[context.row] = get_source_row(context); });
   return select_rows_or_null(values, std::move(source_rows));
@@ -101,7 +101,7 @@ Vector evaluate_frame_value(const WindowCall& call) {
 
 }  // namespace
 
-Vector select_rows_or_null(const Vector& flat, std::vector<uint32_t> row_indexes) {
+Vector select_rows_or_null(const Vector& flat, PooledVector<uint32_t> row_indexes) {
   const std::shared_ptr<uint8_t[]> nulls = allocate_array<uint8_t>(row_indexes.size());
   bool has_nulls = false;
   for (size_t row = 0; row < row_indexes.size(); ++row) {

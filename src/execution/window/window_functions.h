@@ -28,6 +28,6 @@ Vector evaluate_window_aggregate(const WindowCall& call);
 
 inline constexpr uint32_t kNullRow = UINT32_MAX;
 // As select_rows() for a flat vector, but kNullRow selects NULL.
-Vector select_rows_or_null(const Vector& flat, std::vector<uint32_t> row_indexes);
+Vector select_rows_or_null(const Vector& flat, PooledVector<uint32_t> row_indexes);
 
 }  // namespace mpp

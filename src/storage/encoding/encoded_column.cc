@@ -37,7 +37,7 @@ void spread_values(T* values, uint32_t value_count, std::span<const uint8_t> nul
 std::string_view read_nested_column(CompactReader& directory, CompactReader& data,
                                     const SegmentBytes& source, bool has_checksums) {
   const std::string_view bytes = data.read_bytes(directory.read_varint());
-  source.prefetch(bytes.substr(0, 1));
+  source.load_section(bytes.substr(0, 1));
   CompactReader nested(bytes, data.get_source_name());
   nested.read_varint();
   if (has_checksums) nested.read_uint32();
@@ -73,7 +73,7 @@ class EncodedColumn::ChunkReader {
     const uint32_t generation = column.source_->check_generation();
     if (column.has_checksums_ && summary.value_count > 0 &&
         chunk.verified_generation.load(std::memory_order_relaxed) != generation) {
-      column.source_->prefetch(chunk.bytes);
+      column.source_->load_section(chunk.bytes);
       if (compute_checksum(chunk.bytes) != chunk.checksum) {
         throw_corruption(reader.get_source_name(),
                          fmt::format("checksum mismatch in row group {} at offset {}", group_index,
@@ -115,7 +115,7 @@ EncodedColumn::EncodedColumn(std::shared_ptr<const SegmentBytes> source, std::st
       has_checksums_(has_checksums),
       row_count_(row_count) {
   std::ignore = source_->check_generation();
-  source_->prefetch(bytes.substr(0, kMaxDirectoryBytes));
+  source_->load_section(bytes.substr(0, kMaxDirectoryBytes));
   CompactReader data(bytes, source_->get_name());
   const uint64_t directory_byte_count = data.read_varint();
   const uint32_t checksum = has_checksums ? data.read_uint32() : 0;

@@ -21,6 +21,8 @@ constexpr size_t kMinMappedByteCount = size_t{64} << 10;
 // The kernel truncates a longer request to the device's read-ahead size, by default this one.
 constexpr size_t kMaxPrefetchBytes = size_t{128} << 10;
 constexpr size_t kHugePageBytes = size_t{2} << 20;
+// MADV_POPULATE_READ, which older C libraries do not define.
+constexpr int kPopulateReadAdvice = 22;
 
 [[noreturn]] void throw_io_error(std::string_view action, std::string_view name) {
   throw_error(sqlstate::kIoError, "could not {} {}: {}", action, name,
@@ -83,7 +85,6 @@ void SegmentBytes::map_file(int descriptor, size_t byte_count) {
   bytes_ = {address, byte_count};
   mapped_region_ = region;
   mapped_byte_count_ = padded_byte_count;
-  prefetch(bytes_.substr(0, 4096));
 }
 
 uint32_t SegmentBytes::check_generation() const {
@@ -113,6 +114,24 @@ void SegmentBytes::prefetch(std::string_view section) const {
        offset += kMaxPrefetchBytes) {
     madvise(const_cast<char*>(bytes_.data()) + offset,
             std::min(kMaxPrefetchBytes, end_offset - offset), MADV_WILLNEED);
+  }
+}
+
+void SegmentBytes::load_section(std::string_view section) const {
+  if (mapped_byte_count_ == 0 || section.empty()) return;
+  prefetch(section);
+  const size_t section_offset = section.data() - bytes_.data();
+  const size_t begin_offset = section_offset - section_offset % getpagesize();
+  const size_t end_offset =
+      std::min(bytes_.size(), section_offset + section.size() + kPackedPaddingBytes);
+  // Kernels before Linux 5.14 return EINVAL.
+  if (madvise(const_cast<char*>(bytes_.data()) + begin_offset, end_offset - begin_offset,
+              kPopulateReadAdvice) != 0 &&
+      errno == EFAULT) {
+    throw_error(sqlstate::kIoError,
+                "could not read {} bytes at offset {} of {}: the disk returned an error, or the "
+                "file was truncated",
+                section.size(), section_offset, name_);
   }
 }
 

@@ -30,6 +30,9 @@ class SegmentBytes {
   // Starts reading `section`, a part of get_bytes(), from disk unless it is cached. Touching a
   // page that was not requested reads around it, by up to megabytes of other columns.
   void prefetch(std::string_view section) const;
+  // Waits until `section` is in memory. Throws Error if the disk cannot supply it, where touching
+  // it would raise SIGBUS. Call it before the first read of a section.
+  void load_section(std::string_view section) const;
 
  private:
   void map_file(int descriptor, size_t byte_count);

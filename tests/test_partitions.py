@@ -1,0 +1,107 @@
+"""Links that silently stop delivering in one direction or both."""
+
+import time
+
+import psycopg
+import pytest
+
+from harness import wait_until
+from harness.accounts import ACCOUNT_COUNT, create_accounts, make_balance_query
+from harness.relay import Relay
+from history.runs import check_recording, record_in_background
+
+BALANCE = make_balance_query()
+DEPOSIT = "UPDATE accounts SET balance = balance + 1"
+REPARTITIONING_QUERY = "SELECT count(*) FROM accounts a JOIN accounts b ON a.id = b.id + b.balance"
+PEER_TIMEOUT = 2
+DIRECTIONS = ["inbound", "outbound", "both"]
+# The addresses at which the coordinator and data1 reach data0.
+RELAY_HOSTS = {"coordinator": "127.0.0.2", "data1": "127.0.0.3"}
+
+
+@pytest.fixture(scope="module")
+def relayed_cluster(start_module_cluster):
+    cluster = start_module_cluster(2, {"mpp.peer_timeout": f"{PEER_TIMEOUT}s"})
+    engine_port = cluster.data_nodes[0].port + 1
+    relays = {name: Relay(host, "127.0.0.1", engine_port) for name, host in RELAY_HOSTS.items()}
+    data_nodes = cluster.fetch_value("SHOW mpp.data_nodes")
+    for node in (cluster.coordinator, cluster.data_nodes[1]):
+        relayed_nodes = data_nodes.replace("127.0.0.1", RELAY_HOSTS[node.name], 1)
+        cluster.execute(f"ALTER SYSTEM SET mpp.data_nodes = '{relayed_nodes}'", node)
+    cluster.restart()
+    yield cluster, relays
+    for relay in relays.values():
+        relay.close()
+
+
+@pytest.fixture
+def relays(relayed_cluster):
+    return relayed_cluster[1]
+
+
+@pytest.fixture
+def cluster(relayed_cluster, relays):
+    cluster = relayed_cluster[0]
+    cluster.wait_until_available()
+    create_accounts(cluster)
+    yield cluster
+    for relay in relays.values():
+        relay.heal_partition()
+    cluster.close_connections()
+
+
+def cut_link(relay, direction):
+    if direction != "outbound":
+        relay.is_inbound_open.clear()
+    if direction != "inbound":
+        relay.is_outbound_open.clear()
+
+
+def wait_for_result(cluster, query):
+    return wait_until(lambda: cluster.execute(query), ignored_errors=(psycopg.OperationalError,))
+
+
+@pytest.mark.parametrize("direction", DIRECTIONS)
+def test_node_that_is_cut_off_from_the_coordinator(cluster, relays, direction):
+    cut_link(relays["coordinator"], direction)
+    with pytest.raises(psycopg.OperationalError, match="data0"):
+        cluster.execute(DEPOSIT)
+    wait_until(lambda: cluster.execute("SELECT 1 FROM mpp.nodes WHERE state = 'down'"))
+    connection = cluster.connect()
+    committed_count = 0
+    for account_id in range(1, 13):
+        try:
+            connection.execute(f"{DEPOSIT} WHERE id = {account_id}")
+            committed_count += 1
+        except psycopg.OperationalError as error:
+            assert "data0" in str(error)
+    assert 0 < committed_count < 12
+    relays["coordinator"].heal_partition()
+    assert wait_for_result(cluster, "SELECT sum(balance) FROM accounts") == [(committed_count,)]
+
+
+@pytest.mark.parametrize("direction", DIRECTIONS)
+def test_nodes_that_are_cut_off_from_each_other(cluster, relays, direction):
+    assert wait_for_result(cluster, REPARTITIONING_QUERY) == [(ACCOUNT_COUNT,)]
+    cut_link(relays["data1"], direction)
+    # The first query loses its connection, and the second one finds none.
+    for _ in range(2):
+        with pytest.raises(psycopg.OperationalError, match="data[01]"):
+            cluster.execute(REPARTITIONING_QUERY)
+    cluster.execute(DEPOSIT)
+    assert cluster.fetch_value(BALANCE) == 1
+    relays["data1"].heal_partition()
+    assert wait_for_result(cluster, REPARTITIONING_QUERY) == [(ACCOUNT_COUNT - 1,)]
+
+
+def test_history_under_one_way_partitions(cluster, relays):
+    with record_in_background(cluster, duration=16) as path:
+        for relay in relays.values():
+            for direction in DIRECTIONS[:2]:
+                time.sleep(1)
+                cut_link(relay, direction)
+                time.sleep(1.4 * PEER_TIMEOUT)
+                relay.heal_partition()
+    history, violations = check_recording(path)
+    assert violations == set()
+    assert any("data0" in failure.message for failure in history.failures)
