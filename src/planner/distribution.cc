@@ -10,8 +10,9 @@ namespace {
 // Encoding, decoding and the network, at about 200 MB/s per node.
 constexpr double kTransferRowCost = 6;
 constexpr double kTransferByteCost = 5;
-// Every stream sends at least an end marker.
-constexpr double kStreamCost = 25'000;
+// Every stream sends at least an end marker. On virtual machines a message costs this much of the
+// two ends' cores together.
+constexpr double kStreamCost = 120'000;
 constexpr double kGroupRowCost = 20;
 constexpr double kBuildRowCost = 6;
 constexpr double kBuildByteCost = 0.5;
