@@ -211,6 +211,7 @@ struct ExchangeOperator {
   std::vector<ColumnId> keys;
   // Data nodes, or only kCoordinatorIndex for the session.
   std::vector<NodeIndex> senders;
+  // The processes that run the enclosing slice; for kRepartition, any non-empty subset of them.
   std::vector<NodeIndex> receivers;
 };
 

@@ -126,6 +126,22 @@ void ExchangeBuilder::repartition_rows(Subplan& subplan, std::span<const ColumnI
                make_hash_distribution(keys));
 }
 
+void ExchangeBuilder::collocate_groups(Subplan& subplan, std::span<const ColumnId> keys) const {
+  constexpr double kRowCountPerReceiver = 25'000;
+  // Bounds a receiver's excess load if the row count is underestimated.
+  constexpr uint32_t kMaxSendersPerReceiver = 8;
+  constexpr uint32_t kMinReceiverCount = 4;
+  const double receiver_count =
+      std::max<double>(subplan.get_row_count() / kRowCountPerReceiver,
+                       std::max(node_count_ / kMaxSendersPerReceiver, kMinReceiverCount));
+  if (2 * receiver_count >= node_count_) return repartition_rows(subplan, keys);
+  ExchangeOperator exchange{ExchangeKind::kRepartition, {keys.begin(), keys.end()}};
+  for (uint32_t index = 0; index < receiver_count; ++index) {
+    exchange.receivers.push_back((preferred_node_ + index) % node_count_);
+  }
+  add_exchange(subplan, std::move(exchange), {});
+}
+
 void ExchangeBuilder::restrict_to_one_node(Subplan& subplan) const {
   if (subplan.distribution.locus == Locus::kConstant) {
     subplan.distribution = make_single_distribution(kCoordinatorIndex);
@@ -136,7 +152,7 @@ void ExchangeBuilder::restrict_to_one_node(Subplan& subplan) const {
 
 void assign_receivers(PlanNode& node, const std::vector<NodeIndex>& node_indexes) {
   auto* exchange = get_operator<ExchangeOperator>(node);
-  if (exchange != nullptr) exchange->receivers = node_indexes;
+  if (exchange != nullptr && exchange->receivers.empty()) exchange->receivers = node_indexes;
   for (PlanNode& child : node.children) {
     assign_receivers(child, exchange != nullptr ? exchange->senders : node_indexes);
   }

@@ -93,6 +93,9 @@ class ExchangeBuilder {
   void broadcast_rows(Subplan& subplan, const Distribution& target) const;
   // Without keys, the rows go to one data node.
   void repartition_rows(Subplan& subplan, std::span<const ColumnId> keys) const;
+  // As repartition_rows(), but few rows go to only some nodes, which takes fewer messages. The
+  // result then has no hash key, although rows with equal keys are on the same node.
+  void collocate_groups(Subplan& subplan, std::span<const ColumnId> keys) const;
   // Makes a replicated subplan run on one node, for operators whose result depends on row order.
   void restrict_to_one_node(Subplan& subplan) const;
 
@@ -103,7 +106,7 @@ class ExchangeBuilder {
   NodeIndex preferred_node_;
 };
 
-// Sets the receivers of every exchange below `node`, which runs on `node_indexes`.
+// Sets the receivers of every exchange below `node` that has none. `node` runs on `node_indexes`.
 void assign_receivers(PlanNode& node, const std::vector<NodeIndex>& node_indexes);
 
 }  // namespace mpp

@@ -13,6 +13,9 @@ constexpr double kMinDimensionRowCount = 50'000;
 constexpr double kMinFactRowsPerDimensionRow = 4;
 // A more selective dimension is worth more as a filter in the fact table's scan.
 constexpr double kMinDimensionSelectivity = 0.5;
+// Unless that filter would take a broadcast or a repartition with at least this many dimension
+// rows. The executor then sends only their keys to the scan, and caches them.
+constexpr double kMinRemoteFilterRowCount = 10'000;
 constexpr double kMinGroupsPerDimensionRow = 0.25;
 
 struct InnerScan {
@@ -115,7 +118,10 @@ class EagerAggregation {
 
   bool is_deferral_profitable(PlanNode& dimension, std::span<const ColumnId> dimension_keys) {
     const double row_count = estimator_.describe_scan(*get_operator<ScanOperator>(dimension));
-    return row_count >= kMinDimensionSelectivity * get_table(dimension).row_count &&
+    const TableInfo& table = get_table(dimension);
+    const bool needs_exchange = table.placement == Placement::kHash && input_.node_count > 1;
+    return (row_count >= kMinDimensionSelectivity * table.row_count ||
+            (needs_exchange && row_count >= kMinRemoteFilterRowCount)) &&
            estimator_.estimate_group_count(dimension_keys, row_count) >=
                kMinGroupsPerDimensionRow * row_count;
   }

@@ -199,7 +199,7 @@ class PhysicalPlanner {
         estimate.null_fraction < 0.01) {
       keys = {widest_key, 1};
     }
-    exchanges_.repartition_rows(subplan, keys);
+    exchanges_.collocate_groups(subplan, keys);
   }
 
   // Turns the keys that a unique key among them determines into aggregates. Returns the projection

@@ -63,6 +63,14 @@ std::shared_ptr<const KeyFilter> KeyFilter::create(std::span<const Vector> keys)
   return filter;
 }
 
+std::shared_ptr<const KeyFilter> KeyFilter::create_range(IntegerRange range) {
+  auto filter = std::make_shared<KeyFilter>();
+  if (range.min > range.max) return filter;
+  filter->predicate_ = IntegerPredicate::from_range(range);
+  filter->order_key_bounds_ = range;
+  return filter;
+}
+
 void KeyFilter::select(const Vector& values, std::vector<uint32_t>& row_indexes) const {
   row_indexes.clear();
   if (predicate_.get_kind() == IntegerPredicate::Kind::kEmpty) return;

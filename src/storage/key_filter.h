@@ -16,7 +16,10 @@ class KeyFilter {
  public:
   // NULL keys are ignored. Returns null if no filter is available for the type.
   static std::shared_ptr<const KeyFilter> create(std::span<const Vector> keys);
+  // For a type that is stored as a plain integer. Passes nothing if range.min > range.max.
+  static std::shared_ptr<const KeyFilter> create_range(IntegerRange range);
 
+  [[nodiscard]] size_t get_byte_count() const { return predicate_.get_byte_count(); }
   // Returns whether the filter has no false positives. It always rejects NULL.
   [[nodiscard]] bool is_exact() const { return is_exact_; }
   // Replaces `row_indexes` with the ascending indexes of the rows of `values` that pass.

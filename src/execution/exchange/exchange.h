@@ -29,6 +29,19 @@ inline Address get_address(const QueryEnvironment& environment, NodeIndex node_i
   return {node_index, node_index == kCoordinatorIndex ? environment.query_id.session_id : 0};
 }
 
+// False for a process that runs the consuming slice of a repartition to fewer processes.
+inline bool is_receiver(const ExchangeOperator& exchange, const QueryEnvironment& environment) {
+  return std::ranges::count(exchange.receivers, environment.node_index) > 0;
+}
+
+inline bool is_partitioned_by(const ExchangeOperator& exchange, ColumnId column_id) {
+  return exchange.kind == ExchangeKind::kRepartition && exchange.keys == std::vector{column_id};
+}
+
+// Sends `bytes` to each receiver as the only message of its stream, which never blocks.
+void send_only_message(StreamSender& stream, size_t receiver_count, const std::string& bytes,
+                       uint32_t row_count);
+
 // Returns the addresses of `node_indexes` without this process, which uses a LocalQueue.
 std::vector<Address> get_remote_addresses(const QueryEnvironment& environment,
                                           std::span<const NodeIndex> node_indexes);

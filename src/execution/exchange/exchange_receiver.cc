@@ -14,9 +14,9 @@ class ReceiverSource final : public Source {
   ReceiverSource(const SliceContext& slice, const PlanNode& node)
       : type_ids_(slice.query.get_type_ids(node.output_columns)), plan_node_id_(node.id) {
     const QueryEnvironment& environment = slice.query.environment;
-    std::vector<Address> senders =
-        get_remote_addresses(environment, std::get<ExchangeOperator>(node.operation).senders);
-    if (!senders.empty()) {
+    const auto& exchange = std::get<ExchangeOperator>(node.operation);
+    std::vector<Address> senders = get_remote_addresses(environment, exchange.senders);
+    if (!senders.empty() && is_receiver(exchange, environment)) {
       stream_ = environment.streams->open_receiver({environment.query_id, node.id},
                                                    std::move(senders), slice.wake);
     }

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "common/batch_codec.h"
+#include "common/error.h"
 #include "common/hash.h"
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/local_queue.h"
@@ -185,7 +186,7 @@ class SenderOperator final : public ExchangeSender {
     demand_.columns = node.output_columns;
     add_columns(demand_.columns, exchange.keys);
     state_.key_indexes = find_column_indexes(demand_.columns, exchange.keys);
-    if (slice.query.remote_filters.contains(node.id)) {
+    if (RemoteFilterReceiver::is_needed(slice.query, node)) {
       filter_receiver_.emplace(slice, node);
     } else {
       input_.open(std::move(demand_));
@@ -255,6 +256,16 @@ class SenderOperator final : public ExchangeSender {
 };
 
 }  // namespace
+
+void send_only_message(StreamSender& stream, size_t receiver_count, const std::string& bytes,
+                       uint32_t row_count) {
+  for (size_t index = 0; index < receiver_count; ++index) {
+    std::string payload = bytes;
+    if (stream.send(index, payload, row_count, true) == SendResult::kBlocked) {
+      throw_error(sqlstate::kInternalError, "a new stream has no credit for its first message");
+    }
+  }
+}
 
 std::unique_ptr<ExchangeSender> make_exchange_sender(const SliceContext& slice,
                                                      const PlanNode& node) {

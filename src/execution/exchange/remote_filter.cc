@@ -3,6 +3,7 @@
 #include "common/batch_codec.h"
 #include "common/error.h"
 #include "common/hash.h"
+#include "common/serialization.h"
 #include "execution/exchange/exchange.h"
 #include "execution/join/join_layout.h"
 #include "execution/operators/batch_buffer.h"
@@ -14,19 +15,30 @@ namespace {
 constexpr double kMinExchangeRowCount = 10'000;
 constexpr double kMaxPassFraction = 0.5;
 constexpr double kMaxKeyCount = 1 << 22;
+// A filter that can be cached may have this many times more keys, because later queries reuse it.
+constexpr double kCachedKeyCountFactor = 4;
 
 // Keys travel in the exchange whose id is the complement of that of the rows.
-ExchangeId get_filter_exchange_id(const SliceContext& slice, const PlanNode& exchange_node) {
-  return {slice.query.environment.query_id, ~exchange_node.id};
+ExchangeId get_filter_exchange_id(const QueryContext& query, const PlanNode& exchange_node) {
+  return {query.environment.query_id, ~exchange_node.id};
 }
 
-std::vector<Address> get_addresses(const SliceContext& slice,
+std::vector<Address> get_addresses(const QueryContext& query,
                                    std::span<const NodeIndex> processes) {
   std::vector<Address> addresses;
   for (const NodeIndex node_index : processes) {
-    addresses.push_back(get_address(slice.query.environment, node_index));
+    addresses.push_back(get_address(query.environment, node_index));
   }
   return addresses;
+}
+
+double get_key_count_factor(const RemoteFilter& filter) {
+  return filter.cacheable_build != nullptr ? kCachedKeyCountFactor : 1;
+}
+
+const SummaryExchange::CachedFilter* find_cached_filter(const QueryContext& query,
+                                                        const PlanNode& exchange_node) {
+  return query.summaries ? query.summaries->find_cached_filter(exchange_node.id) : nullptr;
 }
 
 void plan_subtree(const PlanNode& node, QueryContext& query) {
@@ -37,11 +49,15 @@ void plan_subtree(const PlanNode& node, QueryContext& query) {
   for (size_t index = 0; is_selective && index < join->left_keys.size(); ++index) {
     const auto add_filter = [&](const PlanNode& source, ColumnId column_id) {
       const auto* exchange = std::get_if<ExchangeOperator>(&source.operation);
+      const RemoteFilter filter{
+          node.id, index, column_id,
+          JoinTableCache::is_cacheable(node.children[1]) ? &node.children[1] : nullptr,
+          join->right_keys[index]};
       if (exchange != nullptr && source.estimated_row_count >= kMinExchangeRowCount &&
           node.children[1].estimated_row_count * static_cast<double>(exchange->senders.size()) <=
-              source.estimated_row_count &&
+              source.estimated_row_count * get_key_count_factor(filter) &&
           can_apply_join_filter(source.children[0], column_id)) {
-        query.remote_filters.try_emplace(source.id, RemoteFilter{node.id, index, column_id});
+        query.remote_filters.try_emplace(source.id, filter);
       }
       return true;
     };
@@ -51,26 +67,39 @@ void plan_subtree(const PlanNode& node, QueryContext& query) {
 }
 
 // Returns a batch without columns if the filter is missing or too large to pay.
-Batch select_sent_keys(const SliceContext& slice, const PlanNode& exchange_node,
+Batch select_sent_keys(const QueryContext& query, const PlanNode& exchange_node,
                        RemoteFilter& filter) {
   if (!filter.keys) return {};
   const auto& exchange = std::get<ExchangeOperator>(exchange_node.operation);
   Batch keys{{*filter.keys}, filter.keys->row_count};
   filter.keys.reset();
   const size_t receiver_count = exchange.receivers.size();
-  if (exchange.kind == ExchangeKind::kRepartition &&
-      exchange.keys == std::vector{filter.column_id}) {
+  if (is_partitioned_by(exchange, filter.column_id)) {
     // A replicated build side also has the keys of rows that other receivers get.
     const RowPartitions partitions =
         partition_rows(hash_batch(keys, std::array<size_t, 1>{0}), receiver_count,
                        [&](uint64_t hash) { return get_node_for_hash(hash, receiver_count); });
-    const auto position = std::ranges::find(exchange.receivers, slice.query.environment.node_index);
+    const auto position = std::ranges::find(exchange.receivers, query.environment.node_index);
     keys = select_rows(keys, partitions.get_rows(position - exchange.receivers.begin()));
   }
   const double max_key_count =
-      std::min(kMaxKeyCount, 4 * exchange_node.estimated_row_count /
+      std::min(kMaxKeyCount, 4 * get_key_count_factor(filter) * exchange_node.estimated_row_count /
                                  static_cast<double>(exchange.senders.size()));
   return static_cast<double>(keys.row_count * receiver_count) <= max_key_count ? keys : Batch();
+}
+
+// The message is a byte for RemoteFilter::is_build_filtered, followed by the keys.
+void send_keys(QueryContext& query, const PlanNode& exchange_node, bool needs_rows) {
+  const auto& senders = std::get<ExchangeOperator>(exchange_node.operation).senders;
+  const std::unique_ptr<StreamSender> stream = query.environment.streams->open_sender(
+      get_filter_exchange_id(query, exchange_node), get_addresses(query, senders), [] {});
+  if (!needs_rows) return stream->finish();
+  RemoteFilter& filter = query.remote_filters.at(exchange_node.id);
+  const Batch keys = select_sent_keys(query, exchange_node, filter);
+  std::string bytes(1, filter.is_build_filtered ? 1 : 0);
+  encode_batch(keys, bytes);
+  send_only_message(*stream, senders.size(), bytes, keys.row_count);
+  query.counters.at(exchange_node.id).sent_byte_count += bytes.size() * senders.size();
 }
 
 }  // namespace
@@ -78,50 +107,86 @@ Batch select_sent_keys(const SliceContext& slice, const PlanNode& exchange_node,
 void plan_remote_filters(QueryContext& query) { plan_subtree(query.plan->root, query); }
 
 void send_remote_filter(const SliceContext& slice, const PlanNode& exchange_node, bool needs_rows) {
-  const auto filter = slice.query.remote_filters.find(exchange_node.id);
-  if (filter == slice.query.remote_filters.end()) return;
-  const auto& senders = std::get<ExchangeOperator>(exchange_node.operation).senders;
-  const std::unique_ptr<StreamSender> stream = slice.query.environment.streams->open_sender(
-      get_filter_exchange_id(slice, exchange_node), get_addresses(slice, senders), [] {});
-  if (!needs_rows) return stream->finish();
-  const Batch keys = select_sent_keys(slice, exchange_node, filter->second);
-  std::string bytes;
-  encode_batch(keys, bytes);
-  for (size_t index = 0; index < senders.size(); ++index) {
-    std::string payload = bytes;
-    if (stream->send(index, payload, keys.row_count, true) == SendResult::kBlocked) {
-      throw_error(sqlstate::kInternalError, "a new stream has no credit for a join filter");
-    }
+  QueryContext& query = slice.query;
+  if (!query.remote_filters.contains(exchange_node.id) ||
+      !is_receiver(std::get<ExchangeOperator>(exchange_node.operation), query.environment)) {
+    return;
   }
-  slice.get_counters(exchange_node).sent_byte_count += bytes.size() * senders.size();
+  const SummaryExchange::CachedFilter* cached = find_cached_filter(query, exchange_node);
+  if (cached == nullptr) return send_keys(query, exchange_node, needs_rows);
+  query.summaries->run_when_finished([&query, &exchange_node, needs_rows, cached] {
+    if (!cached->filter) send_keys(query, exchange_node, needs_rows);
+  });
+}
+
+bool RemoteFilterReceiver::is_needed(const QueryContext& query, const PlanNode& exchange_node) {
+  return query.remote_filters.contains(exchange_node.id) ||
+         (query.summaries && query.summaries->find_bounds_filter(exchange_node.id) != nullptr);
 }
 
 RemoteFilterReceiver::RemoteFilterReceiver(const SliceContext& slice, const PlanNode& exchange_node)
-    : column_id_(slice.query.remote_filters.at(exchange_node.id).column_id),
-      type_id_(slice.query.get_type_id(column_id_)),
-      stream_(slice.query.environment.streams->open_receiver(
-          get_filter_exchange_id(slice, exchange_node),
-          get_addresses(slice, std::get<ExchangeOperator>(exchange_node.operation).receivers),
-          slice.wake)) {}
+    : slice_(slice),
+      exchange_node_(exchange_node),
+      cached_filter_(find_cached_filter(slice.query, exchange_node)) {
+  const QueryContext& query = slice.query;
+  const auto filter = query.remote_filters.find(exchange_node.id);
+  if (filter != query.remote_filters.end()) remote_filter_ = &filter->second;
+  if (!query.summaries) return;
+  bounds_filter_ = query.summaries->find_bounds_filter(exchange_node.id);
+  query.summaries->run_when_finished(slice.wake);
+}
 
 ReadResult RemoteFilterReceiver::read() {
+  const QueryContext& query = slice_.query;
+  if ((bounds_filter_ != nullptr || cached_filter_ != nullptr) && !query.summaries->is_finished()) {
+    return ReadResult::kBlocked;
+  }
+  if (remote_filter_ == nullptr || are_all_rows_needed_ ||
+      (cached_filter_ != nullptr && cached_filter_->filter)) {
+    return ReadResult::kFinished;
+  }
+  if (!stream_) {
+    stream_ = query.environment.streams->open_receiver(
+        get_filter_exchange_id(query, exchange_node_),
+        get_addresses(query, std::get<ExchangeOperator>(exchange_node_.operation).receivers),
+        slice_.wake);
+  }
   std::string payload;
-  const ReceiveResult result =
-      are_all_rows_needed_ ? ReceiveResult::kFinished : stream_->receive(payload);
+  const ReceiveResult result = stream_->receive(payload);
   if (result == ReceiveResult::kBlocked) return ReadResult::kBlocked;
   if (result == ReceiveResult::kFinished) return ReadResult::kFinished;
-  Batch batch = decode_batch(payload);
+  ByteReader reader(payload);
+  if (reader.read<uint8_t>() == 0) ++complete_key_set_count_;
+  Batch batch = decode_batch(reader.get_remaining_bytes());
   are_all_rows_needed_ =
-      batch.columns.empty() || !are_comparable(batch.columns[0].type_id, type_id_);
+      batch.columns.empty() ||
+      !are_comparable(batch.columns[0].type_id, query.get_type_id(remote_filter_->column_id));
   if (!are_all_rows_needed_) keys_.push_back(std::move(batch.columns[0]));
   return ReadResult::kBatch;
 }
 
+std::shared_ptr<const KeyFilter> RemoteFilterReceiver::create_key_filter() const {
+  if (remote_filter_ == nullptr || are_all_rows_needed_) return nullptr;
+  if (cached_filter_ != nullptr && cached_filter_->filter) return cached_filter_->filter;
+  std::shared_ptr<const KeyFilter> filter = KeyFilter::create(keys_);
+  if (filter && cached_filter_ != nullptr && cached_filter_->key.content_id != 0 &&
+      complete_key_set_count_ ==
+          std::get<ExchangeOperator>(exchange_node_.operation).receivers.size()) {
+    slice_.query.environment.join_table_cache->add_filter(cached_filter_->key, filter);
+  }
+  return filter;
+}
+
 std::vector<JoinFilter> RemoteFilterReceiver::create_filters() const {
-  std::shared_ptr<const KeyFilter> filter =
-      are_all_rows_needed_ ? nullptr : KeyFilter::create(keys_);
-  if (!filter) return {};
-  return {{column_id_, std::move(filter)}};
+  std::vector<JoinFilter> filters;
+  if (std::shared_ptr<const KeyFilter> filter = create_key_filter()) {
+    filters.push_back({remote_filter_->column_id, std::move(filter)});
+  }
+  if (bounds_filter_ != nullptr &&
+      (bounds_filter_->bounds.min != INT64_MIN || bounds_filter_->bounds.max != INT64_MAX)) {
+    filters.push_back({bounds_filter_->column_id, KeyFilter::create_range(bounds_filter_->bounds)});
+  }
+  return filters;
 }
 
 }  // namespace mpp

@@ -1,12 +1,14 @@
 #pragma once
 
 // Join filters that cross an exchange. When a receiver starts, it sends the keys of a join build
-// above it back to all senders, which wait for them and filter their scans by the union.
+// above it back to all senders, which wait for them and filter their scans by the union. If
+// all senders have cached that union (summary_exchange.h), nothing is sent.
 
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "execution/exchange/summary_exchange.h"
 #include "execution/runtime/pipeline.h"
 
 namespace mpp {
@@ -18,9 +20,11 @@ void plan_remote_filters(QueryContext& query);
 // without being read needs no rows.
 void send_remote_filter(const SliceContext& slice, const PlanNode& exchange_node, bool needs_rows);
 
-// Collects the keys of all receivers, and emits no rows.
+// Awaits the filters for the input of an exchange's sender, and emits no rows.
 class RemoteFilterReceiver {
  public:
+  static bool is_needed(const QueryContext& query, const PlanNode& exchange_node);
+
   RemoteFilterReceiver(const SliceContext& slice, const PlanNode& exchange_node);
 
   ReadResult read();
@@ -28,10 +32,20 @@ class RemoteFilterReceiver {
   [[nodiscard]] std::vector<JoinFilter> create_filters() const;
 
  private:
-  ColumnId column_id_;
-  TypeId type_id_;
+  // Returns null if all rows are needed.
+  [[nodiscard]] std::shared_ptr<const KeyFilter> create_key_filter() const;
+
+  const SliceContext& slice_;
+  const PlanNode& exchange_node_;
+  // Each is null if the exchange has no such filter.
+  const RemoteFilter* remote_filter_ = nullptr;
+  const SummaryExchange::BoundsFilter* bounds_filter_ = nullptr;
+  const SummaryExchange::CachedFilter* cached_filter_ = nullptr;
+
   std::unique_ptr<StreamReceiver> stream_;
   std::vector<Vector> keys_;
+  // The receivers that sent the keys of all their rows of the dimension.
+  size_t complete_key_set_count_ = 0;
   bool are_all_rows_needed_ = false;
 };
 

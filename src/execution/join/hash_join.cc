@@ -78,12 +78,6 @@ class JobSource final : public Source {
   std::atomic<size_t> next_job_index_ = 0;
 };
 
-class DiscardingWriter final : public PipelineWriter {
- public:
-  void write(Batch /*batch*/) override {}
-  void finish() override {}
-};
-
 // The build rows before a table is made of them. Thread-safe.
 class BuildBuffer {
  public:
@@ -176,8 +170,9 @@ class HashJoin final : public PhysicalOperator {
       const bool is_on_probe = contains_column(node.children[0].output_columns, filter.column_id);
       (is_on_probe ? probe_filters_ : build_demand.join_filters).push_back(std::move(filter));
     }
+    is_build_filtered_ = !build_demand.join_filters.empty();
     const QueryEnvironment& environment = slice.query.environment;
-    if (environment.join_table_cache != nullptr && build_demand.join_filters.empty()) {
+    if (environment.join_table_cache != nullptr && !is_build_filtered_) {
       cache_key_ = JoinTableCache::make_key(node.children[1], layout_, environment);
     }
     if (cache_key_) table_ = environment.join_table_cache->find_table(*cache_key_);
@@ -279,6 +274,7 @@ class HashJoin final : public PhysicalOperator {
       std::iota(rows.get(), rows.get() + row_count, 0);
       filter.keys =
           table_->gather_column(layout_.build.key_indexes[filter.key_index], rows, row_count);
+      filter.is_build_filtered = is_build_filtered_;
     }
   }
 
@@ -325,6 +321,7 @@ class HashJoin final : public PhysicalOperator {
   BuildMatches build_matches_;
   std::atomic<size_t> next_build_row_ = 0;
 
+  bool is_build_filtered_ = false;
   bool is_build_finished_ = false;
   bool is_probe_finished_ = false;
   // The scan's filter already selects exactly the rows that the join would emit.

@@ -84,6 +84,35 @@ std::optional<JoinTableCache::Key> JoinTableCache::make_key(const PlanNode& buil
   return key;
 }
 
+bool JoinTableCache::is_cacheable(const PlanNode& build_node) {
+  std::string definition;
+  return DefinitionWriter(definition).write_subtree(build_node) != nullptr;
+}
+
+JoinTableCache::Key JoinTableCache::make_filter_key(const PlanNode& build_node, ColumnId column_id,
+                                                    bool are_keys_partitioned,
+                                                    const QueryEnvironment& environment) {
+  // The definition of a table starts with an operator index instead.
+  Key key{"filter"};
+  DefinitionWriter writer(key.definition);
+  const auto table = environment.tables.find(writer.write_subtree(build_node)->storage_id);
+  if (table != environment.tables.end() && environment.join_table_cache != nullptr) {
+    key.content_id = table->second->content_id;
+  }
+  writer.write_column(column_id);
+  ByteWriter(key.definition).write(std::tie(are_keys_partitioned, environment.settings));
+  return key;
+}
+
+std::pair<std::shared_ptr<const KeyFilter>, uint64_t> JoinTableCache::find_filter(
+    std::string_view definition) {
+  const std::lock_guard lock(mutex_);
+  const auto position = entries_by_definition_.find(definition);
+  if (position == entries_by_definition_.end()) return {};
+  entries_.splice(entries_.begin(), entries_, position->second);
+  return {entries_.front().filter, entries_.front().key.content_id};
+}
+
 std::shared_ptr<const JoinTable> JoinTableCache::find_table(const Key& key) {
   const std::lock_guard lock(mutex_);
   const auto position = entries_by_definition_.find(key.definition);
@@ -96,8 +125,20 @@ std::shared_ptr<const JoinTable> JoinTableCache::find_table(const Key& key) {
 }
 
 void JoinTableCache::add_table(Key key, std::shared_ptr<const JoinTable> table) {
-  const size_t byte_count = table->get_byte_count() + key.definition.size() + kEntryOverheadBytes;
-  if (byte_count > limit_bytes_ / 4 || !table->get_index(JoinTable::kKeys).is_unique()) return;
+  if (!table->get_index(JoinTable::kKeys).is_unique()) return;
+  const size_t byte_count = table->get_byte_count();
+  add_entry({std::move(key), std::move(table), nullptr, byte_count});
+}
+
+void JoinTableCache::add_filter(Key key, std::shared_ptr<const KeyFilter> filter) {
+  const size_t byte_count = filter->get_byte_count();
+  add_entry({std::move(key), nullptr, std::move(filter), byte_count});
+}
+
+void JoinTableCache::add_entry(Entry new_entry) {
+  const Key& key = new_entry.key;
+  const size_t byte_count = new_entry.byte_count += key.definition.size() + kEntryOverheadBytes;
+  if (byte_count > limit_bytes_ / 4) return;
   // Destroyed after the lock is released.
   std::list<Entry> removed_entries;
   const auto remove_entry = [&](std::list<Entry>::iterator entry) {
@@ -108,11 +149,12 @@ void JoinTableCache::add_table(Key key, std::shared_ptr<const JoinTable> table) 
   const std::lock_guard lock(mutex_);
   const auto position = entries_by_definition_.find(key.definition);
   if (position != entries_by_definition_.end()) {
-    if (position->second->key.content_id >= key.content_id) return;
+    // The content id of a filter is a hash, which has no order.
+    if (new_entry.table && position->second->key.content_id >= key.content_id) return;
     remove_entry(position->second);
   }
   while (byte_count_ + byte_count > limit_bytes_) remove_entry(std::prev(entries_.end()));
-  entries_.push_front({std::move(key), std::move(table), byte_count});
+  entries_.push_front(std::move(new_entry));
   entries_by_definition_[entries_.front().key.definition] = entries_.begin();
   byte_count_ += byte_count;
 }

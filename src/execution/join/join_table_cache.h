@@ -13,8 +13,8 @@
 
 namespace mpp {
 
-// A data node's join tables over dimensions, kept for later queries while the dimension's rows are
-// the same. Evicts the least recently used. Thread-safe.
+// A data node's join tables and remote filters over dimensions, kept for later queries while the
+// dimension's rows are the same. Evicts the least recently used. Thread-safe.
 class JoinTableCache {
  public:
   struct Key {
@@ -28,19 +28,34 @@ class JoinTableCache {
   static std::optional<Key> make_key(const PlanNode& build_node, const JoinLayout& layout,
                                      const QueryEnvironment& environment);
 
+  // Returns whether the operators of `build_node` admit a key.
+  static bool is_cacheable(const PlanNode& build_node);
+  // The key of a remote filter on a build column, with the content id of this node's rows, which is
+  // 0 if it is unknown. Precondition: is_cacheable(build_node).
+  static Key make_filter_key(const PlanNode& build_node, ColumnId column_id,
+                             bool are_keys_partitioned, const QueryEnvironment& environment);
+
   explicit JoinTableCache(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
   // Returns null if there is no table for the key.
   std::shared_ptr<const JoinTable> find_table(const Key& key);
   // Replaces the table of any older content. Ignores a table that is large or has duplicate keys.
   void add_table(Key key, std::shared_ptr<const JoinTable> table);
+  // Returns the filter and the content id that it was added with, or null and 0.
+  std::pair<std::shared_ptr<const KeyFilter>, uint64_t> find_filter(std::string_view definition);
+  // Replaces the filter of any other content.
+  void add_filter(Key key, std::shared_ptr<const KeyFilter> filter);
 
  private:
   struct Entry {
     Key key;
+    // One of these two is set.
     std::shared_ptr<const JoinTable> table;
+    std::shared_ptr<const KeyFilter> filter;
     size_t byte_count = 0;
   };
+
+  void add_entry(Entry new_entry);
 
   const size_t limit_bytes_;
   std::mutex mutex_;

@@ -44,6 +44,13 @@ class PipelineWriter : public SinkWriter {
   virtual SinkState flush() { return SinkState::kReady; }
 };
 
+// The sink of a pipeline that emits no rows.
+class DiscardingWriter final : public PipelineWriter {
+ public:
+  void write(Batch /*batch*/) override {}
+  void finish() override {}
+};
+
 struct PlanNodeCounters : OperatorCounters {
   std::atomic<uint64_t> nanoseconds = 0;
 };
@@ -75,6 +82,7 @@ class PhysicalOperator {
 };
 
 class LocalQueue;
+class SummaryExchange;
 
 // A join key whose build values are sent to the senders of an exchange; see remote_filter.h.
 struct RemoteFilter {
@@ -82,8 +90,13 @@ struct RemoteFilter {
   size_t key_index = 0;
   // The probe key, as the exchange emits it.
   ColumnId column_id = 0;
+  // The join's build side, if its rows depend only on one table, and its key.
+  const PlanNode* cacheable_build = nullptr;
+  ColumnId build_column_id = 0;
   // Set by the join before it opens its probe side, unless it spills.
   std::optional<Vector> keys;
+  // Whether the filter of another join has removed build rows.
+  bool is_build_filtered = false;
 };
 
 // What the operators of one query share in one process. The maps are filled before any task runs.
@@ -96,6 +109,8 @@ struct QueryContext {
   absl::node_hash_map<uint32_t, PlanNodeCounters> counters;
   absl::node_hash_map<uint32_t, std::shared_ptr<LocalQueue>> local_queues;
   absl::node_hash_map<uint32_t, RemoteFilter> remote_filters;
+  // Null if the query needs none in this process.
+  std::shared_ptr<SummaryExchange> summaries;
 
   [[nodiscard]] TypeId get_type_id(ColumnId column_id) const {
     return plan->column_types[column_id].id;

@@ -264,8 +264,14 @@ class NodeValidator {
     require(exchange.kind <= ExchangeKind::kBroadcast &&
                 (exchange.kind != ExchangeKind::kGather || exchange.receivers.size() == 1),
             "the exchange kind is unknown, or a gather has several receivers");
-    require(std::ranges::is_permutation(exchange.receivers, processes_),
-            "the receivers are not the processes that run the enclosing slice");
+    const auto is_receiver = [&](NodeIndex process) {
+      return std::ranges::count(exchange.receivers, process) > 0;
+    };
+    const size_t receiver_count = std::ranges::count_if(processes_, is_receiver);
+    require(
+        receiver_count == exchange.receivers.size() &&
+            receiver_count >= (exchange.kind == ExchangeKind::kRepartition ? 1 : processes_.size()),
+        "the receivers are not the processes that run the enclosing slice");
     std::vector<NodeIndex> senders = exchange.senders;
     std::ranges::sort(senders);
     require(!senders.empty() && std::ranges::adjacent_find(senders) == senders.end() &&

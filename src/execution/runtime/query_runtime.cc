@@ -5,6 +5,7 @@
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/local_queue.h"
 #include "execution/exchange/remote_filter.h"
+#include "execution/exchange/summary_exchange.h"
 
 namespace mpp {
 namespace {
@@ -38,9 +39,10 @@ struct QueryRuntime::Slice {
   // The exchange that this slice sends, or the plan's root.
   const PlanNode& node;
   bool is_root = false;
+  bool is_summary_exchange = false;
   // These belong to the thread that starts the next pipeline, when the slice has no task.
   std::unique_ptr<PhysicalOperator> root_operator;
-  // The root operator, unless `is_root`.
+  // The root operator, if the slice sends an exchange.
   const ExchangeSender* sender = nullptr;
   std::optional<Pipeline> pipeline;
   std::vector<std::unique_ptr<PipelineTask>> tasks;
@@ -79,6 +81,8 @@ std::shared_ptr<QueryRuntime> QueryRuntime::create(std::shared_ptr<const QueryPl
     root_slice->is_root = true;
   }
   runtime->add_slices(context.plan->root, root_slice);
+  context.summaries = SummaryExchange::create(context);
+  if (context.summaries) runtime->add_slice(context.plan->root).is_summary_exchange = true;
   return runtime;
 }
 
@@ -101,7 +105,7 @@ void QueryRuntime::add_slices(const PlanNode& node, Slice* enclosing_slice) {
   if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
     const bool is_sender = std::ranges::count(exchange->senders, context_.environment.node_index);
     child_slice = is_sender ? &add_slice(node) : nullptr;
-    if (child_slice != nullptr && enclosing_slice != nullptr) {
+    if (is_sender && is_receiver(*exchange, context_.environment)) {
       context_.local_queues[node.id] =
           std::make_shared<LocalQueue>(child_slice->context.wake, enclosing_slice->context.wake);
     }
@@ -206,6 +210,8 @@ void QueryRuntime::start_next_pipeline(Slice& slice) {
   if (!slice.root_operator && slice.is_root) {
     slice.root_operator =
         std::make_unique<RootOperator>(slice.context, slice.node, callbacks_.create_root_writer);
+  } else if (!slice.root_operator && slice.is_summary_exchange) {
+    slice.root_operator = context_.summaries->make_operator(slice.context);
   } else if (!slice.root_operator) {
     std::unique_ptr<ExchangeSender> sender = make_exchange_sender(slice.context, slice.node);
     slice.sender = sender.get();
@@ -231,6 +237,7 @@ void QueryRuntime::destroy_operators() {
     slice->root_operator.reset();
   }
   context_.local_queues.clear();
+  context_.summaries.reset();
   context_.environment.tables.clear();
 }
 

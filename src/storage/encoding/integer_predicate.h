@@ -37,6 +37,9 @@ class IntegerPredicate {
 
   [[nodiscard]] Kind get_kind() const { return kind_; }
   [[nodiscard]] bool is_exact() const { return kind_ != Kind::kBloom; }
+  [[nodiscard]] size_t get_byte_count() const {
+    return words_.size() * sizeof(uint32_t) + intervals_.size() * sizeof(IntegerRange);
+  }
   // Precondition: the kind is not kEmpty.
   [[nodiscard]] IntegerRange get_bounds() const { return bounds_; }
   // kBitmap only: bit i is set if the set contains get_bounds().min + i.

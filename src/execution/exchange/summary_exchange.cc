@@ -1,0 +1,321 @@
+#include "execution/exchange/summary_exchange.h"
+
+#include <xxhash.h>
+
+#include <random>
+
+#include "common/hash.h"
+#include "common/serialization.h"
+#include "execution/exchange/exchange.h"
+#include "execution/join/join_layout.h"
+#include "execution/operators/operators.h"
+#include "execution/scan/key_bounds.h"
+#include "storage/encoding/order_key.h"
+
+namespace mpp {
+namespace {
+
+// A smaller exchange costs less than the wait for the bounds.
+constexpr double kMinExchangeRowCount = 50'000;
+// Sending and indexing a build row takes far longer than examining this many probe rows.
+constexpr double kMaxProbeRowsPerBuildRow = 8;
+
+struct CacheState {
+  // Of this node's part of the dimension; 0 if unknown.
+  uint64_t content_id = 0;
+  // The CachedFilter::key.content_id of the filter that this node has, or 0.
+  uint64_t cached_content_id = 0;
+};
+
+struct NodeSummary {
+  NodeIndex node_index = 0;
+  // Content ids repeat after a restart or a failover; this does not.
+  uint64_t process_nonce = 0;
+  std::vector<IntegerRange> bounds;
+  std::vector<CacheState> cache_states;
+};
+
+// What all nodes receive.
+struct MergedSummary {
+  std::vector<IntegerRange> bounds;
+  // For each cached filter: the content id of the whole dimension, and that of the filter if all
+  // nodes have the same.
+  std::vector<CacheState> cache_states;
+};
+
+uint64_t get_process_nonce() {
+  static const uint64_t nonce = [] {
+    std::random_device device;
+    return std::uniform_int_distribution<uint64_t>()(device);
+  }();
+  return nonce;
+}
+
+MergedSummary merge_summaries(std::vector<NodeSummary> summaries) {
+  std::ranges::sort(summaries, {}, &NodeSummary::node_index);
+  MergedSummary merged{summaries[0].bounds, summaries[0].cache_states};
+  for (const NodeSummary& summary : summaries) {
+    std::ranges::transform(merged.bounds, summary.bounds, merged.bounds.begin(), unite_ranges);
+  }
+  for (size_t index = 0; index < merged.cache_states.size(); ++index) {
+    CacheState& state = merged.cache_states[index];
+    std::vector<uint64_t> words;
+    bool is_content_known = true;
+    for (const NodeSummary& summary : summaries) {
+      const CacheState& part = summary.cache_states[index];
+      words.insert(words.end(), {summary.process_nonce, part.content_id});
+      is_content_known = is_content_known && part.content_id != 0;
+      if (part.cached_content_id != state.cached_content_id) state.cached_content_id = 0;
+    }
+    state.content_id =
+        is_content_known ? XXH3_64bits(words.data(), words.size() * sizeof(uint64_t)) : 0;
+  }
+  return merged;
+}
+
+// Returns the one scan that yields all values of the column, with its id there, if `processes` run
+// that scan.
+std::optional<std::pair<const PlanNode*, ColumnId>> find_source_scan(
+    const PlanNode& node, ColumnId column_id, const std::vector<NodeIndex>& processes) {
+  std::vector<std::pair<const PlanNode*, ColumnId>> targets;
+  const bool is_traced =
+      visit_filter_targets(node, column_id, [&](const PlanNode& target, ColumnId target_column_id) {
+        targets.emplace_back(&target, target_column_id);
+        return true;
+      });
+  if (!is_traced || targets.size() != 1) return std::nullopt;
+  const auto [target, target_column_id] = targets[0];
+  if (std::holds_alternative<ScanOperator>(target->operation)) return targets[0];
+  const auto* exchange = std::get_if<ExchangeOperator>(&target->operation);
+  if (exchange == nullptr || exchange->senders != processes) return std::nullopt;
+  return find_source_scan(target->children[0], target_column_id, processes);
+}
+
+bool is_plain_integer(TypeId type_id) {
+  return type_id != TypeId::kNumeric && type_id != TypeId::kOpaque &&
+         get_physical_type(type_id) == PhysicalType::kInt64;
+}
+
+}  // namespace
+
+class SummaryExchange::Operator final : public PhysicalOperator {
+ public:
+  Operator(SummaryExchange& exchange, const SliceContext& slice)
+      : exchange_(exchange),
+        slice_(slice),
+        next_bounds_filter_(exchange.bounds_filters_.begin()),
+        summary_{slice.query.environment.node_index, get_process_nonce()} {
+    const QueryEnvironment& environment = slice.query.environment;
+    const std::vector<NodeIndex>& participants = exchange.participants_;
+    const NodeIndex hub =
+        participants[hash_integer(environment.query_id.session_id + environment.query_id.sequence) %
+                     participants.size()];
+    is_hub_ = hub == environment.node_index;
+    peers_ = get_remote_addresses(environment, is_hub_ ? participants : std::vector{hub});
+    // Remote filters use the complements of other ids; the root has none, having no join above it.
+    const ExchangeId id{environment.query_id, ~slice.query.plan->root.id};
+    sender_ = environment.streams->open_sender(id, peers_, [] {});
+    receiver_ = environment.streams->open_receiver(id, peers_, slice.wake);
+  }
+
+  std::optional<Pipeline> get_next_pipeline() override {
+    if (exchange_.is_finished()) return std::nullopt;
+    Pipeline pipeline =
+        make_pipeline(make_function_source(1, [this](Batch&) { return advance(); }), counters_);
+    set_sink(pipeline, counters_, [] { return std::make_unique<DiscardingWriter>(); });
+    return pipeline;
+  }
+
+ private:
+  ReadResult advance() {
+    if (next_bounds_filter_ != exchange_.bounds_filters_.end()) {
+      advance_bounds(next_bounds_filter_->second);
+      return ReadResult::kBatch;
+    }
+    if (!std::exchange(is_summary_complete_, true)) {
+      add_cache_states();
+      summaries_.push_back(summary_);
+      if (!is_hub_) send_to_peers(serialize(summary_));
+    }
+    std::string payload;
+    ReceiveResult result = ReceiveResult::kPayload;
+    while ((result = receiver_->receive(payload)) == ReceiveResult::kPayload) {
+      if (is_hub_) {
+        summaries_.push_back(parse_summary<NodeSummary>(payload));
+      } else {
+        merged_ = parse_summary<MergedSummary>(payload);
+      }
+    }
+    if (result == ReceiveResult::kBlocked) return ReadResult::kBlocked;
+    if (is_hub_ && summaries_.size() == exchange_.participants_.size()) {
+      send_to_peers(serialize(merged_.emplace(merge_summaries(std::move(summaries_)))));
+    }
+    if (!merged_) throw_error(sqlstate::kProtocolViolation, "a node sent no query summary");
+    publish_results(*merged_);
+    return ReadResult::kFinished;
+  }
+
+  void advance_bounds(const BoundsFilter& filter) {
+    if (!finder_) {
+      const QueryEnvironment& environment = slice_.query.environment;
+      const auto table =
+          environment.tables.find(std::get<ScanOperator>(filter.probe_scan->operation).storage_id);
+      finder_.emplace(slice_.get_operator_context(*filter.probe_scan),
+                      table == environment.tables.end() ? nullptr : table->second,
+                      filter.probe_column_id, filter.max_probe_row_count);
+    }
+    if (!finder_->advance()) return;
+    summary_.bounds.push_back(finder_->get_bounds());
+    finder_.reset();
+    ++next_bounds_filter_;
+  }
+
+  void add_cache_states() {
+    const QueryEnvironment& environment = slice_.query.environment;
+    for (auto& [exchange_node_id, cached] : exchange_.cached_filters_) {
+      CacheState& state = summary_.cache_states.emplace_back(cached.key.content_id);
+      if (state.content_id == 0) continue;
+      std::tie(cached.filter, state.cached_content_id) =
+          environment.join_table_cache->find_filter(cached.key.definition);
+    }
+  }
+
+  template <typename Summary>
+  [[nodiscard]] Summary parse_summary(const std::string& payload) const {
+    auto summary = deserialize<Summary>(payload);
+    if (summary.bounds.size() != summary_.bounds.size() ||
+        summary.cache_states.size() != summary_.cache_states.size()) {
+      throw_error(sqlstate::kProtocolViolation, "a query summary does not match the plan");
+    }
+    return summary;
+  }
+
+  void send_to_peers(const std::string& bytes) {
+    send_only_message(*sender_, peers_.size(), bytes, 1);
+  }
+
+  void publish_results(const MergedSummary& merged) {
+    auto bounds = merged.bounds.begin();
+    for (auto& [exchange_node_id, filter] : exchange_.bounds_filters_) filter.bounds = *bounds++;
+    auto state = merged.cache_states.begin();
+    for (auto& [exchange_node_id, cached] : exchange_.cached_filters_) {
+      cached.key.content_id = state->content_id;
+      if (state->content_id == 0 || state->cached_content_id != state->content_id) {
+        cached.filter.reset();
+      }
+      ++state;
+    }
+    exchange_.finish();
+  }
+
+  SummaryExchange& exchange_;
+  const SliceContext& slice_;
+  PlanNodeCounters counters_;
+  bool is_hub_ = false;
+  std::vector<Address> peers_;
+  std::unique_ptr<StreamSender> sender_;
+  std::unique_ptr<StreamReceiver> receiver_;
+
+  std::map<uint32_t, BoundsFilter>::const_iterator next_bounds_filter_;
+  std::optional<KeyBoundsFinder> finder_;
+  NodeSummary summary_;
+  bool is_summary_complete_ = false;
+  std::vector<NodeSummary> summaries_;
+  std::optional<MergedSummary> merged_;
+};
+
+std::shared_ptr<SummaryExchange> SummaryExchange::create(const QueryContext& query) {
+  if (query.environment.node_index == kCoordinatorIndex) return nullptr;
+  auto exchange = std::make_shared<SummaryExchange>();
+  exchange->plan_subtree(query, query.plan->root);
+  const bool is_participant =
+      std::ranges::count(exchange->participants_, query.environment.node_index) > 0;
+  return is_participant ? exchange : nullptr;
+}
+
+void SummaryExchange::plan_subtree(const QueryContext& query, const PlanNode& node) {
+  const auto* join = std::get_if<JoinOperator>(&node.operation);
+  if (join != nullptr && !tracks_build_matches(join->kind)) {
+    for (size_t index = 0; index < join->left_keys.size(); ++index) {
+      if (is_plain_integer(query.get_type_id(join->left_keys[index])) &&
+          is_plain_integer(query.get_type_id(join->right_keys[index]))) {
+        plan_bounds_filter(node, index);
+      }
+    }
+  }
+  const auto filter = query.remote_filters.find(node.id);
+  if (filter != query.remote_filters.end() && filter->second.cacheable_build != nullptr) {
+    const auto& exchange = std::get<ExchangeOperator>(node.operation);
+    if (add_participants(exchange)) {
+      cached_filters_[node.id].key = JoinTableCache::make_filter_key(
+          *filter->second.cacheable_build, filter->second.build_column_id,
+          is_partitioned_by(exchange, filter->second.column_id), query.environment);
+    }
+  }
+  for (const PlanNode& child : node.children) plan_subtree(query, child);
+}
+
+void SummaryExchange::plan_bounds_filter(const PlanNode& join_node, size_t key_index) {
+  const auto& join = std::get<JoinOperator>(join_node.operation);
+  const auto add_filter = [&](const PlanNode& node, ColumnId column_id) {
+    const auto* exchange = std::get_if<ExchangeOperator>(&node.operation);
+    if (exchange == nullptr || node.estimated_row_count < kMinExchangeRowCount ||
+        !can_apply_join_filter(node.children[0], column_id)) {
+      return true;
+    }
+    // The receivers run the join, and so the part of its probe side above any exchange.
+    const auto scan =
+        find_source_scan(join_node.children[0], join.left_keys[key_index], exchange->receivers);
+    if (scan &&
+        KeyBoundsFinder::has_usable_filter(std::get<ScanOperator>(scan->first->operation)) &&
+        add_participants(*exchange)) {
+      const double max_row_count = kMaxProbeRowsPerBuildRow * node.estimated_row_count /
+                                   static_cast<double>(participants_.size());
+      bounds_filters_.try_emplace(
+          node.id, BoundsFilter{scan->first, scan->second, column_id, max_row_count});
+    }
+    return true;
+  };
+  visit_filter_targets(join_node.children[1], join.right_keys[key_index], add_filter);
+}
+
+// All participants are then peers, so that losing any of them fails the query on the others.
+bool SummaryExchange::add_participants(const ExchangeOperator& exchange) {
+  if (exchange.senders.size() < 2 || exchange.senders != exchange.receivers) return false;
+  if (participants_.empty()) participants_ = exchange.senders;
+  return participants_ == exchange.senders;
+}
+
+std::unique_ptr<PhysicalOperator> SummaryExchange::make_operator(const SliceContext& slice) {
+  return std::make_unique<Operator>(*this, slice);
+}
+
+const SummaryExchange::BoundsFilter* SummaryExchange::find_bounds_filter(
+    uint32_t exchange_node_id) const {
+  const auto entry = bounds_filters_.find(exchange_node_id);
+  return entry == bounds_filters_.end() ? nullptr : &entry->second;
+}
+
+const SummaryExchange::CachedFilter* SummaryExchange::find_cached_filter(
+    uint32_t exchange_node_id) const {
+  const auto entry = cached_filters_.find(exchange_node_id);
+  return entry == cached_filters_.end() ? nullptr : &entry->second;
+}
+
+void SummaryExchange::run_when_finished(std::function<void()> callback) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!is_finished_) return callbacks_.push_back(std::move(callback));
+  }
+  callback();
+}
+
+void SummaryExchange::finish() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_finished_ = true;
+  }
+  for (const auto& callback : std::exchange(callbacks_, {})) callback();
+}
+
+}  // namespace mpp

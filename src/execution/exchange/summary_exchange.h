@@ -1,0 +1,74 @@
+#pragma once
+
+// An all-gather of small summaries when a query starts. Each data node sends its summary to one
+// node, which returns all of them; that takes 2n messages, whereas an exchange takes n * n. The
+// summaries depend only on the snapshot and the cache, so they wait for no operator. They provide:
+//
+// - Bounds filters: the bounds of a join's probe keys, applied below an exchange on its build side.
+// - Cached remote filters: whether every node has a filter over the current rows of a dimension.
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "execution/join/join_table_cache.h"
+#include "execution/runtime/pipeline.h"
+
+namespace mpp {
+
+class SummaryExchange {
+ public:
+  struct BoundsFilter {
+    const PlanNode* probe_scan = nullptr;
+    ColumnId probe_column_id = 0;
+    // The build key, as the exchange emits it.
+    ColumnId column_id = 0;
+    // Limits the work of finding the bounds.
+    double max_probe_row_count = 0;
+    IntegerRange bounds{INT64_MAX, INT64_MIN};
+  };
+  struct CachedFilter {
+    // `content_id` is a hash of all nodes' content ids, or 0 if one of them has none.
+    JoinTableCache::Key key;
+    // Null unless every node has the filter for that content.
+    std::shared_ptr<const KeyFilter> filter;
+  };
+
+  // Decides alike in every process. Returns null if this process has no part in an all-gather.
+  // Precondition: query.remote_filters is filled.
+  static std::shared_ptr<SummaryExchange> create(const QueryContext& query);
+
+  // The root of a slice of its own.
+  std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice);
+
+  // These return null if the exchange has no such filter. The object is complete, and constant,
+  // once is_finished() is true.
+  [[nodiscard]] const BoundsFilter* find_bounds_filter(uint32_t exchange_node_id) const;
+  [[nodiscard]] const CachedFilter* find_cached_filter(uint32_t exchange_node_id) const;
+
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+  // Calls `callback` now or later, with no lock held; never if the query fails first. Thread-safe.
+  void run_when_finished(std::function<void()> callback);
+
+ private:
+  class Operator;
+
+  void plan_subtree(const QueryContext& query, const PlanNode& node);
+  void plan_bounds_filter(const PlanNode& join_node, size_t key_index);
+  // Returns false unless the exchange connects the same data nodes as all other chosen ones.
+  bool add_participants(const ExchangeOperator& exchange);
+  void finish();
+
+  std::vector<NodeIndex> participants_;
+  // By exchange node id; summaries list them in this order.
+  std::map<uint32_t, BoundsFilter> bounds_filters_;
+  std::map<uint32_t, CachedFilter> cached_filters_;
+
+  std::mutex mutex_;
+  std::atomic<bool> is_finished_ = false;
+  std::vector<std::function<void()>> callbacks_;
+};
+
+}  // namespace mpp

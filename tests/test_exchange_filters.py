@@ -1,0 +1,121 @@
+"""Filters that cross exchanges, and repartitions to few nodes, checked against PostgreSQL."""
+
+import pytest
+
+NODE_COUNT = 9
+SCHEMA = """
+CREATE TABLE accounts (id integer PRIMARY KEY, name text NOT NULL, tier integer)
+    WITH (mpp.distributed_by = 'id');
+CREATE TABLE orders (id integer PRIMARY KEY, day integer, account_id integer, amount integer)
+    WITH (mpp.distributed_by = 'id', mpp.order_by = 'day');
+CREATE TABLE refunds (id integer, order_id bigint, amount integer) WITH (mpp.distributed_by = 'id');
+INSERT INTO accounts SELECT n, 'account ' || n, n % 5 FROM generate_series(1, 1000) n;
+INSERT INTO orders SELECT n, n / 100, n % 1000 + 1, n % 7 FROM generate_series(1, 10000) n;
+INSERT INTO refunds SELECT n, nullif(n * 5, 1500), n FROM generate_series(1, 2000) n;
+ANALYZE accounts, orders, refunds
+"""
+STATED_ROW_COUNTS = {"accounts": 1e6, "orders": 1e9, "refunds": 5e7}
+REFUND_QUERY = (
+    "SELECT count(*), sum(o.amount), sum(r.amount) FROM orders o {} JOIN refunds r"
+    " ON r.order_id = o.id WHERE o.day >= {} AND o.day < {}"
+)
+ACCOUNT_QUERY = (
+    "SELECT a.id, a.name, sum(o.amount) FROM orders o JOIN accounts a ON a.id = o.account_id"
+    " WHERE a.tier = {} GROUP BY 1, 2"
+)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(NODE_COUNT)
+
+
+@pytest.fixture
+def explain(oracle, connection):
+    """explain(query) runs the query once for its plan nodes, and then checks its result."""
+    for statement in SCHEMA.split(";"):
+        oracle.execute(statement)
+    for table, row_count in STATED_ROW_COUNTS.items():
+        connection.execute(
+            "SELECT pg_restore_relation_stats('schemaname', current_schema::text,"
+            " 'relname', %s::text, 'reltuples', %s::real)",
+            [table, row_count],
+        )
+    connection.execute(
+        "SELECT pg_restore_attribute_stats('schemaname', current_schema::text, 'relname', 'orders',"
+        " 'attname', 'account_id', 'inherited', false, 'n_distinct', 1e6::real)"
+    )
+
+    def list_nodes(node):
+        return [node] + [n for child in node.get("Plans", []) for n in list_nodes(child)]
+
+    def explain(query):
+        plan = connection.execute(f"EXPLAIN (ANALYZE, FORMAT JSON) {query}").fetchone()[0][0]
+        oracle.assert_same_result(query)
+        return list_nodes(plan["Plan"]["Distributed Plan"])
+
+    return explain
+
+
+def get_repartition(nodes):
+    (node,) = [node for node in nodes if node["Node Type"] == "Repartition"]
+    return node
+
+
+@pytest.mark.parametrize("join_type", ["INNER", "LEFT"])
+def test_probe_key_bounds_filter_a_repartitioned_build_side(explain, oracle, join_type):
+    def count_sent_rows(first_day, end_day):
+        nodes = explain(REFUND_QUERY.format(join_type, first_day, end_day))
+        return get_repartition(nodes)["Actual Rows"]
+
+    # Orders 1000 to 1999 have 200 refunds, of which one has a NULL key.
+    assert count_sent_rows(10, 20) == 199
+    oracle.execute("UPDATE orders SET amount = 100 WHERE id IN (5, 1005, 9995)")
+    assert count_sent_rows(10, 20) == 199
+    oracle.execute("UPDATE orders SET day = 15 WHERE id = 3000")
+    assert count_sent_rows(10, 20) == 400
+    oracle.execute("DELETE FROM orders WHERE day BETWEEN 10 AND 19")
+    assert count_sent_rows(10, 20) == 0
+
+
+def test_probe_key_bounds_keep_the_unmatched_rows_of_a_full_join(explain):
+    explain(
+        "SELECT count(*), sum(r.amount) FROM (SELECT * FROM orders WHERE day BETWEEN 10 AND 19) o"
+        " FULL JOIN refunds r ON r.order_id = o.id"
+    )
+
+
+def test_a_remote_filter_is_cached_until_its_dimension_changes(explain, oracle):
+    def measure(tier=1):
+        nodes = explain(ACCOUNT_QUERY.format(tier))
+        scanned = [n["Actual Rows"] for n in nodes if n.get("Relation Name") == "orders"]
+        return scanned[0], get_repartition(nodes)["Sent Bytes"]
+
+    row_count, uncached_bytes = measure()
+    assert row_count == 2000
+    row_count, cached_bytes = measure()
+    assert row_count == 2000
+    assert cached_bytes < uncached_bytes
+    assert measure(tier=2)[0] == 2000
+    oracle.execute("UPDATE accounts SET tier = 1 WHERE id = 500")
+    assert measure()[0] == 2010
+    oracle.execute("BEGIN")
+    oracle.execute("UPDATE accounts SET tier = 1 WHERE id = 600")
+    assert measure()[0] == 2020
+    oracle.execute("ROLLBACK")
+    assert measure()[0] == 2010
+
+
+def test_a_filtered_build_side_is_not_cached(explain):
+    explain(
+        f"SELECT * FROM ({ACCOUNT_QUERY.format(1)}) t"
+        " WHERE id IN (SELECT amount FROM refunds WHERE id < 500 AND order_id < 2500)"
+    )
+    explain(ACCOUNT_QUERY.format(1))
+
+
+def test_few_groups_are_repartitioned_to_few_nodes(explain):
+    groups = "SELECT day, amount, count(*) AS n FROM orders GROUP BY 1, 2"
+    assert get_repartition(explain(groups + ", day % 2"))["Receivers"] < NODE_COUNT
+    explain(f"SELECT * FROM ({groups}, day % 2) g JOIN accounts a ON a.id = g.day")
+    explain(f"{groups}, day % 2 ORDER BY 1, 2 LIMIT 3")
