@@ -76,6 +76,27 @@ def test_large_window_partition_is_held_in_files(cluster):
     wait_until(lambda: "pgsql_tmp" not in mappings.read_text())
 
 
+def test_sessions_share_one_budget_on_the_coordinator(start_cluster):
+    cluster = start_cluster(2, {"mpp.memory_limit": "32MB"})
+    cluster.execute(
+        "CREATE TABLE items AS SELECT md5(id::text) AS label FROM generate_series(1, 100000) id"
+    )
+    query = "SELECT label FROM items ORDER BY label"
+
+    def is_spilled():
+        nodes = iterate_nodes(explain(cluster.connect(), query, ", ANALYZE"))
+        return any(node.get("Spilled Bytes") for node in nodes)
+
+    assert not is_spilled()
+    holders = [cluster.connect(autocommit=False) for _ in range(5)]
+    for holder in holders:
+        holder.execute(f"DECLARE sorted NO SCROLL CURSOR FOR {query}; FETCH sorted")
+    assert is_spilled()
+    for holder in holders:
+        cluster.execute(f"SELECT pg_terminate_backend({holder.info.backend_pid}, 60000)")
+    assert not is_spilled()
+
+
 def test_stalled_clients_and_idle_cursors_do_not_stop_other_sessions(cluster):
     initial_memory_mb = get_engine_memory_mb(cluster)
     for _ in range(STALLED_CLIENT_COUNT // 2):

@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "common/memory_pool.h"
 #include "datanode/engine_status.h"
 #include "datanode/evaluator_pool.h"
@@ -78,6 +80,17 @@ void retain_freed_memory() {
   mallopt(M_TOP_PAD, 2 * heap_bytes);
 }
 
+// malloc() keeps free blocks in the middle of its heaps, where large arrays cannot reuse them.
+void release_excess_memory() {
+  size_t page_count = 0;
+  size_t resident_page_count = 0;
+  size_t file_page_count = 0;
+  std::ifstream("/proc/self/statm") >> page_count >> resident_page_count >> file_page_count;
+  if ((resident_page_count - file_page_count) * getpagesize() > get_memory_limit_bytes()) {
+    malloc_trim(0);
+  }
+}
+
 void run_engine() {
   wait_for_promotion();
   if (ShutdownRequestPending) return;
@@ -94,6 +107,7 @@ void run_engine() {
     // Autovacuum learns of the record table's dead rows only from these reports.
     if (const auto now = std::chrono::steady_clock::now(); now >= next_report_time) {
       call_host([] { pgstat_report_stat(true); });
+      release_excess_memory();
       next_report_time = now + kStatisticsInterval;
     }
     if (!ShutdownRequestPending) wait_for_event(std::min(timeout, kStatisticsInterval));

@@ -10,6 +10,7 @@
 #include "coordinator/cluster/read_retry.h"
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/query/query_settings.h"
+#include "coordinator/query/session_memory.h"
 #include "coordinator/query/source_recorder.h"
 #include "coordinator/table/table_descriptor.h"
 #include "host/error_boundary.h"
@@ -129,7 +130,7 @@ class RunningQuery final : public DistributedQuery {
   const bool is_analyzed_;
   std::vector<NodeIndex> node_indexes_;
   std::vector<OperatorStatistics> statistics_;
-  MemoryBudget memory_budget_{get_session_memory_limit_bytes()};
+  MemoryBudget memory_budget_{get_session_memory_limit_bytes(), &get_session_memory_budget()};
   std::unique_ptr<HostEvaluator> host_evaluator_ = make_local_host_evaluator();
   std::optional<AdmissionGrant> grant_;
   std::optional<QueryRegistration> registration_;

@@ -15,6 +15,8 @@ constexpr uint32_t kMaxRunRowCount = 1 << 21;
 constexpr size_t kSortBytesPerRow = 32;
 // A merge holds up to one and a half batches per run, and a sorted copy of them.
 constexpr size_t kMergeBytesPerRun = 3 * kRunBatchByteCount;
+// The runs per merge while other holders exceed the budget. A cursor may keep its last merge open.
+constexpr size_t kRunCountOverBudget = 4;
 
 }  // namespace
 
@@ -45,7 +47,7 @@ class ExternalSorter::Writer final : public SinkWriter {
       spill_memory_runs();
     } else if (builder_.get_row_count() >= kMaxRunRowCount) {
       finish_run();
-      if (is_budget_exceeded()) spill_memory_runs();
+      if (sorter_.context_.memory_budget.is_exceeded()) spill_memory_runs();
     }
   }
 
@@ -59,11 +61,6 @@ class ExternalSorter::Writer final : public SinkWriter {
   }
 
  private:
-  [[nodiscard]] bool is_budget_exceeded() const {
-    const MemoryBudget& budget = sorter_.context_.memory_budget;
-    return budget.get_used_bytes() > budget.get_limit_bytes();
-  }
-
   std::vector<uint32_t> sort_and_truncate(const Batch& rows) {
     std::vector<uint32_t> row_indexes = sort_rows(rows, sorter_.order_);
     if (row_indexes.size() < sorter_.row_limit_) return row_indexes;
@@ -159,9 +156,10 @@ void ExternalSorter::advance_intermediate_merge() {
 }
 
 bool ExternalSorter::read_batch(Batch& batch) {
-  if (!current_merge_ && runs_.size() > max_merged_run_count_) {
-    current_merge_ = merge_oldest_runs(
-        std::min(max_merged_run_count_, runs_.size() - max_merged_run_count_ + 1));
+  const size_t max_run_count =
+      context_.memory_budget.is_exceeded() ? kRunCountOverBudget : max_merged_run_count_;
+  if (!current_merge_ && runs_.size() > max_run_count) {
+    current_merge_ = merge_oldest_runs(std::min(max_run_count, runs_.size() - max_run_count + 1));
     intermediate_file_ = SpillFile::create(context_.spill_directory);
   } else if (!current_merge_) {
     current_merge_ = merge_oldest_runs(runs_.size());

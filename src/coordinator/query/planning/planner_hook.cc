@@ -3,6 +3,7 @@
 #include "coordinator/query/planning/scan_paths.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/scan_plan.h"
+#include "coordinator/query/session_memory.h"
 
 extern "C" {
 #include "optimizer/paths.h"
@@ -69,6 +70,7 @@ void set_relation_paths(PlannerInfo* root, RelOptInfo* relation, Index index,
 
 void initialize_queries() {
   define_query_settings();
+  initialize_session_memory();
   RegisterCustomScanMethods(&kQueryScanMethods);
   RegisterCustomScanMethods(&kTableScanMethods);
   previous_planner_hook = std::exchange(planner_hook, plan_statement);

@@ -1,0 +1,39 @@
+#include "coordinator/query/session_memory.h"
+
+#include <cstdint>
+
+#include "coordinator/cluster/shared_state.h"
+#include "host/error_boundary.h"
+#include "host/settings.h"
+
+extern "C" {
+#include "storage/ipc.h"
+}
+
+namespace mpp {
+namespace {
+
+MemoryBudget* shared_budget;
+
+}  // namespace
+
+MemoryBudget& get_session_memory_budget() {
+  static MemoryBudget* const budget = [] {
+    // A FATAL error does not unwind the stack, so some reservations are never released.
+    call_host(
+        [] { on_shmem_exit([](int, Datum) { get_session_memory_budget().detach_parent(); }, 0); });
+    return new MemoryBudget(SIZE_MAX, shared_budget);
+  }();
+  return *budget;
+}
+
+void initialize_session_memory() {
+  add_shared_memory(
+      "mpp session memory", [] { return sizeof(MemoryBudget); },
+      // The other half is for what each session needs besides its operators.
+      [](void* memory) {
+        shared_budget = new (memory) MemoryBudget(get_memory_limit_bytes() / 2);
+      });
+}
+
+}  // namespace mpp
