@@ -46,3 +46,12 @@ is skipped if an argument can raise an error.
 
 Not built: a shared subplan for a CTE with several references. The references are planned
 separately, which lets each take its own filters and keeps the plan a tree.
+
+## Changes after the first run on 64 machines
+
+- ANALYZE put the Zipf-distributed `shipments.customer_id` at 75,000 distinct values, where there are
+  3.2 million, so aggregates looked smaller than the dimension. Above 10,000 values, the width of an
+  integer column's histogram now replaces the estimate, if it is at most 100 times larger.
+- The cost of a stream was a guess of 25 µs. `lane_margin` repartitioned 64 groups per node and took
+  50 ms of the cluster's time, against 18 ms for `monthly_revenue`, which reads as many rows and only
+  gathers. It is now 120 µs.

@@ -26,6 +26,36 @@ HeapTuple search_statistics(Oid relation_oid, ColumnNumber column) {
                          BoolGetDatum(false));
 }
 
+// Host code. Returns the width of the histogram of an integer or bigint column, or 0.
+double get_histogram_width(HeapTuple statistics) {
+  AttStatsSlot slot;
+  if (!get_attstatsslot(&slot, statistics, STATISTIC_KIND_HISTOGRAM, InvalidOid,
+                        ATTSTATSSLOT_VALUES)) {
+    return 0;
+  }
+  const auto get_bound = [&](int index) {
+    if (slot.valuetype == INT4OID) return static_cast<double>(DatumGetInt32(slot.values[index]));
+    return slot.valuetype == INT8OID ? static_cast<double>(DatumGetInt64(slot.values[index])) : 0;
+  };
+  const double width = get_bound(slot.nvalues - 1) - get_bound(0);
+  free_attstatsslot(&slot);
+  return width;
+}
+
+// Host code. When most values of a sample occur once, ANALYZE underestimates a skewed column's
+// distinct count by orders of magnitude. Integer keys are usually dense, so their range is better.
+double estimate_distinct_count(HeapTuple statistics, double row_count) {
+  constexpr double kMaxReliableCount = 10'000;
+  constexpr double kMaxCorrection = 100;
+  const double sampled = as<FormData_pg_statistic>(GETSTRUCT(statistics))->stadistinct;
+  // A negative stadistinct is a fraction of the row count.
+  if (sampled < 0) return -sampled * row_count;
+  if (sampled <= kMaxReliableCount) return sampled;
+  const double width = get_histogram_width(statistics);
+  return width <= std::min(row_count, sampled * kMaxCorrection) ? std::max(sampled, width)
+                                                                : sampled;
+}
+
 TableInfo describe_scanned_table(Relation relation, const BoundTable& table) {
   const std::shared_ptr<const TableDescriptor> descriptor = describe_table(relation);
   TableInfo info{.placement = descriptor->placement,
@@ -43,12 +73,11 @@ TableInfo describe_scanned_table(Relation relation, const BoundTable& table) {
     HeapTuple tuple = call_host([&] { return search_statistics(table.relation_oid, column); });
     if (tuple == nullptr) continue;
     const FormData_pg_statistic statistics = *as<FormData_pg_statistic>(GETSTRUCT(tuple));
+    const double distinct_count =
+        call_host([&] { return estimate_distinct_count(tuple, info.row_count); });
     ReleaseSysCache(tuple);
-    // A negative stadistinct is a fraction of the row count.
-    info.column_statistics[column] = {
-        statistics.stanullfrac,
-        statistics.stadistinct * (statistics.stadistinct < 0 ? -info.row_count : 1),
-        static_cast<double>(statistics.stawidth)};
+    info.column_statistics[column] = {statistics.stanullfrac, distinct_count,
+                                      static_cast<double>(statistics.stawidth)};
   }
   return info;
 }
