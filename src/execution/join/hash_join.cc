@@ -38,7 +38,7 @@ JoinLayout make_layout(const QueryContext& query, const PlanNode& node,
     add_columns(layout.build_columns, std::span(&join.in_columns->second, 1));
     build.in_column_index = find_column_index(layout.build_columns, join.in_columns->second);
   }
-  build.is_payload.resize(layout.build_columns.size());
+  build.is_payload.resize(layout.build_columns.size(), has_range_conditions(layout));
   build.type_ids = query.get_type_ids(layout.build_columns);
   build.key_indexes = find_column_indexes(layout.build_columns, join.right_keys);
   for (const auto& [exchange_node_id, filter] : query.remote_filters) {
@@ -246,6 +246,9 @@ class HashJoin final : public PhysicalOperator {
     const KeyIndex& index = table_->get_index(JoinTable::kKeys);
     if (index.is_empty() && !needs_unmatched_probe_rows(join.kind)) return probe_input_.close();
 
+    range_index_ = RangeIndex::create(layout_, *table_, context_.evaluation);
+    if (range_index_)
+      reservation_.resize(table_->get_byte_count() + range_index_->get_byte_count());
     set_remote_filter_keys();
     bool is_filter_exact = false;
     for (size_t key_index = 0; key_index < join.left_keys.size(); ++key_index) {
@@ -288,7 +291,8 @@ class HashJoin final : public PhysicalOperator {
   }
 
   std::unique_ptr<JoinProber> create_prober() {
-    return std::make_unique<JoinProber>(layout_, *table_, build_matches_, context_.evaluation);
+    return std::make_unique<JoinProber>(layout_, *table_, range_index_.get(), build_matches_,
+                                        context_.evaluation);
   }
 
   std::shared_ptr<Source> make_build_row_source() {
@@ -318,6 +322,7 @@ class HashJoin final : public PhysicalOperator {
   std::optional<JoinTableCache::Key> cache_key_;
   std::shared_ptr<JoinTable> new_table_;
   std::shared_ptr<const JoinTable> table_;
+  std::unique_ptr<RangeIndex> range_index_;
   BuildMatches build_matches_;
   std::atomic<size_t> next_build_row_ = 0;
 

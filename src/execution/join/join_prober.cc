@@ -56,7 +56,8 @@ JoinProber::Projection::Projection(const JoinLayout& layout, std::span<const Col
       result_selector(list_combined_columns(layout, columns), columns) {}
 
 JoinProber::JoinProber(const JoinLayout& layout, const JoinTable& table,
-                       BuildMatches& build_matches, const EvaluationContext& context)
+                       const RangeIndex* range_index, BuildMatches& build_matches,
+                       const EvaluationContext& context)
     : layout_(layout),
       kind_(layout.join.kind),
       table_(table),
@@ -72,6 +73,7 @@ JoinProber::JoinProber(const JoinLayout& layout, const JoinTable& table,
   for (const Expression& condition : join.conditions) add_referenced_columns(columns, condition);
   condition_projection_.emplace(layout, columns);
   condition_filter_.emplace(join.conditions, columns, context);
+  if (range_index != nullptr) range_cursor_.emplace(*range_index, layout, context);
 }
 
 void JoinProber::resume_input(std::vector<ProbeState> states, bool is_last_chunk) {
@@ -224,6 +226,7 @@ void JoinProber::start_pass(const Batch& input) {
       return;
     }
   }
+  if (range_cursor_) range_cursor_->find_first_positions(input, {rows, input.row_count});
   active_probe_rows_.resize(input.row_count);
   active_build_rows_.resize(input.row_count);
   size_t count = 0;
@@ -250,7 +253,10 @@ Batch JoinProber::join_next_pairs(const Batch& input) {
     const size_t previous_count = std::exchange(active_count, 0);
     if (index.is_unique()) break;
     for (size_t position = 0; position < previous_count; ++position) {
-      const uint32_t next_row = index.get_next_row(active_build_rows_[position]);
+      const uint32_t row = active_build_rows_[position];
+      const uint32_t next_row =
+          range_cursor_ ? range_cursor_->get_next_position(active_probe_rows_[position], row)
+                        : index.get_next_row(row);
       active_probe_rows_[active_count] = active_probe_rows_[position];
       active_build_rows_[active_count] = next_row;
       active_count += next_row != kNoRow ? 1 : 0;
@@ -258,6 +264,9 @@ Batch JoinProber::join_next_pairs(const Batch& input) {
   }
   active_probe_rows_.resize(active_count);
   selected_rows_.resize(pair_count);
+  for (size_t position = 0; range_cursor_ && position < pair_count; ++position) {
+    build_rows[position] = range_cursor_->get_build_row(build_rows[position]);
+  }
 
   if (condition_filter_) {
     const Batch pairs = combine_rows(

@@ -7,6 +7,7 @@
 
 #include "execution/join/join_layout.h"
 #include "execution/join/join_table.h"
+#include "execution/join/range_index.h"
 #include "execution/operators/row_filter.h"
 #include "execution/runtime/pipeline.h"
 
@@ -19,11 +20,11 @@ using BuildMatches = std::vector<std::atomic<bool>>;
 enum class ProbeState : uint8_t { kUnmatched, kMatched, kUnknown };
 
 // Joins probe batches with one table. An output batch has at most kBatchRowCount rows more than its
-// input. The constructor's arguments outlive it.
+// input. The constructor's arguments outlive it; `range_index` may be null.
 class JoinProber final : public Transform {
  public:
-  JoinProber(const JoinLayout& layout, const JoinTable& table, BuildMatches& build_matches,
-             const EvaluationContext& context);
+  JoinProber(const JoinLayout& layout, const JoinTable& table, const RangeIndex* range_index,
+             BuildMatches& build_matches, const EvaluationContext& context);
 
   TransformResult transform(Batch& input, Batch& output) override;
 
@@ -71,6 +72,7 @@ class JoinProber final : public Transform {
   const Projection output_projection_;
   std::optional<Projection> condition_projection_;
   std::optional<RowFilter> condition_filter_;
+  std::optional<RangeIndex::Cursor> range_cursor_;
 
   // The first rows of all entries of the probe key's dictionary, once it has been used enough.
   std::shared_ptr<const Vector> key_dictionary_;
@@ -82,7 +84,8 @@ class JoinProber final : public Transform {
   bool is_last_chunk_ = true;
   size_t pass_count_ = 0;
   std::vector<ProbeState> states_;
-  // Probe rows that have more candidates, each with its next one.
+  // Probe rows that have more candidates, each with its next one: a build row, or a position of
+  // the range index if there is one.
   std::vector<uint32_t> active_probe_rows_;
   std::vector<uint32_t> active_build_rows_;
   std::vector<uint32_t> selected_rows_;

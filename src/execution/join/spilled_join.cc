@@ -148,7 +148,8 @@ class SpilledJoin final : public Source {
       }
     }
     BuildMatches matches(tracks_build_matches(layout_.join.kind) ? table.get_row_count() : 0);
-    JoinProber prober(layout_, table, matches, context_.evaluation);
+    const auto range_index = RangeIndex::create(layout_, table, context_.evaluation);
+    JoinProber prober(layout_, table, range_index.get(), matches, context_.evaluation);
     const bool has_states = (states || !is_last_chunk) && (is_existence_join(layout_.join.kind) ||
                                                            extends_probe_rows(layout_.join.kind));
     const std::unique_ptr<SpillFile> old_states = std::exchange(states, nullptr);
