@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+import time
 
 import psycopg
 import pytest
@@ -104,6 +105,9 @@ def test_paused_primary_is_fenced(cluster, workload, index, worker_name):
     workload.wait_for_progress()
     assert get_pairs(cluster)[index] == (mirror.name, "stale")
 
+    # After a clean shutdown it first tries to follow the new primary, but its WAL has diverged.
+    if index == 0:
+        cluster.stop(primary)
     assert start_node(cluster, primary)
     mirror.kill()
     workload.finish()
@@ -155,11 +159,50 @@ def test_old_disk_of_mirror_is_not_used_and_catches_up(cluster, workload, tmp_pa
     workload.finish()
 
 
+def test_mirror_whose_wal_is_gone_is_copied(start_cluster):
+    settings = {**SETTINGS, "max_slot_wal_keep_size": "48MB", "wal_keep_size": 0}
+    cluster = start_cluster(1, settings, has_mirrors=True)
+    primary, mirror = cluster.data_nodes[0], cluster.mirrors[0]
+    cluster.stop(mirror)
+    create_accounts(cluster)
+    for _ in range(6):
+        cluster.execute("SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()", primary)
+    cluster.execute("CHECKPOINT", primary)
+    assert start_node(cluster, mirror)
+    destroy_disk(primary)
+    assert cluster.fetch_value(make_balance_query()) == 0
+
+
+def test_coordinator_pause_causes_no_failover(cluster, workload):
+    with cluster.coordinator.pause():
+        # The nodes close their connections after mpp.peer_timeout.
+        time.sleep(4)
+    workload.finish()
+    assert cluster.execute("SELECT term FROM mpp.nodes") == [(0,), (0,)]
+
+
+def test_promoted_standby_knows_the_primaries(cluster):
+    standby = cluster.add_standby()
+    create_accounts(cluster)
+    cluster.data_nodes[0].kill()
+    wait_for_pair(cluster, 0, "mirror0", "stale")
+    cluster.execute("UPDATE accounts SET balance = 1")
+    cluster.coordinator.kill()
+    run_mppctl("promote", "--dir", cluster.directory)
+    assert start_node(cluster, cluster.data_nodes[0])
+    run_mppctl("rebalance", "--dir", cluster.directory)
+    query = "SELECT primary_name, mirror_state, term FROM mpp.nodes WHERE node_index = 0"
+    assert cluster.execute(query, standby) == [("data0", SYNCHRONIZED, 2)]
+    assert cluster.fetch_value(make_balance_query(), standby) == 1
+
+
 def test_vote_waits_for_mirror(start_cluster):
     cluster = start_cluster(1, {"mpp.failover_delay": "60s"}, has_mirrors=True)
     create_accounts(cluster)
     query = "SELECT ssl FROM pg_stat_ssl JOIN pg_stat_replication USING (pid)"
     assert cluster.fetch_value(query, cluster.data_nodes[0])
+    with pytest.raises(psycopg.OperationalError, match="requires a valid client certificate"):
+        cluster.connect(cluster.data_nodes[0], replication="true", sslmode="require")
     with cluster.mirrors[0].pause():
         commit = run_in_background(cluster.execute, "UPDATE accounts SET balance = 1")
         wait_until(lambda: cluster.execute("TABLE mpp.prepared_transactions"))

@@ -12,6 +12,8 @@ namespace {
 
 constexpr int kConnectTimeoutSeconds = 3;
 constexpr std::chrono::milliseconds kPollInterval{100};
+// Each attempt to copy a primary makes it write a checkpoint.
+constexpr std::chrono::seconds kRetryDelay{1};
 // A replica that replays nothing for this long, although its primary is ahead, cannot follow it.
 constexpr std::chrono::seconds kStallTimeout{5};
 constexpr std::chrono::seconds kSwitchoverTimeout{30};
@@ -205,6 +207,7 @@ void join_pair(const ClusterConfig& config, const Server& server, LaunchContext 
         continue;
       } catch (const std::runtime_error& error) {
         problem = error.what();
+        std::this_thread::sleep_for(kRetryDelay);
       }
     }
     if (Clock::now() >= context.deadline) break;

@@ -5,6 +5,7 @@
 
 #include "common/vector_builder.h"
 #include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/read_retry.h"
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/query/distributed_query.h"
 #include "coordinator/table/storage_file.h"
@@ -184,12 +185,18 @@ BlockNumber TableSize::get_block_count() const {
 }
 
 std::vector<std::vector<StorageSize>> request_storage_sizes(std::vector<StorageId> storage_ids) {
-  std::vector<std::vector<StorageSize>> sizes;
-  for (auto& reply :
-       request_from_all_nodes<GetStorageSizesReply>(GetStorageSizes{std::move(storage_ids)})) {
-    sizes.push_back(std::move(reply.storages));
+  for (ReadRetry retry;;) {
+    try {
+      std::vector<std::vector<StorageSize>> sizes;
+      for (auto& reply :
+           request_from_all_nodes<GetStorageSizesReply>(GetStorageSizes{storage_ids})) {
+        sizes.push_back(std::move(reply.storages));
+      }
+      return sizes;
+    } catch (const Error& error) {
+      if (!retry.should_retry(error)) throw;
+    }
   }
-  return sizes;
 }
 
 TableSize get_last_table_size() { return last_table_size; }
