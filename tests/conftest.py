@@ -80,7 +80,7 @@ def provide_cluster_factory(tmp_path_factory):
 
 @pytest.fixture
 def start_cluster(tmp_path_factory):
-    """start_cluster(node_count=3, settings=None, has_mirrors=False) returns a new cluster for this test."""
+    """start_cluster(node_count=3, settings=None, has_mirrors=False) returns a new cluster."""
     yield from provide_cluster_factory(tmp_path_factory)
 
 

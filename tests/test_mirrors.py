@@ -260,7 +260,8 @@ def test_mirrors_are_the_default_on_several_hosts(tmp_path):
         secret = "0123456789abcdef"
         password = "password"
         coordinator = {{ host = "{hosts[0]}", port = {port} }}
-        data = [{{ host = "{hosts[0]}", port = {port + 1} }}, {{ host = "{hosts[1]}", port = {port + 1} }}]
+        data = [{{ host = "{hosts[0]}", port = {port + 1} }},
+                {{ host = "{hosts[1]}", port = {port + 1} }}]
         settings = {{ "mpp.executor_threads" = 1, max_connections = 20, shared_buffers = "16MB" }}
     """
 

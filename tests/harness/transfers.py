@@ -65,7 +65,8 @@ class TransferWorkload:
         self.stop()
         for task in self._tasks:
             task.result(60)
-        stored = dict(self._cluster.execute("SELECT transfer_id, count(*) FROM entries GROUP BY 1"))
+        rows = self._cluster.execute("SELECT transfer_id, count(*) FROM entries GROUP BY 1")
+        stored: dict[int, int] = dict(rows)
         # The coordinator stayed up, so each transfer that reported an error is rolled back.
         assert stored == dict.fromkeys(self.acknowledged_ids, 2)
 
