@@ -13,8 +13,8 @@ from bench.main_job.driver import run_main_job
 from bench.main_job.history import JobOptions
 from bench.workload import BIN_DIRECTORY
 
-NODE_COUNT = 4
-PORT_COUNT = 1 + 2 * NODE_COUNT
+CLUSTER_SIZE = 4
+PORT_COUNT = 1 + 2 * CLUSTER_SIZE
 
 
 def find_free_ports(first_port: int) -> int:
@@ -35,8 +35,8 @@ def run_demo(directory: Path, port: int, row_count: int, duration: float) -> boo
     if (directory / "cluster.toml").exists():
         subprocess.run(stop_command, check=True)
     port = find_free_ports(port)
-    print(f"Starting a coordinator and {NODE_COUNT} data nodes in {directory}", flush=True)
-    layout = ["--dir", str(directory), "--nodes", str(NODE_COUNT), "--port", str(port)]
+    print(f"Starting a coordinator and {CLUSTER_SIZE} data nodes in {directory}", flush=True)
+    layout = ["--dir", str(directory), "--nodes", str(CLUSTER_SIZE), "--port", str(port)]
     connect_hint = subprocess.check_output([mppctl, "start", *layout], text=True)
     target = make_conninfo(
         host="127.0.0.1", port=port, user="postgres", passfile=str(directory / "pgpass")

@@ -2,7 +2,9 @@
 
 import pytest
 
-NODE_COUNT = 9
+from harness.explain import set_estimated_row_counts
+
+CLUSTER_SIZE = 9
 SCHEMA = """
 CREATE TABLE accounts (id integer PRIMARY KEY, name text NOT NULL, tier integer)
     WITH (mpp.distributed_by = 'id');
@@ -27,7 +29,7 @@ ACCOUNT_QUERY = (
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
-    return start_module_cluster(NODE_COUNT)
+    return start_module_cluster(CLUSTER_SIZE)
 
 
 @pytest.fixture
@@ -35,12 +37,7 @@ def explain(oracle, connection):
     """explain(query) runs the query once for its plan nodes, and then checks its result."""
     for statement in SCHEMA.split(";"):
         oracle.execute(statement)
-    for table, row_count in STATED_ROW_COUNTS.items():
-        connection.execute(
-            "SELECT pg_restore_relation_stats('schemaname', current_schema::text,"
-            " 'relname', %s::text, 'reltuples', %s::real)",
-            [table, row_count],
-        )
+    set_estimated_row_counts(connection, STATED_ROW_COUNTS)
     connection.execute(
         "SELECT pg_restore_attribute_stats('schemaname', current_schema::text, 'relname', 'orders',"
         " 'attname', 'account_id', 'inherited', false, 'n_distinct', 1e6::real)"
@@ -116,6 +113,6 @@ def test_a_filtered_build_side_is_not_cached(explain):
 
 def test_few_groups_are_repartitioned_to_few_nodes(explain):
     groups = "SELECT day, amount, count(*) AS n FROM orders GROUP BY 1, 2"
-    assert get_repartition(explain(groups + ", day % 2"))["Receivers"] < NODE_COUNT
+    assert get_repartition(explain(groups + ", day % 2"))["Receivers"] < CLUSTER_SIZE
     explain(f"SELECT * FROM ({groups}, day % 2) g JOIN accounts a ON a.id = g.day")
     explain(f"{groups}, day % 2 ORDER BY 1, 2 LIMIT 3")

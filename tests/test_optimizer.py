@@ -2,6 +2,8 @@
 
 import pytest
 
+from harness.explain import set_estimated_row_counts
+
 SCHEMA = """
 CREATE TABLE accounts (id integer PRIMARY KEY, name text NOT NULL, tier integer)
     WITH (mpp.distributed_by = 'id');
@@ -24,12 +26,7 @@ def get_operators(oracle, connection):
     """get_operators(query) checks the result, and returns the plan's node types, root first."""
     for statement in SCHEMA.split(";"):
         oracle.execute(statement)
-    for table, row_count in STATED_ROW_COUNTS.items():
-        connection.execute(
-            "SELECT pg_restore_relation_stats('schemaname', current_schema::text,"
-            " 'relname', %s::text, 'reltuples', %s::real)",
-            [table, row_count],
-        )
+    set_estimated_row_counts(connection, STATED_ROW_COUNTS)
 
     def list_operators(node):
         return [node["Node Type"]] + [n for c in node.get("Plans", []) for n in list_operators(c)]

@@ -1,6 +1,6 @@
-"""Reads the JSON form of EXPLAIN."""
+"""Reads the JSON form of EXPLAIN, and sets the statistics that decide a plan."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import psycopg
@@ -34,3 +34,15 @@ def find_nodes(root: PlanNode, node_type: str) -> list[PlanNode]:
 def is_wholly_distributed(root: PlanNode) -> bool:
     """Returns whether the host executor runs no part of the plan."""
     return root.get("Custom Plan Provider") == "MppQuery" and not find_nodes(root, "Host Scan")
+
+
+def set_estimated_row_counts(
+    connection: psycopg.Connection[TupleRow], row_counts: Mapping[str, float]
+) -> None:
+    """Makes the optimizer plan small tables of the current schema as if they had `row_counts`."""
+    for table, row_count in row_counts.items():
+        connection.execute(
+            "SELECT pg_restore_relation_stats('schemaname', current_schema::text,"
+            " 'relname', %s::text, 'reltuples', %s::real)",
+            [table, row_count],
+        )
