@@ -49,5 +49,5 @@ measurably.
 
 In a profile of the weighted reports, joins take about 11% of the data nodes' CPU: inserting into
 hash tables 4.9%, gathering string codes 2.4%, hash lookups 1.3%, and
-array lookups 2.5%. A join without equality keys is a nested loop, and a spilled build yields no key
-filter.
+array lookups 2.5%. A spilled build yields no key filter. Inequality conditions are in
+`range-joins.md`.

@@ -78,6 +78,25 @@ LeadingLimb get_leading_limb(Decimal decimal) {
                           [](int exponent) { return kWordPowersOfTen[exponent]; });
 }
 
+// A magnitude below kNarrowLimit, which can be padded to whole limbs in 64 bits.
+struct NarrowDecimal {
+  uint64_t magnitude = 0;
+  int scale = 0;
+};
+constexpr uint64_t kNarrowLimit = kWordPowersOfTen[15];
+
+// Has no branch on the magnitude, which would be mispredicted.
+LeadingLimb get_leading_limb(NarrowDecimal decimal) {
+  const int padding = -decimal.scale & (kDigitsPerLimb - 1);
+  const uint64_t padded = decimal.magnitude * kWordPowersOfTen[padding];
+  int exponent = 0;
+  for (int limit = kDigitsPerLimb; limit <= 16; limit += kDigitsPerLimb) {
+    exponent += static_cast<int>(padded >= kWordPowersOfTen[limit]) * kDigitsPerLimb;
+  }
+  return {static_cast<int>(padded != 0) * ((exponent - decimal.scale - padding) >> 2),
+          static_cast<int>(padded / kWordPowersOfTen[exponent])};
+}
+
 template <typename Number>
 int select_quotient_scale(const Number& dividend, const Number& divisor) {
   const LeadingLimb top = get_leading_limb(dividend);
@@ -219,6 +238,34 @@ std::optional<Decimal> divide_decimals(Decimal dividend, Decimal divisor) {
   }
   const Int128 bottom = divisor.unscaled < 0 ? -divisor.unscaled : divisor.unscaled;
   return Decimal{divide_and_round(top, bottom, Rounding::kHalfAwayFromZero), scale};
+}
+
+[[gnu::flatten]] bool divide_narrow_decimals(std::span<const int64_t> dividends, int dividend_scale,
+                                             std::span<const int64_t> divisors, int divisor_scale,
+                                             Int128* quotients, uint8_t* scales) {
+  using UInt128 = unsigned __int128;
+  // A narrow dividend times this power of ten has at most kMaxDecimalDigits digits.
+  constexpr int kMaxShift = kMaxDecimalDigits - 15;
+  const auto get_magnitude = [](int64_t value) {
+    return value < 0 ? -static_cast<uint64_t>(value) : value;
+  };
+  for (size_t row = 0; row < dividends.size(); ++row) {
+    const NarrowDecimal top{get_magnitude(dividends[row]), dividend_scale};
+    const NarrowDecimal bottom{get_magnitude(divisors[row]), divisor_scale};
+    if (top.magnitude >= kNarrowLimit || bottom.magnitude - 1 >= kNarrowLimit - 1) return false;
+    const int scale = select_quotient_scale(top, bottom);
+    const int shift = scale + divisor_scale - dividend_scale;
+    if (std::max(scale, shift) > kMaxDecimalDigits ||
+        (shift > kMaxShift && top.magnitude >= get_power_of_ten(kMaxDecimalDigits - shift))) {
+      return false;
+    }
+    const auto shifted = static_cast<UInt128>(get_power_of_ten(shift)) * top.magnitude;
+    const auto quotient = static_cast<Int128>((shifted + bottom.magnitude / 2) / bottom.magnitude);
+    const Int128 sign_mask = (dividends[row] ^ divisors[row]) >> 63;
+    quotients[row] = (quotient ^ sign_mask) - sign_mask;
+    scales[row] = scale;
+  }
+  return true;
 }
 
 BigNumeric compute_integer_quotient(const BigNumeric& dividend, const BigNumeric& divisor) {

@@ -65,6 +65,11 @@ BigNumeric multiply_numerics(const BigNumeric& left, const BigNumeric& right);
 BigNumeric divide_numerics(const BigNumeric& dividend, const BigNumeric& divisor);
 // Returns nullopt if an intermediate result does not fit 128 bits, or `divisor` is zero.
 std::optional<Decimal> divide_decimals(Decimal dividend, Decimal divisor);
+// divide_decimals() for arrays with one scale each. Sets each quotient and its scale, and returns
+// false if an operand has more than 15 digits, a divisor is 0 or a quotient may be too wide.
+bool divide_narrow_decimals(std::span<const int64_t> dividends, int dividend_scale,
+                            std::span<const int64_t> divisors, int divisor_scale, Int128* quotients,
+                            uint8_t* scales);
 // The SQL functions div() and mod().
 BigNumeric compute_integer_quotient(const BigNumeric& dividend, const BigNumeric& divisor);
 BigNumeric compute_remainder(const BigNumeric& dividend, const BigNumeric& divisor);

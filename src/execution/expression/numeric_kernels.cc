@@ -133,10 +133,50 @@ Vector compute_arithmetic(ArithmeticOperator operation, TypeId /*type_id*/, Argu
       arguments);
 }
 
+// Returns nullopt if an operand or a quotient is too wide, or a divisor is 0.
+std::optional<Vector> divide_narrow_vectors(Arguments arguments) {
+  const uint32_t row_count = arguments[0].row_count;
+  if (row_count == 0 || std::ranges::any_of(arguments, [](const Vector& operand) {
+        return !is_narrow(operand) || operand.display_scales;
+      })) {
+    return std::nullopt;
+  }
+  Vector result = make_flat_vector(TypeId::kNumeric, PhysicalType::kInt128, row_count);
+  result.nulls = merge_null_masks(arguments);
+  std::array<std::vector<int64_t>, 2> operands;
+  for (const size_t index : {0, 1}) {
+    const Vector flat = flatten_vector(arguments[index]);
+    operands[index].assign(flat.get_values<int64_t>(), flat.get_values<int64_t>() + row_count);
+    // The arbitrary divisor of a NULL row may be 0.
+    for (uint32_t row = 0; result.nulls && row < row_count; ++row) {
+      operands[index][row] = result.nulls[row] != 0 ? 1 : operands[index][row];
+    }
+  }
+  auto* quotients = result.get_values<Int128>();
+  const std::shared_ptr<uint8_t[]> scales = allocate_array<uint8_t>(row_count);
+  if (!divide_narrow_decimals(operands[0], arguments[0].scale, operands[1], arguments[1].scale,
+                              quotients, scales.get())) {
+    return std::nullopt;
+  }
+  const auto [min_scale, max_scale] = std::ranges::minmax(std::span(scales.get(), row_count));
+  result.scale = max_scale;
+  if (min_scale < max_scale) {
+    result.display_scales = scales;
+    for (uint32_t row = 0; row < row_count; ++row) {
+      const int shift = max_scale - scales[row];
+      const Int128 limit = get_power_of_ten(kMaxDecimalDigits - shift);
+      if (quotients[row] >= limit || quotients[row] <= -limit) return std::nullopt;
+      quotients[row] *= get_power_of_ten(shift);
+    }
+  }
+  return convert_numeric(result, PhysicalType::kInt64, result.scale).value_or(result);
+}
+
 Vector divide_vectors(TypeId /*type_id*/, Arguments arguments) {
   const Vector& left = arguments[0];
   const Vector& right = arguments[1];
   if (!is_scaled(left) || !is_scaled(right)) return map_binary(divide_numerics, arguments);
+  if (std::optional<Vector> result = divide_narrow_vectors(arguments)) return std::move(*result);
   return build_rows(TypeId::kNumeric, arguments, [&](VectorBuilder& builder, uint32_t row) {
     const Decimal dividend = get_decimal(left, get_value_index(left, row));
     const Decimal divisor = get_decimal(right, get_value_index(right, row));
