@@ -7,6 +7,7 @@ import os
 import time
 from collections import Counter
 
+from history.failover_faults import FailoverInjector
 from history.faults import FaultInjector
 from history.recorder import RecorderOptions, prepare_history, record_workload
 from history.runs import check_recording, record_in_background
@@ -16,16 +17,14 @@ SEED = int(os.environ.get("MPP_HISTORY_SEED", "1"))
 PEER_TIMEOUT = 2
 
 
-def test_random_faults_violate_no_guarantee(start_cluster, tmp_path):
-    cluster = start_cluster(settings={"mpp.peer_timeout": f"{PEER_TIMEOUT}s"})
-    injector = FaultInjector(cluster, SEED, max_pause=1.5 * PEER_TIMEOUT)
-    with record_in_background(cluster, DURATION, SEED) as path:
+def assert_no_violation(cluster, injector, connection_string=None):
+    with record_in_background(cluster, DURATION, SEED, connection_string) as path:
         start_time = time.monotonic()
         kinds = []
         while time.monotonic() < start_time + DURATION - 2:
             time.sleep(1)
             kinds = kinds or injector.draw_faults()
-            print(f"{time.monotonic() - start_time:.1f} s: {kinds[-1]}")
+            print(f"{time.strftime('%T')}, {time.monotonic() - start_time:.1f} s: {kinds[-1]}")
             injector.inject_fault(kinds.pop())
 
     history, violations = check_recording(path)
@@ -33,6 +32,18 @@ def test_random_faults_violate_no_guarantee(start_cluster, tmp_path):
     assert Counter(item.outcome for item in history.transactions)["committed"] > 100
     assert any(not (failure.sqlstate or "").startswith("40") for failure in history.failures)
     assert {read.kind for read in history.reads} >= {"read committed", "repeatable read", "key"}
+
+
+def test_random_faults_violate_no_guarantee(start_cluster):
+    cluster = start_cluster(settings={"mpp.peer_timeout": f"{PEER_TIMEOUT}s"})
+    assert_no_violation(cluster, FaultInjector(cluster, SEED, max_pause=1.5 * PEER_TIMEOUT))
+
+
+def test_random_failovers_violate_no_guarantee(start_cluster):
+    settings = {"mpp.peer_timeout": f"{PEER_TIMEOUT}s", "mpp.failover_delay": "1s"}
+    cluster = start_cluster(2, settings, has_mirrors=True)
+    injector = FailoverInjector(cluster, SEED, max_pause=3 * PEER_TIMEOUT)
+    assert_no_violation(cluster, injector, injector.connection_string)
 
 
 def test_checker_detects_a_server_that_drops_writes(cluster, tmp_path):

@@ -1,6 +1,8 @@
 """A standby coordinator has every outcome that a client or a data node has heard of."""
 
 import json
+import os
+import signal
 from contextlib import suppress
 
 import psycopg
@@ -9,6 +11,7 @@ import pytest
 from harness import Node, run_mppctl, wait_until
 from harness.accounts import create_accounts, make_balance_query, run_in_background
 from harness.cluster import TEST_SETTINGS
+from harness.node import is_process_alive
 from harness.ports import PortReservation
 
 BALANCE = make_balance_query()
@@ -183,6 +186,18 @@ def test_terminated_commit_reaches_no_node(hosts):
     assert hosts.fetch_balance() == 0
     wait_until(lambda: hosts.count_prepared() == 0)
     connection.close()
+
+
+def test_postmaster_death_during_the_wait_for_the_standby_is_no_panic(hosts):
+    connection, commit = begin_unreplicated_commit(hosts)
+    pids = list(hosts.coordinator.get_process_titles())
+    os.kill(hosts.coordinator.get_pid(), signal.SIGKILL)
+    assert isinstance(commit.exception(timeout=60), psycopg.OperationalError)
+    wait_until(lambda: not any(map(is_process_alive, pids)))
+    connection.close()
+    assert "PANIC" not in hosts.coordinator.read_log()
+    promote_after_loss(hosts)
+    assert hosts.fetch_balance() == 0
 
 
 def test_recovered_commit_reaches_no_node(hosts):

@@ -22,10 +22,12 @@ def check_recording(path: Path) -> tuple[History, set[str]]:
 
 
 @contextmanager
-def record_in_background(cluster: Cluster, duration: float, seed: int = 1) -> Iterator[Path]:
+def record_in_background(
+    cluster: Cluster, duration: float, seed: int = 1, connection_string: str | None = None
+) -> Iterator[Path]:
     """Yields the history's path, and waits for the recorder. The block must end all faults."""
     options = RecorderOptions(
-        cluster.get_connection_string(),
+        connection_string or cluster.get_connection_string(),
         cluster.directory.parent / "history.jsonl",
         duration=duration,
         writer_count=16,

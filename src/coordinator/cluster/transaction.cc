@@ -18,6 +18,7 @@ extern "C" {
 #include "access/xact.h"
 #include "access/xlog.h"
 #include "commands/tablecmds.h"
+#include "storage/ipc.h"
 #include "utils/guc.h"
 #include "utils/snapmgr.h"
 }
@@ -146,9 +147,24 @@ void refuse_prepare_transaction() {
               {}, "Use COMMIT, which is atomic across all nodes.");
 }
 
+bool is_in_commit_callback = false;
+
+// A wait exits the process if the postmaster has died. The host would then abort the committed
+// transaction, which is a PANIC. No lock may be released either: the standby may lack the commit.
+void install_commit_exit_handler() {
+  static bool is_installed = false;
+  if (std::exchange(is_installed, true)) return;
+  before_shmem_exit(
+      [](int, Datum) {
+        if (is_in_commit_callback) _exit(2);
+      },
+      0);
+}
+
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
   switch (event) {
     case XACT_EVENT_PRE_COMMIT:
+      install_commit_exit_handler();
       call_cpp(run_phase_one);
       return call_cpp(begin_commit_replication);
     case XACT_EVENT_PRE_PREPARE:
@@ -156,7 +172,9 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
     case XACT_EVENT_PARALLEL_PRE_COMMIT:
       return;
     default:
-      return run_phase_two(event == XACT_EVENT_COMMIT);
+      is_in_commit_callback = event == XACT_EVENT_COMMIT;
+      run_phase_two(event == XACT_EVENT_COMMIT);
+      is_in_commit_callback = false;
   }
 }
 
