@@ -8,89 +8,21 @@ from contextlib import suppress
 import psycopg
 import pytest
 
-from harness import Node, run_mppctl, wait_until
+from harness import run_mppctl, wait_until
 from harness.accounts import create_accounts, make_balance_query, run_in_background
-from harness.cluster import TEST_SETTINGS
+from harness.hosts import Hosts
 from harness.node import is_process_alive
-from harness.ports import PortReservation
 
 BALANCE = make_balance_query()
 DEPOSIT = "UPDATE accounts SET balance = balance + 1"
 SYNC_WAITERS = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = 'COMMIT'"
 
 
-class Hosts:
-    """Three cluster directories, so that mppctl cannot signal the other coordinator."""
-
-    def __init__(self, directory):
-        self.directory = directory
-        self.ports = PortReservation(6)
-        port = self.ports.first_port
-        self.config_path = directory / "cluster.toml"
-        settings = {**TEST_SETTINGS, "mpp.peer_timeout": "3s"}
-        self.config_path.write_text(
-            'secret = "0123456789abcdef"\npassword = "password"\n[settings]\n'
-            + "".join(f'"{name}" = "{value}"\n' for name, value in settings.items())
-            + f'[coordinator]\nhost = "127.0.0.1"\nport = {port}\n'
-            + f'[standby]\nhost = "127.0.0.2"\nport = {port + 1}\n'
-            + f'[[data]]\nhost = "127.0.0.3"\nport = {port + 2}\n'
-            + f'[[data]]\nhost = "127.0.0.3"\nport = {port + 4}\n'
-        )
-        self.config_path.chmod(0o600)
-        self.coordinator = self.make_node("127.0.0.1", "coordinator", port)
-        self.standby = self.make_node("127.0.0.2", "standby", port + 1)
-        self.data_nodes = [
-            self.make_node("127.0.0.3", f"data{index}", port + 2 + 2 * index) for index in (0, 1)
-        ]
-        self.nodes = [self.coordinator, self.standby, *self.data_nodes]
-
-    def make_node(self, host, name, port):
-        directory = self.directory / host
-        return Node(name, port, directory / name, directory / "logs" / f"{name}.log")
-
-    def run(self, command, node, *arguments, check=True):
-        directory = node.data_directory.parent
-        layout = ["--config", self.config_path, "--host", directory.name]
-        return run_mppctl(command, "--dir", directory, *layout, *arguments, check=check)
-
-    def connect(self, node=None, autocommit=True):
-        node = node or self.coordinator
-        host = node.data_directory.parent.name
-        return psycopg.connect(
-            host=host, port=node.port, user="postgres", password="password", autocommit=autocommit
-        )
-
-    def execute(self, statement, node=None):
-        with self.connect(node) as connection:
-            cursor = connection.execute(statement)
-            return cursor.fetchall() if cursor.description else []
-
-    def fetch_balance(self):
-        return wait_until(lambda: self.execute(BALANCE), ignored_errors=(psycopg.Error,))[0][0]
-
-    def promote(self):
-        self.run("promote", self.standby)
-        self.coordinator, self.standby = self.standby, self.coordinator
-
-    def count_prepared(self):
-        query = "SELECT count(*) FROM mpp.prepared_transactions"
-        return sum(self.execute(query, node)[0][0] for node in self.data_nodes)
-
-
 @pytest.fixture(scope="module")
 def module_hosts(tmp_path_factory):
-    hosts = Hosts(tmp_path_factory.mktemp("hosts"))
-    try:
-        for start in [run_in_background(hosts.run, "start", node) for node in hosts.nodes[:3]]:
-            start.result()
+    with Hosts(tmp_path_factory.mktemp("standby") / "hosts") as hosts:
+        hosts.start()
         yield hosts
-    finally:
-        for node in hosts.nodes:
-            node.kill()
-        hosts.ports.release()
-    for node in hosts.nodes:
-        assert "PANIC" not in node.read_log()
-        assert "Segmentation fault" not in node.read_log()
 
 
 @pytest.fixture

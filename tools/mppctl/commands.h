@@ -14,6 +14,7 @@ inline constexpr char kConfigFileName[] = "cluster.toml";
 struct Options {
   fs::path directory;
   fs::path config_path;
+  fs::path backup_directory;
   std::string host;
   std::vector<std::string> node_names;
   std::optional<int> data_node_count;
@@ -34,6 +35,8 @@ struct Options {
 fs::path get_cluster_directory(const Options& options);
 // Returns the description of an existing cluster, with its secret and password.
 ClusterConfig read_stored_config(const fs::path& directory);
+// Combines the options with the description of the existing cluster, if there is one.
+ClusterConfig resolve_config(const Options& options, const std::optional<ClusterConfig>& stored);
 // Returns the servers of this machine; only those of `node_names` unless that is empty.
 std::vector<Server> select_servers(const ClusterConfig& config, const fs::path& directory,
                                    const std::vector<std::string>& node_names);
@@ -49,5 +52,8 @@ void print_status(const Options& options);
 void promote_standby(const Options& options);
 void detach_standby(const Options& options);
 void attach_standby(const Options& options);
+void back_up_cluster(const Options& options);
+void restore_cluster(const Options& options);
+void verify_backup(const Options& options);
 
 }  // namespace mppctl

@@ -32,6 +32,7 @@ void run_initdb(const fs::path& directory, const LaunchContext& context,
   append_line("postgresql.conf", fmt::format("include '{}'", kSettingsFileName));
   // listen_addresses decides who can reach the server.
   append_line("pg_hba.conf", "host all all all scram-sha-256");
+  append_line("pg_hba.conf", "host replication postgres samehost scram-sha-256");
 }
 
 // A directory changes its owner last, so that the account cannot interfere with root's copy.

@@ -11,7 +11,6 @@
 #include <system_error>
 
 namespace mppctl {
-namespace {
 
 // Older kernel headers lack the number.
 #if !defined(SYS_memfd_create) && defined(__x86_64__)
@@ -24,8 +23,6 @@ void write_all(const FileDescriptor& file, std::string_view content, const fs::p
         check_system_call(write(file.get(), content.data(), content.size()), "write", path));
   }
 }
-
-}  // namespace
 
 int check_system_call(long result, std::string_view action, const fs::path& path) {
   if (result >= 0) return static_cast<int>(result);

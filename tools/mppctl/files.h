@@ -41,6 +41,9 @@ struct Account {
   gid_t group_id = 0;
 };
 
+// `path` is for the error message.
+void write_all(const FileDescriptor& file, std::string_view content, const fs::path& path);
+
 // Returns the bytes from `offset` on, or nullopt if the file cannot be opened.
 std::optional<std::string> read_file(const fs::path& path, size_t offset = 0);
 

@@ -22,26 +22,48 @@ CLI::App* add_cluster_command(CLI::App& application, const char* name, const cha
   return command;
 }
 
-void add_commands(CLI::App& application, Options& options) {
-  CLI::App* start =
-      add_cluster_command(application, "start", "Create the cluster if it is absent, and start it",
-                          start_cluster, options);
-  CLI::Option* config = start->get_option("--config")->needs(start->get_option("--host"));
-  start->add_option("--nodes", options.data_node_count, "Number of data nodes (default: 4)")
-      ->check(CLI::Range(1, mpp::kMaxNodeCount))
-      ->excludes(config);
-  start
+// Adds the options of the commands that can create a cluster.
+void add_layout_options(CLI::App* command, Options& options) {
+  CLI::Option* config = command->get_option("--config")->needs(command->get_option("--host"));
+  command
       ->add_option("--port", options.port,
                    "Port of the coordinator (default: 5432); each data node takes the next two")
       ->check(CLI::Range(1, 65535))
       ->excludes(config);
-  start->add_flag("--standby", options.has_standby, "Add a standby coordinator")->excludes(config);
-  start->add_option("--set", options.settings, "Setting for all servers; kept for later starts")
+  command->add_flag("--standby", options.has_standby, "Add a standby coordinator")
+      ->excludes(config);
+  command->add_option("--set", options.settings, "Setting for all servers; kept for later starts")
       ->type_name("NAME=VALUE")
       ->allow_extra_args(false);
-  start->add_flag("--mirrors", options.has_mirrors,
-                  "Give each data node a synchronous mirror; kept for later starts");
-  start->add_option("--user", options.user_name, "User of the servers, when started as root");
+  command->add_flag("--mirrors", options.has_mirrors,
+                    "Give each data node a synchronous mirror; kept for later starts");
+  command->add_option("--user", options.user_name, "User of the servers, when started as root");
+}
+
+void add_commands(CLI::App& application, Options& options) {
+  CLI::App* start =
+      add_cluster_command(application, "start", "Create the cluster if it is absent, and start it",
+                          start_cluster, options);
+  add_layout_options(start, options);
+  start->add_option("--nodes", options.data_node_count, "Number of data nodes (default: 4)")
+      ->check(CLI::Range(1, mpp::kMaxNodeCount))
+      ->excludes("--config");
+
+  CLI::App* backup =
+      add_cluster_command(application, "backup", "Copy the whole running cluster, consistently",
+                          back_up_cluster, options);
+  backup->add_option("--to", options.backup_directory, "Absent or empty directory for the backup")
+      ->required();
+  CLI::App* restore = add_cluster_command(
+      application, "restore", "Create this machine's servers from a backup, and start them",
+      restore_cluster, options);
+  add_layout_options(restore, options);
+  CLI::App* verify = application.add_subcommand("verify-backup", "Check the files of a backup");
+  verify->callback([&options] { verify_backup(options); });
+  for (CLI::App* command : {restore, verify}) {
+    command->add_option("--from", options.backup_directory, "Directory of the backup")->required();
+  }
+  for (CLI::App* command : {backup, restore}) command->remove_option(command->get_option("--node"));
 
   CLI::App* stop =
       add_cluster_command(application, "stop", "Stop the servers", stop_cluster, options);
@@ -60,7 +82,7 @@ void add_commands(CLI::App& application, Options& options) {
       application, "attach-standby",
       "Replace this machine's standby or former coordinator by a copy of the coordinator",
       attach_standby, options);
-  for (CLI::App* command : {start, stop, rebalance, promote, detach, attach}) {
+  for (CLI::App* command : {start, restore, stop, rebalance, promote, detach, attach}) {
     command->add_option("--timeout", options.timeout_seconds, "Seconds to wait")
         ->check(CLI::Range(1, 86400))
         ->capture_default_str();

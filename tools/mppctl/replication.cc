@@ -86,9 +86,10 @@ Settings make_tls_settings() {
 }
 
 bool needs_tls(const ClusterConfig& config, const NodeConfig& node) {
+  const bool has_several_hosts =
+      std::ranges::count(config.nodes, node.host, &NodeConfig::host) < std::ssize(config.nodes);
   return config.find_partner(node) != nullptr ||
-         (config.has_mirrors() && std::ranges::count(config.nodes, node.host, &NodeConfig::host) <
-                                      std::ssize(config.nodes));
+         (has_several_hosts && (config.has_mirrors() || !node.is_coordinator()));
 }
 
 Settings make_replication_settings(const NodeConfig& node, const NodeConfig& partner) {
@@ -113,6 +114,14 @@ void write_replication_credentials(const fs::path& directory, const std::string&
   if (rules && rules->find(kAuthenticationRule) == std::string::npos) {
     write_file(directory / "pg_hba.conf", kAuthenticationRule + *rules, 0600, account);
   }
+}
+
+void remove_replication_credentials(const fs::path& directory) {
+  for (const char* name : {kAuthorityFileName, kCertificateFileName, kKeyFileName}) {
+    fs::remove(directory / name);
+  }
+  const fs::path path = directory / "pg_hba.conf";
+  write_file(path, absl::StrReplaceAll(read_file(path).value(), {{kAuthenticationRule, ""}}));
 }
 
 std::string make_replication_connection_string(const NodeConfig& source,

@@ -16,7 +16,8 @@ inline constexpr char kSlotName[] = "mpp_replica";
 
 // Returns the settings with which a server uses the files of write_replication_credentials().
 Settings make_tls_settings();
-// True for the servers of a pair, and for a coordinator that other machines ask for their roles.
+// True for the servers of a pair, for a coordinator that other machines ask for their roles, and
+// for data nodes that a backup reads from another machine.
 bool needs_tls(const ClusterConfig& config, const NodeConfig& node);
 
 // Returns the settings with which a server accepts replication connections and, while it is a
@@ -27,6 +28,7 @@ Settings make_replication_settings(const NodeConfig& node, const NodeConfig& par
 // such certificates replicate from its server.
 void write_replication_credentials(const fs::path& directory, const std::string& secret,
                                    std::optional<Account> account);
+void remove_replication_credentials(const fs::path& directory);
 
 // Returns a libpq connection string for `source`. It holds no secret. The credentials are in
 // `credential_directory`, by default the working directory.

@@ -38,7 +38,8 @@ void check_same_nodes(const ClusterConfig& stored, const ClusterConfig& config) 
   }
 }
 
-// Combines the options with the description of the existing cluster, if there is one.
+}  // namespace
+
 ClusterConfig resolve_config(const Options& options, const std::optional<ClusterConfig>& stored) {
   ClusterConfig config;
   if (!options.config_path.empty()) {
@@ -69,6 +70,8 @@ ClusterConfig resolve_config(const Options& options, const std::optional<Cluster
   }
   return config;
 }
+
+namespace {
 
 // Sets `credential` to the stored one or a new one, unless the configuration gives it.
 void resolve_credential(const ClusterConfig& config, const fs::path& path,

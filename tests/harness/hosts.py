@@ -1,0 +1,105 @@
+"""A cluster with a standby coordinator on four loopback addresses, which stand for machines.
+
+Each host has its own cluster directory, so mppctl cannot signal the servers of another one.
+"""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import psycopg
+from psycopg.rows import TupleRow
+
+from harness.accounts import make_balance_query, run_in_background
+from harness.cluster import TEST_SETTINGS, run_mppctl
+from harness.node import Node
+from harness.ports import PortReservation
+from harness.waiting import wait_until
+
+
+class Hosts:
+    """`coordinator` and `standby` are the servers that act in these roles."""
+
+    def __init__(self, directory: Path, has_mirrors: bool = False) -> None:
+        directory.mkdir()
+        self._directory = directory
+        self._ports = PortReservation(10)
+        self._config_path = directory / "cluster.toml"
+        settings = {**TEST_SETTINGS, "mpp.peer_timeout": "3s"}
+        self._lines = [
+            'secret = "0123456789abcdef"\npassword = "password"',
+            f"mirrors = {str(has_mirrors).lower()}\n[settings]",
+            *(f'"{name}" = "{value}"' for name, value in settings.items()),
+        ]
+        self.nodes: list[Node] = []
+        self.coordinator = self._add_node("[coordinator]", "coordinator", 1, 0)
+        self.standby = self._add_node("[standby]", "standby", 2, 1)
+        self.data_nodes = [
+            self._add_node("[[data]]", f"data{index}", 3 + index, 2 + 2 * index) for index in (0, 1)
+        ]
+        for index in (0, 1) if has_mirrors else ():
+            header = f'[[mirror]]\nof = "data{index}"'
+            self._add_node(header, f"mirror{index}", 4 - index, 6 + 2 * index)
+        self._config_path.write_text("\n".join(self._lines))
+        self._config_path.chmod(0o600)
+
+    def __enter__(self) -> "Hosts":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for node in self.nodes:
+            node.kill()
+            shutil.rmtree(node.data_directory, ignore_errors=True)
+        self._ports.release()
+        for node in self.nodes:
+            assert "PANIC" not in node.read_log()
+            assert "Segmentation fault" not in node.read_log()
+
+    def start(self, command: str = "start", *arguments: object) -> None:
+        """Runs the command on all hosts at once."""
+        runs = [run_in_background(self.run, command, node, *arguments) for node in self.nodes[:4]]
+        errors = [str(error) for run in runs if (error := run.exception())]
+        assert not errors
+
+    def run(
+        self, command: str, node: Node, *arguments: object, check: bool = True
+    ) -> subprocess.CompletedProcess[str]:
+        """Runs mppctl on the host of `node`."""
+        directory = node.data_directory.parent
+        layout = ("--dir", directory, "--config", self._config_path, "--host", directory.name)
+        return run_mppctl(command, *layout, *arguments, check=check)
+
+    def promote(self) -> None:
+        self.run("promote", self.standby)
+        self.coordinator, self.standby = self.standby, self.coordinator
+
+    def connect(
+        self, node: Node | None = None, autocommit: bool = True
+    ) -> psycopg.Connection[TupleRow]:
+        node = node or self.coordinator
+        host = node.data_directory.parent.name
+        return psycopg.connect(
+            host=host, port=node.port, user="postgres", password="password", autocommit=autocommit
+        )
+
+    def execute(self, statement: str, node: Node | None = None) -> list[TupleRow]:
+        with self.connect(node) as connection:
+            cursor = connection.execute(statement.encode())
+            return cursor.fetchall() if cursor.description else []
+
+    def fetch_balance(self) -> object:
+        """Returns the balance of the accounts as soon as the cluster answers."""
+        query = make_balance_query()
+        return wait_until(lambda: self.execute(query), ignored_errors=(psycopg.Error,))[0][0]
+
+    def count_prepared(self) -> int:
+        query = "SELECT * FROM mpp.prepared_transactions"
+        return sum(len(self.execute(query, node)) for node in self.data_nodes)
+
+    def _add_node(self, header: str, name: str, host_number: int, port_offset: int) -> Node:
+        host = f"127.0.0.{host_number}"
+        port = self._ports.first_port + port_offset
+        self._lines.append(f'{header}\nhost = "{host}"\nport = {port}')
+        directory = self._directory / host
+        self.nodes.append(Node(name, port, directory / name, directory / "logs" / f"{name}.log"))
+        return self.nodes[-1]

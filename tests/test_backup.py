@@ -1,0 +1,199 @@
+"""A backup taken under load restores to one consistent state; a damaged one restores nothing."""
+
+import random
+import shutil
+import threading
+from contextlib import contextmanager
+
+import psycopg
+import pytest
+
+from harness import Cluster, run_mppctl, wait_until
+from harness.accounts import create_accounts, make_balance_query, run_in_background
+from harness.hosts import Hosts
+
+BALANCE = make_balance_query()
+DEPOSIT = "UPDATE accounts SET balance = balance + 1"
+ROW_COUNT = 20000
+# Every write of more than a few rows is a file, so that files come and go during a backup.
+SETTINGS = {"mpp.segment_file_min_rows": 16}
+
+
+@pytest.fixture(scope="module")
+def module_cluster(start_module_cluster):
+    return start_module_cluster(2, SETTINGS)
+
+
+@pytest.fixture
+def cluster(module_cluster):
+    create_accounts(module_cluster)
+    return module_cluster
+
+
+def back_up(cluster, directory, check=True):
+    return run_mppctl("backup", "--dir", cluster.directory, "--to", directory, check=check)
+
+
+@contextmanager
+def restore(backup_directory, directory, *arguments):
+    # The additional nodes only reserve ports, for mirrors and a standby.
+    restored = Cluster(directory, 5)
+    try:
+        layout = ("--dir", directory, "--port", restored.port)
+        run_mppctl("restore", "--from", backup_directory, *layout, *arguments)
+        yield restored
+    finally:
+        run_mppctl("stop", "--dir", directory, "--immediate", check=False)
+        restored.close()
+        shutil.rmtree(directory, ignore_errors=True)
+
+
+def test_backups_under_load_reconcile(cluster, tmp_path):
+    cluster.execute(
+        f"""
+        CREATE TABLE wallets (id integer PRIMARY KEY, amount bigint);
+        INSERT INTO wallets SELECT generate_series(1, 1000), 0;
+        CREATE TABLE transfers (source integer, target integer, amount bigint);
+        CREATE TABLE transfer_log (amount bigint) USING heap;
+        CREATE TABLE prices (id integer, version integer) WITH (mpp.distributed_by = 'id');
+        INSERT INTO prices SELECT generate_series(1, {ROW_COUNT}), 0;
+        """
+    )
+    stop = threading.Event()
+    transfers = []
+
+    def run_transfers(seed):
+        generator = random.Random(seed)
+        connection = cluster.connect()
+        while not stop.is_set():
+            source, target = sorted(generator.sample(range(1, 1001), 2))
+            amount = generator.randrange(1, 100)
+            connection.execute(
+                f"UPDATE wallets SET amount = amount - {amount} WHERE id = {source};"
+                f"UPDATE wallets SET amount = amount + {amount} WHERE id = {target};"
+                f"INSERT INTO transfers VALUES ({source}, {target}, {amount});"
+                f"INSERT INTO transfer_log VALUES ({amount})"
+            )
+            transfers.append(amount)
+
+    def run_bulk_updates():
+        while not stop.is_set():
+            cluster.execute("UPDATE prices SET version = version + 1")
+
+    clients = [run_in_background(run_transfers, seed) for seed in range(3)]
+    clients.append(run_in_background(run_bulk_updates))
+    bounds = []
+    try:
+        wait_until(lambda: len(transfers) > 50)
+        for index in range(2):
+            first_count = len(transfers)
+            assert "Paused commits for" in back_up(cluster, tmp_path / f"backup{index}").stderr
+            bounds.append((first_count, len(transfers) + 3))
+    finally:
+        stop.set()
+    for client in clients:
+        client.result(timeout=60)
+
+    for index, (min_count, max_count) in enumerate(bounds):
+        with restore(tmp_path / f"backup{index}", tmp_path / "restored") as restored:
+            ((count, total),) = restored.execute("SELECT count(*), sum(amount) FROM transfers")
+            assert min_count <= count <= max_count
+            log_query = "SELECT count(*), sum(amount) FROM transfer_log"
+            assert restored.execute(log_query) == [(count, total)]
+            assert not restored.execute(
+                "SELECT id FROM (SELECT id, amount FROM wallets"
+                " UNION ALL SELECT source, amount FROM transfers"
+                " UNION ALL SELECT target, -amount FROM transfers)"
+                " GROUP BY id HAVING sum(amount) <> 0"
+            )
+            price_query = "SELECT count(DISTINCT id), count(*), count(DISTINCT version) FROM prices"
+            assert restored.execute(price_query) == [(ROW_COUNT, ROW_COUNT, 1)]
+            restored.execute(DEPOSIT)
+            run_mppctl("stop", "--dir", restored.directory, "--immediate")
+            run_mppctl("start", "--dir", restored.directory)
+            assert restored.fetch_value(BALANCE) == 1
+            assert restored.fetch_value("SHOW mpp.segment_file_min_rows") == "16"
+
+
+def test_undecided_transaction_is_rolled_back(cluster, tmp_path):
+    cluster.execute(DEPOSIT)
+    cluster.coordinator.arm_fault("commit_after_votes", "pause")
+    deposit = run_in_background(cluster.execute, DEPOSIT)
+    cluster.coordinator.wait_for_fault("commit_after_votes")
+    back_up(cluster, tmp_path / "backup")
+    cluster.coordinator.disarm_fault("commit_after_votes")
+    deposit.result()
+    with restore(tmp_path / "backup", tmp_path / "restored") as restored:
+        assert restored.fetch_value(BALANCE) == 1
+        wait_until(lambda: not restored.execute("SELECT * FROM mpp.prepared_transactions"))
+
+
+def test_files_are_retained_only_during_a_backup(cluster):
+    node = cluster.data_nodes[0]
+    directory = node.data_directory / "mpp_segments"
+    old_files = set(directory.iterdir())
+    cluster.execute("CREATE TABLE dropped AS SELECT generate_series(1, 1000) AS id")
+    storage_files = {path for path in directory.iterdir() if path not in old_files}
+    with cluster.connect(node) as holder:
+        holder.execute("SELECT pg_advisory_lock_shared(x'6d7070'::integer)")
+        cluster.execute("DROP TABLE dropped")
+        cluster.execute("VACUUM accounts")
+        assert all(path.exists() for path in storage_files)
+    wait_until(lambda: not all(path.exists() for path in storage_files))
+
+
+def test_damaged_backups_and_occupied_targets_are_refused(cluster, tmp_path):
+    backup = tmp_path / "backup"
+    back_up(cluster, backup)
+    assert "is intact" in run_mppctl("verify-backup", "--from", backup).stdout
+    assert "not an empty directory" in back_up(cluster, backup, check=False).stderr
+    result = run_mppctl("restore", "--from", backup, "--dir", cluster.directory, check=False)
+    assert "which is not empty" in result.stderr
+    assert cluster.fetch_value(BALANCE) == 0
+
+    segment = max((backup / "data1" / "mpp_segments").iterdir(), key=lambda f: f.stat().st_size)
+    manifest = backup / "manifest.json"
+    for path, damage, message in [
+        (segment, lambda data: bytes([data[0] ^ 1]) + data[1:], "checksum of file"),
+        (segment, lambda data: data[:-1], "bytes, not"),
+        (segment, None, "the backup is incomplete"),
+        (manifest, lambda data: data.replace(b"data1/", b"data0/"), "checksum does not match"),
+        (manifest, lambda data: data[:100], "is corrupt"),
+        (manifest, None, "is not a complete backup"),
+    ]:
+        content = path.read_bytes()
+        if damage:
+            path.write_bytes(damage(content))
+        else:
+            path.unlink()
+        assert message in run_mppctl("verify-backup", "--from", backup, check=False).stderr
+        with pytest.raises(RuntimeError, match=message), restore(backup, tmp_path / "restored"):
+            pass
+        path.write_bytes(content)
+
+
+def test_backup_needs_all_nodes_and_a_superuser(cluster, tmp_path):
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        cluster.execute("SET ROLE pg_monitor; SELECT mpp.pause_commits()")
+    cluster.stop(cluster.data_nodes[1])
+    assert '"data1" is down' in back_up(cluster, tmp_path / "backup", check=False).stderr
+    cluster.start()
+
+
+def test_mirrored_hosts_after_both_failovers(tmp_path):
+    with Hosts(tmp_path / "source", has_mirrors=True) as source:
+        source.start()
+        create_accounts(source)
+        source.coordinator.kill()
+        source.promote()
+        source.data_nodes[0].kill()
+        wait_until(lambda: source.execute(DEPOSIT) == [], ignored_errors=(psycopg.Error,))
+        source.run("backup", source.coordinator, "--to", tmp_path / "backup")
+    with Hosts(tmp_path / "target", has_mirrors=True) as target:
+        target.start("restore", "--from", tmp_path / "backup")
+        assert target.fetch_balance() == 1
+        target.execute(DEPOSIT)
+        target.coordinator.kill()
+        target.promote()
+        target.data_nodes[1].kill()
+        assert target.fetch_balance() == 2

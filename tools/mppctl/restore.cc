@@ -1,0 +1,220 @@
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "common/backup_and_standby.h"
+#include "mppctl/backup_files.h"
+#include "mppctl/commands.h"
+#include "mppctl/data_directory.h"
+
+namespace mppctl {
+namespace {
+
+// Makes the coordinator use the servers that are restored, whichever were the primaries before.
+constexpr char kResetRolesFileName[] = "mpp_reset_mirror_roles";
+
+// Returns `path` relative to the backup's subdirectory `node_name`, or nullopt if it is elsewhere.
+std::optional<fs::path> get_path_in_node(const std::string& path, const std::string& node_name) {
+  if (!path.starts_with(node_name + "/")) return std::nullopt;
+  return fs::path(path.substr(node_name.size() + 1)).relative_path();
+}
+
+class BackupReader {
+ public:
+  explicit BackupReader(const fs::path& directory)
+      : directory_(fs::absolute(directory)), manifest_(read_manifest(directory_)) {}
+
+  [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
+
+  // Checks the sizes of the node's files, which finds most damage before anything is copied.
+  uint64_t measure_node(const std::string& node_name) const {
+    uint64_t byte_count = 0;
+    for (const auto& [path, summary] : manifest_.files) {
+      if (!get_path_in_node(path, node_name)) continue;
+      check_size(path);
+      byte_count += summary.byte_count;
+    }
+    return byte_count;
+  }
+
+  // Only verifies the files if `target` is empty.
+  void copy_node(const std::string& node_name, const fs::path& target,
+                 std::optional<Account> account, Progress& progress) const {
+    std::vector<fs::path> directories;
+    if (!target.empty()) directories.push_back(target);
+    for (const std::string& path : manifest_.directories) {
+      const auto relative_path = get_path_in_node(path, node_name);
+      if (relative_path && !target.empty()) directories.push_back(target / *relative_path);
+    }
+    for (const fs::path& path : directories) {
+      fs::create_directory(path);
+      fs::permissions(path, fs::perms::owner_all);
+    }
+    for (const auto& [path, summary] : manifest_.files) {
+      const auto relative_path = get_path_in_node(path, node_name);
+      if (!relative_path) continue;
+      copy_file(path, target.empty() ? target : target / *relative_path, progress);
+      if (!target.empty()) set_owner(target / *relative_path, account);
+    }
+    // Children first, so that the account cannot interfere with root's copy.
+    for (auto path = directories.rbegin(); path != directories.rend(); ++path) {
+      sync_path(*path);
+      set_owner(*path, account);
+    }
+  }
+
+  std::string read_password(Progress& progress) const {
+    check_size(kBackupPasswordName);
+    copy_file(kBackupPasswordName, {}, progress);
+    const std::string content = read_file(directory_ / kBackupPasswordName).value();
+    return content.substr(0, content.find('\n'));
+  }
+
+ private:
+  void check_size(const std::string& path) const {
+    std::error_code error;
+    const uint64_t byte_count = fs::file_size(directory_ / path, error);
+    if (error) {
+      throw_error("the backup is incomplete: file \"{}\": {}", (directory_ / path).string(),
+                  error.message());
+    }
+    if (const uint64_t expected = manifest_.files.at(path).byte_count; byte_count != expected) {
+      throw_error("the backup is corrupt: file \"{}\" has {} bytes, not {}",
+                  (directory_ / path).string(), byte_count, expected);
+    }
+  }
+
+  void copy_file(const std::string& path, const fs::path& target, Progress& progress) const {
+    FileSink sink(target, progress);
+    sink.append_file(directory_ / path);
+    if (sink.finish() != manifest_.files.at(path)) {
+      throw_error("the backup is corrupt: the checksum of file \"{}\" does not match",
+                  (directory_ / path).string());
+    }
+  }
+
+  const fs::path directory_;
+  const Manifest manifest_;
+};
+
+// Empty directories, or links to them, may place the nodes on other file systems.
+void check_target_is_empty(const fs::path& directory) {
+  for (const auto& entry : fs::directory_iterator(directory)) {
+    if (entry.path().filename() == "lock" || entry.path().filename() == "runtime") continue;
+    if (entry.is_directory() && fs::is_empty(entry.path())) continue;
+    throw_error("cannot restore into \"{}\", which is not empty: it has \"{}\"", directory.string(),
+                entry.path().filename().string());
+  }
+}
+
+std::string get_node_name_in_backup(const NodeConfig& node) {
+  return node.is_coordinator() ? kBackupCoordinatorName : get_backup_node_name(node.data_index);
+}
+
+fs::path get_staging_directory(const Server& server) {
+  return fs::weakly_canonical(server.get_data_directory()).string() + ".restore";
+}
+
+// Moves the verified files into place. A data node gets a new host directory around them.
+void install_servers(const ClusterConfig& config, const std::vector<Server>& servers,
+                     const LaunchContext& context) {
+  std::vector<Server> data_servers = servers;
+  std::erase_if(data_servers,
+                [](const Server& server) { return server.get_node().is_coordinator(); });
+  create_data_directories(data_servers, context, config.password, true);
+  for (const Server& server : servers) {
+    const fs::path source = get_staging_directory(server);
+    const fs::path target = fs::weakly_canonical(server.get_data_directory());
+    if (server.get_node().is_coordinator()) {
+      if (config.has_mirrors()) write_file(source / kResetRolesFileName, "", 0600, context.account);
+      fs::rename(source, target);
+      sync_path(target.parent_path());
+      continue;
+    }
+    for (const char* name : {kSegmentDirectoryName, mpp::kRestoredRecordsFileName}) {
+      fs::rename(source / name, target / name);
+      sync_path(target);
+    }
+  }
+}
+
+void restore_files(Options options, const fs::path& directory) {
+  const BackupReader backup(options.backup_directory);
+  const Manifest& manifest = backup.get_manifest();
+  fs::create_directories(directory);
+  const FileDescriptor lock = lock_directory(directory);
+  check_target_is_empty(directory);
+
+  options.data_node_count = static_cast<int>(manifest.data_node_count);
+  // The start validates these before it stores them.
+  options.settings.clear();
+  ClusterConfig config = resolve_config(options, std::nullopt);
+  if (config.get_data_node_count() != manifest.data_node_count) {
+    throw_error("the backup has {} data nodes, but the configuration has {}",
+                manifest.data_node_count, config.get_data_node_count());
+  }
+  if (options.config_path.empty()) {
+    for (const auto& [name, value] : manifest.settings) add_setting(config.settings, name, value);
+  }
+  std::vector<Server> servers = select_servers(config, directory, {});
+  for (const Server& server : servers) server.check_ports();
+  // The start copies mirrors and the standby from the restored servers.
+  std::erase_if(servers, [](const Server& server) {
+    return server.get_node().role == Role::kMirror || server.get_node().role == Role::kStandby;
+  });
+  const LaunchContext context = make_launch_context(config, directory, options);
+  const absl::Cleanup remove_staging_directories = [&] {
+    std::error_code ignored;
+    for (const Server& server : servers) fs::remove_all(get_staging_directory(server), ignored);
+  };
+  {
+    Progress progress("Restored");
+    const std::string password = backup.read_password(progress);
+    if (!config.password.empty() && config.password != password) {
+      throw_error(
+          "the configuration's password differs from that of the backup, which is in \"{}\"",
+          (options.backup_directory / kBackupPasswordName).string());
+    }
+    config.password = password;
+    for (const Server& server : servers) {
+      progress.expected_bytes += backup.measure_node(get_node_name_in_backup(server.get_node()));
+    }
+    run_in_parallel(servers.size(), [&](size_t index) {
+      const fs::path target = get_staging_directory(servers[index]);
+      fs::remove_all(target);
+      backup.copy_node(get_node_name_in_backup(servers[index].get_node()), target, context.account,
+                       progress);
+    });
+  }
+  install_servers(config, servers, context);
+  write_file(directory / "password", config.password + "\n");
+  write_file(directory / kConfigFileName, serialize_config(config));
+  fmt::print("Restored the commits up to {}.\n", manifest.consistent_at);
+}
+
+}  // namespace
+
+void restore_cluster(const Options& options) {
+  restore_files(options, get_cluster_directory(options));
+  start_cluster(options);
+}
+
+void verify_backup(const Options& options) {
+  const BackupReader backup(options.backup_directory);
+  std::vector<std::string> node_names = {kBackupCoordinatorName};
+  for (size_t index = 0; index < backup.get_manifest().data_node_count; ++index) {
+    node_names.push_back(get_backup_node_name(index));
+  }
+  {
+    Progress progress("Verified");
+    backup.read_password(progress);
+    for (const std::string& name : node_names) progress.expected_bytes += backup.measure_node(name);
+    run_in_parallel(node_names.size(), [&](size_t index) {
+      backup.copy_node(node_names[index], {}, std::nullopt, progress);
+    });
+  }
+  fmt::print("The backup is intact. It has the commits up to {}.\n",
+             backup.get_manifest().consistent_at);
+}
+
+}  // namespace mppctl
