@@ -186,6 +186,7 @@ def test_mirrored_hosts_after_both_failovers(tmp_path):
         create_accounts(source)
         source.coordinator.kill()
         source.promote()
+        assert "is stale" not in source.coordinator.read_log()
         source.data_nodes[0].kill()
         wait_until(lambda: source.execute(DEPOSIT) == [], ignored_errors=(psycopg.Error,))
         source.run("backup", source.coordinator, "--to", tmp_path / "backup")

@@ -193,7 +193,10 @@ void join_pair(const ClusterConfig& config, const Server& server, LaunchContext 
     if (pair && pair->state != "up") {
       problem = describe_primary(*pair);
       // Neither server has all commits, or an operator must correct a setting.
-      if (pair->state == "refused" && !(pair->is_synchronized && is_started && !is_primary)) break;
+      const bool is_other_server_refused =
+          is_started &&
+          (is_primary ? pair->last_error.starts_with("its mirror") : pair->is_synchronized);
+      if (pair->state == "refused" && !is_other_server_refused) break;
       if (is_primary && !is_started && !pair->is_synchronized) break;
     } else if (is_primary) {
       if (is_started) return;

@@ -296,8 +296,12 @@ void promote_standby(const Options& options) {
   fence_local_partner(config, directory, server, deadline);
   connection.execute_statement("ALTER SYSTEM RESET synchronous_standby_names");
   connection.execute_statement("SELECT pg_reload_conf()");
-  if (connection.fetch_value(fmt::format("SELECT pg_promote(true, {})", options.timeout_seconds)) !=
-      "t") {
+  // The server notices the request only after wal_retrieve_retry_interval, unless a signal wakes
+  // it.
+  connection.execute_statement(
+      "SELECT pg_promote(false); SELECT pg_sleep(0.05); SELECT pg_reload_conf()");
+  if (!wait_until([&] { return connection.fetch_value("SELECT pg_is_in_recovery()") == "f"; },
+                  deadline)) {
     throw_error(
         "standby \"{}\" is still replaying WAL after --timeout ({} s); its promotion goes on", name,
         options.timeout_seconds);

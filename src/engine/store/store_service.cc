@@ -120,6 +120,7 @@ void StoreService::handle_request(Address source, ControlMessage request) {
 
 void StoreService::handle_coordinator_disconnect() {
   is_active_ = false;
+  is_replication_configured_ = false;
   ++connection_number_;
   // The replies that this releases belong to the previous connection, and are dropped.
   if (mirror_timeout_) group_commit_.set_mirror_required(false);
@@ -165,7 +166,7 @@ void StoreService::buffer_rows(const WriteOperator& write, std::string rows,
 std::chrono::milliseconds StoreService::run_main_thread_work() {
   const bool has_more_work = group_commit_.run_round(store_, files_);
   captures_.retry_captures();
-  if (mirror_timeout_ && is_active_) {
+  if (mirror_timeout_ && is_replication_configured_) {
     if (const auto report = group_commit_.get_mirror_queue().make_report(MirrorQueue::Clock::now(),
                                                                          *mirror_timeout_)) {
       transport_.send(encode_control_message({}, {.body = *report}));
@@ -201,6 +202,7 @@ void StoreService::handle(const Requester& requester, ActivateNode request) {
 
 void StoreService::handle(const Requester& requester, const ConfigureReplication& request) {
   group_commit_.set_mirror_required(request.is_mirror_required);
+  is_replication_configured_ = true;
   const NodeStore::Lock lock = store_.acquire_lock();
   store_.raise_vote_number(get_first_vote_number(request.terms.at(write_environment_.node_index)));
   send_reply_after_flush(requester, EmptyReply{});

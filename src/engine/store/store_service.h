@@ -85,6 +85,8 @@ class StoreService {
   Compactor compactor_;
   TransactionQueues transactions_;
   std::atomic<bool> is_active_ = false;
+  // Until ConfigureReplication, a report would describe a synchronized mirror as not caught up.
+  std::atomic<bool> is_replication_configured_ = false;
   std::atomic<uint64_t> connection_number_ = 0;
 };
 
