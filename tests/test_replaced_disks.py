@@ -142,3 +142,18 @@ def test_empty_coordinator_disk(cluster):
         log_message = "the coordinator's disk was replaced by an empty one"
         wait_until(lambda: log_message in cluster.coordinator.read_log())
     assert cluster.fetch_value(BALANCE) == 0
+
+
+def test_corrupt_cluster_file_on_the_coordinator(cluster, tmp_path):
+    corrupt_disk = copy_disk(cluster.coordinator, tmp_path / "corrupt")
+    with replace_disk(cluster, cluster.coordinator, corrupt_disk):
+        # After a clean stop, no WAL record restores the page.
+        cluster.stop(cluster.coordinator)
+        with (cluster.coordinator.data_directory / "global" / "9876").open("r+b") as file:
+            file.seek(40)
+            file.write(bytes(range(1, 17)))
+        arguments = ("--dir", cluster.directory, "--node", "coordinator", "--timeout", 3)
+        run_mppctl("start", *arguments, check=False)
+        with pytest.raises(psycopg.Error):
+            cluster.execute(BALANCE)
+        wait_until(lambda: "global/9876" in cluster.coordinator.read_log())

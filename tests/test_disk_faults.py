@@ -1,0 +1,107 @@
+"""Power loss and full disks on real file systems. The tests need the permission to mount one."""
+
+import os
+import random
+import subprocess
+import time
+from contextlib import ExitStack, suppress
+
+import psycopg
+import pytest
+
+from harness import Cluster, wait_until
+from harness.disks import Disk
+from history.runs import check_recording, record_in_background
+
+DISK_MEGABYTES = 256
+POWER_LOSS_DURATION = float(os.environ.get("MPP_HISTORY_DURATION", "20"))
+SEED = int(os.environ.get("MPP_HISTORY_SEED", "1"))
+# With these, most merges write files, and checkpoints fall between the faults.
+SETTINGS = {
+    "mpp.reserved_disk_space": "8MB",
+    "mpp.segment_file_min_rows": 8,
+    "min_wal_size": "32MB",
+    "max_wal_size": "32MB",
+}
+
+
+@pytest.fixture
+def cluster_and_disks(tmp_path):
+    """Each server has a disk of its own.
+
+    The host panics if it cannot extend its WAL, which the fixture `start_cluster` would reject.
+    """
+    with ExitStack() as cleanup:
+        cluster = Cluster(tmp_path / "cluster", 2, SETTINGS)
+        disks = {}
+        for node in cluster.nodes:
+            try:
+                disks[node.name] = Disk(tmp_path / node.name, DISK_MEGABYTES)
+            except (OSError, subprocess.CalledProcessError) as error:
+                cluster.close()
+                pytest.skip(f"cannot mount a file system: {error}")
+            cleanup.callback(disks[node.name].close)
+        cleanup.callback(cluster.close)
+        cluster.start()
+        cluster.stop()
+        for node in cluster.nodes:
+            disks[node.name].adopt_node(node)
+        cluster.start()
+        yield cluster, disks
+        for node in cluster.nodes:
+            assert "Segmentation fault" not in node.read_log()
+            assert "Bus error" not in node.read_log()
+
+
+def test_history_under_power_loss(cluster_and_disks):
+    cluster, disks = cluster_and_disks
+    generator = random.Random(SEED)
+    with record_in_background(cluster, POWER_LOSS_DURATION, SEED) as path:
+        end_time = time.monotonic() + POWER_LOSS_DURATION - 3
+        while time.monotonic() < end_time:
+            time.sleep(generator.uniform(0.5, 2))
+            victims = generator.sample(cluster.nodes, generator.randint(1, len(cluster.nodes)))
+            print(f"power loss on {[node.name for node in victims]}")
+            for node in victims:
+                node.kill()
+                unsynced_path = disks[node.name].directory / "unsynced"
+                unsynced_path.write_text("lost")
+                disks[node.name].drop_unsynced_writes()
+                unsynced_path.touch()
+                assert unsynced_path.read_text() != "lost"
+            cluster.start()
+    assert check_recording(path)[1] == set()
+
+
+@pytest.mark.parametrize("name", ["coordinator", "data0"])
+def test_full_disk_gives_errors_and_recovers(cluster_and_disks, name):
+    cluster, disks = cluster_and_disks
+    (node,) = (node for node in cluster.nodes if node.name == name)
+    cluster.execute(
+        "CREATE TABLE labels AS SELECT md5(n::text) AS label FROM generate_series(1, 50000) n;"
+        "CREATE TABLE notes (label text) USING heap"
+    )
+    copy_rows = "INSERT INTO labels TABLE labels; INSERT INTO notes TABLE labels"
+    disks[name].fill_free_space()
+    with pytest.raises(psycopg.errors.DiskFull):
+        cluster.execute(copy_rows)
+    assert cluster.fetch_value("SELECT count(DISTINCT label) FROM labels") == 50000
+    disks[name].release_filled_space()
+    wait_until(lambda: cluster.execute(copy_rows) == [], ignored_errors=(psycopg.errors.DiskFull,))
+    assert cluster.fetch_value("SELECT count(*) FROM labels") == 100000
+
+    with record_in_background(cluster, duration=8) as path:
+        time.sleep(2)
+        for _ in range(15):
+            disks[name].fill_free_space()
+            time.sleep(0.2)
+            # This uses up the recycled WAL segments.
+            with suppress(psycopg.Error):
+                cluster.execute("SELECT pg_switch_wal()", node)
+        disks[name].release_filled_space()
+        # A server that has panicked, and found no space to recover, has exited.
+        cluster.start()
+    history, violations = check_recording(path)
+    assert violations == set()
+    assert "No space left on device" in node.read_log()
+    assert any(failure.sqlstate != "40001" for failure in history.failures)
