@@ -158,26 +158,90 @@ SymbolDecompressor::SymbolDecompressor(CompactReader& reader) {
   symbol_lengths_[kEscapeCode] = 1;
 }
 
-void SymbolDecompressor::decompress(std::span<std::string_view> values, StringArena& arena) const {
+// Calls visit(code index, its output position) for each code and each escaped byte.
+template <typename Visitor>
+char* SymbolDecompressor::expand_codes(std::string_view bytes, char* output, Visitor visit) const {
+  const auto* codes = reinterpret_cast<const uint8_t*>(bytes.data());
+  const auto expand_symbol = [&](size_t index, uint8_t code) {
+    visit(index, output);
+    std::memcpy(output, &symbol_bytes_[code], kMaxSymbolLength);
+    output += symbol_lengths_[code];
+  };
+  for (size_t index = 0; index < bytes.size();) {
+    uint64_t word = ~uint64_t{0};
+    if (index + sizeof word <= bytes.size()) std::memcpy(&word, codes + index, sizeof word);
+    const bool has_escape = ((~word - 0x0101010101010101) & word & 0x8080808080808080) != 0;
+    if (!has_escape) [[likely]] {
+#pragma GCC unroll 8
+      for (size_t step = 0; step < sizeof word; ++step) {
+        expand_symbol(index + step, word >> 8 * step);
+      }
+      index += sizeof word;
+      continue;
+    }
+    for (; index < bytes.size() && codes[index] != kEscapeCode; ++index) {
+      expand_symbol(index, codes[index]);
+    }
+    if (index == bytes.size()) break;
+    visit(index, output);
+    visit(index + 1, output);
+    *output++ = static_cast<char>(codes[index + 1]);
+    index += 2;
+  }
+  return output;
+}
+
+std::string_view SymbolDecompressor::decompress_long_string(std::string_view value,
+                                                            StringArena& arena) const {
   // Counting escaped bytes as symbols too gives an upper bound without a branch.
   size_t max_byte_count = kMaxSymbolLength;
-  for (const std::string_view value : values) {
-    for (const char code : value) max_byte_count += symbol_lengths_[static_cast<uint8_t>(code)];
-  }
+  for (const char code : value) max_byte_count += symbol_lengths_[static_cast<uint8_t>(code)];
   char* output = arena.allocate(max_byte_count);
-  for (std::string_view& value : values) {
-    const char* begin = output;
-    const auto* codes = reinterpret_cast<const uint8_t*>(value.data());
-    for (const uint8_t* end = codes + value.size(); codes < end;) {
-      const uint8_t code = *codes++;
-      if (code == kEscapeCode) [[unlikely]] {
-        *output++ = static_cast<char>(*codes++);
-        continue;
+  return {output, expand_codes(value, output, [](size_t, const char*) {})};
+}
+
+// A loop per string would mispredict its end, so many strings are expanded as one.
+void SymbolDecompressor::decompress(std::span<std::string_view> values, StringArena& arena) const {
+  constexpr size_t kMaxCodeCount = 2048;
+  char codes[kMaxCodeCount + 1];
+  char text[(kMaxCodeCount + 1) * kMaxSymbolLength];
+  uint16_t offsets[kMaxCodeCount + 1];
+  while (!values.empty()) {
+    size_t value_count = 0;
+    size_t code_count = 0;
+    std::string_view adjacent_codes = values[0].substr(0, 0);
+    const auto copy_codes = [&] {
+      std::ranges::copy(adjacent_codes, codes + code_count - adjacent_codes.size());
+    };
+    for (const std::string_view value : values) {
+      if (code_count + value.size() > kMaxCodeCount) break;
+      if (value.data() != adjacent_codes.end()) {
+        copy_codes();
+        adjacent_codes = value.substr(0, 0);
       }
-      std::memcpy(output, &symbol_bytes_[code], kMaxSymbolLength);
-      output += symbol_lengths_[code];
+      adjacent_codes = {adjacent_codes.data(), adjacent_codes.size() + value.size()};
+      code_count += value.size();
+      ++value_count;
     }
-    value = {begin, output};
+    if (value_count == 0) {
+      values[0] = decompress_long_string(values[0], arena);
+      values = values.subspan(1);
+      continue;
+    }
+    copy_codes();
+    codes[code_count] = 0;
+    const char* end =
+        expand_codes({codes, code_count}, text,
+                     [&](size_t index, const char* output) { offsets[index] = output - text; });
+    offsets[code_count] = end - text;
+    const char* output = arena.copy_string({text, end}).data();
+    size_t code_index = 0;
+    for (std::string_view& value : values.first(value_count)) {
+      const size_t begin = offsets[code_index];
+      code_index += value.size();
+      value = {output + begin, output + offsets[code_index]};
+    }
+    values = values.subspan(value_count);
   }
 }
 

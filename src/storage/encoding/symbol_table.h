@@ -60,6 +60,10 @@ class SymbolDecompressor {
   void decompress(std::span<std::string_view> values, StringArena& arena) const;
 
  private:
+  template <typename Visitor>
+  char* expand_codes(std::string_view bytes, char* output, Visitor visit) const;
+  std::string_view decompress_long_string(std::string_view value, StringArena& arena) const;
+
   std::array<uint64_t, 256> symbol_bytes_{};
   std::array<uint8_t, 256> symbol_lengths_{};
 };
