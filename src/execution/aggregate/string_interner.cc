@@ -1,7 +1,9 @@
 #include "execution/aggregate/string_interner.h"
 
-#include <absl/hash/hash.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
 
+#include "common/prefetch.h"
 #include "execution/expression/vector_operations.h"
 
 namespace mpp {
@@ -9,6 +11,9 @@ namespace {
 
 // Below this many strings, their views and bytes stay in the cache.
 constexpr size_t kMinPrefetchedStringCount = 1 << 13;
+constexpr uint32_t kPrefetchDistance = 16;
+// The high bits of XXH3 are equal for all keys of one node, and IdTable needs them to differ.
+constexpr uint64_t kHashMultiplier = 0x9E3779B97F4A7C15;
 
 }  // namespace
 
@@ -25,11 +30,14 @@ void StringInterner::intern_strings(const Vector& strings, uint32_t* ids) {
     table_.rebuild(get_id_count(), row_count, [this](uint32_t id) { return hashes_[id]; });
   }
   const auto hashes = allocate_array<uint64_t>(row_count);
-  for (uint32_t row = 0; row < row_count; ++row) hashes[row] = absl::HashOf(values[row]);
+  for (uint32_t row = 0; row < row_count; ++row) {
+    prefetch_string(values[std::min(row + kPrefetchDistance, row_count - 1)]);
+    hashes[row] = XXH3_64bits(values[row].data(), values[row].size()) * kHashMultiplier;
+  }
   table_.guess_ids(hashes.get(), row_count, ids);
   if (strings_.size() >= kMinPrefetchedStringCount) {
     for (uint32_t row = 0; row < row_count; ++row) {
-      __builtin_prefetch(strings_[std::min(ids[row], get_id_count() - 1)].data(), 0, 2);
+      prefetch_string(strings_[std::min(ids[row], get_id_count() - 1)]);
     }
   }
   for (uint32_t row = 0; row < row_count; ++row) {

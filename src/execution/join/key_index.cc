@@ -8,6 +8,7 @@
 
 #include "common/decimal.h"
 #include "common/hash.h"
+#include "common/prefetch.h"
 #include "common/simd.h"
 
 namespace mpp {
@@ -18,6 +19,7 @@ constexpr uint32_t kRowsPerStep = 1 << 16;
 constexpr uint64_t kArrayElementsPerRow = 8;
 constexpr uint64_t kFreeArrayElements = 1 << 18;
 constexpr size_t kPrefetchDistance = 16;
+constexpr uint32_t kMinPrefetchedRowCount = 1 << 13;
 
 // Returns a job that calls `process(begin, end)` on consecutive parts of [begin, end).
 BuildJob make_range_job(uint32_t begin, uint32_t end,
@@ -70,6 +72,20 @@ bool are_keys_equal(std::span<const Vector> left, uint32_t left_row, std::span<c
     if (!is_equal) return false;
   }
   return true;
+}
+
+void prefetch_values(const Vector& flat, std::span<const uint32_t> rows) {
+  visit_physical_type(flat.physical_type, [&]<typename T>() {
+    const T* values = flat.get_values<T>();
+    for (const uint32_t row : rows) {
+      const T* value = values + (row == kNoRow ? 0 : row);
+      if constexpr (std::is_same_v<T, std::string_view>) {
+        prefetch_string(*value);
+      } else {
+        __builtin_prefetch(value, 0, 2);
+      }
+    }
+  });
 }
 
 // Keys outside the array get `limit_value`.
@@ -288,7 +304,10 @@ void KeyIndex::find_in_hash_table(std::span<const Vector> keys, std::span<uint32
         find_slot(partitions_[get_partition_index(hash)], hash, [](uint32_t) { return true; }).row;
   }
   if (is_hash_exact_) return;
-  // Keys are compared in a pass of their own, so that its cache misses overlap.
+  // Keys are fetched and compared in passes of their own, so that the cache misses overlap.
+  if (row_count_ >= kMinPrefetchedRowCount) {
+    for (const Vector& key : keys_) prefetch_values(key, rows);
+  }
   for (size_t index = 0; index < count; ++index) {
     const auto is_match = [&](uint32_t row) { return are_keys_equal(keys, index, keys_, row); };
     if (rows[index] == kNoRow || is_match(rows[index])) continue;
