@@ -1,5 +1,7 @@
 """The shapes of distributed plans, with results checked against PostgreSQL."""
 
+import itertools
+
 import pytest
 
 from harness.explain import set_estimated_row_counts
@@ -91,3 +93,21 @@ def test_an_excluded_union_branch_is_not_scanned(get_operators):
 def test_a_join_of_seventy_tables_is_planned(get_operators):
     joins = " ".join(f"JOIN regions r{n} ON r{n}.id = r{n - 1}.id" for n in range(1, 70))
     assert get_operators(f"SELECT count(*) FROM regions r0 {joins}").count("Scan") == 70
+
+
+@pytest.mark.parametrize("column_type", ["date", "timestamp"])
+def test_year_comparisons_become_ranges(oracle, connection, column_type):
+    oracle.execute(f"CREATE TABLE t (d {column_type})")
+    oracle.execute(
+        "INSERT INTO t VALUES (NULL), ('0001-12-31 BC'), ('0001-01-01'), ('2023-12-31 23:59:59.9'),"
+        " ('2024-01-01'), ('2024-12-31 23:59:59.9'), ('2025-01-01'), ('12000-01-01')"
+    )
+    operands = ["extract(year FROM d)", "date_part('year', d)", "extract(year FROM d)::integer"]
+    for tested_operands in (operands, operands[:2]):
+        for operand, operator, year in itertools.product(
+            tested_operands, ["=", "<>", "<", "<=", ">", ">="], [-1, 0, 1, 2024, 2024.5, 12000]
+        ):
+            oracle.assert_same_result(f"SELECT d FROM t WHERE {operand} {operator} {year}")
+        oracle.execute("INSERT INTO t VALUES ('infinity'), ('-infinity')")
+    plan = connection.execute(f"EXPLAIN SELECT d FROM t WHERE 2024 = {operands[2]}").fetchall()
+    assert "t.d >= '2024-01-01" in str(plan).replace("\\'", "'")

@@ -1,6 +1,7 @@
 #include "planner/predicates.h"
 
 #include "execution/expression_evaluator.h"
+#include "planner/year_ranges.h"
 
 namespace mpp {
 namespace {
@@ -100,7 +101,9 @@ void append_conjuncts(Expression filter, std::vector<Expression>& conjuncts) {
       std::swap(filter.arguments[0], filter.arguments[1]);
       filter.comparison = commute_comparison(filter.comparison);
     }
-    append_unique(conjuncts, std::move(filter));
+    std::vector<Expression> parts = convert_year_comparison(filter);
+    if (parts.empty()) parts.push_back(std::move(filter));
+    for (Expression& part : parts) append_unique(conjuncts, std::move(part));
   }
 }
 
