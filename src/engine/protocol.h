@@ -18,11 +18,11 @@ struct EmptyReply {};
 using ControlBody =
     std::variant<EmptyReply, ErrorInfo, StartQuery, CancelQuery, QueryFinished, WriteRows,
                  WriteRowsReply, AcquireRowLocks, AcquireRowLocksReply, FindKeys, FindKeysReply,
-                 CompactStorage, GetStorageSizes, GetStorageSizesReply, DropStorages, GetNodeState,
-                 GetNodeStateReply, ActivateNode, PrepareTransaction, PrepareTransactionReply,
-                 SettleTransactions, RollbackSubtransactions, RequestOutcomes, SynchronizeNode,
-                 SynchronizeNodeReply, ConfigureReplication, MirrorReport,
-                 ListUndecidedTransactions>;
+                 ReadByKey, ReadByKeyReply, CompactStorage, GetStorageSizes, GetStorageSizesReply,
+                 DropStorages, GetNodeState, GetNodeStateReply, ActivateNode, PrepareTransaction,
+                 PrepareTransactionReply, SettleTransactions, RollbackSubtransactions,
+                 RequestOutcomes, SynchronizeNode, SynchronizeNodeReply, ConfigureReplication,
+                 MirrorReport, ListUndecidedTransactions>;
 
 // The payload of every Channel::kControl message. A node applies the requests of one transaction in
 // the order of their arrival.

@@ -111,6 +111,21 @@ struct FindKeysReply {
   std::vector<RowResult> results;
 };
 
+// Reads the rows that the transaction's snapshot sees with one value in a column. Takes no locks.
+struct ReadByKey {
+  TransactionContext transaction;
+  StorageId storage_id = 0;
+  ColumnSchema key_column;
+  // encode_batch() of the value.
+  std::string key;
+  std::vector<ColumnSchema> columns;
+};
+
+struct ReadByKeyReply {
+  // encode_batch() of `columns`, for each segment that has such rows.
+  std::vector<std::string> batches;
+};
+
 // Starts compaction and cleanup of the storage, and replies when nothing more can be done (VACUUM).
 struct CompactStorage {
   TableSchema schema;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "common/vector.h"
@@ -21,5 +22,9 @@ struct UniqueKeyFilter {
 
 // Returns nullopt unless `node` is such a scan of `relation`. Throws Error or HostError.
 std::optional<UniqueKeyFilter> evaluate_key_condition(PlanState* node, Relation relation);
+// Returns nullopt unless the conjuncts `filters` of a scan of `table` are such a filter. `node`
+// evaluates their values. Throws Error or HostError.
+std::optional<UniqueKeyFilter> evaluate_key_filters(PlanState* node, const TableDescriptor& table,
+                                                    std::span<Node* const> filters);
 
 }  // namespace mpp

@@ -6,6 +6,7 @@
 #include "common/fault_point.h"
 #include "common/log.h"
 #include "engine/store/key_checks.h"
+#include "engine/store/key_reader.h"
 #include "engine/store/row_locker.h"
 #include "engine/store/segment_insertion.h"
 
@@ -18,6 +19,7 @@ constexpr auto kTimeoutCheckInterval = std::chrono::milliseconds(200);
 // A request above either limit counts as bulk work.
 constexpr size_t kMaxShortRowCount = 256;
 constexpr size_t kMaxShortByteCount = size_t{64} << 10;
+constexpr size_t kMaxInlineByteCount = 4096;
 
 uint64_t generate_incarnation() {
   std::random_device device;
@@ -293,14 +295,27 @@ void StoreService::handle(const Requester& requester, RollbackSubtransactions re
          });
 }
 
+Cost StoreService::estimate_single_row_cost(StorageId storage_id) {
+  const NodeStore::Lock lock = store_.acquire_lock();
+  const Table* table = store_.find_table(storage_id);
+  return table != nullptr && inline_policy_.can_run_inline(table->get_segments().size())
+             ? Cost::kTrivial
+             : Cost::kShort;
+}
+
 void StoreService::handle(const Requester& requester, WriteRows request) {
-  const Cost cost =
-      request.has_more_rows
-          ? Cost::kBulk
-          : estimate_cost(request.deleted_row_ids.size() + request.moved_row_ids.size(),
-                          request.rows.size());
+  const size_t removed_count = request.deleted_row_ids.size() + request.moved_row_ids.size();
+  Cost cost = estimate_cost(removed_count, request.rows.size());
+  if (request.has_more_rows) {
+    cost = Cost::kBulk;
+  } else if (removed_count == 1 && request.origins.size() == 1 &&
+             request.rows.size() <= kMaxInlineByteCount && builder_.get_file_min_rows() > 1) {
+    cost = estimate_single_row_cost(request.schema.storage_id);
+  }
   submit(requester, cost, std::move(request), [this](const WriteRows& write, RowWriter& writer) {
     hit_fault_point("write_before_apply");
+    std::optional<InlinePolicy::Measurement> measurement;
+    if (write.origins.size() == 1) measurement.emplace(inline_policy_);
     WriteRowsReply reply = writer.write_rows(write);
     // A transaction of many commands has its own segments merged; the first waits for the commit.
     if (write.transaction.command_id > 1) compactor_.note_change();
@@ -309,8 +324,12 @@ void StoreService::handle(const Requester& requester, WriteRows request) {
 }
 
 void StoreService::handle(const Requester& requester, AcquireRowLocks request) {
-  const Cost cost = estimate_cost(request.row_ids.size(), 0);
-  submit(requester, cost, std::move(request), [this](const AcquireRowLocks& locks, RowWriter&) {
+  const bool is_by_key = !request.keys.empty() && request.keys.size() <= kMaxInlineByteCount;
+  const Cost cost = is_by_key ? estimate_single_row_cost(request.schema.storage_id)
+                              : estimate_cost(request.row_ids.size(), 0);
+  submit(requester, cost, std::move(request), [=, this](const AcquireRowLocks& locks, RowWriter&) {
+    std::optional<InlinePolicy::Measurement> measurement;
+    if (is_by_key) measurement.emplace(inline_policy_);
     return acquire_row_locks(store_, locks);
   });
 }
@@ -319,6 +338,28 @@ void StoreService::handle(const Requester& requester, FindKeys request) {
   const Cost cost = estimate_cost(0, request.keys.size());
   submit(requester, cost, std::move(request),
          [this](const FindKeys& keys, RowWriter&) { return find_keys(store_, keys); });
+}
+
+void StoreService::handle(const Requester& requester, ReadByKey request) {
+  const auto read = std::make_shared<const ReadByKey>(std::move(request));
+  const auto serve = [this, requester, read](TableSnapshots tables,
+                                             std::optional<ErrorInfo> error) {
+    if (error) return send_reply(requester, std::move(*error));
+    const std::shared_ptr<const TableSnapshot> table = tables.at(read->storage_id);
+    const bool is_inline = inline_policy_.can_run_inline(table->segments.size());
+    const auto read_rows = [this, requester, read, table](RowWriter&) {
+      ControlBody reply;
+      try {
+        const InlinePolicy::Measurement measurement(inline_policy_);
+        reply = read_rows_by_key(*table, *read);
+      } catch (...) {
+        reply = describe_current_exception();
+      }
+      send_reply(requester, std::move(reply));
+    };
+    transactions_.submit(kInvalidGxid, is_inline ? Cost::kTrivial : Cost::kShort, read_rows);
+  };
+  captures_.capture_tables(read->transaction, {read->storage_id}, serve);
 }
 
 void StoreService::handle(const Requester& requester, DropStorages request) {

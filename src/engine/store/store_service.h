@@ -11,6 +11,7 @@
 #include "engine/store/capture_queue.h"
 #include "engine/store/compactor.h"
 #include "engine/store/group_commit.h"
+#include "engine/store/inline_policy.h"
 #include "engine/store/transaction_queues.h"
 
 namespace mpp {
@@ -56,6 +57,7 @@ class StoreService {
   void handle(const Requester& requester, WriteRows request);
   void handle(const Requester& requester, AcquireRowLocks request);
   void handle(const Requester& requester, FindKeys request);
+  void handle(const Requester& requester, ReadByKey request);
   void handle(const Requester& requester, DropStorages request);
   void handle(const Requester& requester, const CompactStorage& request);
   void handle(const Requester& requester, const GetStorageSizes& request);
@@ -65,6 +67,8 @@ class StoreService {
   template <typename Request, typename Serve>
   void submit(const Requester& requester, TransactionQueues::Cost cost, Request request,
               Serve serve);
+  // For a request that touches one row of the storage and writes no file.
+  TransactionQueues::Cost estimate_single_row_cost(StorageId storage_id);
   void send_reply(const Requester& requester, ControlBody reply);
   void send_reply_after_flush(const Requester& requester, ControlBody reply);
   [[nodiscard]] ErrorInfo name_node(ErrorInfo error) const;
@@ -84,6 +88,7 @@ class StoreService {
   WorkerPool build_threads_;
   Compactor compactor_;
   TransactionQueues transactions_;
+  InlinePolicy inline_policy_;
   std::atomic<bool> is_active_ = false;
   // Until ConfigureReplication, a report would describe a synchronized mirror as not caught up.
   std::atomic<bool> is_replication_configured_ = false;

@@ -19,7 +19,7 @@ namespace mpp {
 class TransactionQueues {
  public:
   enum class Cost {
-    // Touches only memory; runs on the calling thread if the transaction has nothing queued.
+    // Not expected to wait; runs on the calling thread if the transaction has nothing queued.
     kTrivial,
     kShort,
     kBulk,

@@ -47,6 +47,8 @@ class SegmentBuilder {
   SegmentBuilder(SegmentFiles& files, uint32_t file_min_rows)
       : files_(files), file_min_rows_(file_min_rows) {}
 
+  [[nodiscard]] uint32_t get_file_min_rows() const { return file_min_rows_; }
+
   // Precondition: `rows` has row ids and origins, and between 1 and kMaxSegmentRowCount rows.
   [[nodiscard]] std::shared_ptr<const StoredSegment> build_segment(StorageId storage_id,
                                                                    const NumberedRows& rows,

@@ -2,6 +2,7 @@
 
 #include <chrono>
 
+#include "coordinator/query/executor/key_read.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/table_statistics.h"
 #include "coordinator/table/table_descriptor.h"
@@ -113,14 +114,25 @@ void EngineScan::stop_query() {
   query_.reset();
 }
 
+// The rows become the complete `cached_batches_`, and no query starts.
+bool EngineScan::try_key_read() {
+  if (is_table_scan() || destination_ || state_->ss.ps.instrument != nullptr) return false;
+  std::optional<std::vector<Batch>> batches =
+      try_read_by_key(*get_field<Query>(query_fields_, kQueryField), &state_->ss.ps);
+  if (!batches) return false;
+  cached_batches_ = std::move(batches);
+  return true;
+}
+
 bool EngineScan::fetch_batch() {
   next_row_index_ = 0;
+  if (!plan_ && !is_key_read_) is_key_read_ = try_key_read();
   if (cached_batches_ && next_cached_index_ < cached_batches_->size()) {
     batch_ = (*cached_batches_)[next_cached_index_++];
     return true;
   }
-  if (!query_) start_query();
-  if (destination_ || !query_->fetch_batch(batch_)) {
+  if (!query_ && !is_key_read_) start_query();
+  if (is_key_read_ || destination_ || !query_->fetch_batch(batch_)) {
     batch_ = {};
     return false;
   }

@@ -58,6 +58,7 @@ class EngineScan {
   void finish_host_statements();
   void start_query();
   void stop_query();
+  bool try_key_read();
   bool fetch_batch();
 
   CustomScanState* state_;
@@ -87,6 +88,7 @@ class EngineScan {
   std::optional<std::vector<Batch>> cached_batches_;
   size_t cached_byte_count_ = 0;
   size_t next_cached_index_ = 0;
+  bool is_key_read_ = false;
 };
 
 // Returns the state of `node` if it is one of the two CustomScans, else null.

@@ -1,0 +1,78 @@
+#include "coordinator/query/executor/key_read.h"
+
+#include <algorithm>
+
+#include "common/batch_codec.h"
+#include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/transaction.h"
+#include "coordinator/table/key_condition.h"
+#include "coordinator/table/key_lookup.h"
+#include "host/host_objects.h"
+
+namespace mpp {
+namespace {
+
+// Returns the range table entry if `query` does nothing but filter one table by one operator.
+const RangeTblEntry* find_filtered_table(const Query& query) {
+  if (list_length(query.rtable) != 1 || query.jointree->quals == nullptr ||
+      !IsA(query.jointree->quals, OpExpr) || query.hasAggs || query.hasWindowFuncs ||
+      query.hasSubLinks || query.cteList != NIL || query.groupClause != NIL ||
+      query.groupingSets != NIL || query.havingQual != nullptr || query.distinctClause != NIL ||
+      query.sortClause != NIL || query.limitOffset != nullptr || query.limitCount != nullptr ||
+      query.rowMarks != NIL) {
+    return nullptr;
+  }
+  const auto* entry = as<RangeTblEntry>(linitial(query.rtable));
+  const bool is_plain_scan = entry->rtekind == RTE_RELATION && entry->tablesample == nullptr &&
+                             entry->securityQuals == NIL;
+  return is_plain_scan ? entry : nullptr;
+}
+
+// Returns false unless all `targets` are stored columns.
+bool collect_columns(const List* targets, const TableSchema& schema,
+                     std::vector<ColumnSchema>& columns) {
+  columns.reserve(list_length(targets));
+  foreach_node(TargetEntry, target, targets) {
+    if (target->resjunk || !IsA(target->expr, Var) || as<Var>(target->expr)->varattno <= 0) {
+      return false;
+    }
+    const auto column = std::ranges::find(schema.columns, as<Var>(target->expr)->varattno,
+                                          &ColumnSchema::column_number);
+    if (column == schema.columns.end()) return false;
+    columns.push_back(*column);
+  }
+  return true;
+}
+
+}  // namespace
+
+std::optional<std::vector<Batch>> try_read_by_key(const Query& query, PlanState* node) {
+  const RangeTblEntry* entry = find_filtered_table(query);
+  if (entry == nullptr) return std::nullopt;
+  const OpenRelation relation(entry->relid, NoLock);
+  const FormData_pg_class& properties = *relation.get()->rd_rel;
+  if (properties.relhassubclass || properties.relkind == RELKIND_PARTITIONED_TABLE ||
+      !is_distributed_table(relation.get())) {
+    return std::nullopt;
+  }
+  const std::shared_ptr<const TableDescriptor> table = describe_table(relation.get());
+  ReadByKey request{.storage_id = table->schema.storage_id};
+  if (!collect_columns(query.targetList, table->schema, request.columns)) return std::nullopt;
+  const std::optional<UniqueKeyFilter> filter =
+      evaluate_key_filters(node, *table, {&query.jointree->quals, 1});
+  if (!filter) return std::nullopt;
+
+  check_storage_is_visible(relation.get(), node->state->es_snapshot);
+  request.transaction = make_read_context(node->state->es_snapshot);
+  request.key_column = table->schema.columns[table->get_column_index(filter->key.columns[0])];
+  encode_batch(filter->values, request.key);
+  const NodeIndex node_index = table->placement == Placement::kReplicated
+                                   ? choose_available_node()
+                                   : locate_keys(*table, filter->key, filter->values).front();
+  const auto reply = PendingReply(node_index, std::move(request)).await<ReadByKeyReply>();
+  std::vector<Batch> batches;
+  for (const std::string& bytes : reply.batches) batches.push_back(decode_batch(bytes));
+  return batches;
+}
+
+}  // namespace mpp

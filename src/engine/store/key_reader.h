@@ -1,0 +1,11 @@
+#pragma once
+
+#include "engine/write_protocol.h"
+#include "storage/table_snapshot.h"
+
+namespace mpp {
+
+// Reads segments, so it may wait for the disk.
+ReadByKeyReply read_rows_by_key(const TableSnapshot& table, const ReadByKey& request);
+
+}  // namespace mpp
