@@ -38,6 +38,7 @@ struct TransactionState {
 
 TransactionState state;
 void (*flush_writes)() = [] {};
+void (*send_final_writes)() = [] {};
 
 void check_transaction_is_supported() {
   if (IsolationIsSerializable()) {
@@ -105,9 +106,9 @@ void require_durable_commit_record() {
 void run_phase_one() {
   // The host runs these after this callback, which is too late for their writes.
   if (MyXactFlags & XACT_FLAGS_ACCESSEDTEMPNAMESPACE) call_host(PreCommit_on_commit_actions);
-  flush_writes();
+  send_final_writes();
   state.has_voted = true;
-  if (state.participants.empty()) return;
+  if (state.participants.empty()) return flush_writes();
 
   hit_fault_point("commit_before_prepare");
   std::vector<PendingReply> votes;
@@ -115,6 +116,8 @@ void run_phase_one() {
   for (const NodeIndex index : state.participants) {
     votes.emplace_back(index, PrepareTransaction{state.context});
   }
+  // A node votes after its earlier requests, whatever their results, so those are checked here.
+  flush_writes();
   for (PendingReply& vote : votes) vote.await<PrepareTransactionReply>();
   hit_fault_point("commit_after_votes");
   exclude_commit_pause();
@@ -254,7 +257,10 @@ bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional) 
 
 bool has_transaction_voted() { return state.has_voted; }
 
-void set_write_flush_callback(void (*callback)()) { flush_writes = callback; }
+void set_write_callbacks(void (*flush)(), void (*send_final)()) {
+  flush_writes = flush;
+  send_final_writes = send_final;
+}
 
 void initialize_transactions() {
   RegisterXactCallback(handle_transaction_event, nullptr);

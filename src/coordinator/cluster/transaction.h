@@ -35,7 +35,8 @@ bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional =
 
 // Sets the function that sends buffered writes and waits for their acknowledgement. It runs before
 // every read context is made, and before phase one.
-void set_write_flush_callback(void (*flush_writes)());
+// The commit calls `send_final` before it requests the votes, and `flush` after that.
+void set_write_callbacks(void (*flush)(), void (*send_final)());
 
 // Called from _PG_init.
 void initialize_transactions();

@@ -70,7 +70,7 @@ void initialize_tables() {
   next_finish_hook = std::exchange(ExecutorFinish_hook, finish_executor);
   RegisterXactCallback(handle_transaction_event, nullptr);
   RegisterSubXactCallback(handle_subtransaction_event, nullptr);
-  set_write_flush_callback(flush_writes);
+  set_write_callbacks(flush_writes, send_final_writes);
 }
 
 }  // namespace mpp

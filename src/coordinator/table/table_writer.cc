@@ -105,6 +105,11 @@ void TableWriter::finish() {
   }
 }
 
+bool TableWriter::has_announced_more_rows() const {
+  return std::ranges::any_of(last_writes_,
+                             [](const NodeWrite& write) { return write.request.has_more_rows; });
+}
+
 // Node 0 decides conflicts and row ids for all copies.
 void TableWriter::copy_to_replicas() {
   const std::optional<RowId> first_row_id = await_reply(0);

@@ -53,6 +53,8 @@ class TableWriter {
   void write(RowChanges changes);
   // Waits until the nodes have applied all changes.
   void finish();
+  // Returns whether finish() has a request to send.
+  [[nodiscard]] bool has_announced_more_rows() const;
   // Makes finish() also flush the rows that the command's WriteOperator has buffered on the node.
   void adopt_buffer(NodeIndex node_index) { last_writes_[node_index].request.has_more_rows = true; }
 

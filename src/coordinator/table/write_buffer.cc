@@ -49,6 +49,11 @@ class WriteBuffer {
   [[nodiscard]] CommandId get_command_id() const { return command_id_; }
   [[nodiscard]] SubTransactionId get_subtransaction_id() const { return subtransaction_id_; }
   [[nodiscard]] bool may_conflict() const { return may_conflict_; }
+  [[nodiscard]] bool has_sent_last_request() const {
+    return !may_conflict_ && !failure_ && builder_.get_row_count() == 0 &&
+           changes_.deleted_locators.empty() && changes_.moved_locators.empty() &&
+           !writer_.has_announced_more_rows();
+  }
   [[nodiscard]] bool has_removed(int64_t locator) const {
     return removed_locators_.contains(static_cast<uint64_t>(locator));
   }
@@ -210,6 +215,13 @@ std::span<const int64_t> list_following_locators(const TableDescriptor& table,
 
 void flush_writes() {
   while (!buffers.empty()) flush_storage(buffers.begin()->first);
+}
+
+void send_final_writes() {
+  for (auto entry = buffers.begin(); entry != buffers.end();) {
+    const auto& [storage_id, buffer] = *entry++;
+    if (!buffer.has_sent_last_request()) flush_storage(storage_id);
+  }
 }
 
 void complete_statement_writes(CommandId command_id) {

@@ -34,6 +34,8 @@ std::span<const int64_t> list_following_locators(const TableDescriptor& table,
 
 // Returns once the nodes have applied all writes.
 void flush_writes();
+// As flush_writes(), but does not wait for replies that cannot require another request.
+void send_final_writes();
 // Sends the writes of this and later commands, and waits for those that may have a key conflict.
 // The others can fail only with their node, which the next flush or the commit reports.
 void complete_statement_writes(CommandId command_id);
