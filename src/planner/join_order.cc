@@ -18,6 +18,8 @@ constexpr size_t kGreedyTargetCount = 6;
 constexpr size_t kMaxCandidateCount = 3;
 // The greedy search's estimate of what later joins will spend on one output row.
 constexpr double kLaterRowCost = 10;
+// The nodes cache join tables only for tables of at most about this size.
+constexpr double kMaxCachedRowCount = 4e6;
 
 // One way to compute a set of relations.
 struct Candidate {
@@ -111,8 +113,15 @@ class JoinOrderSearch {
                       RelationGroup& group) {
     const auto make_side = [&](size_t side, const Candidate& input) {
       const Distribution& distribution = input.placement.distribution;
-      return JoinSide{distribution, groups_[input.relations].rows,
+      JoinSide result{distribution, groups_[input.relations].rows,
                       choose_keys(step, side, distribution)};
+      if (input.inputs[0] == nullptr) {
+        const Subplan& subplan = graph_.relations[std::countr_zero(input.relations)].subplan;
+        result.is_cacheable = std::holds_alternative<ScanOperator>(subplan.node.operation) &&
+                              subplan.domain_row_count <= kMaxCachedRowCount &&
+                              subplan.is_unique_in(result.keys);
+      }
+      return result;
     };
     const JoinSide sides[] = {make_side(0, left), make_side(1, right)};
     for (const bool is_swapped : {false, true}) {

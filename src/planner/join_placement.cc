@@ -5,6 +5,8 @@
 namespace mpp {
 namespace {
 
+constexpr double kCacheHitFraction = 0.9;
+
 // Returns whether the join emits a row of `side` only together with a row of the other side. Only
 // then may every node have a copy of it.
 bool can_copy_side(JoinKind kind, size_t side) {
@@ -106,7 +108,7 @@ class PlacementEnumerator {
     double cost = 0;
     std::array<RowVolume, 2> local_rows;
     for (const size_t side : {0, 1}) {
-      const auto& [source, rows, keys] = get_side(side);
+      const auto& [source, rows, keys, is_cacheable] = get_side(side);
       local_rows[side] = rows;
       if (motions[side].kind == Motion::Kind::kBroadcast) {
         cost += costs_.get_broadcast_cost(rows, source, distribution);
@@ -120,6 +122,10 @@ class PlacementEnumerator {
     cost += CostModel::get_join_cost(local_rows[0].row_count, local_rows[1],
                                      costs_.get_local_rows(join_.output_row_count, distribution),
                                      !get_side(0).keys.empty());
+    if (get_side(1).is_cacheable && motions[1].kind != Motion::Kind::kRepartition &&
+        get_side(1).distribution.is_complete_at(distribution)) {
+      cost -= kCacheHitFraction * CostModel::get_join_cost(0, local_rows[1], 0, true);
+    }
     visit_({motions, std::move(distribution), cost});
   }
 

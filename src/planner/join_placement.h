@@ -13,6 +13,8 @@ struct JoinSide {
   RowVolume rows;
   // In the same order on both sides.
   ColumnList keys;
+  // Whether the side is a scan with unique keys, whose join table the nodes can cache.
+  bool is_cacheable = false;
 };
 
 struct JoinInput {
