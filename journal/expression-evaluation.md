@@ -68,3 +68,11 @@ The kernels therefore read the host's zone directory and copy its case mappings 
 - Partial vector loads for LIKE on strings shorter than 16 bytes: 12.4 ns before and 12.6 after, on a
   pattern with two literals. It stayed, since it removes the second code path.
 - Pooling the arrays of batches changed simple expressions by less than 15%, within the noise.
+
+## Numeric division
+
+The host chooses each quotient's scale from the leading base-10000 digits of its operands. Finding
+them branched on the magnitude, and took 28% of `sum(freight_charge / weight_kg)`; appending rows of
+mixed scales took 22%. For operands of at most 15 digits, one loop now does both without those
+branches. 32 million rows on 8 nodes of a loaded machine took 251 and 253 ms, against 394 and 387.
+The 128-bit division itself is a quarter of what remains.

@@ -27,6 +27,14 @@ ACCOUNT_QUERY = (
 )
 
 
+def state_distinct_count(connection, order_column, distinct_count):
+    connection.execute(
+        "SELECT pg_restore_attribute_stats('schemaname', current_schema::text, 'relname', 'orders',"
+        " 'attname', %s::text, 'inherited', false, 'n_distinct', %s::real)",
+        [order_column, distinct_count],
+    )
+
+
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
     return start_module_cluster(CLUSTER_SIZE)
@@ -38,10 +46,7 @@ def explain(oracle, connection):
     for statement in SCHEMA.split(";"):
         oracle.execute(statement)
     set_estimated_row_counts(connection, STATED_ROW_COUNTS)
-    connection.execute(
-        "SELECT pg_restore_attribute_stats('schemaname', current_schema::text, 'relname', 'orders',"
-        " 'attname', 'account_id', 'inherited', false, 'n_distinct', 1e6::real)"
-    )
+    state_distinct_count(connection, "account_id", 1e6)
 
     def list_nodes(node):
         return [node] + [n for child in node.get("Plans", []) for n in list_nodes(child)]
@@ -111,8 +116,10 @@ def test_a_filtered_build_side_is_not_cached(explain):
     explain(ACCOUNT_QUERY.format(1))
 
 
-def test_few_groups_are_repartitioned_to_few_nodes(explain):
+def test_few_groups_are_repartitioned_to_few_nodes(explain, connection):
+    # About 80,000 partial groups: too many for the coordinator, and too few for all nodes.
+    state_distinct_count(connection, "day", 1300)
     groups = "SELECT day, amount, count(*) AS n FROM orders GROUP BY 1, 2"
-    assert get_repartition(explain(groups + ", day % 2"))["Receivers"] < CLUSTER_SIZE
-    explain(f"SELECT * FROM ({groups}, day % 2) g JOIN accounts a ON a.id = g.day")
-    explain(f"{groups}, day % 2 ORDER BY 1, 2 LIMIT 3")
+    assert get_repartition(explain(groups))["Receivers"] < NODE_COUNT
+    explain(f"SELECT * FROM ({groups}) g JOIN accounts a ON a.id = g.day")
+    explain(f"{groups} ORDER BY 1, 2 LIMIT 3")
