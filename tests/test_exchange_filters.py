@@ -64,6 +64,10 @@ def get_repartition(nodes):
     return node
 
 
+def count_scanned_rows(nodes, table):
+    return sum(node["Actual Rows"] for node in nodes if node.get("Relation Name") == table)
+
+
 @pytest.mark.parametrize("join_type", ["INNER", "LEFT"])
 def test_probe_key_bounds_filter_a_repartitioned_build_side(explain, oracle, join_type):
     def count_sent_rows(first_day, end_day):
@@ -90,8 +94,7 @@ def test_probe_key_bounds_keep_the_unmatched_rows_of_a_full_join(explain):
 def test_a_remote_filter_is_cached_until_its_dimension_changes(explain, oracle):
     def measure(tier=1):
         nodes = explain(ACCOUNT_QUERY.format(tier))
-        scanned = [n["Actual Rows"] for n in nodes if n.get("Relation Name") == "orders"]
-        return scanned[0], get_repartition(nodes)["Sent Bytes"]
+        return count_scanned_rows(nodes, "orders"), get_repartition(nodes)["Sent Bytes"]
 
     row_count, uncached_bytes = measure()
     assert row_count == 2000
@@ -109,17 +112,20 @@ def test_a_remote_filter_is_cached_until_its_dimension_changes(explain, oracle):
 
 
 def test_a_filtered_build_side_is_not_cached(explain):
-    explain(
-        f"SELECT * FROM ({ACCOUNT_QUERY.format(1)}) t"
-        " WHERE id IN (SELECT amount FROM refunds WHERE id < 500 AND order_id < 2500)"
+    # The keys of the upper join filter the scan of accounts, which yields the remote filter.
+    keys = ", ".join(f"({key})" for key in range(1, 500, 5))
+    nodes = explain(
+        f"SELECT * FROM ({ACCOUNT_QUERY.format(1)}) t JOIN (VALUES {keys}) v (id) USING (id)"
     )
-    explain(ACCOUNT_QUERY.format(1))
+    assert count_scanned_rows(nodes, "accounts") == 100
+    assert count_scanned_rows(nodes, "orders") == 1000
+    assert count_scanned_rows(explain(ACCOUNT_QUERY.format(1)), "orders") == 2000
 
 
 def test_few_groups_are_repartitioned_to_few_nodes(explain, connection):
     # About 80,000 partial groups: too many for the coordinator, and too few for all nodes.
     state_distinct_count(connection, "day", 1300)
     groups = "SELECT day, amount, count(*) AS n FROM orders GROUP BY 1, 2"
-    assert get_repartition(explain(groups))["Receivers"] < NODE_COUNT
+    assert get_repartition(explain(groups))["Receivers"] < CLUSTER_SIZE
     explain(f"SELECT * FROM ({groups}) g JOIN accounts a ON a.id = g.day")
     explain(f"{groups} ORDER BY 1, 2 LIMIT 3")
