@@ -180,3 +180,10 @@ def test_moved_runtime_needs_no_other_file(directory, port):
     run_mppctl("stop", "--dir", cluster)
     shutil.rmtree(prefix if prefix.parent.name == "pg_mpp" else cluster / "runtime")
     assert str((BIN_DIRECTORY / "postgres").resolve().parents[1]) not in mappings
+
+
+def test_printed_connect_command_runs_in_a_shell(directory, port):
+    cluster = directory / "it's a $cluster"
+    output = run_mppctl("start", "--dir", cluster, "--nodes", 1, "--port", port).stdout
+    command = f"{output.splitlines()[-1]} -XAtwc 'SELECT count(*) FROM mpp.nodes'"
+    assert subprocess.check_output(command, shell=True, text=True) == "1\n"

@@ -1,12 +1,15 @@
 #include "mppctl/process.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <grp.h>
 #include <pwd.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <future>
 #include <thread>
@@ -81,6 +84,15 @@ CommandResult run_command(const Command& command) {
   const FileDescriptor output = make_memory_file("");
   const bool is_success = wait_for_success(spawn_process(command, output));
   return {is_success, read_file(fmt::format("/proc/self/fd/{}", output.get())).value_or("")};
+}
+
+std::string quote_for_shell(const std::string& argument) {
+  const bool is_plain = std::ranges::all_of(argument, [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view("/._-").find(character) != std::string_view::npos;
+  });
+  if (is_plain && !argument.empty()) return argument;
+  return fmt::format("'{}'", absl::StrReplaceAll(argument, {{"'", R"('\'')"}}));
 }
 
 std::optional<Account> choose_server_account(const std::string& user_name) {

@@ -30,6 +30,8 @@ struct CommandResult {
 // Starts the command in a new session, without the caller's file descriptors.
 pid_t spawn_process(const Command& command, const FileDescriptor& output);
 CommandResult run_command(const Command& command);
+// Returns `argument` as one word of a POSIX shell command, with quotes only if it needs them.
+std::string quote_for_shell(const std::string& argument);
 
 // Returns the account for servers: nullopt unless the caller is root, otherwise `user_name` or, if
 // that is empty, the first that exists of pg_mpp, postgres and nobody.

@@ -289,8 +289,8 @@ void start_cluster(const Options& options) {
     fmt::print(
         "The cluster is running (data nodes: {}). Connect with:\n"
         "  PGPASSFILE={} {} -h {} -p {} -U postgres\n",
-        config.get_data_node_count(), (directory / "pgpass").string(),
-        (find_runtime().extension_prefix / "bin/psql").string(), coordinator->get_node().host,
+        config.get_data_node_count(), quote_for_shell(directory / "pgpass"),
+        quote_for_shell(find_runtime().extension_prefix / "bin/psql"), coordinator->get_node().host,
         coordinator->get_node().port);
   }
 }
