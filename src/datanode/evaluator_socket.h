@@ -41,7 +41,6 @@ class EvaluatorSocket {
       : descriptor_(std::exchange(other.descriptor_, -1)) {}
   ~EvaluatorSocket();
 
-  [[nodiscard]] int get_descriptor() const { return descriptor_; }
   // Async-signal-safe.
   [[nodiscard]] bool is_peer_closed() const;
   // These two return false and nullopt if the peer has closed the connection.

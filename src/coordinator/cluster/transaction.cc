@@ -255,8 +255,6 @@ bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional) 
   return true;
 }
 
-bool has_transaction_voted() { return state.has_voted; }
-
 void set_write_callbacks(void (*flush)(), void (*send_final)()) {
   flush_writes = flush;
   send_final_writes = send_final;

@@ -30,9 +30,6 @@ TransactionContext make_write_context(std::span<const NodeIndex> node_indexes, C
 // retry. Returns false without waiting if `is_conditional` and the transaction is still running.
 bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional = false);
 
-// Returns whether phase one has begun. The transaction cannot write after that.
-[[nodiscard]] bool has_transaction_voted();
-
 // Sets the function that sends buffered writes and waits for their acknowledgement. It runs before
 // every read context is made, and before phase one.
 // The commit calls `send_final` before it requests the votes, and `flush` after that.
