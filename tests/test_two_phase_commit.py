@@ -31,6 +31,8 @@ def cluster(module_cluster):
     module_cluster.wait_until_available()
     create_accounts(module_cluster)
     yield module_cluster
+    for node in module_cluster.nodes:
+        node.disarm_all_faults()
     module_cluster.close_connections()
 
 
@@ -125,7 +127,13 @@ def test_node_crash_after_its_vote_arrives_commits(cluster, step):
 
 @pytest.mark.parametrize("step", ["commit_before_decision", "commit_after_decision"])
 def test_resolver_crash_before_it_settles(cluster, step):
-    start_paused_deposit(cluster, step)
+    start_paused_deposit(cluster, "commit_before_decision")
+    # Otherwise a periodic round could settle the commit before the first crash.
+    cluster.coordinator.arm_fault("resolver_before_settle", "pause")
+    if step != "commit_before_decision":
+        cluster.coordinator.arm_fault(step, "pause")
+        cluster.coordinator.disarm_fault("commit_before_decision")
+        cluster.coordinator.wait_for_fault(step)
     cluster.coordinator.kill()
     cluster.coordinator.disarm_fault(step)
     cluster.coordinator.arm_fault("resolver_before_settle", "pause")

@@ -104,6 +104,10 @@ class Node:
     def disarm_fault(self, point_name: str) -> None:
         (self.data_directory / FAULT_DIRECTORY_NAME / point_name).unlink(missing_ok=True)
 
+    def disarm_all_faults(self) -> None:
+        for path in self.data_directory.glob(f"{FAULT_DIRECTORY_NAME}/*"):
+            path.unlink(missing_ok=True)
+
     def wait_for_fault(self, point_name: str) -> None:
         """Waits until a process has reached the armed fault point."""
         wait_until((self.data_directory / FAULT_DIRECTORY_NAME / f"{point_name}.hit").exists)
