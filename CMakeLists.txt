@@ -54,6 +54,7 @@ if(BUILD_TESTING)
   enable_testing()
   add_custom_target(unit_tests)
   find_package(GTest REQUIRED)
+  include(GoogleTest)
 endif()
 
 # Defines mpp_NAME from src/NAME, and NAME_test from its *_test.cc files.
@@ -69,7 +70,7 @@ function(add_layer name type)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE mpp_${name} GTest::gtest_main GTest::gmock)
     add_dependencies(unit_tests ${name}_test)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
   endif()
 endfunction()
 

@@ -12,12 +12,18 @@ CPP_FILES = $(shell find src tools bench -name '*.cc' -o -name '*.h')
 CONFIGURE = cmake -S . -B $(@D) -G Ninja -DCMAKE_BUILD_TYPE=Release \
   -DCMAKE_PREFIX_PATH=$(ENVIRONMENT) -DCMAKE_CXX_COMPILER_LAUNCHER=$(ENVIRONMENT)/bin/ccache \
   -DCMAKE_CXX_COMPILER=$$(echo $(ENVIRONMENT)/bin/*-conda-linux-gnu-g++)
+CTEST = ctest --output-on-failure --no-tests=error --timeout 900 -j $(CORE_COUNT) --test-dir
 
-.PHONY: build environment test unit-test integration-test sanitize lint format demo package clean
+.PHONY: build configure environment test unit-test integration-test sanitize sanitize-address \
+  sanitize-thread lint format demo package clean
 .NOTPARALLEL:
 
-build: build/build.ninja
+build: configure
 	ninja -C build $(TARGETS)
+
+# Also brings build/compile_commands.json up to date with new source files.
+configure: build/build.ninja
+	@ninja -C build --quiet build.ninja
 
 build/build.ninja: | environment
 	$(CONFIGURE)
@@ -26,13 +32,14 @@ build/build.ninja: | environment
 environment:
 	@test -L .env || cmp -s environment.yml .env/environment.yml || tools/install_environment.sh
 
-test: lint unit-test integration-test sanitize
+test: build
+	@python tools/run_checks.py
 
 unit-test: build
-	ctest --test-dir build --output-on-failure -j $(CORE_COUNT)
+	$(CTEST) build
 
 integration-test: build
-	pytest -n $(PYTEST_JOBS) --dist worksteal $(PYTEST_ARGUMENTS)
+	pytest -n $(PYTEST_JOBS) --dist worksteal --durations 20 $(PYTEST_ARGUMENTS)
 
 build-asan/build.ninja: | environment
 	$(CONFIGURE) -DMPP_SANITIZE=address,undefined
@@ -40,18 +47,18 @@ build-asan/build.ninja: | environment
 build-tsan/build.ninja: | environment
 	$(CONFIGURE) -DMPP_SANITIZE=thread
 
-sanitize: build-asan/build.ninja build-tsan/build.ninja
-	for directory in $(^D); do \
-	  ninja -C $$directory unit_tests && \
-	  ctest --test-dir $$directory --output-on-failure -j $(CORE_COUNT) || exit; \
-	done
+sanitize: sanitize-address sanitize-thread
+sanitize-address: build-asan/build.ninja
+sanitize-thread: build-tsan/build.ninja
+sanitize-address sanitize-thread:
+	ninja -C $(<D) unit_tests
+	$(CTEST) $(<D)
 
-lint: build/build.ninja
+lint: configure
 	@echo clang-format; clang-format --dry-run --Werror $(CPP_FILES)
 	ruff format --check
 	ruff check
 	mypy
-	cmake build > /dev/null
 	@echo clang-tidy; printf '%s\n' $(filter %.cc,$(CPP_FILES)) | \
 	  xargs -P $(CORE_COUNT) -n 1 clang-tidy -p build --quiet --extra-arg=-w
 
@@ -67,6 +74,7 @@ package: build
 	rm -rf build/$(PACKAGE)
 	build/bin/mppctl copy-runtime build/$(PACKAGE)
 	cp build/bin/jarrow_generate build/$(PACKAGE)/bin/
+	cp -r CHANGELOG.md LICENSE docs $(wildcard README.md) build/$(PACKAGE)/
 	tar -C build --owner=0 --group=0 --exclude=$(PACKAGE)/lock -czf build/$(PACKAGE).tar.gz $(PACKAGE)
 
 clean:
