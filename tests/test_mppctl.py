@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -187,3 +188,12 @@ def test_printed_connect_command_runs_in_a_shell(directory, port):
     output = run_mppctl("start", "--dir", cluster, "--nodes", 1, "--port", port).stdout
     command = f"{output.splitlines()[-1]} -XAtwc 'SELECT count(*) FROM mpp.nodes'"
     assert subprocess.check_output(command, shell=True, text=True) == "1\n"
+
+
+@pytest.mark.parametrize("program", ["mppctl", "../lib/pg_mpp.so"])
+def test_libraries_are_not_loaded_from_the_working_directory(tmp_path, program):
+    environment = {**os.environ, "LD_DEBUG": "libs"}
+    command = ["ldd", BIN_DIRECTORY / program]
+    log = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
+    paths = re.findall(r"trying file=(.*)", log.stderr)
+    assert paths and all(path.startswith("/") for path in paths)
