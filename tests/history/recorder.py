@@ -7,6 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from functools import partial
+from multiprocessing.synchronize import Barrier
 from pathlib import Path
 
 from history.client import Client
@@ -104,14 +105,24 @@ def prepare_history(options: RecorderOptions) -> None:
     options.output.write_bytes(b"")
 
 
+def wait_for_other_processes(barrier: Barrier) -> None:
+    barrier.wait()
+
+
 def record_workload(options: RecorderOptions) -> None:
-    header = Header(time.monotonic(), options.duration, options.writer_count)
-    EventLog(options.output).append_event(header)
-    tasks: list[Callable[[Client], None]] = [
-        partial(run_session, options, header.start_time + options.duration, index)
-        for index in range(options.writer_count + len(READER_SCHEDULES))
-    ]
-    count = min(options.process_count, len(tasks))
-    with ProcessPoolExecutor(count, multiprocessing.get_context("spawn")) as pool:
+    """Writes the header, and starts the clock, once all processes have loaded their modules."""
+    session_count = options.writer_count + len(READER_SCHEDULES)
+    count = min(options.process_count, session_count)
+    context = multiprocessing.get_context("spawn")
+    barrier = context.Barrier(count)
+    with ProcessPoolExecutor(count, context, wait_for_other_processes, (barrier,)) as pool:
+        # The pool starts one process per pending call.
+        list(pool.map(int, range(count)))
+        header = Header(time.monotonic(), options.duration, options.writer_count)
+        EventLog(options.output).append_event(header)
+        tasks: list[Callable[[Client], None]] = [
+            partial(run_session, options, header.start_time + options.duration, index)
+            for index in range(session_count)
+        ]
         list(pool.map(partial(run_clients, options), [tasks[i::count] for i in range(count)]))
     run_clients(options, [partial(read_final_state, options)])

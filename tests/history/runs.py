@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from harness.accounts import run_in_background
 from history.checker import Checker, Limits
 from history.events import History, load_history
@@ -37,5 +37,6 @@ def record_in_background(
     )
     prepare_history(options)
     recording = run_in_background(record_workload, options)
+    wait_until(lambda: recording.done() or options.output.stat().st_size > 0)
     yield options.output
     recording.result()
