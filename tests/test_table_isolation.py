@@ -1,8 +1,6 @@
 """Explicit interleavings of writers, run on distributed tables and on heap tables."""
 
-import os
 import random
-import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -152,7 +150,7 @@ def test_rollback_to_savepoint_wakes_the_waiter(connect, statement):
             holder.execute("COMMIT")
 
 
-def test_upsert_survives_the_cleanup_of_the_version_that_it_waited_for(connect):
+def test_upsert_survives_the_cleanup_of_the_version_that_it_waited_for(cluster, connect):
     upserter, first, second, monitor = (connect() for _ in range(4))
     monitor.execute(SETUP.format(options=HASH))
     update = f"{ADD_ONE} WHERE id = 1"
@@ -180,12 +178,13 @@ def test_upsert_survives_the_cleanup_of_the_version_that_it_waited_for(connect):
         second.execute("BEGIN; SELECT * FROM t WHERE id = 1 FOR UPDATE")
         first.execute("SELECT pg_advisory_unlock(1)")
         wait_until_blocked_by(second)
-        os.kill(pid, signal.SIGSTOP)
+        cluster.coordinator.arm_fault("row_lock_after_wait", "pause")
         try:
             second.execute(f"{update}; COMMIT")
+            cluster.coordinator.wait_for_fault("row_lock_after_wait")
             wait_until(lambda: count_dead_rows() == 1)
         finally:
-            os.kill(pid, signal.SIGCONT)
+            cluster.coordinator.disarm_fault("row_lock_after_wait")
         assert future.result(60).fetchall() == [(13,)]
 
 

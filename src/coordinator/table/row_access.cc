@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/fault_point.h"
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/table/index_interception.h"
 #include "coordinator/table/row_cache.h"
@@ -107,6 +108,7 @@ TM_Result lock_version(Relation relation, RowCache& cache, int64_t& locator,
       const NodeIndex node_index = get_locator_node(first_locator);
       if (request.wait_policy == LockWaitBlock) {
         waiter.wait_for_holder(node_index, conflict);
+        hit_fault_point("row_lock_after_wait");
       } else if (!wait_for_transaction(conflict.gxid, node_index, true)) {
         if (request.wait_policy == LockWaitSkip) return TM_WouldBlock;
         throw_error("55P03", "could not obtain lock on row in relation \"{}\"",
