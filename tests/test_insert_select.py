@@ -30,7 +30,12 @@ def is_written_on_nodes(connection, statement):
     [
         ("INSERT INTO t SELECT k, amount, note, j FROM source", True),
         ("INSERT INTO t (note, k) SELECT id, id FROM source ORDER BY amount", True),
-        ("INSERT INTO t (k, amount) SELECT k, sum(amount) FROM source GROUP BY k", True),
+        (
+            "INSERT INTO t (k, note, amount) SELECT k, note, sum(amount) FROM source GROUP BY 1, 2",
+            True,
+        ),
+        # The coordinator finishes an aggregate with few groups.
+        ("INSERT INTO t (k, amount) SELECT k % 9, sum(amount) FROM source GROUP BY 1", False),
         (
             """WITH small AS (SELECT * FROM source WHERE id < 15000)
                INSERT INTO t (k, j) SELECT a.id, b.j FROM small a JOIN source b ON a.k = b.id""",
