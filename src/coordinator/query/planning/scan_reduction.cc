@@ -50,8 +50,56 @@ bool has_arbitrary_result(Query* query) {
          });
 }
 
-// Returns SELECT DISTINCT ON (locator) of entry `index` over the FROM and WHERE of `statement`.
-Query* make_reduction_query(const Query& statement, int index) {
+bool has_join(const FromExpr& join_tree) {
+  return list_length(join_tree.fromlist) > 1 ||
+         (join_tree.fromlist != NIL && !IsA(linitial(join_tree.fromlist), RangeTblRef));
+}
+
+// Appends the range table indexes below `item`, except those on the nullable side of an outer join:
+// removing a row there could add a row to the result.
+List* append_reducible_indexes(List* indexes, Node* item) {
+  check_stack_depth();
+  if (IsA(item, RangeTblRef)) return lappend_int(indexes, as<RangeTblRef>(item)->rtindex);
+  if (IsA(item, FromExpr)) {
+    foreach_ptr(Node, child, as<FromExpr>(item)->fromlist) {
+      indexes = append_reducible_indexes(indexes, child);
+    }
+    return indexes;
+  }
+  const auto* join = as<JoinExpr>(item);
+  if (join->jointype == JOIN_INNER || join->jointype == JOIN_LEFT) {
+    indexes = append_reducible_indexes(indexes, join->larg);
+  }
+  if (join->jointype == JOIN_INNER || join->jointype == JOIN_RIGHT) {
+    indexes = append_reducible_indexes(indexes, join->rarg);
+  }
+  return indexes;
+}
+
+bool has_merge_action(const Query& statement, MergeMatchKind kind) {
+  foreach_node(MergeAction, action, statement.mergeActionList) {
+    if (action->matchKind == kind && action->commandType != CMD_NOTHING) return true;
+  }
+  return false;
+}
+
+// Returns the inner join of a MERGE's source and target. Sets `indexes` to the entries whose rows
+// no action needs unless they have a match.
+FromExpr* make_merge_join(const Query& statement, List*& indexes) {
+  if (!has_merge_action(statement, MERGE_WHEN_NOT_MATCHED_BY_TARGET)) {
+    indexes = append_reducible_indexes(indexes, as_node(statement.jointree));
+  }
+  if (!has_merge_action(statement, MERGE_WHEN_NOT_MATCHED_BY_SOURCE)) {
+    indexes = lappend_int(indexes, statement.mergeTargetRelation);
+  }
+  RangeTblRef* target = makeNode(RangeTblRef);
+  target->rtindex = statement.mergeTargetRelation;
+  return makeFromExpr(lappend(list_copy(statement.jointree->fromlist), target),
+                      make_and_qual(statement.jointree->quals, statement.mergeJoinCondition));
+}
+
+// Returns SELECT DISTINCT ON (locator) of entry `index` over `join_tree`.
+Query* make_reduction_query(const Query& statement, FromExpr* join_tree, int index) {
   Query* query = makeNode(Query);
   query->commandType = CMD_SELECT;
   query->hasSubLinks = statement.hasSubLinks;
@@ -60,7 +108,7 @@ Query* make_reduction_query(const Query& statement, int index) {
   query->cteList = statement.cteList;
   query->rtable = statement.rtable;
   query->rteperminfos = statement.rteperminfos;
-  query->jointree = statement.jointree;
+  query->jointree = join_tree;
   query = copy_node(query);
   if (has_arbitrary_result(query)) return nullptr;
   foreach_node(RangeTblEntry, entry, query->rtable) {
@@ -70,7 +118,7 @@ Query* make_reduction_query(const Query& statement, int index) {
   TargetEntry* target = makeTargetEntry(as<Expr>(locator), 1, nullptr, true);
   target->ressortgroupref = 1;
   query->targetList = lappend(NIL, target);
-  if (list_length(query->jointree->fromlist) > 1) {
+  if (has_join(*join_tree)) {
     SortGroupClause* key = makeNode(SortGroupClause);
     key->tleSortGroupRef = 1;
     key->eqop = lookup_type_cache(INT8OID, TYPECACHE_EQ_OPR)->eq_opr;
@@ -83,18 +131,21 @@ Query* make_reduction_query(const Query& statement, int index) {
 }  // namespace
 
 List* add_scan_reductions(Query* statement) {
-  if ((statement->commandType != CMD_UPDATE && statement->commandType != CMD_DELETE) ||
-      (list_length(statement->jointree->fromlist) == 1 &&
-       !call_cpp([&] { return has_sublink(statement->jointree); }))) {
-    return NIL;
+  FromExpr* join_tree = statement->jointree;
+  List* indexes = NIL;
+  if (statement->commandType == CMD_MERGE) {
+    join_tree = make_merge_join(*statement, indexes);
+  } else if ((statement->commandType == CMD_UPDATE || statement->commandType == CMD_DELETE ||
+              statement->rowMarks != NIL) &&
+             (has_join(*join_tree) || call_cpp([&] { return has_sublink(join_tree); }))) {
+    indexes = append_reducible_indexes(NIL, as_node(join_tree));
   }
   List* subplans = NIL;
-  foreach_ptr(RangeTblRef, item, statement->jointree->fromlist) {
-    if (!IsA(item, RangeTblRef)) continue;
-    auto* entry = list_nth_node(RangeTblEntry, statement->rtable, item->rtindex - 1);
+  foreach_int(index, indexes) {
+    auto* entry = list_nth_node(RangeTblEntry, statement->rtable, index - 1);
     if (!is_reducible(*entry)) continue;
     const char* reason = nullptr;
-    Query* query = make_reduction_query(*statement, item->rtindex);
+    Query* query = make_reduction_query(*statement, join_tree, index);
     DistributedSubplan* subplan = query != nullptr ? try_distribute(query, &reason) : nullptr;
     if (subplan == nullptr) break;
     // The entry of a table does not use this field.
