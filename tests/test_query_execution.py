@@ -6,6 +6,8 @@ from psycopg import errors
 
 from harness.explain import explain, find_nodes, is_wholly_distributed, iterate_nodes
 
+MERGE_BRANCHES = "MERGE INTO accounts a USING branches b ON a.id = b.id"
+
 
 @pytest.fixture
 def accounts(oracle):
@@ -221,6 +223,26 @@ def test_sources_of_writes_are_distributed(accounts, connection):
         ("DELETE FROM accounts a USING generate_series(1, 7) n WHERE a.id = n", 7),
         ("DELETE FROM accounts WHERE id IN (SELECT id FROM branches WHERE is_public)", 4),
         ("DELETE FROM accounts WHERE balance > (SELECT max(balance) - 25 FROM accounts)", 3),
+        (f"{MERGE_BRANCHES} WHEN MATCHED THEN UPDATE SET balance = 0", 9),
+        (f"{MERGE_BRANCHES} WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (0)", 9),
+        (f"{MERGE_BRANCHES} WHEN NOT MATCHED BY SOURCE THEN DELETE", 6000),
+        ("MERGE INTO branches b USING accounts a ON a.id = b.id WHEN MATCHED THEN DELETE", 9),
+        (
+            "MERGE INTO branches b USING accounts a ON a.id = b.id "
+            "WHEN NOT MATCHED THEN INSERT VALUES (a.id)",
+            6000,
+        ),
+        ("SELECT * FROM accounts a JOIN branches b ON a.id % 3000 = b.id % 5 FOR UPDATE", 10),
+        (
+            "SELECT * FROM accounts a LEFT JOIN branches b USING (id) "
+            "WHERE coalesce(is_public, false) FOR UPDATE OF a",
+            4,
+        ),
+        (
+            "SELECT * FROM branches b LEFT JOIN accounts a USING (id) "
+            "WHERE balance IS NULL FOR UPDATE OF b",
+            6000,
+        ),
     ],
 )
 def test_joins_of_writes_fetch_only_matching_rows(
@@ -232,6 +254,24 @@ def test_joins_of_writes_fetch_only_matching_rows(
     assert {scan["Distributed Plan"]["Actual Rows"] for scan in scans} == {fetched_row_count}
     accounts.assert_same_result(statement)
     accounts.assert_same_result("TABLE accounts")
+
+
+def test_row_estimates_follow_a_load_without_analyze(connection, connect):
+    def get_estimate(session, query):
+        return find_nodes(explain(session, query), "Scan")[0]["Plan Rows"]
+
+    connection.execute("CREATE TABLE items (id int) WITH (autovacuum_enabled = off)")
+    with connection.transaction():
+        connection.execute("INSERT INTO items SELECT generate_series(1, 30000)")
+        assert get_estimate(connection, "TABLE items") == 30000
+    connection.execute("SELECT pg_stat_force_next_flush()")
+    connection.execute("SELECT pg_stat_reset_single_table_counters('items'::regclass)")
+    assert get_estimate(connect(), "SELECT * FROM items a JOIN items b USING (id)") == 30000
+
+    connection.execute("ANALYZE items")
+    with connection.transaction():
+        connection.execute("INSERT INTO items TABLE items")
+        assert get_estimate(connection, "TABLE items") == 60000
 
 
 def test_write_evaluates_an_arbitrary_subquery_once(accounts, connection):

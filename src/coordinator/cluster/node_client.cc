@@ -145,6 +145,13 @@ NodeIndex choose_available_node() {
   return counter % node_count;
 }
 
+bool are_all_nodes_up() {
+  for (NodeIndex node_index = 0; node_index < get_node_count(); ++node_index) {
+    if (get_node_status(node_index).get_state() != NodeState::kUp) return false;
+  }
+  return true;
+}
+
 void wait_for_node(NodeIndex node_index) { get_session().link.get_route(node_index); }
 
 PendingReply::PendingReply(NodeIndex node_index, ControlBody request) {

@@ -1,7 +1,9 @@
 #include "coordinator/query/table_statistics.h"
 
 #include "coordinator/cluster/node_client.h"
+#include "coordinator/query/binder/plan_builder.h"
 #include "coordinator/table/table_descriptor.h"
+#include "coordinator/table/table_storage.h"
 #include "host/datum_conversion.h"
 #include "host/host_objects.h"
 #include "planner/optimizer.h"
@@ -56,11 +58,22 @@ double estimate_distinct_count(HeapTuple statistics, double row_count) {
                                                                 : sampled;
 }
 
-TableInfo describe_scanned_table(Relation relation, const BoundTable& table) {
+// The cumulative statistics lag behind other sessions' loads, and a crash resets them. A join order
+// is worth a round trip, but not a dependency on a node that the query might not need.
+double estimate_joined_table_rows(Relation relation) {
+  if (relation->rd_rel->reltuples > 0 || !are_all_nodes_up() ||
+      describe_table(relation)->placement == Placement::kReplicated) {
+    return estimate_table_rows(relation);
+  }
+  return static_cast<double>(measure_table(relation).row_count);
+}
+
+TableInfo describe_scanned_table(Relation relation, const BoundTable& table, bool is_joined) {
   const std::shared_ptr<const TableDescriptor> descriptor = describe_table(relation);
   TableInfo info{.placement = descriptor->placement,
                  .distribution_columns = descriptor->distribution_columns,
-                 .row_count = estimate_table_rows(relation)};
+                 .row_count = is_joined ? estimate_joined_table_rows(relation)
+                                        : estimate_table_rows(relation)};
   for (const UniqueKey& key : descriptor->schema.unique_keys) {
     if (std::ranges::all_of(key.columns, [&](ColumnNumber column) {
           return TupleDescCompactAttr(relation->rd_att, column - 1)->attnullability ==
@@ -166,10 +179,14 @@ double estimate_table_rows(Relation relation) {
 
 void optimize_bound_query(BoundQuery& bound, Snapshot snapshot) {
   OptimizerInput input{.node_count = get_node_count(), .preferred_node = choose_available_node()};
+  bool is_joined = false;
+  visit_plan(bound.plan.root, [&](PlanNode& node) {
+    is_joined |= std::holds_alternative<JoinOperator>(node.operation);
+  });
   for (const BoundTable& table : bound.tables) {
     const OpenRelation relation(table.relation_oid);
     check_storage_is_visible(relation.get(), snapshot);
-    input.tables.push_back(describe_scanned_table(relation.get(), table));
+    input.tables.push_back(describe_scanned_table(relation.get(), table, is_joined));
   }
   HostSelectivityEstimator estimator(bound.tables, input.tables);
   input.estimator = &estimator;

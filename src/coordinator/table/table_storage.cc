@@ -43,19 +43,6 @@ std::vector<Reply> request_from_all_nodes(const ControlBody& request) {
   return replies;
 }
 
-TableSize measure_table(Relation relation) {
-  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
-  TableSize total;
-  for (const std::vector<StorageSize>& sizes : request_storage_sizes({table->schema.storage_id})) {
-    for (const StorageSize& size : sizes) {
-      total.row_count += size.row_count;
-      total.byte_count += size.byte_count;
-    }
-    if (table->placement == Placement::kReplicated) break;
-  }
-  return total;
-}
-
 std::unique_ptr<DistributedQuery> start_full_scan(Relation relation, Snapshot snapshot) {
   return DistributedQuery::start_table_scan(relation, snapshot,
                                             describe_table(relation)->schema.columns);
@@ -164,15 +151,26 @@ uint64 get_relation_size(Relation relation, ForkNumber fork) {
   return uint64{last_table_size.get_block_count()} * BLCKSZ;
 }
 
+// Returns the cumulative statistics' count, with the changes that this session has yet to report.
+double count_live_rows(Relation relation) {
+  const PgStat_StatTabEntry* reported = pgstat_fetch_stat_tabentry(RelationGetRelid(relation));
+  PgStat_Counter row_count = reported != nullptr ? reported->live_tuples : 0;
+  if (const PgStat_TableStatus* pending = relation->pgstat_info) {
+    if (pending->counts.truncdropped) row_count = 0;
+    row_count += pending->counts.delta_live_tuples;
+    for (const auto* level = pending->trans; level != nullptr; level = level->upper) {
+      row_count += level->tuples_inserted - level->tuples_deleted;
+    }
+  }
+  return static_cast<double>(row_count);
+}
+
 // Planning must not cost a round trip, so this uses the statistics of the coordinator.
 void estimate_size(Relation relation, int32* attribute_widths, BlockNumber* block_count,
                    double* row_count, double* all_visible_fraction) {
-  *row_count = relation->rd_rel->reltuples;
-  if (*row_count <= 0) {
-    const PgStat_StatTabEntry* statistics = pgstat_fetch_stat_tabentry(RelationGetRelid(relation));
-    const double counted_rows = statistics != nullptr ? statistics->live_tuples : 0;
-    *row_count = std::max(counted_rows, *row_count < 0 ? kDefaultRowCount : 0);
-  }
+  const double analyzed_rows = relation->rd_rel->reltuples;
+  *row_count =
+      std::max(count_live_rows(relation), analyzed_rows < 0 ? kDefaultRowCount : analyzed_rows);
   const double byte_count = *row_count * get_rel_data_width(relation, attribute_widths);
   *block_count = static_cast<BlockNumber>(std::min<double>(byte_count / BLCKSZ + 1, INT32_MAX));
   *all_visible_fraction = 0;
@@ -197,6 +195,19 @@ std::vector<std::vector<StorageSize>> request_storage_sizes(std::vector<StorageI
       if (!retry.should_retry(error)) throw;
     }
   }
+}
+
+TableSize measure_table(Relation relation) {
+  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
+  TableSize total;
+  for (const std::vector<StorageSize>& sizes : request_storage_sizes({table->schema.storage_id})) {
+    for (const StorageSize& size : sizes) {
+      total.row_count += size.row_count;
+      total.byte_count += size.byte_count;
+    }
+    if (table->placement == Placement::kReplicated) break;
+  }
+  return total;
 }
 
 TableSize get_last_table_size() { return last_table_size; }

@@ -26,6 +26,8 @@ struct TableSize {
 
 // Returns the sizes that each node has of the storages, indexed by node.
 std::vector<std::vector<StorageSize>> request_storage_sizes(std::vector<StorageId> storage_ids);
+// Asks every node.
+TableSize measure_table(Relation relation);
 // Returns the size that the host was last told of, which ANALYZE asks for just before it scans.
 TableSize get_last_table_size();
 
