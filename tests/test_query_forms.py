@@ -140,6 +140,62 @@ AGGREGATES = """
     SELECT 1 / (id - 200) FROM orders ORDER BY id LIMIT 3
 """
 
+LIST_AGGREGATES = """
+    SELECT customer, string_agg(note, ',' ORDER BY id), count(*), count(DISTINCT code), sum(price)
+        FROM orders GROUP BY 1;
+    SELECT code, string_agg(note, nullif(quantity, 2)::text ORDER BY price DESC, id),
+           string_agg(note::bytea, 'xy' ORDER BY id), string_agg('', '' ORDER BY id),
+           string_agg(NULL::text, ','), string_agg('a', '-'), array_agg(NULL::int)
+        FROM orders GROUP BY 1;
+    SELECT customer, string_agg(DISTINCT note, ',') FILTER (WHERE id % 2 = 0),
+           array_agg(DISTINCT quantity ORDER BY quantity DESC), array_agg(DISTINCT state),
+           array_agg(DISTINCT note), array_agg(id ORDER BY state, quantity NULLS FIRST, id)
+        FROM orders GROUP BY 1;
+    SELECT array_agg(60 / quantity ORDER BY 60 / quantity) FILTER (WHERE quantity > 0),
+           array_agg(id) FILTER (WHERE id < 0), array_agg(DISTINCT code) FROM orders;
+    SELECT array_agg(id ORDER BY id), string_agg(note, '') FROM orders WHERE id < 0;
+    SELECT customer, array_agg(price ORDER BY id), array_agg(price / 7 ORDER BY id),
+           array_agg(ratio ORDER BY id), array_agg(ratio::real ORDER BY id),
+           array_agg(-quantity::smallint ORDER BY id), array_agg(-id::bigint ORDER BY id),
+           array_agg(quantity > 2 ORDER BY id), array_agg(day - 20000 ORDER BY id),
+           array_agg(day + time '01:02' ORDER BY id), array_agg(note::varchar(4) ORDER BY id),
+           array_agg(quantity * interval '-1 mon 2 s' ORDER BY id),
+           array_agg(md5(note)::uuid ORDER BY id), array_agg(to_jsonb(note) ORDER BY id),
+           array_agg(note::name ORDER BY id), array_agg(int8range(0, quantity) ORDER BY id),
+           array_agg(note::"char" ORDER BY id) FROM orders GROUP BY 1;
+    SELECT region, array_agg(credit ORDER BY id) FROM customers GROUP BY 1;
+    SELECT array_agg(id ORDER BY id) = ARRAY[0, 1, 1, 5, NULL], cardinality(array_agg(label))
+        FROM regions;
+    SELECT c.id, array_agg(o.id ORDER BY o.id)
+        FROM customers c LEFT JOIN orders o ON o.customer = c.id GROUP BY 1;
+    SELECT id, (SELECT string_agg(note, ',' ORDER BY o.id) FROM orders o WHERE customer = c.id)
+        FROM customers c;
+    SELECT id, (SELECT array_agg(DISTINCT quantity) FROM orders WHERE id < c.id) FROM customers c;
+    SELECT code, quantity, length(string_agg(note, ',')), cardinality(array_agg(id))
+        FROM orders GROUP BY CUBE (code, quantity);
+    SELECT code, array_agg(id ORDER BY id DESC), percentile_disc(0.5) WITHIN GROUP (ORDER BY id),
+           mode() WITHIN GROUP (ORDER BY quantity) FROM orders GROUP BY 1
+"""
+
+GUARDED_SUBQUERIES = """
+    SELECT id, CASE WHEN region <> 0
+        THEN (SELECT sum(quantity / c.region) FROM orders WHERE customer = c.id) END
+        FROM customers c;
+    SELECT id, CASE WHEN region = 0 THEN NULL
+        ELSE (SELECT count(*) FROM orders WHERE quantity = 4 / c.region) END FROM customers c;
+    SELECT id, CASE WHEN region <> 0
+        THEN EXISTS (SELECT FROM orders WHERE quantity / c.region > c.id) END FROM customers c;
+    SELECT id, CASE WHEN id > 1 THEN (SELECT sum(9 / (customer - 1)) FROM orders
+                                      WHERE customer = c.id) END FROM customers c;
+    SELECT id, CASE WHEN id < 0 THEN (SELECT 1 / min(quantity) FROM orders) END FROM customers;
+    SELECT id, CASE WHEN current_setting('TimeZone') ~ '^[0-9]+$'
+        THEN (SELECT sum(id * current_setting('TimeZone')::int) FROM orders) END
+        FROM customers;
+    SELECT id, CASE WHEN now() IS NOT NULL THEN id ELSE (SELECT sum(1 / quantity) FROM orders) END,
+           coalesce(region, length(now()::date::text), (SELECT sum(1 / quantity) FROM orders))
+        FROM customers
+"""
+
 SET_OPERATIONS = """
     SELECT quantity FROM orders UNION SELECT region FROM customers UNION ALL SELECT 1;
     SELECT quantity FROM orders UNION ALL SELECT price FROM orders UNION ALL SELECT NULL;
@@ -210,8 +266,10 @@ MIXED_QUERIES = """
         SELECT * FROM r;
     WITH some_orders AS (SELECT id FROM orders LIMIT 5)
         SELECT count(*) FROM some_orders a JOIN some_orders b USING (id) JOIN orders USING (id);
-    SELECT customer, string_agg(note, ',' ORDER BY id)
-        FROM orders JOIN regions USING (id) GROUP BY 1;
+    SELECT customer, json_agg(note ORDER BY id) FROM orders JOIN regions USING (id) GROUP BY 1;
+    SELECT array_agg(tags ORDER BY id), array_agg(ROW(id, note) ORDER BY id) FROM orders;
+    SELECT string_agg(n::text, ',') FROM generate_series(1, 9) n
+        WHERE EXISTS (SELECT FROM orders WHERE id = 1);
     SELECT code, quantity, array_agg(id ORDER BY id) FROM orders GROUP BY CUBE (code, quantity);
     SELECT array_agg(id) FROM (SELECT id FROM orders ORDER BY price, id) s;
     SELECT tags, count(*) FROM orders GROUP BY tags;
@@ -256,8 +314,16 @@ def assert_same_rows(oracle, query):
 
 @pytest.mark.parametrize(
     "queries",
-    [EXPRESSIONS, JOINS, AGGREGATES, SET_OPERATIONS, SUBQUERIES],
-    ids=["expressions", "joins", "aggregates", "set_operations", "subqueries"],
+    [
+        EXPRESSIONS,
+        JOINS,
+        AGGREGATES,
+        LIST_AGGREGATES,
+        SET_OPERATIONS,
+        SUBQUERIES,
+        GUARDED_SUBQUERIES,
+    ],
+    ids=["expressions", "joins", "aggregates", "lists", "set_operations", "subqueries", "guards"],
 )
 def test_engine_runs_the_whole_query(tables, subtests, queries):
     for query in split_statements(queries):
@@ -298,6 +364,38 @@ def test_results_without_pushdown(tables, subtests):
 )
 def test_errors_have_the_host_sqlstate(tables, query, sqlstate):
     assert tables.assert_same_error(query) == sqlstate
+
+
+@pytest.mark.parametrize("mode", ["force_custom_plan", "force_generic_plan"])
+def test_case_guards_a_division_by_a_parameter(tables, mode):
+    tables.execute(f"""
+        SET plan_cache_mode = {mode};
+        PREPARE divide(int) AS
+        SELECT CASE WHEN $1 <> 0 THEN 100 / $1 + id / $1 END,
+               CASE WHEN $1 = 0 THEN 0 ELSE (SELECT sum(id / $1) FROM orders) END FROM customers""")
+    for divisor in (0, 3):
+        tables.assert_same_result(f"EXECUTE divide({divisor})")
+
+
+def test_large_lists_are_built_on_the_nodes(oracle):
+    oracle.execute("""
+        CREATE TABLE items AS
+        SELECT id, id % 20000 AS category, repeat(md5(id::text), 5) AS label
+        FROM generate_series(1, 100000) id;
+        ANALYZE items""")
+    query = "SELECT category, string_agg(label, ',' ORDER BY id DESC) FROM items GROUP BY 1"
+    oracle.assert_same_result(query)
+    plan = explain(oracle.mpp, query)
+    operators = find_nodes(plan, "Window") + find_nodes(plan, "Aggregate")
+    assert [node["Location"] for node in operators] == ["3 data nodes"] * 2
+
+    oracle.mpp.execute("SET mpp.session_memory_limit = '1MB'")
+    oracle.assert_same_result("SELECT md5(string_agg(label, ',' ORDER BY id)) FROM items")
+    oracle.assert_same_result("SELECT length(string_agg(label, ',')) FROM items GROUP BY id % 3")
+    # Lists without ORDER BY have the same order.
+    query = "SELECT array_agg(id), array_agg(category) FROM items GROUP BY id % 500"
+    for ids, categories in oracle.mpp.execute(query):
+        assert [row_id % 20000 for row_id in ids] == categories
 
 
 def test_float_moments_do_not_cancel(tables):

@@ -98,6 +98,9 @@ enum class AggregateFunction : uint8_t {
   kMin,  // Any comparable type.
   kMax,
   kAnyValue,  // Any type.
+  // Non-empty strings, in an order that is arbitrary but the same for all aggregates of a group.
+  // Not a window function.
+  kConcatenate,
 };
 
 // Every function can be combined across nodes by another of these functions. The binder expresses
@@ -138,6 +141,8 @@ struct SortKey {
   ColumnId column_id = 0;
   bool is_descending = false;
   bool are_nulls_first = false;
+
+  bool operator==(const SortKey&) const = default;
 };
 
 // Filter, project and limit operators above it in the same slice preserve its order.

@@ -229,6 +229,7 @@ class PhysicalPlanner {
       estimator_.describe_column(aggregate.column_id, group_count);
       // Replicas can differ in row order, which decides these results.
       if (aggregate.function == AggregateFunction::kAnyValue ||
+          aggregate.function == AggregateFunction::kConcatenate ||
           is_float(plan_.column_types[aggregate.column_id].id)) {
         exchanges_.restrict_to_one_node(subplan);
       }

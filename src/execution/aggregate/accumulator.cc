@@ -237,6 +237,8 @@ std::unique_ptr<Accumulator> make_accumulator(const AggregateDefinition& call,
       return make_exact_sum(call, counters);
     case AggregateFunction::kAnyValue:
       return std::make_unique<AnyValueAccumulator>(call);
+    case AggregateFunction::kConcatenate:
+      return make_concatenation(call);
     default:
       return make_extremum(call);
   }

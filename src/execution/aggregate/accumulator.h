@@ -38,6 +38,7 @@ std::unique_ptr<Accumulator> make_accumulator(const AggregateDefinition& call,
                                               CounterMatrix& counters);
 std::unique_ptr<Accumulator> make_exact_sum(const AggregateDefinition& call,
                                             CounterMatrix& counters);
+std::unique_ptr<Accumulator> make_concatenation(const AggregateDefinition& call);
 std::unique_ptr<Accumulator> make_extremum(const AggregateDefinition& call);
 
 // Calls `function(row, group)` for each row that is not skipped.

@@ -53,11 +53,13 @@ const KernelEntry* KernelRegistry::find_entry(const Expression& call) {
     register_datetime_field_kernels(*instance);
     register_string_kernels(*instance);
     register_like_kernels(*instance);
+    register_list_kernels(*instance);
     return instance;
   }();
   const auto overloads = registry->entries_.find(call.text);
-  if (overloads == registry->entries_.end() || call.type.id == TypeId::kOpaque) return nullptr;
+  if (overloads == registry->entries_.end()) return nullptr;
   for (const KernelEntry& entry : overloads->second) {
+    if (call.type.id == TypeId::kOpaque && !entry.traits.accepts_opaque) continue;
     if (accepts_arguments(entry, call.arguments)) return &entry;
   }
   return nullptr;

@@ -1,9 +1,11 @@
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
+#include "coordinator/query/binder/list_aggregates.h"
 #include "host/datum_conversion.h"
 
 extern "C" {
 #include "catalog/pg_aggregate.h"
+#include "optimizer/optimizer.h"
 #include "parser/parse_agg.h"
 #include "utils/fmgroids.h"
 }
@@ -229,6 +231,8 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
     if (expressions != NIL) collect_references(as_node(expressions), 0, query, references);
   }
   GroupPrimitiveBuilder primitives(plan_, calls_, scope.node, grouping, define);
+  // A parameter's value can change the plan's shape, but must not change whether it is supported.
+  const bool is_input_ordered = is_analyzing() && has_implied_order(scope.node);
   std::vector<std::pair<Node*, Expression>> values;
   for (Node* function : references.functions) {
     if (IsA(function, GroupingFunc)) {
@@ -256,6 +260,15 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
     if (aggregate->aggfilter != nullptr) {
       filter = bind_single_evaluation(as_node(aggregate->aggfilter), scope);
     }
+    if (is_list_aggregate(call.function_oid)) {
+      if (is_input_ordered && aggregate->aggorder == NIL && !call.is_distinct) {
+        throw UnsupportedQuery("string_agg or array_agg that takes its order from a subquery");
+      }
+      const Expression position = bind_list_position(aggregate, grouping, filter, scope);
+      primitives.start_call(std::move(filter), false);
+      values.emplace_back(function, expand_list_aggregate(call, position, primitives));
+      continue;
+    }
     primitives.start_call(std::move(filter), call.is_distinct);
     values.emplace_back(function, expand_aggregate(call, calls_, primitives));
   }
@@ -277,6 +290,43 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
   scope.node = make_node(std::move(grouping), std::move(scope.node));
   scope.columns = std::move(grouped_columns);
   scope.computed_values = std::move(values);
+}
+
+Expression Binder::bind_list_position(Aggref* aggregate, const AggregateOperator& grouping,
+                                      std::optional<Expression>& filter, Scope& scope) {
+  // The DISTINCT list starts with the ORDER BY keys.
+  List* clauses = aggregate->aggdistinct != NIL ? aggregate->aggdistinct : aggregate->aggorder;
+  if (clauses == NIL) return make_int64(0);
+  if (!grouping.grouping_sets.empty() ||
+      call_host([&] { return contain_volatile_functions(as_node(aggregate->args)); })) {
+    refuse_aggregate(aggregate->aggfnoid);
+  }
+  const auto add_key_column = [&](Expression value) {
+    std::vector<NamedExpression> projection;
+    const ColumnId column_id = define_local_column(scope, std::move(value), projection);
+    scope.node = add_projection(std::move(scope.node), std::move(projection));
+    return column_id;
+  };
+  std::vector<SortKey> order;
+  // A row that fails the filter must not be the one that represents its duplicates.
+  if (filter && aggregate->aggdistinct != NIL) order.push_back({add_key_column(*filter)});
+  foreach_node(SortGroupClause, clause, clauses) {
+    Node* key = get_clause_expression(*clause, aggregate->args);
+    Expression value = bind_expression(key, scope);
+    if (filter && can_raise_error(value)) value = make_conditional(*filter, std::move(value));
+    const ColumnId column_id = add_key_column(std::move(value));
+    order.push_back(make_sort_key(plan_, scope.node, *clause, key, column_id));
+  }
+  const auto add_rank = [&](WindowFunctionKind kind) {
+    return add_shared_ranking(plan_, scope.node, kind, grouping.keys, order);
+  };
+  Expression position = add_rank(WindowFunctionKind::kRowNumber);
+  if (aggregate->aggdistinct != NIL) {
+    Expression is_first_peer =
+        make_comparison(Comparison::kEqual, position, add_rank(WindowFunctionKind::kRank));
+    filter = filter ? make_and({std::move(is_first_peer), std::move(*filter)}) : is_first_peer;
+  }
+  return position;
 }
 
 // A window numbers the values of each group, and the aggregation picks them by number.

@@ -420,9 +420,18 @@ Expression Binder::bind_case(CaseExpr* expression, Scope& scope) {
   const bool needs_guards = has_sublink(expression);
   const size_t guard_count = scope.guards.size();
   Expression result = make_operation(ExpressionKind::kCase, get_type(as_node(expression)), {});
+  Node* default_result = as_node(expression->defresult);
   foreach_node(CaseWhen, branch, expression->args) {
     Node* condition = as_node(branch->expr);
     if (operand != nullptr) condition = substitute_case_operand(condition, operand);
+    // No row reaches a branch that a parameter or a stable condition excludes, so its subqueries
+    // must not run. The analysis does not know these values.
+    if (!is_analyzing() && IsA(condition, Const)) {
+      const auto* constant = as<Const>(condition);
+      if (constant->constisnull || !DatumGetBool(constant->constvalue)) continue;
+      default_result = as_node(branch->result);
+      break;
+    }
     result.arguments.push_back(bind_expression(condition, scope));
     if (needs_guards) {
       scope.guards.push_back(make_coalesce(result.arguments.back(), make_boolean(false)));
@@ -430,8 +439,9 @@ Expression Binder::bind_case(CaseExpr* expression, Scope& scope) {
     result.arguments.push_back(bind_expression(as_node(branch->result), scope));
     if (needs_guards) scope.guards.back() = make_not(std::move(scope.guards.back()));
   }
-  result.arguments.push_back(bind_expression(as_node(expression->defresult), scope));
+  result.arguments.push_back(bind_expression(default_result, scope));
   scope.guards.resize(guard_count);
+  if (result.arguments.size() == 1) return std::move(result.arguments[0]);
   return result;
 }
 
@@ -441,6 +451,7 @@ Expression Binder::bind_coalesce(CoalesceExpr* expression, Scope& scope) {
   Expression result = make_operation(ExpressionKind::kCoalesce, get_type(as_node(expression)), {});
   foreach_ptr(Node, argument, expression->args) {
     result.arguments.push_back(bind_expression(argument, scope));
+    if (IsA(argument, Const) && !as<Const>(argument)->constisnull && !is_analyzing()) break;
     if (needs_guards) scope.guards.push_back(make_is_null(result.arguments.back()));
   }
   scope.guards.resize(guard_count);

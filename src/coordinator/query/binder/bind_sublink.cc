@@ -34,12 +34,25 @@ Expression make_is_not_false(Expression test) {
   return make_coalesce(std::move(test), make_boolean(true));
 }
 
+// As nested CASEs, because each condition may rely on those before it.
+Expression combine_guards(const std::vector<Expression>& guards) {
+  Expression guard = guards.back();
+  for (size_t index = guards.size() - 1; index-- > 0;) {
+    guard = make_conditional(guards[index], std::move(guard));
+  }
+  return guard;
+}
+
 }  // namespace
 
 BoundSelect Binder::bind_subquery_rows(SubLink* sublink, Scope& scope) {
   auto* query = as<Query>(sublink->subselect);
   if (sublink->subLinkType == EXISTS_SUBLINK) query = simplify_existence_test(query);
-  return bind_select(query, &scope);
+  BoundSelect subquery = bind_select(query, &scope);
+  if (!scope.guards.empty()) {
+    guard_correlated_columns(plan_, scope.node, subquery.node, combine_guards(scope.guards));
+  }
+  return subquery;
 }
 
 Expression Binder::bind_sublink_test(SubLink* sublink, const BoundSelect& subquery, Scope& scope) {
@@ -67,11 +80,7 @@ Expression Binder::bind_sublink(SubLink* sublink, Scope& scope) {
   std::optional<Expression> guard;
   if (!scope.is_binding_filter) guard = make_boolean(true);
   if (!scope.guards.empty()) {
-    // As nested CASEs, because each condition may rely on those before it.
-    guard = scope.guards.back();
-    for (size_t index = scope.guards.size() - 1; index-- > 0;) {
-      guard = make_conditional(scope.guards[index], std::move(*guard));
-    }
+    guard = combine_guards(scope.guards);
     if (is_volatile(*guard)) throw UnsupportedQuery("a subquery under a volatile CASE condition");
   }
   return join_scalar_subquery(plan_, scope.node, std::move(subquery.node), subquery.columns[0],

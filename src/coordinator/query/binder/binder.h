@@ -136,6 +136,10 @@ class Binder {
   void bind_aggregation(List* targets, List* having, Scope& scope);
   Expression bind_ordered_set_aggregate(Aggref* aggregate, AggregateOperator& grouping,
                                         Scope& scope);
+  // Returns the sort position of a row in a string_agg or array_agg. For DISTINCT, extends
+  // `filter`.
+  Expression bind_list_position(Aggref* aggregate, const AggregateOperator& grouping,
+                                std::optional<Expression>& filter, Scope& scope);
 
   // bind_window.cc.
   void bind_windows(List* targets, Scope& scope);

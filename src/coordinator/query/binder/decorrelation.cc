@@ -66,6 +66,9 @@ class Decorrelator {
   }
 
   [[nodiscard]] bool is_correlated() const { return !correlated_columns_.empty(); }
+  [[nodiscard]] const std::vector<ColumnId>& get_correlated_columns() const {
+    return correlated_columns_;
+  }
 
   void join_plan(PlanNode inner, JoinOperator join) {
     if (is_correlated() && join.kind == JoinKind::kInner) {
@@ -357,6 +360,21 @@ class Decorrelator {
 };
 
 }  // namespace
+
+void guard_correlated_columns(QueryPlan& plan, PlanNode& outer, PlanNode& inner,
+                              const Expression& guard) {
+  if (!has_expression(inner, may_reject_input) || is_volatile(guard)) return;
+  const Decorrelator decorrelator(plan, outer, inner);
+  ColumnMap guarded_columns;
+  std::vector<NamedExpression> projection;
+  for (const ColumnId column_id : decorrelator.get_correlated_columns()) {
+    guarded_columns[column_id] = plan.add_column(plan.column_types[column_id]);
+    projection.push_back(
+        {guarded_columns[column_id], make_conditional(guard, make_column(plan, column_id))});
+  }
+  outer = add_projection(std::move(outer), std::move(projection));
+  rename_columns(inner, guarded_columns);
+}
 
 void join_dependent_plan(QueryPlan& plan, PlanNode& outer, PlanNode inner, JoinOperator join) {
   Decorrelator decorrelator(plan, outer, inner);

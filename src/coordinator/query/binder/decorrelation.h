@@ -18,4 +18,9 @@ void join_dependent_plan(QueryPlan& plan, PlanNode& outer, PlanNode inner, JoinO
 Expression join_scalar_subquery(QueryPlan& plan, PlanNode& outer, PlanNode inner,
                                 ColumnId column_id, std::optional<Expression> guard);
 
+// If ordinary data can cause an error in `inner`, makes its references to `outer` NULL for the rows
+// in which `guard` is not true. The subquery then neither computes with nor matches those rows.
+void guard_correlated_columns(QueryPlan& plan, PlanNode& outer, PlanNode& inner,
+                              const Expression& guard);
+
 }  // namespace mpp

@@ -50,15 +50,15 @@ bool is_window_repeatable(const QueryPlan& plan, const WindowOperator& window) {
   });
 }
 
-bool is_operator_volatile(const Operator& operation) {
-  return std::visit(absl::Overload{[](const FilterOperator& filter) {
-                                     return std::ranges::any_of(filter.filters, is_volatile);
+bool has_operator_expression(const Operator& operation, bool (*predicate)(const Expression&)) {
+  return std::visit(absl::Overload{[&](const FilterOperator& filter) {
+                                     return std::ranges::any_of(filter.filters, predicate);
                                    },
-                                   [](const JoinOperator& join) {
-                                     return std::ranges::any_of(join.conditions, is_volatile);
+                                   [&](const JoinOperator& join) {
+                                     return std::ranges::any_of(join.conditions, predicate);
                                    },
-                                   [](const ProjectOperator& project) {
-                                     return std::ranges::any_of(project.expressions, is_volatile,
+                                   [&](const ProjectOperator& project) {
+                                     return std::ranges::any_of(project.expressions, predicate,
                                                                 &NamedExpression::expression);
                                    },
                                    [](const auto&) { return false; }},
@@ -71,7 +71,8 @@ bool is_operator_repeatable(const QueryPlan& plan, const Operator& operation) {
           [](const LimitOperator&) { return false; },
           [&](const AggregateOperator& grouping) {
             return std::ranges::none_of(grouping.aggregates, [&](const Aggregate& aggregate) {
-              return is_float_sum(plan, aggregate.function, aggregate.column_id);
+              return aggregate.function == AggregateFunction::kConcatenate ||
+                     is_float_sum(plan, aggregate.function, aggregate.column_id);
             });
           },
           [&](const WindowOperator& window) { return is_window_repeatable(plan, window); },
@@ -150,9 +151,12 @@ bool is_repeatable(const QueryPlan& plan, PlanNode& node) {
   return result && !has_volatile_expression(node);
 }
 
-bool has_volatile_expression(PlanNode& node) {
+bool has_volatile_expression(PlanNode& node) { return has_expression(node, is_volatile); }
+
+bool has_expression(PlanNode& node, bool (*predicate)(const Expression&)) {
   bool result = false;
-  visit_plan(node, [&](PlanNode& part) { result |= is_operator_volatile(part.operation); });
+  visit_plan(node,
+             [&](PlanNode& part) { result |= has_operator_expression(part.operation, predicate); });
   return result;
 }
 

@@ -34,6 +34,8 @@ PlanNode clone_plan(QueryPlan& plan, const PlanNode& node, ColumnMap& columns);
 // number or the rounding of a float sum depends on the order in which rows arrive.
 bool is_repeatable(const QueryPlan& plan, PlanNode& node);
 
+// Tests the expressions of the filters, joins and projections in `node`.
+bool has_expression(PlanNode& node, bool (*predicate)(const Expression&));
 bool has_volatile_expression(PlanNode& node);
 
 // Returns the column that holds `expression`, after adding a projection to `node` if needed.

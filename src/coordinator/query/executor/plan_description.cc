@@ -22,7 +22,8 @@ constexpr size_t kMaxColumnNameLength = 200;
 constexpr size_t kMaxListedValueCount = 20;
 
 constexpr const char* kComparisonNames[] = {"=", "<>", "<", "<=", ">", ">="};
-constexpr const char* kAggregateNames[] = {"count", "count", "sum", "min", "max", "any_value"};
+constexpr const char* kAggregateNames[] = {"count", "count",     "sum", "min",
+                                           "max",   "any_value", "list"};
 constexpr const char* kJoinNames[] = {
     "Join",      "Left Join",       "Right Join",      "Full Join",   "Semi Join",
     "Anti Join", "Right Semi Join", "Right Anti Join", "Single Join", "Mark Join"};
