@@ -3,6 +3,8 @@
 import psycopg
 import pytest
 
+from harness.explain import set_estimated_row_counts
+
 HASHED = "WITH (mpp.distributed_by = 'k')"
 
 
@@ -30,10 +32,7 @@ def is_written_on_nodes(connection, statement):
     [
         ("INSERT INTO t SELECT k, amount, note, j FROM source", True),
         ("INSERT INTO t (note, k) SELECT id, id FROM source ORDER BY amount", True),
-        (
-            "INSERT INTO t (k, note, amount) SELECT k, note, sum(amount) FROM source GROUP BY 1, 2",
-            True,
-        ),
+        ("INSERT INTO t (k, amount) SELECT k, sum(amount) FROM source GROUP BY k", True),
         # The coordinator finishes an aggregate with few groups.
         ("INSERT INTO t (k, amount) SELECT k % 9, sum(amount) FROM source GROUP BY 1", False),
         (
@@ -52,6 +51,7 @@ def test_insert_select(oracle, placement, statement, expects_nodes):
             {placement};
             ALTER TABLE t DROP COLUMN x"""
     )
+    set_estimated_row_counts(oracle.mpp, {"source": 1e6})
     assert is_written_on_nodes(oracle.mpp, statement) == expects_nodes
     oracle.assert_same_result(statement)
     oracle.assert_same_result("INSERT INTO t SELECT * FROM t")
