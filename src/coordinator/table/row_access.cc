@@ -180,6 +180,9 @@ void describe_new_row(Relation relation, TupleTableSlot* slot, TransactionId xma
 // which clients of INSERT ... ON CONFLICT use to tell updates from inserts.
 ItemPointerData last_locked_version;
 
+// The version that delete_row() removed last, until the host fetches it for RETURNING.
+std::optional<ItemPointerData> last_deleted_version;
+
 // AFTER triggers fetch a statement's new rows in the order in which they were written.
 void read_new_rows_ahead(RowCache& cache, const ItemPointerData& item_pointer) {
   constexpr size_t kRowCount = 256;
@@ -202,6 +205,10 @@ bool fetch_row_version(Relation relation, ItemPointer item_pointer, Snapshot sna
       return false;
     }
     cache.store_row(cache.load_row(locator), locator, slot);
+    auto deleted_version = std::exchange(last_deleted_version, std::nullopt);
+    if (deleted_version && ItemPointerEquals(item_pointer, &*deleted_version)) {
+      set_slot_deleter(slot, GetTopTransactionIdIfAny());
+    }
     return true;
   });
 }
@@ -282,7 +289,10 @@ TM_Result delete_row(Relation relation, ItemPointer item_pointer, CommandId comm
     if (result == TM_Ok) buffer_deletion(relation, command_id, locator, is_changing_partition);
     return result;
   });
-  if (outcome == TM_Ok) pgstat_count_heap_delete(relation);
+  if (outcome == TM_Ok) {
+    last_deleted_version = *item_pointer;
+    pgstat_count_heap_delete(relation);
+  }
   return outcome;
 }
 

@@ -78,6 +78,10 @@ void set_slot_transactions(TupleTableSlot* slot, TransactionId xmin, Transaction
   as_row_slot(slot)->xmax = xmax;
 }
 
+void set_slot_deleter(TupleTableSlot* slot, TransactionId xmax) {
+  if (slot->tts_ops == get_row_slot_operations()) as_row_slot(slot)->xmax = xmax;
+}
+
 RowConverter::RowConverter(const std::vector<ColumnSchema>& columns) {
   for (const ColumnSchema& column : columns) {
     attribute_indexes_.push_back(column.column_number - 1);

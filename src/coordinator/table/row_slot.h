@@ -18,6 +18,7 @@ const TupleTableSlotOps* get_row_slot_operations();
 
 // Sets the system columns xmin and xmax until the slot is cleared. Ignores other kinds of slot.
 void set_slot_transactions(TupleTableSlot* slot, TransactionId xmin, TransactionId xmax);
+void set_slot_deleter(TupleTableSlot* slot, TransactionId xmax);
 
 // All methods throw Error or HostError.
 class RowConverter {

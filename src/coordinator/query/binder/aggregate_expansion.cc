@@ -28,7 +28,8 @@ class AggregateExpander {
     const TypeId type_id = value.type.id;
     if (name == "count") return add_count(value);
     if (name == "any_value") return add(AggregateFunction::kAnyValue, value, call_.result_type);
-    if (type_id != TypeId::kOpaque && has_bytewise_order(call_.collation_oid)) {
+    if (type_id != TypeId::kOpaque && has_bytewise_order(call_.collation_oid) &&
+        !is_collation_indeterminate(call_.result_type.host_oid, call_.collation_oid)) {
       if (name == "min" || name == "bool_and" || name == "every") {
         return add(AggregateFunction::kMin, value, call_.result_type);
       }

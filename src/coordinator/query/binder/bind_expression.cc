@@ -44,6 +44,7 @@ bool has_volatile_function(void* node) {
 }
 
 bool can_compare(Comparison comparison, Node* left, Node* right, Oid collation_oid) {
+  if (is_collation_indeterminate(exprType(left), collation_oid)) return false;
   const Type type = get_type(left);
   if (type.id != TypeId::kOpaque) {
     return are_comparable(type.id, get_type(right).id) &&
@@ -263,7 +264,9 @@ Expression Binder::bind_node(Node* node, Scope& scope) {
     case T_MinMaxExpr: {
       const auto* extremum = as<MinMaxExpr>(node);
       const Type type = get_type(node);
-      if (type.id == TypeId::kOpaque || !has_bytewise_order(extremum->inputcollid)) break;
+      if (type.id == TypeId::kOpaque || !has_bytewise_order(extremum->inputcollid) ||
+          is_collation_indeterminate(extremum->minmaxtype, extremum->inputcollid))
+        break;
       return make_operation(
           extremum->op == IS_GREATEST ? ExpressionKind::kGreatest : ExpressionKind::kLeast, type,
           bind_expressions(extremum->args, scope));
@@ -310,7 +313,10 @@ Expression Binder::bind_variable(Var* variable, Scope& scope) {
 
 Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, Scope& scope) {
   const std::string_view symbol = get_builtin_symbol(function_oid);
-  if (symbol.empty() || !is_collation_native(symbol, exprInputCollation(node))) {
+  const Oid collation_oid = exprInputCollation(node);
+  if (symbol.empty() || !is_collation_native(symbol, collation_oid) ||
+      (arguments != NIL &&
+       is_collation_indeterminate(exprType(as_node(linitial(arguments))), collation_oid))) {
     return bind_host_call(node, scope);
   }
   Expression call =

@@ -28,12 +28,19 @@ const TypeCacheEntry& get_default_operators(Oid type_oid, bool (*is_supported)(T
                                      call_host([&] { return get_collation_name(collation_oid); })));
 }
 
+void require_collation(Oid type_oid, Oid collation_oid) {
+  if (is_collation_indeterminate(type_oid, collation_oid)) {
+    throw UnsupportedQuery("grouping or sorting by an indeterminate collation");
+  }
+}
+
 }  // namespace
 
 void require_native_equality(const SortGroupClause& clause, Oid type_oid, Oid collation_oid) {
   if (clause.eqop != get_default_operators(type_oid, has_native_equality).eq_opr) {
     throw UnsupportedQuery("grouping by an operator that is not the type's default");
   }
+  require_collation(type_oid, collation_oid);
   if (!has_bytewise_equality(collation_oid)) refuse_collation(collation_oid);
 }
 
@@ -47,6 +54,7 @@ SortKey make_sort_key(QueryPlan& plan, PlanNode& node, const SortGroupClause& cl
   if (clause.sortop != operators.lt_opr && clause.sortop != operators.gt_opr) {
     throw UnsupportedQuery("sorting by an operator that is not the type's default");
   }
+  require_collation(exprType(expression), exprCollation(expression));
   if (!has_bytewise_order(exprCollation(expression))) refuse_collation(exprCollation(expression));
   return {project_expression(plan, node, get_order_key(make_column(plan, column_id))),
           clause.sortop == operators.gt_opr, clause.nulls_first};

@@ -165,6 +165,10 @@ bool has_bytewise_order(Oid collation_oid) {
          (collation_oid == DEFAULT_COLLATION_OID && get_database_locale().has_code_point_order);
 }
 
+bool is_collation_indeterminate(Oid type_oid, Oid collation_oid) {
+  return collation_oid == InvalidOid && call_host([&] { return type_is_collatable(type_oid); });
+}
+
 bool is_collation_native(std::string_view symbol, Oid collation_oid) {
   if (collation_oid == InvalidOid) return true;
   if (GetDatabaseEncoding() != PG_UTF8 || !has_bytewise_equality(collation_oid)) return false;

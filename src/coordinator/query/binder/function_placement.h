@@ -18,6 +18,10 @@ inline bool is_builtin_object(Oid oid) { return oid < FirstGenbkiObjectId; }
 bool has_bytewise_equality(Oid collation_oid);
 bool has_bytewise_order(Oid collation_oid);
 
+// Returns whether `type_oid` needs a collation and `collation_oid` is none, as after a conflict of
+// two implicit ones. The host's functions then raise 42P22, so no kernel may replace them.
+bool is_collation_indeterminate(Oid type_oid, Oid collation_oid);
+
 // Returns whether a native kernel for the function `symbol` may be used with the collation.
 bool is_collation_native(std::string_view symbol, Oid collation_oid);
 
