@@ -68,6 +68,10 @@ class NodeEngine final : public Engine {
     if (const auto* cancel = std::get_if<CancelQuery>(&control.body)) {
       return queries_->cancel_query(cancel->query_id);
     }
+    if (std::holds_alternative<GetQueryProgress>(control.body)) {
+      return mesh_->send(encode_control_message(
+          source, {control.request_id, GetQueryProgressReply{queries_->list_progress()}}));
+    }
     if (std::holds_alternative<GetNodeState>(control.body)) {
       queries_->handle_disconnect(kCoordinatorIndex, "the coordinator has reconnected");
     }

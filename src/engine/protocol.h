@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "engine/commit_protocol.h"
+#include "engine/monitoring_protocol.h"
 #include "engine/query_protocol.h"
 #include "engine/replication_protocol.h"
 #include "engine/write_protocol.h"
@@ -22,7 +23,8 @@ using ControlBody =
                  DropStorages, GetNodeState, GetNodeStateReply, ActivateNode, PrepareTransaction,
                  PrepareTransactionReply, SettleTransactions, RollbackSubtransactions,
                  RequestOutcomes, SynchronizeNode, SynchronizeNodeReply, ConfigureReplication,
-                 MirrorReport, ListUndecidedTransactions>;
+                 MirrorReport, ListUndecidedTransactions, GetQueryProgress, GetQueryProgressReply,
+                 GetStorageUsage, GetStorageUsageReply, GetRetainedBytes, GetRetainedBytesReply>;
 
 // The payload of every Channel::kControl message. A node applies the requests of one transaction in
 // the order of their arrival.

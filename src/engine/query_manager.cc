@@ -12,6 +12,7 @@
 #include "execution/runtime/executor_pool.h"
 #include "execution/runtime/plan_validation.h"
 #include "execution/runtime/query_runtime.h"
+#include "storage/encoding/row_selection.h"
 
 namespace mpp {
 namespace {
@@ -19,6 +20,8 @@ namespace {
 // What the slices of one node depend on.
 struct QueryDependencies {
   std::vector<StorageId> storage_ids;
+  // One entry per scan.
+  std::vector<StorageId> scanned_storage_ids;
   // Indexed by data node: whether this node exchanges rows with it.
   std::vector<bool> is_peer;
 };
@@ -36,6 +39,7 @@ void collect_dependencies(const PlanNode& node, NodeIndex node_index, bool is_lo
     if (is_local) add_peers(exchange->receivers);
   }
   const auto* scan = std::get_if<ScanOperator>(&node.operation);
+  if (is_local && scan != nullptr) dependencies.scanned_storage_ids.push_back(scan->storage_id);
   if (is_local && scan != nullptr &&
       std::ranges::count(dependencies.storage_ids, scan->storage_id) == 0) {
     dependencies.storage_ids.push_back(scan->storage_id);
@@ -66,6 +70,7 @@ class NodeQueryManager final : public QueryManager {
 
   void start_query(StartQuery request) override;
   void cancel_query(QueryId query_id) override;
+  std::vector<QueryProgress> list_progress() override;
   void handle_stream_message(Message message) override {
     streams_->handle_message(std::move(message));
   }
@@ -119,7 +124,10 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
                                       public std::enable_shared_from_this<Query> {
  public:
   Query(NodeQueryManager& manager, StartQuery request)
-      : manager_(manager), pool_(manager.pool_), request_(std::move(request)) {}
+      : manager_(manager),
+        pool_(manager.pool_),
+        request_(std::move(request)),
+        memory_budget_(manager.memory_budget_.get_limit_bytes(), &manager.memory_budget_) {}
 
   bool run(TaskClock::time_point deadline) override {
     std::unique_lock lock(mutex_);
@@ -153,6 +161,20 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
     return node_index == kCoordinatorIndex || is_peer_.empty() || is_peer_[node_index];
   }
 
+  [[nodiscard]] QueryProgress get_progress() {
+    const std::lock_guard lock(mutex_);
+    QueryProgress progress{.pid = request_.pid,
+                           .memory_bytes = memory_budget_.get_used_bytes(),
+                           .row_group_count = row_group_count_};
+    if (state_ != State::kRunning) return progress;
+    for (const OperatorStatistics& statistics : runtime_->get_statistics()) {
+      progress.spilled_bytes += statistics.spilled_byte_count;
+      progress.finished_row_group_count +=
+          statistics.scanned_row_group_count + statistics.pruned_row_group_count;
+    }
+    return progress;
+  }
+
  private:
   enum class State { kReceived, kPreparing, kCapturing, kCaptured, kRunning, kFailed };
 
@@ -179,6 +201,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
     {
       const std::lock_guard lock(mutex_);
       is_peer_ = dependencies.is_peer;
+      scanned_storage_ids_ = std::move(dependencies.scanned_storage_ids);
     }
     manager_.capture_tables_(
         request_.transaction, std::move(dependencies.storage_ids),
@@ -211,12 +234,18 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   // Called with mutex_ held.
   void create_runtime() {
     try {
+      for (const StorageId storage_id : scanned_storage_ids_) {
+        for (const VisibleSegment& visible : tables_.at(storage_id)->segments) {
+          row_group_count_ +=
+              (visible.segment->get_row_count() + kRowGroupRowCount - 1) / kRowGroupRowCount;
+        }
+      }
       runtime_ = QueryRuntime::create(
           std::move(plan_),
           {.query_id = request_.query_id,
            .node_index = manager_.node_index_,
            .streams = manager_.streams_.get(),
-           .memory_budget = &manager_.memory_budget_,
+           .memory_budget = &memory_budget_,
            .spill_directory = manager_.options_.spill_directory,
            .host_evaluator = &manager_.host_evaluator_,
            .settings = std::move(request_.settings),
@@ -253,11 +282,14 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   NodeQueryManager& manager_;
   const std::shared_ptr<ExecutorPool> pool_;
   StartQuery request_;
+  MemoryBudget memory_budget_;
   std::shared_ptr<const QueryPlan> plan_;
 
   std::mutex mutex_;
   State state_ = State::kReceived;
   std::vector<bool> is_peer_;
+  std::vector<StorageId> scanned_storage_ids_;
+  uint64_t row_group_count_ = 0;
   bool is_capture_done_ = false;
   bool is_cancelled_ = false;
   TableSnapshots tables_;
@@ -305,6 +337,12 @@ void NodeQueryManager::cancel_query(QueryId query_id) {
   for (const auto& query : get_queries(query_id, last)) {
     query->cancel(Error(sqlstate::kQueryCanceled, "the query was cancelled by its session"));
   }
+}
+
+std::vector<QueryProgress> NodeQueryManager::list_progress() {
+  std::vector<QueryProgress> progress;
+  for (const auto& query : get_queries()) progress.push_back(query->get_progress());
+  return progress;
 }
 
 void NodeQueryManager::handle_disconnect(NodeIndex node_index, const std::string& reason) {

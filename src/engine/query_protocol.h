@@ -21,6 +21,8 @@ struct StartQuery {
   SessionSettings settings;
   // Requests OperatorStatistics.
   bool is_analyzed = false;
+  // Of the session; identifies the query in QueryProgress.
+  int32_t pid = 0;
 };
 
 // Session or dispatcher to data node. Stops the query, which still sends its QueryFinished.

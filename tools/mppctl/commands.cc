@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "mppctl/activity.h"
 #include "mppctl/mirrors.h"
 #include "mppctl/standby.h"
 
@@ -87,7 +88,8 @@ void print_status(const Options& options) {
   const std::vector<PairStatus> pairs = fetch_pair_statuses(config);
   std::string table = fmt::format(kRowFormat, "NAME", "ROLE", "HOST", "PORT", "PID", "STATE");
   auto list = nlohmann::ordered_json::array();
-  for (const Server& server : select_servers(config, directory, options.node_names)) {
+  const std::vector<Server> servers = select_servers(config, directory, options.node_names);
+  for (const Server& server : servers) {
     const NodeConfig& node = server.get_node();
     const ServerStatus status = server.get_status();
     const char* role =
@@ -114,6 +116,8 @@ void print_status(const Options& options) {
           {{"preferred_role", get_role_name(node.role)}, {"mirror_state", mirror_state}});
   }
   fmt::print("{}", options.is_json ? list.dump(2) + "\n" : table);
+  std::fflush(stdout);
+  if (!options.is_json) fmt::print("{}", describe_activity(servers, config.password));
 }
 
 }  // namespace mppctl

@@ -9,51 +9,19 @@
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/shared_state.h"
 #include "coordinator/cluster/snapshot_registry.h"
+#include "coordinator/cluster/view_rows.h"
 #include "datanode/datanode.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
 
 extern "C" {
-#include "funcapi.h"
+#include "catalog/pg_type_d.h"
 #include "storage/proc.h"
-#include "utils/builtins.h"
-#include "utils/timestamp.h"
+#include "utils/array.h"
 }
 
 namespace mpp {
 namespace {
-
-using Field = std::optional<Datum>;
-using RowWriter = absl::FunctionRef<void(std::initializer_list<Field>)>;
-
-Field make_text(const std::string& text) {
-  if (text.empty()) return std::nullopt;
-  return call_host([&] { return CStringGetTextDatum(text.c_str()); });
-}
-
-Field make_timestamp(TimestampTz timestamp) {
-  return timestamp == 0 ? Field() : TimestampTzGetDatum(timestamp);
-}
-
-Datum return_rows(FunctionCallInfo call, void (*write_rows)(RowWriter),
-                  NodeRole role = NodeRole::kCoordinator) {
-  InitMaterializedSRF(call, 0);
-  if (get_node_role() != role) return 0;
-  const auto* result = reinterpret_cast<ReturnSetInfo*>(call->resultinfo);
-  call_cpp([&] {
-    write_rows([&](std::initializer_list<Field> fields) {
-      Datum values[16];
-      bool nulls[16];
-      size_t index = 0;
-      for (const Field& field : fields) {
-        values[index] = field.value_or(0);
-        nulls[index++] = !field;
-      }
-      call_host([&] { tuplestore_putvalues(result->setResult, result->setDesc, values, nulls); });
-    });
-  });
-  return 0;
-}
 
 void write_nodes(RowWriter write_row) {
   constexpr const char* kStateNames[] = {"connecting", "up", "down", "refused"};
@@ -80,8 +48,7 @@ void write_node_transactions(RowWriter write_row, NodeIndex node_index,
                              const std::vector<UndecidedTransaction>& transactions) {
   for (const auto& [gxid, prepared_at] : transactions) {
     if (prepared_at == 0) continue;
-    write_row({UInt64GetDatum(gxid), make_timestamp(prepared_at),
-               make_text(get_data_nodes()[node_index].name)});
+    write_row({UInt64GetDatum(gxid), make_timestamp(prepared_at), make_node_name(node_index)});
   }
 }
 
@@ -90,30 +57,10 @@ void write_local_prepared_transactions(RowWriter write_row) {
                           get_local_undecided_transactions());
 }
 
-// The view is most useful while a node is down, so such a node causes only a warning.
 void write_prepared_transactions(RowWriter write_row) {
-  const auto warn_on_node_error = [](auto function) {
-    try {
-      function();
-    } catch (const HostError&) {
-      throw;
-    } catch (const Error& error) {
-      call_host([&] {
-        ereport(WARNING, errcode(ERRCODE_CONNECTION_FAILURE),
-                errmsg("the list of prepared transactions is incomplete: %s", error.what()));
-      });
-    }
-  };
-  std::vector<std::pair<NodeIndex, PendingReply>> replies;
-  for (NodeIndex index = 0; index < get_node_count(); ++index) {
-    warn_on_node_error(
-        [&] { replies.emplace_back(index, PendingReply(index, ListUndecidedTransactions{})); });
-  }
-  for (auto& [index, reply] : replies) {
-    warn_on_node_error([&] {
-      write_node_transactions(write_row, index,
-                              reply.await<SynchronizeNodeReply>().undecided_transactions);
-    });
+  for (const auto& [index, reply] : request_from_available_nodes(ListUndecidedTransactions{})) {
+    write_node_transactions(write_row, index,
+                            std::get<SynchronizeNodeReply>(reply).undecided_transactions);
   }
 }
 
@@ -123,6 +70,35 @@ void write_admission_entries(RowWriter write_row) {
                Float8GetDatum(entry.request.cost), UInt64GetDatum(entry.request.memory_bytes),
                make_timestamp(entry.queued_at), make_timestamp(entry.admitted_at)});
   }
+}
+
+void write_query_progress(RowWriter write_row) {
+  for (const auto& [index, reply] : request_from_available_nodes(GetQueryProgress{})) {
+    for (const QueryProgress& query : std::get<GetQueryProgressReply>(reply).queries) {
+      write_row({Int32GetDatum(query.pid), make_node_name(index),
+                 UInt64GetDatum(query.memory_bytes), UInt64GetDatum(query.spilled_bytes),
+                 UInt64GetDatum(query.finished_row_group_count),
+                 UInt64GetDatum(query.row_group_count)});
+    }
+  }
+}
+
+// The arguments are the `xmax` and the running transactions of a pg_snapshot.
+uint64_t measure_retained_bytes(FunctionCallInfo call) {
+  GetRetainedBytes request{.snapshot = {.xmax = DatumGetUInt64(call->args[0].value)}};
+  Datum* values = nullptr;
+  int value_count = 0;
+  call_host([&] {
+    deconstruct_array(DatumGetArrayTypeP(call->args[1].value), XID8OID, sizeof(Gxid), true,
+                      TYPALIGN_DOUBLE, &values, nullptr, &value_count);
+  });
+  request.snapshot.running_gxids.assign(values, values + value_count);
+  std::ranges::sort(request.snapshot.running_gxids);
+  uint64_t byte_count = 0;
+  for (const auto& [index, reply] : request_from_available_nodes(request)) {
+    byte_count += std::get<GetRetainedBytesReply>(reply).byte_count;
+  }
+  return byte_count;
 }
 
 void write_live_snapshots(RowWriter write_row) {
@@ -157,6 +133,17 @@ Datum mpp_get_prepared_transactions(PG_FUNCTION_ARGS) {
 PG_FUNCTION_INFO_V1(mpp_get_admission_entries);
 Datum mpp_get_admission_entries(PG_FUNCTION_ARGS) {
   return mpp::return_rows(fcinfo, mpp::write_admission_entries);
+}
+
+PG_FUNCTION_INFO_V1(mpp_get_query_progress);
+Datum mpp_get_query_progress(PG_FUNCTION_ARGS) {
+  return mpp::return_rows(fcinfo, mpp::write_query_progress);
+}
+
+PG_FUNCTION_INFO_V1(mpp_get_retained_bytes);
+Datum mpp_get_retained_bytes(PG_FUNCTION_ARGS) {
+  if (mpp::get_node_role() != mpp::NodeRole::kCoordinator) PG_RETURN_NULL();
+  return UInt64GetDatum(mpp::call_cpp([&] { return mpp::measure_retained_bytes(fcinfo); }));
 }
 
 PG_FUNCTION_INFO_V1(mpp_get_live_snapshots);

@@ -55,7 +55,7 @@ class RunningQuery final : public DistributedQuery {
     SessionSettings settings = capture_session_settings();
     if (!node_indexes_.empty()) {
       notify_nodes(node_indexes_, StartQuery{registration_->get_query_id(), std::move(transaction),
-                                             serialize(*plan), settings, is_analyzed});
+                                             serialize(*plan), settings, is_analyzed, MyProcPid});
     }
     execution_ =
         RootExecution::create(std::move(plan), {.query_id = registration_->get_query_id(),

@@ -1,20 +1,23 @@
 #include "coordinator/table/size_functions.h"
 
+#include "coordinator/cluster/view_rows.h"
 #include "coordinator/table/table_storage.h"
 #include "host/host_objects.h"
 #include "host/settings.h"
 
 extern "C" {
 #include "catalog/namespace.h"
+#include "catalog/pg_authid_d.h"
 #include "catalog/pg_proc_d.h"
 #include "catalog/pg_type_d.h"
 #include "commands/defrem.h"
-#include "funcapi.h"
 #include "nodes/nodeFuncs.h"
 #include "parser/analyze.h"
+#include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
+#include "utils/rls.h"
 #include "utils/syscache.h"
 }
 
@@ -23,18 +26,64 @@ namespace {
 
 post_parse_analyze_hook_type next_analyze_hook;
 
+// Returns nullopt if the relation is not a distributed table.
+std::optional<StorageId> find_storage_id(Oid relation_oid) {
+  Relation relation = call_host([&] { return try_relation_open(relation_oid, AccessShareLock); });
+  if (relation == nullptr) return std::nullopt;
+  std::optional<StorageId> storage_id;
+  if (is_distributed_table(relation)) storage_id = describe_table(relation)->schema.storage_id;
+  call_host([&] { relation_close(relation, AccessShareLock); });
+  return storage_id;
+}
+
 // Returns one entry per node, or none if the relation is not a distributed table.
 std::vector<StorageSize> measure_on_nodes(Oid relation_oid) {
-  Relation relation = call_host([&] { return try_relation_open(relation_oid, AccessShareLock); });
-  if (relation == nullptr) return {};
+  const std::optional<StorageId> storage_id = find_storage_id(relation_oid);
+  if (!storage_id) return {};
   std::vector<StorageSize> node_sizes;
-  if (is_distributed_table(relation)) {
-    for (const auto& sizes : request_storage_sizes({describe_table(relation)->schema.storage_id})) {
-      node_sizes.push_back(sizes.empty() ? StorageSize{} : sizes.front());
-    }
+  for (const auto& sizes : request_storage_sizes({*storage_id})) {
+    node_sizes.push_back(sizes.empty() ? StorageSize{} : sizes.front());
   }
-  call_host([&] { relation_close(relation, AccessShareLock); });
   return node_sizes;
+}
+
+// A row's node is a hash of its key, so the figures per node say more than the host's public sizes.
+// As in pg_stats, they need the privilege to read all rows.
+bool can_see_node_figures(Oid relation_oid) {
+  return call_host([&] {
+    bool is_missing = false;
+    return has_privs_of_role(GetUserId(), ROLE_PG_READ_ALL_STATS) ||
+           (pg_class_aclcheck_ext(relation_oid, GetUserId(), ACL_SELECT, &is_missing) ==
+                ACLCHECK_OK &&
+            check_enable_rls(relation_oid, InvalidOid, true) != RLS_ENABLED);
+  });
+}
+
+void write_node_sizes(RowWriter write_row, Oid relation_oid) {
+  if (!can_see_node_figures(relation_oid)) return;
+  NodeIndex node_index = 0;
+  for (const StorageSize& size : measure_on_nodes(relation_oid)) {
+    write_row({make_node_name(node_index++), UInt64GetDatum(size.row_count),
+               UInt64GetDatum(size.byte_count), UInt64GetDatum(size.segment_count),
+               UInt64GetDatum(size.dead_row_count)});
+  }
+}
+
+// InvalidOid stands for all tables of all databases.
+void write_storage_usage(RowWriter write_row, Oid relation_oid) {
+  if (!can_see_node_figures(relation_oid)) return;
+  GetStorageUsage request;
+  if (OidIsValid(relation_oid)) {
+    const std::optional<StorageId> storage_id = find_storage_id(relation_oid);
+    if (!storage_id) return;
+    request.storage_ids = {*storage_id};
+  }
+  for (const auto& [node_index, reply] : request_from_available_nodes(request)) {
+    const auto& usage = std::get<GetStorageUsageReply>(reply);
+    write_row({make_node_name(node_index), UInt64GetDatum(usage.stored_bytes),
+               UInt64GetDatum(usage.retained_bytes), UInt64GetDatum(usage.removable_bytes),
+               UInt64GetDatum(usage.backlog_segment_count), UInt64GetDatum(usage.backlog_bytes)});
+  }
 }
 
 // Counts every copy of a replicated table.
@@ -116,22 +165,15 @@ Datum mpp_total_relation_size(FunctionCallInfo call) {
 
 PG_FUNCTION_INFO_V1(mpp_get_node_sizes);
 Datum mpp_get_node_sizes(FunctionCallInfo call) {
-  InitMaterializedSRF(call, 0);
-  const auto* result = reinterpret_cast<ReturnSetInfo*>(call->resultinfo);
-  mpp::call_cpp([&] {
-    const auto sizes = mpp::measure_on_nodes(DatumGetObjectId(call->args[0].value));
-    for (size_t node_index = 0; node_index < sizes.size(); ++node_index) {
-      const mpp::StorageSize& size = sizes[node_index];
-      mpp::call_host([&] {
-        const Datum values[] = {CStringGetTextDatum(mpp::get_data_nodes()[node_index].name.c_str()),
-                                UInt64GetDatum(size.row_count), UInt64GetDatum(size.byte_count),
-                                UInt64GetDatum(size.segment_count),
-                                UInt64GetDatum(size.dead_row_count)};
-        const bool nulls[std::size(values)] = {};
-        tuplestore_putvalues(result->setResult, result->setDesc, values, nulls);
-      });
-    }
+  return mpp::return_rows(call, [&](mpp::RowWriter write_row) {
+    mpp::write_node_sizes(write_row, DatumGetObjectId(call->args[0].value));
   });
-  return 0;
+}
+
+PG_FUNCTION_INFO_V1(mpp_get_storage_usage);
+Datum mpp_get_storage_usage(FunctionCallInfo call) {
+  return mpp::return_rows(call, [&](mpp::RowWriter write_row) {
+    mpp::write_storage_usage(write_row, DatumGetObjectId(call->args[0].value));
+  });
 }
 }

@@ -22,6 +22,7 @@ class Compactor {
   // Cleans and merges the storage as far as possible, then calls `done`.
   void vacuum_storage(const TableSchema& schema,
                       std::function<void(std::optional<ErrorInfo>)> done);
+  [[nodiscard]] uint64_t get_max_merge_bytes() const { return max_merge_bytes_; }
   // Waits for the running merges. No other starts.
   void stop();
 

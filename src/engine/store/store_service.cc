@@ -9,6 +9,7 @@
 #include "engine/store/key_reader.h"
 #include "engine/store/row_locker.h"
 #include "engine/store/segment_insertion.h"
+#include "engine/store/storage_usage.h"
 
 namespace mpp {
 namespace {
@@ -393,6 +394,20 @@ void StoreService::handle(const Requester& requester, const GetStorageSizes& req
     }
   }
   send_reply(requester, std::move(reply));
+}
+
+void StoreService::handle(const Requester& requester, const GetStorageUsage& request) {
+  NodeStore::Lock lock = store_.acquire_lock();
+  const auto usage = measure_storage_usage(store_, request, compactor_.get_max_merge_bytes());
+  lock.unlock();
+  send_reply(requester, usage);
+}
+
+void StoreService::handle(const Requester& requester, const GetRetainedBytes& request) {
+  NodeStore::Lock lock = store_.acquire_lock();
+  const uint64_t byte_count = measure_retained_bytes(store_, request.snapshot);
+  lock.unlock();
+  send_reply(requester, GetRetainedBytesReply{byte_count});
 }
 
 void StoreService::send_reply(const Requester& requester, ControlBody reply) {

@@ -61,6 +61,8 @@ class StoreService {
   void handle(const Requester& requester, DropStorages request);
   void handle(const Requester& requester, const CompactStorage& request);
   void handle(const Requester& requester, const GetStorageSizes& request);
+  void handle(const Requester& requester, const GetStorageUsage& request);
+  void handle(const Requester& requester, const GetRetainedBytes& request);
 
   // Queues `serve(request, writer)` behind the transaction's other requests. Its result, unless it
   // is void, or its error is the reply.

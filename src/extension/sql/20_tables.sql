@@ -1,5 +1,6 @@
 CREATE FUNCTION mpp.table_handler(internal) RETURNS table_am_handler
     LANGUAGE c AS 'MODULE_PATHNAME', 'mpp_table_handler';
+REVOKE EXECUTE ON FUNCTION mpp.table_handler FROM PUBLIC;
 CREATE ACCESS METHOD mpp TYPE TABLE HANDLER mpp.table_handler;
 COMMENT ON ACCESS METHOD mpp IS 'column store on the data nodes';
 
@@ -42,4 +43,17 @@ SELECT table_name, sizes.*,
        round(row_count / nullif(avg(row_count) OVER (PARTITION BY table_name), 0), 2) AS skew
 FROM mpp.tables, mpp.get_node_sizes(table_name) AS sizes;
 
-GRANT SELECT ON mpp.tables, mpp.table_sizes TO PUBLIC;
+-- The argument 0 stands for all tables of all databases.
+CREATE FUNCTION mpp.get_storage_usage(regclass)
+    RETURNS TABLE (node text, stored_bytes bigint, retained_bytes bigint, removable_bytes bigint,
+                   backlog_segment_count bigint, backlog_bytes bigint)
+    LANGUAGE c STRICT ROWS 16 AS 'MODULE_PATHNAME', 'mpp_get_storage_usage';
+
+CREATE VIEW mpp.compaction_backlog AS
+SELECT table_name, usage.* FROM mpp.tables, mpp.get_storage_usage(table_name) AS usage;
+COMMENT ON VIEW mpp.compaction_backlog IS 'Deleted rows and pending merges, per table and data node';
+
+CREATE VIEW mpp.node_storage AS SELECT * FROM mpp.get_storage_usage(0);
+COMMENT ON VIEW mpp.node_storage IS 'The sums of mpp.compaction_backlog over all databases';
+
+GRANT SELECT ON mpp.tables, mpp.table_sizes, mpp.compaction_backlog, mpp.node_storage TO PUBLIC;

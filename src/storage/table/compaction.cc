@@ -1,5 +1,7 @@
 #include "storage/table/compaction.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <map>
 #include <numeric>
@@ -31,11 +33,16 @@ bool is_small(uint64_t row_count, uint64_t byte_count) {
   return row_count <= kMaxSmallMergeRowCount && byte_count <= kMaxSmallMergeByteCount;
 }
 
+bool has_many_dead_rows(const TableSegment& segment) {
+  return uint64_t{segment.versions.get_dead_count()} * kDeadRowRatio >=
+         segment.stored->metadata.row_count;
+}
+
 bool needs_rewrite(const Candidate& candidate, const MergePolicy& policy) {
   const SegmentMetadata& metadata = candidate.segment->stored->metadata;
   const uint64_t dead_count = metadata.row_count - candidate.row_count;
   if (policy.forced_design) return dead_count > 0 || metadata.design != *policy.forced_design;
-  return dead_count * kDeadRowRatio >= metadata.row_count &&
+  return has_many_dead_rows(*candidate.segment) &&
          is_small(candidate.row_count, candidate.byte_count) == (policy.size == MergeSize::kSmall);
 }
 
@@ -126,6 +133,34 @@ std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy) {
   }
   if (rewrite) return reserve_inputs(table, {&*rewrite, 1}, policy);
   return std::nullopt;
+}
+
+std::vector<SegmentId> list_merge_backlog(Table& table, uint64_t max_byte_count) {
+  std::vector<TableSegment*> planned_segments;
+  const absl::Cleanup release_segments = [&] {
+    for (TableSegment* segment : planned_segments) segment->is_being_merged = false;
+  };
+  planned_segments.reserve(table.get_segments().size());
+  std::vector<SegmentId> backlog;
+  // Rewrites are listed first, because plan_merge() would search the whole table for each.
+  for (auto& [segment_id, segment] : table.get_segments()) {
+    if (segment.is_being_merged) {
+      backlog.push_back(segment_id);
+    } else if (has_many_dead_rows(segment)) {
+      segment.is_being_merged = true;
+      planned_segments.push_back(&segment);
+      backlog.push_back(segment_id);
+    }
+  }
+  for (const MergeSize size : {MergeSize::kSmall, MergeSize::kLarge}) {
+    while (const auto plan = plan_merge(table, {.size = size, .max_byte_count = max_byte_count})) {
+      for (const MergePlan::Input& input : plan->inputs) {
+        planned_segments.push_back(&table.get_segments().at(input.segment_id));
+      }
+      for (const MergePlan::Input& input : plan->inputs) backlog.push_back(input.segment_id);
+    }
+  }
+  return backlog;
 }
 
 MergedSegment execute_merge(const MergePlan& plan, const SegmentBuilder& builder) {

@@ -37,6 +37,10 @@ struct MergePlan {
 // Chooses segments to merge and reserves them until finish_merge(). Requires the store's lock.
 std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy);
 
+// Returns the segments that are being merged, or that periodic merges would choose now. Requires
+// the store's lock, and leaves `table` as it was.
+std::vector<SegmentId> list_merge_backlog(Table& table, uint64_t max_byte_count);
+
 // Builds the merged segment. Needs no lock.
 MergedSegment execute_merge(const MergePlan& plan, const SegmentBuilder& builder);
 

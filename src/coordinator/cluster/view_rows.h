@@ -1,0 +1,34 @@
+#pragma once
+
+// Support for the set-returning functions behind the views in schema mpp.
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/protocol.h"
+#include "host/server.h"
+#include "host/settings.h"
+
+namespace mpp {
+
+// Nullopt is NULL.
+using Field = std::optional<Datum>;
+using RowWriter = absl::FunctionRef<void(std::initializer_list<Field>)>;
+
+// An empty `text` and a zero `timestamp` give NULL.
+Field make_text(const std::string& text);
+Field make_timestamp(int64_t timestamp);
+Field make_node_name(NodeIndex node_index);
+
+// Called from host code. Returns no rows unless this server has `role`.
+Datum return_rows(FunctionCallInfo call, absl::FunctionRef<void(RowWriter)> write_rows,
+                  NodeRole role = NodeRole::kCoordinator);
+
+// The views are most useful while a node is down, so such a node causes only a warning.
+std::vector<std::pair<NodeIndex, ControlBody>> request_from_available_nodes(
+    const ControlBody& request);
+
+}  // namespace mpp
