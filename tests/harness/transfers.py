@@ -65,10 +65,10 @@ class TransferWorkload:
         self.stop()
         for task in self._tasks:
             task.result(60)
-        rows = self._cluster.execute("SELECT transfer_id, count(*) FROM entries GROUP BY 1")
-        stored: dict[int, int] = dict(rows)
+        query = "SELECT transfer_id, count(*) FROM entries GROUP BY 1 ORDER BY 1"
         # The coordinator stayed up, so each transfer that reported an error is rolled back.
-        assert stored == dict.fromkeys(self.acknowledged_ids, 2)
+        expected = [(transfer_id, 2) for transfer_id in sorted(self.acknowledged_ids)]
+        assert self._cluster.execute(query) == expected
 
     def _run_transfers(self, seed: int) -> None:
         generator = random.Random(seed)

@@ -1,0 +1,58 @@
+"""Checks a recorded history while the servers of mirrored pairs fail at random.
+
+MPP_HISTORY_DURATION (seconds) and MPP_HISTORY_SEED select a longer or another run.
+"""
+
+import os
+import random
+import shutil
+import time
+
+from harness.cluster import run_mppctl
+from history.runs import check_recording, record_in_background
+
+DURATION = float(os.environ.get("MPP_HISTORY_DURATION", "20"))
+SEED = int(os.environ.get("MPP_HISTORY_SEED", "1"))
+SETTINGS = {"mpp.peer_timeout": "2s", "mpp.failover_delay": "500ms"}
+FAULT_KINDS = ("destroy", "kill", "pause", "kill with coordinator", "kill pair", "rebalance")
+
+
+def inject_fault(cluster, generator, kind):
+    """Returns when every pair is synchronized again."""
+    pair = generator.choice(list(zip(cluster.data_nodes, cluster.mirrors, strict=True)))
+    server = generator.choice(pair)
+    duration = generator.uniform(0, 3)
+    print(f"{kind}: {server.name}, {duration:.1f} s")
+    if kind == "rebalance":
+        run_mppctl("rebalance", "--dir", cluster.directory)
+    elif kind == "pause":
+        with server.pause():
+            time.sleep(duration)
+    else:
+        for victim in pair if kind == "kill pair" else [server]:
+            victim.kill()
+        if kind == "destroy":
+            shutil.rmtree(server.data_directory)
+        time.sleep(duration / 3)
+        if kind == "kill with coordinator":
+            cluster.coordinator.kill()
+    cluster.start()
+
+
+def test_random_failovers_violate_no_guarantee(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, has_mirrors=True)
+    generator = random.Random(SEED)
+    with record_in_background(cluster, DURATION, SEED) as path:
+        deadline = time.monotonic() + DURATION - 2
+        # The first failover does not depend on the seed.
+        cluster.data_nodes[0].kill()
+        shutil.rmtree(cluster.data_nodes[0].data_directory)
+        cluster.start()
+        while time.monotonic() < deadline:
+            time.sleep(0.5)
+            inject_fault(cluster, generator, generator.choice(FAULT_KINDS))
+
+    history, violations = check_recording(path)
+    assert violations == set()
+    assert sum(item.outcome == "committed" for item in history.transactions) > 100
+    assert cluster.fetch_value("SELECT sum(term) FROM mpp.nodes") > 0
