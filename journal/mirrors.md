@@ -49,6 +49,11 @@ failed, and all 4,172 acknowledged transfers were present.
 | Mirror paused | 2.15, 2.06, 2.08 | 0.03 | 0.2, 0.3, 0.3 |
 | Rebalance | 1.90 to 2.13 (6 runs) | | |
 
+The host's startup process notices a promotion only after `wal_retrieve_retry_interval` (1 s), so the
+engine now wakes it. That gained nothing measurable: at a load average of 125, the gaps in commits were
+2.06, 2.05 and 1.99 s after a kill, and 5.44, 5.83 and 5.11 s after a pause. After a kill, the 2 s delay
+probably ends just before a retry anyway.
+
 Nearly all of the gap is the timeout. A kill during a load of 30 to 38 MB/s of segments on 2 pairs,
 with up to 14 MB of WAL not yet replayed, delayed a read by 2.2 to 2.3 s. Replay is not throttled, so a
 mirror with a slower disk can lag further.

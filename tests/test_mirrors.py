@@ -239,12 +239,20 @@ def test_read_is_retried_on_its_snapshot_without_repeating_host_functions(cluste
     cluster.execute("CREATE TABLE factors USING heap AS SELECT 3 AS factor; CREATE SEQUENCE calls")
     reader, writer = cluster.connect(), cluster.connect()
     writer.execute("BEGIN; UPDATE accounts SET balance = 5")
+    key_readers = [cluster.connect() for _ in range(8)]
     with cluster.data_nodes[1].pause():
+        key_reads = [
+            run_in_background(session.execute, f"SELECT id, balance FROM accounts WHERE id = {key}")
+            for key, session in enumerate(key_readers, 1)
+        ]
         query = """
             WITH scale AS MATERIALIZED (SELECT factor * nextval('calls') AS factor FROM factors)
             SELECT sum((balance + 1) * factor), count(*) FROM accounts, scale
         """
         assert reader.execute(query).fetchall() == [(192, 64)]
+        assert [read.result(60).fetchone() for read in key_reads] == [
+            (key, 0) for key in range(1, 9)
+        ]
     # The writes that were not prepared are lost with the primary.
     with pytest.raises(psycopg.OperationalError):
         writer.execute("COMMIT")

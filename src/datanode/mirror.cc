@@ -10,6 +10,7 @@
 
 extern "C" {
 #include "access/xlog.h"
+#include "access/xlogrecovery.h"
 #include "postmaster/interrupt.h"
 #include "replication/walsender_private.h"
 #include "storage/latch.h"
@@ -92,6 +93,8 @@ void wait_for_promotion() {
       // The host first replays all the WAL that it has received.
       call_host([] { DirectFunctionCall2(pg_promote, BoolGetDatum(false), Int32GetDatum(1)); });
     }
+    // Otherwise the startup process sleeps for wal_retrieve_retry_interval before it notices.
+    if (is_promoting) call_host(WakeupRecovery);
     wait_for_event(is_promoting ? kPromotionPollInterval : kIdlePollInterval);
   }
 }

@@ -15,4 +15,16 @@ class ReadRetry {
   int retry_count_ = 0;
 };
 
+// Returns the result of `read`, which must have no side effect.
+template <typename Read>
+auto read_with_retry(Read read) {
+  for (ReadRetry retry;;) {
+    try {
+      return read();
+    } catch (const Error& error) {
+      if (!retry.should_retry(error)) throw;
+    }
+  }
+}
+
 }  // namespace mpp

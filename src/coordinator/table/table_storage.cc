@@ -183,18 +183,13 @@ BlockNumber TableSize::get_block_count() const {
 }
 
 std::vector<std::vector<StorageSize>> request_storage_sizes(std::vector<StorageId> storage_ids) {
-  for (ReadRetry retry;;) {
-    try {
-      std::vector<std::vector<StorageSize>> sizes;
-      for (auto& reply :
-           request_from_all_nodes<GetStorageSizesReply>(GetStorageSizes{storage_ids})) {
-        sizes.push_back(std::move(reply.storages));
-      }
-      return sizes;
-    } catch (const Error& error) {
-      if (!retry.should_retry(error)) throw;
-    }
+  std::vector<std::vector<StorageSize>> sizes;
+  const ControlBody request = GetStorageSizes{std::move(storage_ids)};
+  for (auto& reply :
+       read_with_retry([&] { return request_from_all_nodes<GetStorageSizesReply>(request); })) {
+    sizes.push_back(std::move(reply.storages));
   }
+  return sizes;
 }
 
 TableSize measure_table(Relation relation) {

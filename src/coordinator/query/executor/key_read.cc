@@ -4,6 +4,7 @@
 
 #include "common/batch_codec.h"
 #include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/read_retry.h"
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/table/key_condition.h"
 #include "coordinator/table/key_lookup.h"
@@ -69,7 +70,8 @@ std::optional<std::vector<Batch>> try_read_by_key(const Query& query, PlanState*
   const NodeIndex node_index = table->placement == Placement::kReplicated
                                    ? choose_available_node()
                                    : locate_keys(*table, filter->key, filter->values).front();
-  const auto reply = PendingReply(node_index, std::move(request)).await<ReadByKeyReply>();
+  const auto reply =
+      read_with_retry([&] { return PendingReply(node_index, request).await<ReadByKeyReply>(); });
   std::vector<Batch> batches;
   for (const std::string& bytes : reply.batches) batches.push_back(decode_batch(bytes));
   return batches;
