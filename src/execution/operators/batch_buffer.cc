@@ -1,5 +1,6 @@
 #include "execution/operators/batch_buffer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/hash.h"
@@ -26,6 +27,26 @@ Vector concatenate_column(std::span<const Batch> batches, size_t column_index, u
   builder.reserve_rows(row_count);
   for (const Batch& batch : batches) builder.append_vector(batch.columns[column_index]);
   return builder.finish();
+}
+
+// Keeps a dictionary that all batches share, so that no string is hashed or copied.
+std::optional<Vector> try_concatenate_codes(std::span<const Batch> batches, size_t column_index,
+                                            uint32_t row_count) {
+  const std::shared_ptr<const Vector>& dictionary = batches[0].columns[column_index].dictionary;
+  const auto has_dictionary = [&](const Batch& batch) {
+    const Vector& column = batch.columns[column_index];
+    return column.layout == Layout::kDictionary && column.dictionary == dictionary;
+  };
+  if (!std::ranges::all_of(batches, has_dictionary) ||
+      dictionary->physical_type != PhysicalType::kString) {
+    return std::nullopt;
+  }
+  std::shared_ptr<uint32_t[]> codes = allocate_array<uint32_t>(row_count);
+  uint32_t* end = codes.get();
+  for (const Batch& batch : batches) {
+    end = std::copy_n(batch.columns[column_index].codes.get(), batch.row_count, end);
+  }
+  return make_dictionary_vector(dictionary, std::move(codes), row_count);
 }
 
 }  // namespace
@@ -124,7 +145,9 @@ Batch BatchBuffer::take_rows() {
     result = std::move(batches_.front());
   } else {
     for (size_t index = 0; index < batches_.front().columns.size(); ++index) {
-      result.columns.push_back(concatenate_column(batches_, index, result.row_count));
+      std::optional<Vector> column = try_concatenate_codes(batches_, index, result.row_count);
+      result.columns.push_back(column ? std::move(*column)
+                                      : concatenate_column(batches_, index, result.row_count));
     }
   }
   batches_.clear();
