@@ -58,3 +58,42 @@ dispatcher, with one forwarding thread.
 
 The dispatcher writes everything that one `epoll_wait` caused at once, so it gets cheaper under load:
 with one session, `monthly_revenue` costs it 2.5 ms at 64 nodes.
+
+## Lookups and transfers against plain PostgreSQL
+
+`python -m bench key-access`; the first run gave 18% of plain PostgreSQL for integer lookups, 15% for
+uuid lookups and 20% for transfers. The machine and its disk were loaded.
+
+**Lookups without a plan.** A lookup bound, optimized and serialized a plan, passed admission, and
+started a query with streams on an executor thread. `ReadByKey` is one request, which the node's
+network thread answers from a table capture. Microseconds of CPU per integer lookup:
+
+| | Session | Dispatcher | Node |
+|---|---|---|---|
+| With a plan | 198, 291, 127 | 39, 60, 32 | 93, 134, 68 |
+| Without | 125, 104, 108 | 39, 40, 32 | 41, 36, 38 |
+| Plain PostgreSQL | 41, 52 | | |
+
+Only the last figure of each cell is from 8 reserved cores. There the rate stayed at 27,000 a second,
+29% of plain PostgreSQL's 93,000, and the servers used 5 of the cores. What is left is mostly the
+kernel: 58% of the session and 50% of the node, against 10% and 37% in the extension's code. A lookup
+wakes six threads where plain PostgreSQL wakes two. Connections from each session to each node would
+make that four, at the price of sessions times nodes sockets; that was not tried.
+
+**Single-row locks and updates on the network thread**, and **votes requested right behind the last
+write**, each added to the previous row:
+
+| | Transfers a second | Node CPU / session CPU | One-row `UPDATE`s a second, one client |
+|---|---|---|---|
+| Before | 2,255; 3,157; 2,536 | 1.05; 1.04; 1.02 | 287; 508; 325 |
+| Network thread | 2,500; 2,698; 2,583 | 0.97; 0.91; 0.94 | 307; 462; 318 |
+| Early votes | 2,674; 2,847; 3,004 | 0.99; 0.93; 0.96 | 358; 589; 407 |
+| Plain PostgreSQL | 12,312; 15,888; 14,164 | | |
+
+The first saves about a tenth of the node's CPU and does not change the rate measurably. The second
+gains 17 to 28% for one client and 6 to 16% for transfers. Transfers stay at 20% here: they wait for
+three flushes in sequence (the id, the votes, the decision) where plain PostgreSQL waits for one, and
+each node groups only an eighth of the votes.
+
+Holding an update's write back until the next request would save another message. It was rejected: a
+concurrent `INSERT` of that key would fail at once instead of waiting for the transaction.

@@ -48,6 +48,9 @@ def test_key_types(oracle, key_type, placement):
         "SELECT x FROM t WHERE id = get_argument()",
         "SELECT doubled FROM t WHERE id = 3",
         "SELECT x FROM t WHERE id = 3 LIMIT 0",
+        "SELECT x FROM t WHERE id = 3 LIMIT 1",
+        "SELECT x FROM t WHERE id = 3 LIMIT -1",
+        "SELECT x FROM t WHERE id = 3 LIMIT ALL",
         "SELECT x FROM t WHERE id = 3 OFFSET 1",
         "SELECT x FROM t WHERE id = 3 GROUP BY ROLLUP (x)",
         "SELECT x, (SELECT u.x FROM t u WHERE u.id = t.x) FROM t",
@@ -82,6 +85,7 @@ def test_snapshots_and_own_writes(connect):
     assert read_balances() == [20]
     reader.execute("SAVEPOINT s; INSERT INTO t VALUES (1, 30)")
     assert read_balances() == [20, 30]
+    assert reader.execute("SELECT balance FROM t WHERE id = 1 LIMIT 1").rowcount == 1
     reader.execute("ROLLBACK TO s")
     assert read_balances() == [20]
     reader.execute("COMMIT")

@@ -37,22 +37,6 @@ bool is_constant(Node* node) {
   return !IsA(strip_relabeling(node), Var) && !has_descendant(node, is_variable);
 }
 
-// Returns nullopt if `constant` is NULL or volatile.
-std::optional<Datum> evaluate_constant(PlanState* node, Node* constant) {
-  return call_host([&]() -> std::optional<Datum> {
-    auto* expression = as<Expr>(constant);
-    if (!is_value(strip_relabeling(constant))) {
-      // Planning supplies default arguments, which may be volatile too.
-      expression = expression_planner(expression);
-      if (contain_volatile_functions(as_node(expression))) return std::nullopt;
-    }
-    bool is_null = false;
-    const Datum datum =
-        ExecEvalExprSwitchContext(ExecInitExpr(expression, node), node->ps_ExprContext, &is_null);
-    return is_null ? std::nullopt : std::optional(datum);
-  });
-}
-
 bool is_default_equality(const OpExpr* operation, Oid type_oid) {
   return call_host([&] {
     const Oid family_oid = lookup_type_cache(type_oid, TYPECACHE_BTREE_OPFAMILY)->btree_opf;
@@ -80,7 +64,7 @@ bool evaluate_equality(PlanState* node, const TableSchema& schema, Node* filter,
   const auto has_column = [&](const UniqueKey& key) {
     return std::ranges::count(key.columns, column->varattno) != 0;
   };
-  if (std::ranges::none_of(schema.unique_keys, has_column) || !is_constant(right)) return false;
+  if (std::ranges::none_of(schema.unique_keys, has_column)) return false;
   const TypeId type_id = get_engine_type(column->vartype, -1).id;
   const Type value_type = get_engine_type(exprType(right), -1);
   const bool are_integers = is_integer(type_id) && is_integer(value_type.id);
@@ -96,6 +80,22 @@ bool evaluate_equality(PlanState* node, const TableSchema& schema, Node* filter,
 }
 
 }  // namespace
+
+std::optional<Datum> evaluate_constant(PlanState* node, Node* constant) {
+  if (!is_constant(constant)) return std::nullopt;
+  return call_host([&]() -> std::optional<Datum> {
+    auto* expression = as<Expr>(constant);
+    if (!is_value(strip_relabeling(constant))) {
+      // Planning supplies default arguments, which may be volatile too.
+      expression = expression_planner(expression);
+      if (contain_volatile_functions(as_node(expression))) return std::nullopt;
+    }
+    bool is_null = false;
+    const Datum datum =
+        ExecEvalExprSwitchContext(ExecInitExpr(expression, node), node->ps_ExprContext, &is_null);
+    return is_null ? std::nullopt : std::optional(datum);
+  });
+}
 
 std::optional<UniqueKeyFilter> evaluate_key_condition(PlanState* node, Relation relation) {
   if (!IsA(node, CustomScanState) || node->plan->qual != NIL ||

@@ -20,6 +20,10 @@ struct UniqueKeyFilter {
   Batch values;
 };
 
+// Returns nullopt if `constant` is NULL, or may have several values within a statement. Throws
+// HostError.
+std::optional<Datum> evaluate_constant(PlanState* node, Node* constant);
+
 // Returns nullopt unless `node` is such a scan of `relation`. Throws Error or HostError.
 std::optional<UniqueKeyFilter> evaluate_key_condition(PlanState* node, Relation relation);
 // Returns nullopt unless the conjuncts `filters` of a scan of `table` are such a filter. `node`

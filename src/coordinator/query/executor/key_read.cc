@@ -19,7 +19,7 @@ const RangeTblEntry* find_filtered_table(const Query& query) {
       !IsA(query.jointree->quals, OpExpr) || query.hasAggs || query.hasWindowFuncs ||
       query.hasSubLinks || query.cteList != NIL || query.groupClause != NIL ||
       query.groupingSets != NIL || query.havingQual != nullptr || query.distinctClause != NIL ||
-      query.sortClause != NIL || query.limitOffset != nullptr || query.limitCount != nullptr ||
+      query.sortClause != NIL || query.limitOffset != nullptr || query.limitOption == LIMIT_OPTION_WITH_TIES ||
       query.rowMarks != NIL) {
     return nullptr;
   }
@@ -59,6 +59,11 @@ std::optional<std::vector<Batch>> try_read_by_key(const Query& query, PlanState*
   const std::shared_ptr<const TableDescriptor> table = describe_table(relation.get());
   ReadByKey request{.storage_id = table->schema.storage_id};
   if (!collect_columns(query.targetList, table->schema, request.columns)) return std::nullopt;
+  int64_t row_limit = INT64_MAX;
+  if (query.limitCount != nullptr) {
+    row_limit = DatumGetInt64(evaluate_constant(node, query.limitCount).value_or(0));
+    if (row_limit <= 0) return std::nullopt;
+  }
   const std::optional<UniqueKeyFilter> filter =
       evaluate_key_filters(node, *table, {&query.jointree->quals, 1});
   if (!filter) return std::nullopt;
@@ -73,7 +78,13 @@ std::optional<std::vector<Batch>> try_read_by_key(const Query& query, PlanState*
   const auto reply =
       read_with_retry([&] { return PendingReply(node_index, request).await<ReadByKeyReply>(); });
   std::vector<Batch> batches;
-  for (const std::string& bytes : reply.batches) batches.push_back(decode_batch(bytes));
+  // An old snapshot can see the transaction's own row beside a deleted one with the same key.
+  for (const std::string& bytes : reply.batches) {
+    if (row_limit == 0) break;
+    Batch& batch = batches.emplace_back(decode_batch(bytes));
+    if (batch.row_count > row_limit) batch = slice_rows(batch, 0, row_limit);
+    row_limit -= batch.row_count;
+  }
   return batches;
 }
 
