@@ -346,7 +346,7 @@ void StoreService::handle(const Requester& requester, ReadByKey request) {
   const auto serve = [this, requester, read](TableSnapshots tables,
                                              std::optional<ErrorInfo> error) {
     if (error) return send_reply(requester, std::move(*error));
-    const std::shared_ptr<const TableSnapshot> table = tables.at(read->storage_id);
+    const std::shared_ptr<const TableSnapshot>& table = tables.at(read->storage_id);
     const bool is_inline = inline_policy_.can_run_inline(table->segments.size());
     const auto read_rows = [this, requester, read, table](RowWriter&) {
       ControlBody reply;
