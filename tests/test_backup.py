@@ -123,7 +123,7 @@ def test_undecided_transaction_is_rolled_back(cluster, tmp_path):
     back_up(cluster, tmp_path / "backup")
     cluster.coordinator.disarm_fault("commit_after_votes")
     deposit.result()
-    with restore(tmp_path / "backup", tmp_path / "restored") as restored:
+    with restore(tmp_path / "backup", tmp_path / "restored", "--mirrors", "--standby") as restored:
         assert restored.fetch_value(BALANCE) == 1
         wait_until(lambda: not restored.execute("SELECT * FROM mpp.prepared_transactions"))
 
@@ -147,6 +147,8 @@ def test_damaged_backups_and_occupied_targets_are_refused(cluster, tmp_path):
     back_up(cluster, backup)
     assert "is intact" in run_mppctl("verify-backup", "--from", backup).stdout
     assert "not an empty directory" in back_up(cluster, backup, check=False).stderr
+    nested = cluster.coordinator.data_directory / "backup"
+    assert "inside the data directory" in back_up(cluster, nested, check=False).stderr
     result = run_mppctl("restore", "--from", backup, "--dir", cluster.directory, check=False)
     assert "which is not empty" in result.stderr
     assert cluster.fetch_value(BALANCE) == 0
@@ -170,6 +172,16 @@ def test_damaged_backups_and_occupied_targets_are_refused(cluster, tmp_path):
         with pytest.raises(RuntimeError, match=message), restore(backup, tmp_path / "restored"):
             pass
         path.write_bytes(content)
+
+
+def test_stalled_backup_does_not_block_commits(cluster):
+    with cluster.connect() as pause, pytest.raises(psycopg.errors.IdleInTransactionSessionTimeout):
+        pause.execute("BEGIN; SET LOCAL idle_in_transaction_session_timeout = '1s'")
+        pause.execute("SELECT mpp.pause_commits()")
+        # The commit returns only when the timeout has ended the pause.
+        cluster.execute(DEPOSIT)
+        pause.execute("SELECT 1")
+    assert cluster.fetch_value(BALANCE) == 1
 
 
 def test_backup_needs_all_nodes_and_a_superuser(cluster, tmp_path):

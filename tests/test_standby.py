@@ -180,3 +180,21 @@ def test_standby_in_one_directory(start_cluster):
     status = json.loads(run_mppctl("status", "--dir", cluster.directory, "--json").stdout)
     assert [node["role"] for node in status] == ["standby", "data", "coordinator"]
     assert cluster.fetch_value(BALANCE, standby) == 2
+
+
+def test_promotion_after_a_failover_that_the_standby_has_missed(tmp_path):
+    with Hosts(tmp_path / "hosts", has_mirrors=True) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        hosts.execute(DEPOSIT)
+        hosts.standby.kill()
+        with hosts.data_nodes[0].pause():
+            wait_until(lambda: "has failed over" in hosts.coordinator.read_log())
+            assert hosts.fetch_balance() == 1
+            hosts.coordinator.kill()
+        hosts.run("start", hosts.standby)
+        hosts.promote()
+        wait_until(lambda: hosts.execute(DEPOSIT) == [], ignored_errors=(psycopg.Error,))
+        # Rows travel between the data nodes, which must agree on the primaries.
+        hosts.execute("CREATE TABLE copied WITH (mpp.distributed_by = 'balance') AS TABLE accounts")
+        assert hosts.execute(make_balance_query("copied")) == [(2,)]

@@ -6,6 +6,7 @@
 #include "datanode/worker.h"
 #include "engine/protocol.h"
 #include "host/error_boundary.h"
+#include "host/replication_queue.h"
 #include "host/settings.h"
 
 extern "C" {
@@ -23,20 +24,6 @@ namespace {
 
 constexpr std::chrono::milliseconds kIdlePollInterval{1000};
 constexpr std::chrono::milliseconds kPromotionPollInterval{5};
-
-// The caller holds SyncRepLock. The queue is ordered by position.
-void join_flush_queue(XLogRecPtr position) {
-  MyProc->waitLSN = position;
-  MyProc->syncRepState = SYNC_REP_WAITING;
-  dlist_head& queue = WalSndCtl->SyncRepQueue[SYNC_REP_WAIT_FLUSH];
-  const auto get_position = [](const dlist_node* node) {
-    const char* process = reinterpret_cast<const char*>(node) - offsetof(PGPROC, syncRepLinks);
-    return reinterpret_cast<const PGPROC*>(process)->waitLSN;
-  };
-  dlist_node* previous = queue.head.prev;
-  while (previous != &queue.head && get_position(previous) > position) previous = previous->prev;
-  dlist_insert_after(previous, &MyProc->syncRepLinks);
-}
 
 bool is_in_recovery() {
   return call_host([] { return RecoveryInProgress(); });

@@ -62,6 +62,10 @@ class Backup {
         coordinator_(connect(coordinator)),
         manifest_{.data_node_count = config.get_data_node_count(), .settings = config.settings} {
     fetch_primaries(config_, coordinator_);
+    const auto tablespaces = coordinator_.execute_statement(
+        "SELECT spcname FROM pg_tablespace WHERE pg_tablespace_location(oid) LIKE '/%'");
+    if (!tablespaces.empty())
+      throw_error("a backup cannot include tablespace \"{}\"", tablespaces[0][0]);
   }
 
   void run() {
@@ -271,6 +275,13 @@ void back_up_cluster(const Options& options) {
   if (fs::exists(output_directory) &&
       (!fs::is_directory(output_directory) || !fs::is_empty(output_directory))) {
     throw_error("--to \"{}\" is not an empty directory", output_directory.string());
+  }
+  for (const Server& server : select_servers(config, directory, {})) {
+    const fs::path path = fs::weakly_canonical(server.get_data_directory());
+    if (std::ranges::mismatch(path, output_directory).in1 == path.end()) {
+      throw_error("--to \"{}\" is inside the data directory of node \"{}\"",
+                  output_directory.string(), server.get_node().name);
+    }
   }
   Backup(config, directory, coordinator->get_node(), output_directory).run();
 }

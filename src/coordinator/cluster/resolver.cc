@@ -114,7 +114,9 @@ void Resolver::settle_transactions(NodeIndex node_index,
   // restarted, or the session may have been terminated.
   if (std::ranges::any_of(settlement.outcomes, &TransactionOutcome::is_committed) &&
       !try_replicate_in_dispatcher(GetFlushRecPtr(nullptr))) {
-    std::erase_if(settlement.outcomes, std::mem_fn(&TransactionOutcome::is_committed));
+    std::erase_if(settlement.outcomes, [](const TransactionOutcome& outcome) {
+      return outcome.is_committed && !is_commit_known_replicated(outcome.gxid);
+    });
   }
   if (settlement.outcomes.empty()) return;
   hit_fault_point("resolver_before_settle");

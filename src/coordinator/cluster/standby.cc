@@ -7,6 +7,7 @@
 #include "common/backup_and_standby.h"
 #include "coordinator/cluster/shared_state.h"
 #include "host/error_boundary.h"
+#include "host/replication_queue.h"
 #include "host/settings.h"
 
 extern "C" {
@@ -15,6 +16,7 @@ extern "C" {
 #include "replication/syncrep.h"
 #include "replication/walsender_private.h"
 #include "storage/latch.h"
+#include "storage/lock.h"
 #include "storage/pmsignal.h"
 #include "storage/proc.h"
 #include "utils/wait_event.h"
@@ -39,27 +41,12 @@ bool is_standby_required() {
   return SyncRepStandbyNames != nullptr && SyncRepStandbyNames[0] != '\0';
 }
 
-// dlist_container() does not compile as C++.
-XLogRecPtr get_wait_position(const dlist_node* node) {
-  const char* process = reinterpret_cast<const char*>(node) - offsetof(PGPROC, syncRepLinks);
-  return reinterpret_cast<const PGPROC*>(process)->waitLSN;
-}
-
-// Joins the host's queue, which is ordered by position, unless `position` is replicated. The WAL
+// Joins the host's queue unless `position` is replicated. The WAL
 // sender then sets our latch. SyncRepWaitForLSN() has no timeout and does not report a cancel.
 bool enqueue_waiter(XLogRecPtr position) {
   LWLockAcquire(SyncRepLock, LW_EXCLUSIVE);
   const bool must_wait = is_standby_required() && WalSndCtl->lsn[SYNC_REP_WAIT_FLUSH] < position;
-  if (must_wait) {
-    dlist_head& queue = WalSndCtl->SyncRepQueue[SYNC_REP_WAIT_FLUSH];
-    dlist_node* previous = dlist_is_empty(&queue) ? &queue.head : queue.head.prev;
-    while (previous != &queue.head && get_wait_position(previous) > position)
-      previous = previous->prev;
-    MyProc->waitLSN = position;
-    MyProc->syncRepState = SYNC_REP_WAITING;
-    if (dlist_is_empty(&queue)) dlist_init(&queue);
-    dlist_insert_after(previous, &MyProc->syncRepLinks);
-  }
+  if (must_wait) join_flush_queue(position);
   LWLockRelease(SyncRepLock);
   return must_wait;
 }
@@ -135,6 +122,18 @@ bool try_replicate_in_dispatcher(uint64_t position) {
   if (wait_for_standby(position, kDispatcherTimeout)) return true;
   stalled_position = position;
   return false;
+}
+
+// A session publishes an unreplicated commit before it releases the lock on its transaction id.
+// Commits from before a restart were replicated with the epoch.
+bool is_commit_known_replicated(uint64_t gxid) {
+  const bool has_ended = call_host([&] {
+    LOCKTAG tag;
+    SET_LOCKTAG_TRANSACTION(tag, static_cast<TransactionId>(gxid));
+    return LockAcquire(&tag, ShareLock, true, true) != LOCKACQUIRE_NOT_AVAIL &&
+           LockRelease(&tag, ShareLock, true);
+  });
+  return has_ended && wait_for_standby(get_shared_state().early_visible_commit_position, 0ms);
 }
 
 void begin_commit_replication() {

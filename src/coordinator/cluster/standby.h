@@ -20,6 +20,9 @@ void require_replicated(uint64_t position);
 [[nodiscard]] bool try_replicate_in_dispatcher(uint64_t position);
 [[nodiscard]] bool is_standby_stalled();
 
+// For a transaction that pg_xact shows as committed. Does not wait, and needs no transaction.
+[[nodiscard]] bool is_commit_known_replicated(uint64_t gxid);
+
 // The last step before a commit record. Until finish_commit_replication(), a cancel request cannot
 // end the host's wait for the standby.
 void begin_commit_replication();
