@@ -25,5 +25,5 @@ segment tree. The same queue finds the largest display scale in a frame. Float s
 because subtraction would change the rounding from PostgreSQL's.
 
 Streaming each function through a huge partition was not built: `ntile`, `cume_dist` and frames that
-end in the future need a second pass over spilled rows. Columns that only pass through do spill, so the
-limit is the arguments and results of one partition.
+end in the future need a second pass over spilled rows. Columns that only pass through do spill, and the
+arguments and results of a partition beyond the budget are mapped files (`promise-check.md`).

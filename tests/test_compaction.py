@@ -10,6 +10,7 @@ import pytest
 from psycopg import errors
 
 from harness import wait_until
+from harness.accounts import run_in_background
 
 SETTINGS = {"mpp.segment_file_min_rows": 100}
 ROW_COUNT = 2000
@@ -153,6 +154,19 @@ def test_disk_levels_off_under_a_pinned_snapshot(cluster, connect, connection, t
     wait_until(lambda: get_file_bytes(cluster) < 1.5 * table_bytes)
 
 
+def test_disk_levels_off_under_a_running_statement(cluster, connect, connection, table_bytes):
+    connection.execute("SELECT pg_advisory_lock(1)")
+    query = f"SELECT report.* FROM pg_advisory_lock_shared(1), ({CHECKSUM_QUERY}) report"
+    report = run_in_background(connect().execute, query)
+    wait_until(lambda: cluster.execute("SELECT 1 FROM pg_locks WHERE NOT granted"))
+    for _ in range(20):
+        connection.execute("UPDATE accounts SET amount = amount + 1")
+    wait_until(lambda: get_file_bytes(cluster) < 3 * table_bytes)
+    connection.execute("SELECT pg_advisory_unlock(1)")
+    assert report.result().fetchone() == get_expected_checksum(0)
+    wait_until(lambda: get_file_bytes(cluster) < 1.5 * table_bytes)
+
+
 def test_each_staggered_snapshot_keeps_one_copy(cluster, connect, connection, table_bytes):
     readers = []
     for _ in range(4):
@@ -260,3 +274,31 @@ def test_concurrent_writers_keep_keys_unique_and_totals_exact(connect, connectio
         expected_total = sum(executor.map(run_writer, range(6)))
     total = connection.execute("SELECT coalesce(sum(amount), 0) FROM balances").fetchone()
     assert total == (expected_total,)
+
+
+def test_copies_of_a_hot_replicated_row_agree(cluster, connect, connection):
+    writer_count, update_count = 4, 50
+    connection.execute(
+        """CREATE TABLE counter WITH (mpp.replicated) AS SELECT 0 AS id, 0 AS amount;
+           CREATE TABLE probes WITH (mpp.distributed_by = 'id') AS
+               SELECT generate_series(1, 16) AS id"""
+    )
+    # Each node joins its probes with its own copy.
+    query = (
+        "SELECT count(*), min(amount), max(amount)"
+        " FROM probes JOIN counter ON counter.id = probes.id / 100"
+    )
+
+    def run_writer(writer):
+        for _ in range(update_count):
+            (amount,) = writer.execute(
+                "UPDATE counter SET amount = amount + 1 RETURNING amount"
+            ).fetchone()
+            row_count, min_amount, max_amount = writer.execute(query).fetchone()
+            assert row_count == 16
+            assert amount <= min_amount == max_amount
+
+    with ThreadPoolExecutor(writer_count) as executor:
+        list(executor.map(run_writer, [connect() for _ in range(writer_count)]))
+    total = writer_count * update_count
+    assert connection.execute(query).fetchone() == (16, total, total)

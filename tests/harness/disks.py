@@ -9,6 +9,7 @@ import subprocess
 from pathlib import Path
 
 from harness.node import Node
+from harness.waiting import wait_until
 
 # The ioctl EXT4_IOC_SHUTDOWN, and its flag that flushes neither data nor the journal.
 SHUTDOWN_REQUEST = 0x8004587D
@@ -59,7 +60,9 @@ class Disk:
             fcntl.ioctl(descriptor, SHUTDOWN_REQUEST, struct.pack("I", NO_LOG_FLUSH))
         finally:
             os.close(descriptor)
-        subprocess.run(["umount", self.directory], check=True)
+        # The threads of a killed process close its files after it has become a zombie.
+        command = ["umount", str(self.directory)]
+        wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0)
         self._mount_image()
 
     def _mount_image(self) -> None:

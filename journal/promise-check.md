@@ -1,0 +1,97 @@
+# Checking the promises
+
+## The problem
+
+Balanced totals are a weak check: they pass when a whole transaction is lost, late or repeated. A
+general checker that searches a dependency graph needs more time and memory than 360,000 transactions
+allow. The checker was designed from the documents alone, before its author read `src/`.
+
+| Option | Verdict |
+|---|---|
+| Decide unknown outcomes with `pg_xact_status` and `pg_current_snapshot` | Rejected: it trusts the mechanism under test |
+| List-append registers with cycle detection | Rejected: reads grow with the history, and aggregates, joins and `COPY` are not covered |
+| One serial chain per writer, and additive totals | Chosen: a snapshot is a vector, and each read is checked in time linear in the writer count. 48,000 commits and 19,000 reads take 3.0 s and 192 MB |
+
+There is no `statement_timeout`, which would turn a hang into an ordinary error. The cost of the chain
+is that every transaction writes its writer's row, so a writer stops while that row's node is down.
+
+The checker can fail: `test_history_checker.py` has each kind of violation, and `test_history.py` runs
+it against a trigger that drops rows. With `fsync = off`, the power loss test fails at its first fault:
+"its disk is an old copy: it has vote number 1, but had reached 20".
+
+## Promises and their tests
+
+Python tests are named without `test_`.
+
+| Promise | Tests |
+|---|---|
+| An acknowledged commit is durable and visible to later queries | `history`, `disk_faults` (acknowledged commit lost, stale read) |
+| No partial transaction; unknown outcomes do not change | `history` (wrong totals, outcome changed), `two_phase_commit` |
+| One snapshot per query, and a complete answer or an error | `history` (unordered snapshots, unrepeatable read), `node_outages`, `backpressure` |
+| Refusal within seconds, with the node's name; others go on; healing without an operator | `node_outages`, `partitions`, `history` (hang, no recovery) |
+| Settling after a crash of either side or both, during recovery, after a long outage or a late vote | `two_phase_commit`, `history` (unsettled transaction) |
+| A crash at each step of compaction and cleanup | `compaction` |
+| Failover loses nothing | `history`, `mirrors`, `standby` |
+| Six slices on 64 nodes with a slow node, skew, empty nodes, `LIMIT`, cancel and a minimal window | `query_manager_test.cc` (64 engines in one process), `backpressure` (5 servers) |
+| Bounded exchange memory; 100 stalled clients; spilling at ten times the limit | `stream_test.cc`, `memory_limits`, `admission` |
+| 300 sessions in 4 GiB | Measured below; `memory_limits` and `memory_budget_test.cc` test the mechanisms |
+| Old snapshots keep their answer, and disk use levels off | `compaction`, `live_snapshots`; the peak, memory and report time are measured, not asserted |
+| Old, empty, swapped, corrupt and full disks | `replaced_disks`, `compaction`, `segment_test.cc`, `disk_faults` |
+| PostgreSQL's outcomes, deadlocks, savepoints, bulk among point corrections, atomic DDL | `table_isolation`, `savepoint_waits`, `ddl_races` |
+| SERIALIZABLE and unenforceable constraints are refused | `two_phase_commit`, `table_ddl` |
+| Simulation, and decoders under mutated input | `simulation_test.cc`, `stream_test.cc`, `protocol_test.cc`, `frame_test.cc`, `segment_test.cc`; seeded, not coverage-guided |
+
+| Bug reported against a similar system | Test |
+|---|---|
+| A second updater becomes visible before the first | `two_phase_commit`: visible before the nodes are told |
+| Copies of a hot replicated row differ | `compaction`: copies of a hot replicated row |
+| 32-bit wraparound of transaction ids | `commit_under_faults` |
+| Cleanup overtakes a snapshot that has not been dispatched | `live_snapshots` |
+| A rewrite behind a lock loses rows; a rewritten partition looks empty; a paused scan meets a compacted partition | `ddl_races` |
+| Racing updates of a distribution key duplicate a row | `compaction`: concurrent writers |
+| Checkpoints miss a decision; late or orphaned prepares; recovery aborts a live one | `two_phase_commit`, `history` |
+| A commit is reported before the replica has it | `standby`, `mirrors` |
+| Exchanges deadlock, hide an error, outlive a `LIMIT`, or queue without bound | `backpressure`, `query_manager_test.cc` |
+| Pinned files block loads | `compaction`: disk levels off |
+| A load repeats a block after a failure | `parallel_copy`: node failure; `history` |
+
+## What the check found
+
+No recorded history had a violation. The faults below came from its logs, or from tests of known gaps.
+
+**A PANIC when the postmaster dies during the wait for the standby.** Both of the first two failover
+runs logged "cannot abort transaction, it was already committed". The wait in the commit callback
+exited the process, and the exit handler aborted. The process now ends at once, with its locks held.
+
+**"Snapshot too old" after a lock wait.** The first guess, a query in a volatile function, does not
+show it: the host takes a new snapshot after the locks. It needs a PL/pgSQL expression that calls a
+stable function, which then waits. A session that waits while parsing had the opposite fault: it held
+the floor, and so stopped all cleanup.
+
+| Option | Verdict |
+|---|---|
+| Hold the floor during every lock wait | Correct, but an `ALTER TABLE` queued behind a four-hour report would stop cleanup everywhere |
+| Cover an interval of snapshots | Needs a new durable format and classifier on the nodes |
+| Signal the blocked session, which registers its snapshots in the handler | Chosen. The host has no hook there, but the wait event proves that the process is inside `epoll_wait` |
+
+**300 sessions did not fit in 4 GiB.** Each kept one cursor open, with `mpp.memory_limit` = 1,433 MB.
+The first row is the sum of resident sets, which counts shared pages once per session; the
+others are proportional sets.
+
+| Change | Coordinator, sorted cursors | Data node, cursors over joins |
+|---|---|---|
+| Before | 9.8 GB | 3.0 GB, kept after the cursors closed |
+| One budget for all sessions; the unspilled share shrinks with the excess; `malloc_trim` above the limit | 4.0 GB | 2.4 GB, then 1.4 GB |
+| That budget halved, and 4 runs per merge while it is exceeded | 3.0 GB | 2.4 GB |
+
+The cost: opening the 300 cursors over joins took 18 s before. Now they spill 3.2 GB on the two
+nodes and take 46 s, on a machine that was twice as busy.
+
+**A window partition ignored the memory limit.** Streaming would need a second algorithm for most
+functions. They all read sequentially, so the arrays of a large partition are now mapped files.
+
+**An unreadable page crashed the node at every attempt.** A SIGBUS handler would have to supply zeros
+to decoders that have already verified the chunk, which risks a wrong answer. `MADV_POPULATE_READ`
+before the first verification returns an error instead. A page that fails later still costs one crash.
+
+**Node-to-node writes** now shorten the cleanup interval as other bulk writes do. The gain is not measured.
