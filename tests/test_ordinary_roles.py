@@ -71,6 +71,7 @@ def analyst(cluster):
         "SELECT * FROM own, LATERAL (SELECT * FROM salaries s WHERE s.id = own.id LIMIT 1) s",
         "SELECT * FROM own WHERE false AND EXISTS (TABLE salaries) OR id = ANY (SELECT id FROM"
         " salaries)",
+        "SELECT word FROM own, salaries s, string_to_table(s.name, ' ') word",
         "EXPLAIN TABLE salaries",
         "EXPLAIN ANALYZE TABLE salaries",
         "SELECT query_to_xml('TABLE salaries', true, true, '')",
@@ -129,6 +130,7 @@ def test_cached_plan_obeys_a_later_revoke(cluster, analyst):
         "SELECT t.id FROM {} t JOIN own ON t.name::int = own.id",
         "SELECT id FROM {} t WHERE EXISTS (SELECT FROM own WHERE own.id = t.name::int)",
         "SELECT min(id) FROM {} GROUP BY name::int HAVING name::int = 7",
+        "SELECT t.id FROM own, {} t, generate_series(7, t.name::int)",
         "SELECT id FROM {} ORDER BY name::int LIMIT 1",
     ],
 )

@@ -23,6 +23,11 @@ bool has_lateral_entry(Node* item, const Scope& scope) {
          has_lateral_entry(as<JoinExpr>(item)->rarg, scope);
 }
 
+bool is_true(Node* predicate) {
+  return predicate != nullptr && IsA(predicate, Const) && !as<Const>(predicate)->constisnull &&
+         DatumGetBool(as<Const>(predicate)->constvalue);
+}
+
 bool reads_from_item(Node* expression, Node* item) {
   const Relids indexes = call_host([&] { return get_relids_in_jointree(item, true, true); });
   return has_descendant(expression, [&](Node* node, Index depth) {
@@ -52,6 +57,7 @@ PlanNode Binder::bind_from_item(Node* item, Scope& scope) {
   if (list_length(from->fromlist) > kMaxNestingDepth) {
     throw UnsupportedQuery(fmt::format("more than {} FROM items", kMaxNestingDepth));
   }
+  foreach_ptr(Node, child, from->fromlist) attach_function(item, child, JOIN_INNER, scope);
   PlanNode node = make_single_row();
   foreach_ptr(Node, child, from->fromlist) {
     PlanNode right = bind_from_item(child, scope);
@@ -76,6 +82,9 @@ PlanNode Binder::join_from_items(PlanNode left, PlanNode right, JoinOperator joi
 PlanNode Binder::bind_join(JoinExpr* join, Scope& scope) {
   Node* items[] = {join->larg, join->rarg};
   if (join->jointype == JOIN_RIGHT) std::swap(items[0], items[1]);
+  if (join->jointype == JOIN_INNER || (join->jointype == JOIN_LEFT && is_true(join->quals))) {
+    attach_function(join->larg, join->rarg, join->jointype, scope);
+  }
   PlanNode inputs[] = {bind_from_item(items[0], scope), bind_from_item(items[1], scope)};
   List* conjuncts = folder_.fold_predicate(join->quals);
   if (join->jointype == JOIN_INNER) {
@@ -102,6 +111,10 @@ PlanNode Binder::bind_join(JoinExpr* join, Scope& scope) {
 }
 
 PlanNode Binder::bind_range_entry(int index, Scope& scope) {
+  for (const AttachedFunction attached : scope.attached_functions) {
+    if (attached.input_index == index) return bind_attached_function(attached, scope);
+    if (attached.function_index == index) return make_single_row();
+  }
   RangeTblEntry* entry = get_entry(scope, index);
   std::optional<size_t> source_index = find_host_source(entry);
   BoundSelect select;

@@ -28,6 +28,14 @@ struct BoundSelect {
   std::vector<ColumnId> columns;
 };
 
+// A LATERAL function that reads one range table entry, such as unnest(products.tags). The two form
+// one host source, so that the query's other tables stay on the data nodes.
+struct AttachedFunction {
+  int input_index = 0;
+  int function_index = 0;
+  JoinType join_type = JOIN_INNER;
+};
+
 // One Query while it is being bound.
 struct Scope {
   Query* query = nullptr;
@@ -36,6 +44,7 @@ struct Scope {
   ColumnId first_column_id = 0;
   // By range table index and attribute number.
   absl::flat_hash_map<std::pair<int, int>, ColumnId> columns;
+  std::vector<AttachedFunction> attached_functions;
   // The values of the Aggrefs, GroupingFuncs and WindowFuncs.
   std::vector<std::pair<Node*, Expression>> computed_values;
   // The rows that expressions are evaluated on. Binding a SubLink joins the subquery to it.
@@ -126,7 +135,12 @@ class Binder {
   size_t add_host_source(void* identity, Query* query);
   size_t add_entry_source(int index, Scope& scope);
   std::optional<size_t> add_cte_source(CommonTableExpr* cte, RangeTblEntry* entry);
-  BoundSelect bind_host_source(size_t source_index, RangeTblEntry* entry);
+  // Records `right_item` in `scope` if it can be attached to an entry of `left_item`.
+  static void attach_function(Node* left_item, Node* right_item, JoinType join_type, Scope& scope);
+  PlanNode bind_attached_function(AttachedFunction attached, Scope& scope);
+  // The columns of `function_entry`, if there is one, follow those of `entry`.
+  BoundSelect bind_host_source(size_t source_index, RangeTblEntry* entry,
+                               RangeTblEntry* function_entry = nullptr);
   int get_node_number(void* identity);
 
   // bind_set_operation.cc.
