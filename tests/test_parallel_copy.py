@@ -74,7 +74,8 @@ def run_copy(connection, options, data, columns=""):
 def assert_same_copy(oracle, options, data, columns=""):
     expected = run_copy(oracle.reference, options, data, columns)
     assert run_copy(oracle.mpp, options, data, columns) == expected, (options, data)
-    oracle.assert_same_result("SELECT * FROM t")
+    # As text, because the two schemas' own types have different OIDs.
+    oracle.assert_same_result("SELECT t::text FROM t")
     return expected[0]
 
 
@@ -313,3 +314,40 @@ def test_node_failure_loads_nothing(start_cluster, action):
         lambda: copy_on_nodes(connection, source), ignored_errors=(psycopg.OperationalError,)
     )
     assert row_count == cluster.fetch_value("SELECT count(DISTINCT id) FROM t") == 1000000
+
+
+def test_enums_and_domains_equal_postgres(oracle):
+    oracle.execute(f"""
+        CREATE TYPE mood AS ENUM ('sad', 'ok', 'happy', '');
+        CREATE DOMAIN good_mood AS mood CHECK (VALUE <> 'sad');
+        CREATE DOMAIN price AS numeric(4, 1) NOT NULL CHECK (VALUE > 0);
+        CREATE DOMAIN low_price AS price CHECK (VALUE < 10);
+        CREATE DOMAIN code AS varchar(3) CHECK (VALUE ~ '^[a-z]');
+        CREATE DOMAIN pair AS int[] CHECK (cardinality(VALUE) = 2);
+        CREATE TABLE t (a mood, b good_mood, c low_price, d code, e pair);
+        {SMALL_CHUNKS}""")
+    valid_lines = 'sad,ok,1.25,abc,"{1,2}"\n"",,2e0,,\n,happy,3,x   ,\n' * 20
+    assert assert_same_copy(oracle, "FORMAT csv", valid_lines) == "COPY 60"
+    bad_lines = ["OK,,1,,", ",sad,1,,", ",,,,", ",,0.04,,", ",,10,,", ",,1,1,", ",,1,abcd,"]
+    for line in [*bad_lines, ",,1,,{1}"]:
+        data = f"{valid_lines}{line}\n{valid_lines}"
+        expected = run_copy(oracle.reference, "FORMAT csv", data)
+        assert "line 61" in expected[0][2]
+        assert run_copy(oracle.mpp, "FORMAT csv", data) == expected
+        assert assert_same_copy(oracle, "FORMAT csv, ON_ERROR ignore", data) == "COPY 120"
+
+    oracle.execute("BEGIN; ALTER TYPE mood ADD VALUE 'new'")
+    outcome, _ = run_copy(oracle.mpp, "FORMAT csv", f"{valid_lines}new,,1,,\n")
+    assert outcome[0] == "55P04"
+    oracle.execute("ROLLBACK")
+
+    # A volatile constraint runs on the coordinator, once per line.
+    oracle.mpp.execute("""
+        CREATE SEQUENCE host_lines;
+        CREATE FUNCTION count_line(int) RETURNS bool LANGUAGE sql
+            RETURN nextval('host_lines') > 0;
+        CREATE DOMAIN counted AS int CHECK (count_line(VALUE));
+        ALTER TABLE t ADD f counted""")
+    oracle.mpp.execute("TRUNCATE t; ALTER SEQUENCE host_lines RESTART")
+    assert run_copy(oracle.mpp, "FORMAT csv", "ok,,1,,,1\n" * 50)[0] == "COPY 50"
+    assert oracle.mpp.execute("SELECT last_value FROM host_lines").fetchone() == (50,)

@@ -1,9 +1,12 @@
 """Distributed plans keep the host's rules for privileges, cached plans, cursors and rescans."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 from psycopg import errors
 
+from harness import wait_until
 from harness.explain import explain, find_nodes, is_wholly_distributed, iterate_nodes
 
 MERGE_BRANCHES = "MERGE INTO accounts a USING branches b ON a.id = b.id"
@@ -254,6 +257,34 @@ def test_joins_of_writes_fetch_only_matching_rows(
     assert {scan["Distributed Plan"]["Actual Rows"] for scan in scans} == {fetched_row_count}
     accounts.assert_same_result(statement)
     accounts.assert_same_result("TABLE accounts")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        f"{MERGE_BRANCHES} AND balance < 500 WHEN MATCHED THEN UPDATE SET balance = balance + 1 "
+        "RETURNING a.*",
+        "SELECT * FROM accounts JOIN branches USING (id) WHERE balance < 500 FOR UPDATE",
+    ],
+)
+def test_reduced_scan_rechecks_concurrent_changes(accounts, connect, connect_reference, statement):
+    def run_during_writes(open_session):
+        writer, reader = open_session(autocommit=False), open_session()
+        writer.execute("""
+            UPDATE accounts SET balance = balance * 20 WHERE id < 5;
+            DELETE FROM accounts WHERE id = 5""")
+        is_blocked = f"SELECT pg_blocking_pids({reader.info.backend_pid}) <> '{{}}'"
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(reader.execute, statement)
+            try:
+                wait_until(lambda: fetch_value(writer, is_blocked))
+            finally:
+                writer.commit()
+            return sorted(future.result(60).fetchall())
+
+    expected = run_during_writes(connect_reference)
+    assert [row[0] for row in expected] == [1, 2, 6, 7, 8, 9]
+    assert run_during_writes(connect) == expected
 
 
 def test_row_estimates_follow_a_load_without_analyze(connection, connect):

@@ -4,6 +4,7 @@
 
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/binder/expression_builder.h"
+#include "coordinator/query/binder/opaque_types.h"
 #include "host/datum_conversion.h"
 
 extern "C" {
@@ -52,7 +53,7 @@ CopyFormat describe_format(CopyFromState state) {
       .is_time_zone_utc = pg_get_timezone_offset(session_timezone, &utc_offset) && utc_offset == 0};
 }
 
-Expression make_input_call(CopyFromState state, Form_pg_attribute attribute, Type type) {
+Expression make_input_call(Type type) {
   Node* text = make_argument_parameter(0, TEXTOID, InvalidOid);
   const char* serialized_call = call_host([&] {
     const auto make_integer = [](Oid type_oid, Datum value) {
@@ -61,12 +62,13 @@ Expression make_input_call(CopyFromState state, Form_pg_attribute attribute, Typ
     CoerceViaIO* cstring = makeNode(CoerceViaIO);
     cstring->arg = as<Expr>(text);
     cstring->resulttype = CSTRINGOID;
-    const int index = attribute->attnum - 1;
-    List* arguments =
-        lappend(lappend(lappend(NIL, cstring), make_integer(OIDOID, state->typioparams[index])),
-                make_integer(INT4OID, Int32GetDatum(attribute->atttypmod)));
-    return nodeToString(makeFuncExpr(state->in_functions[index].fn_oid, attribute->atttypid,
-                                     arguments, InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL));
+    Oid function_oid = InvalidOid;
+    Oid io_parameter = InvalidOid;
+    getTypeInputInfo(type.host_oid, &function_oid, &io_parameter);
+    List* arguments = lappend(lappend(lappend(NIL, cstring), make_integer(OIDOID, io_parameter)),
+                              make_integer(INT4OID, Int32GetDatum(type.modifier)));
+    return nodeToString(makeFuncExpr(function_oid, type.host_oid, arguments, InvalidOid, InvalidOid,
+                                     COERCE_EXPLICIT_CALL));
   });
   return {.kind = ExpressionKind::kHostCall, .type = type, .text = serialized_call};
 }
@@ -74,21 +76,30 @@ Expression make_input_call(CopyFromState state, Form_pg_attribute attribute, Typ
 std::optional<CopyField> describe_field(CopyFromState state, const ColumnSchema& column) {
   const int index = column.column_number - 1;
   Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(state->rel), index);
+  // A domain is parsed as its base type, and its constraints are among the scan's violations.
+  Type type{column.type.id, attribute->atttypmod};
+  type.host_oid =
+      call_host([&] { return getBaseTypeAndTypmod(attribute->atttypid, &type.modifier); });
   const Oid element_oid = call_host([&] {
-    return type_is_array(attribute->atttypid) && Array_nulls &&
-                   get_array_type(get_element_type(attribute->atttypid)) == attribute->atttypid
-               ? get_element_type(attribute->atttypid)
-               : attribute->atttypid;
+    return type_is_array(type.host_oid) && Array_nulls &&
+                   get_array_type(get_element_type(type.host_oid)) == type.host_oid
+               ? get_element_type(type.host_oid)
+               : type.host_oid;
   });
-  if (!contains_type(kNativeTypes, element_oid) && !contains_type(kEvaluatedTypes, element_oid)) {
+  if (!is_enum(type) && !contains_type(kNativeTypes, element_oid) &&
+      !contains_type(kEvaluatedTypes, element_oid)) {
     return std::nullopt;
   }
-  CopyField field{.type = {column.type.id, attribute->atttypmod, column.type.host_oid},
-                  .is_native = contains_type(kNativeTypes, attribute->atttypid),
+  CopyField field{.type = type,
+                  .is_native = is_enum(type) || contains_type(kNativeTypes, type.host_oid),
                   .is_never_null = state->opts.force_notnull_flags[index],
                   .is_quoted_null = state->opts.force_null_flags[index],
                   .can_read_clock = contains_type(kClockTypes, element_oid)};
-  field.input_call = make_input_call(state, attribute, column.type);
+  if (is_enum(type)) {
+    field.enum_values = list_enum_values(type);
+  } else {
+    field.input_call = make_input_call(type);
+  }
   return field;
 }
 
@@ -153,8 +164,8 @@ std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> 
   CopyScanOperator scan{
       .format = describe_format(state), .sources = std::move(sources), .chunk_bytes = chunk_bytes};
   std::optional<std::vector<ColumnSource>> columns;
-  if (can_write_on_nodes(state->rel) && state->opts.default_print == nullptr &&
-      !state->opts.convert_selectively) {
+  if (can_write_on_nodes(state->rel) && can_check_domains_on_nodes(state->rel) &&
+      state->opts.default_print == nullptr && !state->opts.convert_selectively) {
     columns = describe_columns(state, plan, scan);
   }
   if (!columns) {

@@ -8,7 +8,10 @@
 #include "execution/runtime/columns.h"
 
 extern "C" {
+#include "nodes/execnodes.h"
 #include "optimizer/optimizer.h"
+#include "utils/lsyscache.h"
+#include "utils/typcache.h"
 }
 
 namespace mpp {
@@ -34,6 +37,14 @@ std::vector<ColumnId> choose_keys(const TableDescriptor& table,
   return keys;
 }
 
+// Host code.
+BooleanTest* make_violation(void* constraint) {
+  BooleanTest* test = makeNode(BooleanTest);
+  test->arg = static_cast<Expr*>(constraint);
+  test->booltesttype = IS_FALSE;
+  return test;
+}
+
 // Returns a `constraint IS FALSE` for each enforced CHECK constraint.
 List* list_violations(Relation relation) {
   const TupleConstr* constraints = RelationGetDescr(relation)->constr;
@@ -41,13 +52,60 @@ List* list_violations(Relation relation) {
     List* violations = NIL;
     for (int index = 0; constraints != nullptr && index < constraints->num_check; ++index) {
       if (!constraints->check[index].ccenforced) continue;
-      BooleanTest* test = makeNode(BooleanTest);
-      test->arg = static_cast<Expr*>(stringToNode(constraints->check[index].ccbin));
-      test->booltesttype = IS_FALSE;
-      violations = lappend(violations, test);
+      violations =
+          lappend(violations, make_violation(stringToNode(constraints->check[index].ccbin)));
     }
     return violations;
   });
+}
+
+// Host code.
+Node* substitute_domain_value(Node* node, void* column) {
+  if (node == nullptr) return nullptr;
+  if (!IsA(node, CoerceToDomainValue)) {
+    return expression_tree_mutator_impl(node, substitute_domain_value, column);
+  }
+  const auto* value = as<CoerceToDomainValue>(node);
+  return as_node(makeRelabelType(as<Expr>(column), value->typeId, value->typeMod, value->collation,
+                                 COERCE_IMPLICIT_CAST));
+}
+
+// Returns a predicate for each constraint of each column's domain, which is true if it is violated.
+List* list_domain_violations(Relation relation) {
+  return call_host([&] {
+    List* violations = NIL;
+    for (int index = 0; index < RelationGetNumberOfAttributes(relation); ++index) {
+      const Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(relation), index);
+      if (attribute->attisdropped || !DomainHasConstraints(attribute->atttypid)) continue;
+      Var* column = makeVar(1, attribute->attnum, attribute->atttypid, attribute->atttypmod,
+                            attribute->attcollation, 0);
+      // The memory context's reset callback reads the reference.
+      auto* reference = palloc_object(DomainConstraintRef);
+      InitDomainConstraintRef(attribute->atttypid, reference, CurrentMemoryContext, false);
+      foreach_node(DomainConstraintState, constraint, reference->constraints) {
+        if (constraint->constrainttype == DOM_CONSTRAINT_CHECK) {
+          Node* check = substitute_domain_value(as_node(constraint->check_expr), column);
+          violations = lappend(violations, make_violation(check));
+          continue;
+        }
+        NullTest* test = makeNode(NullTest);
+        test->arg = as<Expr>(column);
+        test->nulltesttype = IS_NULL;
+        violations = lappend(violations, test);
+      }
+    }
+    return violations;
+  });
+}
+
+bool can_check_on_nodes(Relation relation, List* violations) {
+  foreach_ptr(Node, violation, violations) {
+    if (call_host([&] { return contain_volatile_functions(violation); }) ||
+        !can_filter_on_nodes(RelationGetRelid(relation), violation)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 Expression make_source_expression(const ColumnSource& source, Type type) {
@@ -57,7 +115,8 @@ Expression make_source_expression(const ColumnSource& source, Type type) {
 }
 
 std::vector<Expression> bind_violations(Relation relation, const TableDescriptor& table,
-                                        const std::vector<ColumnSource>& sources) {
+                                        const std::vector<ColumnSource>& sources,
+                                        bool checks_domains) {
   std::vector<Expression> violations;
   for (size_t index = 0; index < sources.size(); ++index) {
     const ColumnSchema& column = table.schema.columns[index];
@@ -65,8 +124,13 @@ std::vector<Expression> bind_violations(Relation relation, const TableDescriptor
     violations.push_back(make_operation(ExpressionKind::kIsNull, {TypeId::kBool},
                                         {make_source_expression(sources[index], column.type)}));
   }
+  List* predicates = list_violations(relation);
+  if (checks_domains) {
+    List* domain_predicates = list_domain_violations(relation);
+    predicates = call_host([&] { return list_concat(domain_predicates, predicates); });
+  }
   // Each is bound as the filter of a scan, whose columns are then replaced.
-  foreach_ptr(Node, violation, list_violations(relation)) {
+  foreach_ptr(Node, violation, predicates) {
     List* filters = call_host([&] { return lappend(NIL, violation); });
     PlanNode node = bind_table_scan(RelationGetRelid(relation), NIL, filters, {}).plan.root;
     const auto* filter = std::get_if<FilterOperator>(&node.operation);
@@ -98,15 +162,14 @@ bool can_write_on_nodes(Relation relation) {
       (constraints->has_generated_stored || constraints->has_generated_virtual)) {
     return false;
   }
-  foreach_ptr(Node, violation, list_violations(relation)) {
-    if (call_host([&] { return contain_volatile_functions(violation); }) ||
-        !can_filter_on_nodes(RelationGetRelid(relation), violation)) {
-      return false;
-    }
-  }
+  if (!can_check_on_nodes(relation, list_violations(relation))) return false;
   const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
   // The copies of a replicated table must agree on row ids, which node 0 assigns to the session.
   return table->placement != Placement::kReplicated && !table->schema.columns.empty();
+}
+
+bool can_check_domains_on_nodes(Relation relation) {
+  return can_check_on_nodes(relation, list_domain_violations(relation));
 }
 
 std::vector<NodeIndex> list_data_nodes() {
@@ -140,7 +203,7 @@ void set_write_root(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> inpu
   // A COPY scan leaves a violating line to the host, whose error then names the line.
   auto* copy_scan = std::get_if<CopyScanOperator>(&input.operation);
   (copy_scan != nullptr ? copy_scan->violations : write.violations) =
-      bind_violations(relation, *table, sources);
+      bind_violations(relation, *table, sources, copy_scan != nullptr);
   std::vector<ColumnId> columns;
   add_columns(columns, write.columns);
   if (!constants.expressions.empty()) add_parent(std::move(constants), columns);

@@ -12,6 +12,8 @@ namespace mpp {
 
 // Returns whether the table has no property that needs the host to see every new row.
 bool can_write_on_nodes(Relation relation);
+// A COPY scan also evaluates the constraints of the columns' domains.
+bool can_check_domains_on_nodes(Relation relation);
 
 std::vector<NodeIndex> list_data_nodes();
 

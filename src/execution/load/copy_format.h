@@ -36,6 +36,8 @@ struct CopyField {
   bool can_read_clock = false;
   // A kHostCall of the type's input function on text, for the values that are not parsed natively.
   std::optional<Expression> input_call;
+  // Of an enum: each label and the bytes of its value, sorted by label.
+  std::vector<std::pair<std::string, std::string>> enum_values;
 };
 
 struct CopySource {

@@ -134,9 +134,25 @@ class ColumnConverter {
       case TypeId::kText:
       case TypeId::kBpchar:
         return parse_strings();
+      case TypeId::kOpaque:
+        return parse_enums();
       default:
         return parse_nothing();
     }
+  }
+
+  Vector parse_enums() {
+    using Entry = std::pair<std::string, std::string>;
+    const auto entries = std::make_shared<std::vector<Entry>>(field_.enum_values);
+    Vector column =
+        parse_rows<std::string_view>([&](std::string_view text, std::string_view& value) {
+          const auto entry = std::ranges::lower_bound(*entries, text, std::less(), &Entry::first);
+          if (entry == entries->end() || entry->first != text) return false;
+          value = entry->second;
+          return true;
+        });
+    column.string_owner = entries;
+    return column;
   }
 
   Vector parse_timestamps() {

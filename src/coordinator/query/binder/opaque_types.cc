@@ -72,6 +72,18 @@ Expression get_order_key(Expression value) {
   return map_enum(value, kInt64Type, [](const auto&, int64_t position) { return position; });
 }
 
+std::vector<std::pair<std::string, std::string>> list_enum_values(Type type) {
+  const DatumConverter converter(type);
+  std::vector<std::pair<std::string, std::string>> values;
+  for (const FormData_pg_enum& member : get_enum_members(type)) {
+    if (call_host([&] { return EnumUncommitted(member.oid); })) continue;
+    values.emplace_back(NameStr(member.enumlabel), std::get<std::string>(converter.to_value(
+                                                       ObjectIdGetDatum(member.oid), false)));
+  }
+  std::ranges::sort(values);
+  return values;
+}
+
 Expression get_enum_label(const Expression& value) {
   return map_enum(value, kTextType, [](const FormData_pg_enum& member, int64_t) {
     return std::string(NameStr(member.enumlabel));

@@ -17,4 +17,7 @@ bool is_enum(Type type);
 Expression get_order_key(Expression value);
 Expression get_enum_label(const Expression& value);
 
+// Returns each label that the transaction may use and the bytes of its value, sorted by label.
+std::vector<std::pair<std::string, std::string>> list_enum_values(Type type);
+
 }  // namespace mpp

@@ -1,0 +1,24 @@
+# string_agg and array_agg on the data nodes
+
+Both ran in the host executor, so every input row went to the coordinator, which sorted and grouped
+in one process.
+
+The engine assumes that each aggregate can be merged: across threads, spilled partitions, nodes and
+the nested aggregations of DISTINCT and grouping sets. The options were compared on paper, not timed.
+
+| Option | Verdict |
+|---|---|
+| Call the host's transition functions in the evaluators | They are stateless per batch; a state per group would need its own memory accounting and spilling. |
+| A new operator over sorted input | It cannot share an aggregation with `sum` or `count(DISTINCT)` without a join on the group keys. |
+| Concatenate self-describing elements, and sort them in a final kernel | Chosen. Concatenation merges like any aggregate, so no planner pass or operator changed. |
+
+The sort position is a `row_number()` over the group, as for percentiles. That window causes the
+repartition by the group keys, spills, and knows every type's order. DISTINCT keeps the rows whose
+`row_number()` equals their `rank()`, with the FILTER as the first sort key. Without ORDER BY there is
+no window, and the nodes build partial lists.
+
+Costs: a sorted list is sorted twice (rows, then integer positions), and DISTINCT sorts all rows
+instead of removing duplicates before the repartition.
+
+`SELECT array_agg(x) FROM (SELECT ... ORDER BY ...)` is a common idiom that relies on the input order,
+which exchanges lose. It stays in the host executor.
