@@ -22,3 +22,7 @@ instead of removing duplicates before the repartition.
 
 `SELECT array_agg(x) FROM (SELECT ... ORDER BY ...)` is a common idiom that relies on the input order,
 which exchanges lose. It stays in the host executor.
+
+Measured with 3 nodes on 8 cores of one machine, alternating: a sorted `string_agg` of 2 million rows
+in 50,000 groups takes 0.25, 0.28 and 0.21 s, against 1.61, 1.19 and 1.84 s in the host executor
+(`mpp.enable_query_pushdown = off`), with equal results.

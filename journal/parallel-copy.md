@@ -55,3 +55,14 @@ Not yet tried: passing batches to the store without encoding them, and reusing t
 For invalid UTF-8 near the end of a deferred line, the error named line 19 instead of 16. The host reads
 ahead to complete the character, and the callback had already set the next line's number. It now sets the
 number only when the host's buffer is empty.
+
+## Enums and domains
+
+One such column sent the whole input through the coordinator's parser. The plan now carries an enum's
+labels, and a domain's constraints join the table's as predicates that defer a line. For 2 million
+CSV rows with a domain, an enum and a text column (3 nodes on 8 cores, alternating) a load takes 0.46,
+0.16 and 0.23 s, against 1.50, 1.38 and 1.34 s for a table that a fourth column with a volatile
+default keeps on the coordinator.
+
+An omitted `serial` column still does that. PostgreSQL numbers rows in input order, so the session
+would have to reserve a range per chunk, including for the lines that come back to it.
