@@ -2,6 +2,7 @@ ENVIRONMENT := $(CURDIR)/.env
 export PATH := $(ENVIRONMENT)/bin:$(PATH)
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
+export TSAN_OPTIONS := suppressions='$(CURDIR)/tools/tsan_suppressions.txt'
 
 CORE_COUNT := $(shell nproc)
 # Each pytest process runs whole clusters.
@@ -50,9 +51,11 @@ build-tsan/build.ninja: | environment
 sanitize: sanitize-address sanitize-thread
 sanitize-address: build-asan/build.ninja
 sanitize-thread: build-tsan/build.ninja
+# These simulations have one thread.
+sanitize-thread: CTEST_ARGUMENTS = --exclude-regex '^(Simulation|Stream)Test[.]'
 sanitize-address sanitize-thread:
 	ninja -C $(<D) unit_tests
-	$(CTEST) $(<D)
+	$(CTEST) $(<D) $(CTEST_ARGUMENTS)
 
 lint: configure
 	@echo clang-format; clang-format --dry-run --Werror $(CPP_FILES)

@@ -20,6 +20,8 @@ LOG_DIRECTORY = Path("build/logs")
 SERVER_STAGES = ["unit-test", "integration-test"]
 COMPILER_STAGES = ["lint", "sanitize-address", "sanitize-thread"]
 MIN_CONCURRENT_CORE_COUNT = 8
+# A third build of the engine costs 25 CPU-minutes.
+MIN_THREAD_SANITIZER_CORE_COUNT = 4
 STAGE_TIMEOUT_SECONDS = 45 * 60
 FAILURE_TAIL_LINE_COUNT = 400
 SUMMARY_PATTERN = re.compile(r"^(?:\d+% tests passed.*|=+ .* in [\d.]+s.* =+)$", re.MULTILINE)
@@ -73,19 +75,25 @@ def kill_processes(temporary_directory: str) -> None:
 
 
 def run_all_stages() -> list[StageResult]:
-    worker_count = 2 if len(os.sched_getaffinity(0)) >= MIN_CONCURRENT_CORE_COUNT else 1
+    core_count = len(os.sched_getaffinity(0))
+    worker_count = 2 if core_count >= MIN_CONCURRENT_CORE_COUNT else 1
+    compiler_stages = list(COMPILER_STAGES)
+    if core_count < MIN_THREAD_SANITIZER_CORE_COUNT:
+        compiler_stages.remove("sanitize-thread")
+        print(f"sanitize-thread: skipped on {core_count} cores; `make sanitize-thread` runs it")
     with tempfile.TemporaryDirectory(prefix="pg_mpp_", ignore_cleanup_errors=True) as directory:
         # If the tests run as root, the servers run as another user.
         os.chmod(directory, 0o1777)
         os.environ["TMPDIR"] = directory
         try:
-            groups = ThreadPool(worker_count).map(run_stages, [COMPILER_STAGES, SERVER_STAGES])
+            groups = ThreadPool(worker_count).map(run_stages, [compiler_stages, SERVER_STAGES])
             return [result for group in groups for result in group]
         finally:
             kill_processes(directory)
 
 
 def main() -> int:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     LOG_DIRECTORY.mkdir(parents=True, exist_ok=True)
     results = run_all_stages()
     failures = [result for result in results if result.exit_code]
