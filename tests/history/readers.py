@@ -45,12 +45,9 @@ class Reader:
         self._client.log.append_event(fetch_summary(self._client, kind, self._writer_count))
 
     def read_one_key(self) -> None:
-        writer_id = self._generator.randrange(self._writer_count)
         start_time = time.monotonic()
-        rows = self._client.fetch_rows(
-            f"SELECT 'writer', writer_id, sequence FROM writers WHERE writer_id = {writer_id}"
-        )
-        self._client.log.append_event(parse_summary("key", start_time, time.monotonic(), rows))
+        rows = self._fetch_one_writer()
+        self._client.log.append_event(Read("key", start_time, time.monotonic(), rows, {}))
 
     def read_repeatably(self) -> None:
         """Reads one table per statement, twice, in a random order."""
@@ -72,6 +69,7 @@ class Reader:
             time.sleep(1)
             try:
                 read = fetch_summary(self._client, "pinned", self._writer_count)
+                key_read = Read("key", start_time, end_time, self._fetch_one_writer(), {})
             except psycopg.Error as error:
                 if not self._client.is_connected():
                     raise
@@ -80,6 +78,7 @@ class Reader:
                 continue
             read.start_time, read.end_time, read.snapshot_id = start_time, end_time, snapshot_id
             self._client.log.append_event(read)
+            self._client.log.append_event(key_read)
         self._client.execute("COMMIT")
 
     def read_with_cursor(self) -> None:
@@ -109,6 +108,12 @@ class Reader:
         sample = PreparedSample(time.monotonic(), are_nodes_up, [gxid for (gxid,) in rows])
         self._client.log.append_event(sample)
         return sample
+
+    def _fetch_one_writer(self) -> Rows:
+        writer_id = self._generator.randrange(self._writer_count)
+        return self._client.fetch_rows(
+            f"SELECT writer_id, sequence FROM writers WHERE writer_id = {writer_id}"
+        )
 
     def _open_snapshot(self) -> tuple[float, float, str]:
         """Takes a snapshot without contacting a data node, and returns its time bounds and id."""
