@@ -60,3 +60,9 @@ both. `timestamptz` is not converted, because its bounds depend on the time zone
 With 288 and 434 MB, `ON_NODES` loaded 594, 702 and 300 MB/s, and DuckDB 88, 99 and 123. These files
 are too small to be fair to DuckDB, which kept 3.6 of 8 cores busy on 4 million rows. Its 13 CPU
 seconds for those 580 MB would allow 350 MB/s. `preserve_insertion_order = false` did not make it faster.
+
+## A later run
+
+With all changes, at a load average of 75 to 100 on 32 cores, the geometric means were 1.87x and
+1.78x, and four queries were slower than DuckDB. CPU times taken a minute later were at or below
+those of the first run, so the wall times of the two runs cannot be compared.
