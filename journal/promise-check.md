@@ -95,3 +95,8 @@ to decoders that have already verified the chunk, which risks a wrong answer. `M
 before the first verification returns an error instead. A page that fails later still costs one crash.
 
 **Node-to-node writes** now shorten the cleanup interval as other bulk writes do. The gain is not measured.
+
+**The workload's own join did not always repartition.** `EXPLAIN` showed that the optimizer joins its
+small tables on the coordinator, so the summary also read only one replicated copy. One reader now
+joins a table of 100,000 rows, and a test asserts its plan. The runs of 280 s and more in
+`docs/guarantees.md` on one machine were made without that reader.

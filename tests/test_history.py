@@ -7,10 +7,12 @@ import os
 import time
 from collections import Counter
 
+from harness.explain import explain, find_nodes
 from history.failover_faults import FailoverInjector
 from history.faults import FaultInjector
 from history.recorder import RecorderOptions, prepare_history, record_workload
 from history.runs import check_recording, record_in_background
+from history.schema import make_exchange_query
 
 DURATION = float(os.environ.get("MPP_HISTORY_DURATION", "30"))
 SEED = int(os.environ.get("MPP_HISTORY_SEED", "1"))
@@ -31,7 +33,12 @@ def assert_no_violation(cluster, injector, connection_string=None):
     assert violations == set()
     assert Counter(item.outcome for item in history.transactions)["committed"] > 100
     assert any(not (failure.sqlstate or "").startswith("40") for failure in history.failures)
-    assert {read.kind for read in history.reads} >= {"read committed", "repeatable read", "key"}
+    assert {read.kind for read in history.reads} >= {
+        "read committed",
+        "repeatable read",
+        "key",
+        "exchange",
+    }
 
 
 def test_random_faults_violate_no_guarantee(start_cluster):
@@ -64,5 +71,7 @@ def test_checker_detects_a_server_that_drops_writes(cluster, tmp_path):
         """
     )
     record_workload(options)
+    connection = cluster.connect(options="-c search_path=history_check")
+    assert find_nodes(explain(connection, make_exchange_query(options.writer_count)), "Repartition")
     cluster.execute("DROP SCHEMA history_check CASCADE")
     assert "wrong totals" in check_recording(options.output)[1]

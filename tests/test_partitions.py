@@ -6,13 +6,16 @@ import psycopg
 import pytest
 
 from harness import wait_until
-from harness.accounts import ACCOUNT_COUNT, create_accounts, make_balance_query
+from harness.accounts import create_accounts, make_balance_query
+from harness.explain import explain, find_nodes
 from harness.relay import Relay
 from history.runs import check_recording, record_in_background
 
 BALANCE = make_balance_query()
 DEPOSIT = "UPDATE accounts SET balance = balance + 1"
-REPARTITIONING_QUERY = "SELECT count(*) FROM accounts a JOIN accounts b ON a.id = b.id + b.balance"
+# The optimizer would join a small table on the coordinator.
+LINK_COUNT = 200_000
+REPARTITIONING_QUERY = "SELECT count(*) FROM links a JOIN links b ON a.id = b.next_id"
 PEER_TIMEOUT = 2
 DIRECTIONS = ["inbound", "outbound", "both"]
 # The addresses at which the coordinator and data1 reach data0.
@@ -29,6 +32,10 @@ def relayed_cluster(start_module_cluster):
         relayed_nodes = data_nodes.replace("127.0.0.1", RELAY_HOSTS[node.name], 1)
         cluster.execute(f"ALTER SYSTEM SET mpp.data_nodes = '{relayed_nodes}'", node)
     cluster.restart()
+    cluster.execute(
+        "CREATE TABLE links WITH (mpp.distributed_by = 'id') AS"
+        f" SELECT id, id + 1 AS next_id FROM generate_series(0, {LINK_COUNT}) id"
+    )
     yield cluster, relays
     for relay in relays.values():
         relay.close()
@@ -82,7 +89,8 @@ def test_node_that_is_cut_off_from_the_coordinator(cluster, relays, direction):
 
 @pytest.mark.parametrize("direction", DIRECTIONS)
 def test_nodes_that_are_cut_off_from_each_other(cluster, relays, direction):
-    assert wait_for_result(cluster, REPARTITIONING_QUERY) == [(ACCOUNT_COUNT,)]
+    assert wait_for_result(cluster, REPARTITIONING_QUERY) == [(LINK_COUNT,)]
+    assert find_nodes(explain(cluster.connect(), REPARTITIONING_QUERY), "Repartition")
     cut_link(relays["data1"], direction)
     # The first query loses its connection, and the second one finds none.
     for _ in range(2):
@@ -91,7 +99,7 @@ def test_nodes_that_are_cut_off_from_each_other(cluster, relays, direction):
     cluster.execute(DEPOSIT)
     assert cluster.fetch_value(BALANCE) == 1
     relays["data1"].heal_partition()
-    assert wait_for_result(cluster, REPARTITIONING_QUERY) == [(ACCOUNT_COUNT - 1,)]
+    assert wait_for_result(cluster, REPARTITIONING_QUERY) == [(LINK_COUNT,)]
 
 
 def test_history_under_one_way_partitions(cluster, relays):

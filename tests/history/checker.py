@@ -13,6 +13,9 @@ from history.model import Totals, WriterModel
 # The SQLSTATE prefixes that a fault or a conflict explains. Any other error is a violation.
 EXPECTED_SQLSTATES = ("08", "25006", "25P03", "40", "53", "57", "72000")
 
+# The kinds of read that return only some of the totals.
+TOTAL_COUNTS = {"cursor": 5, "exchange": 2}
+
 # The last visible sequence of each writer, indexed by writer_id.
 Snapshot = tuple[int, ...]
 
@@ -89,7 +92,7 @@ class Checker:
             is_complete = len(read.sequences) == 1
         else:
             is_complete = sorted(key for key, _ in read.sequences) == self._writer_ids
-            is_complete &= read.kind == "cursor" or len(read.totals) == len(Totals._fields)
+            is_complete &= len(read.totals) == TOTAL_COUNTS.get(read.kind, len(Totals._fields))
         if not is_complete:
             self._report("missing or duplicate row", str(read))
         return is_complete

@@ -9,7 +9,13 @@ import psycopg
 
 from history.client import Client, Rows
 from history.events import PreparedSample, Read
-from history.schema import CURSOR_QUERY, TOTAL_NAMES, get_weight, make_summary_queries
+from history.schema import (
+    CURSOR_QUERY,
+    TOTAL_NAMES,
+    get_weight,
+    make_exchange_query,
+    make_summary_queries,
+)
 
 FETCH_ROW_COUNT = 500
 MAX_PIN_DURATION = 600
@@ -43,6 +49,11 @@ class Reader:
 
     def read_committed(self, kind: str = "read committed") -> None:
         self._client.log.append_event(fetch_summary(self._client, kind, self._writer_count))
+
+    def read_through_exchanges(self) -> None:
+        start_time = time.monotonic()
+        rows = self._client.fetch_rows(make_exchange_query(self._writer_count))
+        self._client.log.append_event(parse_summary("exchange", start_time, time.monotonic(), rows))
 
     def read_one_key(self) -> None:
         start_time = time.monotonic()

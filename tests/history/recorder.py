@@ -21,7 +21,8 @@ MAX_BACKLOG = 30
 
 # The Reader method of each reading session, and the seconds between its transactions.
 READER_SCHEDULES: list[tuple[Callable[[Reader], object], float]] = [
-    *[(Reader.read_committed, 0.1)] * 3,
+    *[(Reader.read_committed, 0.1)] * 2,
+    (Reader.read_through_exchanges, 0.1),
     *[(Reader.read_one_key, 0.02)] * 2,
     (Reader.read_repeatably, 0.1),
     (Reader.read_with_cursor, 0.5),

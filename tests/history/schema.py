@@ -8,8 +8,14 @@ def get_weight(account_id: int) -> int:
     return account_id * 7919 % 10007 + 1
 
 
+def get_link_count(writer_count: int) -> int:
+    """Returns a multiple of the account count. A smaller table is joined on the coordinator."""
+    return 100_000 - 100_000 % (writer_count * ACCOUNTS_PER_WRITER)
+
+
 def make_schema_script(writer_count: int) -> str:
     writer_ids = f"generate_series(0, {writer_count - 1})"
+    link_count = get_link_count(writer_count)
     accounts = ", ".join(
         f"({account_id}, {get_weight(account_id)}, 0, 0)"
         for account_id in range(writer_count * ACCOUNTS_PER_WRITER)
@@ -27,6 +33,9 @@ def make_schema_script(writer_count: int) -> str:
         CREATE TABLE replicated_totals (writer_id integer PRIMARY KEY, total bigint NOT NULL)
             WITH (mpp.replicated);
         CREATE TABLE heap_totals (writer_id integer PRIMARY KEY, total bigint NOT NULL) USING heap;
+        CREATE TABLE links WITH (mpp.distributed_by = 'id') AS
+            SELECT id, (id + 1) % {link_count} AS next_id
+            FROM generate_series(0, {link_count - 1}) id;
         INSERT INTO writers SELECT {writer_ids}, 0, 0;
         INSERT INTO replicated_totals SELECT {writer_ids}, 0;
         INSERT INTO heap_totals SELECT {writer_ids}, 0;
@@ -41,17 +50,33 @@ def make_summary_queries(writer_count: int) -> list[str]:
         "SELECT 'money', sum(balance)::bigint, sum(balance * weight)::bigint FROM accounts",
         "SELECT 'versions', sum(version)::bigint, 0::bigint FROM accounts",
         "SELECT 'entries', count(*), sum(amount)::bigint FROM entries",
-        # The entries are not distributed by account_id, so they are repartitioned.
         "SELECT 'join', sum(amount * weight)::bigint, 0::bigint FROM accounts JOIN"
         " (SELECT account_id, sum(amount) AS amount FROM entries GROUP BY 1) e USING (account_id)",
-        # The join reads every node's copy.
         "SELECT 'replicated', sum(total)::bigint, 0::bigint"
         f" FROM accounts JOIN replicated_totals ON account_id % {writer_count} = writer_id",
         "SELECT 'heap', sum(total)::bigint, 0::bigint FROM heap_totals",
     ]
 
 
+def make_exchange_query(writer_count: int) -> str:
+    """Returns a summary whose joins repartition rows, and read every copy of the replicated table.
+
+    Each account occurs equally often in the join. A lost or repeated link changes the first total.
+    """
+    link_count, account_count = get_link_count(writer_count), writer_count * ACCOUNTS_PER_WRITER
+    repeat_count = link_count // account_count
+    return f"""
+        SELECT 'writer', writer_id::bigint, sequence FROM writers
+        UNION ALL SELECT 'exchange',
+            (sum(total) / {repeat_count} + count(*) - {link_count})::bigint,
+            (sum(balance * weight) / {repeat_count})::bigint
+        FROM links a JOIN links b ON a.id = b.next_id
+            JOIN accounts ON account_id = b.id % {account_count}
+            JOIN replicated_totals ON writer_id = a.id % {writer_count}"""
+
+
 TOTAL_NAMES = {
+    "exchange": ("replicated_total", "weighted_balance"),
     "keys": ("account_count", "distinct_account_count"),
     "money": ("balance", "weighted_balance"),
     "versions": ("version",),
