@@ -6,6 +6,7 @@ namespace mpp {
 namespace {
 
 constexpr double kCacheHitFraction = 0.9;
+constexpr double kMaxCachedRowsPerProbeRow = 200;
 
 // Returns whether the join emits a row of `side` only together with a row of the other side. Only
 // then may every node have a copy of it.
@@ -122,7 +123,11 @@ class PlacementEnumerator {
     cost += CostModel::get_join_cost(local_rows[0].row_count, local_rows[1],
                                      costs_.get_local_rows(join_.output_row_count, distribution),
                                      !get_side(0).keys.empty());
-    if (get_side(1).is_cacheable && motions[1].kind != Motion::Kind::kRepartition &&
+    // With very few probe rows, building on those is cheap whether or not the cache would hit.
+    const bool has_few_probe_rows =
+        local_rows[0].row_count * kMaxCachedRowsPerProbeRow < local_rows[1].row_count;
+    if (get_side(1).is_cacheable && !has_few_probe_rows &&
+        motions[1].kind != Motion::Kind::kRepartition &&
         get_side(1).distribution.is_complete_at(distribution)) {
       cost -= kCacheHitFraction * CostModel::get_join_cost(0, local_rows[1], 0, true);
     }
