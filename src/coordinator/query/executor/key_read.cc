@@ -19,8 +19,8 @@ const RangeTblEntry* find_filtered_table(const Query& query) {
       !IsA(query.jointree->quals, OpExpr) || query.hasAggs || query.hasWindowFuncs ||
       query.hasSubLinks || query.cteList != NIL || query.groupClause != NIL ||
       query.groupingSets != NIL || query.havingQual != nullptr || query.distinctClause != NIL ||
-      query.sortClause != NIL || query.limitOffset != nullptr || query.limitOption == LIMIT_OPTION_WITH_TIES ||
-      query.rowMarks != NIL) {
+      query.sortClause != NIL || query.limitOffset != nullptr ||
+      query.limitOption == LIMIT_OPTION_WITH_TIES || query.rowMarks != NIL) {
     return nullptr;
   }
   const auto* entry = as<RangeTblEntry>(linitial(query.rtable));

@@ -8,8 +8,8 @@
 
 namespace mpp {
 
-// Answers `SELECT columns FROM table WHERE unique_column = value [LIMIT n]` with one request to one node,
-// without a plan and without admission. Returns nullopt if `query` has any other form. `node`
+// Answers `SELECT columns FROM table WHERE unique_column = value [LIMIT n]` with one request to one
+// node, without a plan and without admission. Returns nullopt if `query` has any other form. `node`
 // evaluates the value. Throws Error or HostError.
 std::optional<std::vector<Batch>> try_read_by_key(const Query& query, PlanState* node);
 
