@@ -1,5 +1,6 @@
 #include "host/locale_data.h"
 
+#include <filesystem>
 #include <span>
 #include <string>
 
@@ -22,6 +23,12 @@ constexpr pg_wchar kEndOfCasedCodePoints = 0x20000;
 
 // The host has no function that returns this, so it is derived from the build configuration.
 std::string find_time_zone_directory() {
+  // A relocated server reads this directory, but its configure options still name the original.
+  char share_path[MAXPGPATH];
+  get_share_path(my_exec_path, share_path);
+  const std::filesystem::path bundled_directory = std::filesystem::path(share_path) / "zoneinfo";
+  if (std::error_code error; is_directory(bundled_directory, error)) return bundled_directory;
+
   constexpr std::string_view kOption = "--with-system-tzdata=";
   size_t entry_count = 0;
   const ConfigData* entries = get_configdata(my_exec_path, &entry_count);
