@@ -235,7 +235,10 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   void create_runtime() {
     try {
       for (const StorageId storage_id : scanned_storage_ids_) {
-        for (const VisibleSegment& visible : tables_.at(storage_id)->segments) {
+        const auto table = tables_.find(storage_id);
+        // The scan reports a missing table.
+        if (table == tables_.end()) continue;
+        for (const VisibleSegment& visible : table->second->segments) {
           row_group_count_ +=
               (visible.segment->get_row_count() + kRowGroupRowCount - 1) / kRowGroupRowCount;
         }
