@@ -10,7 +10,7 @@ from contextlib import suppress
 
 import psycopg
 
-from harness import BIN_DIRECTORY, wait_until
+from harness import wait_until
 from harness.accounts import ACCOUNT_COUNT, create_accounts, run_in_background
 
 FAULT_COUNT = int(os.environ.get("MPP_FAULT_COUNT", "6"))
@@ -132,6 +132,8 @@ def test_transfers_across_the_wraparound_of_32_bit_transaction_ids(start_cluster
     coordinator = cluster.coordinator
     cluster.execute("ALTER DATABASE template0 ALLOW_CONNECTIONS true")
     owner = coordinator.data_directory.stat()
+    # The server's user may be unable to read the checkout, and then runs a copy.
+    bin_directory = cluster.fetch_value("SELECT setting FROM pg_config WHERE name = 'BINDIR'")
     # The host allows fewer than 2^31 ids between two freezes.
     for next_xid in [0x6000_0000, 0xC000_0000, 0xFFFF_FFE0]:
         for database in ["template0", "template1", "postgres"]:
@@ -141,7 +143,7 @@ def test_transfers_across_the_wraparound_of_32_bit_transaction_ids(start_cluster
         status_file.write_bytes(bytes(1 << 18))
         os.chown(status_file, owner.st_uid, owner.st_gid)
         subprocess.run(
-            [(BIN_DIRECTORY / "postgres").resolve().with_name("pg_resetwal"), f"-x{next_xid}", "."],
+            [f"{bin_directory}/pg_resetwal", f"-x{next_xid}", "."],
             cwd=coordinator.data_directory,
             user=owner.st_uid,
             check=True,

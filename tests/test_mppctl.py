@@ -197,3 +197,15 @@ def test_libraries_are_not_loaded_from_the_working_directory(tmp_path, program):
     log = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
     paths = re.findall(r"trying file=(.*)", log.stderr)
     assert paths and all(path.startswith("/") for path in paths)
+
+
+def test_start_waits_for_a_coordinator_that_recovers_from_a_crash(start_cluster):
+    cluster = start_cluster(1)
+    # The postmaster refuses sessions until it has killed the stopped process, after 5 s.
+    (checkpointer_pid,) = cluster.coordinator.get_worker_pids("checkpointer")
+    (writer_pid,) = cluster.coordinator.get_worker_pids("background writer")
+    os.kill(checkpointer_pid, signal.SIGSTOP)
+    os.kill(cluster.coordinator.get_worker_pids("pg_mpp dispatcher")[0], signal.SIGKILL)
+    wait_until(lambda: writer_pid not in cluster.coordinator.get_process_titles())
+    cluster.start()
+    assert cluster.fetch_value("SELECT state FROM mpp.nodes") == "up"

@@ -5,7 +5,7 @@ pkg_check_modules(LIBPQ REQUIRED IMPORTED_TARGET libpq)
 
 # These programs are linked into the bin directory, and copied into a relocatable runtime.
 set(server_programs initdb pg_basebackup pg_controldata pg_ctl pg_dump pg_dumpall pg_isready
-                    pg_restore pg_rewind pg_waldump pgbench postgres psql)
+                    pg_resetwal pg_restore pg_rewind pg_waldump pgbench postgres psql)
 file(MAKE_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 foreach(program IN LISTS server_programs)
   file(CREATE_LINK ${PG_BINDIR}/${program} ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/${program} SYMBOLIC)

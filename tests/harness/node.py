@@ -72,8 +72,12 @@ class Node:
             # A running postmaster could fork a child that the list misses.
             send_signal([postmaster_pid], signal.SIGSTOP)
         pids = self._select_pids(worker_name)
+        is_worker_crash = worker_name is not None and signal_number == signal.SIGKILL
+        titles = self.get_process_titles() if is_worker_crash else {}
         send_signal(pids, signal_number)
         send_signal(pids, signal.SIGCONT)
+        # The server accepts sessions until it notices the crash and ends its other processes.
+        pids += [pid for pid, title in titles.items() if "checkpointer" in title]
         wait_until(lambda: not any(map(is_process_alive, pids)))
 
     @contextmanager

@@ -38,6 +38,10 @@ Connection::Connection(const NodeConfig& node, const std::string& password, cons
     keywords.push_back(keyword);
     values.push_back(value);
   }
+  if (options.recovery_deadline) {
+    wait_until([&] { return PQpingParams(keywords.data(), values.data(), 0) == PQPING_OK; },
+               *options.recovery_deadline);
+  }
   connection_.reset(PQconnectdbParams(keywords.data(), values.data(), 0));
   if (PQstatus(connection_.get()) != CONNECTION_OK) {
     throw_error("could not connect to node \"{}\": {}", node_name_,

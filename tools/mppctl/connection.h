@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "mppctl/cluster_config.h"
+#include "mppctl/process.h"
 
 namespace mppctl {
 
@@ -15,6 +16,8 @@ struct ConnectOptions {
   // A node on another machine must prove over TLS that it knows the password.
   bool is_remote = false;
   int timeout_seconds = 30;
+  // Until then, waits for a server that refuses sessions because it is recovering from a crash.
+  std::optional<Clock::time_point> recovery_deadline;
 };
 
 // Returns the address at which this machine reaches one of its own nodes.

@@ -132,10 +132,12 @@ Runtime find_runtime() {
 
 void copy_runtime(const Runtime& source, const fs::path& prefix) {
   create_public_directories(prefix / "share");
-  const FileDescriptor lock = lock_directory(prefix);
+  // These are slow, and all clusters of one installation share the lock.
   const std::string compiled_prefix = find_compiled_prefix(source);
+  const FileList files = list_runtime_files(source);
+  const FileDescriptor lock = lock_directory(prefix);
   const bool has_same_prefix = read_file(prefix / kPrefixFile) == prefix.native();
-  for (const auto& [relative_path, source_path] : list_runtime_files(source)) {
+  for (const auto& [relative_path, source_path] : files) {
     const fs::path target = prefix / relative_path;
     create_public_directories(target.parent_path());
     const auto modification_time = fs::last_write_time(source_path);
@@ -156,7 +158,7 @@ void copy_runtime(const Runtime& source, const fs::path& prefix) {
     fs::last_write_time(temporary_path, modification_time);
     fs::rename(temporary_path, target);
   }
-  write_file(prefix / kPrefixFile, prefix.native(), 0644);
+  if (!has_same_prefix) write_file(prefix / kPrefixFile, prefix.native(), 0644);
 }
 
 Runtime prepare_runtime(std::optional<Account> account, const fs::path& cluster_directory) {

@@ -168,7 +168,8 @@ void wait_for_data_nodes(const ClusterConfig& config, const fs::path& directory,
       expected_names.insert(node.name);
     }
   }
-  Connection connection(coordinator->get_node(), config.password, "postgres");
+  Connection connection(coordinator->get_node(), config.password, "postgres",
+                        {.recovery_deadline = deadline});
   std::string problems;
   const auto are_all_up = [&] {
     problems.clear();
