@@ -93,7 +93,8 @@ class Cluster:
             node.kill()
 
     def close(self) -> None:
-        self.kill()
+        for node in self.nodes:
+            node.destroy()
         self.close_connections()
         self._ports.release()
 

@@ -1,5 +1,7 @@
 import os
+import re
 import signal
+import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -79,6 +81,21 @@ class Node:
         # The server accepts sessions until it notices the crash and ends its other processes.
         pids += [pid for pid, title in titles.items() if "checkpointer" in title]
         wait_until(lambda: not any(map(is_process_alive, pids)))
+
+    def destroy(self) -> None:
+        """Kills the node, and frees the shared memory that only its next start would free."""
+        paths = set()
+        for pid in self.get_process_titles():
+            with suppress(OSError):
+                mappings = Path(f"/proc/{pid}/maps").read_text()
+                paths.update(re.findall(r"/dev/shm/PostgreSQL\.\d+", mappings))
+        self.kill()
+        for path in paths:
+            Path(path).unlink(missing_ok=True)
+        with suppress(OSError, IndexError):
+            # Line 7 has the key and the id of the System V segment. Linux allows 4096 of those.
+            line = (self.data_directory / "postmaster.pid").read_text().splitlines()[6]
+            subprocess.run(["ipcrm", "-m", line.split()[1]], capture_output=True)
 
     @contextmanager
     def pause(self, worker_name: str | None = None) -> Iterator[None]:
