@@ -48,7 +48,7 @@ class Hosts:
 
     def __exit__(self, *_: object) -> None:
         for node in self.nodes:
-            node.kill()
+            node.destroy()
             shutil.rmtree(node.data_directory, ignore_errors=True)
         self._ports.release()
         for node in self.nodes:
