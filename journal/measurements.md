@@ -12,11 +12,12 @@ reports on 64 nodes of one machine.
 
 | Commit | Figures |
 |---|---|
+| `95797f5`, before its rebase onto the standby | The fault run of 31 minutes in docs/guarantees.md |
 | `aad7229` | Disk |
 | `41ede89` | Time and bytes of each report on 64 machines; the profile and the idle times |
 | `b757684` | 30 minutes under writes on one machine; machine losses with mirrors |
 | `acb950d` | Each report alone, DuckDB's rate, CSV load, key access, other workloads; 8, 16 and 32 nodes; think time; 200 commits a second |
-| `fa3b360`, or the same change before a rebase | 300 and 1,000 sessions; 64 machines and their answers; TPC queries; 64 and 256 nodes on one machine |
+| `fa3b360`, or the same change before a rebase | 300 and 1,000 sessions; 64 machines and their answers; TPC queries; 64 and 256 nodes on one machine; the fault run of 8 minutes with mirrors |
 
 ## From 31,000 to 55,000 reports an hour on 64 machines
 
