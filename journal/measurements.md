@@ -46,6 +46,11 @@ one that was inspected was a `claim_exposure` total that was 106.71 too low. Tha
 likely source, but does not prove it for the original run. Comparisons with DuckDB since then use at
 most 8 sessions on its side.
 
+On 16 cores, `claim_exposure` then differed in every `latency` run. A sum computed in Python from the
+raw rows, and PostgreSQL's own executor, both gave pg_mpp's total. In 30 executions of one instance,
+pg_mpp was wrong 0 times, DuckDB with 32 threads 16 times, and DuckDB without its `join_filter_pushdown`
+optimizer 0 times.
+
 ## Random queries
 
 `python -m random_sql --seeds 200 --queries-per-seed 500` on `acb950d`, 3 nodes: 100,000 queries, 50,503

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 
-from bench.database import are_results_equal, get_percentile, open_connection
+from bench.database import are_results_equal, get_percentile, is_duckdb, open_connection
 from bench.main_job import checks
 from bench.main_job.history import TOTALS_QUERY, History, JobOptions
 from bench.main_job.readers import Analysts, run_auditor
@@ -136,6 +136,9 @@ def find_violations(options: JobOptions, history: History) -> list[str]:
         violations.append("no report succeeded")
     if options.reference:
         with open_connection(options.reference) as reference:
+            if is_duckdb(options.reference):
+                # With many threads, this optimizer of DuckDB 1.5.1 loses rows of a join.
+                reference.execute("SET disabled_optimizers = 'join_filter_pushdown'")
             violations += checks.replay_samples(options, history, reference)
     return violations
 
