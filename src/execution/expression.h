@@ -37,6 +37,14 @@ enum class ExpressionKind : uint8_t {
 
 enum class Comparison : uint8_t { kEqual, kNotEqual, kLess, kLessEqual, kGreater, kGreaterEqual };
 
+// Returns the comparison that gives the same result with the operands swapped.
+constexpr Comparison commute_comparison(Comparison comparison) {
+  using enum Comparison;
+  constexpr Comparison kCommuted[] = {kEqual,        kNotEqual, kGreater,
+                                      kGreaterEqual, kLess,     kLessEqual};
+  return kCommuted[static_cast<size_t>(comparison)];
+}
+
 struct Expression {
   ExpressionKind kind = ExpressionKind::kConstant;
   Type type;

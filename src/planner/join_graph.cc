@@ -65,10 +65,11 @@ class JoinGraphBuilder {
       for (Expression& conjunct : filter->filters) add_predicate(std::move(conjunct), relations);
       return relations;
     }
-    for (const auto& [column_id, expression] : get_operator<ProjectOperator>(node)->expressions) {
+    auto& project = std::get<ProjectOperator>(node.operation);
+    for (const auto& [column_id, expression] : project.expressions) {
       definitions_.emplace(column_id, inline_definitions(expression));
     }
-    graph_.deferred_operators.push_back(std::move(node.operation));
+    graph_.deferred_projections.push_back(std::move(project));
     return relations;
   }
 
@@ -149,7 +150,6 @@ class JoinGraphBuilder {
 
   void add_predicate(Expression expression, RelationSet scope) {
     JoinPredicate predicate = make_predicate(std::move(expression), scope);
-    // A relation is planned before its predicates are known, so these run with its first join.
     if (!add_equivalence(predicate)) graph_.predicates.push_back(std::move(predicate));
   }
 

@@ -48,8 +48,8 @@ struct JoinGraph {
   std::vector<std::vector<RelationColumn>> equivalence_classes;
   // The other conditions of inner joins, and the filters between the joins.
   std::vector<JoinPredicate> predicates;
-  // Operators that were taken out of the tree, and that run above all joins in this order.
-  std::vector<Operator> deferred_operators;
+  // Projections that were taken out of the tree, and that run above all joins in this order.
+  std::vector<ProjectOperator> deferred_projections;
   // Per column of a relation, the relations that it is joined with; all bits if it is an output.
   std::vector<std::pair<RelationColumn, RelationSet>> column_consumers;
 };

@@ -5,7 +5,7 @@
 namespace mpp {
 
 // Returns the cheapest tree of joins and exchanges over the graph's relations, without its deferred
-// operators. Small graphs are searched exhaustively; larger ones are first reduced greedily.
+// projections. Small graphs are searched exhaustively; larger ones are first reduced greedily.
 Subplan choose_join_order(JoinGraph& graph, QueryPlan& plan, CardinalityEstimator& estimator,
                           const CostModel& costs, const ExchangeBuilder& exchanges);
 

@@ -178,8 +178,8 @@ class PhysicalPlanner {
       return plan_node(std::move(relation));
     });
     Subplan subplan = choose_join_order(graph, plan_, estimator_, costs_, exchanges_);
-    for (Operator& operation : graph.deferred_operators) {
-      add_expressions(subplan, std::get<ProjectOperator>(std::move(operation)));
+    for (ProjectOperator& project : graph.deferred_projections) {
+      add_expressions(subplan, std::move(project));
     }
     return subplan;
   }

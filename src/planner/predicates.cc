@@ -8,13 +8,6 @@ namespace {
 
 using enum ExpressionKind;
 
-Comparison commute_comparison(Comparison comparison) {
-  using enum Comparison;
-  constexpr Comparison kCommuted[] = {kEqual,        kNotEqual, kGreater,
-                                      kGreaterEqual, kLess,     kLessEqual};
-  return kCommuted[static_cast<size_t>(comparison)];
-}
-
 Expression combine_operands(ExpressionKind kind, std::vector<Expression> operands) {
   if (operands.size() == 1) return std::move(operands[0]);
   return make_operation(kind, kBoolType, std::move(operands));

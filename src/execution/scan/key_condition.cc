@@ -35,12 +35,6 @@ std::optional<KeyNeighbors> rescale_numeric(const std::string& text, int scale) 
   return KeyNeighbors{key, key};
 }
 
-Comparison mirror_comparison(Comparison comparison) {
-  using enum Comparison;
-  constexpr std::array kMirrored = {kEqual, kNotEqual, kGreater, kGreaterEqual, kLess, kLessEqual};
-  return kMirrored[static_cast<size_t>(comparison)];
-}
-
 // Also recognizes the host's functions that compare a date with a timestamp.
 std::optional<Comparison> get_comparison(const Expression& expression) {
   if (expression.kind == ExpressionKind::kCompare) return expression.comparison;
@@ -86,7 +80,7 @@ class ConditionDeriver {
         const std::optional<Comparison> comparison = get_comparison(filter);
         if (comparison && is_column(arguments[0])) return compare(*comparison, arguments[1]);
         if (comparison && is_column(arguments[1])) {
-          return compare(mirror_comparison(*comparison), arguments[0]);
+          return compare(commute_comparison(*comparison), arguments[0]);
         }
         return std::nullopt;
     }
