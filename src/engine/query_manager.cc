@@ -155,10 +155,15 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
     pool_->schedule(shared_from_this(), true);
   }
 
-  // Until the plan is decoded, any node may have sent rows for it.
-  [[nodiscard]] bool has_peer(NodeIndex node_index) {
-    const std::lock_guard lock(mutex_);
-    return node_index == kCoordinatorIndex || is_peer_.empty() || is_peer_[node_index];
+  // Fails the query if it exchanges rows with that node. Rows may arrive before the plan is
+  // decoded, so the decision about an earlier disconnect is made then.
+  void handle_disconnect(NodeIndex node_index, const Error& error) {
+    if (node_index != kCoordinatorIndex) {
+      const std::lock_guard lock(mutex_);
+      if (is_peer_.empty()) early_disconnects_.try_emplace(node_index, error);
+      if (is_peer_.empty() || !is_peer_[node_index]) return;
+    }
+    cancel(error);
   }
 
   [[nodiscard]] QueryProgress get_progress() {
@@ -202,6 +207,9 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
       const std::lock_guard lock(mutex_);
       is_peer_ = dependencies.is_peer;
       scanned_storage_ids_ = std::move(dependencies.scanned_storage_ids);
+      for (const auto& [node_index, error] : early_disconnects_) {
+        if (is_peer_[node_index]) throw Error(error);
+      }
     }
     manager_.capture_tables_(
         request_.transaction, std::move(dependencies.storage_ids),
@@ -291,6 +299,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   std::mutex mutex_;
   State state_ = State::kReceived;
   std::vector<bool> is_peer_;
+  std::map<NodeIndex, Error> early_disconnects_;
   std::vector<StorageId> scanned_storage_ids_;
   uint64_t row_group_count_ = 0;
   bool is_capture_done_ = false;
@@ -349,17 +358,15 @@ std::vector<QueryProgress> NodeQueryManager::list_progress() {
 }
 
 void NodeQueryManager::handle_disconnect(NodeIndex node_index, const std::string& reason) {
-  for (const auto& query : get_queries()) {
-    if (query->has_peer(node_index)) query->cancel(make_disconnect_error(node_index, reason));
-  }
+  const Error error = make_disconnect_error(node_index, reason);
+  for (const auto& query : get_queries()) query->handle_disconnect(node_index, error);
   if (node_index == kCoordinatorIndex) return;
   // The last rows of a finished query may be lost. A peer that starts the query only now has not
   // noticed that, and would wait for them for ever.
-  const ErrorInfo error = make_disconnect_error(node_index, reason).get_info();
   const SendBatch send_batch;
   const std::lock_guard lock(mutex_);
   std::erase_if(finished_queries_, [&](const FinishedQuery& query) {
-    if (query.is_peer[node_index]) send_result({query.query_id, error});
+    if (query.is_peer[node_index]) send_result({query.query_id, error.get_info()});
     return query.is_peer[node_index];
   });
 }

@@ -135,7 +135,8 @@ class QueryManagerTest : public testing::Test {
     }
     ControlBody body = decode_control_message(message).body;
     if (auto* start = std::get_if<StartQuery>(&body)) {
-      return managers_[destination]->start_query(std::move(*start));
+      managers_[destination]->start_query(std::move(*start));
+      return after_start_(destination);
     }
     const auto& finished = std::get<QueryFinished>(body);
     finished_nodes_[finished.query_id].insert(message.source.node_index);
@@ -228,6 +229,7 @@ class QueryManagerTest : public testing::Test {
   PlanBuilder builder_;
   std::vector<NodeIndex> all_nodes_;
   std::optional<NodeIndex> paused_node_;
+  std::function<void(NodeIndex)> after_start_ = [](NodeIndex) {};
   std::map<QueryId, std::set<NodeIndex>> finished_nodes_;
   std::map<QueryId, ErrorInfo> errors_;
 
@@ -396,6 +398,25 @@ TEST_F(QueryManagerTest, DisconnectFailsOnlyTheQueriesThatExchangeRowsWithThePee
       },
       ThrowsMessage<Error>(HasSubstr("has no connection to data node \"data2\"")));
   EXPECT_TRUE(finished_nodes_[local.id].empty());
+}
+
+TEST_F(QueryManagerTest, DisconnectBeforeThePlanIsDecodedFailsOnlyTheQueriesOfThePeer) {
+  start_cluster(2);
+  after_start_ = [this](NodeIndex index) {
+    if (index == 0) managers_[0]->handle_disconnect(1, "connection reset");
+  };
+  // An executor thread decodes the plan, so most iterations disconnect before it has.
+  for (int iteration = 0; iteration < 100; ++iteration) {
+    const bool is_exchanging = iteration % 2 == 1;
+    Query query = start_query(is_exchanging ? make_repartition(kLarge) : make_scan(kSparse));
+    if (is_exchanging) {
+      while (!errors_.contains(query.id)) deliver_message();
+      EXPECT_THAT(errors_[query.id].message, HasSubstr("has no connection"));
+      cancel_query(query);
+    } else {
+      EXPECT_EQ(finish_query(std::move(query)).size(), 2);
+    }
+  }
 }
 
 TEST_F(QueryManagerTest, ReportsRowsThatWereLostAfterTheSenderFinished) {
