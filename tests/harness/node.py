@@ -14,17 +14,33 @@ from harness.waiting import wait_until
 FAULT_DIRECTORY_NAME = "mpp_faults"
 
 
+def get_thread_states(pid: int) -> set[str]:
+    """Returns the state letters of the threads of the process that have not exited."""
+    states = set()
+    with suppress(OSError):
+        for thread_id in os.listdir(f"/proc/{pid}/task"):
+            with suppress(OSError, IndexError):
+                status = Path(f"/proc/{pid}/task/{thread_id}/stat").read_text()
+                states.add(status.rpartition(")")[2].split()[0])
+    return states - {"Z", "X"}
+
+
 def is_process_alive(pid: int) -> bool:
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] not in "ZX"
-    except OSError:
-        return False
+    """A killed process keeps its files and sockets until its last thread has exited."""
+    return bool(get_thread_states(pid))
 
 
 def send_signal(pids: list[int], signal_number: int) -> None:
     for pid in pids:
         with suppress(ProcessLookupError):
             os.kill(pid, signal_number)
+
+
+def stop_processes(pids: list[int]) -> None:
+    """Sends SIGSTOP, which each thread obeys only when it is next scheduled, and waits for that."""
+    send_signal(pids, signal.SIGSTOP)
+    # A thread in state D runs no further instruction either, and may wait for a stopped process.
+    wait_until(lambda: all(get_thread_states(pid) <= {"T", "D"} for pid in pids))
 
 
 @dataclass(frozen=True)
@@ -70,9 +86,6 @@ class Node:
 
         SIGKILL of a worker makes its server restart every process; SIGTERM restarts only it.
         """
-        if worker_name is None and (postmaster_pid := self.get_pid()):
-            # A running postmaster could fork a child that the list misses.
-            send_signal([postmaster_pid], signal.SIGSTOP)
         pids = self._select_pids(worker_name)
         is_worker_crash = worker_name is not None and signal_number == signal.SIGKILL
         titles = self.get_process_titles() if is_worker_crash else {}
@@ -101,8 +114,8 @@ class Node:
     def pause(self, worker_name: str | None = None) -> Iterator[None]:
         """Stops all processes of the node, or the named workers, until the block ends."""
         pids = self._select_pids(worker_name)
-        send_signal(pids, signal.SIGSTOP)
         try:
+            stop_processes(pids)
             yield
         finally:
             send_signal(pids, signal.SIGCONT)
@@ -134,4 +147,9 @@ class Node:
         wait_until((self.data_directory / FAULT_DIRECTORY_NAME / f"{point_name}.hit").exists)
 
     def _select_pids(self, worker_name: str | None) -> list[int]:
-        return self.get_worker_pids(worker_name) if worker_name else list(self.get_process_titles())
+        """Without a name, also stops the postmaster, which could fork a child after the listing."""
+        if worker_name:
+            return self.get_worker_pids(worker_name)
+        if postmaster_pid := self.get_pid():
+            stop_processes([postmaster_pid])
+        return list(self.get_process_titles())
