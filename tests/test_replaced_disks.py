@@ -144,16 +144,31 @@ def test_empty_coordinator_disk(cluster):
     assert cluster.fetch_value(BALANCE) == 0
 
 
-def test_corrupt_cluster_file_on_the_coordinator(cluster, tmp_path):
-    corrupt_disk = copy_disk(cluster.coordinator, tmp_path / "corrupt")
-    with replace_disk(cluster, cluster.coordinator, corrupt_disk):
-        # After a clean stop, no WAL record restores the page.
-        cluster.stop(cluster.coordinator)
-        with (cluster.coordinator.data_directory / "global" / "9876").open("r+b") as file:
-            file.seek(40)
-            file.write(bytes(range(1, 17)))
+def test_corrupt_cluster_file_on_the_coordinator(cluster):
+    coordinator = cluster.coordinator
+    # After a clean stop, no WAL record restores the page.
+    cluster.stop(coordinator)
+    path = coordinator.data_directory / "global" / "9876"
+    content = path.read_bytes()
+    path.write_bytes(content[:40] + bytes(range(1, 17)) + content[56:])
+    try:
         arguments = ("--dir", cluster.directory, "--node", "coordinator", "--timeout", 3)
-        run_mppctl("start", *arguments, check=False)
-        with pytest.raises(psycopg.Error):
+        assert run_mppctl("start", *arguments, check=False).returncode != 0
+        wait_until(lambda: "global/9876" in coordinator.read_log())
+        with pytest.raises(psycopg.OperationalError, match="is not available"):
             cluster.execute(BALANCE)
-        wait_until(lambda: "global/9876" in cluster.coordinator.read_log())
+    finally:
+        cluster.stop(coordinator)
+        path.write_bytes(content)
+        cluster.start(coordinator)
+    assert cluster.fetch_value(BALANCE) == 0
+
+
+def test_coordinator_disk_that_lacks_only_an_epoch(cluster, tmp_path):
+    coordinator = cluster.coordinator
+    cluster.stop(coordinator)
+    old_disk = copy_disk(coordinator, tmp_path / "old")
+    cluster.start(coordinator)
+    with replace_disk(cluster, coordinator, old_disk):
+        assert_refused(cluster, "it lacks the last epoch that the node has seen")
+    assert cluster.fetch_value(BALANCE) == 0
