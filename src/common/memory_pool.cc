@@ -75,6 +75,7 @@ class FreeLists {
     Link* link = heads_[size_class.index];
     if (link == nullptr) return nullptr;
     heads_[size_class.index] = link->next;
+    __builtin_prefetch(link->next, 1);
     byte_count_ -= size_class.byte_count;
     return link;
   }

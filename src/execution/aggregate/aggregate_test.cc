@@ -5,9 +5,11 @@
 #include <numeric>
 #include <thread>
 
+#include "common/hash.h"
 #include "common/random_vectors.h"
 #include "execution/aggregate/partial_aggregate.h"
 #include "execution/expression/big_numeric.h"
+#include "execution/expression/vector_operations.h"
 
 namespace mpp {
 namespace {
@@ -295,6 +297,69 @@ TEST(Aggregate, KeepsManyGroupsWhileKeysAscendOrDescend) {
     }
     fixture.expect_correct_output(input, fixture.run_blocking(input, 1));
   }
+}
+
+// The first key has too many values for one table. It is dense, skewed or sparse, by seed.
+TEST(Aggregate, MatchesReferenceAfterItPartitionsItsInput) {
+  for (uint64_t seed = 0; seed < std::size(kRandomTypeIds) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const TypeId type_id = kRandomTypeIds[seed];
+    const TypeId argument_type =
+        get_physical_type(type_id) == PhysicalType::kString ? TypeId::kInt64 : type_id;
+    AggregationFixture fixture({TypeId::kInt64, type_id, argument_type, TypeId::kNumeric}, 2,
+                               seed == 1 ? 5 << 20 : kNoLimit);
+    if (seed != 0) {
+      fixture.add_aggregate(kMax, argument_type, 2);
+      fixture.add_aggregate(kCount, TypeId::kInt64, 2);
+      fixture.add_aggregate(kSum, TypeId::kNumeric, 3);
+    }
+    std::vector<Batch> input(32);
+    for (size_t index = 0; index < input.size(); ++index) {
+      const auto draw_key = [&]() -> Value {
+        const int64_t key = static_cast<int64_t>(random() % 1'000'000) - 1000;
+        if (key % 500 == 0) return {};
+        return std::array{key, key % 501 == 0 ? INT64_MAX : key, key << 40}[seed % 3];
+      };
+      const auto draw_amount = [&] { return format_decimal({random() % (1UL << index), 2}); };
+      Batch& batch = input[index];
+      batch = {{generate_column(TypeId::kInt64, kBatchRowCount, draw_key),
+                make_random_vector(random, type_id, kBatchRowCount),
+                make_random_vector(random, argument_type, kBatchRowCount),
+                index < 24 ? generate_column(TypeId::kNumeric, kBatchRowCount, draw_amount)
+                           : make_random_vector(random, TypeId::kNumeric, kBatchRowCount)},
+               kBatchRowCount};
+      if (index >= 20 && index % 2 == 0) {
+        const Batch& earlier = input[random() % index];
+        std::copy_n(earlier.columns.begin(), 2, batch.columns.begin());
+      }
+    }
+    fixture.expect_correct_output(input, fixture.run_blocking(input, 1));
+  }
+}
+
+TEST(Aggregate, MergesItsPartitionedInputWhileRowsArrive) {
+  constexpr int64_t kKeyCount = 1500 * kBatchRowCount / 3;
+  AggregationFixture fixture({TypeId::kInt64, TypeId::kInt64}, 1, kNoLimit);
+  fixture.add_aggregate(kCountRows, TypeId::kInt64);
+  fixture.add_aggregate(kMin, TypeId::kInt64, 1);
+  std::vector<Batch> input(1500);
+  for (int64_t first_row = 0; Batch& batch : input) {
+    const Vector keys = generate_vector<int64_t>(TypeId::kInt64, kBatchRowCount, [=](size_t row) {
+      return static_cast<int64_t>(hash_integer((first_row + row) % kKeyCount));
+    });
+    batch = {{keys, keys}, kBatchRowCount};
+    first_row += kBatchRowCount;
+  }
+  int64_t group_count = 0;
+  for (const Batch& batch : fixture.run_blocking(input, 1)) {
+    group_count += batch.row_count;
+    for (uint32_t row = 0; row < batch.row_count; ++row) {
+      ASSERT_EQ(batch.columns[1].get_values<int64_t>()[row], 3);
+      ASSERT_EQ(batch.columns[2].get_value(row), batch.columns[0].get_value(row));
+    }
+  }
+  EXPECT_EQ(group_count, kKeyCount);
 }
 
 TEST(Aggregate, KeepsStringExtremaWhileItDropsReplacedOnes) {

@@ -5,13 +5,6 @@
 #include "execution/runtime/columns.h"
 
 namespace mpp {
-namespace {
-
-// A table with fewer groups and bytes than this is mostly fixed overhead, which emptying keeps.
-constexpr uint32_t kMinEmptiedGroupCount = 256;
-constexpr size_t kMinEmptiedByteCount = 16 << 20;
-
-}  // namespace
 
 Aggregation::Aggregation(const OperatorContext& context, std::span<const ColumnId> output_columns) {
   const auto& operation = std::get<AggregateOperator>(context.node.operation);
@@ -76,7 +69,6 @@ AggregationTable::AggregationTable(const Aggregation& aggregation) : aggregation
 
 void AggregationTable::add_batch(const Batch& batch) {
   if (batch.row_count == 0) return;
-  input_row_count_ += batch.row_count;
   const auto get_key = [&](size_t index) -> const Vector& {
     return batch.columns[aggregation_.key_indexes[index]];
   };
@@ -116,13 +108,6 @@ bool AggregationTable::read_results(Batch& results, uint32_t max_row_count) {
     results.columns.push_back(accumulator->read_results(first_group, group_count));
   }
   return true;
-}
-
-bool BudgetedTable::add_batch(const Batch& batch) {
-  table.add_batch(batch);
-  const size_t byte_count = table.get_byte_count();
-  const uint32_t min_group_count = byte_count < kMinEmptiedByteCount ? kMinEmptiedGroupCount : 2;
-  return reservation.resize(byte_count) || table.get_group_count() < min_group_count;
 }
 
 }  // namespace mpp

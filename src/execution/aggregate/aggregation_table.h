@@ -27,7 +27,7 @@ struct Aggregation {
   std::vector<size_t> output_indexes;
 };
 
-// The groups of one thread, in memory. It is filled first and then read.
+// Groups in memory, with one lookup table. It is filled first and then read.
 class AggregationTable {
  public:
   // `aggregation` outlives the table.
@@ -35,11 +35,18 @@ class AggregationTable {
   AggregationTable(const AggregationTable&) = delete;
   AggregationTable& operator=(const AggregationTable&) = delete;
 
+  // A hint for the choice and the size of the lookup table. Precondition: there are no groups.
+  void expect_input(uint64_t row_count, uint32_t group_count) {
+    index_->expect_input(row_count, group_count);
+  }
   void add_batch(const Batch& batch);
+  // See KeyColumn::release_string_encoder(). No batch may be added afterwards.
+  std::unique_ptr<StringKeyEncoder> release_string_encoder(size_t key_index) {
+    return key_columns_[key_index].release_string_encoder();
+  }
 
   // Without keys there is always one group.
   [[nodiscard]] uint32_t get_group_count() const;
-  [[nodiscard]] uint64_t get_input_row_count() const { return input_row_count_; }
   [[nodiscard]] size_t get_byte_count() const;
   // Sets `results` to the next groups, at most `max_row_count`. Returns false after the last one.
   bool read_results(Batch& results, uint32_t max_row_count = kBatchRowCount);
@@ -51,19 +58,7 @@ class AggregationTable {
   std::optional<GroupIndex> index_;
   CounterMatrix counters_;
   std::vector<std::unique_ptr<Accumulator>> accumulators_;
-  uint64_t input_row_count_ = 0;
   uint32_t next_result_group_ = 0;
-};
-
-struct BudgetedTable {
-  BudgetedTable(const Aggregation& aggregation, MemoryBudget& budget)
-      : table(aggregation), reservation(budget) {}
-
-  // Returns false if the table should be emptied to stay within the budget.
-  bool add_batch(const Batch& batch);
-
-  AggregationTable table;
-  MemoryReservation reservation;
 };
 
 }  // namespace mpp

@@ -200,6 +200,8 @@ void GroupIndex::rebuild_lookup_table(uint32_t row_count) {
   key_bitmap_ = PooledVector<uint64_t>();
   hash_table_ = {};
   lookup_ = choose_lookup();
+  row_count =
+      std::max(row_count, expected_group_count_ - std::min(expected_group_count_, group_count_));
   if (lookup_ == Lookup::kArray) {
     group_of_key_.assign(size_t{1} << total_bit_count_, kNoId);
     for (uint32_t group = 0; group < group_count_; ++group) group_of_key_[keys_[group]] = group;
@@ -297,9 +299,10 @@ void GroupIndex::store_narrow_keys(const uint32_t* keys, uint32_t added_count) {
   group_count_ += added_count;
 }
 
-// Resolves unresolved_rows_ one at a time.
+// Resolves unresolved_rows_ one at a time. kWordCount is word_count_, or 0 for any.
+template <size_t kWordCount>
 void GroupIndex::add_hashed_groups(uint32_t row_count) {
-  const size_t word_count = word_count_;
+  const size_t word_count = kWordCount != 0 ? kWordCount : word_count_;
   const uint32_t old_group_count = group_count_;
   keys_.resize((old_group_count + unresolved_rows_.size()) * word_count);
   first_rows_.resize(unresolved_rows_.size());
@@ -313,8 +316,11 @@ void GroupIndex::add_hashed_groups(uint32_t row_count) {
     uint64_t* new_key = keys + new_group * word_count;
     for (size_t word = 0; word < word_count; ++word) new_key[word] = words[word * row_count + row];
     groups[row] = hash_table_.find_or_insert(hashes[row], new_group, [&](size_t group) {
-      const uint64_t* key = keys + group * word_count;
-      return key[0] == new_key[0] && std::equal(key + 1, key + word_count, new_key + 1);
+      uint64_t differences = 0;
+      for (size_t word = 0; word < word_count; ++word) {
+        differences |= keys[group * word_count + word] ^ words[word * row_count + row];
+      }
+      return differences == 0;
     });
     first_rows[new_group - old_group_count] = row;
     new_group += groups[row] == new_group ? 1 : 0;
@@ -352,7 +358,15 @@ bool GroupIndex::look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t 
   }
   const Mask is_unresolved = make_mask(row_count, [=](size_t row) { return groups[row] == kNoId; });
   collect_set_rows(is_unresolved.get(), row_count, unresolved_rows_);
-  add_hashed_groups(row_count);
+  if (word_count_ == 1) {
+    add_hashed_groups<1>(row_count);
+  } else if (word_count_ == 2) {
+    add_hashed_groups<2>(row_count);
+  } else if (word_count_ == 3) {
+    add_hashed_groups<3>(row_count);
+  } else {
+    add_hashed_groups<0>(row_count);
+  }
   return is_single_group;
 }
 

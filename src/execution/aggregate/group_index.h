@@ -19,6 +19,8 @@ struct IndirectValues {
   T operator[](size_t row) const { return values[codes[row]]; }
 };
 
+inline constexpr IntegerRange kAnyInteger{INT64_MIN, INT64_MAX};
+
 // One integer component of the keys of a batch.
 struct KeyPart {
   std::variant<RepeatedValue<int64_t>, const int64_t*, const uint32_t*, const uint8_t*,
@@ -51,6 +53,11 @@ class GroupIndex {
   // of moderate width needs only one bit.
   GroupIndex(size_t part_count, bool reports_groups);
 
+  // Chooses and sizes the lookup table for about this input. Precondition: there are no groups.
+  void expect_input(uint64_t row_count, uint32_t group_count) {
+    input_row_count_ = row_count;
+    expected_group_count_ = group_count;
+  }
   // The result is valid until the next call. Precondition: `row_count` > 0.
   GroupedRows find_groups(std::span<const KeyPart> parts, uint32_t row_count);
 
@@ -94,6 +101,7 @@ class GroupIndex {
   bool look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t row_count);
   void look_up_in_bitmap(std::span<const KeyPart> parts, uint32_t row_count);
   void store_narrow_keys(const uint32_t* keys, uint32_t added_count);
+  template <size_t kWordCount>
   void add_hashed_groups(uint32_t row_count);
 
   std::vector<Field> fields_;
@@ -101,6 +109,7 @@ class GroupIndex {
   uint32_t word_count_ = 1;
   uint32_t total_bit_count_ = 0;
   uint32_t group_count_ = 0;
+  uint32_t expected_group_count_ = 0;
   uint64_t input_row_count_ = 0;
   // `word_count_` words per group.
   PooledVector<uint64_t> keys_;

@@ -2,20 +2,12 @@
 
 #include <algorithm>
 #include <bit>
-#include <ranges>
 
 #include "common/decimal.h"
 #include "common/hash.h"
 
 namespace mpp {
 namespace {
-
-constexpr IntegerRange kAnyWord{INT64_MIN, INT64_MAX};
-
-// A dictionary of up to this many rows is interned whole, even if the batch is smaller.
-constexpr uint32_t kSmallDictionarySize = 256;
-// Initializing this many entries of a code map costs about as much as interning one string.
-constexpr uint64_t kMapEntriesPerRow = 64;
 
 // Tags of numeric keys. The tag of a scaled value is its scale.
 constexpr uint8_t kNullTag = kMaxDecimalDigits + 1;
@@ -31,6 +23,9 @@ Decimal trim_decimal(Integer unscaled, int scale) {
 
 KeyColumn::KeyColumn(TypeId type_id, size_t first_part_index)
     : type_id_(type_id), first_part_index_(first_part_index) {
+  if (get_physical_type(type_id) == PhysicalType::kString || type_id == TypeId::kNumeric) {
+    string_encoder_ = std::make_unique<StringKeyEncoder>(type_id);
+  }
   if (is_float(type_id) || type_id == TypeId::kNumeric || type_id == TypeId::kInterval ||
       type_id == TypeId::kBpchar) {
     representative_builder_.emplace(type_id);
@@ -44,7 +39,7 @@ size_t KeyColumn::get_part_count() const {
 }
 
 size_t KeyColumn::get_byte_count() const {
-  return interner_.get_byte_count() +
+  return (string_encoder_ ? string_encoder_->get_byte_count() : 0) +
          (representative_builder_ ? representative_builder_->get_byte_count() : 0);
 }
 
@@ -59,70 +54,13 @@ const int64_t* KeyColumn::retain_values(Vector vector) {
   return static_cast<const int64_t*>(buffers_.emplace_back(std::move(vector.values)).get());
 }
 
-void KeyColumn::intern_rows(const Vector& strings, uint32_t* ids) {
-  interner_.intern_strings(flatten_vector(normalize_keys(strings)), ids);
-}
-
-const uint32_t* KeyColumn::translate_codes(const Vector& column) {
-  const uint32_t dictionary_size = column.dictionary->row_count;
-  if (column.dictionary != dictionary_) {
-    dictionary_ = column.dictionary;
-    dictionary_use_count_ = 0;
-    id_of_code_.clear();
-    are_codes_ids_ = false;
-    if (dictionary_size <= std::max(column.row_count, kSmallDictionarySize)) {
-      id_of_code_.resize(dictionary_size);
-      intern_rows(*dictionary_, id_of_code_.data());
-      are_codes_ids_ = std::ranges::equal(id_of_code_, std::views::iota(0U, dictionary_size));
-    }
-  }
-  const uint32_t* codes = column.codes.get();
-  if (are_codes_ids_) return codes;
-  dictionary_use_count_ += column.row_count;
-  if (id_of_code_.empty()) {
-    if (dictionary_size > dictionary_use_count_ * kMapEntriesPerRow) return nullptr;
-    id_of_code_.assign(dictionary_size, kNoId);
-  }
-
-  const auto buffer = allocate_array<uint32_t>(column.row_count);
-  uint32_t* ids = buffer.get();
-  if (look_up_rows(id_of_code_.data(), codes, column.row_count, ids) == kNoId) {
-    const auto is_untranslated = [=](size_t row) { return ids[row] == kNoId; };
-    std::vector<uint32_t> new_codes;
-    collect_set_rows(make_mask(column.row_count, is_untranslated).get(), column.row_count,
-                     new_codes);
-    for (uint32_t& row : new_codes) row = codes[row];
-    intern_rows(select_rows(*dictionary_, new_codes), ids);
-    for (size_t index = 0; index < new_codes.size(); ++index) {
-      id_of_code_[new_codes[index]] = ids[index];
-    }
-    look_up_rows(id_of_code_.data(), codes, column.row_count, ids);
-  }
-  return retain_array(buffer);
-}
-
-KeyPart KeyColumn::encode_strings(const Vector& column) {
-  if (column.layout == Layout::kConstant) {
-    uint32_t id = 0;
-    intern_rows(slice_rows(column, 0, 1), &id);
-    return {RepeatedValue<int64_t>{id}, {id, id}};
-  }
-  const uint32_t* ids = column.layout == Layout::kDictionary ? translate_codes(column) : nullptr;
-  if (ids == nullptr) {
-    const auto buffer = allocate_array<uint32_t>(column.row_count);
-    intern_rows(flatten_vector(column), buffer.get());
-    ids = retain_array(buffer);
-  }
-  return {ids, {0, interner_.get_id_count() - 1}};
-}
-
 void KeyColumn::encode_words(const Vector& column, std::vector<KeyPart>& parts) {
   const Mask null_mask = get_null_mask(column);
   const uint8_t* nulls = null_mask ? retain_array(null_mask) : nullptr;
   parts.push_back(null_mask ? KeyPart{nulls, {0, 1}} : KeyPart{RepeatedValue<int64_t>{0}, {0, 0}});
 
   if (column.physical_type == PhysicalType::kInt64 && !null_mask) {
-    KeyPart& part = parts.emplace_back(KeyPart{.range = column.range.value_or(kAnyWord)});
+    KeyPart& part = parts.emplace_back(KeyPart{.range = column.range.value_or(kAnyInteger)});
     if (column.layout == Layout::kDictionary) {
       part.values =
           IndirectValues<int64_t>{column.dictionary->get_values<int64_t>(), column.codes.get()};
@@ -147,7 +85,7 @@ void KeyColumn::encode_words(const Vector& column, std::vector<KeyPart>& parts) 
                    [nulls, filler = *null_filler_, output = words.get_values<int64_t>()](
                        size_t row) { output[row] = nulls[row] != 0 ? filler : output[row]; });
     }
-    parts.push_back({retain_values(std::move(words)), kAnyWord});
+    parts.push_back({retain_values(std::move(words)), kAnyInteger});
   };
   visit_physical_type(flat.physical_type, [&]<typename T>() {
     const T* values = flat.get_values<T>();
@@ -175,7 +113,7 @@ void KeyColumn::encode_numerics(const Vector& column, std::vector<KeyPart>& part
       key = trim_decimal(flat.get_values<Int128>()[row], flat.scale);
     } else if (key = parse_decimal(trim_fraction(flat.get_values<std::string_view>()[row])); !key) {
       uint32_t id = 0;
-      intern_rows(slice_rows(flat, row, 1), &id);
+      string_encoder_->intern_rows(slice_rows(flat, row, 1), &id);
       key = {id, kInternedTag};
     }
     tags[row] = key->scale;
@@ -183,9 +121,9 @@ void KeyColumn::encode_numerics(const Vector& column, std::vector<KeyPart>& part
     // 0 for every value that fits 64 bits, whatever its sign.
     high_words[row] = static_cast<int64_t>((key->unscaled - low_words[row]) >> 64);
   }
-  parts.push_back({retain_array(tags), kAnyWord});
-  parts.push_back({retain_array(low_words), kAnyWord});
-  parts.push_back({retain_array(high_words), kAnyWord});
+  parts.push_back({retain_array(tags), kAnyInteger});
+  parts.push_back({retain_array(low_words), kAnyInteger});
+  parts.push_back({retain_array(high_words), kAnyInteger});
 }
 
 void KeyColumn::encode_keys(const Vector& column, std::vector<KeyPart>& parts) {
@@ -193,10 +131,14 @@ void KeyColumn::encode_keys(const Vector& column, std::vector<KeyPart>& parts) {
   if (type_id_ == TypeId::kNumeric) {
     encode_numerics(column, parts);
   } else if (column.physical_type == PhysicalType::kString) {
-    parts.push_back(encode_strings(column));
+    parts.push_back(string_encoder_->encode_strings(column));
   } else {
     encode_words(column, parts);
   }
+}
+
+std::unique_ptr<StringKeyEncoder> KeyColumn::release_string_encoder() {
+  return representative_builder_ ? nullptr : std::move(string_encoder_);
 }
 
 void KeyColumn::add_groups(const Vector& column, std::span<const uint32_t> first_rows) {
@@ -216,23 +158,17 @@ Vector KeyColumn::read_keys(const GroupIndex& index, uint32_t first_group, uint3
                     {part.get_values<int64_t>(), group_count});
     return part;
   };
-  const Vector first_part = read_part(0);
+  Vector first_part = read_part(0);
   const int64_t* first_values = first_part.get_values<int64_t>();
   const PhysicalType physical_type = get_physical_type(type_id_);
   if (physical_type == PhysicalType::kString) {
-    if (!strings_) strings_ = std::make_shared<const Vector>(interner_.get_strings(type_id_));
-    auto ids = allocate_array<uint32_t>(group_count);
-    std::copy_n(first_values, group_count, ids.get());
-    // A consumer gains from a dictionary only if its rows repeat.
-    return 2 * strings_->row_count <= index.get_group_count()
-               ? make_dictionary_vector(strings_, std::move(ids), group_count)
-               : select_rows(*strings_, {ids.get(), group_count});
+    if (string_encoder_) return string_encoder_->decode_ids(first_part, index.get_group_count());
+    first_part.type_id = TypeId::kInt64;
+    return first_part;
   }
   Vector keys = read_part(1);
   if (physical_type == PhysicalType::kInt128) {
-    keys = combine_values<Int128, int64_t>(
-        type_id_, keys, read_part(2),
-        [](int64_t low, int64_t high) { return Int128{high} << 64 | static_cast<uint64_t>(low); });
+    keys = combine_words(type_id_, keys, read_part(2));
   } else {
     keys.range = compute_bounds(keys);
   }

@@ -6,7 +6,7 @@
 
 #include "common/vector_builder.h"
 #include "execution/aggregate/group_index.h"
-#include "execution/aggregate/string_interner.h"
+#include "execution/aggregate/string_key_encoder.h"
 
 namespace mpp {
 
@@ -26,13 +26,11 @@ class KeyColumn {
   void add_groups(const Vector& column, std::span<const uint32_t> first_rows);
   // No batch may be encoded after the first call.
   Vector read_keys(const GroupIndex& index, uint32_t first_group, uint32_t group_count);
+  // Returns null unless ids determine the keys. Otherwise read_keys() then returns the kInt64 ids.
+  std::unique_ptr<StringKeyEncoder> release_string_encoder();
   [[nodiscard]] size_t get_byte_count() const;
 
  private:
-  KeyPart encode_strings(const Vector& column);
-  // Returns null if the dictionary is too large for the rows that have referred to it so far.
-  const uint32_t* translate_codes(const Vector& column);
-  void intern_rows(const Vector& strings, uint32_t* ids);
   void encode_words(const Vector& column, std::vector<KeyPart>& parts);
   void encode_numerics(const Vector& column, std::vector<KeyPart>& parts);
   template <typename T>
@@ -46,14 +44,8 @@ class KeyColumn {
   // The word of every NULL row: some value of the column, so that the field stays narrow.
   std::optional<int64_t> null_filler_;
 
-  StringInterner interner_;
-  // The interned strings, once keys are read.
-  std::shared_ptr<const Vector> strings_;
-  std::shared_ptr<const Vector> dictionary_;
-  uint64_t dictionary_use_count_ = 0;
-  // Indexed by the codes of `dictionary_`, and filled on demand.
-  std::vector<uint32_t> id_of_code_;
-  bool are_codes_ids_ = false;
+  // Only for strings and numerics.
+  std::unique_ptr<StringKeyEncoder> string_encoder_;
 
   // Each group's first value, for types whose equal values can differ, such as 1.0 and 1.00.
   std::optional<VectorBuilder> representative_builder_;

@@ -39,7 +39,7 @@ PartitionSet::PartitionSet(const OperatorContext& context, uint32_t level)
   }
 }
 
-void PartitionSet::add_results(AggregationTable& table, bool may_retain) {
+void PartitionSet::add_results(PartitionedTable& table, bool may_retain) {
   const uint32_t shift = (level_ - 1) * kBitsPerLevel;
   Batch results;
   std::vector<uint64_t> hashes;

@@ -85,6 +85,13 @@ Vector combine_values(TypeId type_id, const Vector& left, const Vector& right, F
   });
 }
 
+// Returns the 128-bit values that have the low and high words of two kInt64 vectors.
+inline Vector combine_words(TypeId type_id, const Vector& low_words, const Vector& high_words) {
+  return combine_values<Int128, int64_t>(
+      type_id, low_words, high_words,
+      [](int64_t low, int64_t high) { return Int128{high} << 64 | static_cast<uint64_t>(low); });
+}
+
 // Returns `vector` with the layout kFlat or kConstant.
 inline Vector decode_dictionary(Vector vector) {
   if (vector.layout == Layout::kDictionary) return flatten_vector(vector);

@@ -1,0 +1,268 @@
+#include "execution/aggregate/partitioned_rows.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "execution/aggregate/group_index.h"
+#include "execution/expression/vector_operations.h"
+
+namespace mpp {
+namespace {
+
+// With its padding and its reference count, a block then just fits a size class of the pool.
+constexpr uint32_t kBlockRowCount = kBatchRowCount - 32;
+// The hardware prefetcher does not follow one stream of stores per partition.
+constexpr size_t kPrefetchedWordCount = 16;
+
+// What the rows of one block have in common in one column.
+struct ColumnFormat {
+  TypeId type_id;
+  PhysicalType physical_type;
+  uint8_t scale;
+  bool has_nulls;
+  bool has_display_scales;
+
+  bool operator==(const ColumnFormat&) const = default;
+};
+
+// One integer of each row: a 64-bit word of a value, a NULL flag or a display scale.
+struct Field {
+  IntegerRange range;
+  uint32_t word_index = 0;
+  uint32_t shift = 0;
+
+  [[nodiscard]] uint32_t get_bit_count() const {
+    return std::bit_width(static_cast<uint64_t>(range.max) - static_cast<uint64_t>(range.min));
+  }
+  [[nodiscard]] bool covers_range(IntegerRange other) const {
+    return range.min <= other.min && other.max <= range.max;
+  }
+};
+
+// Flat or constant kInt64 vectors, one per field.
+using FieldValues = absl::InlinedVector<Vector, 8>;
+
+Vector widen_bytes(const uint8_t* bytes, uint8_t absent_value, uint32_t row_count) {
+  if (bytes == nullptr) {
+    return make_constant_vector(TypeId::kInt64, int64_t{absent_value}, row_count);
+  }
+  return generate_vector<int64_t>(TypeId::kInt64, row_count,
+                                  [=](size_t row) { return bytes[row]; });
+}
+
+void append_field_values(const Vector& column, const ColumnFormat& format, FieldValues& fields) {
+  const bool is_one_word = format.physical_type != PhysicalType::kInt128 && !format.has_nulls &&
+                           !format.has_display_scales;
+  const Vector input = is_one_word ? decode_dictionary(column) : flatten_vector(column);
+  if (format.physical_type == PhysicalType::kInt128) {
+    for (const size_t word_index : {0, 1}) {
+      fields.push_back(generate_vector<int64_t>(
+          TypeId::kInt64, input.row_count, [=, values = input.get_values<Int128>()](size_t row) {
+            return static_cast<int64_t>(values[row] >> (64 * word_index));
+          }));
+    }
+  } else {
+    fields.push_back({.layout = input.layout,
+                      .row_count = input.row_count,
+                      .values = input.values,
+                      .range = input.range});
+  }
+  if (format.has_nulls) fields.push_back(widen_bytes(input.nulls.get(), 0, input.row_count));
+  if (format.has_display_scales) {
+    fields.push_back(widen_bytes(input.display_scales.get(), input.scale, input.row_count));
+  }
+}
+
+// At least doubles `range` on each side that `values` exceed, which bounds the number of layouts.
+IntegerRange widen_range(IntegerRange range, IntegerRange values) {
+  const Int128 span = Int128{std::max(range.max, values.max)} - std::min(range.min, values.min);
+  if (values.min < range.min) {
+    range.min = static_cast<int64_t>(std::max<Int128>(values.min - span / 2, INT64_MIN));
+  }
+  if (values.max > range.max) {
+    range.max = static_cast<int64_t>(std::min<Int128>(values.max + span / 2, INT64_MAX));
+  }
+  return range;
+}
+
+Vector unpack_field(const Field& field, const uint64_t* block_words, uint32_t row_count) {
+  const uint32_t bit_count = field.get_bit_count();
+  const uint64_t mask = bit_count == 0 ? 0 : ~uint64_t{0} >> (64 - bit_count);
+  Vector values = generate_vector<int64_t>(
+      TypeId::kInt64, row_count,
+      [=, words = block_words + size_t{field.word_index} * kBlockRowCount, shift = field.shift,
+       base = static_cast<uint64_t>(field.range.min)](size_t row) {
+        return static_cast<int64_t>(base + (words[row] >> shift & mask));
+      });
+  values.range = field.range;
+  return values;
+}
+
+}  // namespace
+
+struct PartitionedRows::Layout {
+  absl::InlinedVector<ColumnFormat, 8> formats;
+  absl::InlinedVector<Field, 8> fields;
+  uint32_t word_count = 1;
+
+  [[nodiscard]] size_t get_block_byte_count() const {
+    return size_t{word_count} * kBlockRowCount * sizeof(uint64_t);
+  }
+
+  // Places each field in the first word that has room for it.
+  void assign_words() {
+    std::vector<uint32_t> used_bit_counts{0};
+    for (Field& field : fields) {
+      const uint32_t bit_count = field.get_bit_count();
+      const auto word = std::ranges::find_if(
+          used_bit_counts, [&](uint32_t used_count) { return used_count + bit_count <= 64; });
+      field.word_index = word - used_bit_counts.begin();
+      if (word == used_bit_counts.end()) used_bit_counts.push_back(0);
+      field.shift = bit_count == 0 ? 0 : used_bit_counts[field.word_index];
+      used_bit_counts[field.word_index] += bit_count;
+    }
+    word_count = used_bit_counts.size();
+  }
+
+  void pack_word(const FieldValues& values, uint32_t word_index, std::span<uint64_t> output) const {
+    uint64_t kept_bits = 0;
+    for (size_t index = 0; index < fields.size(); ++index) {
+      const Field& field = fields[index];
+      if (field.word_index != word_index || field.get_bit_count() == 0) continue;
+      visit_values<int64_t>(values[index], [&](auto input) {
+        for_each_row(output.size(), [=, base = static_cast<uint64_t>(field.range.min),
+                                     shift = field.shift](size_t row) {
+          output[row] = (output[row] & kept_bits) | (input[row] - base) << shift;
+        });
+      });
+      kept_bits = ~uint64_t{0};
+    }
+  }
+
+  [[nodiscard]] Batch unpack_rows(const uint64_t* words, uint32_t row_count) const {
+    Batch batch{.row_count = row_count};
+    const Field* field = fields.data();
+    const auto unpack_next = [&] { return unpack_field(*field++, words, row_count); };
+    const auto unpack_next_bytes = [&] {
+      const Vector values = unpack_next();
+      return make_mask(row_count,
+                       [input = values.get_values<int64_t>()](size_t row) { return input[row]; });
+    };
+    for (const ColumnFormat& format : formats) {
+      Vector column = unpack_next();
+      if (format.physical_type == PhysicalType::kInt128) {
+        column = combine_words(format.type_id, column, unpack_next());
+      }
+      if (format.physical_type != PhysicalType::kInt64) column.range.reset();
+      column.type_id = format.type_id;
+      column.physical_type = format.physical_type;
+      column.scale = format.scale;
+      if (format.has_nulls) column.nulls = unpack_next_bytes();
+      if (format.has_display_scales) column.display_scales = unpack_next_bytes();
+      batch.columns.push_back(std::move(column));
+    }
+    return batch;
+  }
+};
+
+void PartitionedRows::open_block(uint32_t partition_index) {
+  const Block& block = blocks_[partition_index].emplace_back(
+      layout_, allocate_array<uint64_t>(size_t{layout_->word_count} * kBlockRowCount),
+      kBlockRowCount);
+  cursors_[partition_index] = block.words.get();
+  ends_[partition_index] = block.words.get() + kBlockRowCount;
+  byte_count_ += layout_->get_block_byte_count();
+}
+
+void PartitionedRows::close_block(uint32_t partition_index) {
+  if (cursors_[partition_index] == nullptr) return;
+  blocks_[partition_index].back().row_count -= ends_[partition_index] - cursors_[partition_index];
+  cursors_[partition_index] = ends_[partition_index] = nullptr;
+}
+
+void PartitionedRows::reset_layout() {
+  for (uint32_t index = 0; index < kPartitionCount; ++index) close_block(index);
+  layout_ = nullptr;
+}
+
+void PartitionedRows::add_batch(const Batch& batch, const uint8_t* partition_indexes) {
+  Layout layout;
+  FieldValues values;
+  for (const Vector& column : batch.columns) {
+    const Vector& source = column.dictionary ? *column.dictionary : column;
+    const ColumnFormat old_format =
+        layout_ ? layout_->formats[layout.formats.size()] : ColumnFormat{};
+    layout.formats.push_back({column.type_id, column.physical_type, column.scale,
+                              old_format.has_nulls || source.nulls,
+                              old_format.has_display_scales || source.display_scales});
+    append_field_values(column, layout.formats.back(), values);
+  }
+  const bool has_same_formats = layout_ && layout_->formats == layout.formats;
+  bool is_covered = has_same_formats;
+  for (size_t index = 0; index < values.size(); ++index) {
+    Field& field = layout.fields.emplace_back(has_same_formats ? layout_->fields[index] : Field{});
+    const std::optional<IntegerRange>& declared = values[index].range;
+    if (has_same_formats && field.covers_range(declared.value_or(kAnyInteger))) continue;
+    const IntegerRange bounds = compute_bounds(values[index]);
+    is_covered &= field.covers_range(bounds);
+    field.range = has_same_formats ? widen_range(field.range, bounds) : bounds;
+  }
+  if (!is_covered) {
+    reset_layout();
+    layout.assign_words();
+    layout_ = std::make_shared<const Layout>(std::move(layout));
+  }
+
+  const uint32_t row_count = batch.row_count;
+  const auto word_array = allocate_array<uint64_t>(row_count);
+  const auto target_array = allocate_array<uint64_t*>(row_count);
+  const uint64_t* words = word_array.get();
+  uint64_t** targets = target_array.get();
+  layout_->pack_word(values, 0, {word_array.get(), row_count});
+  for (uint32_t row = 0; row < row_count; ++row) {
+    const uint32_t partition_index = partition_indexes[row];
+    if (cursors_[partition_index] == ends_[partition_index]) [[unlikely]] {
+      open_block(partition_index);
+    }
+    uint64_t* target = targets[row] = cursors_[partition_index]++;
+    __builtin_prefetch(target + kPrefetchedWordCount, 1);
+    *target = words[row];
+  }
+  for (uint32_t word_index = 1; word_index < layout_->word_count; ++word_index) {
+    layout_->pack_word(values, word_index, {word_array.get(), row_count});
+    const size_t offset = size_t{word_index} * kBlockRowCount;
+    for (uint32_t row = 0; row < row_count; ++row) {
+      __builtin_prefetch(targets[row] + offset + kPrefetchedWordCount, 1);
+      targets[row][offset] = words[row];
+    }
+  }
+}
+
+bool PartitionedRows::take_batch(uint32_t partition_index, Batch& batch) {
+  std::deque<Block>& blocks = blocks_[partition_index];
+  if (blocks.empty()) return false;
+  close_block(partition_index);
+  const Block block = std::move(blocks.front());
+  blocks.pop_front();
+  byte_count_ -= block.layout->get_block_byte_count();
+  batch = block.layout->unpack_rows(block.words.get(), block.row_count);
+  // The next block loads while the caller aggregates this one.
+  if (blocks.empty()) return true;
+  const Block& next = blocks.front();
+  for (size_t index = 0; index < size_t{next.layout->word_count} * kBlockRowCount;
+       index += kCacheLineBytes / sizeof(uint64_t)) {
+    __builtin_prefetch(&next.words[index], 0, 2);
+  }
+  return true;
+}
+
+size_t PartitionedRows::get_row_count(uint32_t partition_index) const {
+  size_t row_count = 0;
+  for (const Block& block : blocks_[partition_index]) row_count += block.row_count;
+  return row_count - (ends_[partition_index] - cursors_[partition_index]);
+}
+
+}  // namespace mpp

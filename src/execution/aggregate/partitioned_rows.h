@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "common/memory_pool.h"
+#include "common/vector.h"
+
+namespace mpp {
+
+// Buffers rows of fixed-width columns in partitions, each in order of arrival. The columns of a row
+// are bit-packed into as few 64-bit words as their ranges allow, because the cost of partitioning
+// is one scattered store per word, and the memory traffic.
+class PartitionedRows {
+ public:
+  static constexpr uint32_t kPartitionBitCount = 6;
+  static constexpr uint32_t kPartitionCount = 1 << kPartitionBitCount;
+
+  // Precondition: `partition_indexes` has one element per row, and no column is kString.
+  void add_batch(const Batch& batch, const uint8_t* partition_indexes);
+  // Packs later rows regardless of the ranges of the earlier ones.
+  void reset_layout();
+  // Removes the oldest rows of a partition. Returns false if it has none.
+  bool take_batch(uint32_t partition_index, Batch& batch);
+
+  [[nodiscard]] size_t get_row_count(uint32_t partition_index) const;
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+
+ private:
+  struct Layout;
+  struct Block {
+    std::shared_ptr<const Layout> layout;
+    // Word 0 of all rows, then word 1, and so on.
+    std::shared_ptr<uint64_t[]> words;
+    // The block's capacity while it is open.
+    uint32_t row_count = 0;
+  };
+
+  void open_block(uint32_t partition_index);
+  void close_block(uint32_t partition_index);
+
+  std::shared_ptr<const Layout> layout_;
+  std::array<std::deque<Block>, kPartitionCount> blocks_;
+  // The unused part of word 0 in the last block of each partition. Null if that block is closed.
+  std::array<uint64_t*, kPartitionCount> cursors_{};
+  std::array<uint64_t*, kPartitionCount> ends_{};
+  size_t byte_count_ = 0;
+};
+
+}  // namespace mpp

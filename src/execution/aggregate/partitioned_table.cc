@@ -1,0 +1,266 @@
+#include "execution/aggregate/partitioned_table.h"
+
+#include <algorithm>
+#include <bit>
+#include <bitset>
+#include <utility>
+
+#include "common/hash.h"
+#include "execution/operators/batch_buffer.h"
+
+namespace mpp {
+namespace {
+
+// A table is first considered for partitioning at twice this size, and then whenever it doubles.
+constexpr uint32_t kMinCheckedGroupCount = 1 << 14;
+// Partitioning costs about as much as the cache misses of a table of this size.
+constexpr size_t kMinPartitionedByteCount = 3 << 20;
+// The first estimate of a table's growth must be this high, because it is the least reliable.
+constexpr double kMinFirstGrowthFactor = 8;
+// An array with this many slots stays in the cache.
+constexpr uint64_t kMaxCachedKeySpan = 1 << 18;
+// Each merge loads all tables into the cache again, so the buffer grows with the tables. The upper
+// limit bounds the time of one merge.
+constexpr size_t kMinBufferByteCount = 32 << 20;
+constexpr size_t kMaxBufferByteCount = 128 << 20;
+// KeyBits are used if no partition gets more than this many times the mean number of groups.
+constexpr size_t kMaxImbalance = 4;
+// The high bits of hash_keys() are equal for all keys of one node.
+constexpr uint64_t kHashMultiplier = 0x9E3779B97F4A7C15;
+
+// A table with fewer groups and bytes than this is mostly fixed overhead, which emptying keeps.
+constexpr uint32_t kMinEmptiedGroupCount = 256;
+constexpr size_t kMinEmptiedByteCount = 16 << 20;
+
+bool is_string(TypeId type_id) { return get_physical_type(type_id) == PhysicalType::kString; }
+
+bool is_plain_integer(TypeId type_id) {
+  return type_id != TypeId::kNumeric && get_physical_type(type_id) == PhysicalType::kInt64;
+}
+
+uint64_t get_span(IntegerRange range) {
+  return static_cast<uint64_t>(range.max) - static_cast<uint64_t>(range.min);
+}
+
+// Returns whether the rows of `batch` visit few cache lines of a table, because their keys repeat
+// or are close to each other.
+bool has_local_keys(const Batch& batch, std::span<const size_t> key_indexes) {
+  double key_span = 1;
+  for (const size_t index : key_indexes) {
+    const Vector& key = batch.columns[index];
+    key_span *= is_plain_integer(key.type_id)
+                    ? 1.0 + static_cast<double>(get_span(compute_bounds(decode_dictionary(key))))
+                    : kMaxCachedKeySpan + 1;
+  }
+  if (key_span <= kMaxCachedKeySpan) return true;
+  std::bitset<1 << 15> seen_hashes;
+  for (const uint64_t hash : hash_batch(batch, key_indexes)) {
+    seen_hashes.set(hash * kHashMultiplier >> 49);
+  }
+  return seen_hashes.count() < std::min(batch.row_count, kBatchRowCount) / 2;
+}
+
+Mask extract_partition_indexes(const Vector& key, uint32_t shift) {
+  const Vector flat = flatten_vector(key);
+  Mask indexes = make_mask(flat.row_count, [=, values = flat.get_values<int64_t>()](size_t row) {
+    return values[row] >> shift & (PartitionedRows::kPartitionCount - 1);
+  });
+  if (!flat.nulls) return indexes;
+  for_each_row(flat.row_count, [output = indexes.get(), nulls = flat.nulls.get()](size_t row) {
+    output[row] &= nulls[row] - 1;
+  });
+  return indexes;
+}
+
+// Returns the position of the highest bits that vary in `key`, unless they are skewed.
+std::optional<uint32_t> choose_key_shift(const Vector& key) {
+  const int bit_count = std::bit_width(get_span(compute_bounds(key)));
+  const uint32_t shift = std::max<int>(bit_count - int{PartitionedRows::kPartitionBitCount}, 0);
+  const Mask indexes = extract_partition_indexes(key, shift);
+  std::array<size_t, PartitionedRows::kPartitionCount> counts{};
+  for (const uint8_t index : std::span(indexes.get(), key.row_count)) ++counts[index];
+  if (std::ranges::max(counts) * counts.size() > kMaxImbalance * key.row_count) return std::nullopt;
+  return shift;
+}
+
+}  // namespace
+
+PartitionedTable::PartitionedTable(const Aggregation& aggregation)
+    : aggregation_(aggregation), single_table_(std::in_place, aggregation) {}
+
+bool PartitionedTable::needs_partitions(const Batch& batch) {
+  const uint32_t group_count = single_table_->get_group_count();
+  if (group_count < std::max(2 * checked_group_count_, kMinCheckedGroupCount)) return false;
+  const uint32_t added_count = group_count - std::exchange(checked_group_count_, group_count);
+  const uint64_t row_count = input_row_count_ - std::exchange(checked_row_count_, input_row_count_);
+  if (added_count == group_count) return false;
+  // Uniform keys that are new at this rate have this many times the current number of values.
+  const double growth_factor =
+      static_cast<double>(row_count) / static_cast<double>(row_count - added_count + 1);
+  if (group_count < 4 * kMinCheckedGroupCount && growth_factor < kMinFirstGrowthFactor)
+    return false;
+  const auto has_string_argument = [&](const AggregateDefinition& call) {
+    return is_string(call.result_type) ||
+           (call.result_type == TypeId::kNumeric &&
+            batch.columns[*call.argument_index].physical_type == PhysicalType::kString);
+  };
+  // Interning is not partitioned, so it must not be what finds most of the groups.
+  return growth_factor * static_cast<double>(single_table_->get_byte_count()) >=
+             kMinPartitionedByteCount &&
+         (aggregation_.key_types.size() > 1 || !is_string(aggregation_.key_types[0])) &&
+         std::ranges::count(aggregation_.key_types, TypeId::kBpchar) == 0 &&
+         std::ranges::none_of(aggregation_.calls, has_string_argument) &&
+         !has_local_keys(batch, aggregation_.key_indexes);
+}
+
+void PartitionedTable::create_partitions() {
+  partitions_ = std::make_unique<Partitions>(aggregation_.get_merging_aggregation());
+  partitions_->group_count = single_table_->get_group_count();
+  std::vector<TypeId>& key_types = partitions_->aggregation.key_types;
+  for (size_t index = 0; index < key_types.size(); ++index) {
+    partitions_->string_encoders.push_back(single_table_->release_string_encoder(index));
+    if (is_string(key_types[index])) key_types[index] = TypeId::kInt64;
+  }
+  Batch results;
+  single_table_->read_results(results, kMinCheckedGroupCount);
+  for (size_t index = 0; index < key_types.size(); ++index) {
+    if (!is_plain_integer(aggregation_.key_types[index])) continue;
+    const std::optional<uint32_t> shift = choose_key_shift(results.columns[index]);
+    std::optional<KeyBits>& best = partitions_->key_bits;
+    if (shift && (!best || *shift > best->shift)) best = KeyBits{index, *shift};
+  }
+  do {
+    add_results(results);
+  } while (single_table_->read_results(results, kMinCheckedGroupCount));
+  single_table_.reset();
+  // Single rows need fewer bits than sums and counts.
+  if (!aggregation_.calls.empty()) partitions_->rows.reset_layout();
+}
+
+Mask PartitionedTable::compute_partition_indexes(const Batch& results) const {
+  if (const std::optional<KeyBits> bits = partitions_->key_bits) {
+    return extract_partition_indexes(results.columns[bits->key_index], bits->shift);
+  }
+  const auto hashes = allocate_array<uint64_t>(results.row_count);
+  hash_keys(std::span(results.columns).first(aggregation_.key_types.size()),
+            {hashes.get(), results.row_count});
+  return make_mask(results.row_count, [input = hashes.get()](size_t row) {
+    return input[row] * kHashMultiplier >> (64 - PartitionedRows::kPartitionBitCount);
+  });
+}
+
+void PartitionedTable::add_results(const Batch& results) {
+  const Mask indexes = compute_partition_indexes(results);
+  if (std::ranges::count(results.columns, PhysicalType::kString, &Vector::physical_type) == 0) {
+    return partitions_->rows.add_batch(results, indexes.get());
+  }
+  // Numerics in text form cannot be buffered.
+  const RowPartitions rows = partition_rows({indexes.get(), indexes.get() + results.row_count},
+                                            kPartitionCount, std::identity());
+  for (uint32_t index = 0; index < kPartitionCount; ++index) {
+    if (rows.get_rows(index).empty()) continue;
+    const Batch selected = select_rows(results, rows.get_rows(index));
+    merge_partition(index, &selected);
+  }
+}
+
+// Adds the partition's buffered rows to its table, and then `extra_results` unless it is null.
+void PartitionedTable::merge_partition(uint32_t partition_index, const Batch* extra_results) {
+  Partitions& partitions = *partitions_;
+  std::unique_ptr<AggregationTable>& table = partitions.tables[partition_index];
+  const size_t row_count = partitions.rows.get_row_count(partition_index);
+  if (row_count == 0 && extra_results == nullptr) return;
+  const bool is_new = !table;
+  if (is_new) {
+    table = std::make_unique<AggregationTable>(partitions.aggregation);
+    table->expect_input(row_count, std::min<size_t>(row_count, partitions.expected_group_count));
+  } else {
+    partitions.table_byte_count -= table->get_byte_count();
+  }
+  for (Batch batch; partitions.rows.take_batch(partition_index, batch);) {
+    if (const std::optional<KeyBits> bits = partitions.key_bits) {
+      // The partition's whole range saves the table from widening it batch by batch.
+      Vector& key = batch.columns[bits->key_index];
+      const IntegerRange bounds = compute_bounds(key);
+      const int64_t low_mask = (int64_t{1} << bits->shift) - 1;
+      key.range = IntegerRange{bounds.min & ~low_mask, bounds.max | low_mask};
+    }
+    table->add_batch(batch);
+  }
+  if (extra_results != nullptr) table->add_batch(*extra_results);
+  if (is_new) partitions.expected_group_count = table->get_group_count();
+  partitions.table_byte_count += table->get_byte_count();
+}
+
+void PartitionedTable::merge_buffered_rows() {
+  if (!partitions_) return;
+  partitions_->group_count = 0;
+  for (uint32_t index = 0; index < kPartitionCount; ++index) {
+    merge_partition(index);
+    if (const auto& table = partitions_->tables[index]) {
+      partitions_->group_count += table->get_group_count();
+    }
+  }
+}
+
+void PartitionedTable::add_batch(const Batch& batch) {
+  if (batch.row_count == 0) return;
+  if (single_table_ && needs_partitions(batch)) create_partitions();
+  input_row_count_ += batch.row_count;
+  if (single_table_) return single_table_->add_batch(batch);
+
+  Batch results = aggregation_.aggregate_single_rows(batch);
+  for (size_t index = 0; index < aggregation_.key_types.size(); ++index) {
+    if (const auto& encoder = partitions_->string_encoders[index]) {
+      results.columns[index] = encoder->encode_as_vector(results.columns[index]);
+    }
+  }
+  add_results(results);
+  if (get_buffered_byte_count() >
+      std::clamp(2 * partitions_->table_byte_count, kMinBufferByteCount, kMaxBufferByteCount)) {
+    merge_buffered_rows();
+  }
+}
+
+uint64_t PartitionedTable::get_group_count() const {
+  return partitions_ ? partitions_->group_count : single_table_->get_group_count();
+}
+
+size_t PartitionedTable::get_byte_count() const {
+  if (!partitions_) return single_table_->get_byte_count();
+  size_t byte_count = partitions_->table_byte_count + get_buffered_byte_count();
+  for (const auto& encoder : partitions_->string_encoders) {
+    if (encoder) byte_count += encoder->get_byte_count();
+  }
+  return byte_count;
+}
+
+bool PartitionedTable::read_results(Batch& results, uint32_t max_row_count) {
+  if (!partitions_) return single_table_->read_results(results, max_row_count);
+  // A table is completed just before it is read, so the next one reuses its cached memory.
+  for (uint32_t& index = partitions_->next_result_index; index < kPartitionCount; ++index) {
+    merge_partition(index);
+    std::unique_ptr<AggregationTable>& table = partitions_->tables[index];
+    if (!table || !table->read_results(results, max_row_count)) {
+      table = nullptr;
+      continue;
+    }
+    for (size_t key_index = 0; key_index < aggregation_.key_types.size(); ++key_index) {
+      if (const auto& encoder = partitions_->string_encoders[key_index]) {
+        Vector& key = results.columns[key_index];
+        key = encoder->decode_ids(key, uint64_t{table->get_group_count()} * kPartitionCount);
+      }
+    }
+    return true;
+  }
+  return false;
+}
+
+bool BudgetedTable::add_batch(const Batch& batch) {
+  table.add_batch(batch);
+  const size_t byte_count = table.get_byte_count();
+  const uint32_t min_group_count = byte_count < kMinEmptiedByteCount ? kMinEmptiedGroupCount : 2;
+  return reservation.resize(byte_count) || table.get_group_count() < min_group_count;
+}
+
+}  // namespace mpp
