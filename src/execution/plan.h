@@ -229,6 +229,10 @@ struct CopyScanOperator {
   std::vector<ColumnId> columns;
   // Predicates on `columns`. A row for which one is true or fails is left to the host.
   std::vector<Expression> violations;
+  // The WHERE clause, on `columns`.
+  std::optional<Expression> filter;
+  // Emitted too: omitted columns, whose values the session sends in ChunkDefaults.
+  std::vector<ColumnId> default_columns;
   // By node index. Empty if the session sends the chunks.
   std::vector<CopySource> sources;
   uint32_t chunk_bytes = 0;
@@ -240,6 +244,9 @@ struct CopyScanOperator {
 struct WriteOperator {
   TransactionContext transaction;
   TableSchema schema;
+  // The copies must agree on row ids, which node 0 assigns to the session. So all rows are
+  // returned.
+  bool is_replicated = false;
   // One for each of schema.columns.
   std::vector<ColumnId> columns;
   // Predicates on `columns` that are true for a row that violates a constraint.
@@ -252,6 +259,7 @@ struct WriteReport {
   // Empty, or encode_batch() of rows that met a constraint or a key conflict. The session raises
   // the error, or waits for the other transaction and writes them.
   std::string unwritten_rows;
+  bool has_violation = false;
 };
 
 using Operator = std::variant<ScanOperator, ValuesOperator, ExternalScanOperator, FilterOperator,

@@ -1,4 +1,4 @@
-// Takes over COPY FROM in text and CSV format. The host's CopyFrom() always runs; it reads from a
+// Takes over COPY FROM. The host's CopyFrom() always runs; it reads from a
 // callback that yields either the whole input or the lines that the data nodes defer.
 
 #include <absl/cleanup/cleanup.h>
@@ -8,16 +8,23 @@
 #include "coordinator/load/hooks.h"
 #include "coordinator/load/parallel_copy.h"
 #include "host/error_boundary.h"
+#include "host/host_objects.h"
 #include "host/settings.h"
 
 extern "C" {
 #include "access/sysattr.h"
 #include "access/table.h"
 #include "access/xact.h"
+#include "access/xlog.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_authid.h"
 #include "commands/defrem.h"
 #include "executor/executor.h"
+#include "nodes/makefuncs.h"
+#include "optimizer/optimizer.h"
+#include "parser/parse_coerce.h"
+#include "parser/parse_collate.h"
+#include "parser/parse_expr.h"
 #include "parser/parse_relation.h"
 #include "tcop/utility.h"
 #include "utils/acl.h"
@@ -44,6 +51,7 @@ class CopyFeeder {
   CopyFeeder(CopyFromState state, std::vector<CopySource> sources)
       : state_(state), sources_(std::move(sources)) {
     if (sources_.empty()) input_.emplace(state, read_for_host);
+    state->data_source_cb = read_for_host;
   }
 
   static int read_for_host(void* buffer, int /*min_count*/, int max_count) {
@@ -66,7 +74,14 @@ class CopyFeeder {
     if (parallel_copy_ && !parallel_copy_->get_row_count()) {
       throw Error(sqlstate::kBadCopyFileFormat, "the COPY input ends within a line");
     }
-    return host_row_count + (parallel_copy_ ? *parallel_copy_->get_row_count() : 0);
+    const uint64_t node_row_count = parallel_copy_ ? *parallel_copy_->get_row_count() : 0;
+    call_host([&] {
+      ereport(DEBUG1, errmsg("COPY loaded " UINT64_FORMAT
+                             " rows parsed by the data nodes and " UINT64_FORMAT
+                             " rows parsed by the coordinator",
+                             node_row_count, host_row_count));
+    });
+    return host_row_count + node_row_count;
   }
 
  private:
@@ -89,7 +104,7 @@ class CopyFeeder {
         return;
       }
     }
-    if (is_utf8_input(state_) && bytes_.starts_with(kByteOrderMark))
+    if (may_have_byte_order_mark(state_) && bytes_.starts_with(kByteOrderMark))
       offset_ = kByteOrderMark.size();
   }
 
@@ -152,18 +167,44 @@ List* extract_nodes_option(List* options, bool& reads_on_nodes) {
   return other_options;
 }
 
-// Returns whether the host would refuse the statement before it opens the table or the input.
-bool is_refused_by_host(const CopyStmt& statement) {
-  const Oid role_oid =
-      statement.is_program ? ROLE_PG_EXECUTE_SERVER_PROGRAM : ROLE_PG_READ_SERVER_FILES;
-  return XactReadOnly || IsInParallelMode() ||
-         (statement.filename != nullptr && !has_privs_of_role(GetUserId(), role_oid));
+bool has_source_privilege(const CopyStmt& statement) {
+  return statement.filename == nullptr ||
+         has_privs_of_role(GetUserId(), statement.is_program ? ROLE_PG_EXECUTE_SERVER_PROGRAM
+                                                             : ROLE_PG_READ_SERVER_FILES);
 }
 
-void check_insert_privilege(ParseState* parse_state, Relation relation, List* column_names) {
-  RTEPermissionInfo* permissions =
-      addRangeTableEntryForRelation(parse_state, relation, RowExclusiveLock, nullptr, false, false)
-          ->p_perminfo;
+// Returns the conjuncts of the WHERE clause.
+Node* analyze_where_clause(ParseState* parse_state, ParseNamespaceItem* table, Relation relation,
+                           Node* clause) {
+  if (clause == nullptr) return nullptr;
+  addNSItemToQuery(parse_state, table, false, true, true);
+  clause = coerce_to_boolean(parse_state, transformExpr(parse_state, clause, EXPR_KIND_COPY_WHERE),
+                             "WHERE");
+  assign_expr_collations(parse_state, clause);
+  Bitmapset* columns = nullptr;
+  pull_varattnos(clause, 1, &columns);
+  const auto is_referenced = [&](int number) {
+    return bms_is_member(number - FirstLowInvalidHeapAttributeNumber, columns);
+  };
+  for (int number = 1; number <= RelationGetNumberOfAttributes(relation); ++number) {
+    if (TupleDescAttr(RelationGetDescr(relation), number - 1)->attgenerated != '\0' &&
+        (is_referenced(number) || is_referenced(InvalidAttrNumber))) {
+      ereport(ERROR, errcode(ERRCODE_INVALID_COLUMN_REFERENCE),
+              errmsg("generated columns are not supported in COPY FROM WHERE conditions"),
+              errdetail("Column \"%s\" is a generated column.", get_column_name(relation, number)));
+    }
+  }
+  auto* simplified = reinterpret_cast<Expr*>(eval_const_expressions(nullptr, clause));
+  return reinterpret_cast<Node*>(make_ands_implicit(canonicalize_qual(simplified, false)));
+}
+
+// The nodes check the headers of their own inputs, but BeginCopyFrom() reads one too.
+int supply_binary_header(void* buffer, int /*min_count*/, int max_count) {
+  return static_cast<int>(kBinaryHeader.copy(static_cast<char*>(buffer), max_count));
+}
+
+void check_insert_privilege(ParseState* parse_state, RTEPermissionInfo* permissions,
+                            Relation relation, List* column_names) {
   permissions->requiredPerms = ACL_INSERT;
   foreach_int(number, CopyGetAttnums(RelationGetDescr(relation), relation, column_names)) {
     permissions->insertedCols =
@@ -175,27 +216,26 @@ void check_insert_privilege(ParseState* parse_state, Relation relation, List* co
 // Returns the row count, or nullopt to leave the statement to the host.
 std::optional<uint64_t> try_copy_from(const CopyStmt& statement, bool reads_on_nodes,
                                       ParseState* parse_state) {
-  if (is_refused_by_host(statement)) return std::nullopt;
+  if (RecoveryInProgress() || !has_source_privilege(statement)) return std::nullopt;
   Relation relation = table_openrv(statement.relation, RowExclusiveLock);
-  check_insert_privilege(parse_state, relation, statement.attlist);
-  CopyFormatOptions options{};
-  ProcessCopyOptions(parse_state, &options, true, statement.options);
-  const bool is_supported = !options.binary && statement.whereClause == nullptr;
-  if (reads_on_nodes && (!is_supported || statement.filename == nullptr)) {
-    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("COPY with ON_NODES does not support STDIN, WHERE or the binary format"),
-            errhint("Name a file or a program with text or CSV data."));
-  }
-  const bool may_be_distributed =
-      is_distributed_table(relation) || relation->rd_rel->relkind == RELKIND_PARTITIONED_TABLE;
-  if (!is_supported || (!may_be_distributed && !reads_on_nodes) ||
-      check_enable_rls(RelationGetRelid(relation), InvalidOid, false) == RLS_ENABLED) {
+  ParseNamespaceItem* table =
+      addRangeTableEntryForRelation(parse_state, relation, RowExclusiveLock, nullptr, false, false);
+  Node* filter = analyze_where_clause(parse_state, table, relation, statement.whereClause);
+  check_insert_privilege(parse_state, table->p_perminfo, relation, statement.attlist);
+  if (check_enable_rls(RelationGetRelid(relation), InvalidOid, false) == RLS_ENABLED) {
     table_close(relation, NoLock);
     return std::nullopt;
   }
+  if (!relation->rd_islocaltemp) PreventCommandIfReadOnly("COPY FROM");
+  PreventCommandIfParallelMode("COPY FROM");
+  if (reads_on_nodes && statement.filename == nullptr) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("COPY with ON_NODES does not support STDIN"),
+            errhint("Name a file or a program."));
+  }
   CopyFromState state = BeginCopyFrom(
-      parse_state, relation, nullptr, reads_on_nodes ? nullptr : statement.filename,
-      statement.is_program && !reads_on_nodes, reads_on_nodes ? CopyFeeder::read_for_host : nullptr,
+      parse_state, relation, filter, reads_on_nodes ? nullptr : statement.filename,
+      statement.is_program && !reads_on_nodes, reads_on_nodes ? supply_binary_header : nullptr,
       statement.attlist, statement.options);
   const uint64_t row_count = call_cpp([&] {
     return CopyFeeder(state, reads_on_nodes ? list_sources(statement) : std::vector<CopySource>())

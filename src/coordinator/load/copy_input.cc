@@ -64,13 +64,21 @@ size_t read_from_file(FILE* file, char* buffer, size_t capacity) {
 }  // namespace
 
 CopyInput::CopyInput(CopyFromState state, copy_data_source_cb callback)
-    : state_(state), is_client_(state->copy_src == COPY_FRONTEND) {
+    : state_(state),
+      is_client_(state->copy_src == COPY_FRONTEND),
+      prefix_(state->raw_buf + state->raw_buf_index, RAW_BUF_BYTES(state)),
+      byte_count_(state->bytes_processed) {
+  state->raw_buf_index = state->raw_buf_len = 0;
   state->copy_src = COPY_CALLBACK;
   state->data_source_cb = callback;
 }
 
 size_t CopyInput::read_bytes(char* buffer, size_t capacity) {
   if (is_at_end_) return 0;
+  if (const size_t byte_count = prefix_.copy(buffer, capacity, prefix_offset_)) {
+    prefix_offset_ += byte_count;
+    return byte_count;
+  }
   const size_t byte_count = call_host([&] {
     return is_client_ ? read_from_client(state_->fe_msgbuf, buffer, capacity)
                       : read_from_file(state_->copy_file, buffer, capacity);

@@ -28,6 +28,9 @@ class CopyInput {
  private:
   CopyFromState state_;
   bool is_client_;
+  // What the host read together with a binary header, and the part of it that was returned.
+  std::string prefix_;
+  size_t prefix_offset_ = 0;
   bool is_at_end_ = false;
   uint64_t byte_count_ = 0;
 };

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "coordinator/load/copy_defaults.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/binder/expression_builder.h"
 #include "coordinator/query/binder/opaque_types.h"
+#include "execution/runtime/columns.h"
 #include "host/datum_conversion.h"
 
 extern "C" {
@@ -40,16 +42,40 @@ bool contains_type(std::span<const Oid> type_oids, Oid type_oid) {
   return std::ranges::count(type_oids, type_oid) > 0;
 }
 
+// The receive functions of the binary format ignore the ENCODING option.
+int get_input_encoding(CopyFromState state) {
+  return state->opts.binary ? pg_get_client_encoding() : state->file_encoding;
+}
+
+bool is_utf8_input(CopyFromState state) {
+  const int encoding = get_input_encoding(state);
+  return encoding == PG_UTF8 || (encoding == PG_SQL_ASCII && GetDatabaseEncoding() == PG_UTF8);
+}
+
+// Returns nullopt if the nodes cannot read the type's binary form.
+std::optional<FieldForm> get_binary_form(Type type) {
+  if (type.host_oid == JSONBOID) return FieldForm::kVersionedText;
+  if (type.id == TypeId::kText || type.id == TypeId::kBpchar || type.host_oid == JSONOID ||
+      is_enum(type)) {
+    return FieldForm::kText;
+  }
+  if (type.id != TypeId::kOpaque || type.host_oid == BYTEAOID) return FieldForm::kBinary;
+  return std::nullopt;
+}
+
 CopyFormat describe_format(CopyFromState state) {
   const CopyFormatOptions& options = state->opts;
   long utc_offset = 0;
   return {
+      .is_binary = options.binary,
+      .field_count = static_cast<uint16_t>(list_length(state->attnumlist)),
       .is_csv = options.csv_mode,
       .delimiter = options.delim[0],
       .quote = options.csv_mode ? options.quote[0] : '"',
       .escape = options.csv_mode ? options.escape[0] : '"',
       .null_text = options.null_print,
-      .is_utf8 = is_utf8_input(state),
+      .is_utf8 = is_utf8_input(state) && GetDatabaseEncoding() == PG_UTF8,
+      .has_byte_order_mark = may_have_byte_order_mark(state),
       .is_time_zone_utc = pg_get_timezone_offset(session_timezone, &utc_offset) && utc_offset == 0};
 }
 
@@ -90,30 +116,29 @@ std::optional<CopyField> describe_field(CopyFromState state, const ColumnSchema&
       !contains_type(kEvaluatedTypes, element_oid)) {
     return std::nullopt;
   }
+  const std::optional<FieldForm> form =
+      state->opts.binary ? get_binary_form(type) : FieldForm::kText;
+  if (!form) return std::nullopt;
   CopyField field{.type = type,
+                  .form = *form,
                   .is_native = is_enum(type) || contains_type(kNativeTypes, type.host_oid),
                   .is_never_null = state->opts.force_notnull_flags[index],
                   .is_quoted_null = state->opts.force_null_flags[index],
                   .can_read_clock = contains_type(kClockTypes, element_oid)};
   if (is_enum(type)) {
     field.enum_values = list_enum_values(type);
-  } else {
+  } else if (form != FieldForm::kBinary) {
     field.input_call = make_input_call(type);
   }
   return field;
 }
 
-// Returns the value of a column that the statement omits, if that is the same for all rows.
-std::optional<Value> evaluate_default(CopyFromState state, const ColumnSchema& column) {
-  const int index = column.column_number - 1;
-  ExprState* expression = state->defexprs[index];
+// Precondition: the default is not volatile.
+Value evaluate_default(CopyFromState state, const ColumnSchema& column) {
+  ExprState* expression = state->defexprs[column.column_number - 1];
   bool is_null = true;
   Datum datum = 0;
   if (expression != nullptr) {
-    // Identity columns count as volatile too.
-    if (call_host([&] { return contain_volatile_functions(as_node(expression->expr)); })) {
-      return std::nullopt;
-    }
     datum = call_host(
         [&] { return ExecEvalExpr(expression, CreateStandaloneExprContext(), &is_null); });
   }
@@ -136,28 +161,39 @@ std::optional<std::vector<ColumnSource>> describe_columns(CopyFromState state, Q
   }
   for (size_t index = 0; index < columns.size(); ++index) {
     if (std::holds_alternative<ColumnId>(sources[index])) continue;
-    std::optional<Value> value = evaluate_default(state, columns[index]);
-    if (!value) return std::nullopt;
-    sources[index] = std::move(*value);
+    const int attribute_index = columns[index].column_number - 1;
+    if (!is_volatile_default(state, attribute_index)) {
+      sources[index] = evaluate_default(state, columns[index]);
+      continue;
+    }
+    if (!can_evaluate_default_early(state, attribute_index)) return std::nullopt;
+    scan.default_columns.push_back(plan.add_column(columns[index].type));
+    sources[index] = scan.default_columns.back();
   }
+  if (state->whereClause == nullptr) return sources;
+  Node* filter =
+      as_node(call_host([&] { return make_ands_explicit(as<List>(state->whereClause)); }));
+  scan.filter = bind_row_predicate(state->rel, filter, sources);
+  // The scan evaluates the clause before it knows the volatile defaults.
+  if (!scan.filter || references_columns(*scan.filter, scan.default_columns)) return std::nullopt;
   return sources;
 }
 
 }  // namespace
 
-bool is_utf8_input(CopyFromState state) {
-  return GetDatabaseEncoding() == PG_UTF8 && !state->need_transcoding;
+bool may_have_byte_order_mark(CopyFromState state) {
+  return !state->opts.binary && is_utf8_input(state);
 }
 
 std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> sources,
                                    uint32_t chunk_bytes) {
   const bool reads_on_nodes = !sources.empty();
   // A byte of a multibyte character can look like a backslash or a quote in these encodings.
-  if (PG_ENCODING_IS_CLIENT_ONLY(state->file_encoding)) {
+  if (PG_ENCODING_IS_CLIENT_ONLY(get_input_encoding(state))) {
     if (!reads_on_nodes) return std::nullopt;
     throw Error(sqlstate::kFeatureNotSupported,
                 fmt::format("COPY with ON_NODES does not support the encoding {}",
-                            pg_encoding_to_char(state->file_encoding)),
+                            pg_encoding_to_char(get_input_encoding(state))),
                 "", "Convert the input to UTF8, for example with a PROGRAM that runs iconv.");
   }
   QueryPlan plan;
@@ -172,8 +208,11 @@ std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> 
     if (!reads_on_nodes) return std::nullopt;
     scan.fields.clear();
     scan.columns.clear();
+    scan.default_columns.clear();
+    scan.filter.reset();
   }
   PlanNode input{.output_columns = scan.columns, .estimated_row_count = kAssumedRowCount};
+  add_columns(input.output_columns, scan.default_columns);
   input.operation = std::move(scan);
   if (columns) {
     set_write_root(plan, std::move(input), list_data_nodes(), state->rel, *columns);

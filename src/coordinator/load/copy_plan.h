@@ -9,8 +9,8 @@
 
 namespace mpp {
 
-// Returns whether the host reads the input as UTF-8.
-bool is_utf8_input(CopyFromState state);
+// Returns whether the input is UTF-8 text, which may start with a byte order mark.
+bool may_have_byte_order_mark(CopyFromState state);
 
 // Returns a plan whose leaf is a CopyScanOperator, or nullopt if the host must parse every line. A
 // statement with `sources` always has a plan, since only the nodes can read them.

@@ -64,6 +64,7 @@ DistributedLoad::DistributedLoad(QueryPlan plan, Relation relation, CommandId co
     written_nodes_ = std::get<ExchangeOperator>(plan.root.operation).senders;
     write->transaction =
         make_write_context(written_nodes_, command_id, GetCurrentSubTransactionId());
+    if (write->is_replicated) replicated_rows_.emplace();
     writer_.emplace(describe_table(relation), command_id);
   }
   query_ = DistributedQuery::start(std::make_shared<const QueryPlan>(std::move(plan)), snapshot,
@@ -89,15 +90,24 @@ bool DistributedLoad::make_progress() {
     row_count_ += report.row_count;
     count_written_bytes(report.row_count * RelationGetNumberOfAttributes(relation_) *
                         sizeof(int64_t));
-    if (!report.unwritten_rows.empty()) write_returned_rows(decode_batch(report.unwritten_rows));
+    if (!report.unwritten_rows.empty()) write_returned_rows(report);
   }
   return has_progress || received != ReceiveResult::kBlocked;
 }
 
 // Only the session can wait for another transaction in a way that the deadlock detector sees.
-void DistributedLoad::write_returned_rows(Batch rows) {
-  check_constraints(relation_, rows);
-  writer_->write({.rows = std::move(rows), .has_more_rows = true});
+void DistributedLoad::write_returned_rows(const WriteReport& report) {
+  constexpr size_t kReplicatedRequestBytes = size_t{16} << 20;
+  Batch rows = decode_batch(report.unwritten_rows);
+  if (report.has_violation) check_constraints(relation_, rows);
+  if (!replicated_rows_) return writer_->write({.rows = std::move(rows), .has_more_rows = true});
+  replicated_rows_->append_batch(std::move(rows));
+  if (replicated_rows_->get_byte_count() >= kReplicatedRequestBytes) flush_replicated_rows();
+}
+
+void DistributedLoad::flush_replicated_rows() {
+  if (replicated_rows_->get_row_count() > 0)
+    writer_->write({.rows = replicated_rows_->take_rows()});
 }
 
 uint64_t DistributedLoad::finish() {
@@ -105,7 +115,11 @@ uint64_t DistributedLoad::finish() {
     if (!make_progress()) wait_for_messages();
   }
   if (!writer_) return 0;
-  for (const NodeIndex node_index : written_nodes_) writer_->adopt_buffer(node_index);
+  if (replicated_rows_) {
+    flush_replicated_rows();
+  } else {
+    for (const NodeIndex node_index : written_nodes_) writer_->adopt_buffer(node_index);
+  }
   writer_->finish();
   call_host([this] { pgstat_count_heap_insert(relation_, static_cast<int64_t>(row_count_)); });
   return row_count_;

@@ -6,6 +6,7 @@
 
 #include "coordinator/query/distributed_query.h"
 #include "coordinator/table/table_writer.h"
+#include "execution/operators/batch_buffer.h"
 
 namespace mpp {
 
@@ -25,11 +26,14 @@ class DistributedLoad {
   std::vector<OperatorStatistics> collect_statistics() { return query_->collect_statistics(); }
 
  private:
-  void write_returned_rows(Batch rows);
+  void write_returned_rows(const WriteReport& report);
+  void flush_replicated_rows();
 
   Relation relation_;
   std::vector<NodeIndex> written_nodes_;
   std::optional<TableWriter> writer_;
+  // Set for a replicated table, where each request becomes a segment.
+  std::optional<BatchBuffer> replicated_rows_;
   std::unique_ptr<DistributedQuery> query_;
   // Reset after the last report.
   std::unique_ptr<StreamReceiver> reports_;

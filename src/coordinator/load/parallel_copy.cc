@@ -1,5 +1,6 @@
 #include "coordinator/load/parallel_copy.h"
 
+#include "common/batch_codec.h"
 #include "common/serialization.h"
 #include "coordinator/load/write_plan.h"
 #include "host/error_boundary.h"
@@ -35,7 +36,10 @@ ParallelCopy::ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input
   const PlanNode& leaf = find_leaf(plan.root);
   const uint32_t scan_id = leaf.id;
   const auto& scan = std::get<CopyScanOperator>(leaf.operation);
+  // The host has consumed the input's own header.
+  if (scan.format.is_binary) prefix.insert(0, kBinaryHeader);
   if (input != nullptr) chunker_.emplace(scan.format, scan.chunk_bytes, std::move(prefix));
+  if (!scan.default_columns.empty()) defaults_.emplace(state);
   const CommandId command_id = call_host([] { return GetCurrentCommandId(true); });
   load_.emplace(std::move(plan), state->rel, command_id, GetActiveSnapshot());
   const QueryId query_id = load_->get_query_id();
@@ -45,32 +49,63 @@ ParallelCopy::ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input
     chunks_ =
         get_session_streams().open_sender({query_id, get_chunk_stream_id(scan_id)}, nodes, [] {});
   }
+  if (defaults_) {
+    defaults_stream_ = get_session_streams().open_sender(
+        {query_id, get_defaults_stream_id(scan_id)}, nodes, [] {});
+  }
 }
 
 std::string ParallelCopy::fetch_deferred_lines() {
   while (!is_host_input_closed_) {
-    if (!host_lines_.empty()) {
-      HostLines entry = std::move(host_lines_.front());
-      host_lines_.pop_front();
-      if (is_repeated_header(entry)) continue;
-      // The host also reads ahead, after a carriage return or an invalid byte.
-      if (state_->raw_buf_len == 0 && INPUT_BUF_BYTES(state_) == 0) {
-        current_source_ = entry.source_index;
-        state_->cur_lineno = entry.lines.line_index + 1;
-        state_->eol_type =
-            entry.lines.line_index == 0 ? EOL_UNKNOWN : get_host_line_end(entry.line_end);
+    if (!input_parts_.empty()) {
+      auto part = std::move(input_parts_.front());
+      input_parts_.pop_front();
+      if (auto* entry = std::get_if<HostLines>(&part)) {
+        if (!is_repeated_header(*entry)) return start_host_lines(std::move(*entry));
+      } else {
+        compute_defaults(std::get<NodeRows>(part));
       }
-      // Lines of another input must not continue this one.
-      is_host_input_closed_ = entry.lines.is_incomplete;
-      return std::move(entry.lines.bytes);
-    }
-    if (!reports_) {
+    } else if (!reports_) {
       finish_plan();
-    } else if (!receive_report() && !load_->make_progress() && !send_chunk()) {
+    } else if (!send_defaults() && !receive_report() && !load_->make_progress() && !send_chunk()) {
       wait_for_messages();
     }
   }
   return {};
+}
+
+std::string ParallelCopy::start_host_lines(HostLines entry) {
+  // The host also reads ahead, after a carriage return or an invalid byte.
+  if (state_->raw_buf_len == 0 && INPUT_BUF_BYTES(state_) == 0) {
+    current_source_ = entry.source_index;
+    state_->cur_lineno = entry.lines.line_index + 1;
+    state_->eol_type =
+        entry.lines.line_index == 0 ? EOL_UNKNOWN : get_host_line_end(entry.line_end);
+  }
+  // Lines of another input must not continue this one.
+  is_host_input_closed_ = entry.lines.is_incomplete;
+  return std::move(entry.lines.bytes);
+}
+
+// The host asks for more lines only after it has evaluated the defaults of those that it has.
+void ParallelCopy::compute_defaults(const NodeRows& rows) {
+  defaults_->append_rows(rows.row_count);
+  if (!rows.parser_index) return;
+  ChunkDefaults defaults{.sequence = rows.sequence};
+  encode_batch(defaults_->take_rows(), defaults.rows);
+  pending_defaults_.emplace_back(*rows.parser_index, serialize(defaults));
+}
+
+bool ParallelCopy::send_defaults() {
+  const size_t pending_count = pending_defaults_.size();
+  for (size_t index = 0; index < pending_count; ++index) {
+    auto entry = std::move(pending_defaults_.front());
+    pending_defaults_.pop_front();
+    if (defaults_stream_->send(entry.first, entry.second, 1) == SendResult::kBlocked) {
+      pending_defaults_.push_back(std::move(entry));
+    }
+  }
+  return pending_defaults_.size() < pending_count;
 }
 
 bool ParallelCopy::send_chunk() {
@@ -114,14 +149,27 @@ bool ParallelCopy::receive_report() {
 }
 
 void ParallelCopy::accept_report(ChunkReport report, InputPosition& position) {
+  uint32_t queued_row_count = 0;
+  const auto queue_rows = [&](uint32_t end) {
+    if (!defaults_ || end == queued_row_count) return;
+    input_parts_.emplace_back(
+        NodeRows{end - std::exchange(queued_row_count, end),
+                 end == report.row_count ? std::optional(report.parser_index) : std::nullopt,
+                 report.sequence});
+  };
   for (DeferredLines& lines : report.deferred_lines) {
+    queue_rows(lines.preceding_row_count);
     lines.line_index += position.line_count;
-    host_lines_.push_back({report.source_index, report.line_end, std::move(lines)});
+    input_parts_.emplace_back(HostLines{report.source_index, report.line_end, std::move(lines)});
   }
+  queue_rows(report.row_count);
   ++position.next_sequence;
   position.line_count += report.line_count;
   reported_byte_count_ += report.byte_count;
-  reported_row_count_ += report.row_count;
+  reported_row_count_ += report.row_count - report.excluded_row_count;
+  excluded_row_count_ += report.excluded_row_count;
+  pgstat_progress_update_param(PROGRESS_COPY_TUPLES_EXCLUDED,
+                               static_cast<int64>(excluded_row_count_));
   if (input_ == nullptr) {
     pgstat_progress_update_param(PROGRESS_COPY_BYTES_PROCESSED,
                                  static_cast<int64>(reported_byte_count_));
@@ -154,6 +202,7 @@ void ParallelCopy::finish_plan() {
     throw_error(sqlstate::kInternalError, "the data nodes wrote {} rows, but reported {}",
                 row_count, reported_row_count_);
   }
+  defaults_stream_.reset();
   load_.reset();
   final_row_count_ = row_count;
   is_host_input_closed_ = true;

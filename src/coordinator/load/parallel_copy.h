@@ -5,7 +5,9 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <variant>
 
+#include "coordinator/load/copy_defaults.h"
 #include "coordinator/load/copy_input.h"
 #include "coordinator/load/distributed_load.h"
 #include "execution/load/copy_lines.h"
@@ -41,7 +43,17 @@ class ParallelCopy {
     // Its line_index is within the whole input.
     DeferredLines lines;
   };
+  // Consecutive rows of a chunk that need default values.
+  struct NodeRows {
+    uint32_t row_count;
+    // Set for the chunk's last rows.
+    std::optional<NodeIndex> parser_index;
+    uint64_t sequence;
+  };
 
+  std::string start_host_lines(HostLines entry);
+  void compute_defaults(const NodeRows& rows);
+  bool send_defaults();
   bool send_chunk();
   bool receive_report();
   void accept_report(ChunkReport report, InputPosition& position);
@@ -61,12 +73,18 @@ class ParallelCopy {
   size_t next_node_index_ = 0;
 
   std::map<NodeIndex, InputPosition> positions_;
-  std::deque<HostLines> host_lines_;
+  // In input order, which is therefore also the order of the sequence values.
+  std::deque<std::variant<HostLines, NodeRows>> input_parts_;
+  std::optional<CopyDefaults> defaults_;
+  std::unique_ptr<StreamSender> defaults_stream_;
+  // Serialized ChunkDefaults that no stream has accepted yet, with their nodes.
+  std::deque<std::pair<NodeIndex, std::string>> pending_defaults_;
   std::optional<std::string> header_;
   NodeIndex current_source_ = kCoordinatorIndex;
   bool is_host_input_closed_ = false;
   uint64_t reported_byte_count_ = 0;
   uint64_t reported_row_count_ = 0;
+  uint64_t excluded_row_count_ = 0;
   std::optional<uint64_t> final_row_count_;
 };
 

@@ -27,6 +27,7 @@ uint32_t find_max_id(const PlanNode& node) {
 std::vector<ColumnId> choose_keys(const TableDescriptor& table,
                                   const std::vector<ColumnId>& columns, size_t input_node_count) {
   std::vector<ColumnId> keys;
+  if (table.placement == Placement::kReplicated) return keys;
   for (const ColumnNumber column_number : table.distribution_columns) {
     keys.push_back(columns[table.get_column_index(column_number)]);
   }
@@ -114,6 +115,26 @@ Expression make_source_expression(const ColumnSource& source, Type type) {
                           : make_column(std::get<ColumnId>(source), type);
 }
 
+// Binds it as the filter of a scan, whose columns are then replaced.
+Expression bind_predicate(Relation relation, const TableDescriptor& table, Node* predicate,
+                          const std::vector<ColumnSource>& sources) {
+  List* filters = call_host([&] { return lappend(NIL, predicate); });
+  PlanNode node = bind_table_scan(RelationGetRelid(relation), NIL, filters, {}).plan.root;
+  const auto* filter = std::get_if<FilterOperator>(&node.operation);
+  Expression conjunction = make_operation(ExpressionKind::kAnd, {TypeId::kBool},
+                                          {make_constant(int64_t{1}, {TypeId::kBool})});
+  if (filter != nullptr && !filter->filters.empty()) conjunction.arguments = filter->filters;
+  const auto& scan =
+      std::get<ScanOperator>((filter != nullptr ? node.children[0] : node).operation);
+  visit_expression(conjunction, [&](Expression& part) {
+    if (part.kind != ExpressionKind::kColumn) return;
+    const auto column = std::ranges::find(scan.columns, part.column_id, &ScanColumn::column_id);
+    part = make_source_expression(sources[table.get_column_index(column->schema.column_number)],
+                                  part.type);
+  });
+  return conjunction;
+}
+
 std::vector<Expression> bind_violations(Relation relation, const TableDescriptor& table,
                                         const std::vector<ColumnSource>& sources,
                                         bool checks_domains) {
@@ -129,23 +150,8 @@ std::vector<Expression> bind_violations(Relation relation, const TableDescriptor
     List* domain_predicates = list_domain_violations(relation);
     predicates = call_host([&] { return list_concat(domain_predicates, predicates); });
   }
-  // Each is bound as the filter of a scan, whose columns are then replaced.
   foreach_ptr(Node, violation, predicates) {
-    List* filters = call_host([&] { return lappend(NIL, violation); });
-    PlanNode node = bind_table_scan(RelationGetRelid(relation), NIL, filters, {}).plan.root;
-    const auto* filter = std::get_if<FilterOperator>(&node.operation);
-    Expression conjunction = make_operation(ExpressionKind::kAnd, {TypeId::kBool},
-                                            {make_constant(int64_t{1}, {TypeId::kBool})});
-    if (filter != nullptr && !filter->filters.empty()) conjunction.arguments = filter->filters;
-    const auto& scan =
-        std::get<ScanOperator>((filter != nullptr ? node.children[0] : node).operation);
-    visit_expression(conjunction, [&](Expression& part) {
-      if (part.kind != ExpressionKind::kColumn) return;
-      const auto column = std::ranges::find(scan.columns, part.column_id, &ScanColumn::column_id);
-      part = make_source_expression(sources[table.get_column_index(column->schema.column_number)],
-                                    part.type);
-    });
-    violations.push_back(std::move(conjunction));
+    violations.push_back(bind_predicate(relation, table, violation, sources));
   }
   return violations;
 }
@@ -163,13 +169,23 @@ bool can_write_on_nodes(Relation relation) {
     return false;
   }
   if (!can_check_on_nodes(relation, list_violations(relation))) return false;
-  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
-  // The copies of a replicated table must agree on row ids, which node 0 assigns to the session.
-  return table->placement != Placement::kReplicated && !table->schema.columns.empty();
+  return !describe_table(relation)->schema.columns.empty();
 }
 
 bool can_check_domains_on_nodes(Relation relation) {
   return can_check_on_nodes(relation, list_domain_violations(relation));
+}
+
+std::optional<Expression> bind_row_predicate(Relation relation, Node* predicate,
+                                             const std::vector<ColumnSource>& sources) {
+  if (!can_check_on_nodes(relation, call_host([&] { return lappend(NIL, predicate); }))) return {};
+  return bind_predicate(relation, *describe_table(relation), predicate, sources);
+}
+
+bool references_columns(const Expression& expression, std::span<const ColumnId> columns) {
+  std::vector<ColumnId> referenced_columns;
+  add_referenced_columns(referenced_columns, expression);
+  return !intersect_columns(referenced_columns, columns).empty();
 }
 
 std::vector<NodeIndex> list_data_nodes() {
@@ -189,7 +205,8 @@ void set_write_root(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> inpu
     input = std::move(parent);
   };
 
-  WriteOperator write{.schema = table->schema};
+  WriteOperator write{.schema = table->schema,
+                      .is_replicated = table->placement == Placement::kReplicated};
   ProjectOperator constants;
   for (uint32_t index = 0; index < sources.size(); ++index) {
     const ColumnSchema& column = table->schema.columns[index];
@@ -202,8 +219,11 @@ void set_write_root(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> inpu
   }
   // A COPY scan leaves a violating line to the host, whose error then names the line.
   auto* copy_scan = std::get_if<CopyScanOperator>(&input.operation);
-  (copy_scan != nullptr ? copy_scan->violations : write.violations) =
-      bind_violations(relation, *table, sources, copy_scan != nullptr);
+  for (Expression& violation : bind_violations(relation, *table, sources, copy_scan != nullptr)) {
+    const bool is_checked_by_scan =
+        copy_scan != nullptr && !references_columns(violation, copy_scan->default_columns);
+    (is_checked_by_scan ? copy_scan->violations : write.violations).push_back(std::move(violation));
+  }
   std::vector<ColumnId> columns;
   add_columns(columns, write.columns);
   if (!constants.expressions.empty()) add_parent(std::move(constants), columns);

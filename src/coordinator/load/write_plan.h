@@ -2,6 +2,8 @@
 
 // Builds the part of a plan that writes rows on the data nodes. Functions throw Error or HostError.
 
+#include <optional>
+#include <span>
 #include <variant>
 #include <vector>
 
@@ -19,6 +21,12 @@ std::vector<NodeIndex> list_data_nodes();
 
 // A column of the input, or a constant.
 using ColumnSource = std::variant<Value, ColumnId>;
+
+// Binds `predicate`, whose Vars are the table's columns, to `sources`. Returns nullopt if it is
+// volatile or the nodes cannot evaluate it.
+std::optional<Expression> bind_row_predicate(Relation relation, Node* predicate,
+                                             const std::vector<ColumnSource>& sources);
+bool references_columns(const Expression& expression, std::span<const ColumnId> columns);
 
 // Sets the root of `plan` to one that sends the rows of `input`, which runs on `input_nodes`, to
 // the nodes that store them. `sources` has an entry for each column of the table's schema. The root

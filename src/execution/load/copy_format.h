@@ -13,6 +13,9 @@ namespace mpp {
 enum class LineEnd : uint8_t { kUnknown, kNewline, kCarriageReturn, kCarriageReturnNewline };
 
 struct CopyFormat {
+  // A line is then one tuple, which must have `field_count` fields.
+  bool is_binary = false;
+  uint16_t field_count = 0;
   bool is_csv = false;
   char delimiter = '\t';
   char quote = '"';
@@ -20,13 +23,19 @@ struct CopyFormat {
   std::string null_text = "\\N";
   // Otherwise only ASCII has the same meaning in the input and in the database.
   bool is_utf8 = true;
+  // Whether the input may start with a UTF-8 byte order mark.
+  bool has_byte_order_mark = true;
   // Whether a timestamp without an offset is in UTC.
   bool is_time_zone_utc = false;
 };
 
+// What a field's bytes are. Only the binary format has other forms than text.
+enum class FieldForm : uint8_t { kText, kVersionedText, kBinary };
+
 // One field of every line.
 struct CopyField {
   Type type;
+  FieldForm form = FieldForm::kText;
   // Whether the native parser of type.id applies.
   bool is_native = true;
   // The options FORCE_NOT_NULL and FORCE_NULL.
@@ -61,26 +70,39 @@ struct DeferredLines {
   std::string bytes;
   // The input ends within this line.
   bool is_incomplete = false;
+  // Of the lines before these in the chunk, those that the node has converted.
+  uint32_t preceding_row_count = 0;
 };
 
 // Data node to session, for every chunk.
 struct ChunkReport {
   // The node that read the input, or kCoordinatorIndex.
   NodeIndex source_index = kCoordinatorIndex;
+  NodeIndex parser_index = 0;
   uint64_t sequence = 0;
   LineEnd line_end = LineEnd::kUnknown;
   uint64_t byte_count = 0;
   uint64_t line_count = 0;
-  uint64_t row_count = 0;
+  // The converted lines, and those of them that the WHERE clause rejects.
+  uint32_t row_count = 0;
+  uint32_t excluded_row_count = 0;
   // The first line of an input, which may be a header, is always an entry of its own.
   std::vector<DeferredLines> deferred_lines;
 };
 
-// The payload of the session's stream to a node.
+// Session to data node, for every chunk with converted lines, if the scan has default_columns.
+struct ChunkDefaults {
+  uint64_t sequence = 0;
+  // encode_batch() of ChunkReport::row_count rows.
+  std::string rows;
+};
+
+// The payload of the session's stream of chunks to a node.
 std::string encode_chunk(CopyChunk chunk);
 CopyChunk decode_chunk(std::string payload);
 
-// The session's stream to a CopyScanOperator has this id; the reports use the plan node's own.
+// The session's streams to a CopyScanOperator have these ids; the reports use the plan node's own.
 constexpr uint32_t get_chunk_stream_id(uint32_t plan_node_id) { return plan_node_id | 1U << 31; }
+constexpr uint32_t get_defaults_stream_id(uint32_t plan_node_id) { return plan_node_id | 3U << 30; }
 
 }  // namespace mpp

@@ -9,8 +9,6 @@
 namespace mpp {
 namespace {
 
-// The host's limit.
-constexpr size_t kMaxLineBytes = (size_t{1} << 30) - 1;
 // Room for a chunk's trailer and the stream's, and for the tokenizer's padding.
 constexpr size_t kSpareCapacity = 256;
 constexpr std::string_view kEndMarker = "\\.";
@@ -91,20 +89,12 @@ std::optional<CopyChunk> CopyChunker::read_chunk(ReadFunction read) {
                   "", format_.is_csv ? "Check the input for an unterminated quoted field." : "");
     }
     fill_buffer(read, std::min(byte_count, kMaxLineBytes));
-    if (std::exchange(is_at_start_, false) && format_.is_utf8 &&
-        buffer_.starts_with(kByteOrderMark)) {
-      buffer_.erase(0, kByteOrderMark.size());
-    }
-    if (line_end_ == LineEnd::kUnknown) detect_line_end();
-    if (line_end_ != LineEnd::kUnknown) end = find_last_line_end();
-    if (!is_at_end_) continue;
-    if (buffer_.empty()) return std::nullopt;
-    if (end < buffer_.size()) terminate_last_line(end);
-    end = buffer_.size();
+    end = format_.is_binary ? find_binary_chunk_end() : find_text_chunk_end();
+    if (is_at_end_ && buffer_.empty()) return std::nullopt;
   }
   std::string bytes = std::exchange(buffer_, buffer_.substr(end));
   bytes.resize(end);
-  if (!format_.is_csv) apply_end_marker(bytes);
+  if (!format_.is_csv && !format_.is_binary) apply_end_marker(bytes);
   if (bytes.empty()) return std::nullopt;
   return CopyChunk{std::move(bytes), sequence_++, line_end_};
 }
@@ -120,6 +110,61 @@ void CopyChunker::fill_buffer(ReadFunction read, size_t byte_count) {
     is_at_end_ = read_count == 0;
   }
   buffer_.resize(filled_count);
+}
+
+size_t CopyChunker::find_text_chunk_end() {
+  if (std::exchange(is_at_start_, false) && format_.has_byte_order_mark &&
+      buffer_.starts_with(kByteOrderMark)) {
+    buffer_.erase(0, kByteOrderMark.size());
+  }
+  if (line_end_ == LineEnd::kUnknown) detect_line_end();
+  const size_t end = line_end_ == LineEnd::kUnknown ? 0 : find_last_line_end();
+  if (!is_at_end_) return end;
+  if (end < buffer_.size()) terminate_last_line(end);
+  return buffer_.size();
+}
+
+// Returns false if the header is not complete yet.
+bool CopyChunker::remove_binary_header() {
+  constexpr size_t kSignatureBytes = 11;
+  constexpr size_t kCriticalFlagBytes = 2;
+  constexpr size_t kLengthOffset = 15;
+  size_t header_bytes = kBinaryHeader.size();
+  if (buffer_.size() >= header_bytes) {
+    if (!buffer_.starts_with(kBinaryHeader.substr(0, kSignatureBytes))) {
+      throw Error(sqlstate::kBadCopyFileFormat, "COPY file signature not recognized");
+    }
+    if (!buffer_.starts_with(kBinaryHeader.substr(0, kSignatureBytes + kCriticalFlagBytes))) {
+      throw Error(sqlstate::kBadCopyFileFormat, "unrecognized critical flags in COPY file header");
+    }
+    header_bytes +=
+        boost::endian::load_big_u32(reinterpret_cast<unsigned char*>(&buffer_[kLengthOffset]));
+  }
+  if (buffer_.size() >= header_bytes) {
+    buffer_.erase(0, header_bytes);
+    return true;
+  }
+  if (!is_at_end_ || buffer_.empty()) return false;
+  throw Error(sqlstate::kBadCopyFileFormat, "invalid COPY file header (wrong length)");
+}
+
+size_t CopyChunker::find_binary_chunk_end() {
+  constexpr std::string_view kBinaryEndMarker = "\xFF\xFF";
+  if (is_at_start_ && !remove_binary_header()) return 0;
+  is_at_start_ = false;
+  size_t end = 0;
+  TupleStatus status = TupleStatus::kComplete;
+  while (status == TupleStatus::kComplete) {
+    status = visit_tuple(buffer_, format_.field_count, end, [](size_t, size_t, int32_t) {});
+  }
+  const std::string_view remainder = std::string_view(buffer_).substr(end);
+  // The host also accepts an input that ends in place of the marker, or within it.
+  const bool may_be_end = remainder == kBinaryEndMarker || remainder.size() < 2;
+  if (may_be_end && is_at_end_) buffer_.resize(end);
+  if (may_be_end || (status == TupleStatus::kTruncated && !is_at_end_)) return end;
+  // The host raises its error when it gets the remainder.
+  is_at_end_ = true;
+  return buffer_.size();
 }
 
 void CopyChunker::detect_line_end() {

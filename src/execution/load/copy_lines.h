@@ -1,9 +1,11 @@
 #pragma once
 
-// Finds the line boundaries of COPY's text and CSV formats where the host finds them.
+// Finds the line boundaries of COPY's formats where the host finds them.
 
 #include <absl/functional/function_ref.h>
+#include <boost/endian/conversion.hpp>
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -12,7 +14,11 @@
 
 namespace mpp {
 
+// The host's limit.
+inline constexpr size_t kMaxLineBytes = (size_t{1} << 30) - 1;
 inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+// The signature, no flags, and an empty extension.
+inline constexpr std::string_view kBinaryHeader("PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0", 19);
 
 struct LineExtent {
   // Includes the line's end.
@@ -25,8 +31,31 @@ struct LineExtent {
 // Measures the first line of `bytes`. With kUnknown, either line break character ends it.
 LineExtent measure_line(std::string_view bytes, const CopyFormat& format, LineEnd line_end);
 
-// Cuts an input into chunks. Removes a UTF-8 byte order mark and the text format's end marker, and
-// terminates the last line.
+enum class TupleStatus { kComplete, kTruncated, kMalformed };
+
+// Calls `visit_field(index, offset, length)` for the fields of the binary tuple at `offset`, with a
+// length of -1 for NULL. Moves `offset` past a complete tuple. The end marker counts as malformed.
+template <typename VisitField>
+TupleStatus visit_tuple(std::string_view bytes, uint16_t field_count, size_t& offset,
+                        VisitField visit_field) {
+  const auto* const data = reinterpret_cast<const unsigned char*>(bytes.data());
+  size_t end = offset + sizeof(int16_t);
+  if (end > bytes.size()) return TupleStatus::kTruncated;
+  if (boost::endian::load_big_u16(data + offset) != field_count) return TupleStatus::kMalformed;
+  for (size_t index = 0; index < field_count; ++index) {
+    if (end + sizeof(int32_t) > bytes.size()) return TupleStatus::kTruncated;
+    const int32_t length = boost::endian::load_big_s32(data + end);
+    if (length < -1 || length >= int64_t{kMaxLineBytes}) return TupleStatus::kMalformed;
+    visit_field(index, end + sizeof(int32_t), length);
+    end += sizeof(int32_t) + std::max(length, 0);
+  }
+  if (end > bytes.size()) return TupleStatus::kTruncated;
+  offset = end;
+  return TupleStatus::kComplete;
+}
+
+// Cuts an input into chunks. Removes a UTF-8 byte order mark, the binary header and the end marker,
+// and terminates the last line.
 class CopyChunker {
  public:
   // Fills a buffer of the given capacity; returns the byte count, or 0 at the end of the input.
@@ -35,11 +64,16 @@ class CopyChunker {
   // `prefix` holds the bytes that were already read from the input.
   CopyChunker(CopyFormat format, size_t chunk_bytes, std::string prefix = {});
 
-  // Returns nullopt after the last chunk. Throws Error for a line of more than 1 GB.
+  // Returns nullopt after the last chunk. Throws Error for a line of more than 1 GB, and for a
+  // bad binary header.
   std::optional<CopyChunk> read_chunk(ReadFunction read);
 
  private:
   void fill_buffer(ReadFunction read, size_t byte_count);
+  // These two return the length of the next chunk, or 0 if that depends on more input.
+  size_t find_text_chunk_end();
+  size_t find_binary_chunk_end();
+  bool remove_binary_header();
   void detect_line_end();
   [[nodiscard]] size_t find_last_line_end() const;
   void terminate_last_line(size_t line_start);

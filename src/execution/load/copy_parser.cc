@@ -4,8 +4,8 @@
 
 #include "common/error.h"
 #include "common/vector_builder.h"
+#include "execution/load/binary_parsers.h"
 #include "execution/load/copy_tokenizer.h"
-#include "execution/load/field_parsers.h"
 #include "execution/load/violation_finder.h"
 
 namespace mpp {
@@ -40,7 +40,9 @@ class ColumnConverter {
         is_deferred_(is_deferred) {}
 
   Vector convert_column(const EvaluationContext& context) {
-    Vector column = field_.is_native ? parse_natively() : parse_nothing();
+    Vector column = field_.form == FieldForm::kBinary ? receive_values()
+                    : field_.is_native                ? parse_natively()
+                                                      : parse_nothing();
     std::erase_if(unparsed_rows_, [this](uint32_t row) {
       is_deferred_[row] |=
           !field_.input_call || (field_.can_read_clock && has_clock_word(get_text(row)));
@@ -118,7 +120,7 @@ class ColumnConverter {
       case TypeId::kFloat64:
         return parse_rows<double>(parse_float<double>);
       case TypeId::kNumeric:
-        return parse_numerics();
+        return parse_numerics<parse_scaled_numeric, parse_unconstrained_numeric>();
       case TypeId::kDate:
         return parse_rows<int64_t>(
             [](std::string_view text, int64_t& value) { return parse_date(text, value); });
@@ -138,6 +140,44 @@ class ColumnConverter {
         return parse_enums();
       default:
         return parse_nothing();
+    }
+  }
+
+  Vector receive_values() {
+    const int32_t modifier = field_.type.modifier;
+    switch (field_.type.id) {
+      case TypeId::kBool:
+        return parse_rows<int64_t>(receive_boolean);
+      case TypeId::kInt16:
+        return parse_rows<int64_t>(receive_number<int16_t, int64_t>);
+      case TypeId::kInt32:
+        return parse_rows<int64_t>(receive_number<int32_t, int64_t>);
+      case TypeId::kInt64:
+        return parse_rows<int64_t>(receive_number<int64_t, int64_t>);
+      case TypeId::kFloat32:
+        return parse_rows<double>(receive_number<float, double>);
+      case TypeId::kFloat64:
+        return parse_rows<double>(receive_number<double, double>);
+      case TypeId::kNumeric:
+        return parse_numerics<receive_scaled_numeric, receive_numeric>();
+      case TypeId::kDate:
+        return parse_rows<int64_t>(receive_date);
+      case TypeId::kTime:
+        return parse_rows<int64_t>([modifier](std::string_view bytes, int64_t& value) {
+          return receive_time(bytes, modifier, value);
+        });
+      case TypeId::kTimestamp:
+      case TypeId::kTimestampTz:
+        return parse_rows<int64_t>([modifier](std::string_view bytes, int64_t& value) {
+          return receive_timestamp(bytes, modifier, value);
+        });
+      case TypeId::kInterval:
+        return modifier < 0 ? parse_rows<Int128>(receive_interval) : parse_nothing();
+      case TypeId::kUuid:
+        return parse_rows<Int128>(receive_uuid);
+      default:
+        // The type is bytea.
+        return parse_strings();
     }
   }
 
@@ -169,6 +209,7 @@ class ColumnConverter {
         });
   }
 
+  template <auto ParseScaled, auto ParseUnconstrained>
   Vector parse_numerics() {
     const int32_t modifier = field_.type.modifier - kModifierOffset;
     const int precision = modifier >> 16;
@@ -177,7 +218,7 @@ class ColumnConverter {
     if (modifier >= 0 && (scale > precision || scale > kMaxInt64Digits)) return parse_nothing();
     if (modifier >= 0 && precision <= kMaxInt64Digits) {
       Vector column = parse_rows<int64_t>([=](std::string_view text, int64_t& value) {
-        return parse_scaled_numeric(text, precision, scale, value);
+        return ParseScaled(text, precision, scale, value);
       });
       column.scale = scale;
       return column;
@@ -185,8 +226,7 @@ class ColumnConverter {
     VectorBuilder builder(TypeId::kNumeric);
     for (uint32_t row = 0; row < chunk_.row_count; ++row) {
       Decimal value;
-      bool is_parsed =
-          !spans_[row * stride_].is_null() && parse_unconstrained_numeric(get_text(row), value);
+      bool is_parsed = !spans_[row * stride_].is_null() && ParseUnconstrained(get_text(row), value);
       if (is_parsed && modifier >= 0 && (is_parsed = value.scale <= scale)) {
         value = {value.unscaled * kPowersOfTen[scale - value.scale], scale};
         const Int128 limit = get_power_of_ten(std::min(precision, kMaxDecimalDigits));
@@ -265,15 +305,24 @@ class ColumnConverter {
   std::vector<uint32_t> unparsed_rows_;
 };
 
-void defer_violations(const CopyScanOperator& scan, const Batch& rows,
-                      const EvaluationContext& context, std::vector<uint8_t>& is_deferred) {
+// Returns, if there is a WHERE clause, whether it holds for each row. A row that it rejects may
+// violate the table's constraints but not a domain's; the host tells those cases apart.
+std::vector<uint8_t> evaluate_predicates(const CopyScanOperator& scan, const Batch& rows,
+                                         const EvaluationContext& context,
+                                         std::vector<uint8_t>& is_deferred) {
+  std::vector<uint8_t> is_included(scan.filter ? rows.row_count : 0);
   try {
     ViolationFinder finder(scan.violations, scan.columns, context);
     for (const uint32_t row : finder.find_rows(rows)) is_deferred[row] = true;
+    if (!scan.filter) return is_included;
+    std::vector<uint32_t> included_rows;
+    ExpressionEvaluator::create(*scan.filter, scan.columns, context)->select(rows, included_rows);
+    for (const uint32_t row : included_rows) is_included[row] = true;
   } catch (const Error&) {
     if (context.is_cancelled) throw;
     std::ranges::fill(is_deferred, true);
   }
+  return is_included;
 }
 
 }  // namespace
@@ -291,26 +340,35 @@ ParsedChunk parse_chunk(CopyChunk chunk, const CopyScanOperator& scan,
     rows.columns.push_back(
         ColumnConverter(tokens, format, fields, index, is_deferred).convert_column(context));
   }
-  if (rows.row_count > 0) defer_violations(scan, rows, context, is_deferred);
+  std::vector<uint8_t> is_included;
+  if (rows.row_count > 0) is_included = evaluate_predicates(scan, rows, context, is_deferred);
 
-  std::vector<uint32_t> converted_rows;
-  converted_rows.reserve(rows.row_count);
+  std::vector<uint32_t> emitted_rows;
+  emitted_rows.reserve(rows.row_count);
+  std::vector<uint32_t> included_rows;
   bool extends_last_entry = false;
   for (const CopyLine& line : tokens.lines) {
     if (line.row_index != CopyLine::kNoRow && !is_deferred[line.row_index]) {
-      converted_rows.push_back(line.row_index);
+      if (is_included.empty() || is_included[line.row_index]) {
+        emitted_rows.push_back(line.row_index);
+        if (!is_included.empty()) included_rows.push_back(report.row_count);
+      }
+      ++report.row_count;
       extends_last_entry = false;
       continue;
     }
-    if (!extends_last_entry) report.deferred_lines.push_back({line.line_index});
+    if (!extends_last_entry) {
+      report.deferred_lines.push_back(
+          {.line_index = line.line_index, .preceding_row_count = report.row_count});
+    }
     report.deferred_lines.back().bytes.append(*tokens.bytes, line.offset, line.byte_count);
     extends_last_entry = report.sequence > 0 || line.offset > 0;
   }
   if (!tokens.is_last_line_complete) report.deferred_lines.back().is_incomplete = true;
-  if (converted_rows.size() < rows.row_count) rows = select_rows(rows, converted_rows);
+  if (emitted_rows.size() < rows.row_count) rows = select_rows(rows, emitted_rows);
   report.line_count = tokens.line_count;
-  report.row_count = rows.row_count;
-  return {std::move(rows), std::move(report)};
+  report.excluded_row_count = report.row_count - rows.row_count;
+  return {std::move(rows), std::move(included_rows), std::move(report)};
 }
 
 }  // namespace mpp

@@ -9,6 +9,8 @@ namespace mpp {
 struct ParsedChunk {
   // One column per field.
   Batch rows;
+  // If the report has excluded rows: the index of each of `rows` among the converted lines.
+  std::vector<uint32_t> included_rows;
   ChunkReport report;
 };
 

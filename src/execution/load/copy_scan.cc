@@ -1,3 +1,7 @@
+#include <map>
+#include <mutex>
+
+#include "common/batch_codec.h"
 #include "common/serialization.h"
 #include "execution/load/copy_parser.h"
 #include "execution/load/load_operators.h"
@@ -7,13 +11,67 @@
 namespace mpp {
 namespace {
 
+// Covers the round trip to the session, and the delay of other nodes' earlier chunks.
+constexpr size_t kMaxIncompleteChunkCount = 16;
+
+// Keeps parsed chunks until the session has sent the values of their omitted columns. The session
+// computes those in input order, once it knows the row count of every earlier chunk. Thread-safe.
+class DefaultsReceiver {
+ public:
+  DefaultsReceiver(const SliceContext& slice, const PlanNode& node)
+      : wake_(slice.wake),
+        stream_(slice.query.environment.streams->open_receiver(
+            {slice.query.environment.query_id, get_defaults_stream_id(node.id)},
+            {get_session_address(slice)}, slice.wake)) {}
+
+  void add_chunk(ParsedChunk chunk) {
+    const std::lock_guard lock(mutex_);
+    chunks_.emplace(chunk.report.sequence, std::move(chunk));
+  }
+
+  [[nodiscard]] size_t get_chunk_count() const {
+    const std::lock_guard lock(mutex_);
+    return chunks_.size();
+  }
+
+  // Returns false if no values have arrived.
+  bool complete_chunk(Batch& batch) {
+    std::string payload;
+    if (stream_->receive(payload) != ReceiveResult::kPayload) return false;
+    const auto defaults = deserialize<ChunkDefaults>(payload);
+    Batch values = decode_batch(defaults.rows);
+    std::unique_lock lock(mutex_);
+    auto entry = chunks_.extract(defaults.sequence);
+    lock.unlock();
+    if (!entry || entry.mapped().report.row_count != values.row_count) {
+      throw_error(sqlstate::kProtocolViolation, "the default values of chunk {} match no rows",
+                  defaults.sequence);
+    }
+    // Other readers may be waiting for the chunk count to fall.
+    wake_();
+    ParsedChunk& chunk = entry.mapped();
+    if (chunk.report.excluded_row_count > 0) values = select_rows(values, chunk.included_rows);
+    batch = std::move(chunk.rows);
+    std::ranges::move(values.columns, std::back_inserter(batch.columns));
+    return true;
+  }
+
+ private:
+  const WakeCallback wake_;
+  const std::unique_ptr<StreamReceiver> stream_;
+  mutable std::mutex mutex_;
+  std::map<uint64_t, ParsedChunk> chunks_;
+};
+
 class ChunkSource final : public Source {
  public:
   ChunkSource(const SliceContext& slice, const PlanNode& node)
       : scan_(std::get<CopyScanOperator>(node.operation)),
         evaluation_(slice.query.evaluation),
-        reports_(open_report_stream(slice, node)) {
+        reports_(open_report_stream(slice, node)),
+        node_index_(slice.query.environment.node_index) {
     const QueryEnvironment& environment = slice.query.environment;
+    if (!scan_.default_columns.empty()) defaults_.emplace(slice, node);
     if (scan_.sources.empty()) {
       session_input_ =
           environment.streams->open_receiver({environment.query_id, get_chunk_stream_id(node.id)},
@@ -35,15 +93,25 @@ class ChunkSource final : public Source {
 
     ReadResult read(Batch& batch) override {
       if (!send_report()) return ReadResult::kBlocked;
+      std::optional<DefaultsReceiver>& defaults = source_.defaults_;
+      if (defaults && defaults->complete_chunk(batch)) return ReadResult::kBatch;
+      const size_t incomplete_count = defaults ? defaults->get_chunk_count() : 0;
+      if (incomplete_count >= kMaxIncompleteChunkCount) return ReadResult::kBlocked;
       CopyChunk chunk;
       const ReceiveResult result = source_.receive_chunk(chunk);
-      if (result == ReceiveResult::kBlocked) return ReadResult::kBlocked;
-      if (result == ReceiveResult::kFinished) return ReadResult::kFinished;
+      if (result == ReceiveResult::kFinished && incomplete_count == 0) return ReadResult::kFinished;
+      if (result != ReceiveResult::kPayload) return ReadResult::kBlocked;
       ParsedChunk parsed = parse_chunk(std::move(chunk), source_.scan_, source_.evaluation_);
       parsed.report.source_index = source_.source_index_;
+      parsed.report.parser_index = source_.node_index_;
       report_ = serialize(parsed.report);
+      batch = {};
+      if (defaults && parsed.report.row_count > 0) {
+        defaults->add_chunk(std::move(parsed));
+      } else if (parsed.rows.row_count > 0) {
+        batch = std::move(parsed.rows);
+      }
       send_report();
-      batch = std::move(parsed.rows);
       return ReadResult::kBatch;
     }
 
@@ -69,17 +137,25 @@ class ChunkSource final : public Source {
   const CopyScanOperator& scan_;
   const EvaluationContext& evaluation_;
   const std::unique_ptr<StreamSender> reports_;
+  const NodeIndex node_index_;
+  std::optional<DefaultsReceiver> defaults_;
   NodeIndex source_index_ = kCoordinatorIndex;
   std::unique_ptr<StreamReceiver> session_input_;
   std::optional<NodeInput> node_input_;
 };
+
+std::vector<ColumnId> list_columns(const CopyScanOperator& scan) {
+  std::vector<ColumnId> columns = scan.columns;
+  add_columns(columns, scan.default_columns);
+  return columns;
+}
 
 class CopyScan final : public PhysicalOperator {
  public:
   CopyScan(const SliceContext& slice, const PlanNode& node, const Demand& demand)
       : source_(std::make_shared<ChunkSource>(slice, node)),
         operator_(make_source_operator(source_, slice.get_counters(node),
-                                       std::get<CopyScanOperator>(node.operation).columns,
+                                       list_columns(std::get<CopyScanOperator>(node.operation)),
                                        demand.columns)) {}
 
   std::optional<Pipeline> get_next_pipeline() override {

@@ -25,13 +25,12 @@ MPP_VECTORIZED uint32_t count_bytes(std::string_view text, char character) {
   return count;
 }
 
-// Precondition: `text` ends with an ASCII byte, at which a truncated sequence fails.
 bool is_valid_utf8(std::string_view text) {
   for (size_t index = 0; index < text.size();) {
     const uint8_t lead = text[index++];
     if (lead < 0x80) continue;
     const int length = std::countl_one(lead);
-    if (length < 2 || length > 4) return false;
+    if (length < 2 || length > 4 || index + length - 1 > text.size()) return false;
     uint32_t code_point = lead & (0x7F >> length);
     for (int count = 1; count < length; ++count) {
       if ((text[index] & 0xC0) != 0x80) return false;
@@ -43,6 +42,55 @@ bool is_valid_utf8(std::string_view text) {
     }
   }
   return true;
+}
+
+bool has_valid_encoding(std::string_view text, const CopyFormat& format) {
+  return is_ascii(text) || (format.is_utf8 && is_valid_utf8(text));
+}
+
+// Returns whether the host would accept the bytes of a binary tuple's field as text, and leaves
+// only that text in `span`.
+bool extract_text(const char* bytes, const CopyFormat& format, FieldForm form, FieldSpan& span) {
+  if (form == FieldForm::kVersionedText) {
+    if (span.length == 0 || bytes[span.offset] != 1) return false;
+    span = {span.offset + 1, span.length - 1};
+  }
+  const std::string_view text(bytes + span.offset, span.length);
+  uint8_t bits = 0;
+  // The high bit is set by a zero byte and by a byte that is not ASCII.
+  for (const uint8_t byte : text) bits |= byte | static_cast<uint8_t>(byte - 1);
+  return bits < 0x80 || (text.find('\0') == text.npos && has_valid_encoding(text, format));
+}
+
+TokenizedChunk tokenize_tuples(CopyChunk chunk, const CopyFormat& format,
+                               std::span<const CopyField> fields) {
+  const size_t byte_count = chunk.bytes.size();
+  chunk.bytes.resize(byte_count + kBlockBytes);
+  TokenizedChunk result{.bytes = std::make_shared<std::string>(std::move(chunk.bytes))};
+  const std::string_view bytes(result.bytes->data(), byte_count);
+  // Each field has a length.
+  result.fields =
+      std::make_unique_for_overwrite<FieldSpan[]>(byte_count / sizeof(int32_t) + fields.size());
+  for (size_t offset = 0; offset < byte_count;) {
+    CopyLine line{static_cast<uint32_t>(offset), 0, result.line_count++, CopyLine::kNoRow};
+    FieldSpan* const spans = &result.fields[result.row_count * fields.size()];
+    const auto store_span = [&](size_t index, uint32_t field_offset, uint32_t length) {
+      if (!fields.empty()) spans[index] = {field_offset, length};
+    };
+    if (visit_tuple(bytes, format.field_count, offset, store_span) != TupleStatus::kComplete) {
+      result.is_last_line_complete = false;
+      offset = byte_count;
+    }
+    bool is_valid = result.is_last_line_complete && !fields.empty();
+    for (size_t index = 0; is_valid && index < fields.size(); ++index) {
+      is_valid = fields[index].form == FieldForm::kBinary || spans[index].is_null() ||
+                 extract_text(bytes.data(), format, fields[index].form, spans[index]);
+    }
+    if (is_valid) line.row_index = result.row_count++;
+    line.byte_count = offset - line.offset;
+    result.lines.push_back(line);
+  }
+  return result;
 }
 
 // Yields the offsets of the bytes that end a plain field. Zero padding stops it at the end.
@@ -121,7 +169,8 @@ class Tokenizer {
       CopyLine line{offset, 0, result_.line_count, result_.row_count};
       quoted_break_count_ = 0;
       if (is_supported && !is_first_line) line.byte_count = split_line(scanner, offset);
-      if (line.byte_count > 0 && has_valid_encoding({bytes_ + offset, line.byte_count})) {
+      if (line.byte_count > 0 &&
+          (is_ascii_ || has_valid_encoding({bytes_ + offset, line.byte_count}, format_))) {
         ++result_.row_count;
         result_.line_count += 1 + quoted_break_count_;
       } else {
@@ -140,10 +189,6 @@ class Tokenizer {
   }
 
  private:
-  [[nodiscard]] bool has_valid_encoding(std::string_view line) const {
-    return is_ascii_ || is_ascii(line) || (format_.is_utf8 && is_valid_utf8(line));
-  }
-
   // Returns the length of the line, or 0 if it needs the host.
   uint32_t split_line(SpecialByteScanner& shared_scanner, uint32_t line_offset) {
     // The copies stay in registers, since no store to a field can alias them.
@@ -256,6 +301,7 @@ class Tokenizer {
 
 TokenizedChunk tokenize_chunk(CopyChunk chunk, const CopyFormat& format,
                               std::span<const CopyField> fields) {
+  if (format.is_binary) return tokenize_tuples(std::move(chunk), format, fields);
   return Tokenizer(std::move(chunk), format, fields).tokenize_lines();
 }
 

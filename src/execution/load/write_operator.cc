@@ -77,9 +77,9 @@ class TableSink final : public PipelineWriter {
     encode_batch(rows, bytes);
     {
       const std::lock_guard lock(pending_->mutex);
-      if (has_violation) {
-        return pending_->reports.push_back(
-            serialize(WriteReport{.unwritten_rows = std::move(bytes)}));
+      if (has_violation || write_.is_replicated) {
+        return pending_->reports.push_back(serialize(
+            WriteReport{.unwritten_rows = std::move(bytes), .has_violation = has_violation}));
       }
       ++pending_->request_count;
     }

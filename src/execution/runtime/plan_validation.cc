@@ -149,6 +149,8 @@ class NodeValidator {
             "a COPY scan is in the session, or has a wrong number of columns");
     define_columns(scan.columns);
     check_predicates(scan.violations);
+    if (scan.filter) check_predicates({&*scan.filter, 1});
+    define_columns(scan.default_columns);
     for (size_t index = 0; index < scan.fields.size(); ++index) {
       check_representation(scan.fields[index].type.id, scan.columns[index]);
     }
