@@ -5,14 +5,17 @@ import random
 import subprocess
 import time
 from contextlib import ExitStack, suppress
+from functools import partial
 
 import psycopg
 import pytest
 
 from harness import Cluster, wait_until
+from harness.accounts import create_accounts, make_balance_query
 from harness.disks import Disk
 from history.runs import check_recording, record_in_background
 
+DEPOSIT = "UPDATE accounts SET balance = balance + 1"
 DISK_MEGABYTES = 256
 POWER_LOSS_DURATION = float(os.environ.get("MPP_HISTORY_DURATION", "20"))
 SEED = int(os.environ.get("MPP_HISTORY_SEED", "1"))
@@ -99,9 +102,35 @@ def test_full_disk_gives_errors_and_recovers(cluster_and_disks, name):
             with suppress(psycopg.Error):
                 cluster.execute("SELECT pg_switch_wal()", node)
         disks[name].release_filled_space()
-        # A server that has panicked, and found no space to recover, has exited.
-        cluster.start()
     history, violations = check_recording(path)
     assert violations == set()
     assert "No space left on device" in node.read_log()
     assert any(failure.sqlstate != "40001" for failure in history.failures)
+
+
+@pytest.mark.parametrize("name", ["coordinator", "data0"])
+def test_server_that_cannot_extend_its_wal_resumes_when_space_is_freed(cluster_and_disks, name):
+    cluster, disks = cluster_and_disks
+    (node,) = (node for node in cluster.nodes if node.name == name)
+    create_accounts(cluster)
+    postmaster_pid = node.get_pid()
+
+    def exhaust_wal(wait_count):
+        disks[name].fill_free_space()
+        with suppress(psycopg.Error):
+            cluster.execute("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()", node)
+        return node.read_log().count("recovery waits until the disk has") > wait_count
+
+    for wait_count in range(2):
+        wait_until(partial(exhaust_wal, wait_count))
+        with pytest.raises(psycopg.OperationalError):
+            cluster.execute(DEPOSIT)
+        assert node.get_pid() == postmaster_pid
+        if wait_count == 1:
+            cluster.stop(node)
+        disks[name].release_filled_space()
+        if wait_count == 1:
+            cluster.start()
+        cluster.wait_until_available()
+        cluster.execute(DEPOSIT)
+    assert cluster.fetch_value(make_balance_query()) == 2

@@ -5,6 +5,7 @@
 
 #include "datanode/worker.h"
 #include "host/error_boundary.h"
+#include "host/resource_manager.h"
 
 extern "C" {
 #include "access/xlog.h"
@@ -18,7 +19,6 @@ namespace mpp {
 namespace {
 
 // Part of the on-disk format.
-constexpr RmgrId kResourceManagerId = 213;
 constexpr uint8 kWriteRecord = 0x00;
 constexpr uint8 kRemovalRecord = 0x10;
 constexpr size_t kMaxRecordBytes = 1 << 20;
@@ -95,11 +95,8 @@ uint64_t insert_record(uint8 type, std::string_view file_name, uint64_t offset,
 }  // namespace
 
 void register_segment_resource_manager() {
-  static const RmgrData resource_manager{.rm_name = "pg_mpp_segment",
-                                         .rm_redo = redo_record,
-                                         .rm_desc = describe_record,
-                                         .rm_identify = identify_record};
-  RegisterCustomRmgr(kResourceManagerId, &resource_manager);
+  register_resource_manager(
+      {.rm_redo = redo_record, .rm_desc = describe_record, .rm_identify = identify_record});
 }
 
 uint64_t log_segment_write(std::string_view file_name, uint64_t offset, std::string_view bytes) {

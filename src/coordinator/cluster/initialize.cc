@@ -5,6 +5,7 @@
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/cluster/transaction_wait.h"
 #include "coordinator/coordinator.h"
+#include "host/resource_manager.h"
 
 namespace mpp {
 
@@ -15,6 +16,7 @@ void initialize_cluster() {
   initialize_transactions();
   initialize_transaction_waits();
   register_dispatcher();
+  register_resource_manager({});
 }
 
 }  // namespace mpp
