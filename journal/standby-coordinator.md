@@ -72,3 +72,23 @@ batches would remove the first wait, but the host cannot skip ids cheaply at a p
 
 On the idle cluster, `promote` took 162, 151 and 148 ms until all nodes were up, `attach-standby` 0.94,
 0.94 and 1.07 s, and `detach-standby` 0.38, 0.95 and 0.34 s.
+
+## Promotion and detachment in one outage
+
+In a partition, an operator on each side could run `promote` and `detach-standby`. Each data node
+follows the first coordinator that activates it, so both sides could commit on their own nodes, and the
+halves could never be joined. The manual only warned of it.
+
+| Option | Result |
+|---|---|
+| The first data node as an arbiter | Its machine is often the one that was lost. With mirrors it is no arbiter either: one side can keep the primary while the other promotes the mirror |
+| The dispatcher activates no node before a majority has accepted its epoch | The loser's epoch is already stored on a minority, which then refuses the winner |
+| A vote before either command changes anything | Chosen |
+
+Every data node and mirror votes once per attachment. A vote is a line in `postgresql.auto.conf`, written
+under an advisory lock, because that works on a server in recovery and needs no new message in the
+engine's protocol. The cost is that the loss of half of the servers needs `--force`.
+
+A server that is rebuilt from a copy takes over its partner's votes. That could let both sides win only
+if the rebuild falls between the two commands, and a rebuild needs a working coordinator, whose epoch
+the nodes have stored by then.

@@ -157,10 +157,64 @@ def test_detached_standby_cannot_take_over(hosts):
     assert "is not attached" in hosts.run("promote", hosts.standby, check=False).stderr
     hosts.coordinator.kill()
     assert "lacks commits" in hosts.run("promote", hosts.standby, check=False).stderr
+    # Without the election, the data nodes still refuse the standby's disk.
+    refusal = hosts.run("promote", hosts.standby, "--force", check=False)
+    assert "had been detached and lacks commits" in refusal.stderr
     hosts.run("start", hosts.coordinator)
     assert hosts.fetch_balance() == 1
     hosts.run("attach-standby", hosts.standby)
     promote_after_loss(hosts)
+    assert hosts.fetch_balance() == 1
+
+
+def test_promoted_standby_cannot_be_detached(hosts):
+    old = hosts.coordinator
+    old.kill()
+    hosts.promote()
+    hosts.execute(DEPOSIT)
+    # The old coordinator cannot ask its partner, as in a partition.
+    with hosts.coordinator.pause():
+        refusal = hosts.run("detach-standby", old, check=False)
+    assert f'have chosen node "{hosts.coordinator.name}"' in refusal.stderr
+    assert not old.get_pid()
+    assert hosts.fetch_balance() == 1
+
+
+def test_promotion_and_detachment_with_one_data_node_each(tmp_path):
+    """Each command reaches only one data node, as in a partition. The first one breaks the tie."""
+    with Hosts(tmp_path / "hosts") as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        first, second = hosts.data_nodes
+        hosts.coordinator.kill()
+        first.kill()
+        refusal = hosts.run("promote", hosts.standby, "--timeout=1", check=False)
+        assert "of the 2 data nodes and mirrors" in refusal.stderr
+        assert hosts.execute("SELECT pg_is_in_recovery()", hosts.standby) == [(True,)]
+        second.kill()
+        hosts.run("start", first)
+        hosts.run("detach-standby", hosts.coordinator)
+        hosts.coordinator.kill()
+        first.kill()
+        for node in hosts.data_nodes:
+            hosts.run("start", node)
+        refusal = hosts.run("promote", hosts.standby, check=False)
+        assert 'have chosen node "coordinator"' in refusal.stderr
+        hosts.run("start", hosts.coordinator)
+        hosts.execute(DEPOSIT)
+        assert hosts.fetch_balance() == 1
+
+
+def test_concurrent_promotion_and_detachment_have_one_winner(hosts):
+    hosts.coordinator.kill()
+    commands = {"promote": hosts.standby, "detach-standby": hosts.coordinator}
+    runs = [run_in_background(hosts.run, *command) for command in commands.items()]
+    is_promoted, is_detached = (run.exception() is None for run in runs)
+    assert is_promoted != is_detached
+    if is_promoted:
+        hosts.coordinator, hosts.standby = hosts.standby, hosts.coordinator
+    hosts.standby.kill()
+    hosts.execute(DEPOSIT)
     assert hosts.fetch_balance() == 1
 
 

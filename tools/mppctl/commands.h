@@ -27,6 +27,8 @@ struct Options {
   // Makes `start` replace the selected server by a copy of the coordinator.
   bool is_attaching_standby = false;
   bool has_mirrors = false;
+  // Lets a coordinator or a standby go on alone without a majority of the data nodes.
+  bool is_forced = false;
   bool is_immediate = false;
   bool is_json = false;
 };

@@ -82,6 +82,10 @@ void add_commands(CLI::App& application, Options& options) {
       application, "attach-standby",
       "Replace this machine's standby or former coordinator by a copy of the coordinator",
       attach_standby, options);
+  for (CLI::App* command : {promote, detach, attach}) {
+    command->add_flag("--force", options.is_forced,
+                      "Go on without the votes of most data nodes; the partner must stay down");
+  }
   for (CLI::App* command : {start, restore, stop, rebalance, promote, detach, attach}) {
     command->add_option("--timeout", options.timeout_seconds, "Seconds to wait")
         ->check(CLI::Range(1, 86400))

@@ -1,6 +1,7 @@
 #include "mppctl/standby.h"
 
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -8,15 +9,21 @@
 #include "common/backup_and_standby.h"
 #include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
+#include "mppctl/election.h"
 #include "mppctl/replication.h"
 
 namespace mppctl {
 namespace {
 
-// Exists on a standby from the moment at which it has every acknowledged commit.
+// Exists on a standby from the moment at which it has every acknowledged commit. Its content is
+// the attachment id, which the coordinator has in this setting of postgresql.auto.conf.
 constexpr char kAttachedFileName[] = "mpp_standby_attached";
+constexpr char kAttachmentIdSetting[] = "mppctl.attachment_id";
+constexpr char kAutomaticSettingsFileName[] = "postgresql.auto.conf";
 // The partner is only asked in order to catch mistakes, so its silence must not delay a promotion.
 constexpr int kProbeTimeoutSeconds = 1;
+// An attachment cannot do without the answer.
+constexpr int kAttachProbeTimeoutSeconds = 15;
 constexpr std::chrono::seconds kNodeWaitTimeout{15};
 
 bool has_file(const Server& server, const char* name) {
@@ -24,6 +31,21 @@ bool has_file(const Server& server, const char* name) {
 }
 
 bool is_replica(const Server& server) { return has_file(server, kStandbySignalName); }
+
+// Returns "" unless the server is an attached standby.
+std::string read_standby_attachment_id(const Server& server) {
+  return read_file(server.get_data_directory() / kAttachedFileName).value_or("");
+}
+
+// Returns "" unless the server is a coordinator whose standby may be attached.
+std::string parse_coordinator_attachment_id(std::string_view automatic_settings) {
+  for (std::string_view line : absl::StrSplit(automatic_settings, '\n')) {
+    if (absl::ConsumePrefix(&line, fmt::format("{} = '", kAttachmentIdSetting))) {
+      return std::string(absl::StripSuffix(line, "'"));
+    }
+  }
+  return "";
+}
 
 Connection connect(const ClusterConfig& config, const NodeConfig& node, int timeout_seconds = 5) {
   return {node, config.password, "postgres", {node.host != config.local_host, timeout_seconds}};
@@ -37,11 +59,12 @@ struct PartnerState {
 };
 
 // Returns nullopt if the server's partner does not answer.
-std::optional<PartnerState> probe_partner(const ClusterConfig& config, const Server& server) {
+std::optional<PartnerState> probe_partner(const ClusterConfig& config, const Server& server,
+                                          int timeout_seconds = kProbeTimeoutSeconds) {
   const NodeConfig* partner = config.find_partner(server.get_node());
   if (partner == nullptr) return std::nullopt;
   try {
-    Connection connection = connect(config, *partner, kProbeTimeoutSeconds);
+    Connection connection = connect(config, *partner, timeout_seconds);
     if (connection.fetch_value("SELECT pg_is_in_recovery()") == "t") return PartnerState{true};
     const std::string file_name =
         connection.fetch_value("SELECT pg_walfile_name(pg_current_wal_lsn())");
@@ -61,10 +84,11 @@ uint32_t read_timeline(const Server& server) {
   return timeline;
 }
 
-bool is_superseded(const ClusterConfig& config, const Server& server) {
+bool is_superseded(const ClusterConfig& config, const Server& server,
+                   int timeout_seconds = kProbeTimeoutSeconds) {
   if (has_file(server, mpp::kSupersededFileName)) return true;
   if (!server.has_data_directory() || is_replica(server)) return false;
-  const std::optional<PartnerState> partner = probe_partner(config, server);
+  const std::optional<PartnerState> partner = probe_partner(config, server, timeout_seconds);
   return partner && partner->timeline > read_timeline(server);
 }
 
@@ -202,8 +226,8 @@ std::optional<Server> extract_unattached_standby(const ClusterConfig& config,
   return standby;
 }
 
-void create_standby(const ClusterConfig& config, const Server& server,
-                    const LaunchContext& context) {
+void create_standby(const ClusterConfig& config, const Server& server, const LaunchContext& context,
+                    bool is_forced) {
   const std::string& name = server.get_node().name;
   const NodeConfig& source = *config.find_partner(server.get_node());
   std::optional<Connection> connection;
@@ -233,6 +257,12 @@ void create_standby(const ClusterConfig& config, const Server& server,
         "is up, or has one that is refused; see mpp.nodes there",
         name, source.name);
   }
+  // A standby that is replaced by another machine may still be running, and could be promoted.
+  const std::string previous_id = parse_coordinator_attachment_id(connection->fetch_value(
+      fmt::format("SELECT pg_read_file('{}')", kAutomaticSettingsFileName)));
+  if (!previous_id.empty() && previous_id != read_standby_attachment_id(server)) {
+    win_election(config, previous_id, source, is_forced, context.deadline);
+  }
   fs::remove(server.get_data_directory() / kAttachedFileName);
   server.stop(true, context.deadline);
   server.check_ports();
@@ -258,20 +288,26 @@ void create_standby(const ClusterConfig& config, const Server& server,
   connection->execute_statement("CHECKPOINT");
   wait_for_sender(fmt::format("flush_lsn >= '{}'",
                               connection->fetch_value("SELECT pg_current_wal_flush_lsn()")));
-  write_file(server.get_data_directory() / kAttachedFileName, "", 0600, context.account);
+  const std::string id =
+      connection->fetch_value("SELECT translate(gen_random_uuid()::text, '-', '')");
+  connection->execute_statement(
+      fmt::format("ALTER SYSTEM SET {} = '{}'", kAttachmentIdSetting, id).c_str());
+  write_file(server.get_data_directory() / kAttachedFileName, id, 0600, context.account);
   fmt::print("Node \"{}\" is the synchronous standby of \"{}\".\n", name, source.name);
 }
 
 void clear_standby_requirement(const fs::path& data_directory) {
   fs::remove_all(data_directory / "pg_replslot" / kSlotName);
   sync_path(data_directory / "pg_replslot");
-  const fs::path path = data_directory / "postgresql.auto.conf";
+  const fs::path path = data_directory / kAutomaticSettingsFileName;
   struct stat status;
   check_system_call(stat(path.c_str(), &status), "find", path);
   std::string content;
   for (const std::string_view line :
        absl::StrSplit(read_file(path).value(), '\n', absl::SkipEmpty())) {
-    if (!line.starts_with("synchronous_standby_names")) content += fmt::format("{}\n", line);
+    if (line.starts_with("synchronous_standby_names") || line.starts_with(kAttachmentIdSetting))
+      continue;
+    content += fmt::format("{}\n", line);
   }
   write_file(path, content, 0600, Account{status.st_uid, status.st_gid});
 }
@@ -293,7 +329,10 @@ void promote_standby(const Options& options) {
     throw_error("standby \"{0}\" is not running; run \"mppctl start --node {0}\" first", name);
   }
   Connection connection = connect(config, server.get_node());
+  win_election(config, read_standby_attachment_id(server), server.get_node(), options.is_forced,
+               deadline);
   fence_local_partner(config, directory, server, deadline);
+  connection.execute_statement(fmt::format("ALTER SYSTEM RESET {}", kAttachmentIdSetting).c_str());
   connection.execute_statement("ALTER SYSTEM RESET synchronous_standby_names");
   connection.execute_statement("SELECT pg_reload_conf()");
   // The server notices the request only after wal_retrieve_retry_interval, unless a signal wakes
@@ -332,6 +371,11 @@ void detach_standby(const Options& options) {
       fs::remove(local.get_data_directory() / kAttachedFileName);
       local.stop(true, deadline);
     }
+    if (const std::string id = parse_coordinator_attachment_id(
+            read_file(server.get_data_directory() / kAutomaticSettingsFileName).value());
+        !id.empty()) {
+      win_election(config, id, server.get_node(), options.is_forced, deadline);
+    }
     if (server.get_status().state == "running") {
       // The shutdown would wait for a standby that does not answer.
       connect(config, server.get_node())
@@ -350,7 +394,7 @@ void attach_standby(const Options& options) {
       config, directory, options, "standby or replaced coordinator", [&](const Server& candidate) {
         return config.find_partner(candidate.get_node()) != nullptr &&
                (!candidate.has_data_directory() || is_replica(candidate) ||
-                is_superseded(config, candidate));
+                is_superseded(config, candidate, kAttachProbeTimeoutSeconds));
       });
   Options start_options = options;
   start_options.is_attaching_standby = true;

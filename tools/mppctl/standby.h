@@ -28,8 +28,8 @@ std::optional<Server> extract_unattached_standby(const ClusterConfig& config,
                                                  std::vector<Server>& servers);
 
 // Copies the coordinator to the server, and returns when every acknowledged commit is on both.
-void create_standby(const ClusterConfig& config, const Server& server,
-                    const LaunchContext& context);
+void create_standby(const ClusterConfig& config, const Server& server, const LaunchContext& context,
+                    bool is_forced);
 
 // Makes the coordinator in the data directory, which is not running, commit without a standby.
 void clear_standby_requirement(const fs::path& data_directory);

@@ -274,7 +274,7 @@ void start_cluster(const Options& options) {
     }
     throw;
   }
-  if (standby) create_standby(config, *standby, context);
+  if (standby) create_standby(config, *standby, context, options.is_forced);
   if (config.has_mirrors()) {
     // A coordinator of this machine first has to load the roles.
     if (find_local_coordinator(config, directory)) {
