@@ -60,8 +60,7 @@ def assert_settled(cluster, expected_balance):
 @pytest.mark.parametrize("step", STEPS_BEFORE_DECISION + STEPS_AFTER_DECISION)
 def test_coordinator_crash(cluster, step):
     # The decision must be flushed whatever synchronous_commit says.
-    cluster.coordinator.arm_fault(step, "crash")
-    with pytest.raises(psycopg.OperationalError):
+    with cluster.coordinator.crash_at(step), pytest.raises(psycopg.OperationalError):
         cluster.execute(f"SET synchronous_commit = off; {DEPOSIT}")
     assert_settled(cluster, int(step in STEPS_AFTER_DECISION))
 
@@ -309,8 +308,10 @@ def test_another_database_commits_and_recovers(cluster):
     cluster.execute("CREATE DATABASE other")
     connection = cluster.connect(dbname="other")
     connection.execute("CREATE TABLE numbers (id integer) WITH (mpp.distributed_by = 'id')")
-    cluster.coordinator.arm_fault("commit_after_decision", "crash")
-    with pytest.raises(psycopg.OperationalError):
+    with (
+        cluster.coordinator.crash_at("commit_after_decision"),
+        pytest.raises(psycopg.OperationalError),
+    ):
         connection.execute("INSERT INTO numbers SELECT generate_series(1, 100)")
     cluster.wait_until_available()
     connection = cluster.connect(dbname="other")

@@ -101,7 +101,8 @@ def test_edge_cases(events, call):
 
 class TestSpilling:
     @pytest.fixture(scope="class")
-    def cluster(self, start_module_cluster):
+    @classmethod
+    def cluster(cls, start_module_cluster):
         return start_module_cluster(2, {"mpp.memory_limit": "4MB"})
 
     def test_partitions_larger_than_the_memory_limit(self, oracle):

@@ -135,6 +135,17 @@ class Node:
         os.chown(temporary_path, owner.st_uid, owner.st_gid)
         temporary_path.rename(directory / point_name)
 
+    @contextmanager
+    def crash_at(self, point_name: str) -> Iterator[None]:
+        """Arms a crash that the block must cause, and then waits until the server has noticed it.
+
+        Until then the server accepts sessions, although the crashed process has closed its sockets.
+        """
+        (checkpointer_pid,) = self.get_worker_pids("checkpointer")
+        self.arm_fault(point_name, "crash")
+        yield
+        wait_until(lambda: not is_process_alive(checkpointer_pid))
+
     def disarm_fault(self, point_name: str) -> None:
         (self.data_directory / FAULT_DIRECTORY_NAME / point_name).unlink(missing_ok=True)
 
