@@ -70,15 +70,90 @@ def test_parallel_dump_and_restore_keep_the_placement(cluster, create_database, 
         assert_same_rows(source, target)
 
 
-def test_dump_of_heap_tables_restores_into_distributed_tables(cluster, create_database):
-    source = create_database("source", "TEMPLATE template0")
-    source.execute("SET default_table_access_method = heap")
-    source.execute(WAREHOUSE.format(replicated="", distributed="").replace(" UNIQUE", ""))
-    script = cluster.run_client("pg_dump", "--no-table-access-method", "source").stdout
+ACCESS_METHODS = """
+    SELECT relname, coalesce(placement, amname) FROM pg_class c JOIN pg_am a ON a.oid = relam
+    LEFT JOIN mpp.tables ON table_name = c.oid
+    WHERE relkind IN ('r', 'm') AND relnamespace = 'public'::regnamespace
+"""
+CONSTRAINTS = """
+    SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint
+    WHERE connamespace = 'public'::regnamespace
+    UNION ALL SELECT indexname, indexdef FROM pg_indexes WHERE schemaname = 'public' ORDER BY 1, 2
+"""
+# A session of this kind behaves as plain PostgreSQL in a database without the extension.
+HEAP_BY_DEFAULT = "options='-c default_table_access_method=heap'"
+
+
+@pytest.mark.parametrize("options", [None, "--jobs=3", "--single-transaction"])
+def test_plain_dump_restores_into_distributed_tables(cluster, create_database, tmp_path, options):
+    create_database("source", "TEMPLATE template0")
+    source = psycopg.connect(
+        f"{cluster.get_connection_string(dbname='source')} {HEAP_BY_DEFAULT}", autocommit=True
+    )
+    source.execute(WAREHOUSE.format(replicated="", distributed=""))
+    source.execute("""
+        CREATE TABLE bookings (id serial PRIMARY KEY, days daterange, EXCLUDE USING gist (days WITH &&));
+        CREATE TABLE "User List" (id int PRIMARY KEY, email text, tags jsonb);
+        CREATE UNIQUE INDEX ON "User List" (lower(email));
+        CREATE INDEX ON "User List" USING gin (tags);
+        CREATE TABLE events (day int, id int, PRIMARY KEY (day, id)) PARTITION BY RANGE (day);
+        CREATE TABLE early PARTITION OF events FOR VALUES FROM (0) TO (9);
+        CREATE TABLE memos (author text) INHERITS (notes);
+        ALTER TABLE claims CLUSTER ON claims_pkey, REPLICA IDENTITY USING INDEX claims_pkey;
+        INSERT INTO bookings (days) VALUES ('[2024-01-01,2024-01-05)');
+        INSERT INTO events VALUES (1, 1)""")
     target = create_database("target", "TEMPLATE template0")
-    cluster.run_client("psql", "-X", "-vON_ERROR_STOP=1", "target", input_text=script)
-    assert ("claims", "hash", ["id"], None) in target.execute(PLACEMENTS).fetchall()
+    if options is None:
+        script = cluster.run_client("pg_dump", "source").stdout
+        assert "mpp" not in script
+        result = cluster.run_client("psql", "-X", "-vON_ERROR_STOP=1", "target", input_text=script)
+    else:
+        cluster.run_client("pg_dump", "-Fc", "-f", tmp_path / "dump", "source")
+        result = cluster.run_client("pg_restore", "-v", options, "-d", "target", tmp_path / "dump")
+    assert '"carriers" is restored as a replicated table' in result.stderr
+    assert '"bookings" is restored as a heap table' in result.stderr
+    assert dict(target.execute(ACCESS_METHODS).fetchall()) == {
+        **dict.fromkeys(["shipments", "claims", "early"], "hash"),
+        **dict.fromkeys(["notes", "memos", "totals"], "round-robin"),
+        **dict.fromkeys(["bookings", "User List"], "heap"),
+        "carriers": "replicated",
+    }
+    assert target.execute(CONSTRAINTS).fetchall() == source.execute(CONSTRAINTS).fetchall()
     assert_same_rows(source, target)
+    with pytest.raises(psycopg.errors.ExclusionViolation):
+        target.execute("INSERT INTO bookings (days) VALUES ('[2024-01-02,2024-01-03)')")
+    source.close()
+
+
+@pytest.mark.parametrize("selection", ["--no-comments", "--table=public.*"])
+def test_dump_and_restore_keep_heap_tables(cluster, create_database, selection):
+    source = create_database("source")
+    source.execute("""
+        CREATE TABLE explicit (id int PRIMARY KEY, name text UNIQUE) USING heap;
+        CREATE MATERIALIZED VIEW summary USING heap AS SELECT 1 AS id;
+        CREATE TABLE to_heap (id int) WITH (mpp.replicated);
+        ALTER TABLE to_heap SET ACCESS METHOD heap;
+        CREATE TABLE to_mpp (id int) USING heap;
+        ALTER TABLE to_mpp SET ACCESS METHOD mpp;
+        SET default_table_access_method = heap;
+        CREATE TABLE by_setting AS SELECT 1 AS id""")
+    expected = dict.fromkeys(["explicit", "summary", "to_heap", "by_setting"], "heap")
+    expected["to_mpp"] = "round-robin"
+    target = create_database("target")
+    script = cluster.run_client("pg_dump", selection, "source").stdout
+    cluster.run_client("psql", "-X", "-vON_ERROR_STOP=1", "target", input_text=script)
+    for connection in [source, target]:
+        assert dict(connection.execute(ACCESS_METHODS).fetchall()) == expected
+        assert connection.execute("TABLE summary UNION ALL TABLE by_setting").rowcount == 2
+
+
+def test_restore_follows_the_dump_if_heap_is_the_default(cluster, create_database):
+    target = create_database("target")
+    script = """
+        SELECT pg_catalog.set_config('search_path', '', false); SET check_function_bodies = false;
+        SET default_table_access_method = heap; CREATE TABLE public.t (id int);"""
+    cluster.run_client("psql", "-X", f"dbname=target {HEAP_BY_DEFAULT}", input_text=script)
+    assert target.execute(ACCESS_METHODS).fetchall() == [("t", "heap")]
 
 
 def test_dropping_a_database_frees_its_storage(cluster, create_database):

@@ -6,6 +6,7 @@ namespace mpp {
 void initialize_loads() {
   install_copy_hook();
   install_insert_hooks();
+  install_restore_hooks();
 }
 
 }  // namespace mpp

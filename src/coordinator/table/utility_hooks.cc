@@ -61,20 +61,6 @@ IntoClause* find_into_clause(Node* statement) {
   return castNode(CreateTableAsStmt, statement)->into;
 }
 
-// A database that was created from template0 lacks the extension.
-void ensure_extension_exists() {
-  if (OidIsValid(get_table_am_oid(kAccessMethodName, true))) return;
-  if (!superuser()) {
-    ereport(ERROR, errcode(ERRCODE_UNDEFINED_OBJECT),
-            errmsg("access method \"mpp\" does not exist in this database"),
-            errhint("Have a superuser run CREATE EXTENSION pg_mpp, or use USING heap."));
-  }
-  CreateExtensionStmt* statement = makeNode(CreateExtensionStmt);
-  statement->extname = pstrdup("pg_mpp");
-  CreateExtension(make_parsestate(nullptr), statement);
-  CommandCounterIncrement();
-}
-
 // Temporary tables and those of other extensions are local unless they ask otherwise.
 void prepare_table_creation(RangeVar* name, List*& definitions, char*& access_method,
                             Oid source_oid, bool is_partitioned) {
@@ -309,6 +295,19 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
 }
 
 }  // namespace
+
+void ensure_extension_exists() {
+  if (OidIsValid(get_table_am_oid(kAccessMethodName, true))) return;
+  if (!superuser()) {
+    ereport(ERROR, errcode(ERRCODE_UNDEFINED_OBJECT),
+            errmsg("access method \"mpp\" does not exist in this database"),
+            errhint("Have a superuser run CREATE EXTENSION pg_mpp, or use USING heap."));
+  }
+  CreateExtensionStmt* statement = makeNode(CreateExtensionStmt);
+  statement->extname = pstrdup("pg_mpp");
+  CreateExtension(make_parsestate(nullptr), statement);
+  CommandCounterIncrement();
+}
 
 void install_utility_hooks() {
   next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
