@@ -19,9 +19,9 @@ constexpr uint64_t kNullHash = 0x9E3779B97F4A7C15;
 uint64_t hash_value(int64_t value) { return hash_integer(value); }
 uint64_t hash_value(double value) { return hash_integer(std::bit_cast<uint64_t>(value)); }
 uint64_t hash_value(std::string_view value) { return XXH3_64bits(value.data(), value.size()); }
+uint64_t hash_words(uint64_t low, uint64_t high) { return hash_integer(low + hash_integer(high)); }
 uint64_t hash_value(Int128 value) {
-  return hash_integer(static_cast<uint64_t>(value) +
-                      hash_integer(static_cast<uint64_t>(value >> 64)));
+  return hash_words(static_cast<uint64_t>(value), static_cast<uint64_t>(value >> 64));
 }
 
 template <typename Integer>
@@ -40,6 +40,23 @@ uint64_t hash_numeric_text(std::string_view text) {
 MPP_VECTORIZED void hash_integers(const int64_t* values, size_t count,
                                   uint64_t* __restrict hashes) {
   for (size_t index = 0; index < count; ++index) hashes[index] = hash_value(values[index]);
+}
+
+// The values are pairs of words, because the compiler does not vectorize 128-bit integers.
+MPP_VECTORIZED void hash_word_pairs(const Int128* values, size_t count,
+                                    uint64_t* __restrict hashes) {
+  using Word [[gnu::may_alias]] = uint64_t;
+  const auto* words = reinterpret_cast<const Word*>(values);
+  for (size_t index = 0; index < count; ++index) {
+    hashes[index] = hash_words(words[2 * index], words[2 * index + 1]);
+  }
+}
+
+MPP_VECTORIZED void combine_hashes(const uint64_t* column_hashes, size_t count,
+                                   uint64_t* __restrict hashes) {
+  for (size_t index = 0; index < count; ++index) {
+    hashes[index] = hash_integer(hashes[index] * kNullHash + column_hashes[index]);
+  }
 }
 
 template <typename T, typename Function>
@@ -68,6 +85,8 @@ void hash_column(const Vector& column, uint64_t* hashes) {
     const T* values = flat.get_values<T>();
     if constexpr (std::is_same_v<T, int64_t>) {
       if (!is_numeric) return hash_integers(values, row_count, hashes);
+    } else if constexpr (std::is_same_v<T, Int128>) {
+      if (!is_numeric) return hash_word_pairs(values, row_count, hashes);
     }
     for (uint32_t index = 0; index < row_count; ++index) {
       if (!is_numeric) {
@@ -116,9 +135,7 @@ void hash_keys(std::span<const Vector> key_columns, std::span<uint64_t> hashes) 
   for (const Vector& column : key_columns.subspan(1)) {
     const std::shared_ptr<uint64_t[]> column_hashes = allocate_array<uint64_t>(row_count);
     hash_column(column, column_hashes.get());
-    for (uint32_t index = 0; index < row_count; ++index) {
-      hashes[index] = hash_integer(hashes[index] * kNullHash + column_hashes[index]);
-    }
+    combine_hashes(column_hashes.get(), row_count, hashes.data());
   }
 }
 

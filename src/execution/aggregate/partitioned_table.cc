@@ -25,8 +25,6 @@ constexpr size_t kMinBufferByteCount = 32 << 20;
 constexpr size_t kMaxBufferByteCount = 128 << 20;
 // KeyBits are used if no partition gets more than this many times the mean number of groups.
 constexpr size_t kMaxImbalance = 4;
-// The high bits of hash_keys() are equal for all keys of one node.
-constexpr uint64_t kHashMultiplier = 0x9E3779B97F4A7C15;
 
 // A table with fewer groups and bytes than this is mostly fixed overhead, which emptying keeps.
 constexpr uint32_t kMinEmptiedGroupCount = 256;
@@ -55,7 +53,7 @@ bool has_local_keys(const Batch& batch, std::span<const size_t> key_indexes) {
   if (key_span <= kMaxCachedKeySpan) return true;
   std::bitset<1 << 15> seen_hashes;
   for (const uint64_t hash : hash_batch(batch, key_indexes)) {
-    seen_hashes.set(hash * kHashMultiplier >> 49);
+    seen_hashes.set(spread_hash(hash) >> 49);
   }
   return seen_hashes.count() < std::min(batch.row_count, kBatchRowCount) / 2;
 }
@@ -145,7 +143,7 @@ Mask PartitionedTable::compute_partition_indexes(const Batch& results) const {
   hash_keys(std::span(results.columns).first(aggregation_.key_types.size()),
             {hashes.get(), results.row_count});
   return make_mask(results.row_count, [input = hashes.get()](size_t row) {
-    return input[row] * kHashMultiplier >> (64 - PartitionedRows::kPartitionBitCount);
+    return spread_hash(input[row]) >> (64 - PartitionedRows::kPartitionBitCount);
   });
 }
 

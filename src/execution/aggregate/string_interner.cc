@@ -12,8 +12,6 @@ namespace {
 // Below this many strings, their views and bytes stay in the cache.
 constexpr size_t kMinPrefetchedStringCount = 1 << 13;
 constexpr uint32_t kPrefetchDistance = 16;
-// The high bits of XXH3 are equal for all keys of one node, and IdTable needs them to differ.
-constexpr uint64_t kHashMultiplier = 0x9E3779B97F4A7C15;
 
 }  // namespace
 
@@ -32,7 +30,7 @@ void StringInterner::intern_strings(const Vector& strings, uint32_t* ids) {
   const auto hashes = allocate_array<uint64_t>(row_count);
   for (uint32_t row = 0; row < row_count; ++row) {
     prefetch_string(values[std::min(row + kPrefetchDistance, row_count - 1)]);
-    hashes[row] = XXH3_64bits(values[row].data(), values[row].size()) * kHashMultiplier;
+    hashes[row] = spread_hash(XXH3_64bits(values[row].data(), values[row].size()));
   }
   table_.guess_ids(hashes.get(), row_count, ids);
   if (strings_.size() >= kMinPrefetchedStringCount) {

@@ -7,7 +7,7 @@
 #include "common/memory_pool.h"
 #include "common/string_arena.h"
 #include "common/vector.h"
-#include "execution/aggregate/id_table.h"
+#include "execution/id_table.h"
 
 namespace mpp {
 

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
 #include "execution/aggregate/group_index.h"
 #include "execution/aggregate/string_interner.h"
+#include "execution/code_cache.h"
 
 namespace mpp {
 
@@ -24,20 +24,13 @@ class StringKeyEncoder {
   [[nodiscard]] size_t get_byte_count() const { return interner_.get_byte_count(); }
 
  private:
-  // Returns null if the dictionary is too large for the rows that have referred to it so far.
-  const uint32_t* translate_codes(const Vector& column);
-
   TypeId type_id_;
   StringInterner interner_;
   // The ids of the current batch.
   std::shared_ptr<uint32_t[]> ids_;
   // The interned strings, once ids are decoded.
   std::shared_ptr<const Vector> strings_;
-  std::shared_ptr<const Vector> dictionary_;
-  uint64_t dictionary_use_count_ = 0;
-  // Indexed by the codes of `dictionary_`, and filled on demand.
-  PooledVector<uint32_t> id_of_code_;
-  bool are_codes_ids_ = false;
+  CodeCache ids_by_code_;
 };
 
 }  // namespace mpp

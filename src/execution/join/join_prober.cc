@@ -125,8 +125,9 @@ Batch JoinProber::take_probe_rows(Batch& input, std::span<const uint32_t> row_in
 std::shared_ptr<uint32_t[]> JoinProber::find_first_rows(const Batch& input,
                                                         JoinTable::IndexKind index_kind) {
   const KeyIndex& index = table_.get_index(index_kind);
-  std::shared_ptr<uint32_t[]> rows = allocate_array<uint32_t>(input.row_count);
+  std::shared_ptr<uint32_t[]> rows;
   if (key_indexes_.size() != 1 || in_column_index_) {
+    rows = allocate_array<uint32_t>(input.row_count);
     absl::InlinedVector<Vector, 4> keys;
     for (const size_t key_index : key_indexes_) keys.push_back(input.columns[key_index]);
     if (index_kind == JoinTable::kKeysAndInColumn) keys.push_back(input.columns[*in_column_index_]);
@@ -134,23 +135,13 @@ std::shared_ptr<uint32_t[]> JoinProber::find_first_rows(const Batch& input,
     return rows;
   }
   const Vector& key = input.columns[key_indexes_[0]];
-  if (key.dictionary != key_dictionary_) {
-    key_dictionary_ = key.dictionary;
-    key_dictionary_use_count_ = 0;
-    key_dictionary_rows_.clear();
-  }
-  // Looking up a whole dictionary never costs more than the rows that used it have cost so far.
-  key_dictionary_use_count_ += input.row_count;
-  if (!key.dictionary || key_dictionary_use_count_ < key.dictionary->row_count) {
-    index.find_rows(std::span(&key, 1), {rows.get(), input.row_count});
-    return rows;
-  }
-  if (key_dictionary_rows_.empty()) {
-    key_dictionary_rows_.resize(key.dictionary->row_count);
-    index.find_rows(std::span(key.dictionary.get(), 1), key_dictionary_rows_);
-  }
-  std::transform(key.codes.get(), key.codes.get() + input.row_count, rows.get(),
-                 [entries = key_dictionary_rows_.data()](uint32_t code) { return entries[code]; });
+  rows = rows_by_code_.map_rows(key, [&](const Vector& values, uint32_t* output) {
+    index.find_rows(std::span(&values, 1), {output, values.row_count});
+  });
+  if (rows != key.codes) return rows;
+  // The callers modify the rows.
+  rows = allocate_array<uint32_t>(input.row_count);
+  std::copy_n(key.codes.get(), input.row_count, rows.get());
   return rows;
 }
 

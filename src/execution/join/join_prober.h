@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "execution/code_cache.h"
 #include "execution/join/join_layout.h"
 #include "execution/join/join_table.h"
 #include "execution/join/range_index.h"
@@ -74,10 +75,8 @@ class JoinProber final : public Transform {
   std::optional<RowFilter> condition_filter_;
   std::optional<RangeIndex::Cursor> range_cursor_;
 
-  // The first rows of all entries of the probe key's dictionary, once it has been used enough.
-  std::shared_ptr<const Vector> key_dictionary_;
-  size_t key_dictionary_use_count_ = 0;
-  std::vector<uint32_t> key_dictionary_rows_;
+  // The first build row of each entry of the probe key's dictionary.
+  CodeCache rows_by_code_;
 
   // The state of the current input batch.
   bool is_resumed_ = false;

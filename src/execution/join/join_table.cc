@@ -9,8 +9,8 @@
 namespace mpp {
 namespace {
 
-// A hash, two slots and a link.
-constexpr size_t kIndexBytesPerRow = 36;
+// A hash, a sixth of a bucket and a link.
+constexpr size_t kIndexBytesPerRow = 23;
 constexpr size_t kFilterBytesPerRow = 4;
 constexpr size_t kMaxRowCount = size_t{1} << 30;
 

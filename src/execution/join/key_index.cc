@@ -4,7 +4,8 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
+#include <numeric>
+#include <utility>
 
 #include "common/decimal.h"
 #include "common/hash.h"
@@ -18,7 +19,6 @@ constexpr uint32_t kRowsPerStep = 1 << 16;
 // An array is used if it is about as small as the hash table, or is cheap to fill anyway.
 constexpr uint64_t kArrayElementsPerRow = 8;
 constexpr uint64_t kFreeArrayElements = 1 << 18;
-constexpr size_t kPrefetchDistance = 16;
 constexpr uint32_t kMinPrefetchedRowCount = 1 << 13;
 
 // Returns a job that calls `process(begin, end)` on consecutive parts of [begin, end).
@@ -61,31 +61,52 @@ Vector convert_to_integers(Vector flat, int scale) {
   return result;
 }
 
+// Normalized floats are equal exactly if their bits are.
+template <typename T>
+using KeyBits = std::conditional_t<std::is_same_v<T, double>, int64_t, T>;
+
 bool are_keys_equal(std::span<const Vector> left, uint32_t left_row, std::span<const Vector> right,
                     uint32_t right_row) {
   for (size_t index = 0; index < left.size(); ++index) {
     const bool is_equal = visit_physical_type(left[index].physical_type, [&]<typename T>() {
-      using Bits = std::conditional_t<std::is_same_v<T, double>, int64_t, T>;
-      return std::bit_cast<Bits>(left[index].get_values<T>()[left_row]) ==
-             std::bit_cast<Bits>(right[index].get_values<T>()[right_row]);
+      return left[index].get_values<KeyBits<T>>()[left_row] ==
+             right[index].get_values<KeyBits<T>>()[right_row];
     });
     if (!is_equal) return false;
   }
   return true;
 }
 
-void prefetch_values(const Vector& flat, std::span<const uint32_t> rows) {
-  visit_physical_type(flat.physical_type, [&]<typename T>() {
-    const T* values = flat.get_values<T>();
-    for (const uint32_t row : rows) {
-      const T* value = values + (row == kNoRow ? 0 : row);
-      if constexpr (std::is_same_v<T, std::string_view>) {
-        prefetch_string(*value);
-      } else {
-        __builtin_prefetch(value, 0, 2);
-      }
+// Sets `differs` for each probe row whose value differs from that of its build row, if it has one.
+// The loops have no unpredictable branches, so that their cache misses overlap.
+template <typename T>
+void mark_differences(const T* probe_values, const T* build_values, std::span<const uint32_t> rows,
+                      bool is_cached, uint8_t* differs) {
+  const auto locate_value = [=](size_t index) {
+    return build_values + (rows[index] & -static_cast<uint32_t>(rows[index] != kNoRow));
+  };
+  if constexpr (std::is_same_v<T, std::string_view>) {
+    for (size_t index = 0; !is_cached && index < rows.size(); ++index) {
+      prefetch_string(*locate_value(index));
     }
-  });
+    for (size_t index = 0; index < rows.size(); ++index) {
+      differs[index] |= rows[index] != kNoRow && build_values[rows[index]] != probe_values[index];
+    }
+  } else {
+    const size_t last_index = rows.size() - 1;
+#pragma GCC unroll 2
+    for (size_t index = 0; index < rows.size(); ++index) {
+      if (!is_cached) {
+        __builtin_prefetch(locate_value(std::min(index + IdTable::kPrefetchDistance, last_index)));
+      }
+      differs[index] |= (rows[index] != kNoRow) & (*locate_value(index) != probe_values[index]);
+    }
+  }
+}
+
+void hash_for_table(std::span<const Vector> keys, std::span<uint64_t> hashes) {
+  hash_keys(keys, hashes);
+  for_each_row(hashes.size(), [=](size_t row) { hashes[row] = spread_hash(hashes[row]); });
 }
 
 // Keys outside the array get `limit_value`.
@@ -138,13 +159,13 @@ void KeyIndex::choose_representation() {
     is_included_ = is_included;
   }
   next_rows_ = allocate_array<uint32_t>(row_count_);
-  is_hash_exact_ = keys_.size() == 1 && keys_[0].physical_type == PhysicalType::kInt64;
+  const bool is_one_integer = keys_.size() == 1 && keys_[0].physical_type == PhysicalType::kInt64;
   const IntegerRange range =
-      is_hash_exact_ ? compute_range(keys_[0]).value_or(IntegerRange{}) : IntegerRange{};
+      is_one_integer ? compute_range(keys_[0]).value_or(IntegerRange{}) : IntegerRange{};
   const uint64_t span = static_cast<uint64_t>(range.max) - range.min;
   is_array_ =
       keys_.empty() ||
-      (is_hash_exact_ &&
+      (is_one_integer &&
        span < std::min<uint64_t>(kFreeArrayElements + kArrayElementsPerRow * row_count_, kNoRow));
   if (is_array_) {
     min_key_ = range.min;
@@ -153,13 +174,16 @@ void KeyIndex::choose_representation() {
     std::fill_n(array_.get(), array_size_ + 1, kNoRow);
   } else {
     hashes_ = allocate_array<uint64_t>(row_count_);
-    partitions_.resize(std::bit_ceil(std::min<size_t>(max_task_count_, row_count_ / kRowsPerStep)));
+    table_.reset(row_count_);
+    deferred_rows_by_partition_.resize(
+        std::clamp<size_t>(row_count_ / kRowsPerStep, 1, std::max<size_t>(max_task_count_, 1)));
   }
 }
 
 std::vector<BuildJob> KeyIndex::get_next_jobs() {
   std::vector<BuildJob> jobs;
   const int phase = phase_++;
+  const size_t partition_count = deferred_rows_by_partition_.size();
   if (phase == 0) {
     jobs.emplace_back([this] {
       choose_representation();
@@ -169,17 +193,20 @@ std::vector<BuildJob> KeyIndex::get_next_jobs() {
     jobs.push_back(
         make_range_job(0, row_count_, std::bind_front(&KeyIndex::insert_into_array, this)));
   } else if (phase == 1) {
-    for (uint64_t index = 0; index < partitions_.size(); ++index) {
-      jobs.push_back(make_range_job(row_count_ * index / partitions_.size(),
-                                    row_count_ * (index + 1) / partitions_.size(),
+    for (uint64_t index = 0; index < partition_count; ++index) {
+      jobs.push_back(make_range_job(row_count_ * index / partition_count,
+                                    row_count_ * (index + 1) / partition_count,
                                     std::bind_front(&KeyIndex::hash_rows, this)));
     }
   } else if (phase == 2 && !is_array_) {
-    for (size_t index = 0; index < partitions_.size(); ++index) {
+    for (size_t index = 0; index < partition_count; ++index) {
       jobs.push_back(make_range_job(
           0, row_count_, std::bind_front(&KeyIndex::insert_into_partition, this, index)));
     }
   } else {
+    for (std::vector<uint32_t>& rows : std::exchange(deferred_rows_by_partition_, {})) {
+      insert_rows(rows, SIZE_MAX, rows);
+    }
     release_build_state();
   }
   return jobs;
@@ -203,60 +230,67 @@ void KeyIndex::insert_into_array(uint32_t begin, uint32_t end) {
 void KeyIndex::hash_rows(uint32_t begin, uint32_t end) {
   std::vector<Vector> keys;
   for (const Vector& key : keys_) keys.push_back(slice_rows(key, begin, end - begin));
-  hash_keys(keys, {hashes_.get() + begin, end - begin});
-}
-
-// Returns the slot of the key, or else the empty slot at which it would be inserted.
-template <typename Predicate>
-KeyIndex::Slot& KeyIndex::find_slot(const Partition& partition, uint64_t hash, Predicate is_match) {
-  for (uint64_t position = partition.get_position(hash);;) {
-    Slot& slot = partition.slots[position];
-    if ((slot.hash == hash && (slot.row == kNoRow || is_match(slot.row))) || slot.row == kNoRow) {
-      return slot;
-    }
-    if (++position == partition.capacity) position = 0;
-  }
+  hash_for_table(keys, {hashes_.get() + begin, end - begin});
 }
 
 void KeyIndex::insert_into_partition(size_t partition_index, uint32_t begin, uint32_t end) {
-  Partition& partition = partitions_[partition_index];
-  const uint64_t* hashes = hashes_.get();
-  if (begin == 0) {
-    const uint64_t count = std::count_if(hashes, hashes + row_count_, [&](uint64_t hash) {
-      return get_partition_index(hash) == partition_index;
-    });
-    // A table that fits the cache is kept sparse, because collisions are mispredicted branches.
-    partition.capacity = 1 + std::max(count * 2, std::min<uint64_t>(count * 4, 1 << 15));
-    partition.slots = allocate_array<Slot>(partition.capacity);
-    std::memset(partition.slots.get(), 0xFF, partition.capacity * sizeof(Slot));
-  }
-  const std::shared_ptr<uint32_t[]> rows = allocate_array<uint32_t>(end - begin);
+  const auto get_first_bucket = [&](size_t index) {
+    return table_.get_bucket_count() * index / deferred_rows_by_partition_.size();
+  };
+  const size_t first_bucket = get_first_bucket(partition_index);
+  const size_t end_bucket = get_first_bucket(partition_index + 1);
+  const std::shared_ptr<uint32_t[]> row_array = allocate_array<uint32_t>(end - begin);
+  uint32_t* rows = row_array.get();
   size_t count = 0;
-  for (uint32_t row = begin; row < end; ++row) {
-    rows[count] = row;
-    count += get_partition_index(hashes[row]) == partition_index && is_row_included(row) ? 1 : 0;
+  if (deferred_rows_by_partition_.size() == 1 && !is_included_) {
+    std::iota(rows, rows + (count = end - begin), begin);
+  } else {
+    for (uint32_t row = begin; row < end; ++row) {
+      rows[count] = row;
+      const size_t offset = table_.get_bucket_index(hashes_[row]) - first_bucket;
+      count += (offset < end_bucket - first_bucket) & is_row_included(row) ? 1 : 0;
+    }
   }
-  uint32_t combined_next_rows = kNoRow;
-  for (size_t index = 0; index < count; ++index) {
-    const uint64_t later_hash = hashes[rows[std::min(index + kPrefetchDistance, count - 1)]];
-    __builtin_prefetch(&partition.slots[partition.get_position(later_hash)], 1);
+  insert_rows({rows, count}, end_bucket, deferred_rows_by_partition_[partition_index]);
+}
+
+void KeyIndex::insert_rows(std::span<const uint32_t> rows, size_t end_bucket_index,
+                           std::vector<uint32_t>& deferred_rows) {
+  const uint64_t* hashes = hashes_.get();
+  uint32_t* next_rows = next_rows_.get();
+  const int64_t* integers = keys_.size() == 1 && keys_[0].physical_type == PhysicalType::kInt64
+                                ? keys_[0].get_values<int64_t>()
+                                : nullptr;
+  bool has_duplicates = false;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    table_.prefetch_bucket(
+        hashes[rows[std::min(index + IdTable::kPrefetchDistance, rows.size() - 1)]]);
     const uint32_t row = rows[index];
-    Slot& slot = find_slot(partition, hashes[row], [&](uint32_t other_row) {
-      return is_hash_exact_ || are_keys_equal(keys_, row, keys_, other_row);
-    });
-    combined_next_rows &= next_rows_[row] = slot.row;
-    slot = {hashes[row], row};
+    const auto has_key = [&](uint32_t other_row) {
+      return integers != nullptr
+                 ? integers[other_row] == integers[row]
+                 : hashes[other_row] == hashes[row] && are_keys_equal(keys_, row, keys_, other_row);
+    };
+    const uint32_t first_row = table_.find_or_insert(hashes[row], row, has_key, end_bucket_index);
+    if (first_row == row) {
+      next_rows[row] = kNoRow;
+    } else if (first_row == kNoRow) {
+      deferred_rows.push_back(row);
+    } else {
+      next_rows[row] = std::exchange(next_rows[first_row], row);
+      has_duplicates = true;
+    }
   }
-  if (count > 0) has_rows_ = true;
-  if (combined_next_rows != kNoRow) has_duplicates_ = true;
+  if (!rows.empty()) has_rows_ = true;
+  if (has_duplicates) has_duplicates_ = true;
 }
 
 void KeyIndex::release_build_state() {
   hashes_.reset();
   is_included_.reset();
   if (is_unique()) next_rows_.reset();
-  if (is_array_ || is_hash_exact_) keys_.clear();
-  if (array_ && is_hash_exact_ && array_size_ == row_count_) {
+  if (is_array_) keys_.clear();
+  if (array_ && !integer_scales_.empty() && array_size_ == row_count_) {
     uint32_t offset = 0;
     while (offset < row_count_ && array_[offset] == offset) ++offset;
     if (offset == row_count_) array_.reset();
@@ -289,37 +323,31 @@ void KeyIndex::find_rows(std::span<const Vector> keys, std::span<uint32_t> rows)
 }
 
 void KeyIndex::find_in_hash_table(std::span<const Vector> keys, std::span<uint32_t> rows) const {
-  const size_t count = rows.size();
-  const std::shared_ptr<uint64_t[]> hash_array =
-      allocate_array<uint64_t>(count + kPrefetchDistance);
-  uint64_t* hashes = hash_array.get();
-  hash_keys(keys, {hashes, count});
-  std::fill_n(hashes + count, kPrefetchDistance, 0);
-  for (size_t index = 0; index < count; ++index) {
-    const uint64_t later_hash = hashes[index + kPrefetchDistance];
-    const Partition& later_partition = partitions_[get_partition_index(later_hash)];
-    __builtin_prefetch(&later_partition.slots[later_partition.get_position(later_hash)]);
-    const uint64_t hash = hashes[index];
-    rows[index] =
-        find_slot(partitions_[get_partition_index(hash)], hash, [](uint32_t) { return true; }).row;
+  const auto count = static_cast<uint32_t>(rows.size());
+  const std::shared_ptr<uint64_t[]> hashes = allocate_array<uint64_t>(count);
+  hash_for_table(keys, {hashes.get(), count});
+  table_.guess_ids(hashes.get(), count, rows.data());
+  if (is_empty()) return;
+  const Mask differs = make_mask(count, [](size_t /*row*/) { return 0; });
+  for (size_t index = 0; index < keys.size(); ++index) {
+    visit_physical_type(keys[index].physical_type, [&]<typename T>() {
+      mark_differences(keys[index].get_values<KeyBits<T>>(), keys_[index].get_values<KeyBits<T>>(),
+                       rows, row_count_ < kMinPrefetchedRowCount, differs.get());
+    });
   }
-  if (is_hash_exact_) return;
-  // Keys are fetched and compared in passes of their own, so that the cache misses overlap.
-  if (row_count_ >= kMinPrefetchedRowCount) {
-    for (const Vector& key : keys_) prefetch_values(key, rows);
-  }
-  for (size_t index = 0; index < count; ++index) {
-    const auto is_match = [&](uint32_t row) { return are_keys_equal(keys, index, keys_, row); };
-    if (rows[index] == kNoRow || is_match(rows[index])) continue;
-    rows[index] =
-        find_slot(partitions_[get_partition_index(hashes[index])], hashes[index], is_match).row;
+  std::vector<uint32_t> wrong_indexes;
+  collect_set_rows(differs.get(), count, wrong_indexes);
+  for (const uint32_t index : wrong_indexes) {
+    rows[index] = table_.find(hashes[index], [&, wrong_row = rows[index]](uint32_t row) {
+      return row != wrong_row && are_keys_equal(keys, index, keys_, row);
+    });
   }
 }
 
 size_t KeyIndex::get_byte_count() const {
   size_t byte_count =
       ((array_ ? array_size_ : 0) + (next_rows_ ? row_count_ : 0)) * sizeof(uint32_t);
-  for (const Partition& partition : partitions_) byte_count += partition.capacity * sizeof(Slot);
+  byte_count += table_.get_byte_count();
   for (const Vector& key : keys_) byte_count += key.get_byte_count();
   return byte_count;
 }

@@ -7,10 +7,11 @@
 #include <vector>
 
 #include "common/vector.h"
+#include "execution/id_table.h"
 
 namespace mpp {
 
-inline constexpr uint32_t kNoRow = UINT32_MAX;
+inline constexpr uint32_t kNoRow = kNoId;
 
 // A resumable piece of work: does about a millisecond of it and returns whether it is complete.
 using BuildJob = std::function<bool()>;
@@ -36,38 +37,21 @@ class KeyIndex {
   [[nodiscard]] size_t get_byte_count() const;
 
  private:
-  struct [[gnu::packed, gnu::aligned(4)]] Slot {
-    uint64_t hash;
-    uint32_t row;
-  };
-  // A table with linear probing. Each is filled by one job.
-  struct Partition {
-    std::shared_ptr<Slot[]> slots;
-    uint64_t capacity = 0;
-
-    [[nodiscard]] uint64_t get_position(uint64_t hash) const {
-      return static_cast<uint32_t>(hash) * capacity >> 32;
-    }
-  };
-
   [[nodiscard]] Vector normalize_key(size_t key_index, const Vector& key) const;
   [[nodiscard]] bool is_row_included(uint32_t row) const {
     return !is_included_ || is_included_[row];
   }
-  [[nodiscard]] size_t get_partition_index(uint64_t hash) const {
-    return (hash >> 32) & (partitions_.size() - 1);
-  }
-  template <typename Predicate>
-  static Slot& find_slot(const Partition& partition, uint64_t hash, Predicate is_match);
 
   void choose_representation();
   void insert_into_array(uint32_t begin, uint32_t end);
   void hash_rows(uint32_t begin, uint32_t end);
   void insert_into_partition(size_t partition_index, uint32_t begin, uint32_t end);
+  void insert_rows(std::span<const uint32_t> rows, size_t end_bucket_index,
+                   std::vector<uint32_t>& deferred_rows);
   void release_build_state();
   void find_in_hash_table(std::span<const Vector> keys, std::span<uint32_t> rows) const;
 
-  // Normalized and flat. Dropped after the build unless lookups must compare them.
+  // Normalized and flat. Dropped after the build of an array.
   std::vector<Vector> keys_;
   // By key: the scale at which a numeric is an int64, or -1.
   std::vector<int> integer_scales_;
@@ -85,10 +69,11 @@ class KeyIndex {
   uint64_t array_size_ = 0;
   std::shared_ptr<uint32_t[]> array_;
 
-  // hash_integer() is a bijection, so for one integer key equal hashes imply equal keys.
-  bool is_hash_exact_ = false;
   std::shared_ptr<uint64_t[]> hashes_;
-  std::vector<Partition> partitions_;
+  // Holds the first row of each key.
+  IdTable table_;
+  // One job fills each partition, which is a range of buckets. These are its rows that overflowed.
+  std::vector<std::vector<uint32_t>> deferred_rows_by_partition_;
 };
 
 }  // namespace mpp

@@ -171,9 +171,40 @@ HWY_INLINE hn::Vec<ValueTag> load_widened(const uint32_t* codes) {
   return hn::PromoteTo(kValueTag, hn::LoadU(hn::Rebind<uint32_t, ValueTag>(), codes));
 }
 
+// As LaneUnpacker, with 64-bit lanes.
+void unpack_wide_values(PackedArray array, CodeMapping mapping, const RowSelection& selection,
+                        int64_t* values) {
+  const auto lane_bits = hn::Mul(hn::Iota(kValueTag, 0), hn::Set(kValueTag, array.bit_width));
+  const auto shift_mask = hn::Set(kValueTag, 63);
+  const auto code_mask = hn::Set(kValueTag, ~uint64_t{0} >> (64 - array.bit_width));
+  auto* output = reinterpret_cast<uint64_t*>(values);
+  for (uint32_t word = selection.get_begin_word(); word < selection.get_end_word(); ++word) {
+    const uint64_t mask = selection.get_words()[word];
+#pragma GCC unroll 8
+    for (uint32_t row = 0; row < 64; row += kValueLaneCount) {
+      const uint32_t first_bit = row * array.bit_width;
+      const uint8_t* data = array.data + size_t{word} * 8 * array.bit_width + first_bit / 8;
+      __builtin_prefetch(data + kPrefetchDistanceBytes);
+      const auto words = hn::BitCast(kValueTag, hn::LoadU(ByteTag(), data));
+      const auto bits = hn::Add(lane_bits, hn::Set(kValueTag, first_bit % 8));
+      const auto get_words = [&](auto bit_offsets) HWY_ATTR {
+        const auto indexes =
+            hn::And(hn::ShiftRight<6>(bit_offsets), hn::Set(kValueTag, kValueLaneCount - 1));
+        return hn::TableLookupLanes(words, hn::IndicesFromVec(kValueTag, indexes));
+      };
+      const auto low = hn::Shr(get_words(bits), hn::And(bits, shift_mask));
+      const auto high = hn::Shl(get_words(hn::Add(bits, shift_mask)),
+                                hn::And(hn::Sub(hn::Zero(kValueTag), bits), shift_mask));
+      const auto codes = hn::And(hn::Or(low, high), code_mask);
+      output += store_selected(kValueTag, map_codes(codes, mapping), mask >> row, output);
+    }
+  }
+}
+
 void unpack_values(PackedArray array, CodeMapping mapping, const RowSelection& selection,
                    int64_t* values) {
   if (array.bit_width > kMaxNarrowBitWidth) {
+    if (!selection.is_sparse()) return unpack_wide_values(array, mapping, selection, values);
     return gather_codes(array, selection,
                         [&](uint64_t code) { *values++ = mapping.get_value(code); });
   }
