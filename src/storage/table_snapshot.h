@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "storage/key_directory.h"
 #include "storage/segment.h"
 
 namespace mpp {
@@ -21,6 +22,9 @@ struct TableSnapshot {
   std::vector<VisibleSegment> segments;
   // Two snapshots of a storage in this process with equal, non-zero ids have the same rows.
   uint64_t content_id = 0;
+  // If set, `segment_ids` has the ascending id of each of `segments`.
+  std::shared_ptr<const KeyDirectories> key_directories;
+  std::vector<SegmentId> segment_ids;
 };
 
 }  // namespace mpp

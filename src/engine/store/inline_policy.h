@@ -25,6 +25,7 @@ class InlinePolicy {
     const Clock::time_point start_time_ = Clock::now();
   };
 
+  // `segment_count` is the number of segments that the request may read.
   [[nodiscard]] bool can_run_inline(size_t segment_count) const {
     return !was_slow_ && segment_count <= kMaxSegmentCount;
   }

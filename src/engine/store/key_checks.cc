@@ -4,6 +4,7 @@
 
 #include "common/batch_codec.h"
 #include "engine/store/row_lookup.h"
+#include "storage/table/key_probe.h"
 
 namespace mpp {
 namespace {
@@ -15,10 +16,6 @@ struct KeyHolders {
 
   [[nodiscard]] bool empty() const { return matches.empty(); }
 };
-
-bool has_undeleted_rows(const TableSegment& segment) {
-  return segment.versions.get_deleted_count() < segment.stored->metadata.row_count;
-}
 
 // Returns kOk if the row holds its key, kDeleted if it does not, or kBlocked with the undecided
 // transaction on which that depends.
@@ -39,18 +36,18 @@ std::optional<WriteRowsReply> find_key_conflict(NodeStore& store, NodeStore::Loc
                                                 StorageId storage_id, Gxid gxid,
                                                 std::span<const UniqueKeySet> key_sets) {
   if (key_sets.empty()) return std::nullopt;
+  KeyProbe key_probe(store, lock, storage_id, key_sets);
   const auto probe = [&](const ProbeTarget& target) {
     std::vector<std::pair<const UniqueKeySet*, UniqueKeySet::Match>> matches;
-    for (const UniqueKeySet& key_set : key_sets) {
-      for (const auto& match :
-           key_set.find_matches(*target.stored, target.deleted_positions.get())) {
-        matches.emplace_back(&key_set, match);
+    for (size_t index = 0; index < key_sets.size(); ++index) {
+      for (const auto& match : key_probe.find_matches(index, target)) {
+        matches.emplace_back(&key_sets[index], match);
       }
     }
     return matches;
   };
   std::optional<WriteRowsReply> conflict;
-  for (const auto& result : probe_segments(store, lock, storage_id, has_undeleted_rows, probe)) {
+  for (const auto& result : key_probe.probe_table(probe)) {
     for (const auto& [key_set, match] : result.matches) {
       const RowResult holder = get_key_status(result.segment->versions, match.position, gxid);
       if (holder.status == RowStatus::kOk) {
@@ -72,8 +69,11 @@ FindKeysReply find_keys(NodeStore& store, const FindKeys& request) {
   }
   Batch keys = decode_batch(request.keys);
   const UniqueKeySet key_set(schema, *key, std::move(keys.columns));
+  NodeStore::Lock lock = store.acquire_lock();
+  store.observe_transaction(request.transaction);
+  KeyProbe key_probe(store, lock, schema.storage_id, {&key_set, 1});
   const auto probe = [&](const ProbeTarget& target) {
-    auto matches = key_set.find_matches(*target.stored, target.deleted_positions.get());
+    auto matches = key_probe.find_matches(0, target);
     std::vector<uint32_t> positions;
     for (const UniqueKeySet::Match& match : matches) positions.push_back(match.position);
     return KeyHolders{read_identities(*target.stored, positions), std::move(matches)};
@@ -81,10 +81,7 @@ FindKeysReply find_keys(NodeStore& store, const FindKeys& request) {
 
   FindKeysReply reply{.results = std::vector(keys.row_count, RowResult{RowStatus::kDeleted})};
   const Gxid gxid = request.transaction.gxid;
-  NodeStore::Lock lock = store.acquire_lock();
-  store.observe_transaction(request.transaction);
-  for (const auto& probed :
-       probe_segments(store, lock, schema.storage_id, has_undeleted_rows, probe)) {
+  for (const auto& probed : key_probe.probe_table(probe)) {
     auto match = probed.matches.matches.begin();
     for (const StoredVersion& version :
          describe_versions(*probed.segment, probed.matches.identities, gxid)) {

@@ -88,6 +88,7 @@ StoreService::StoreService(const EngineOptions& options, DurableStore& durable_s
                          [this](WorkerPool::Task task) { build_threads_.submit(std::move(task)); }},
       build_threads_("mpp-build", options.queries.thread_count),
       compactor_(store_, builder_, options.write_buffer_bytes),
+      directory_builder_(store_, options.queries.spill_directory),
       transactions_(write_environment_, options.queries.thread_count) {}
 
 void StoreService::stop() {
@@ -96,6 +97,7 @@ void StoreService::stop() {
   build_threads_.stop();
   transactions_.stop();
   compactor_.stop();
+  directory_builder_.stop();
 }
 
 void StoreService::handle_request(Address source, ControlMessage request) {
@@ -299,7 +301,8 @@ void StoreService::handle(const Requester& requester, RollbackSubtransactions re
 Cost StoreService::estimate_single_row_cost(StorageId storage_id) {
   const NodeStore::Lock lock = store_.acquire_lock();
   const Table* table = store_.find_table(storage_id);
-  return table != nullptr && inline_policy_.can_run_inline(table->get_segments().size())
+  return table != nullptr && inline_policy_.can_run_inline(
+                                 table->get_key_directories() ? 1 : table->get_segments().size())
              ? Cost::kTrivial
              : Cost::kShort;
 }
@@ -347,12 +350,13 @@ void StoreService::handle(const Requester& requester, ReadByKey request) {
                                              std::optional<ErrorInfo> error) {
     if (error) return send_reply(requester, std::move(*error));
     const std::shared_ptr<const TableSnapshot>& table = tables.at(read->storage_id);
-    const bool is_inline = inline_policy_.can_run_inline(table->segments.size());
+    const bool is_inline =
+        inline_policy_.can_run_inline(table->key_directories ? 1 : table->segments.size());
     const auto read_rows = [this, requester, read, table](RowWriter&) {
       ControlBody reply;
       try {
         const InlinePolicy::Measurement measurement(inline_policy_);
-        reply = read_rows_by_key(*table, *read);
+        reply = read_rows_by_key(*table, *read, store_);
       } catch (...) {
         reply = describe_current_exception();
       }

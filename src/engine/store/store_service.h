@@ -12,6 +12,7 @@
 #include "engine/store/compactor.h"
 #include "engine/store/group_commit.h"
 #include "engine/store/inline_policy.h"
+#include "engine/store/key_directory_builder.h"
 #include "engine/store/transaction_queues.h"
 
 namespace mpp {
@@ -89,6 +90,7 @@ class StoreService {
   WriteEnvironment write_environment_;
   WorkerPool build_threads_;
   Compactor compactor_;
+  KeyDirectoryBuilder directory_builder_;
   TransactionQueues transactions_;
   InlinePolicy inline_policy_;
   std::atomic<bool> is_active_ = false;

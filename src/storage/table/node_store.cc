@@ -178,6 +178,15 @@ void NodeStore::clean_up() {
   for (auto& [storage_id, table] : tables_) table.clean_up(classifier);
 }
 
+void NodeStore::note_key_searches(StorageId storage_id, std::span<const ColumnSchema> columns,
+                                  UncoveredSearches searches) {
+  if (searches.search_count == 0 || !key_directory_handler_) return;
+  Table* table = find_table(storage_id);
+  if (table != nullptr && table->note_key_searches(columns, searches)) {
+    key_directory_handler_(storage_id, {columns.begin(), columns.end()});
+  }
+}
+
 std::vector<StorageId> NodeStore::take_written_storage_ids() {
   const std::set<StorageId> storage_ids = std::exchange(written_storage_ids_, {});
   return {storage_ids.begin(), storage_ids.end()};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -48,6 +49,13 @@ class NodeStore {
   void synchronize(const LiveSnapshots& live_snapshots);
   // Runs Table::clean_up for all tables.
   void clean_up();
+  // `handler` is called under the lock when Table::note_key_searches() returns true.
+  void set_key_directory_handler(
+      std::function<void(StorageId, std::vector<ColumnSchema>)> handler) {
+    key_directory_handler_ = std::move(handler);
+  }
+  void note_key_searches(StorageId storage_id, std::span<const ColumnSchema> columns,
+                         UncoveredSearches searches);
   // Returns the storages that were written or committed to since the last call.
   std::vector<StorageId> take_written_storage_ids();
 
@@ -87,6 +95,7 @@ class NodeStore {
   std::map<Gxid, WriteSet> write_sets_;
   std::set<StorageId> written_storage_ids_;
   std::vector<std::string> orphan_file_names_;
+  std::function<void(StorageId, std::vector<ColumnSchema>)> key_directory_handler_;
 };
 
 }  // namespace mpp

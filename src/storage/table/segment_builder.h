@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "storage/segment.h"
-#include "storage/table/lookup_filters.h"
 #include "storage/table/records.h"
 #include "storage/table/segment_files.h"
 
@@ -18,7 +17,6 @@ struct StoredSegment {
   std::shared_ptr<const Segment> segment;
   // Set for a new segment without a file.
   std::string record_bytes;
-  mutable LookupFilters lookup_filters;
 };
 
 // Flat columns, each with its number.

@@ -12,9 +12,16 @@ namespace mpp {
 
 // The part of a TableSegment that may be used without the lock.
 struct ProbeTarget {
+  SegmentId segment_id;
   std::shared_ptr<const StoredSegment> stored;
   // Rows that committed transactions have deleted; may be null.
   std::shared_ptr<const PositionSet> deleted_positions;
+};
+
+// Of the segments up to `last_id`, only `ids`, which ascend; and all later segments.
+struct SegmentSelection {
+  SegmentId last_id = kInvalidRecordId;
+  std::vector<SegmentId> ids;
 };
 
 // `segment` is valid for as long as the lock stays held.
@@ -25,7 +32,7 @@ struct ProbeResult {
   Matches matches;
 };
 
-// Calls `probe(const ProbeTarget&)` for each segment of the storage for which
+// Calls `probe(const ProbeTarget&)` for each selected segment of the storage for which
 // `is_relevant(const TableSegment&)` holds, and returns the results that are not empty().
 //
 // The probes read segments, so `lock` is released while they run. Segments that writes and merges
@@ -34,30 +41,36 @@ struct ProbeResult {
 // once, so `is_relevant` must hold for every segment for which it may come to hold.
 template <typename IsRelevant, typename Probe>
 auto probe_segments(NodeStore& store, NodeStore::Lock& lock, StorageId storage_id,
-                    IsRelevant is_relevant, Probe probe) {
+                    IsRelevant is_relevant, Probe probe, const SegmentSelection& selection = {}) {
   constexpr int kMaxUnlockedRounds = 8;
   constexpr uint64_t kMaxLockedRowCount = 1024;
   std::vector<ProbeResult<std::invoke_result_t<Probe, const ProbeTarget&>>> results;
-  SegmentId last_probed_id = kInvalidRecordId;
+  SegmentId last_probed_id = selection.last_id;
   for (int round = 0;; ++round) {
     const Table* table = store.find_table(storage_id);
     if (table == nullptr) return decltype(results)();
     const auto& segments = table->get_segments();
-    std::vector<std::pair<SegmentId, ProbeTarget>> targets;
+    std::vector<ProbeTarget> targets;
     uint64_t row_count = 0;
-    for (auto entry = segments.upper_bound(last_probed_id); entry != segments.end(); ++entry) {
-      const auto& [segment_id, segment] = *entry;
-      last_probed_id = segment_id;
-      if (!is_relevant(segment)) continue;
-      targets.push_back({segment_id, {segment.stored, segment.versions.get_deleted_positions()}});
+    const auto add_target = [&](SegmentId segment_id, const TableSegment& segment) {
+      if (!is_relevant(segment)) return;
+      targets.push_back({segment_id, segment.stored, segment.versions.get_deleted_positions()});
       row_count += segment.stored->metadata.row_count;
+    };
+    for (size_t index = 0; round == 0 && index < selection.ids.size(); ++index) {
+      const auto entry = segments.find(selection.ids[index]);
+      if (entry != segments.end()) add_target(entry->first, entry->second);
+    }
+    for (auto entry = segments.upper_bound(last_probed_id); entry != segments.end(); ++entry) {
+      last_probed_id = entry->first;
+      add_target(entry->first, entry->second);
     }
     const bool is_last_round = targets.empty() || round == kMaxUnlockedRounds ||
                                (round > 0 && row_count <= kMaxLockedRowCount);
     if (!is_last_round) lock.unlock();
-    for (const auto& [segment_id, target] : targets) {
+    for (const ProbeTarget& target : targets) {
       auto matches = probe(target);
-      if (!matches.empty()) results.push_back({segment_id, nullptr, std::move(matches)});
+      if (!matches.empty()) results.push_back({target.segment_id, nullptr, std::move(matches)});
     }
     if (is_last_round) {
       std::erase_if(results, [&](const auto& each) { return !segments.contains(each.segment_id); });

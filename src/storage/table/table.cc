@@ -248,12 +248,15 @@ std::shared_ptr<const TableSnapshot> Table::capture(const TransactionContext& tr
   }
   auto result = std::make_shared<TableSnapshot>();
   result->segments.reserve(segments_.size());
+  result->key_directories = key_directories_;
+  if (key_directories_) result->segment_ids.reserve(segments_.size());
   bool is_latest = true;
   for (const auto& [segment_id, segment] : segments_) {
     RowVersions::HiddenRows hidden = segment.versions.get_hidden_rows(transaction);
     is_latest &= hidden.is_latest;
     if (!hidden.is_whole_segment) {
       result->segments.push_back({segment.stored->segment, std::move(hidden.positions)});
+      if (key_directories_) result->segment_ids.push_back(segment_id);
     }
   }
   if (is_latest) {
@@ -261,6 +264,35 @@ std::shared_ptr<const TableSnapshot> Table::capture(const TransactionContext& tr
     latest_snapshot_ = result;
   }
   return result;
+}
+
+Table::DirectoryDemand& Table::get_directory_demand(std::span<const ColumnSchema> columns) {
+  for (DirectoryDemand& demand : directory_demands_) {
+    if (are_same_columns(demand.columns, columns)) return demand;
+  }
+  return directory_demands_.emplace_back(std::vector(columns.begin(), columns.end()));
+}
+
+bool Table::note_key_searches(std::span<const ColumnSchema> columns, UncoveredSearches searches) {
+  // One search of a segment costs about as much as adding this many rows to a directory.
+  constexpr uint64_t kRowsPerSearch = 32;
+  DirectoryDemand& demand = get_directory_demand(columns);
+  demand.search_count += searches.search_count;
+  return demand.search_count * kRowsPerSearch >= searches.row_count &&
+         !std::exchange(demand.is_being_built, true);
+}
+
+void Table::set_key_directory(std::span<const ColumnSchema> columns,
+                              std::shared_ptr<const KeyDirectory> directory) {
+  DirectoryDemand& demand = get_directory_demand(columns);
+  demand.search_count = 0;
+  demand.is_being_built = false;
+  if (!directory) return;
+  KeyDirectories directories = key_directories_ ? *key_directories_ : KeyDirectories();
+  std::erase_if(directories, [&](const auto& each) { return each->has_columns(columns); });
+  directories.push_back(std::move(directory));
+  key_directories_ = std::make_shared<KeyDirectories>(std::move(directories));
+  latest_snapshot_.reset();
 }
 
 TableSegment& Table::add_segment(SegmentId segment_id, TableSegment segment) {

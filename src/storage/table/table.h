@@ -15,9 +15,6 @@
 
 namespace mpp {
 
-// The id of the segment's record. Segments that join a table later have higher ids.
-using SegmentId = RecordId;
-
 struct TableSegment {
   explicit TableSegment(std::shared_ptr<const StoredSegment> stored_segment)
       : stored(std::move(stored_segment)), versions(stored->metadata.row_count) {}
@@ -88,6 +85,15 @@ class Table {
   [[nodiscard]] StorageId get_storage_id() const { return record_.storage_id; }
   std::map<SegmentId, TableSegment>& get_segments() { return segments_; }
   [[nodiscard]] const std::map<SegmentId, TableSegment>& get_segments() const { return segments_; }
+  // Null if there are none.
+  [[nodiscard]] const std::shared_ptr<const KeyDirectories>& get_key_directories() const {
+    return key_directories_;
+  }
+  // Returns true once such searches have cost as much as extending the key's directory would. The
+  // caller must then call set_key_directory(), with null if the build fails.
+  bool note_key_searches(std::span<const ColumnSchema> columns, UncoveredSearches searches);
+  void set_key_directory(std::span<const ColumnSchema> columns,
+                         std::shared_ptr<const KeyDirectory> directory);
   // Returns whether a row that `deleter` replaced may have had a later version that was moved to
   // another node and then removed by cleanup.
   [[nodiscard]] bool may_have_removed_move(Gxid deleter) const {
@@ -116,6 +122,16 @@ class Table {
   // The segments that each undecided transaction changed. Some may have been removed since.
   std::map<Gxid, absl::btree_set<SegmentId>> writers_;
   RowLocks locks_;
+
+  struct DirectoryDemand {
+    std::vector<ColumnSchema> columns;
+    uint64_t search_count = 0;
+    bool is_being_built = false;
+  };
+  DirectoryDemand& get_directory_demand(std::span<const ColumnSchema> columns);
+
+  std::shared_ptr<const KeyDirectories> key_directories_;
+  std::vector<DirectoryDemand> directory_demands_;
 
   // Identifies the committed rows, and latest_snapshot_ caches them.
   uint64_t content_id_;

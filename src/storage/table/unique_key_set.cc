@@ -5,7 +5,6 @@
 #include <numeric>
 
 #include "common/hash.h"
-#include "storage/encoding/encoded_column.h"
 
 namespace mpp {
 namespace {
@@ -63,9 +62,8 @@ UniqueKeySet::UniqueKeySet(const TableSchema& schema, const UniqueKey& key,
     if (values.physical_type == PhysicalType::kInt64 && !values.nulls) {
       values.range = compute_range(values);
     }
-    if (key_columns_.size() > 1)
-      hash_keys({&values, 1}, column_hashes_.emplace_back(values.row_count));
   }
+  key_bounds_ = compute_key_bounds(key_columns_.at(0));
   const auto row_count = static_cast<uint32_t>(keys_.hashes.size());
   slots_.assign(std::bit_ceil(size_t{2} * row_count + 1), kEmptySlot);
   for (uint32_t row = 0; row < row_count; ++row) {
@@ -102,48 +100,26 @@ size_t UniqueKeySet::find_slot(const NormalizedKeys& keys, uint32_t row) const {
   }
 }
 
-Vector UniqueKeySet::filter_values(const StoredSegment& stored, size_t index) const {
-  const Vector& values = key_columns_[index];
-  const EncodedColumn* column = stored.segment->find_column(column_schemas_[index]);
-  // In these cases the bounds of the column exclude keys faster than a filter does.
-  if (column == nullptr || column->get_index() == nullptr ||
-      (values.range && !column->has_dictionary() &&
-       (values.range->min > column->get_bounds().max ||
-        values.range->max < column->get_bounds().min))) {
-    return values;
-  }
-  const IntegerPredicate* filter =
-      stored.lookup_filters.get_filter(*stored.segment, column_schemas_[index], values.row_count);
-  if (filter == nullptr) return values;
-  const std::vector<uint64_t>& hashes =
-      column_hashes_.empty() ? keys_.hashes : column_hashes_[index];
-  const std::shared_ptr<uint8_t[]> flags = allocate_array<uint8_t>(hashes.size());
-  filter->test_values({reinterpret_cast<const int64_t*>(hashes.data()), hashes.size()},
-                      flags.get());
-  std::vector<uint32_t> rows;
-  for (uint32_t row = 0; row < values.row_count; ++row) {
-    if (flags[row] != 0) rows.push_back(row);
-  }
-  return select_rows(values, rows);
-}
-
-std::vector<uint32_t> UniqueKeySet::find_candidates(const StoredSegment& stored) const {
+std::vector<uint32_t> UniqueKeySet::find_candidates(const StoredSegment& stored,
+                                                    std::span<const uint32_t> key_rows) const {
   const auto indexed = std::ranges::find_first_of(column_schemas_, stored.metadata.lookup_columns,
                                                   {}, &ColumnSchema::column_number);
   const size_t index = indexed == column_schemas_.end() ? 0 : indexed - column_schemas_.begin();
-  const Vector& values = key_columns_[index];
+  const Vector values =
+      key_rows.empty() ? key_columns_[index] : select_rows(key_columns_[index], key_rows);
   // find_rows never matches NULL, and its cost grows with the number of keys.
   if ((!are_nulls_distinct_ && values.nulls) || values.row_count / 16 > stored.metadata.row_count) {
     std::vector<uint32_t> positions(stored.metadata.row_count);
     std::iota(positions.begin(), positions.end(), 0);
     return positions;
   }
-  return stored.segment->find_rows(column_schemas_[index], filter_values(stored, index));
+  return stored.segment->find_rows(column_schemas_[index], values);
 }
 
 std::vector<UniqueKeySet::Match> UniqueKeySet::find_matches(
-    const StoredSegment& stored, const PositionSet* skipped_positions) const {
-  std::vector<uint32_t> positions = find_candidates(stored);
+    const StoredSegment& stored, const PositionSet* skipped_positions,
+    std::span<const uint32_t> key_rows) const {
+  std::vector<uint32_t> positions = find_candidates(stored, key_rows);
   if (skipped_positions != nullptr) {
     roaring::BulkContext context;
     std::erase_if(positions, [&](uint32_t position) {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "storage/key_directory.h"
 #include "storage/table/row_versions.h"
 #include "storage/table/segment_builder.h"
 
@@ -23,6 +24,8 @@ class UniqueKeySet {
   // key_columns[i] holds the values of key.columns[i]. Throws if the schema lacks a column.
   UniqueKeySet(const TableSchema& schema, const UniqueKey& key, std::vector<Vector> key_columns);
 
+  [[nodiscard]] const std::vector<ColumnSchema>& get_columns() const { return column_schemas_; }
+  [[nodiscard]] SoughtKeys get_sought_keys() const { return {key_bounds_, keys_.hashes}; }
   [[nodiscard]] uint32_t get_key_id() const { return key_id_; }
   [[nodiscard]] std::vector<Value> get_key_values(uint32_t row_index) const;
   // Each row whose key equals that of an earlier row, with the first such row.
@@ -30,9 +33,11 @@ class UniqueKeySet {
     return duplicates_;
   }
   // Returns the rows of `stored` that have an indexed key, in ascending order of position, apart
-  // from `skipped_positions`, which may be null.
+  // from `skipped_positions`, which may be null. Unless `key_rows` is empty, it has the only keys
+  // that `stored` may hold.
   [[nodiscard]] std::vector<Match> find_matches(const StoredSegment& stored,
-                                                const PositionSet* skipped_positions) const;
+                                                const PositionSet* skipped_positions,
+                                                std::span<const uint32_t> key_rows = {}) const;
 
   // As above, among the ascending `positions`.
   [[nodiscard]] std::vector<Match> match_positions(const StoredSegment& stored,
@@ -51,9 +56,8 @@ class UniqueKeySet {
 
   // Returns the slot that holds the key, or else the empty one where it belongs.
   [[nodiscard]] size_t find_slot(const NormalizedKeys& keys, uint32_t row) const;
-  // Returns the values of key column `index`, less some that `stored` does not hold.
-  [[nodiscard]] Vector filter_values(const StoredSegment& stored, size_t index) const;
-  [[nodiscard]] std::vector<uint32_t> find_candidates(const StoredSegment& stored) const;
+  [[nodiscard]] std::vector<uint32_t> find_candidates(const StoredSegment& stored,
+                                                      std::span<const uint32_t> key_rows) const;
 
   uint32_t key_id_;
   bool are_nulls_distinct_;
@@ -62,8 +66,7 @@ class UniqueKeySet {
   std::vector<ColumnSchema> column_schemas_;
   std::vector<Vector> key_columns_;
   NormalizedKeys keys_;
-  // Of each column alone. Empty if there is only one, whose hashes are those of keys_.
-  std::vector<std::vector<uint64_t>> column_hashes_;
+  IntegerRange key_bounds_;
   // Open addressing; a slot holds a row index.
   std::vector<uint32_t> slots_;
   std::vector<std::pair<uint32_t, uint32_t>> duplicates_;

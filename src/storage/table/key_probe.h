@@ -1,0 +1,50 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "storage/table/segment_probe.h"
+#include "storage/table/unique_key_set.h"
+
+namespace mpp {
+
+// Matches unique keys against the segments of a table that may hold them.
+class KeyProbe {
+ public:
+  // Releases `lock` meanwhile. `key_sets` must outlive this object.
+  KeyProbe(NodeStore& store, NodeStore::Lock& lock, StorageId storage_id,
+           std::span<const UniqueKeySet> key_sets);
+
+  // As probe_segments(), for a `probe` that calls find_matches(). Requires the lock.
+  template <typename Probe>
+  auto probe_table(Probe probe) {
+    const auto has_undeleted_rows = [](const TableSegment& segment) {
+      return segment.versions.get_deleted_count() < segment.stored->metadata.row_count;
+    };
+    auto results =
+        probe_segments(store_, lock_, storage_id_, has_undeleted_rows, probe, selection_);
+    for (const Search& search : searches_) {
+      store_.note_key_searches(storage_id_, search.key_set->get_columns(), search.uncovered);
+    }
+    return results;
+  }
+
+  // Returns the rows of `target` that have a key of key_sets[set_index], apart from deleted ones.
+  std::vector<UniqueKeySet::Match> find_matches(size_t set_index, const ProbeTarget& target);
+
+ private:
+  struct Search {
+    const UniqueKeySet* key_set;
+    SegmentId last_covered_id = kInvalidRecordId;
+    std::vector<KeyDirectory::Candidate> candidates;
+    UncoveredSearches uncovered;
+  };
+
+  NodeStore& store_;
+  NodeStore::Lock& lock_;
+  const StorageId storage_id_;
+  std::vector<Search> searches_;
+  SegmentSelection selection_;
+};
+
+}  // namespace mpp
