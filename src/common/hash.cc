@@ -9,12 +9,14 @@
 #include <limits>
 
 #include "common/decimal.h"
+#include "common/prefetch.h"
 #include "common/simd.h"
 
 namespace mpp {
 namespace {
 
 constexpr uint64_t kNullHash = 0x9E3779B97F4A7C15;
+constexpr uint32_t kPrefetchDistance = 16;
 
 uint64_t hash_value(int64_t value) { return hash_integer(value); }
 uint64_t hash_value(double value) { return hash_integer(std::bit_cast<uint64_t>(value)); }
@@ -89,6 +91,9 @@ void hash_column(const Vector& column, uint64_t* hashes) {
       if (!is_numeric) return hash_word_pairs(values, row_count, hashes);
     }
     for (uint32_t index = 0; index < row_count; ++index) {
+      if constexpr (std::is_same_v<T, std::string_view>) {
+        prefetch_string(values[std::min(index + kPrefetchDistance, row_count - 1)]);
+      }
       if (!is_numeric) {
         hashes[index] = hash_value(values[index]);
       } else if constexpr (std::is_same_v<T, std::string_view>) {

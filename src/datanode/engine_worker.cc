@@ -23,6 +23,7 @@ extern "C" {
 #include "storage/ipc.h"
 #include "storage/latch.h"
 }
+#include "storage/encoding/dictionary_cache.h"
 
 namespace mpp {
 namespace {
@@ -73,6 +74,7 @@ EngineOptions make_engine_options() {
 void retain_freed_memory() {
   constexpr size_t kMaxMmapThreshold = 32 << 20;
   set_block_cache_limit(std::min(get_memory_limit_bytes() / 4, kMaxBlockCacheBytes));
+  set_dictionary_cache_limit(get_memory_limit_bytes() / 8);
   const auto heap_bytes =
       static_cast<int>(std::min(get_memory_limit_bytes() / 16, kMaxMmapThreshold));
   mallopt(M_MMAP_THRESHOLD, heap_bytes);

@@ -7,6 +7,7 @@
 #include <bit>
 #include <cstdint>
 
+#include "common/hash.h"
 #include "common/memory_pool.h"
 #include "execution/expression/vector_operations.h"
 
@@ -17,6 +18,11 @@ inline constexpr uint32_t kNoId = ~uint32_t{0};
 // IdTable uses the high bits of a hash, and those of hash_keys() are equal for all keys of one
 // node.
 constexpr uint64_t spread_hash(uint64_t hash) { return hash * 0x9E3779B97F4A7C15; }
+
+inline void hash_for_table(std::span<const Vector> keys, std::span<uint64_t> hashes) {
+  hash_keys(keys, hashes);
+  for_each_row(hashes.size(), [=](size_t row) { hashes[row] = spread_hash(hashes[row]); });
+}
 
 // A hash table of 32-bit ids whose keys the caller stores. A bucket is one cache line with 12 ids
 // and 8 bits of the hash of each, so that neither a lookup nor an insertion has a probing loop

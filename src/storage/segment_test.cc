@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "common/error.h"
+#include "common/hash.h"
 #include "common/serialization.h"
 #include "storage/encoding/column_format.h"
 #include "storage/encoding/encoded_column.h"
@@ -263,6 +264,44 @@ TEST(SegmentTest, DecodersRejectOrSurviveMutatedColumns) {
     }
   }
   EXPECT_GT(rejected_count, 1000);
+}
+
+TEST(Segment, ReadsLargeDictionariesWholeOrByEntry) {
+  constexpr uint32_t kRowCount = 250'000;
+  constexpr uint32_t kValueCount = 75'000;
+  std::mt19937_64 random(1);
+  Vector column = make_integers(kRowCount, [](uint32_t row) {
+    return static_cast<int64_t>(hash_integer(row % kValueCount));
+  });
+  column.nulls = allocate_array<uint8_t>(kRowCount);
+  std::generate_n(column.nulls.get(), kRowCount, [&] { return random() % 10 == 0; });
+  const auto open_column = [&](const Vector& values, ColumnOptions options) {
+    std::string bytes;
+    encode_column(values, options, bytes);
+    const auto source = std::make_shared<const SegmentBytes>(std::move(bytes));
+    return std::make_unique<EncodedColumn>(source, source->get_bytes(), TypeId::kInt64, kRowCount,
+                                           true);
+  };
+  EXPECT_FALSE(open_column(column, {.is_lookup_column = true})->has_dictionary());
+  const Vector sorted = make_integers(kRowCount, [](uint32_t row) {
+    return (int64_t{row * 3 / 10} << 44) + static_cast<int64_t>(hash_integer(row * 3 / 10) >> 20);
+  });
+  EXPECT_FALSE(open_column(sorted, {})->has_dictionary());
+
+  const auto encoded = open_column(column, {});
+  ASSERT_TRUE(encoded->has_dictionary());
+  EXPECT_GT(encoded->get_entry_count(), kMaxSmallDictionaryEntryCount);
+  const std::vector<uint32_t> positions{0, 1, 1, 2, 3, 4, 5, 6, 7, 8, 9, 75'001, kRowCount - 1};
+  const Vector few_rows = encoded->read_rows(positions);
+  EXPECT_EQ(few_rows.layout, Layout::kFlat);
+  expect_identical_rows(few_rows, select_rows(column, positions));
+  expect_identical_rows(encoded->read_all_rows(), column);
+
+  const std::weak_ptr<const Vector> dictionary = encoded->get_dictionary();
+  EXPECT_FALSE(dictionary.expired());
+  set_dictionary_cache_limit(0);
+  EXPECT_TRUE(dictionary.expired());
+  expect_identical_rows(encoded->read_all_rows(), column);
 }
 
 }  // namespace

@@ -40,9 +40,12 @@ class AggregationTable {
     index_->expect_input(row_count, group_count);
   }
   void add_batch(const Batch& batch);
-  // See KeyColumn::release_string_encoder(). No batch may be added afterwards.
-  std::unique_ptr<StringKeyEncoder> release_string_encoder(size_t key_index) {
-    return key_columns_[key_index].release_string_encoder();
+  [[nodiscard]] bool is_key_interned(size_t key_index) const {
+    return key_columns_[key_index].is_interned();
+  }
+  // See KeyColumn::release_key_encoder(). No batch may be added afterwards.
+  std::unique_ptr<KeyEncoder> release_key_encoder(size_t key_index) {
+    return key_columns_[key_index].release_key_encoder();
   }
 
   // Without keys there is always one group.

@@ -21,6 +21,7 @@ class ExtremumAccumulator final : public Accumulator {
     Vector input = flatten_vector(batch.columns[*call_.argument_index]);
     if (input.type_id == TypeId::kNumeric) unify_with_state(input);
     const Mask skipped = call_.get_skipped_rows(batch);
+    may_have_empty_groups_ |= !!skipped;
     visit_order(state_, [&]<typename Order>() {
       if (call_.function == AggregateFunction::kMin) {
         update_groups<Order, true>(input, skipped, rows);
@@ -108,6 +109,19 @@ class ExtremumAccumulator final : public Accumulator {
     const auto is_better = [](T candidate, T current) {
       return kIsMin ? Order::is_less(candidate, current) : Order::is_less(current, candidate);
     };
+    if constexpr (std::is_same_v<T, int64_t>) {
+      if (!may_have_empty_groups_ && display_scales == nullptr && !rows.is_single_group &&
+          rows.group_count > rows.row_count) {
+        for (const uint32_t row : rows.first_rows) {
+          extrema[rows.groups[row]] = values[row];
+          is_empty[rows.groups[row]] = 0;
+        }
+        return for_each_included_row(rows, nullptr, [=](uint32_t row, uint32_t group) {
+          const int64_t current = extrema[group];
+          extrema[group] = kIsMin ? std::min(current, values[row]) : std::max(current, values[row]);
+        });
+      }
+    }
     // A mispredicted comparison would otherwise wait for memory, one row at a time.
     if (rows.group_count >= kMinPrefetchedGroupCount) {
       for (const uint32_t group : std::span(rows.groups, rows.row_count)) {
@@ -155,6 +169,7 @@ class ExtremumAccumulator final : public Accumulator {
   // Has spare rows. A row is NULL while its group is empty.
   Vector state_;
   bool has_input_ = false;
+  bool may_have_empty_groups_ = false;
   std::shared_ptr<StringArena> arena_ = std::make_shared<StringArena>();
   size_t replaced_byte_count_ = 0;
 };

@@ -24,6 +24,8 @@ constexpr uint32_t kBitmapSlotsPerArraySlot = 32;
 // A field takes the declared range of its part if that costs few bits, which saves computing the
 // true range of each batch.
 constexpr uint32_t kFreeBitCount = 5;
+// A wider field takes a whole word, and then never changes.
+constexpr uint32_t kMaxSharedBitCount = 60;
 
 // Unrelated to hash_integer(), whose bits are equal for all keys of one node or partition.
 constexpr uint64_t mix_bits(uint64_t bits) {
@@ -78,6 +80,7 @@ void GroupIndex::Field::resize(IntegerRange range, IntegerRange new_values) {
   const uint32_t min_bit_count = std::min(bit_count + (was_rebased ? 1 : 0), 64U);
   const uint32_t old_bit_count =
       std::exchange(bit_count, std::max(get_bit_count(range), min_bit_count));
+  if (bit_count > kMaxSharedBitCount) bit_count = 64;
   was_rebased = bit_count == old_bit_count && bit_count != 0;
 
   // The unused values go to the side on which the range grew.
@@ -129,7 +132,8 @@ bool GroupIndex::widen_fields(std::span<const KeyPart> parts, uint32_t row_count
     };
     IntegerRange new_values = parts[index].range;
     if (is_covered(new_values)) continue;
-    if (get_bit_count(new_values) > kFreeBitCount) {
+    const uint32_t declared_bit_count = get_bit_count(new_values);
+    if (declared_bit_count > kFreeBitCount && (!trusts_ranges_ || declared_bit_count == 64)) {
       const IntegerRange tight = std::visit(
           [=](auto values) { return compute_part_range(values, row_count); }, parts[index].values);
       if (get_bit_count(new_values) > get_bit_count(tight)) new_values = tight;

@@ -53,8 +53,10 @@ class GroupIndex {
   // of moderate width needs only one bit.
   GroupIndex(size_t part_count, bool reports_groups);
 
-  // Chooses and sizes the lookup table for about this input. Precondition: there are no groups.
+  // Chooses and sizes the lookup table for about this input, and takes the declared ranges of its
+  // parts as tight. Precondition: there are no groups.
   void expect_input(uint64_t row_count, uint32_t group_count) {
+    trusts_ranges_ = true;
     input_row_count_ = row_count;
     expected_group_count_ = group_count;
   }
@@ -106,6 +108,7 @@ class GroupIndex {
 
   std::vector<Field> fields_;
   bool reports_groups_;
+  bool trusts_ranges_ = false;
   uint32_t word_count_ = 1;
   uint32_t total_bit_count_ = 0;
   uint32_t group_count_ = 0;

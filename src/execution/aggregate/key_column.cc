@@ -19,12 +19,21 @@ Decimal trim_decimal(Integer unscaled, int scale) {
   return {unscaled, scale};
 }
 
+// Such keys repeat, and interning them once per dictionary entry leaves a narrow integer per row.
+bool has_wide_dictionary(const Vector& column) {
+  const IntegerRange range = column.range.value_or(IntegerRange{});
+  return column.layout == Layout::kDictionary && (column.physical_type == PhysicalType::kInt128 ||
+                                                  Int128{range.max} - range.min > UINT32_MAX);
+}
+
 }  // namespace
 
 KeyColumn::KeyColumn(TypeId type_id, size_t first_part_index)
-    : type_id_(type_id), first_part_index_(first_part_index) {
-  if (get_physical_type(type_id) == PhysicalType::kString || type_id == TypeId::kNumeric) {
-    string_encoder_ = std::make_unique<StringKeyEncoder>(type_id);
+    : type_id_(type_id),
+      first_part_index_(first_part_index),
+      is_interned_(get_physical_type(type_id) == PhysicalType::kString) {
+  if (is_interned_ || type_id == TypeId::kNumeric) {
+    encoder_ = std::make_unique<KeyEncoder>(type_id);
   }
   if (is_float(type_id) || type_id == TypeId::kNumeric || type_id == TypeId::kInterval ||
       type_id == TypeId::kBpchar) {
@@ -39,7 +48,7 @@ size_t KeyColumn::get_part_count() const {
 }
 
 size_t KeyColumn::get_byte_count() const {
-  return (string_encoder_ ? string_encoder_->get_byte_count() : 0) +
+  return (encoder_ ? encoder_->get_byte_count() : 0) +
          (representative_builder_ ? representative_builder_->get_byte_count() : 0);
 }
 
@@ -85,7 +94,9 @@ void KeyColumn::encode_words(const Vector& column, std::vector<KeyPart>& parts) 
                    [nulls, filler = *null_filler_, output = words.get_values<int64_t>()](
                        size_t row) { output[row] = nulls[row] != 0 ? filler : output[row]; });
     }
-    parts.push_back({retain_values(std::move(words)), kAnyInteger});
+    const IntegerRange range = flat.range.value_or(kAnyInteger);
+    parts.push_back({retain_values(std::move(words)),
+                     {std::min(range.min, *null_filler_), std::max(range.max, *null_filler_)}});
   };
   visit_physical_type(flat.physical_type, [&]<typename T>() {
     const T* values = flat.get_values<T>();
@@ -113,7 +124,7 @@ void KeyColumn::encode_numerics(const Vector& column, std::vector<KeyPart>& part
       key = trim_decimal(flat.get_values<Int128>()[row], flat.scale);
     } else if (key = parse_decimal(trim_fraction(flat.get_values<std::string_view>()[row])); !key) {
       uint32_t id = 0;
-      string_encoder_->intern_rows(slice_rows(flat, row, 1), &id);
+      encoder_->intern_rows(slice_rows(flat, row, 1), &id);
       key = {id, kInternedTag};
     }
     tags[row] = key->scale;
@@ -128,17 +139,18 @@ void KeyColumn::encode_numerics(const Vector& column, std::vector<KeyPart>& part
 
 void KeyColumn::encode_keys(const Vector& column, std::vector<KeyPart>& parts) {
   buffers_.clear();
-  if (type_id_ == TypeId::kNumeric) {
-    encode_numerics(column, parts);
-  } else if (column.physical_type == PhysicalType::kString) {
-    parts.push_back(string_encoder_->encode_strings(column));
-  } else {
-    encode_words(column, parts);
+  if (type_id_ == TypeId::kNumeric) return encode_numerics(column, parts);
+  if (!is_interned_ && !null_filler_ && !representative_builder_ && has_wide_dictionary(column)) {
+    encoder_ = std::make_unique<KeyEncoder>(type_id_);
+    is_interned_ = true;
   }
+  if (!is_interned_) return encode_words(column, parts);
+  parts.push_back(encoder_->encode_values(column));
+  parts.resize(first_part_index_ + get_part_count(), {RepeatedValue<int64_t>{0}, {0, 0}});
 }
 
-std::unique_ptr<StringKeyEncoder> KeyColumn::release_string_encoder() {
-  return representative_builder_ ? nullptr : std::move(string_encoder_);
+std::unique_ptr<KeyEncoder> KeyColumn::release_key_encoder() {
+  return representative_builder_ ? nullptr : std::move(encoder_);
 }
 
 void KeyColumn::add_groups(const Vector& column, std::span<const uint32_t> first_rows) {
@@ -161,8 +173,8 @@ Vector KeyColumn::read_keys(const GroupIndex& index, uint32_t first_group, uint3
   Vector first_part = read_part(0);
   const int64_t* first_values = first_part.get_values<int64_t>();
   const PhysicalType physical_type = get_physical_type(type_id_);
-  if (physical_type == PhysicalType::kString) {
-    if (string_encoder_) return string_encoder_->decode_ids(first_part, index.get_group_count());
+  if (is_interned_) {
+    if (encoder_) return encoder_->decode_ids(first_part, index.get_group_count());
     first_part.type_id = TypeId::kInt64;
     return first_part;
   }

@@ -6,14 +6,15 @@
 
 #include "common/vector_builder.h"
 #include "execution/aggregate/group_index.h"
-#include "execution/aggregate/string_key_encoder.h"
+#include "execution/aggregate/key_encoder.h"
 
 namespace mpp {
 
 // Converts one grouping column to integer key parts, which are equal exactly if the values are
 // equal in SQL, and back.
 //
-// A string is one part: its interned id. A fixed-width value is a NULL flag and its 64-bit words.
+// A string is its interned id, and so is a wide value if the first batch has a dictionary. Any
+// other fixed-width value is a NULL flag and its 64-bit words.
 // A numeric is split into a tag and the two words of its digits without trailing zeros.
 class KeyColumn {
  public:
@@ -26,8 +27,9 @@ class KeyColumn {
   void add_groups(const Vector& column, std::span<const uint32_t> first_rows);
   // No batch may be encoded after the first call.
   Vector read_keys(const GroupIndex& index, uint32_t first_group, uint32_t group_count);
+  [[nodiscard]] bool is_interned() const { return is_interned_; }
   // Returns null unless ids determine the keys. Otherwise read_keys() then returns the kInt64 ids.
-  std::unique_ptr<StringKeyEncoder> release_string_encoder();
+  std::unique_ptr<KeyEncoder> release_key_encoder();
   [[nodiscard]] size_t get_byte_count() const;
 
  private:
@@ -39,13 +41,14 @@ class KeyColumn {
 
   TypeId type_id_;
   size_t first_part_index_;
+  bool is_interned_;
   // Keeps the arrays of the current parts alive.
   std::vector<std::shared_ptr<const void>> buffers_;
   // The word of every NULL row: some value of the column, so that the field stays narrow.
   std::optional<int64_t> null_filler_;
 
-  // Only for strings and numerics.
-  std::unique_ptr<StringKeyEncoder> string_encoder_;
+  // For interned keys, and for numerics that exceed 128 bits.
+  std::unique_ptr<KeyEncoder> encoder_;
 
   // Each group's first value, for types whose equal values can differ, such as 1.0 and 1.00.
   std::optional<VectorBuilder> representative_builder_;

@@ -105,7 +105,7 @@ bool PartitionedTable::needs_partitions(const Batch& batch) {
   // Interning is not partitioned, so it must not be what finds most of the groups.
   return growth_factor * static_cast<double>(single_table_->get_byte_count()) >=
              kMinPartitionedByteCount &&
-         (aggregation_.key_types.size() > 1 || !is_string(aggregation_.key_types[0])) &&
+         (aggregation_.key_types.size() > 1 || !single_table_->is_key_interned(0)) &&
          std::ranges::count(aggregation_.key_types, TypeId::kBpchar) == 0 &&
          std::ranges::none_of(aggregation_.calls, has_string_argument) &&
          !has_local_keys(batch, aggregation_.key_indexes);
@@ -116,13 +116,14 @@ void PartitionedTable::create_partitions() {
   partitions_->group_count = single_table_->get_group_count();
   std::vector<TypeId>& key_types = partitions_->aggregation.key_types;
   for (size_t index = 0; index < key_types.size(); ++index) {
-    partitions_->string_encoders.push_back(single_table_->release_string_encoder(index));
-    if (is_string(key_types[index])) key_types[index] = TypeId::kInt64;
+    partitions_->key_encoders.push_back(single_table_->release_key_encoder(index));
+    if (partitions_->key_encoders.back()) key_types[index] = TypeId::kInt64;
   }
+  partitions_->key_ranges.assign(key_types.size(), {INT64_MAX, INT64_MIN});
   Batch results;
   single_table_->read_results(results, kMinCheckedGroupCount);
   for (size_t index = 0; index < key_types.size(); ++index) {
-    if (!is_plain_integer(aggregation_.key_types[index])) continue;
+    if (!is_plain_integer(key_types[index]) || partitions_->key_encoders[index]) continue;
     const std::optional<uint32_t> shift = choose_key_shift(results.columns[index]);
     std::optional<KeyBits>& best = partitions_->key_bits;
     if (shift && (!best || *shift > best->shift)) best = KeyBits{index, *shift};
@@ -140,14 +141,22 @@ Mask PartitionedTable::compute_partition_indexes(const Batch& results) const {
     return extract_partition_indexes(results.columns[bits->key_index], bits->shift);
   }
   const auto hashes = allocate_array<uint64_t>(results.row_count);
-  hash_keys(std::span(results.columns).first(aggregation_.key_types.size()),
-            {hashes.get(), results.row_count});
+  hash_for_table(std::span(results.columns).first(aggregation_.key_types.size()),
+                 {hashes.get(), results.row_count});
   return make_mask(results.row_count, [input = hashes.get()](size_t row) {
-    return spread_hash(input[row]) >> (64 - PartitionedRows::kPartitionBitCount);
+    return input[row] >> (64 - PartitionedRows::kPartitionBitCount);
   });
 }
 
 void PartitionedTable::add_results(const Batch& results) {
+  for (size_t index = 0; index < aggregation_.key_types.size(); ++index) {
+    if (!is_plain_integer(partitions_->aggregation.key_types[index])) continue;
+    const Vector& key = results.columns[index];
+    IntegerRange& range = partitions_->key_ranges[index];
+    if (key.range && range.min <= key.range->min && key.range->max <= range.max) continue;
+    const IntegerRange bounds = compute_bounds(decode_dictionary(key));
+    range = {std::min(range.min, bounds.min), std::max(range.max, bounds.max)};
+  }
   const Mask indexes = compute_partition_indexes(results);
   if (std::ranges::count(results.columns, PhysicalType::kString, &Vector::physical_type) == 0) {
     return partitions_->rows.add_batch(results, indexes.get());
@@ -176,8 +185,12 @@ void PartitionedTable::merge_partition(uint32_t partition_index, const Batch* ex
     partitions.table_byte_count -= table->get_byte_count();
   }
   for (Batch batch; partitions.rows.take_batch(partition_index, batch);) {
+    // The partition's whole ranges save the table from widening them batch by batch.
+    for (size_t index = 0; index < partitions.key_ranges.size(); ++index) {
+      const IntegerRange range = partitions.key_ranges[index];
+      if (range.min <= range.max) batch.columns[index].range = range;
+    }
     if (const std::optional<KeyBits> bits = partitions.key_bits) {
-      // The partition's whole range saves the table from widening it batch by batch.
       Vector& key = batch.columns[bits->key_index];
       const IntegerRange bounds = compute_bounds(key);
       const int64_t low_mask = (int64_t{1} << bits->shift) - 1;
@@ -209,7 +222,7 @@ void PartitionedTable::add_batch(const Batch& batch) {
 
   Batch results = aggregation_.aggregate_single_rows(batch);
   for (size_t index = 0; index < aggregation_.key_types.size(); ++index) {
-    if (const auto& encoder = partitions_->string_encoders[index]) {
+    if (const auto& encoder = partitions_->key_encoders[index]) {
       results.columns[index] = encoder->encode_as_vector(results.columns[index]);
     }
   }
@@ -227,7 +240,7 @@ uint64_t PartitionedTable::get_group_count() const {
 size_t PartitionedTable::get_byte_count() const {
   if (!partitions_) return single_table_->get_byte_count();
   size_t byte_count = partitions_->table_byte_count + get_buffered_byte_count();
-  for (const auto& encoder : partitions_->string_encoders) {
+  for (const auto& encoder : partitions_->key_encoders) {
     if (encoder) byte_count += encoder->get_byte_count();
   }
   return byte_count;
@@ -244,7 +257,7 @@ bool PartitionedTable::read_results(Batch& results, uint32_t max_row_count) {
       continue;
     }
     for (size_t key_index = 0; key_index < aggregation_.key_types.size(); ++key_index) {
-      if (const auto& encoder = partitions_->string_encoders[key_index]) {
+      if (const auto& encoder = partitions_->key_encoders[key_index]) {
         Vector& key = results.columns[key_index];
         key = encoder->decode_ids(key, uint64_t{table->get_group_count()} * kPartitionCount);
       }

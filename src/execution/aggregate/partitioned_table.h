@@ -44,10 +44,12 @@ class PartitionedTable {
   };
 
   struct Partitions {
-    // Merges results in which string keys are replaced by their ids.
+    // Merges results in which interned keys are replaced by their ids.
     Aggregation aggregation;
-    // By key; null unless it is a string.
-    std::vector<std::unique_ptr<StringKeyEncoder>> string_encoders;
+    // By key; null unless it is interned.
+    std::vector<std::unique_ptr<KeyEncoder>> key_encoders;
+    // By key: the bounds of all rows so far, or min > max unless it is a plain integer.
+    std::vector<IntegerRange> key_ranges;
     // If absent, the hash of all keys selects the partition.
     std::optional<KeyBits> key_bits;
     PartitionedRows rows;

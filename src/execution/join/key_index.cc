@@ -104,11 +104,6 @@ void mark_differences(const T* probe_values, const T* build_values, std::span<co
   }
 }
 
-void hash_for_table(std::span<const Vector> keys, std::span<uint64_t> hashes) {
-  hash_keys(keys, hashes);
-  for_each_row(hashes.size(), [=](size_t row) { hashes[row] = spread_hash(hashes[row]); });
-}
-
 // Keys outside the array get `limit_value`.
 MPP_VECTORIZED void compute_offsets(const int64_t* keys, size_t count, uint64_t min_key,
                                     uint64_t array_size, uint32_t limit_value,

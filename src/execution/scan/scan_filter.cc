@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "execution/scan/key_condition.h"
+#include "storage/encoding/column_format.h"
 #include "storage/encoding/order_key.h"
 
 namespace mpp {
@@ -12,6 +13,8 @@ namespace {
 // it runs only on every kSamplingPeriod-th row group.
 constexpr double kMaxUsefulPassFraction = 0.8;
 constexpr uint32_t kSamplingPeriod = 16;
+// A filter is evaluated on a large dictionary once it has tested one row per this many entries.
+constexpr uint32_t kEntriesPerUnboundRow = 16;
 
 FilterDefinition define_conjunct(const ScanOperator& scan, const Expression& conjunct) {
   FilterDefinition definition{.expression = conjunct,
@@ -92,8 +95,13 @@ Match ScanFilter::begin_segment(SegmentCursor& cursor) {
   predicate_ = nullptr;
   is_predicate_sufficient_ = false;
   column_ = find_bindable_column(cursor);
+  unbound_row_count_.reset();
   if (column_ != nullptr && column_->has_dictionary()) {
-    bind_dictionary(cursor);
+    if (column_->get_entry_count() <= kMaxSmallDictionaryEntryCount) {
+      bind_dictionary(cursor);
+    } else {
+      unbound_row_count_ = 0;
+    }
   } else if (column_ != nullptr) {
     definition_.key_filter ? bind_key_filter() : bind_expression();
   }
@@ -102,7 +110,7 @@ Match ScanFilter::begin_segment(SegmentCursor& cursor) {
 }
 
 void ScanFilter::bind_dictionary(const SegmentCursor& cursor) {
-  const Vector& dictionary = *column_->get_dictionary();
+  const Vector dictionary = *column_->get_dictionary();
   select_rows(cursor, {{dictionary}, dictionary.row_count});
   accepts_null_ = !passed_rows_.empty() && dictionary.is_null(passed_rows_.back());
   segment_predicate_ = IntegerPredicate::from_codes(passed_rows_);
@@ -181,6 +189,12 @@ void ScanFilter::apply(SegmentCursor& cursor, uint32_t group_index, RowSelection
     return;
   }
   const uint32_t row_count = selection.get_row_count();
+  if (unbound_row_count_ &&
+      (*unbound_row_count_ += row_count) >= column_->get_entry_count() / kEntriesPerUnboundRow) {
+    unbound_row_count_.reset();
+    bind_dictionary(cursor);
+    row_cost_ = estimate_row_cost();
+  }
   if (is_predicate_sufficient_) {
     column_->filter_group(group_index, *predicate_, accepts_null_, selection);
   } else {

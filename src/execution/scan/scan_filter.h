@@ -71,6 +71,8 @@ class ScanFilter {
   // Whether `predicate_` is the whole test, rather than one that only prunes.
   bool is_predicate_sufficient_ = false;
   IntegerPredicate segment_predicate_;
+  // The rows tested so far, while the filter has not been evaluated on a large dictionary.
+  std::optional<uint32_t> unbound_row_count_;
 
   // The translation of the expression, which depends only on the scale of the column.
   std::optional<uint8_t> derived_scale_;

@@ -15,7 +15,9 @@
 namespace mpp {
 namespace {
 
-constexpr uint32_t kMaxDictionaryEntryCount = 1 << 16;
+// With a NULL entry, this is the largest dictionary whose expression results are memoized.
+constexpr uint32_t kMaxLargeDictionaryEntryCount = (1 << 18) - 1;
+constexpr uint32_t kMinRowsPerLargeDictionaryEntry = 3;
 // Fewer rows are cheaper to read than to prune, or to decode through a dictionary.
 constexpr uint32_t kMinSummarizedRowCount = 16;
 // Fewer rows are searched without an index.
@@ -29,23 +31,49 @@ struct Dictionary {
   Vector codes;
 };
 
-// By the birthday bound, n draws from d distinct values repeat about n^2 / 2d times or more.
+// By the birthday bound, n draws from d distinct values repeat about n^2 / 2d times or more. Of
+// these, n^2 / 2r draw one of the r rows twice.
 template <typename T>
-bool has_too_many_values(const Vector& flat) {
-  constexpr uint32_t kDrawCount = 4096;
-  constexpr uint32_t kMinRepeatCount = kDrawCount * kDrawCount / (2 * kMaxDictionaryEntryCount) / 2;
-  if (flat.row_count < 2 * kMaxDictionaryEntryCount) return false;
-  absl::flat_hash_set<T> values;
+bool has_too_many_values(const Vector& flat, uint32_t max_entry_count) {
+  constexpr uint32_t kDrawCount = 8192;
+  constexpr uint32_t kPairCount = kDrawCount * kDrawCount / 2;
+  if (flat.row_count < 2 * kMaxSmallDictionaryEntryCount) return false;
+  absl::flat_hash_set<T> values(kDrawCount);
   for (uint32_t draw = 1; draw <= kDrawCount; ++draw) {
     values.insert(flat.get_values<T>()[hash_integer(draw) % flat.row_count]);
   }
-  return kDrawCount - values.size() < kMinRepeatCount;
+  return kDrawCount - values.size() <
+         (kPairCount / max_entry_count + kPairCount / flat.row_count) / 2;
+}
+
+// Returns whether the bounds of the row groups exclude most of them from a typical lookup.
+template <typename T>
+bool has_selective_bounds(const Vector& flat) {
+  if (!has_order_keys(flat.type_id, flat.physical_type)) return false;
+  // The bounds of a few rows are nearly those of their row group.
+  constexpr uint32_t kSampledRowCount = 64;
+  std::vector<T> buffer;
+  IntegerRange bounds{INT64_MAX, INT64_MIN};
+  double weighted_span = 0;
+  for (uint32_t row = 0; row + kSampledRowCount <= flat.row_count; row += kRowGroupRowCount) {
+    const auto values = get_non_null_values(flat, row, row + kSampledRowCount, buffer);
+    if (values.empty()) continue;
+    const IntegerRange group_bounds = compute_order_key_bounds(flat.type_id, values);
+    weighted_span += static_cast<double>(get_span(group_bounds)) * kRowGroupRowCount;
+    bounds = unite_ranges(bounds, group_bounds);
+  }
+  return weighted_span * 4 < static_cast<double>(get_span(bounds)) * flat.row_count;
 }
 
 template <typename T>
-std::optional<Dictionary> try_build_dictionary(const Vector& flat) {
-  if (has_too_many_values<T>(flat)) return std::nullopt;
-  const size_t max_entry_count = std::min(kMaxDictionaryEntryCount, flat.row_count / 2);
+std::optional<Dictionary> try_build_dictionary(const Vector& flat, bool is_lookup_column) {
+  uint32_t max_entry_count = std::min(kMaxSmallDictionaryEntryCount, flat.row_count / 2);
+  const uint32_t large_entry_count =
+      std::min(kMaxLargeDictionaryEntryCount, flat.row_count / kMinRowsPerLargeDictionaryEntry);
+  if (large_entry_count > max_entry_count && !is_lookup_column && !has_selective_bounds<T>(flat)) {
+    max_entry_count = large_entry_count;
+  }
+  if (has_too_many_values<T>(flat, max_entry_count)) return std::nullopt;
   Vector codes = make_flat_vector(TypeId::kInt64, flat.row_count);
   codes.nulls = flat.nulls;
   absl::flat_hash_map<T, uint32_t> codes_by_value;
@@ -76,17 +104,18 @@ bool has_wide_integers(const Vector& flat) {
   return bytes.size() * 8 > values.size() * kMaxNarrowBitWidth;
 }
 
-std::optional<Dictionary> choose_dictionary(const Vector& flat) {
+std::optional<Dictionary> choose_dictionary(const Vector& flat, bool is_lookup_column) {
   if (flat.row_count < kMinSummarizedRowCount || flat.type_id == TypeId::kNumeric) {
     return std::nullopt;
   }
   switch (flat.physical_type) {
     case PhysicalType::kString:
-      return try_build_dictionary<std::string_view>(flat);
+      return try_build_dictionary<std::string_view>(flat, is_lookup_column);
     case PhysicalType::kInt128:
-      return try_build_dictionary<Int128>(flat);
+      return try_build_dictionary<Int128>(flat, is_lookup_column);
     case PhysicalType::kInt64:
-      return has_wide_integers(flat) ? try_build_dictionary<int64_t>(flat) : std::nullopt;
+      return has_wide_integers(flat) ? try_build_dictionary<int64_t>(flat, is_lookup_column)
+                                     : std::nullopt;
     default:
       return std::nullopt;
   }
@@ -212,7 +241,7 @@ class ColumnWriter {
 
 void encode_column(const Vector& column, ColumnOptions options, std::string& output) {
   const Vector flat = narrow_numeric(flatten_vector(column));
-  const std::optional<Dictionary> dictionary = choose_dictionary(flat);
+  const std::optional<Dictionary> dictionary = choose_dictionary(flat, options.is_lookup_column);
   std::optional<Vector> index;
   if (options.is_lookup_column && needs_index(flat)) index = build_index(flat);
   ColumnWriter(options.has_checksums)

@@ -19,6 +19,10 @@ inline constexpr uint8_t kHasDisplayScalesFlag = 1 << 3;
 inline constexpr uint8_t kHasDictionaryFlag = 1 << 4;
 inline constexpr uint8_t kHasIndexFlag = 1 << 5;
 
+// A larger dictionary is used only if bounds could not prune the values anyway, so a filter need
+// not be evaluated on it in advance.
+inline constexpr uint32_t kMaxSmallDictionaryEntryCount = 1 << 16;
+
 uint32_t compute_checksum(std::string_view bytes);
 
 struct ColumnOptions {

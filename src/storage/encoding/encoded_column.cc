@@ -16,6 +16,11 @@ namespace {
 
 // An estimate for prefetching: a full segment has 128 entries of up to 32 bytes.
 constexpr size_t kMaxDirectoryBytes = 4200;
+// A dictionary of up to this many entries stays decoded while its segment is open.
+constexpr uint32_t kMaxResidentEntryCount = 4096;
+// The entries of a few rows are read one by one, until that has cost as much as decoding all.
+constexpr uint32_t kMaxDirectRowCount = 512;
+constexpr uint32_t kEntriesPerDirectRow = 16;
 
 // Moves the `value_count` leading values to the positions of the non-NULL rows.
 template <typename T>
@@ -171,15 +176,36 @@ void EncodedColumn::read_chunk_entries(CompactReader& directory, CompactReader& 
   }
 }
 
-const std::shared_ptr<const Vector>& EncodedColumn::get_dictionary() const {
-  return dictionary_.get_or_create([this] {
-    // The builder copies the strings, which keeps them valid if the file is damaged later.
-    VectorBuilder builder(type_id_);
-    builder.append_vector(dictionary_column_->read_all_rows());
-    if (summary_.null_count > 0) builder.append_null();
+// The copy keeps the strings valid if the file is damaged later.
+Vector EncodedColumn::copy_entries(const Vector& entries) const {
+  VectorBuilder builder(type_id_);
+  builder.reserve_rows(entries.row_count + 1);
+  builder.append_vector(entries);
+  if (summary_.null_count > 0) builder.append_null();
+  return builder.finish();
+}
+
+std::shared_ptr<const Vector> EncodedColumn::get_dictionary() const {
+  const auto decode_entries = [this] {
+    direct_row_count_ = 0;
+    return copy_entries(dictionary_column_->read_all_rows());
+  };
+  if (get_entry_count() > kMaxResidentEntryCount) {
+    return large_dictionary_.get_or_create(decode_entries);
+  }
+  return small_dictionary_.get_or_create([&] {
     return std::make_unique<std::shared_ptr<const Vector>>(
-        std::make_shared<Vector>(builder.finish()));
+        std::make_shared<Vector>(decode_entries()));
   });
+}
+
+Vector EncodedColumn::read_entries(std::span<uint32_t> codes) const {
+  std::vector<uint32_t> positions(codes.begin(), codes.end());
+  std::erase(positions, get_entry_count());
+  std::ranges::sort(positions);
+  positions.erase(std::ranges::unique(positions).begin(), positions.end());
+  for (uint32_t& code : codes) code = std::ranges::lower_bound(positions, code) - positions.begin();
+  return select_rows(copy_entries(dictionary_column_->read_rows(positions)), codes);
 }
 
 Match EncodedColumn::Summary::match(const IntegerPredicate& predicate, bool accepts_null) const {
@@ -231,6 +257,11 @@ void EncodedColumn::read_codes(ChunkReader& chunk, const RowSelection& selection
     selection.get_nulls(chunk.validity, nulls);
     spread_values(codes, values.get_row_count(), {nulls, row_count},
                   dictionary_column_->row_count_);
+  }
+  if (get_entry_count() > kMaxResidentEntryCount && row_count <= kMaxDirectRowCount &&
+      !large_dictionary_.find() &&
+      (direct_row_count_ += row_count) < get_entry_count() / kEntriesPerDirectRow) {
+    return collector.append_vector(read_entries({codes, row_count}));
   }
   collector.append_codes(get_dictionary(), {codes, row_count});
 }

@@ -8,6 +8,7 @@
 #include "common/vector.h"
 #include "storage/encoding/column_collector.h"
 #include "storage/encoding/compact_bytes.h"
+#include "storage/encoding/dictionary_cache.h"
 #include "storage/encoding/integer_stream.h"
 #include "storage/encoding/lazy_pointer.h"
 #include "storage/encoding/row_selection.h"
@@ -36,8 +37,10 @@ class EncodedColumn {
   // Of the stored keys.
   [[nodiscard]] IntegerRange get_bounds() const { return summary_.bounds; }
   [[nodiscard]] bool has_dictionary() const { return dictionary_column_ != nullptr; }
-  // Ends with a NULL entry if the column has NULLs. Precondition: has_dictionary().
-  [[nodiscard]] const std::shared_ptr<const Vector>& get_dictionary() const;
+  // Precondition for these two: has_dictionary().
+  [[nodiscard]] uint32_t get_entry_count() const { return dictionary_column_->row_count_; }
+  // Ends with a NULL entry if the column has NULLs.
+  [[nodiscard]] std::shared_ptr<const Vector> get_dictionary() const;
   // Returns null if the column has no key index; see KeyIndexLayout.
   [[nodiscard]] const EncodedColumn* get_index() const { return index_column_.get(); }
 
@@ -82,6 +85,10 @@ class EncodedColumn {
   class ChunkReader;
 
   void read_chunk_entries(CompactReader& directory, CompactReader& data, bool has_bounds);
+  // Returns a flat vector that owns its strings, with a NULL appended if the column has NULLs.
+  [[nodiscard]] Vector copy_entries(const Vector& entries) const;
+  // Returns the entries at `codes` without decoding the others, and modifies `codes`.
+  [[nodiscard]] Vector read_entries(std::span<uint32_t> codes) const;
   void read_codes(ChunkReader& chunk, const RowSelection& selection,
                   ColumnCollector& collector) const;
   template <typename T>
@@ -100,7 +107,10 @@ class EncodedColumn {
   std::unique_ptr<Chunk[]> chunks_;
   std::unique_ptr<EncodedColumn> dictionary_column_;
   std::unique_ptr<EncodedColumn> index_column_;
-  LazyPointer<std::shared_ptr<const Vector>> dictionary_;
+  LazyPointer<std::shared_ptr<const Vector>> small_dictionary_;
+  CachedDictionary large_dictionary_;
+  // The rows that read_entries() has served since `large_dictionary_` was last decoded.
+  mutable std::atomic<uint32_t> direct_row_count_ = 0;
 };
 
 }  // namespace mpp

@@ -1,0 +1,118 @@
+#include "execution/aggregate/value_interner.h"
+
+#include "common/hash.h"
+#include "common/memory_pool.h"
+#include "common/prefetch.h"
+#include "common/string_arena.h"
+#include "execution/expression/vector_operations.h"
+#include "execution/id_table.h"
+
+namespace mpp {
+namespace {
+
+// Below this many values, they stay in the cache.
+constexpr size_t kMinPrefetchedValueCount = 1 << 12;
+constexpr uint32_t kPrefetchDistance = 16;
+
+template <typename T>
+class TypedInterner final : public ValueInterner {
+ public:
+  void intern_values(const Vector& input, uint32_t* ids) override {
+    const uint32_t row_count = input.row_count;
+    if (row_count == 0) return;
+    if (!table_.has_capacity(values_.size() + row_count)) {
+      table_.rebuild(get_id_count(), row_count, [this](uint32_t id) { return hashes_[id]; });
+    }
+    const auto hashes = allocate_array<uint64_t>(row_count);
+    hash_for_table(std::span(&input, 1), {hashes.get(), row_count});
+    table_.guess_ids(hashes.get(), row_count, ids);
+    const std::vector<uint32_t> unresolved_rows = find_unresolved_rows(input, ids);
+    const T* values = input.get_values<T>();
+    for (const uint32_t row : unresolved_rows) {
+      if (input.nulls && input.nulls[row] != 0) {
+        if (null_id_ == kNoId) null_id_ = add_value(values[row], 0);
+        ids[row] = null_id_;
+        continue;
+      }
+      ids[row] = table_.find_or_insert(hashes[row], get_id_count(), [&](uint32_t id) {
+        return values_[id] == values[row] && id != null_id_;
+      });
+      if (ids[row] == get_id_count()) add_value(values[row], hashes[row]);
+    }
+  }
+
+  [[nodiscard]] uint32_t get_id_count() const override { return values_.size(); }
+
+  [[nodiscard]] Vector get_values(TypeId type_id) const override {
+    Vector result = generate_vector<T>(type_id, get_id_count(),
+                                       [values = values_.data()](size_t id) { return values[id]; });
+    if (null_id_ != kNoId) {
+      result.nulls =
+          make_mask(get_id_count(), [null_id = null_id_](size_t id) { return id == null_id; });
+    }
+    if constexpr (kIsString) result.string_owner = arena_;
+    if constexpr (std::is_same_v<T, int64_t>) result.range = compute_bounds(result);
+    return result;
+  }
+
+  [[nodiscard]] size_t get_byte_count() const override {
+    return table_.get_byte_count() + values_.capacity() * (sizeof(T) + sizeof(uint64_t)) +
+           arena_->get_byte_count();
+  }
+
+ private:
+  static constexpr bool kIsString = std::is_same_v<T, std::string_view>;
+
+  // Returns the rows that are NULL, or whose guess in `ids` is missing or wrong.
+  std::vector<uint32_t> find_unresolved_rows(const Vector& input, const uint32_t* ids) const {
+    std::vector<uint32_t> rows;
+    const Mask is_unresolved = make_mask(input.row_count, [=, null_id = null_id_](size_t row) {
+      return (ids[row] == kNoId) | (ids[row] == null_id);
+    });
+    if (input.nulls) {
+      for_each_row(input.row_count, [output = is_unresolved.get(), nulls = input.nulls.get()](
+                                        size_t row) { output[row] |= nulls[row]; });
+    }
+    uint8_t* flags = is_unresolved.get();
+    collect_set_rows(make_mask(input.row_count, [=](size_t row) { return flags[row] ^ 1; }).get(),
+                     input.row_count, rows);
+    const T* stored = values_.data();
+    const T* values = input.get_values<T>();
+    const bool is_cached = values_.size() < kMinPrefetchedValueCount;
+    const auto locate_later = [&](size_t index) {
+      return &stored[ids[rows[std::min(index, rows.size() - 1)]]];
+    };
+    for (size_t index = 0; index < rows.size(); ++index) {
+      if (!is_cached) {
+        __builtin_prefetch(locate_later(index + 2 * kPrefetchDistance));
+        if constexpr (kIsString) prefetch_string(*locate_later(index + kPrefetchDistance));
+      }
+      flags[rows[index]] = stored[ids[rows[index]]] != values[rows[index]];
+    }
+    collect_set_rows(flags, input.row_count, rows);
+    return rows;
+  }
+
+  uint32_t add_value(T value, uint64_t hash) {
+    if constexpr (kIsString) value = arena_->copy_string(value);
+    values_.push_back(value);
+    hashes_.push_back(hash);
+    return get_id_count() - 1;
+  }
+
+  IdTable table_;
+  PooledVector<uint64_t> hashes_;
+  PooledVector<T> values_;
+  uint32_t null_id_ = kNoId;
+  std::shared_ptr<StringArena> arena_ = std::make_shared<StringArena>();
+};
+
+}  // namespace
+
+std::unique_ptr<ValueInterner> ValueInterner::create(PhysicalType physical_type) {
+  if (physical_type == PhysicalType::kInt64) return std::make_unique<TypedInterner<int64_t>>();
+  if (physical_type == PhysicalType::kInt128) return std::make_unique<TypedInterner<Int128>>();
+  return std::make_unique<TypedInterner<std::string_view>>();
+}
+
+}  // namespace mpp

@@ -1,0 +1,28 @@
+"""Filters, joins and groupings on text, uuid and sparse keys that have large dictionaries."""
+
+QUERIES = [
+    "SELECT count(*), count({key}), count(DISTINCT {key}) FROM facts",
+    "SELECT count(*), sum(i) FROM facts WHERE {key}::text LIKE '%77%' OR {key} IS NULL",
+    "SELECT i FROM facts WHERE {key} = (SELECT {key} FROM facts WHERE i = 7)",
+    "SELECT i, {key} FROM facts WHERE i % 9000 < 2 AND {key} IS NOT NULL",
+    "SELECT i % 3, count(DISTINCT {key}), max(i) FROM facts GROUP BY 1",
+    """SELECT row_count, count(*), sum(first_row)
+       FROM (SELECT count(*) AS row_count, min(i) AS first_row FROM facts GROUP BY {key}, i % 2) t
+       GROUP BY 1""",
+    """SELECT count(*), sum(a.i - b.i)
+       FROM facts a JOIN facts b ON a.{key} = b.{key} WHERE b.i % 10 = 1""",
+    """SELECT count(*), sum(i) FROM facts a
+       WHERE i < 9000 AND NOT EXISTS (SELECT FROM facts b WHERE b.{key} = a.{key} AND b.i > 200000)""",
+]
+
+
+def test_large_dictionaries(oracle):
+    oracle.execute("""
+        CREATE TABLE facts WITH (mpp.distributed_by = 'tenant') AS
+        SELECT 1 AS tenant, i, 'https://example.com/' || left(md5(k::text), 12) AS url,
+               md5(k::text)::uuid AS token, hashint8extended(k, 0) AS number
+        FROM (SELECT i, CASE WHEN i % 50 <> 0 THEN i::bigint * 7919 % 72001 END AS k
+              FROM generate_series(1, 240000) i) t""")
+    for key in ["url", "token", "number"]:
+        for query in QUERIES:
+            oracle.assert_same_result(query.format(key=key))
