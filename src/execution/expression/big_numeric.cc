@@ -169,7 +169,8 @@ std::string format_big_numeric(const BigNumeric& number) {
   if (!number.is_finite()) return number.unscaled < 0 ? "-Infinity" : "Infinity";
   std::string text = abs(number.unscaled).str();
   const int integer_digit_count = static_cast<int>(text.size()) - number.scale;
-  if (integer_digit_count > kMaxIntegerDigitCount || number.scale > kMaxStoredScale) {
+  // Only the squares of a variance have a scale above kMaxStoredScale.
+  if (integer_digit_count > kMaxIntegerDigitCount || number.scale > 2 * kMaxStoredScale) {
     throw Error(sqlstate::kNumericValueOutOfRange, "value overflows numeric format");
   }
   if (integer_digit_count < 1) text.insert(0, 1 - integer_digit_count, '0');
@@ -212,11 +213,15 @@ BigNumeric add_numerics(const BigNumeric& left, const BigNumeric& right) {
       scale};
 }
 
-BigNumeric multiply_numerics(const BigNumeric& left, const BigNumeric& right) {
+BigNumeric multiply_exactly(const BigNumeric& left, const BigNumeric& right) {
   if (!left.is_finite() || !right.is_finite()) {
     return make_infinity(left.unscaled.sign() * right.unscaled.sign());
   }
-  BigNumeric product{left.unscaled * right.unscaled, left.scale + right.scale};
+  return {left.unscaled * right.unscaled, left.scale + right.scale};
+}
+
+BigNumeric multiply_numerics(const BigNumeric& left, const BigNumeric& right) {
+  BigNumeric product = multiply_exactly(left, right);
   if (product.scale <= kMaxStoredScale) return product;
   return round_numeric(product, kMaxStoredScale, Rounding::kHalfAwayFromZero);
 }

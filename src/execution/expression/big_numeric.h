@@ -62,6 +62,8 @@ BigInteger get_big_power_of_ten(int exponent);
 BigNumeric negate_numeric(BigNumeric number);
 BigNumeric add_numerics(const BigNumeric& left, const BigNumeric& right);
 BigNumeric multiply_numerics(const BigNumeric& left, const BigNumeric& right);
+// The scale of the result may exceed the limit of the type.
+BigNumeric multiply_exactly(const BigNumeric& left, const BigNumeric& right);
 BigNumeric divide_numerics(const BigNumeric& dividend, const BigNumeric& divisor);
 // Returns nullopt if an intermediate result does not fit 128 bits, or `divisor` is zero.
 std::optional<Decimal> divide_decimals(Decimal dividend, Decimal divisor);

@@ -361,8 +361,8 @@ Vector compute_dispersion(bool is_sample, bool is_deviation, TypeId type_id, Arg
     const BigNumeric sum = get_big_numeric(arguments[1], row);
     if (!sum.is_finite()) return builder.append_numeric_text("NaN");
     const BigNumeric numerator =
-        add_numerics(multiply_numerics({count}, get_big_numeric(arguments[2], row)),
-                     negate_numeric(multiply_numerics(sum, sum)));
+        add_numerics(multiply_exactly({count}, get_big_numeric(arguments[2], row)),
+                     negate_numeric(multiply_exactly(sum, sum)));
     if (numerator.unscaled <= 0) return builder.append_decimal(0, 0);
     const BigNumeric variance =
         divide_numerics(numerator, {BigInteger(count) * degrees_of_freedom});
@@ -379,6 +379,14 @@ void register_operators(KernelRegistry& registry) {
                                std::bind_front(compute_arithmetic, ArithmeticOperator::kSubtract));
   registry.add_vector_function({"numeric_mul"}, binary, kCheap,
                                std::bind_front(compute_arithmetic, ArithmeticOperator::kMultiply));
+  registry.add_vector_function(
+      {"numeric_square"}, {kNumeric}, kCheap, [](TypeId type_id, Arguments arguments) {
+        const std::array factors{arguments[0], arguments[0]};
+        // Only a value that is held as text has so many decimals that a product would be rounded.
+        return arguments[0].physical_type == PhysicalType::kString
+                   ? map_binary(multiply_exactly, factors)
+                   : compute_arithmetic(ArithmeticOperator::kMultiply, type_id, factors);
+      });
   registry.add_vector_function({"numeric_div"}, binary, kExpensive, divide_vectors);
   registry.add_vector_function(
       {"numeric_mod"}, binary, kExpensive,

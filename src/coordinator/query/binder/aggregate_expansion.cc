@@ -98,7 +98,7 @@ class AggregateExpander {
         fmt::format("numeric_{}_{}", is_root ? "stddev" : "var", is_sample ? "samp" : "pop"),
         kNumericType,
         {add_count(value), add_numeric_sum(value),
-         add_numeric_sum(apply(F_NUMERIC_MUL, number, number))});
+         add_numeric_sum(make_function("numeric_square", kNumericType, {number}))});
   }
 
   Expression center(const Expression& value) {
