@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from harness.explain import set_estimated_row_counts
+from harness.explain import explain, find_nodes, set_estimated_row_counts
 
 SCHEMA = """
 CREATE TABLE accounts (id integer PRIMARY KEY, name text NOT NULL, tier integer)
@@ -111,3 +111,18 @@ def test_year_comparisons_become_ranges(oracle, connection, column_type):
         oracle.execute("INSERT INTO t VALUES ('infinity'), ('-infinity')")
     plan = connection.execute(f"EXPLAIN SELECT d FROM t WHERE 2024 = {operands[2]}").fetchall()
     assert "t.d >= '2024-01-01" in str(plan).replace("\\'", "'")
+    for operand in [operands[2], f"{operands[1]}::bigint"]:
+        for operator in ["=", ">="]:
+            oracle.assert_same_error(f"SELECT d FROM t WHERE {operand} {operator} 2024")
+        assert oracle.assert_same_result(f"SELECT d FROM t WHERE isfinite(d) AND {operand} = 2024")
+
+
+def test_integer_year_comparison_prunes_row_groups(connection):
+    connection.execute(
+        "CREATE TABLE t WITH (mpp.order_by = 'd')"
+        " AS SELECT date '2000-01-01' + n / 20 AS d FROM generate_series(0, 149999) n"
+    )
+    query = "SELECT count(*) FROM t WHERE extract(year FROM d)::integer = 2001"
+    assert connection.execute(query).fetchone() == (365 * 20,)
+    (scan,) = find_nodes(explain(connection, query, ", ANALYZE"), "Scan")
+    assert scan["Row Groups Pruned"] > scan["Row Groups Scanned"]

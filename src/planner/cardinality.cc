@@ -169,6 +169,12 @@ double CardinalityEstimator::estimate_selectivity(const Expression& filter) {
       return estimate_comparison(filter, Comparison::kEqual, make_constant(int64_t{1}, kBoolType));
     case ExpressionKind::kAnd:
       return estimate_selectivity(arguments);
+    case ExpressionKind::kCase: {
+      if (arguments.size() != 3) return kDefaultSelectivity;
+      const double fraction = estimate_selectivity(arguments[0]);
+      return fraction * estimate_selectivity(arguments[1]) +
+             (1 - fraction) * estimate_selectivity(arguments[2]);
+    }
     case ExpressionKind::kOr: {
       double rejected_fraction = 1;
       for (const Expression& branch : arguments)

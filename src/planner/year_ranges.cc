@@ -30,11 +30,13 @@ bool is_call(const Expression& expression, std::initializer_list<std::string_vie
          std::ranges::find(names, expression.text) != names.end();
 }
 
+bool is_integer_cast(const Expression& operand) {
+  return is_call(operand, {"numeric_int4", "numeric_int8", "dtoi4", "dtoi8"});
+}
+
 // Returns the column whose year `operand` is, or null.
 const Expression* find_year_column(const Expression& operand) {
-  const Expression& call = is_call(operand, {"numeric_int4", "numeric_int8", "dtoi4", "dtoi8"})
-                               ? operand.arguments[0]
-                               : operand;
+  const Expression& call = is_integer_cast(operand) ? operand.arguments[0] : operand;
   const bool is_year = is_call(call, {"extract_date", "extract_timestamp", "timestamp_part"}) &&
                        call.arguments[0].kind == ExpressionKind::kConstant &&
                        call.arguments[0].value == Value(std::string("year"));
@@ -42,9 +44,7 @@ const Expression* find_year_column(const Expression& operand) {
                                                                       : nullptr;
 }
 
-}  // namespace
-
-std::vector<Expression> convert_year_comparison(const Expression& filter) {
+std::vector<Expression> make_year_range(const Expression& filter) {
   if (filter.kind != ExpressionKind::kCompare ||
       filter.arguments[1].kind != ExpressionKind::kConstant) {
     return {};
@@ -72,6 +72,26 @@ std::vector<Expression> convert_year_comparison(const Expression& filter) {
     default:
       return {};
   }
+}
+
+Expression make_is_infinite(const Expression& column) {
+  const bool is_date = column.type.id == TypeId::kDate;
+  return make_operation(
+      ExpressionKind::kInList, {TypeId::kBool},
+      {column, make_constant(is_date ? int64_t{INT32_MIN} : INT64_MIN, column.type),
+       make_constant(is_date ? int64_t{INT32_MAX} : INT64_MAX, column.type)});
+}
+
+}  // namespace
+
+std::vector<Expression> convert_year_comparison(const Expression& filter) {
+  std::vector<Expression> bounds = make_year_range(filter);
+  if (bounds.empty() || !is_integer_cast(filter.arguments[0])) return bounds;
+  // The cast of an infinite year raises an error.
+  Expression is_infinite = make_is_infinite(bounds[0].arguments[0]);
+  return {make_operation(ExpressionKind::kCase, filter.type,
+                         {std::move(is_infinite), filter,
+                          make_operation(ExpressionKind::kAnd, filter.type, std::move(bounds))})};
 }
 
 }  // namespace mpp

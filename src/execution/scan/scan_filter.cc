@@ -36,6 +36,23 @@ bool has_key_condition(const ScanOperator& scan, const FilterDefinition& definit
                               scan.columns[definition.column_indexes[0]].schema.type.id, 0);
 }
 
+std::optional<IntervalSet> find_exceptional_keys(const ScanOperator& scan,
+                                                 const FilterDefinition& definition) {
+  const Expression& filter = *definition.expression;
+  if (definition.column_indexes.size() != 1 || filter.kind != ExpressionKind::kCase ||
+      filter.arguments.size() != 3) {
+    return std::nullopt;
+  }
+  const TypeId type_id = scan.columns[definition.column_indexes[0]].schema.type.id;
+  if (type_id != TypeId::kDate && type_id != TypeId::kTimestamp) return std::nullopt;
+  std::optional<KeyCondition> condition = derive_key_condition(filter.arguments[0], type_id, 0);
+  if (!condition || condition->null_result == true ||
+      !derive_key_condition(filter.arguments[2], type_id, 0)) {
+    return std::nullopt;
+  }
+  return std::move(condition->intervals);
+}
+
 }  // namespace
 
 size_t find_column_index(const ScanOperator& scan, ColumnId column_id) {
@@ -53,6 +70,7 @@ std::vector<FilterDefinition> define_filters(const ScanOperator& scan,
   for (const Expression& conjunct : scan.filters) {
     FilterDefinition definition = define_conjunct(scan, conjunct);
     if (!has_key_condition(scan, definition)) {
+      definition.exceptional_keys = find_exceptional_keys(scan, definition);
       other_definitions.push_back(std::move(definition));
       continue;
     }
@@ -82,6 +100,13 @@ std::vector<FilterDefinition> define_filters(const ScanOperator& scan,
 }
 
 const EncodedColumn* ScanFilter::find_bindable_column(SegmentCursor& cursor) const {
+  if (definition_.exceptional_keys) {
+    const EncodedColumn* column = cursor.find_encoded_column(definition_.column_indexes[0]);
+    const bool is_ordinary =
+        column != nullptr && !column->has_dictionary() &&
+        intersect_intervals(*definition_.exceptional_keys, {column->get_bounds()}).empty();
+    return is_ordinary ? column : nullptr;
+  }
   if (definition_.column_indexes.size() != 1 || definition_.can_raise_error) return nullptr;
   return cursor.find_encoded_column(definition_.column_indexes[0]);
 }
@@ -132,8 +157,11 @@ void ScanFilter::bind_expression() {
   if (derived_scale_ != column_->get_scale()) {
     derived_scale_ = column_->get_scale();
     derived_predicate_.reset();
-    if (std::optional<KeyCondition> condition = derive_key_condition(
-            *definition_.expression, column_->get_type_id(), *derived_scale_)) {
+    const Expression& filter = definition_.exceptional_keys
+                                   ? definition_.expression->arguments.back()
+                                   : *definition_.expression;
+    if (std::optional<KeyCondition> condition =
+            derive_key_condition(filter, column_->get_type_id(), *derived_scale_)) {
       derived_predicate_ = IntegerPredicate::from_intervals(std::move(condition->intervals));
       derived_accepts_null_ = condition->null_result == true;
     }
