@@ -1,6 +1,8 @@
-"""A LATERAL function over one table must not pull the query's other tables to the coordinator."""
+"""Set-returning functions run on the data nodes, or else with only the table that they read."""
 
 import pytest
+
+from harness.explain import explain, find_nodes, is_wholly_distributed
 
 
 @pytest.fixture(autouse=True)
@@ -14,6 +16,8 @@ def create_tables(oracle):
             FROM generate_series(1, 40) n;
         CREATE TABLE sales AS SELECT n AS id, n % 50 AS product_id FROM generate_series(1, 2000) n;
         CREATE VIEW cheap_products AS SELECT * FROM products WHERE id < 20;
+        CREATE FUNCTION list_tags(text[]) RETURNS SETOF text STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN QUERY SELECT unnest($1); END';
         ANALYZE products, sales
         """
     )
@@ -40,6 +44,9 @@ def create_tables(oracle):
 def test_other_tables_stay_in_the_engine(oracle, source):
     query = f"SELECT v, count(*), sum(s.id), min(p.id) FROM {source} GROUP BY 1"
     assert len(oracle.assert_same_result(query)) > 1
+    assert is_wholly_distributed(explain(oracle.mpp, query))
+    query = query.replace("unnest", "list_tags")
+    assert len(oracle.assert_same_result(query)) > 1
     plan = [line for (line,) in oracle.mpp.execute(f"EXPLAIN {query}")]
     assert plan[0].startswith("Custom Scan (MppQuery)")
     assert not any("MppTableScan) on sales" in line for line in plan)
@@ -57,7 +64,49 @@ def test_other_tables_stay_in_the_engine(oracle, source):
     ],
 )
 def test_function_that_cannot_move_to_its_table(oracle, source):
-    assert oracle.assert_same_result(f"SELECT v, count(*), sum(s.id) FROM {source} GROUP BY 1")
+    query = f"SELECT v, count(*), sum(s.id) FROM {source} GROUP BY 1"
+    assert oracle.assert_same_result(query)
+    assert is_wholly_distributed(explain(oracle.mpp, query))
+    assert oracle.assert_same_result(query.replace("unnest", "list_tags"))
+
+
+def test_functions_run_on_the_nodes(oracle, subtests):
+    for query in [
+        "SELECT id, unnest(tags), upper(unnest(tags)) FROM products",
+        "SELECT unnest(tags), count(*) FROM products GROUP BY 1",
+        "SELECT DISTINCT unnest(tags) FROM products",
+        "SELECT id, unnest('{1.50,NULL}'::numeric[]) FROM products",
+        "SELECT id, generate_series(1, id % 3) AS n FROM products ORDER BY n, id LIMIT 30",
+        "SELECT id % 2, generate_series(1, max(id)) FROM products GROUP BY 1",
+        "SELECT id, e.* FROM products, jsonb_each(jsonb_build_object('a', details, 'b', tags)) e",
+        "SELECT id, e.* FROM products LEFT JOIN json_each_text(CASE WHEN id % 3 = 0"
+        " THEN json_build_object('a', id, 'b', NULL) END) WITH ORDINALITY e ON true",
+        "SELECT id, m FROM products, regexp_matches(tags::text, '(a)([12])', 'g') m",
+        "SELECT id, (SELECT max(v) FROM unnest(tags) v) FROM products",
+        "SELECT id FROM products WHERE NOT EXISTS (SELECT FROM unnest(tags) v WHERE v > 'a1')",
+        # These results exceed what one call of an evaluator returns.
+        "SELECT id, count(*), sum(v * n) FROM sales LEFT JOIN"
+        " generate_series(1, CASE WHEN id % 900 = 0 THEN 300000 ELSE id % 200 END)"
+        " WITH ORDINALITY s (v, n) ON true GROUP BY id",
+    ]:
+        with subtests.test(query):
+            assert oracle.assert_same_result(query)
+            plan = explain(oracle.mpp, query)
+            assert is_wholly_distributed(plan)
+            assert find_nodes(plan, "Unnest") or find_nodes(plan, "Outer Unnest")
+
+
+def test_elements_keep_their_order(oracle):
+    assert oracle.assert_same_result(
+        "SELECT id, array_agg(v) FROM products, unnest(tags) v GROUP BY id"
+    )
+    assert oracle.assert_same_result(
+        "SELECT id, unnest(tags) FROM (SELECT * FROM products ORDER BY id DESC) p", is_ordered=True
+    )
+
+
+def test_function_errors_reach_the_client(oracle):
+    assert oracle.assert_same_error("SELECT v FROM products, jsonb_array_elements(details) v")
 
 
 def test_parameters_and_repeated_references(oracle):

@@ -141,6 +141,15 @@ AGGREGATES = """
 """
 
 LIST_AGGREGATES = """
+    SELECT customer, json_agg(note ORDER BY id), jsonb_agg(price ORDER BY id DESC),
+           json_agg(nullif(tags, '{0,0}') ORDER BY id), jsonb_agg(tags ORDER BY id),
+           json_agg(json_build_object('day', day, 'ratio', ratio) ORDER BY id),
+           json_agg(to_json(note) ORDER BY id), jsonb_agg(DISTINCT code), count(*)
+        FROM orders GROUP BY 1;
+    SELECT code, json_object_agg(id, note ORDER BY id), jsonb_object_agg(day, price ORDER BY id),
+           json_object_agg(note, tags ORDER BY id) FILTER (WHERE note IS NOT NULL),
+           json_agg(state ORDER BY id), jsonb_agg(id) FILTER (WHERE id < 0) FROM orders GROUP BY 1;
+    SELECT json_agg(id), jsonb_object_agg(id, id) FROM orders WHERE id < 0;
     SELECT customer, string_agg(note, ',' ORDER BY id), count(*), count(DISTINCT code), sum(price)
         FROM orders GROUP BY 1;
     SELECT code, string_agg(note, nullif(quantity, 2)::text ORDER BY price DESC, id),
@@ -178,6 +187,14 @@ LIST_AGGREGATES = """
 """
 
 GUARDED_SUBQUERIES = """
+    SELECT id, CASE WHEN id < 0 THEN (SELECT sum(60 / quantity) FROM orders) END,
+           coalesce(id, (SELECT count(*) FROM orders WHERE 60 / quantity > 2 AND id > 0)),
+           CASE WHEN id > 99 THEN id IN (SELECT note::int FROM orders) END FROM customers;
+    SELECT CASE WHEN NOT EXISTS (SELECT FROM orders WHERE quantity = 0)
+        THEN (SELECT avg(price / quantity) FROM orders JOIN customers c ON c.id = customer) END;
+    SELECT id, CASE WHEN id < 3 THEN (SELECT sum(600 / id) FROM orders) END,
+           CASE WHEN id = 4 THEN (SELECT 600 / id FROM orders ORDER BY price, id LIMIT 1) END
+        FROM customers;
     SELECT id, CASE WHEN region <> 0
         THEN (SELECT sum(quantity / c.region) FROM orders WHERE customer = c.id) END
         FROM customers c;
@@ -197,6 +214,7 @@ GUARDED_SUBQUERIES = """
 """
 
 SET_OPERATIONS = """
+    SELECT id FROM customers UNION SELECT unnest(tags) FROM orders;
     SELECT quantity FROM orders UNION SELECT region FROM customers UNION ALL SELECT 1;
     SELECT quantity FROM orders UNION ALL SELECT price FROM orders UNION ALL SELECT NULL;
     SELECT quantity, code FROM orders INTERSECT SELECT region, 'c1'::char(4) FROM customers;
@@ -256,7 +274,6 @@ MIXED_QUERIES = """
     SELECT o.id, n.body FROM orders o JOIN notes n USING (customer) WHERE n.customer < 3;
     SELECT c.id, n.body FROM customers c LEFT JOIN notes n ON n.customer = c.id WHERE body IS NULL;
     SELECT id FROM (SELECT customer, body FROM notes) n JOIN customers ON id = customer;
-    SELECT id FROM customers UNION SELECT unnest(tags) FROM orders;
     SELECT n, count(o.id)
         FROM generate_series(0, 9) n LEFT JOIN orders o ON quantity = n GROUP BY n;
     SELECT customer, (SELECT count(*) FROM orders o WHERE o.customer < n.customer) FROM notes n;
@@ -264,20 +281,20 @@ MIXED_QUERIES = """
         SELECT n, count(*) FROM r JOIN orders ON quantity = n GROUP BY n;
     WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT c.id FROM r JOIN customers c ON c.id = n + 1)
         SELECT * FROM r;
-    WITH some_orders AS (SELECT id FROM orders LIMIT 5)
-        SELECT count(*) FROM some_orders a JOIN some_orders b USING (id) JOIN orders USING (id);
-    SELECT customer, json_agg(note ORDER BY id) FROM orders JOIN regions USING (id) GROUP BY 1;
     SELECT array_agg(tags ORDER BY id), array_agg(ROW(id, note) ORDER BY id) FROM orders;
     SELECT string_agg(n::text, ',') FROM generate_series(1, 9) n
         WHERE EXISTS (SELECT FROM orders WHERE id = 1);
     SELECT code, quantity, array_agg(id ORDER BY id) FROM orders GROUP BY CUBE (code, quantity);
     SELECT array_agg(id) FROM (SELECT id FROM orders ORDER BY price, id) s;
-    SELECT tags, count(*) FROM orders GROUP BY tags;
+    WITH sorted AS (WITH few AS (SELECT id FROM orders WHERE id < 4 LIMIT 5)
+        SELECT a.id FROM few a, few b ORDER BY 1 LIMIT 4) SELECT * FROM sorted a, sorted b, regions;
+    SELECT ARRAY[price], count(*) FROM orders GROUP BY 1;
+    SELECT tags, count(*) FROM orders GROUP BY ROLLUP (tags);
+    SELECT unnest(tags), generate_series(1, quantity) FROM orders;
+    SELECT id, unnest(tags) FROM orders ORDER BY id LIMIT 5;
+    SELECT json_agg(o ORDER BY id) FROM orders o WHERE id < 4;
     SELECT count(*) FROM orders GROUP BY note COLLATE any_case;
     SELECT note COLLATE "unicode", count(*) FROM orders GROUP BY 1 ORDER BY 1 LIMIT 2;
-    SELECT unnest(tags), count(*) FROM orders GROUP BY 1;
-    SELECT unnest(tags), id FROM orders WHERE id < 9;
-    SELECT id, t FROM orders, unnest(tags) t WHERE id < 9;
     SELECT negate(id), rank() OVER (ORDER BY price) FROM orders ORDER BY price, id LIMIT 5;
     SELECT customer, negate(count(*)::int) FROM orders WHERE negate(id) > -50 AND id > 9
         GROUP BY customer;
@@ -396,6 +413,16 @@ def test_large_lists_are_built_on_the_nodes(oracle):
     query = "SELECT array_agg(id), array_agg(category) FROM items GROUP BY id % 500"
     for ids, categories in oracle.mpp.execute(query):
         assert [row_id % 20000 for row_id in ids] == categories
+
+
+def test_variance_keeps_all_decimals_of_the_squares(oracle):
+    oracle.execute("CREATE TABLE tiny AS SELECT n * 1e-9000 AS x FROM generate_series(1, 9) n")
+    assert oracle.assert_same_result("SELECT var_samp(x), stddev_pop(x), var_pop(x + 1) FROM tiny")
+
+
+def test_json_object_aggregates_reject_a_null_key(tables):
+    for function in ["json_object_agg", "jsonb_object_agg"]:
+        assert tables.assert_same_error(f"SELECT {function}(note, id) FROM orders")
 
 
 def test_float_moments_do_not_cancel(tables):

@@ -202,6 +202,10 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
     plan_ = std::make_shared<QueryPlan>(deserialize<QueryPlan>(std::exchange(request_.plan, {})));
     validate_plan(*plan_, manager_.data_nodes_.size());
     QueryDependencies dependencies{.is_peer = std::vector<bool>(manager_.data_nodes_.size())};
+    for (const SharedPlan& shared : plan_->shared_plans) {
+      const bool is_local = std::ranges::count(shared.processes, manager_.node_index_) > 0;
+      collect_dependencies(shared.root, manager_.node_index_, is_local, dependencies);
+    }
     collect_dependencies(plan_->root, manager_.node_index_, false, dependencies);
     {
       const std::lock_guard lock(mutex_);

@@ -50,6 +50,14 @@ struct ExternalScanOperator {
   std::vector<ColumnId> columns;
 };
 
+// No children. Emits this process's rows of QueryPlan::shared_plans[plan_index], once they are
+// complete, in any order. columns[i] is that plan's output column source_columns[i].
+struct SharedScanOperator {
+  uint32_t plan_index = 0;
+  std::vector<ColumnId> columns;
+  std::vector<ColumnId> source_columns;
+};
+
 struct FilterOperator {
   // Conjuncts, evaluated in order.
   std::vector<Expression> filters;
@@ -61,6 +69,16 @@ struct FilterOperator {
 // Adds columns to those of its child. The expressions read only the child's columns.
 struct ProjectOperator {
   std::vector<NamedExpression> expressions;
+};
+
+// Emits each input row once for every row that a set-returning function returns for it, in order.
+struct UnnestOperator {
+  // A kHostCall whose arguments read the child's columns; see set_function.h.
+  Expression call;
+  // The function's columns, followed by the row's kInt64 number in the function's result.
+  std::vector<ColumnId> columns;
+  // An input row without results is emitted once, with NULL in `columns`.
+  bool is_outer = false;
 };
 
 // children[0] is the left and probe side; children[1] is the right and build side.
@@ -145,7 +163,7 @@ struct SortKey {
   bool operator==(const SortKey&) const = default;
 };
 
-// Filter, project and limit operators above it in the same slice preserve its order.
+// Filter, project, unnest and limit operators above it in the same slice preserve its order.
 struct SortOperator {
   std::vector<SortKey> keys;
   // Emits only the first rows (top-N).
@@ -199,6 +217,8 @@ struct WindowOperator {
   FrameBound frame_start;
   FrameBound frame_end{FrameBoundKind::kCurrentRow};
   std::vector<WindowFunction> functions;
+  // The input arrives sorted by `order_keys`, and there are no partition keys.
+  bool is_input_sorted = false;
 };
 
 // UNION ALL: columns[i] is child_columns[child index][i], which has the same TypeId.
@@ -209,7 +229,7 @@ struct AppendOperator {
 
 enum class ExchangeKind : uint8_t { kGather, kRepartition, kBroadcast };
 
-// The child is a slice that runs on `senders`. Does not preserve order.
+// The child is a slice that runs on `senders`. Preserves order only with `merge_keys`.
 struct ExchangeOperator {
   ExchangeKind kind = ExchangeKind::kGather;
   // kRepartition: a row goes to receivers[get_node_for_hash(hash of the keys, receivers.size())].
@@ -218,6 +238,9 @@ struct ExchangeOperator {
   std::vector<NodeIndex> senders;
   // The processes that run the enclosing slice; for kRepartition, any non-empty subset of them.
   std::vector<NodeIndex> receivers;
+  // kGather from data nodes to the session only: the child is a sort by these keys, which are among
+  // the output columns, and the receiver merges the senders' rows.
+  std::vector<SortKey> merge_keys;
 };
 
 // No children. Data nodes only; never in the optimizer's input. Emits the rows of a COPY input that
@@ -262,10 +285,11 @@ struct WriteReport {
   bool has_violation = false;
 };
 
-using Operator = std::variant<ScanOperator, ValuesOperator, ExternalScanOperator, FilterOperator,
-                              ProjectOperator, JoinOperator, AggregateOperator, ExpandOperator,
-                              SortOperator, LimitOperator, WindowOperator, AppendOperator,
-                              ExchangeOperator, CopyScanOperator, WriteOperator>;
+using Operator =
+    std::variant<ScanOperator, ValuesOperator, ExternalScanOperator, FilterOperator,
+                 ProjectOperator, JoinOperator, AggregateOperator, ExpandOperator, SortOperator,
+                 LimitOperator, WindowOperator, AppendOperator, ExchangeOperator,
+                 SharedScanOperator, UnnestOperator, CopyScanOperator, WriteOperator>;
 
 struct PlanNode {
   Operator operation;
@@ -279,16 +303,32 @@ struct PlanNode {
   double estimated_row_count = 0;
 };
 
+// A tree whose rows are stored in the processes that compute them, for SharedScanOperators.
+struct SharedPlan {
+  PlanNode root;
+  // Set by the optimizer: the processes that run the top slice, which are all that scan it.
+  std::vector<NodeIndex> processes;
+};
+
 struct QueryPlan {
   // Runs in the session.
   PlanNode root;
   // Indexed by ColumnId.
   std::vector<Type> column_types;
+  // In an optimized plan each scans only earlier ones, and all have lower node ids than the root.
+  std::vector<SharedPlan> shared_plans;
 
   ColumnId add_column(Type type) {
     column_types.push_back(type);
     return static_cast<ColumnId>(column_types.size() - 1);
   }
 };
+
+// Calls `visit` for the root of each shared plan, and then for the plan's own.
+template <typename Plan, typename Visitor>
+void visit_roots(Plan& plan, Visitor&& visit) {
+  for (auto& shared : plan.shared_plans) visit(shared.root);
+  visit(plan.root);
+}
 
 }  // namespace mpp

@@ -39,8 +39,12 @@ class DiskSpillFile final : public SpillFile {
   }
 
   bool read_batch(Batch& batch) override {
-    if (next_frame_index_ == frames_.size()) return false;
-    const Frame frame = frames_[next_frame_index_++];
+    return next_frame_index_ < frames_.size() && read_batch_at(next_frame_index_++, batch);
+  }
+
+  bool read_batch_at(size_t batch_index, Batch& batch) const override {
+    if (batch_index >= frames_.size()) return false;
+    const Frame frame = frames_[batch_index];
     if (frame.offset >= written_byte_count_) {
       batch = decode_batch(
           std::string_view(buffer_).substr(frame.offset - written_byte_count_, frame.byte_count));
@@ -90,7 +94,8 @@ class DiskSpillFile final : public SpillFile {
 
   // Repeats transfer_part(descriptor, bytes done) until `byte_count` bytes are done.
   template <typename Function>
-  void transfer(std::string_view action, int flags, size_t byte_count, Function transfer_part) {
+  void transfer(std::string_view action, int flags, size_t byte_count,
+                Function transfer_part) const {
     const int descriptor = open(path_.c_str(), flags | O_CLOEXEC, 0600);
     if (descriptor < 0) throw_io_error("open", errno);
     const absl::Cleanup close_file = [descriptor] { close(descriptor); };

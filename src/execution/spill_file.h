@@ -17,6 +17,8 @@ class SpillFile {
   virtual void write_batch(const Batch& batch) = 0;
   // Returns false after the last batch.
   virtual bool read_batch(Batch& batch) = 0;
+  // As read_batch(), for any batch. Thread-safe while no other method is called.
+  virtual bool read_batch_at(size_t batch_index, Batch& batch) const = 0;
   virtual void rewind() = 0;
   [[nodiscard]] virtual size_t get_byte_count() const = 0;
 };

@@ -7,6 +7,7 @@
 
 #include "host/datum_conversion.h"
 #include "host/error_boundary.h"
+#include "host/set_function_call.h"
 
 extern "C" {
 #include "executor/executor.h"
@@ -43,7 +44,11 @@ class CompiledCall {
       MemoryContextSwitchTo(memory_.get());
       expression = static_cast<Node*>(stringToNode(text.c_str()));
       collect_parameters(expression, &parameters);
-      state_ = ExecInitExpr(reinterpret_cast<Expr*>(expression), nullptr);
+      if (IsA(expression, FuncExpr) && castNode(FuncExpr, expression)->funcretset) {
+        set_function_ = reinterpret_cast<Expr*>(expression);
+      } else {
+        state_ = ExecInitExpr(reinterpret_cast<Expr*>(expression), nullptr);
+      }
       context_ = CreateStandaloneExprContext();
       context_->ecxt_param_list_info = makeParamList(static_cast<int>(argument_count));
       MemoryContextSwitchTo(caller_context);
@@ -62,6 +67,11 @@ class CompiledCall {
   }
 
   Vector evaluate(const Batch& arguments) {
+    if (set_function_ != nullptr) {
+      return evaluate_set_function(
+          set_function_, context_->ecxt_param_list_info, arguments,
+          [&](uint32_t row_index) { bind_arguments(arguments, row_index); });
+    }
     VectorBuilder builder(result_type_.id);
     MemoryContext caller_context = CurrentMemoryContext;
     call_host([&] {
@@ -69,12 +79,7 @@ class CompiledCall {
       for (uint32_t row_index = 0; row_index < arguments.row_count; ++row_index) {
         CHECK_FOR_INTERRUPTS();
         ResetExprContext(context_);
-        for (size_t index = 0; index < converters_.size(); ++index) {
-          if (!converters_[index]) continue;
-          ParamExternData& parameter = context_->ecxt_param_list_info->params[index];
-          parameter.value =
-              converters_[index]->to_datum(arguments.columns[index], row_index, parameter.isnull);
-        }
+        bind_arguments(arguments, row_index);
         bool is_null = false;
         const Datum result = ExecEvalExpr(state_, context_, &is_null);
         result_converter_->append_datum(builder, result, is_null);
@@ -101,7 +106,19 @@ class CompiledCall {
   }
 
  private:
+  // Host code.
+  void bind_arguments(const Batch& arguments, uint32_t row_index) {
+    for (size_t index = 0; index < converters_.size(); ++index) {
+      if (!converters_[index]) continue;
+      ParamExternData& parameter = context_->ecxt_param_list_info->params[index];
+      parameter.value =
+          converters_[index]->to_datum(arguments.columns[index], row_index, parameter.isnull);
+    }
+  }
+
   std::unique_ptr<MemoryContextData, MemoryContextDeleter> memory_;
+  // One of these two is set.
+  Expr* set_function_ = nullptr;
   ExprState* state_ = nullptr;
   ExprContext* context_ = nullptr;
   std::vector<std::optional<DatumConverter>> converters_;

@@ -91,6 +91,8 @@ struct Exchange {
   size_t sender_count = 0;
   size_t ended_sender_count = 0;
   bool is_receiver_closed = false;
+  // The receiver waits for particular senders, so every end marker wakes it.
+  bool is_receiver_selective = false;
   std::optional<ErrorInfo> error;
   Waiter receiver;
 };
@@ -198,7 +200,10 @@ class CreditStreamManager : public StreamManager {
     ~Receiver() override { manager_.close_receiver(*exchange_, std::move(senders_)); }
 
     ReceiveResult receive(std::string& payload) override {
-      return manager_.receive_payload(*exchange_, payload);
+      return manager_.receive_payload(*exchange_, nullptr, payload);
+    }
+    ReceiveResult receive_from(size_t sender_index, std::string& payload) override {
+      return manager_.receive_payload(*exchange_, &senders_.at(sender_index), payload);
     }
 
    private:
@@ -307,7 +312,8 @@ class CreditStreamManager : public StreamManager {
       ++exchange.ended_sender_count;
       if (stream.queued_payload_count == 0) set_reservation(stream, 0);
     }
-    return !exchange.payloads.empty() || exchange.ended_sender_count == exchange.sender_count;
+    return exchange.is_receiver_selective || !exchange.payloads.empty() ||
+           exchange.ended_sender_count == exchange.sender_count;
   }
 
   // The following methods take mutex_.
@@ -379,20 +385,29 @@ class CreditStreamManager : public StreamManager {
     transmit(receiver, trailer, {});
   }
 
-  ReceiveResult receive_payload(Exchange& exchange, std::string& payload) {
+  // Takes a payload of `selected_sender`, or of any sender if that is null.
+  ReceiveResult receive_payload(Exchange& exchange, const Address* selected_sender,
+                                std::string& payload) {
     Address sender;
     uint64_t credit = 0;
     {
       const std::lock_guard lock(mutex_);
       check_query_is_open(exchange);
       if (exchange.error) throw Error(*exchange.error);
-      if (exchange.payloads.empty()) {
-        if (exchange.ended_sender_count >= exchange.sender_count) return ReceiveResult::kFinished;
+      exchange.is_receiver_selective = selected_sender != nullptr;
+      const auto message = std::ranges::find_if(exchange.payloads, [&](const auto& queued) {
+        return selected_sender == nullptr || make_key(queued.first) == make_key(*selected_sender);
+      });
+      if (message == exchange.payloads.end()) {
+        const bool is_ended = selected_sender != nullptr
+                                  ? exchange.inbound_streams[make_key(*selected_sender)].is_ended
+                                  : exchange.ended_sender_count >= exchange.sender_count;
+        if (is_ended) return ReceiveResult::kFinished;
         exchange.receiver.is_blocked = true;
         return ReceiveResult::kBlocked;
       }
-      std::tie(sender, payload) = std::move(exchange.payloads.front());
-      exchange.payloads.pop_front();
+      std::tie(sender, payload) = std::move(*message);
+      exchange.payloads.erase(message);
       buffered_bytes_ -= payload.size();
       InboundStream& stream = exchange.inbound_streams[make_key(sender)];
       --stream.queued_payload_count;

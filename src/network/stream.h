@@ -62,6 +62,8 @@ class StreamReceiver {
   // Takes a payload of any sender and returns its credit. Returns kFinished only after the end
   // marker of every sender; throws Error if a marker's row count differs from the rows received.
   [[nodiscard]] virtual ReceiveResult receive(std::string& payload) = 0;
+  // As receive(), for the stream of one sender. The other senders stop when their credit is used.
+  [[nodiscard]] virtual ReceiveResult receive_from(size_t sender_index, std::string& payload) = 0;
 };
 
 struct StreamOptions {

@@ -56,6 +56,12 @@ void remove_unused_definitions(PlanNode& node, const ColumnSet& required) {
     std::erase_if(aggregate->aggregates, is_unused);
   } else if (auto* window = get_operator<WindowOperator>(node)) {
     std::erase_if(window->functions, is_unused);
+  } else if (auto* shared = get_operator<SharedScanOperator>(node)) {
+    for (auto index = std::ssize(shared->columns) - 1; index >= 0; --index) {
+      if (required.contains(shared->columns[index])) continue;
+      shared->columns.erase(shared->columns.begin() + index);
+      shared->source_columns.erase(shared->source_columns.begin() + index);
+    }
   } else if (auto* append = get_operator<AppendOperator>(node)) {
     for (auto index = std::ssize(append->columns) - 1; index >= 0; --index) {
       if (required.contains(append->columns[index])) continue;
@@ -96,6 +102,9 @@ void prune_columns(PlanNode& node, std::vector<ColumnId> output_columns) {
   if (has_no_effect(node, output_columns)) {
     replace_by_child(node);
     return prune_columns(node, std::move(output_columns));
+  }
+  if (const auto* exchange = get_operator<ExchangeOperator>(node)) {
+    for (const SortKey& key : exchange->merge_keys) append_unique(output_columns, key.column_id);
   }
   std::vector<ColumnId> required = output_columns;
   node.output_columns = std::move(output_columns);

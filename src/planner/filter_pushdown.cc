@@ -115,6 +115,12 @@ class FilterPushdown {
       for (Expression& filter : pushed) substitute_columns(filter, definitions);
       return merge_filters({}, std::move(pushed));
     }
+    if (get_operator<UnnestOperator>(node) != nullptr) {
+      const ColumnSet columns = get_available_columns(node.children[0]);
+      return extract_filters(filters, [&](const Expression& filter) {
+        return reads_only(filter, columns) && !is_coordinator_only(filter);
+      });
+    }
     const auto* sort = get_operator<SortOperator>(node);
     if (sort != nullptr && !sort->row_limit) {
       return extract_filters(filters, std::not_fn(is_coordinator_only));

@@ -6,9 +6,12 @@
 #include "planner/filter_pushdown.h"
 #include "planner/physical_planner.h"
 #include "planner/plan_tree.h"
+#include "planner/shared_plans.h"
 
 namespace mpp {
 namespace {
+
+constexpr double kColumnBytes = 12;
 
 std::vector<ColumnId> remove_duplicates(const std::vector<ColumnId>& columns) {
   std::vector<ColumnId> unique_columns;
@@ -38,9 +41,23 @@ PlanNode restore_output_columns(const QueryPlan& plan, PlanNode root,
   return root;
 }
 
+// Returns the fraction of a slice's rows that one data node holds.
+double get_share(const std::vector<NodeIndex>& processes) {
+  return processes[0] == kCoordinatorIndex ? 0 : 1 / static_cast<double>(processes.size());
+}
+
+// Applies the logical rewrites. Returns the columns that are now equivalent to the root's output.
+std::vector<ColumnId> rewrite_tree(QueryPlan& plan, PlanNode& root, const OptimizerInput& input) {
+  std::vector<ColumnId> columns = root.output_columns;
+  lower_aggregates(plan, root);
+  columns = remove_column_aliases(root, std::move(columns));
+  root = push_down_filters(plan, std::move(root));
+  aggregate_before_joins(plan, root, input);
+  return columns;
+}
+
 // `share` is the fraction of the node's estimated rows that one data node holds.
 double estimate_held_bytes(const PlanNode& node, double share) {
-  constexpr double kColumnBytes = 12;
   constexpr double kHashEntryBytes = 16;
   constexpr double kStreamBytes = 32 << 10;
   const auto estimate_table_bytes = [&](const PlanNode& rows) {
@@ -53,7 +70,7 @@ double estimate_held_bytes(const PlanNode& node, double share) {
   if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
     const auto sender_count = static_cast<double>(exchange->senders.size());
     byte_count = share > 0 ? kStreamBytes * sender_count : 0;
-    share = exchange->senders[0] == kCoordinatorIndex ? 0 : 1 / sender_count;
+    share = get_share(exchange->senders);
   } else if (std::holds_alternative<JoinOperator>(node.operation)) {
     byte_count = estimate_table_bytes(node.children[1]);
   } else if (std::holds_alternative<AggregateOperator>(node.operation) ||
@@ -68,23 +85,34 @@ double estimate_held_bytes(const PlanNode& node, double share) {
 }  // namespace
 
 QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input) {
-  PlanNode root = std::move(plan.root);
-  const std::vector<ColumnId> expected_columns = root.output_columns;
-  lower_aggregates(plan, root);
-  const std::vector<ColumnId> columns = remove_column_aliases(root, expected_columns);
-  root = push_down_filters(plan, std::move(root));
-  aggregate_before_joins(plan, root, input);
-  prune_columns(root, remove_duplicates(columns));
-  root = distribute_plan(plan, std::move(root), input);
-  prune_columns(root, remove_duplicates(columns));
-  plan.root = restore_output_columns(plan, std::move(root), expected_columns, columns);
+  for (SharedPlan& shared : plan.shared_plans) {
+    const std::vector<ColumnId> expected_columns = shared.root.output_columns;
+    const std::vector<ColumnId> columns = rewrite_tree(plan, shared.root, input);
+    shared.root.output_columns = columns;
+    shared.root = restore_output_columns(plan, std::move(shared.root), expected_columns, columns);
+  }
+  const std::vector<ColumnId> expected_columns = plan.root.output_columns;
+  const std::vector<ColumnId> columns = rewrite_tree(plan, plan.root, input);
+  share_common_subplans(plan, input);
+  prune_plan(plan, remove_duplicates(columns));
+  plan.root = distribute_plan(plan, std::move(plan.root), input);
+  prune_plan(plan, remove_duplicates(columns));
+  place_shared_plans(plan);
+  plan.root = restore_output_columns(plan, std::move(plan.root), expected_columns, columns);
   uint32_t next_id = 0;
-  assign_node_ids(plan.root, next_id);
+  visit_roots(plan, [&](PlanNode& root) { assign_node_ids(root, next_id); });
   return plan;
 }
 
 size_t estimate_node_memory(const QueryPlan& plan) {
-  return static_cast<size_t>(std::min(estimate_held_bytes(plan.root, 0), 1e15));
+  double byte_count = estimate_held_bytes(plan.root, 0);
+  for (const auto& [root, processes] : plan.shared_plans) {
+    const double share = get_share(processes);
+    byte_count +=
+        estimate_held_bytes(root, share) + root.estimated_row_count * share * kColumnBytes *
+                                               static_cast<double>(root.output_columns.size());
+  }
+  return static_cast<size_t>(std::min(byte_count, 1e15));
 }
 
 }  // namespace mpp

@@ -7,9 +7,14 @@
 #include "planner/aggregate_lowering.h"
 #include "planner/join_order.h"
 #include "planner/predicates.h"
+#include "planner/shared_plans.h"
+#include "planner/window_rewrites.h"
 
 namespace mpp {
 namespace {
+
+// The coordinator sorts or stores fewer rows in about the time that the extra messages take.
+constexpr double kMinParallelSortRowCount = 20'000;
 
 // What the consumer of a subplan needs.
 struct Requirement {
@@ -141,6 +146,37 @@ class PhysicalPlanner {
   Subplan plan_operator(ExternalScanOperator& /*scan*/, PlanNode& node,
                         Requirement /*requirement*/) {
     return plan_leaf(node, node.estimated_row_count, make_single_distribution(kCoordinatorIndex));
+  }
+
+  // Records the properties of the planned shared plan `plan_index`, and stores its tree.
+  void finish_shared_plan(uint32_t plan_index, Subplan subplan) {
+    if (subplan.distribution.locus == Locus::kConstant) exchanges_.restrict_to_one_node(subplan);
+    const double row_count = subplan.get_row_count();
+    plan_.shared_plans[plan_index].root = std::exchange(subplan.node, {});
+    subplan.node.estimated_row_count = row_count;
+    shared_subplans_[plan_index] = std::move(subplan);
+  }
+
+  Subplan plan_operator(SharedScanOperator& scan, PlanNode& /*node*/, Requirement /*requirement*/) {
+    if (!shared_subplans_.contains(scan.plan_index)) {
+      finish_shared_plan(scan.plan_index,
+                         plan_node(std::move(plan_.shared_plans[scan.plan_index].root)));
+    }
+    const Subplan& shared = shared_subplans_.at(scan.plan_index);
+    return describe_shared_scan(std::move(scan), shared, estimator_);
+  }
+
+  Subplan plan_operator(UnnestOperator& unnest, PlanNode& node, Requirement requirement) {
+    constexpr double kResultsPerRow = 10;
+    Subplan subplan = plan_node(std::move(node.children[0]), {requirement.is_order_preserved});
+    if (is_coordinator_only(unnest.call)) exchanges_.gather_to_coordinator(subplan);
+    const double row_count = subplan.get_row_count() * kResultsPerRow;
+    for (const ColumnId column_id : unnest.columns) {
+      estimator_.describe_column(column_id, subplan.get_row_count());
+    }
+    add_operator(subplan, std::move(unnest), row_count);
+    subplan.unique_keys.clear();
+    return subplan;
   }
 
   Subplan plan_operator(FilterOperator& filter, PlanNode& node, Requirement requirement) {
@@ -280,10 +316,26 @@ class PhysicalPlanner {
     return std::min(subplan.get_row_count(), static_cast<double>(*row_limit) * process_count);
   }
 
+  // Sorts many rows on the data nodes, and merges them on the coordinator. Returns false, with no
+  // effect, if the coordinator should sort them.
+  bool gather_sorted_rows(Subplan& subplan, const SortOperator& sort) {
+    const double row_count = limit_row_count(subplan, sort.row_limit, input_.node_count);
+    if (row_count < kMinParallelSortRowCount || subplan.distribution.locus == Locus::kConstant ||
+        subplan.distribution.is_on_coordinator()) {
+      return false;
+    }
+    add_operator(subplan, sort, row_count);
+    exchanges_.gather_to_coordinator(subplan);
+    get_operator<ExchangeOperator>(subplan.node)->merge_keys = sort.keys;
+    return true;
+  }
+
   Subplan plan_operator(SortOperator& sort, PlanNode& node, Requirement requirement) {
     Subplan subplan = plan_node(std::move(node.children[0]));
     if (!requirement.is_order_preserved && !sort.row_limit) return subplan;
+    const std::optional<int64_t> own_limit = sort.row_limit;
     if (!sort.row_limit) sort.row_limit = requirement.row_limit;
+    if (!own_limit && gather_sorted_rows(subplan, sort)) return subplan;
     if (sort.row_limit && !subplan.distribution.is_on_coordinator()) {
       add_operator(subplan, sort, limit_row_count(subplan, sort.row_limit, input_.node_count));
     }
@@ -315,8 +367,21 @@ class PhysicalPlanner {
   Subplan plan_operator(WindowOperator& window, PlanNode& node, Requirement /*requirement*/) {
     Subplan subplan = plan_node(std::move(node.children[0]));
     exchanges_.restrict_to_one_node(subplan);
-    group_rows(subplan, window.partition_keys,
-               estimator_.estimate_row_bytes(subplan.node.output_columns));
+    const double row_bytes = estimator_.estimate_row_bytes(subplan.node.output_columns);
+    if (is_total_window(window) && subplan.distribution.is_partitioned() &&
+        subplan.get_row_count() >= kMinParallelSortRowCount) {
+      const auto plan_index = static_cast<uint32_t>(plan_.shared_plans.size());
+      const std::vector<ColumnId> columns = subplan.node.output_columns;
+      plan_.shared_plans.emplace_back();
+      finish_shared_plan(plan_index, std::move(subplan));
+      return plan_node(
+          join_window_totals(plan_, window, {plan_index, columns, columns}, node.output_columns));
+    }
+    if (window.partition_keys.empty() && !window.order_keys.empty()) {
+      window.is_input_sorted = is_sorted_by_window(subplan.node, window.order_keys) ||
+                               gather_sorted_rows(subplan, {window.order_keys});
+    }
+    group_rows(subplan, window.partition_keys, row_bytes);
     add_operator(subplan, std::move(window), subplan.get_row_count());
     return subplan;
   }
@@ -402,6 +467,8 @@ class PhysicalPlanner {
   CostModel costs_;
   ExchangeBuilder exchanges_;
   std::vector<FunctionalDependency> dependencies_;
+  // By index of the shared plan; their trees are in `plan_`.
+  absl::flat_hash_map<uint32_t, Subplan> shared_subplans_;
 };
 
 }  // namespace

@@ -65,6 +65,22 @@ bool has_subexpression(const Expression& expression, Predicate predicate) {
          });
 }
 
+bool has_operator_expression(const Operator& operation, bool (*predicate)(const Expression&)) {
+  return std::visit(
+      absl::Overload{
+          [&](const FilterOperator& filter) {
+            return std::ranges::any_of(filter.filters, predicate);
+          },
+          [&](const JoinOperator& join) { return std::ranges::any_of(join.conditions, predicate); },
+          [&](const ProjectOperator& project) {
+            return std::ranges::any_of(project.expressions, predicate,
+                                       &NamedExpression::expression);
+          },
+          [&](const UnnestOperator& unnest) { return predicate(unnest.call); },
+          [](const auto&) { return false; }},
+      operation);
+}
+
 }  // namespace
 
 PlanNode make_node(Operator operation, PlanNode child) {
@@ -104,27 +120,80 @@ Expression make_column(const QueryPlan& plan, ColumnId column_id) {
   return make_column(column_id, plan.column_types[column_id]);
 }
 
+void visit_column_definitions(Operator& operation, absl::FunctionRef<void(ColumnId&)> visit) {
+  const auto visit_named = [&](auto& elements) {
+    for (auto& element : elements) visit(element.column_id);
+  };
+  const auto visit_ids = [&](std::vector<ColumnId>& ids) { std::ranges::for_each(ids, visit); };
+  std::visit(absl::Overload{[&](ScanOperator& scan) { visit_named(scan.columns); },
+                            [&](ValuesOperator& values) { visit_ids(values.columns); },
+                            [&](ExternalScanOperator& scan) { visit_ids(scan.columns); },
+                            [&](ProjectOperator& project) { visit_named(project.expressions); },
+                            [&](WindowOperator& window) { visit_named(window.functions); },
+                            [&](AppendOperator& append) { visit_ids(append.columns); },
+                            [&](SharedScanOperator& scan) { visit_ids(scan.columns); },
+                            [&](UnnestOperator& unnest) { visit_ids(unnest.columns); },
+                            [&](ExpandOperator& expand) {
+                              visit_ids(expand.set_keys);
+                              visit(expand.set_index_column);
+                            },
+                            [&](JoinOperator& join) {
+                              if (join.kind == JoinKind::kMark) visit(join.mark_column);
+                            },
+                            [&](AggregateOperator& grouping) {
+                              visit_named(grouping.aggregates);
+                              if (grouping.grouping_sets.empty()) return;
+                              visit_ids(grouping.set_keys);
+                              visit(grouping.set_index_column);
+                            },
+                            [](auto&) {}},
+             operation);
+}
+
+void visit_plan(PlanNode& node, absl::FunctionRef<void(PlanNode&)> visit) {
+  for (PlanNode& child : node.children) visit_plan(child, visit);
+  visit(node);
+}
+
+bool reads_any(const Expression& expression, const ColumnSet& columns) {
+  bool is_found = false;
+  visit_column_references(expression, [&](ColumnId id) { is_found |= columns.contains(id); });
+  return is_found;
+}
+
+bool has_volatile_expression(PlanNode& node) { return has_expression(node, is_volatile); }
+
+bool has_expression(PlanNode& node, bool (*predicate)(const Expression&)) {
+  bool result = false;
+  visit_plan(node,
+             [&](PlanNode& part) { result |= has_operator_expression(part.operation, predicate); });
+  return result;
+}
+
 void visit_column_references(Operator& operation, absl::FunctionRef<void(ColumnId&)> visit) {
   ReferenceVisitor visitor(visit);
-  std::visit(
-      absl::Overload{
-          [&](ScanOperator& scan) { visitor.visit_all(scan.filters); },
-          [&](FilterOperator& filter) { visitor.visit_all(filter.filters); },
-          [&](ProjectOperator& project) { visitor.visit_all(project.expressions); },
-          [&](JoinOperator& join) {
-            visitor.visit_all(join.left_keys, join.right_keys, join.conditions, join.in_columns);
-          },
-          [&](AggregateOperator& grouping) {
-            visitor.visit_all(grouping.keys, grouping.aggregates);
-          },
-          [&](ExpandOperator& expand) { visitor.visit_all(expand.keys, expand.sets); },
-          [&](SortOperator& sort) { visitor.visit_all(sort.keys); },
-          [&](WindowOperator& window) {
-            visitor.visit_all(window.partition_keys, window.order_keys, window.functions);
-          },
-          [&](AppendOperator& append) { visitor.visit_all(append.child_columns); },
-          [&](ExchangeOperator& exchange) { visitor.visit_all(exchange.keys); }, [](auto&) {}},
-      operation);
+  std::visit(absl::Overload{
+                 [&](ScanOperator& scan) { visitor.visit_all(scan.filters); },
+                 [&](FilterOperator& filter) { visitor.visit_all(filter.filters); },
+                 [&](ProjectOperator& project) { visitor.visit_all(project.expressions); },
+                 [&](JoinOperator& join) {
+                   visitor.visit_all(join.left_keys, join.right_keys, join.conditions,
+                                     join.in_columns);
+                 },
+                 [&](AggregateOperator& grouping) {
+                   visitor.visit_all(grouping.keys, grouping.aggregates);
+                 },
+                 [&](ExpandOperator& expand) { visitor.visit_all(expand.keys, expand.sets); },
+                 [&](SortOperator& sort) { visitor.visit_all(sort.keys); },
+                 [&](WindowOperator& window) {
+                   visitor.visit_all(window.partition_keys, window.order_keys, window.functions);
+                 },
+                 [&](AppendOperator& append) { visitor.visit_all(append.child_columns); },
+                 [&](ExchangeOperator& exchange) {
+                   visitor.visit_all(exchange.keys, exchange.merge_keys);
+                 },
+                 [&](UnnestOperator& unnest) { visitor.visit_all(unnest.call); }, [](auto&) {}},
+             operation);
 }
 
 void visit_column_references(const Expression& expression,
@@ -141,6 +210,8 @@ std::vector<ColumnId> get_defined_columns(const Operator& operation) {
           [](const ScanOperator& scan) { return get_column_ids(scan.columns); },
           [](const ValuesOperator& values) { return values.columns; },
           [](const ExternalScanOperator& scan) { return scan.columns; },
+          [](const SharedScanOperator& scan) { return scan.columns; },
+          [](const UnnestOperator& unnest) { return unnest.columns; },
           [](const ProjectOperator& project) { return get_column_ids(project.expressions); },
           [](const JoinOperator& join) {
             return join.kind == JoinKind::kMark ? Columns{join.mark_column} : Columns{};

@@ -51,6 +51,14 @@ ColumnId define_column(QueryPlan& plan, Expression expression,
                        std::vector<NamedExpression>& projection);
 Expression make_column(const QueryPlan& plan, ColumnId column_id);
 
+// Calls `visit` for `node` and its descendants, children first.
+void visit_plan(PlanNode& node, absl::FunctionRef<void(PlanNode&)> visit);
+
+// Tests the expressions of the filters, joins, projections and unnests in `node`.
+bool has_expression(PlanNode& node, bool (*predicate)(const Expression&));
+bool has_volatile_expression(PlanNode& node);
+
+void visit_column_definitions(Operator& operation, absl::FunctionRef<void(ColumnId&)> visit);
 // Visits every reference of the operator itself to a column.
 void visit_column_references(Operator& operation, absl::FunctionRef<void(ColumnId&)> visit);
 void visit_column_references(const Expression& expression, absl::FunctionRef<void(ColumnId)> visit);
@@ -62,6 +70,7 @@ bool passes_child_columns(const Operator& operation, size_t child_index);
 // Returns every column that `node` can emit.
 ColumnSet get_available_columns(const PlanNode& node);
 
+bool reads_any(const Expression& expression, const ColumnSet& columns);
 bool reads_only(const Expression& expression, const ColumnSet& columns);
 bool is_volatile(const Expression& expression);
 bool is_coordinator_only(const Expression& expression);

@@ -1,7 +1,7 @@
 """Random queries whose results are determined up to row order."""
 
 import itertools
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from random_sql.expressions import (
     COMPARISONS,
@@ -27,11 +27,17 @@ class QueryGenerator:
     def __init__(self, rng, tables):
         self.rng = rng
         self.tables = tables
+        # The name and the column classes of each CTE that is in scope.
+        self.ctes = []
         self.aliases = (f"r{index}" for index in itertools.count())
 
     def draw_relation(self, depth):
         """Return a FROM item and its columns."""
         rng, alias = self.rng, next(self.aliases)
+        if self.ctes and rng.random() < 0.5:
+            name, type_classes = rng.choice(self.ctes)
+            columns = [Operand(f"{alias}.o{i}", c) for i, c in enumerate(type_classes)]
+            return f"{name} {alias}", columns
         if depth > 0 and rng.random() < 0.25:
             query = self.draw_query(depth - 1)
             columns = [Operand(f"{alias}.o{i}", c) for i, c in enumerate(query.type_classes)]
@@ -51,13 +57,43 @@ class QueryGenerator:
             if left.type_class == right.type_class
         ]
         if pairs and self.rng.random() < 0.85:
-            return " = ".join(self.rng.choice(pairs))
+            template = self.rng.choice(["{}"] * 18 + ["to_jsonb({})", "ARRAY[{}]"])
+            return " = ".join(map(template.format, self.rng.choice(pairs)))
         return " = ".join(
             ExpressionGenerator(self.rng, columns).draw_expression("int", 1)
             for columns in [left_columns, right_columns]
         )
 
+    def draw_set_function(self, columns):
+        """Return a call with one result column, and the class of that column."""
+        expressions = ExpressionGenerator(self.rng, columns)
+        first = expressions.draw_operand()
+        second = expressions.draw_expression(first.type_class, 0)
+        number = expressions.draw_expression("int", 1)
+        text = expressions.draw_expression("text", 1)
+        return self.rng.choice(
+            [
+                (f"unnest(ARRAY[{first.sql}, {second}])", first.type_class),
+                (f"generate_series(1, {number} % 4)", "int"),
+                (f"regexp_split_to_table({text}, 'a')", "text"),
+                (f"jsonb_array_elements_text(jsonb_build_array({text}, {number}))", "text"),
+            ]
+        )
+
+    def draw_lateral_join(self, source, columns):
+        alias = next(self.aliases)
+        call, type_class = self.draw_set_function(columns)
+        added_columns = [Operand(f"{alias}.v", type_class), Operand(f"{alias}.n", "int")]
+        condition = ExpressionGenerator(self.rng, added_columns).draw_expression("bool", 1)
+        return (
+            f"({source} {self.rng.choice(['JOIN', 'LEFT JOIN'])} {call} WITH ORDINALITY"
+            f" {alias}(v, n) ON {self.rng.choice(['true', 'true', condition])})",
+            columns + added_columns,
+        )
+
     def draw_joins(self, depth, relation_count):
+        if self.rng.random() < 0.04:
+            return self.draw_lateral_join(*self.draw_joins(depth, relation_count))
         if relation_count == 1:
             return self.draw_relation(depth)
         rng = self.rng
@@ -90,8 +126,12 @@ class QueryGenerator:
         number = ExpressionGenerator(rng, outer_columns).draw_expression("int", 0)
         aggregate = rng.choice(["count(*)", f"max({inner.draw_expression('int', 0)})"])
         comparison = rng.choice(COMPARISONS)
+        guard = ExpressionGenerator(rng, outer_columns).draw_expression("bool", 1)
+        call, _ = self.draw_set_function(outer_columns)
         return rng.choice(
             [
+                f"CASE WHEN {guard} THEN EXISTS (SELECT {body}) END",
+                f"({number} {comparison} (SELECT count(v) FROM {call} v))",
                 f"EXISTS (SELECT {body})",
                 f"NOT EXISTS (SELECT {body})",
                 f"({left.sql} IN (SELECT {value} {body}))",
@@ -128,6 +168,13 @@ class QueryGenerator:
         sql = f"{function}({distinct}{operand.sql})"
         if rng.random() < 0.15:
             function, sql = "count", "count(*)"
+        elif allows_distinct and rng.random() < 0.12:
+            value = canonicalize(operand).sql
+            function = rng.choice(["count", "json_agg", "jsonb_agg"])
+            key = rng.choice(["to_jsonb({})", "ARRAY[{}]"]).format(operand.sql)
+            arguments = f"DISTINCT {key}" if function == "count" else f"{value} ORDER BY {value}"
+            sql = f"{function}({arguments})"
+            results.setdefault(function, "text")
         if rng.random() < 0.2:
             sql += f" FILTER (WHERE {expressions.draw_expression('bool', 1)})"
         return function, sql, results[function]
@@ -137,7 +184,8 @@ class QueryGenerator:
         """Return the aggregate as an operand of its class, with floats that sum exactly."""
         if type_class == "float":
             return Operand(f"(floor({sql}) + 0)", type_class)
-        return Operand(f"({sql})::numeric" if function == "sum" else sql, type_class)
+        cast = {"sum": "numeric", "json_agg": "text", "jsonb_agg": "text"}.get(function)
+        return Operand(f"({sql})::{cast}" if cast else sql, type_class)
 
     def draw_window(self, expressions):
         rng = self.rng
@@ -145,7 +193,8 @@ class QueryGenerator:
         frame = rng.choice(["", "", "GROUPS 1 PRECEDING", "RANGE UNBOUNDED PRECEDING"])
         if rng.random() < 0.3:
             function, sql, type_class = "rank", rng.choice(["rank()", "dense_rank()"]), "int"
-        partition = rng.choice(["", f"PARTITION BY {expressions.draw_operand().sql}"])
+        key = rng.choice(["{}", "{}", "to_jsonb({})"]).format(expressions.draw_operand().sql)
+        partition = rng.choice(["", f"PARTITION BY {key}"])
         order = f"ORDER BY {expressions.draw_operand().sql} {rng.choice(['', 'DESC'])} {frame}"
         sql += f" OVER ({partition} {rng.choice([order, order, ''])})"
         return self.finish_aggregate(function, sql, type_class)
@@ -185,6 +234,8 @@ class QueryGenerator:
             outputs = rng.sample(columns, min(len(columns), 4)) + [expressions.draw_operand(2)]
             if rng.random() < 0.15:
                 outputs.append(self.draw_window(expressions))
+            elif rng.random() < 0.05:
+                outputs.append(Operand(*self.draw_set_function(columns)))
             if depth > 0 and not is_grouped and rng.random() < 0.1:
                 outputs.append(Operand(self.draw_sublink(depth, columns), "bool"))
         distinct = "DISTINCT " if rng.random() < 0.1 else ""
@@ -194,8 +245,18 @@ class QueryGenerator:
         sql = f"SELECT {distinct}{targets} FROM {source}{clauses}"
         return Query(sql, [output.type_class for output in outputs])
 
-    def draw_query(self, depth):
+    def draw_with_query(self, depth):
+        name, definition = next(self.aliases), self.draw_query(depth - 1)
+        self.ctes.append((name, definition.type_classes))
+        body = self.draw_query(depth, allows_cte=False)
+        self.ctes.pop()
+        option = self.rng.choice(["", "", "MATERIALIZED", "NOT MATERIALIZED"])
+        return replace(body, sql=f"WITH {name} AS {option} ({definition.sql}) {body.sql}")
+
+    def draw_query(self, depth, allows_cte=True):
         rng = self.rng
+        if allows_cte and depth > 0 and rng.random() < 0.15:
+            return self.draw_with_query(depth)
         is_ordered = rng.random() < 0.25
         if rng.random() < 0.12:
             type_classes = rng.sample(TYPE_CLASSES, rng.randint(1, 3))

@@ -46,7 +46,7 @@ class RunningQuery final : public DistributedQuery {
       : is_analyzed_(is_analyzed) {
     const uint32_t node_count = get_node_count();
     PlanSummary summary{std::vector<bool>(node_count)};
-    summarize_plan(plan->root, summary);
+    visit_roots(*plan, [&](const PlanNode& root) { summarize_plan(root, summary); });
     for (NodeIndex index = 0; index < node_count; ++index) {
       if (summary.is_participant[index]) node_indexes_.push_back(index);
     }

@@ -180,8 +180,10 @@ double estimate_table_rows(Relation relation) {
 void optimize_bound_query(BoundQuery& bound, Snapshot snapshot) {
   OptimizerInput input{.node_count = get_node_count(), .preferred_node = choose_available_node()};
   bool is_joined = false;
-  visit_plan(bound.plan.root, [&](PlanNode& node) {
-    is_joined |= std::holds_alternative<JoinOperator>(node.operation);
+  visit_roots(bound.plan, [&](PlanNode& root) {
+    visit_plan(root, [&](PlanNode& node) {
+      is_joined |= std::holds_alternative<JoinOperator>(node.operation);
+    });
   });
   for (const BoundTable& table : bound.tables) {
     const OpenRelation relation(table.relation_oid);

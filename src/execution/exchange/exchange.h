@@ -22,6 +22,11 @@ std::unique_ptr<ExchangeSender> make_exchange_sender(const SliceContext& slice,
                                                      const PlanNode& node);
 std::unique_ptr<PhysicalOperator> make_exchange_receiver(const SliceContext& slice,
                                                          const PlanNode& node, Demand demand);
+// The source of make_exchange_receiver() for an exchange with merge keys.
+std::shared_ptr<Source> make_merging_source(const SliceContext& slice, const PlanNode& node);
+// Throws Error unless the batch in `payload` has columns of the types `type_ids`.
+Batch decode_exchange_batch(std::string_view payload, std::span<const TypeId> type_ids,
+                            uint32_t plan_node_id);
 // Tells the senders that this process will read nothing. Replaces make_exchange_receiver().
 void close_exchange_receiver(const SliceContext& slice, const PlanNode& node);
 

@@ -62,8 +62,7 @@ class ReceiverSource final : public Source {
     std::string payload;
     const ReceiveResult remote = stream_ ? stream_->receive(payload) : ReceiveResult::kFinished;
     if (remote == ReceiveResult::kPayload) {
-      batch = decode_batch(payload);
-      check_types(batch);
+      batch = decode_exchange_batch(payload, type_ids_, plan_node_id_);
       return ReadResult::kBatch;
     }
     const ReceiveResult local =
@@ -74,18 +73,6 @@ class ReceiverSource final : public Source {
                : ReadResult::kBlocked;
   }
 
-  void check_types(const Batch& batch) const {
-    const auto has_type = [](const Vector& column, TypeId type_id) {
-      return get_physical_type(column.type_id) == get_physical_type(type_id) &&
-             (column.type_id == TypeId::kNumeric) == (type_id == TypeId::kNumeric);
-    };
-    if (!std::ranges::equal(batch.columns, type_ids_, has_type)) {
-      throw_error(sqlstate::kProtocolViolation,
-                  "exchange {} received a batch whose columns do not match the plan",
-                  plan_node_id_);
-    }
-  }
-
   std::vector<TypeId> type_ids_;
   uint32_t plan_node_id_;
   std::unique_ptr<StreamReceiver> stream_;
@@ -93,6 +80,20 @@ class ReceiverSource final : public Source {
 };
 
 }  // namespace
+
+Batch decode_exchange_batch(std::string_view payload, std::span<const TypeId> type_ids,
+                            uint32_t plan_node_id) {
+  Batch batch = decode_batch(payload);
+  const auto has_type = [](const Vector& column, TypeId type_id) {
+    return get_physical_type(column.type_id) == get_physical_type(type_id) &&
+           (column.type_id == TypeId::kNumeric) == (type_id == TypeId::kNumeric);
+  };
+  if (!std::ranges::equal(batch.columns, type_ids, has_type)) {
+    throw_error(sqlstate::kProtocolViolation,
+                "exchange {} received a batch whose columns do not match the plan", plan_node_id);
+  }
+  return batch;
+}
 
 std::vector<Address> get_remote_addresses(const QueryEnvironment& environment,
                                           std::span<const NodeIndex> node_indexes) {
@@ -107,8 +108,10 @@ std::vector<Address> get_remote_addresses(const QueryEnvironment& environment,
 std::unique_ptr<PhysicalOperator> make_exchange_receiver(const SliceContext& slice,
                                                          const PlanNode& node, Demand demand) {
   send_remote_filter(slice, node, true);
-  return make_source_operator(std::make_shared<ReceiverSource>(slice, node),
-                              slice.get_counters(node), node.output_columns, demand.columns);
+  const bool is_merged = !std::get<ExchangeOperator>(node.operation).merge_keys.empty();
+  return make_source_operator(
+      is_merged ? make_merging_source(slice, node) : std::make_shared<ReceiverSource>(slice, node),
+      slice.get_counters(node), node.output_columns, demand.columns);
 }
 
 void close_exchange_receiver(const SliceContext& slice, const PlanNode& node) {

@@ -104,7 +104,9 @@ void send_keys(QueryContext& query, const PlanNode& exchange_node, bool needs_ro
 
 }  // namespace
 
-void plan_remote_filters(QueryContext& query) { plan_subtree(query.plan->root, query); }
+void plan_remote_filters(QueryContext& query) {
+  visit_roots(*query.plan, [&](const PlanNode& root) { plan_subtree(root, query); });
+}
 
 void send_remote_filter(const SliceContext& slice, const PlanNode& exchange_node, bool needs_rows) {
   QueryContext& query = slice.query;

@@ -227,7 +227,7 @@ class SummaryExchange::Operator final : public PhysicalOperator {
 std::shared_ptr<SummaryExchange> SummaryExchange::create(const QueryContext& query) {
   if (query.environment.node_index == kCoordinatorIndex) return nullptr;
   auto exchange = std::make_shared<SummaryExchange>();
-  exchange->plan_subtree(query, query.plan->root);
+  visit_roots(*query.plan, [&](const PlanNode& root) { exchange->plan_subtree(query, root); });
   const bool is_participant =
       std::ranges::count(exchange->participants_, query.environment.node_index) > 0;
   return is_participant ? exchange : nullptr;

@@ -54,6 +54,7 @@ const KernelEntry* KernelRegistry::find_entry(const Expression& call) {
     register_string_kernels(*instance);
     register_like_kernels(*instance);
     register_list_kernels(*instance);
+    register_equality_key_kernels(*instance);
     return instance;
   }();
   const auto overloads = registry->entries_.find(call.text);

@@ -161,6 +161,7 @@ void register_datetime_field_kernels(KernelRegistry& registry);
 void register_string_kernels(KernelRegistry& registry);
 void register_like_kernels(KernelRegistry& registry);
 void register_list_kernels(KernelRegistry& registry);
+void register_equality_key_kernels(KernelRegistry& registry);
 
 // Returns the value of `expression` if it is a constant that is not NULL, else null.
 template <typename T>

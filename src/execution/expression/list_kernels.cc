@@ -153,6 +153,10 @@ void register_list_kernels(KernelRegistry& registry) {
   registry.add_row_function({"encode_null_list_element"}, kCheapAndTotal, [](int64_t position) {
     return encode_element(position, "", std::nullopt);
   });
+  // Takes the members out of a JSON array or object.
+  registry.add_row_function({"remove_brackets"}, kCheapAndTotal, [](Text json) {
+    return std::string(json.size() < 2 ? json : json.substr(1, json.size() - 2));
+  });
   registry.add_row_function({"list_to_string"}, kCheap,
                             [](Text list) { return join_elements(list); });
   registry.add_row_function({"list_to_array"}, kCheap,

@@ -15,11 +15,15 @@ std::unique_ptr<PhysicalOperator> make_leaf_operator(const SliceContext& slice,
 // Aggregate, sort and window.
 std::unique_ptr<PhysicalOperator> make_blocking_operator(const SliceContext& slice,
                                                          const PlanNode& node, Demand demand);
-// Filter, project, expand and limit.
+// Filter, project, expand, unnest and limit.
 std::unique_ptr<PhysicalOperator> make_streaming_operator(const SliceContext& slice,
                                                           const PlanNode& node, Demand demand);
 std::unique_ptr<PhysicalOperator> make_append_operator(const SliceContext& slice,
                                                        const PlanNode& node, Demand demand);
+
+std::unique_ptr<Transform> make_unnest_transform(const OperatorContext& context,
+                                                 std::span<const ColumnId> input_columns,
+                                                 std::span<const ColumnId> output_columns);
 
 // Yields one pipeline, which reads `output_columns` from a source that emits `source_columns`.
 std::unique_ptr<PhysicalOperator> make_source_operator(std::shared_ptr<Source> source,

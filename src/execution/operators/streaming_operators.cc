@@ -133,6 +133,11 @@ class StreamingOperator final : public PhysicalOperator {
       }
     } else if (const auto* expand = std::get_if<ExpandOperator>(&node.operation)) {
       configure_expand(*expand);
+    } else if (const auto* unnest = std::get_if<UnnestOperator>(&node.operation)) {
+      add_referenced_columns(input_columns_, unnest->call);
+      create_transform_ = [this, context = slice.get_operator_context(node)] {
+        return make_unnest_transform(context, input_columns_, output_columns_);
+      };
     } else if (std::holds_alternative<AggregateOperator>(node.operation)) {
       configure_partial_aggregate(slice.get_operator_context(node));
     } else {

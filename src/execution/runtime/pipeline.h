@@ -82,6 +82,7 @@ class PhysicalOperator {
 };
 
 class LocalQueue;
+class SharedRows;
 class SummaryExchange;
 
 // A join key whose build values are sent to the senders of an exchange; see remote_filter.h.
@@ -109,6 +110,8 @@ struct QueryContext {
   absl::node_hash_map<uint32_t, PlanNodeCounters> counters;
   absl::node_hash_map<uint32_t, std::shared_ptr<LocalQueue>> local_queues;
   absl::node_hash_map<uint32_t, RemoteFilter> remote_filters;
+  // By index of the shared plan.
+  absl::node_hash_map<uint32_t, std::shared_ptr<SharedRows>> shared_rows;
   // Null if the query needs none in this process.
   std::shared_ptr<SummaryExchange> summaries;
 

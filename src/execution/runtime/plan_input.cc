@@ -6,6 +6,7 @@
 #include "execution/join/hash_join.h"
 #include "execution/load/load_operators.h"
 #include "execution/operators/operators.h"
+#include "execution/operators/shared_rows.h"
 #include "execution/runtime/pipeline.h"
 
 namespace mpp {
@@ -34,6 +35,8 @@ std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice, const
     factory = make_append_operator;
   } else if (is_operator<ExchangeOperator>(node)) {
     factory = make_exchange_receiver;
+  } else if (is_operator<SharedScanOperator>(node)) {
+    factory = make_shared_scan;
   } else if (is_operator<CopyScanOperator>(node)) {
     factory = make_copy_scan;
   } else if (is_operator<WriteOperator>(node)) {
@@ -44,6 +47,7 @@ std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice, const
 
 void close_receivers(const SliceContext& slice, const PlanNode& node) {
   if (is_operator<ExchangeOperator>(node)) return close_exchange_receiver(slice, node);
+  if (is_operator<SharedScanOperator>(node)) return close_shared_scan(slice, node);
   for (const PlanNode& child : node.children) close_receivers(slice, child);
 }
 
@@ -90,7 +94,7 @@ bool visit_filter_targets(const PlanNode& node, ColumnId column_id,
   };
   if (node.children.empty() || is_operator<ExchangeOperator>(node)) return visit(node, column_id);
   // An aggregate emits no column of its child apart from the keys.
-  if (is_operator<FilterOperator, ExpandOperator, AggregateOperator>(node)) {
+  if (is_operator<FilterOperator, ExpandOperator, UnnestOperator, AggregateOperator>(node)) {
     return can_child_apply(0, column_id);
   }
   if (const auto* project = std::get_if<ProjectOperator>(&node.operation)) {

@@ -143,6 +143,32 @@ class NodeValidator {
     require(processes_.front() == kCoordinatorIndex, "an external scan is not in the session");
     define_columns(scan.columns);
   }
+  void check_operator(const SharedScanOperator& scan) {
+    check_child_count(0);
+    require(scan.plan_index < plan_.shared_plans.size() &&
+                scan.columns.size() == scan.source_columns.size(),
+            "the shared plan does not exist, or the number of its columns is wrong");
+    const SharedPlan& shared = plan_.shared_plans[scan.plan_index];
+    require(std::ranges::all_of(processes_,
+                                [&](NodeIndex process) {
+                                  return std::ranges::count(shared.processes, process) > 0;
+                                }),
+            "the shared plan does not run in every process that scans it");
+    for (size_t index = 0; index < scan.columns.size(); ++index) {
+      require(contains_column(shared.root.output_columns, scan.source_columns[index]),
+              "the shared plan does not emit a column");
+      check_representation(get_type_id(scan.source_columns[index]), scan.columns[index]);
+    }
+    define_columns(scan.columns);
+  }
+  void check_operator(const UnnestOperator& unnest) {
+    check_child_count(1);
+    check_expression(unnest.call);
+    require(unnest.call.kind == ExpressionKind::kHostCall && !unnest.columns.empty() &&
+                get_type_id(unnest.columns.back()) == TypeId::kInt64,
+            "the function is not a host call, or has no ordinality column");
+    define_columns(unnest.columns);
+  }
   void check_operator(const CopyScanOperator& scan) {
     check_child_count(0);
     require(processes_.front() != kCoordinatorIndex && scan.fields.size() == scan.columns.size(),
@@ -236,6 +262,8 @@ class NodeValidator {
     check_child_count(1);
     check_columns(window.partition_keys);
     check_sort_keys(window.order_keys);
+    require(!window.is_input_sorted || window.partition_keys.empty(),
+            "a window over sorted input has partition keys");
     for (const WindowFunction& function : window.functions) {
       require(function.kind <= WindowFunctionKind::kNthValue &&
                   function.aggregate_function <= AggregateFunction::kAnyValue,
@@ -266,6 +294,11 @@ class NodeValidator {
     require(exchange.kind <= ExchangeKind::kBroadcast &&
                 (exchange.kind != ExchangeKind::kGather || exchange.receivers.size() == 1),
             "the exchange kind is unknown, or a gather has several receivers");
+    const auto* sort = std::get_if<SortOperator>(&node_.children[0].operation);
+    require(exchange.merge_keys.empty() || (sort != nullptr && sort->keys == exchange.merge_keys &&
+                                            exchange.receivers == std::vector{kCoordinatorIndex} &&
+                                            exchange.senders != exchange.receivers),
+            "a merge does not gather a sort by its keys from data nodes to the session");
     const auto is_receiver = [&](NodeIndex process) {
       return std::ranges::count(exchange.receivers, process) > 0;
     };
@@ -290,15 +323,20 @@ class NodeValidator {
 
 void validate_subtree(const QueryPlan& plan, const PlanNode& node,
                       std::span<const NodeIndex> processes, size_t node_count,
-                      absl::flat_hash_set<uint32_t>& plan_node_ids) {
+                      size_t readable_plan_count, absl::flat_hash_set<uint32_t>& plan_node_ids) {
   NodeValidator validator(plan, node, processes, node_count);
   validator.require(node.id <= INT32_MAX && plan_node_ids.insert(node.id).second,
                     "the id is too large or not unique");
   validator.validate();
+  // A cycle of shared plans would never finish.
+  if (const auto* scan = std::get_if<SharedScanOperator>(&node.operation)) {
+    validator.require(scan->plan_index < readable_plan_count,
+                      "the shared plan is not an earlier one");
+  }
   const auto* exchange = std::get_if<ExchangeOperator>(&node.operation);
   for (const PlanNode& child : node.children) {
     validate_subtree(plan, child, exchange != nullptr ? exchange->senders : processes, node_count,
-                     plan_node_ids);
+                     readable_plan_count, plan_node_ids);
   }
 }
 
@@ -306,7 +344,14 @@ void validate_subtree(const QueryPlan& plan, const PlanNode& node,
 
 void validate_plan(const QueryPlan& plan, size_t node_count) {
   absl::flat_hash_set<uint32_t> plan_node_ids;
-  validate_subtree(plan, plan.root, std::span(&kCoordinatorIndex, 1), node_count, plan_node_ids);
+  for (size_t index = 0; index < plan.shared_plans.size(); ++index) {
+    const SharedPlan& shared = plan.shared_plans[index];
+    NodeValidator(plan, shared.root, shared.processes, node_count)
+        .require(!shared.processes.empty(), "a shared plan runs in no process");
+    validate_subtree(plan, shared.root, shared.processes, node_count, index, plan_node_ids);
+  }
+  validate_subtree(plan, plan.root, std::span(&kCoordinatorIndex, 1), node_count,
+                   plan.shared_plans.size(), plan_node_ids);
 }
 
 }  // namespace mpp

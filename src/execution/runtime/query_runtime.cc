@@ -6,6 +6,7 @@
 #include "execution/exchange/local_queue.h"
 #include "execution/exchange/remote_filter.h"
 #include "execution/exchange/summary_exchange.h"
+#include "execution/operators/shared_rows.h"
 
 namespace mpp {
 namespace {
@@ -36,10 +37,11 @@ class RootOperator final : public PhysicalOperator {
 
 struct QueryRuntime::Slice {
   SliceContext context;
-  // The exchange that this slice sends, or the plan's root.
+  // The exchange that this slice sends, or the root of the plan or of a shared plan.
   const PlanNode& node;
   bool is_root = false;
   bool is_summary_exchange = false;
+  std::optional<uint32_t> shared_plan_index;
   // These belong to the thread that starts the next pipeline, when the slice has no task.
   std::unique_ptr<PhysicalOperator> root_operator;
   // The root operator, if the slice sends an exchange.
@@ -75,6 +77,7 @@ std::shared_ptr<QueryRuntime> QueryRuntime::create(std::shared_ptr<const QueryPl
   context.evaluation.settings = context.environment.settings;
   plan_remote_filters(context);
 
+  runtime->add_shared_slices();
   Slice* root_slice = nullptr;
   if (runtime->callbacks_.create_root_writer) {
     root_slice = &runtime->add_slice(context.plan->root);
@@ -99,6 +102,21 @@ QueryRuntime::Slice& QueryRuntime::add_slice(const PlanNode& node) {
   return slice;
 }
 
+void QueryRuntime::add_shared_slices() {
+  const QueryEnvironment& environment = context_.environment;
+  for (uint32_t index = 0; index < context_.plan->shared_plans.size(); ++index) {
+    const SharedPlan& shared = context_.plan->shared_plans[index];
+    Slice* slice = nullptr;
+    if (std::ranges::count(shared.processes, environment.node_index) > 0) {
+      slice = &add_slice(shared.root);
+      slice->shared_plan_index = index;
+      context_.shared_rows[index] =
+          std::make_shared<SharedRows>(environment, context_.counters[shared.root.id]);
+    }
+    add_slices(shared.root, slice);
+  }
+}
+
 // `enclosing_slice` is null if the slice that contains `node` does not run in this process.
 void QueryRuntime::add_slices(const PlanNode& node, Slice* enclosing_slice) {
   Slice* child_slice = enclosing_slice;
@@ -109,6 +127,10 @@ void QueryRuntime::add_slices(const PlanNode& node, Slice* enclosing_slice) {
       context_.local_queues[node.id] =
           std::make_shared<LocalQueue>(child_slice->context.wake, enclosing_slice->context.wake);
     }
+  }
+  const auto* shared_scan = std::get_if<SharedScanOperator>(&node.operation);
+  if (shared_scan != nullptr && enclosing_slice != nullptr) {
+    context_.shared_rows.at(shared_scan->plan_index)->add_scan(enclosing_slice->context.wake);
   }
   if (enclosing_slice != nullptr || child_slice != nullptr) context_.counters[node.id];
   for (const PlanNode& child : node.children) add_slices(child, child_slice);
@@ -212,6 +234,8 @@ void QueryRuntime::start_next_pipeline(Slice& slice) {
         std::make_unique<RootOperator>(slice.context, slice.node, callbacks_.create_root_writer);
   } else if (!slice.root_operator && slice.is_summary_exchange) {
     slice.root_operator = context_.summaries->make_operator(slice.context);
+  } else if (!slice.root_operator && slice.shared_plan_index) {
+    slice.root_operator = make_shared_rows_writer(slice.context, *slice.shared_plan_index);
   } else if (!slice.root_operator) {
     std::unique_ptr<ExchangeSender> sender = make_exchange_sender(slice.context, slice.node);
     slice.sender = sender.get();
@@ -237,6 +261,7 @@ void QueryRuntime::destroy_operators() {
     slice->root_operator.reset();
   }
   context_.local_queues.clear();
+  context_.shared_rows.clear();
   context_.summaries.reset();
   context_.environment.tables.clear();
 }

@@ -51,6 +51,7 @@ class QueryRuntime : public std::enable_shared_from_this<QueryRuntime> {
 
   QueryRuntime(size_t max_task_count, Callbacks callbacks);
   Slice& add_slice(const PlanNode& node);
+  void add_shared_slices();
   void add_slices(const PlanNode& node, Slice* enclosing_slice);
   void wake_slice(Slice& slice);
   void run_item(WorkItem item, TaskClock::time_point deadline, std::unique_lock<std::mutex>& lock,

@@ -13,8 +13,6 @@ namespace {
 constexpr uint32_t kMaxRunRowCount = 1 << 21;
 // The normalized keys and the permutation.
 constexpr size_t kSortBytesPerRow = 32;
-// A merge holds up to one and a half batches per run, and a sorted copy of them.
-constexpr size_t kMergeBytesPerRun = 3 * kRunBatchByteCount;
 // The runs per merge while other holders exceed the budget. A cursor may keep its last merge open.
 constexpr size_t kRunCountOverBudget = 4;
 

@@ -12,6 +12,8 @@ namespace mpp {
 
 // Batches of runs are limited to about this size, which bounds the memory of a merge.
 inline constexpr size_t kRunBatchByteCount = size_t{128} << 10;
+// A merge holds up to one and a half batches per run, and a sorted copy of them.
+inline constexpr size_t kMergeBytesPerRun = 3 * kRunBatchByteCount;
 
 // Rows in sorted order, which are read once.
 class SortedRun {
@@ -25,7 +27,8 @@ class SortedRun {
 std::unique_ptr<SortedRun> make_memory_run(Batch rows, std::vector<uint32_t> row_indexes,
                                            MemoryBudget& budget);
 std::unique_ptr<SortedRun> make_spilled_run(std::unique_ptr<SpillFile> file);
-// Holds one batch of each input. `order` outlives the run.
+// Holds one batch of each input, and reads at most one more from each per call. `order` outlives
+// the run.
 std::unique_ptr<SortedRun> make_merged_run(std::vector<std::unique_ptr<SortedRun>> inputs,
                                            std::span<const OrderColumn> order);
 

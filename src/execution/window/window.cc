@@ -93,21 +93,8 @@ class WindowReader final : public SourceReader {
     return ReadResult::kBatch;
   }
 
- private:
-  [[nodiscard]] std::vector<ColumnId> get_available_columns() const {
-    std::vector<ColumnId> columns = passed_columns_;
-    for (const WindowFunction& function : window_.functions) columns.push_back(function.column_id);
-    return columns;
-  }
-
-  // Evaluates the chunk when the input ends or starts a new partition.
-  void consume_input() {
-    Batch rows;
-    if (!sorter_.read_batch(rows)) {
-      is_input_exhausted_ = true;
-      return evaluate_chunk();
-    }
-    if (rows.row_count == 0) return;
+  // Evaluates the chunk if `rows` start a new partition.
+  void add_sorted_rows(Batch rows) {
     mark_boundaries(rows);
     input_ = std::move(rows);
     uint32_t last_start = input_.row_count - 1;
@@ -118,6 +105,22 @@ class WindowReader final : public SourceReader {
       evaluate_chunk();
     }
     if (!results_) add_input_rows(input_.row_count);
+  }
+
+ private:
+  [[nodiscard]] std::vector<ColumnId> get_available_columns() const {
+    std::vector<ColumnId> columns = passed_columns_;
+    for (const WindowFunction& function : window_.functions) columns.push_back(function.column_id);
+    return columns;
+  }
+
+  void consume_input() {
+    Batch rows;
+    if (!sorter_.read_batch(rows)) {
+      is_input_exhausted_ = true;
+      return evaluate_chunk();
+    }
+    if (rows.row_count > 0) add_sorted_rows(std::move(rows));
   }
 
   void mark_boundaries(const Batch& rows) {
@@ -240,6 +243,20 @@ class WindowReader final : public SourceReader {
   MemoryReservation reservation_;
 };
 
+// Bypasses the sorter. The rows are one partition, so the reader holds them all before it emits.
+class SortedInputWriter final : public SinkWriter {
+ public:
+  SortedInputWriter(WindowReader& reader, ColumnSelector selector)
+      : reader_(reader), selector_(std::move(selector)) {}
+
+  void write(Batch batch) override { reader_.add_sorted_rows(selector_.take_columns(batch)); }
+  void finish() override {}
+
+ private:
+  WindowReader& reader_;
+  ColumnSelector selector_;
+};
+
 class Window final : public BlockingOperator {
  public:
   Window(const OperatorContext& context, const WindowOperator& window)
@@ -247,11 +264,14 @@ class Window final : public BlockingOperator {
         sorter_(context, get_sort_keys(window), get_needed_columns(context, window), std::nullopt) {
   }
 
-  std::unique_ptr<SinkWriter> create_writer() override { return sorter_.create_writer(); }
-  [[nodiscard]] size_t get_max_reader_count() const override { return 1; }
-  std::unique_ptr<SourceReader> create_reader() override {
-    return std::make_unique<WindowReader>(context_, sorter_);
+  std::unique_ptr<SinkWriter> create_writer() override {
+    if (!std::get<WindowOperator>(context_.node.operation).is_input_sorted)
+      return sorter_.create_writer();
+    return std::make_unique<SortedInputWriter>(
+        *reader_, ColumnSelector(context_.node.children[0].output_columns, sorter_.get_columns()));
   }
+  [[nodiscard]] size_t get_max_reader_count() const override { return 1; }
+  std::unique_ptr<SourceReader> create_reader() override { return std::move(reader_); }
 
  private:
   static std::vector<SortKey> get_sort_keys(const WindowOperator& window) {
@@ -270,6 +290,7 @@ class Window final : public BlockingOperator {
 
   const OperatorContext context_;
   ExternalSorter sorter_;
+  std::unique_ptr<WindowReader> reader_ = std::make_unique<WindowReader>(context_, sorter_);
 };
 
 }  // namespace

@@ -27,6 +27,8 @@ struct HostAggregateCall {
   Type result_type;
   std::vector<Expression> arguments;
   bool is_distinct = false;
+  // The declared type of each argument; set only for a list aggregate.
+  List* argument_types = NIL;
 };
 
 // Returns the value of `call`, or throws UnsupportedQuery.

@@ -1,6 +1,7 @@
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/list_aggregates.h"
+#include "coordinator/query/binder/opaque_types.h"
 #include "host/datum_conversion.h"
 
 extern "C" {
@@ -198,7 +199,8 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
   foreach_node(SortGroupClause, clause, query.groupClause) {
     List* expressions = list_nth_node(RangeTblEntry, query.rtable, group_index - 1)->groupexprs;
     Node* expression = as_node(list_nth(expressions, foreach_current_index(clause)));
-    require_native_equality(*clause, expression);
+    (query.groupingSets == NIL ? require_grouping_key : require_native_equality)(
+        *clause, exprType(expression), exprCollation(expression));
     Expression value = bind_expression(folder_.fold_expression(expression), scope);
     ColumnId key = define(value, key_projection);
     if (contains(grouping.keys, key)) {
@@ -209,6 +211,7 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
     key_by_reference[static_cast<int>(clause->tleSortGroupRef)] = key;
   }
   scope.node = add_projection(std::move(scope.node), std::move(key_projection));
+  const std::vector<ColumnId> key_values = replace_grouping_keys(plan_, scope.node, grouping);
 
   List* sets =
       call_host([&] { return expand_grouping_sets(query.groupingSets, query.groupDistinct, -1); });
@@ -250,11 +253,16 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
                            get_engine_type(aggregate->aggtype, -1)};
     call.is_distinct = aggregate->aggdistinct != NIL;
     foreach_node(SortGroupClause, clause, aggregate->aggdistinct) {
-      require_native_equality(*clause, get_clause_expression(*clause, aggregate->args));
+      Node* argument = get_clause_expression(*clause, aggregate->args);
+      (call.function_oid == F_COUNT_ANY ? require_grouping_key : require_native_equality)(
+          *clause, exprType(argument), exprCollation(argument));
     }
     foreach_node(TargetEntry, argument, aggregate->args) {
       if (argument->resjunk) continue;
       call.arguments.push_back(bind_single_evaluation(as_node(argument->expr), scope));
+    }
+    if (call.is_distinct && call.function_oid == F_COUNT_ANY) {
+      call.arguments[0] = get_grouping_key(std::move(call.arguments[0]));
     }
     std::optional<Expression> filter;
     if (aggregate->aggfilter != nullptr) {
@@ -262,8 +270,9 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
     }
     if (is_list_aggregate(call.function_oid)) {
       if (is_input_ordered && aggregate->aggorder == NIL && !call.is_distinct) {
-        throw UnsupportedQuery("string_agg or array_agg that takes its order from a subquery");
+        throw UnsupportedQuery("a list aggregate that takes its order from a subquery");
       }
+      call.argument_types = aggregate->aggargtypes;
       const Expression position = bind_list_position(aggregate, grouping, filter, scope);
       primitives.start_call(std::move(filter), false);
       values.emplace_back(function, expand_list_aggregate(call, position, primitives));
@@ -284,7 +293,7 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
   }
   for (size_t index = 0; index < grouping.keys.size(); ++index) {
     grouped_columns[{group_index, index + 1}] =
-        sets != NIL ? grouping.set_keys[index] : grouping.keys[index];
+        sets != NIL ? grouping.set_keys[index] : key_values[index];
   }
   primitives.add_arguments_to_input();
   scope.node = make_node(std::move(grouping), std::move(scope.node));

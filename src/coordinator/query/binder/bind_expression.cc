@@ -66,6 +66,17 @@ std::optional<Comparison> get_native_comparison(const OpExpr& operation) {
   return comparison;
 }
 
+// A comparison with a constant stays a host call, which can include the functions of its operand.
+bool compares_equality_keys(const OpExpr& operation) {
+  if (get_comparison(operation.opno) != Comparison::kEqual) return false;
+  Node* left = as_node(linitial(operation.args));
+  Node* right = as_node(lsecond(operation.args));
+  const Type type = get_type(left);
+  return has_equality_key(type) && type.host_oid == get_type(right).host_oid && !IsA(left, Const) &&
+         !IsA(right, Const) && has_bytewise_equality(operation.inputcollid) &&
+         !is_collation_indeterminate(exprType(left), operation.inputcollid);
+}
+
 Expression compare_operands(Comparison comparison, Expression left, Expression right) {
   const auto get_key = is_equality_test(comparison) ? get_equality_key : get_order_key;
   return make_comparison(comparison, get_key(std::move(left)), get_key(std::move(right)));
@@ -168,7 +179,7 @@ std::optional<Expression> make_native_concat(Expression call, const SessionSetti
 // The engine computes these nodes; they are the arguments of a host call that contains them.
 bool is_engine_value(Node* node) {
   return IsA(node, Var) || IsA(node, Aggref) || IsA(node, GroupingFunc) || IsA(node, WindowFunc) ||
-         IsA(node, SubLink) || IsA(node, Param);
+         IsA(node, SubLink) || IsA(node, Param) || is_set_function(node);
 }
 
 }  // namespace
@@ -210,6 +221,7 @@ Expression Binder::bind_node(Node* node, Scope& scope) {
       }
       throw UnsupportedQuery("an aggregate of an enclosing query in a subquery");
     case T_FuncExpr:
+      if (is_set_function(node)) return bind_target_set_function(as<FuncExpr>(node), scope);
       return bind_function(node, as<FuncExpr>(node)->funcid, as<FuncExpr>(node)->args, scope);
     case T_OpExpr:
       return bind_operator(as<OpExpr>(node), scope);
@@ -371,6 +383,11 @@ Expression Binder::bind_operator(OpExpr* operation, Scope& scope) {
     return compare_operands(*comparison, std::move(operands[0]), std::move(operands[1]));
   }
   call_host([&] { set_opfuncid(operation); });
+  if (compares_equality_keys(*operation)) {
+    std::vector<Expression> operands = bind_expressions(operation->args, scope);
+    return make_comparison(Comparison::kEqual, get_grouping_key(std::move(operands[0])),
+                           get_grouping_key(std::move(operands[1])));
+  }
   Expression call = bind_function(as_node(operation), operation->opfuncid, operation->args, scope);
   const std::optional<Comparison> comparison = get_comparison(operation->opno);
   if (!comparison || call.kind != ExpressionKind::kFunction) return call;

@@ -47,6 +47,14 @@ Node* get_subquery_context(Node* conjunct) {
   return has_guard ? conjunct : as_node(sublinks);
 }
 
+bool reads_column_before(PlanNode& node, ColumnId first_column_id) {
+  bool is_found = false;
+  visit_plan(node, [&](PlanNode& part) {
+    visit_column_references(part.operation, [&](ColumnId id) { is_found |= id < first_column_id; });
+  });
+  return is_found;
+}
+
 }  // namespace
 
 PlanNode Binder::bind_from_item(Node* item, Scope& scope) {
@@ -137,6 +145,10 @@ PlanNode Binder::bind_range_entry(int index, Scope& scope) {
         case RTE_RESULT:
           return make_single_row();
         default:
+          if (is_unnested_function(entry)) {
+            select = bind_function_entry(entry, scope);
+            break;
+          }
           source_index = add_entry_source(index, scope);
       }
     } catch (const UnsupportedQuery&) {
@@ -201,8 +213,17 @@ BoundSelect Binder::bind_values(RangeTblEntry* entry, Scope& scope) {
   return select;
 }
 
-// Each reference evaluates the CTE anew. One whose rows could then differ becomes a host source,
-// which is evaluated once.
+BoundSelect Binder::bind_shared_scan(uint32_t plan_index) {
+  SharedScanOperator scan{plan_index, {}, plan_.shared_plans[plan_index].root.output_columns};
+  for (const ColumnId column_id : scan.source_columns) {
+    scan.columns.push_back(plan_.add_column(plan_.column_types[column_id]));
+  }
+  return {{scan}, scan.columns};
+}
+
+// Each reference has its own copy of the CTE, so that it can take its own filters; the optimizer
+// shares the parts that remain equal. A CTE whose copies could have different rows becomes a shared
+// plan here, or else a host source.
 BoundSelect Binder::bind_cte(RangeTblEntry* entry, Scope& scope) {
   Scope* owner = &scope;
   for (Index level = 0; level < entry->ctelevelsup; ++level) owner = owner->parent;
@@ -213,13 +234,27 @@ BoundSelect Binder::bind_cte(RangeTblEntry* entry, Scope& scope) {
   if (const std::optional<size_t> source_index = find_host_source(cte)) {
     return bind_host_source(*source_index, entry);
   }
+  if (const auto shared = shared_plan_indexes_.find(cte); shared != shared_plan_indexes_.end()) {
+    return bind_shared_scan(shared->second);
+  }
   try {
     if (cte->cterecursive) throw UnsupportedQuery("a recursive CTE");
+    const auto first_column_id = static_cast<ColumnId>(plan_.column_types.size());
     BoundSelect select = bind_select(as<Query>(cte->ctequery), owner);
     // A single reference inside another CTE is evaluated as often as that one, which is checked
     // too.
-    if (is_analyzing() && cte->cterefcount > 1 && !is_repeatable(plan_, select.node)) {
-      throw UnsupportedQuery("a CTE with several references that cannot be computed twice");
+    if (cte->cterefcount > 1 && !is_repeatable(plan_, select.node)) {
+      // Users rely on the order of a sorted CTE, which only a host source keeps.
+      if (is_analyzing() &&
+          (has_volatile_expression(select.node) || !get_output_order(select.node).empty() ||
+           reads_column_before(select.node, first_column_id))) {
+        throw UnsupportedQuery("a CTE with several references that cannot be computed twice");
+      }
+      if (!reads_column_before(select.node, first_column_id)) {
+        select.node.output_columns = std::move(select.columns);
+        plan_.shared_plans.push_back({std::move(select.node)});
+        return bind_shared_scan(shared_plan_indexes_[cte] = plan_.shared_plans.size() - 1);
+      }
     }
     if (cte->ctematerialized == CTEMaterializeAlways) {
       select.node = make_node(FilterOperator{.is_barrier = true}, std::move(select.node));

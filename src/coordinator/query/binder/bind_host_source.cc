@@ -69,7 +69,7 @@ Query* make_entry_query(Query* parent, int index) {
 // 0 if there is none, or if the query has no other table that could stay on the data nodes.
 int find_function_input(const Query& query, int function_index) {
   const auto* function = list_nth_node(RangeTblEntry, query.rtable, function_index - 1);
-  if (function->rtekind != RTE_FUNCTION) return 0;
+  if (function->rtekind != RTE_FUNCTION || is_unnested_function(function)) return 0;
   int input_index = 0;
   const bool has_other_input = has_descendant(function->functions, [&](Node* node, Index) {
     if (!IsA(node, Var)) return IsA(node, SubLink);

@@ -34,18 +34,37 @@ void require_collation(Oid type_oid, Oid collation_oid) {
   }
 }
 
-}  // namespace
-
-void require_native_equality(const SortGroupClause& clause, Oid type_oid, Oid collation_oid) {
-  if (clause.eqop != get_default_operators(type_oid, has_native_equality).eq_opr) {
+void require_equality(const SortGroupClause& clause, Oid type_oid, Oid collation_oid,
+                      bool (*is_supported)(Type)) {
+  if (clause.eqop != get_default_operators(type_oid, is_supported).eq_opr) {
     throw UnsupportedQuery("grouping by an operator that is not the type's default");
   }
   require_collation(type_oid, collation_oid);
   if (!has_bytewise_equality(collation_oid)) refuse_collation(collation_oid);
 }
 
-void require_native_equality(const SortGroupClause& clause, Node* expression) {
-  require_native_equality(clause, exprType(expression), exprCollation(expression));
+}  // namespace
+
+void require_native_equality(const SortGroupClause& clause, Oid type_oid, Oid collation_oid) {
+  require_equality(clause, type_oid, collation_oid, has_native_equality);
+}
+
+void require_grouping_key(const SortGroupClause& clause, Oid type_oid, Oid collation_oid) {
+  require_equality(clause, type_oid, collation_oid,
+                   [](Type type) { return has_native_equality(type) || has_equality_key(type); });
+}
+
+std::vector<ColumnId> replace_grouping_keys(QueryPlan& plan, PlanNode& input,
+                                            AggregateOperator& grouping) {
+  std::vector<ColumnId> values = grouping.keys;
+  for (size_t index = 0; index < values.size(); ++index) {
+    const Expression value = make_column(plan, values[index]);
+    if (!has_equality_key(value.type)) continue;
+    grouping.keys[index] = project_expression(plan, input, get_grouping_key(value));
+    values[index] = plan.add_column(value.type);
+    grouping.aggregates.push_back({values[index], AggregateFunction::kAnyValue, value.column_id});
+  }
+  return values;
 }
 
 SortKey make_sort_key(QueryPlan& plan, PlanNode& node, const SortGroupClause& clause,
@@ -71,7 +90,7 @@ BoundSelect Binder::bind_select(Query* query, Scope* parent) {
     throw UnsupportedQuery("a data-modifying statement");
   }
   if (query->rowMarks != NIL) throw UnsupportedQuery("a locking clause");
-  if (query->hasTargetSRFs) throw UnsupportedQuery("a set-returning function in a select list");
+  if (query->hasTargetSRFs) check_target_set_functions(query);
   if (plan_.column_types.size() > kMaxPlanColumnCount) {
     throw UnsupportedQuery(fmt::format("a plan with more than {} columns", kMaxPlanColumnCount));
   }
@@ -139,11 +158,17 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
 
   std::vector<ColumnId> distinct_keys;
   foreach_node(SortGroupClause, clause, query.distinctClause) {
-    require_native_equality(*clause, get_clause_expression(*clause, targets));
+    Node* expression = get_clause_expression(*clause, targets);
+    require_grouping_key(*clause, exprType(expression), exprCollation(expression));
     append_unique(distinct_keys, column_by_reference.at(clause->tleSortGroupRef));
   }
   if (!distinct_keys.empty() && !query.hasDistinctOn) {
-    node = make_node(AggregateOperator{distinct_keys}, std::move(node));
+    AggregateOperator grouping{distinct_keys};
+    const std::vector<ColumnId> values = replace_grouping_keys(plan_, node, grouping);
+    for (ColumnId& column_id : select.columns) {
+      column_id = values[std::ranges::find(distinct_keys, column_id) - distinct_keys.begin()];
+    }
+    node = make_node(std::move(grouping), std::move(node));
   }
   std::vector<SortKey> order;
   foreach_node(SortGroupClause, clause, query.sortClause) {
@@ -155,6 +180,9 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
     std::vector<SortKey> row_order = order.empty() ? get_output_order(node) : order;
     std::erase_if(row_order,
                   [&](const SortKey& key) { return contains(distinct_keys, key.column_id); });
+    for (ColumnId& key : distinct_keys) {
+      key = project_expression(plan_, node, get_grouping_key(make_column(plan_, key)));
+    }
     const Expression rank = add_ranking(plan_, node, WindowFunctionKind::kRowNumber, distinct_keys,
                                         std::move(row_order));
     filter_by_rank(node, rank, {1});

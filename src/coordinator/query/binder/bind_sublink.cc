@@ -50,7 +50,7 @@ BoundSelect Binder::bind_subquery_rows(SubLink* sublink, Scope& scope) {
   if (sublink->subLinkType == EXISTS_SUBLINK) query = simplify_existence_test(query);
   BoundSelect subquery = bind_select(query, &scope);
   if (!scope.guards.empty()) {
-    guard_correlated_columns(plan_, scope.node, subquery.node, combine_guards(scope.guards));
+    guard_subquery(plan_, scope.node, subquery.node, combine_guards(scope.guards));
   }
   return subquery;
 }

@@ -2,6 +2,7 @@
 
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
+#include "coordinator/query/binder/opaque_types.h"
 #include "host/datum_conversion.h"
 
 extern "C" {
@@ -143,8 +144,9 @@ void Binder::bind_windows(List* targets, Scope& scope) {
     };
     foreach_node(SortGroupClause, key, clause->partitionClause) {
       Node* expression = get_clause_expression(*key, targets);
-      require_native_equality(*key, expression);
-      append_unique(window.partition_keys, define(bind_window_key(expression, scope)));
+      require_grouping_key(*key, exprType(expression), exprCollation(expression));
+      append_unique(window.partition_keys,
+                    define(get_grouping_key(bind_window_key(expression, scope))));
     }
     foreach_node(SortGroupClause, key, clause->orderClause) {
       Node* expression = get_clause_expression(*key, targets);

@@ -1,6 +1,7 @@
 #include "coordinator/query/binder/binder.h"
 
 #include "coordinator/query/query_settings.h"
+#include "planner/shared_plans.h"
 
 namespace mpp {
 namespace {
@@ -20,9 +21,14 @@ void check_tree_depth(void* node) {
   }
 }
 
-ColumnSet collect_used_columns(BoundSelect& select) {
-  ColumnSet columns(select.columns.begin(), select.columns.end());
-  visit_plan(select.node, [&](PlanNode& node) {
+void visit_all_plans(QueryPlan& plan, absl::FunctionRef<void(PlanNode&)> visit) {
+  visit_roots(plan, [&](PlanNode& root) { visit_plan(root, visit); });
+}
+
+ColumnSet collect_used_columns(QueryPlan& plan) {
+  ColumnSet columns;
+  visit_all_plans(plan, [&](PlanNode& node) {
+    columns.insert(node.output_columns.begin(), node.output_columns.end());
     visit_column_references(node.operation, [&](ColumnId& id) { columns.insert(id); });
   });
   return columns;
@@ -82,12 +88,15 @@ ColumnId Binder::define_local_column(const Scope& scope, Expression expression,
 }
 
 QueryAnalysis Binder::finish_analysis(BoundSelect select) {
-  check_plan_depth(select.node, 0);
+  plan_.root = std::move(select.node);
+  // A subquery that became a host source may have left shared plans behind.
+  order_shared_plans(plan_);
+  visit_roots(plan_, [](const PlanNode& root) { check_plan_depth(root, 0); });
   bool has_table_scan = false;
   std::vector<Bitmapset*> used_positions(host_sources_.size());
   std::vector<bool> is_referenced(host_sources_.size());
 
-  visit_plan(select.node, [&](PlanNode& node) {
+  visit_all_plans(plan_, [&](PlanNode& node) {
     has_table_scan |= get_operator<ScanOperator>(node) != nullptr;
     const auto* scan = get_operator<ExternalScanOperator>(node);
     if (scan == nullptr) return;
@@ -110,10 +119,12 @@ QueryAnalysis Binder::finish_analysis(BoundSelect select) {
 }
 
 BoundQuery Binder::finish_query(BoundSelect select) {
-  const ColumnSet used_columns = collect_used_columns(select);
+  plan_.root = std::move(select.node);
+  plan_.root.output_columns = std::move(select.columns);
+  const ColumnSet used_columns = collect_used_columns(plan_);
   // A plan that was cloned has several scans with one index.
   const std::vector<BoundTable> tables = std::exchange(bound_.tables, {});
-  visit_plan(select.node, [&](PlanNode& node) {
+  visit_all_plans(plan_, [&](PlanNode& node) {
     if (auto* scan = get_operator<ScanOperator>(node)) {
       std::erase_if(scan->columns, [&](const ScanColumn& column) {
         return !used_columns.contains(column.column_id);
@@ -129,8 +140,6 @@ BoundQuery Binder::finish_query(BoundSelect select) {
       external->source_index = bound_.host_source_indexes.size() - 1;
     }
   });
-  plan_.root = std::move(select.node);
-  plan_.root.output_columns = std::move(select.columns);
   return std::move(bound_);
 }
 

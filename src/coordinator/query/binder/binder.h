@@ -54,6 +54,8 @@ struct Scope {
   // A scalar subquery in a filter is evaluated even if no row needs it, in return for join
   // ordering.
   bool is_binding_filter = false;
+  // The result of the set-returning function of the select list, once scope.node has it.
+  std::optional<Expression> set_function_value;
   // The output columns of the subquery whose test expression is being bound.
   std::vector<ColumnId> sublink_columns;
 };
@@ -123,6 +125,17 @@ class Binder {
   BoundSelect bind_values(RangeTblEntry* entry, Scope& scope);
   BoundSelect bind_cte(RangeTblEntry* entry, Scope& scope);
 
+  // Returns a scan of shared plan `plan_index`, with new columns.
+  BoundSelect bind_shared_scan(uint32_t plan_index);
+
+  // bind_set_function.cc.
+  UnnestOperator bind_set_function(FuncExpr* function, Scope& scope);
+  // Precondition: is_unnested_function(entry).
+  BoundSelect bind_function_entry(RangeTblEntry* entry, Scope& scope);
+  // Throws UnsupportedQuery unless bind_target_set_function() applies to all those of `query`.
+  static void check_target_set_functions(Query* query);
+  Expression bind_target_set_function(FuncExpr* function, Scope& scope);
+
   // bind_relation.cc.
   std::optional<PlanNode> bind_relation(int index, Scope& scope);
   PlanNode bind_stored_table(Relation relation, const char* alias, std::vector<ColumnId>& columns);
@@ -173,6 +186,7 @@ class Binder {
   std::vector<HostSource> host_sources_;
   std::vector<double> source_row_counts_;
   absl::flat_hash_map<void*, int> node_numbers_;
+  absl::flat_hash_map<CommonTableExpr*, uint32_t> shared_plan_indexes_;
   // The columns that a Var refers to, even if no operator reads them in the end.
   ColumnSet referenced_columns_;
   List* relation_oids_ = NIL;
@@ -182,10 +196,18 @@ class Binder {
 
 // Throws UnsupportedQuery unless the engine compares values of `expression` as `clause` does.
 void require_native_equality(const SortGroupClause& clause, Oid type_oid, Oid collation_oid);
-void require_native_equality(const SortGroupClause& clause, Node* expression);
+// The same, for a caller that compares the values' get_grouping_key().
+void require_grouping_key(const SortGroupClause& clause, Oid type_oid, Oid collation_oid);
+// Makes `grouping` group the rows of `input` by the get_grouping_key() of each key. Returns the
+// columns that then hold the keys' values.
+std::vector<ColumnId> replace_grouping_keys(QueryPlan& plan, PlanNode& input,
+                                            AggregateOperator& grouping);
 // Returns the key that sorts the column of `expression` as `clause` does. May extend `node`.
 SortKey make_sort_key(QueryPlan& plan, PlanNode& node, const SortGroupClause& clause,
                       Node* expression, ColumnId column_id);
+
+// Returns whether `entry` is a function of other FROM items that an UnnestOperator can run.
+bool is_unnested_function(const RangeTblEntry* entry);
 
 // Returns a copy of the WHERE conjuncts that restrict only range table entry `index`, as entry 1.
 Node* copy_restrictions(Query* query, int index);

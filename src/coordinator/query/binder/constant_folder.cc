@@ -20,6 +20,8 @@ bool depends_on_row(Node* node) {
       return false;
     case T_Param:
       return as<Param>(node)->paramkind != PARAM_EXTERN && as<Param>(node)->paramkind != PARAM_EXEC;
+    case T_FuncExpr:
+      return as<FuncExpr>(node)->funcretset || has_child(node, depends_on_row);
     case T_ArrayCoerceExpr:
       return depends_on_row(as_node(as<ArrayCoerceExpr>(node)->arg));
     case T_Aggref:

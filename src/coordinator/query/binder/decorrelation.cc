@@ -16,14 +16,17 @@ void append_all(std::vector<Expression>& target, std::vector<Expression> source)
   std::ranges::move(source, std::back_inserter(target));
 }
 
+bool is_single_row(PlanNode& node) {
+  const auto* values = get_operator<ValuesOperator>(node);
+  return values != nullptr && values->columns.empty() && values->rows.size() == 1;
+}
+
 // Returns whether `node` emits one row for each outer row, apart from filters above that row.
 bool has_single_row_source(PlanNode& node) {
   if (auto* grouping = get_operator<AggregateOperator>(node)) {
     return grouping->keys.empty() && grouping->grouping_sets.empty();
   }
-  if (auto* values = get_operator<ValuesOperator>(node)) {
-    return values->columns.empty() && values->rows.size() == 1;
-  }
+  if (is_single_row(node)) return true;
   return (get_operator<ProjectOperator>(node) || get_operator<FilterOperator>(node)) &&
          has_single_row_source(node.children[0]);
 }
@@ -71,6 +74,16 @@ class Decorrelator {
   }
 
   void join_plan(PlanNode inner, JoinOperator join) {
+    if (auto* function = get_operator<UnnestOperator>(inner);
+        function != nullptr && is_correlated() && is_single_row(inner.children[0]) &&
+        (join.kind == JoinKind::kInner ||
+         (join.kind == JoinKind::kLeft && join.conditions.empty()))) {
+      function->is_outer = join.kind == JoinKind::kLeft;
+      PlanNode& input = find_unnest_input(outer_);
+      input = make_node(std::move(inner.operation), std::move(input));
+      outer_ = add_filter(std::move(outer_), std::move(join.conditions));
+      return;
+    }
     if (is_correlated() && join.kind == JoinKind::kInner) {
       if (has_single_row_source(inner)) {
         if (std::optional<Expression> presence = attach_row(std::move(inner), std::nullopt)) {
@@ -104,6 +117,19 @@ class Decorrelator {
   }
 
  private:
+  // Returns the least input of the cross joins at `node` that has all correlated columns, so that
+  // the optimizer can still order those joins.
+  PlanNode& find_unnest_input(PlanNode& node) const {
+    const auto* join = get_operator<JoinOperator>(node);
+    if (join == nullptr || join->kind != JoinKind::kInner || !join->conditions.empty()) return node;
+    for (PlanNode& child : node.children) {
+      if (contains_all(collect_defined_columns(child), correlated_columns_)) {
+        return find_unnest_input(child);
+      }
+    }
+    return node;
+  }
+
   // Adds the columns of `node`, which may have at most one row per outer row, to the outer plan.
   // They are meaningful where the returned condition holds, or everywhere if there is none.
   std::optional<Expression> attach_row(PlanNode node, std::optional<Expression> guard) {
@@ -175,7 +201,11 @@ class Decorrelator {
       pull_correlated(filter->filters, input.conditions);
       if (filter->filters.empty() && !filter->is_barrier) return input;
     } else if (auto* project = get_operator<ProjectOperator>(node)) {
-      prepare_projection(*project, input);
+      std::vector<Expression*> expressions;
+      for (NamedExpression& named : project->expressions) expressions.push_back(&named.expression);
+      prepare_expressions(expressions, input);
+    } else if (auto* function = get_operator<UnnestOperator>(node)) {
+      prepare_expressions({&function->call}, input);
     } else if (auto* grouping = get_operator<AggregateOperator>(node)) {
       if (!grouping->grouping_sets.empty()) {
         throw UnsupportedQuery("grouping sets in a correlated subquery");
@@ -205,10 +235,10 @@ class Decorrelator {
     conjuncts = std::move(remaining);
   }
 
-  void prepare_projection(ProjectOperator& project, UnnestedPlan& input) {
+  void prepare_expressions(const std::vector<Expression*>& expressions, UnnestedPlan& input) {
     bool needs_domain = false;
-    for (const NamedExpression& named : project.expressions) {
-      visit_column_references(named.expression, [&](ColumnId column_id) {
+    for (const Expression* expression : expressions) {
+      visit_column_references(*expression, [&](ColumnId column_id) {
         if (!outer_columns_.contains(column_id)) return;
         needs_domain = true;
         if (has_distinguishable_equals(plan_.column_types[column_id])) {
@@ -218,13 +248,11 @@ class Decorrelator {
         }
       });
       // Rows that match no outer row must not raise an error.
-      needs_domain |= !input.conditions.empty() && may_reject_input(named.expression);
+      needs_domain |= !input.conditions.empty() && may_reject_input(*expression);
     }
     if (!needs_domain) return;
     const ColumnMap domain_columns = join_domain(input);
-    for (NamedExpression& named : project.expressions) {
-      rename_columns(named.expression, domain_columns);
-    }
+    for (Expression* expression : expressions) rename_columns(*expression, domain_columns);
   }
 
   UnnestedPlan unnest_join(PlanNode node) {
@@ -359,12 +387,49 @@ class Decorrelator {
   std::vector<ColumnId> correlated_columns_;
 };
 
+// Makes each largest subtree of `node` that cannot reject its input empty, unless a copy of
+// `demand` has a row. Barriers keep the other expressions above these subtrees.
+void gate_inputs(QueryPlan& plan, PlanNode& node, const PlanNode& demand) {
+  if (has_expression(node, may_reject_input) || !get_output_order(node).empty()) {
+    for (PlanNode& child : node.children) gate_inputs(plan, child, demand);
+    return;
+  }
+  ColumnMap copied_columns;
+  node = make_node(JoinOperator{.kind = JoinKind::kSemi}, std::move(node),
+                   clone_plan(plan, demand, copied_columns));
+  node = make_node(FilterOperator{.is_barrier = true}, std::move(node));
+}
+
+// The host runs an uncorrelated subquery only when a row first needs it.
+void guard_uncorrelated_plan(QueryPlan& plan, PlanNode& outer, PlanNode& inner,
+                             const Expression& guard) {
+  // Every guarded subquery copies those before it.
+  constexpr size_t kMaxCopiedColumnCount = 2000;
+  PlanNode* rows = &inner;
+  // attach_row() guards the expressions above a single row.
+  while (has_single_row_source(*rows) && !rows->children.empty() &&
+         !get_operator<AggregateOperator>(*rows)) {
+    rows = &rows->children[0];
+  }
+  if (!has_expression(*rows, may_reject_input) || !is_repeatable(plan, outer)) return;
+  PlanNode demand = add_filter(outer, {guard});
+  const ColumnSet columns = collect_defined_columns(demand);
+  bool is_self_contained = true;
+  visit_plan(demand, [&](PlanNode& part) {
+    visit_column_references(part.operation,
+                            [&](ColumnId id) { is_self_contained &= columns.contains(id); });
+  });
+  if (!is_self_contained || columns.size() > kMaxCopiedColumnCount) return;
+  const ColumnId marker = project_expression(plan, demand, make_boolean(true));
+  gate_inputs(plan, *rows, make_node(AggregateOperator{{marker}}, std::move(demand)));
+}
+
 }  // namespace
 
-void guard_correlated_columns(QueryPlan& plan, PlanNode& outer, PlanNode& inner,
-                              const Expression& guard) {
+void guard_subquery(QueryPlan& plan, PlanNode& outer, PlanNode& inner, const Expression& guard) {
   if (!has_expression(inner, may_reject_input) || is_volatile(guard)) return;
   const Decorrelator decorrelator(plan, outer, inner);
+  if (!decorrelator.is_correlated()) return guard_uncorrelated_plan(plan, outer, inner, guard);
   ColumnMap guarded_columns;
   std::vector<NamedExpression> projection;
   for (const ColumnId column_id : decorrelator.get_correlated_columns()) {

@@ -20,7 +20,7 @@ Expression join_scalar_subquery(QueryPlan& plan, PlanNode& outer, PlanNode inner
 
 // If ordinary data can cause an error in `inner`, makes its references to `outer` NULL for the rows
 // in which `guard` is not true. The subquery then neither computes with nor matches those rows.
-void guard_correlated_columns(QueryPlan& plan, PlanNode& outer, PlanNode& inner,
-                              const Expression& guard);
+// Without such references, it gets no input unless `guard` is true for some row.
+void guard_subquery(QueryPlan& plan, PlanNode& outer, PlanNode& inner, const Expression& guard);
 
 }  // namespace mpp

@@ -141,7 +141,9 @@ bool is_portable_node(Node* node) {
       return false;
   }
   const auto is_not_portable = [](Oid oid, void*) { return !is_portable_function(oid, nullptr); };
-  return contains_type(kPortableTypes, exprType(node)) &&
+  // The columns of a built-in function's record, as of jsonb_each(), have portable types.
+  const bool is_record_set = is_set_function(node) && exprType(node) == RECORDOID;
+  return (is_record_set || contains_type(kPortableTypes, exprType(node))) &&
          is_portable_collation(exprInputCollation(node)) &&
          !call_host([&] { return check_functions_in_node(node, is_not_portable, nullptr); });
 }

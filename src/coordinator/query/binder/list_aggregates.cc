@@ -1,5 +1,6 @@
 #include "coordinator/query/binder/list_aggregates.h"
 
+#include "coordinator/query/binder/opaque_types.h"
 #include "coordinator/query/binder/plan_builder.h"
 #include "host/datum_conversion.h"
 
@@ -13,7 +14,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-Expression make_empty_text() { return make_constant(std::string(), kTextType); }
+Expression make_text(std::string text) { return make_constant(std::move(text), kTextType); }
 
 Expression encode_element(const Expression& position, Expression prefix, Expression bytes) {
   return make_function("encode_list_element", kTextType,
@@ -22,7 +23,7 @@ Expression encode_element(const Expression& position, Expression prefix, Express
 
 Expression expand_string_aggregate(const HostAggregateCall& call, const Expression& position,
                                    PrimitiveBuilder& primitives) {
-  Expression delimiter = make_coalesce(get_equality_key(call.arguments[1]), make_empty_text());
+  Expression delimiter = make_coalesce(get_equality_key(call.arguments[1]), make_text(""));
   Expression list = primitives.add_primitive(
       AggregateFunction::kConcatenate,
       encode_element(position, std::move(delimiter), get_equality_key(call.arguments[0])),
@@ -40,13 +41,16 @@ Expression encode_datum(const Expression& value, int16 length) {
   return make_function("encode_datum", kTextType, {value, make_int64(length)});
 }
 
-Expression cast_to_numeric_array(Expression text_array) {
-  Node* parameter = make_argument_parameter(0, TEXTARRAYOID, InvalidOid);
-  Node* cast = call_host([&] {
-    return coerce_to_target_type(nullptr, parameter, TEXTARRAYOID, NUMERICARRAYOID, -1,
-                                 COERCION_EXPLICIT, COERCE_EXPLICIT_CAST, -1);
+Node* make_cast(Node* value, Oid type_oid) {
+  return call_host([&] {
+    return coerce_to_target_type(nullptr, value, exprType(value), type_oid, -1, COERCION_EXPLICIT,
+                                 COERCE_EXPLICIT_CAST, -1);
   });
-  return make_host_call(cast, {std::move(text_array)});
+}
+
+Expression cast_in_host(Expression value, Oid source_oid, Oid target_oid) {
+  return make_host_call(make_cast(make_argument_parameter(0, source_oid, InvalidOid), target_oid),
+                        {std::move(value)});
 }
 
 Expression expand_array_aggregate(const HostAggregateCall& call, const Expression& position,
@@ -55,45 +59,102 @@ Expression expand_array_aggregate(const HostAggregateCall& call, const Expressio
   const bool is_numeric = value.type.id == TypeId::kNumeric;
   const Oid array_oid = is_numeric ? TEXTARRAYOID : call.result_type.host_oid;
   const Oid element_oid = call_host([&] { return get_element_type(array_oid); });
-  int16 length = 0;
-  bool is_passed_by_value = false;
-  char alignment = 0;
-  call_host([&] { get_typlenbyvalalign(element_oid, &length, &is_passed_by_value, &alignment); });
+  const auto [length, alignment] = get_element_layout(element_oid);
   if (length < -1 || call_host([&] { return type_is_rowtype(element_oid); }) ||
       (is_numeric && call.result_type.host_oid != NUMERICARRAYOID)) {
     refuse_aggregate(call.function_oid);
   }
   Expression element =
-      make_coalesce(encode_element(position, make_empty_text(), encode_datum(value, length)),
+      make_coalesce(encode_element(position, make_text(""), encode_datum(value, length)),
                     make_function("encode_null_list_element", kTextType, {position}));
   Expression list =
       primitives.add_primitive(AggregateFunction::kConcatenate, std::move(element), kTextType);
-  Expression bytes =
-      make_function("list_to_array", kTextType,
-                    {std::move(list), make_int64(element_oid), make_int64(length),
-                     make_int64(static_cast<int64_t>(att_align_nominal(1, alignment)))});
+  Expression bytes = make_function(
+      "list_to_array", kTextType,
+      {std::move(list), make_int64(element_oid), make_int64(length), make_int64(alignment)});
   Expression array = make_relabel(std::move(bytes), get_engine_type(array_oid, -1));
-  return is_numeric ? cast_to_numeric_array(std::move(array)) : array;
+  return is_numeric ? cast_in_host(std::move(array), TEXTARRAYOID, NUMERICARRAYOID) : array;
+}
+
+// Each row's member is formatted by `builder_oid`, which builds a JSON value of that one member.
+struct JsonAggregate {
+  Oid aggregate_oid;
+  Oid builder_oid;
+  const char* opening;
+  const char* closing;
+};
+
+constexpr JsonAggregate kJsonAggregates[] = {
+    {F_JSON_AGG, F_JSON_BUILD_ARRAY_ANY, "[", "]"},
+    {F_JSONB_AGG, F_JSONB_BUILD_ARRAY_ANY, "[", "]"},
+    {F_JSON_OBJECT_AGG, F_JSON_BUILD_OBJECT_ANY, "{ ", " }"},
+    {F_JSONB_OBJECT_AGG, F_JSONB_BUILD_OBJECT_ANY, "{", "}"}};
+
+const JsonAggregate* find_json_aggregate(Oid function_oid) {
+  const auto* entry =
+      std::ranges::find(kJsonAggregates, function_oid, &JsonAggregate::aggregate_oid);
+  return entry == std::end(kJsonAggregates) ? nullptr : entry;
+}
+
+Expression format_json_member(const HostAggregateCall& call, const JsonAggregate& aggregate) {
+  if (call.function_oid == F_JSON_AGG && linitial_oid(call.argument_types) == JSONOID) {
+    return make_coalesce(get_equality_key(call.arguments[0]), make_text("null"));
+  }
+  List* parameters = NIL;
+  foreach_oid(type_oid, call.argument_types) {
+    if (call_host([&] { return type_is_rowtype(type_oid); })) refuse_aggregate(call.function_oid);
+    Node* parameter =
+        make_argument_parameter(foreach_current_index(type_oid), type_oid, InvalidOid);
+    parameters = call_host([&] { return lappend(parameters, parameter); });
+  }
+  FuncExpr* builder = call_host([&] {
+    return makeFuncExpr(aggregate.builder_oid, call.result_type.host_oid, parameters, InvalidOid,
+                        InvalidOid, COERCE_EXPLICIT_CALL);
+  });
+  return make_function("remove_brackets", kTextType,
+                       {make_host_call(make_cast(as_node(builder), TEXTOID), call.arguments)});
+}
+
+Expression expand_json_aggregate(const HostAggregateCall& call, const JsonAggregate& aggregate,
+                                 const Expression& position, PrimitiveBuilder& primitives) {
+  Expression delimiter = make_text(", ");
+  if (call.function_oid == F_JSON_AGG &&
+      call_host([&] { return type_is_array_domain(linitial_oid(call.argument_types)); })) {
+    delimiter = make_conditional(make_is_null(call.arguments[0]), delimiter, make_text(", \n "));
+  }
+  Expression list = primitives.add_primitive(
+      AggregateFunction::kConcatenate,
+      encode_element(position, std::move(delimiter), format_json_member(call, aggregate)),
+      kTextType);
+  Expression text = make_function("list_to_string", kTextType, {std::move(list)});
+  text = make_function("textcat", kTextType, {make_text(aggregate.opening), std::move(text)});
+  text = make_function("textcat", kTextType, {std::move(text), make_text(aggregate.closing)});
+  return call.result_type.host_oid == JSONOID ? make_relabel(std::move(text), call.result_type)
+                                              : cast_in_host(std::move(text), TEXTOID, JSONBOID);
 }
 
 }  // namespace
 
 bool is_list_aggregate(Oid function_oid) {
   return function_oid == F_ARRAY_AGG_ANYNONARRAY || function_oid == F_STRING_AGG_TEXT_TEXT ||
-         function_oid == F_STRING_AGG_BYTEA_BYTEA;
+         function_oid == F_STRING_AGG_BYTEA_BYTEA || find_json_aggregate(function_oid) != nullptr;
 }
 
 bool has_implied_order(PlanNode& node) {
   bool result = false;
   visit_plan(node, [&](PlanNode& part) {
     result |= get_operator<SortOperator>(part) || get_operator<WindowOperator>(part) ||
-              get_operator<ValuesOperator>(part) || get_operator<ExternalScanOperator>(part);
+              get_operator<ValuesOperator>(part) || get_operator<ExternalScanOperator>(part) ||
+              get_operator<SharedScanOperator>(part) || get_operator<UnnestOperator>(part);
   });
   return result;
 }
 
 Expression expand_list_aggregate(const HostAggregateCall& call, const Expression& position,
                                  PrimitiveBuilder& primitives) {
+  if (const JsonAggregate* aggregate = find_json_aggregate(call.function_oid)) {
+    return expand_json_aggregate(call, *aggregate, position, primitives);
+  }
   return call.function_oid == F_ARRAY_AGG_ANYNONARRAY
              ? expand_array_aggregate(call, position, primitives)
              : expand_string_aggregate(call, position, primitives);

@@ -17,6 +17,9 @@ namespace {
 
 constexpr Oid kBinaryEqualityTypes[] = {BYTEAOID, CHAROID,     OIDOID,   MACADDROID,
                                         MONEYOID, MACADDR8OID, PG_LSNOID};
+constexpr Oid kBinaryEqualityElementTypes[] = {BOOLOID, INT2OID,      INT4OID,        INT8OID,
+                                               TEXTOID, VARCHAROID,   BYTEAOID,       DATEOID,
+                                               TIMEOID, TIMESTAMPOID, TIMESTAMPTZOID, UUIDOID};
 
 // In sort order. A label of a row that the query sees was committed before its snapshot.
 std::vector<FormData_pg_enum> get_enum_members(Type type) {
@@ -65,6 +68,31 @@ bool has_native_equality(Type type) {
 
 bool has_native_order(Type type) {
   return type.id != TypeId::kOpaque || type.host_oid == BYTEAOID || is_enum(type);
+}
+
+bool has_equality_key(Type type) {
+  if (type.id != TypeId::kOpaque) return false;
+  const Oid element_oid = call_host([&] { return get_element_type(type.host_oid); });
+  return type.host_oid == JSONBOID || contains(kBinaryEqualityElementTypes, element_oid) ||
+         (element_oid != InvalidOid && call_host([&] { return type_is_enum(element_oid); }));
+}
+
+Expression get_grouping_key(Expression value) {
+  if (!has_equality_key(value.type)) return value;
+  const Oid element_oid = call_host([&] { return get_element_type(value.type.host_oid); });
+  Expression bytes = get_equality_key(std::move(value));
+  if (element_oid == InvalidOid) return make_function("jsonb_equality_key", kTextType, {bytes});
+  const ElementLayout layout = get_element_layout(element_oid);
+  return make_function("array_equality_key", kTextType,
+                       {std::move(bytes), make_int64(layout.length), make_int64(layout.alignment)});
+}
+
+ElementLayout get_element_layout(Oid element_oid) {
+  int16 length = 0;
+  bool is_passed_by_value = false;
+  char alignment = 0;
+  call_host([&] { get_typlenbyvalalign(element_oid, &length, &is_passed_by_value, &alignment); });
+  return {length, static_cast<int64_t>(att_align_nominal(1, alignment))};
 }
 
 Expression get_order_key(Expression value) {

@@ -20,4 +20,17 @@ Expression get_enum_label(const Expression& value);
 // Returns each label that the transaction may use and the bytes of its value, sorted by label.
 std::vector<std::pair<std::string, std::string>> list_enum_values(Type type);
 
+// Returns whether get_grouping_key() converts values of the type: jsonb and most arrays.
+bool has_equality_key(Type type);
+// Returns a string that is equal for equal values of such a type, or else `value` itself.
+Expression get_grouping_key(Expression value);
+
+// How an array stores each element. A `length` of -1 means a varlena.
+struct ElementLayout {
+  int16 length = 0;
+  int64_t alignment = 1;
+};
+
+ElementLayout get_element_layout(Oid element_oid);
+
 }  // namespace mpp

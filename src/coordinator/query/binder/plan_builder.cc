@@ -7,31 +7,6 @@
 namespace mpp {
 namespace {
 
-// Includes the subsets of an aggregate's keys, which visit_column_references() omits.
-void visit_column_definitions(Operator& operation, absl::FunctionRef<void(ColumnId&)> visit) {
-  const auto visit_named = [&](auto& elements) {
-    for (auto& element : elements) visit(element.column_id);
-  };
-  const auto visit_ids = [&](std::vector<ColumnId>& ids) { std::ranges::for_each(ids, visit); };
-  std::visit(absl::Overload{[&](ScanOperator& scan) { visit_named(scan.columns); },
-                            [&](ValuesOperator& values) { visit_ids(values.columns); },
-                            [&](ExternalScanOperator& scan) { visit_ids(scan.columns); },
-                            [&](ProjectOperator& project) { visit_named(project.expressions); },
-                            [&](WindowOperator& window) { visit_named(window.functions); },
-                            [&](AppendOperator& append) { visit_ids(append.columns); },
-                            [&](JoinOperator& join) {
-                              if (join.kind == JoinKind::kMark) visit(join.mark_column);
-                            },
-                            [&](AggregateOperator& grouping) {
-                              visit_named(grouping.aggregates);
-                              if (grouping.grouping_sets.empty()) return;
-                              visit_ids(grouping.set_keys);
-                              visit(grouping.set_index_column);
-                            },
-                            [](auto&) {}},
-             operation);
-}
-
 bool is_float_sum(const QueryPlan& plan, AggregateFunction function, ColumnId result_column) {
   return function == AggregateFunction::kSum && is_float(plan.column_types[result_column].id);
 }
@@ -48,21 +23,6 @@ bool is_window_repeatable(const QueryPlan& plan, const WindowOperator& window) {
     return !is_frame_positional &&
            !is_float_sum(plan, function.aggregate_function, function.column_id);
   });
-}
-
-bool has_operator_expression(const Operator& operation, bool (*predicate)(const Expression&)) {
-  return std::visit(absl::Overload{[&](const FilterOperator& filter) {
-                                     return std::ranges::any_of(filter.filters, predicate);
-                                   },
-                                   [&](const JoinOperator& join) {
-                                     return std::ranges::any_of(join.conditions, predicate);
-                                   },
-                                   [&](const ProjectOperator& project) {
-                                     return std::ranges::any_of(project.expressions, predicate,
-                                                                &NamedExpression::expression);
-                                   },
-                                   [](const auto&) { return false; }},
-                    operation);
 }
 
 bool is_operator_repeatable(const QueryPlan& plan, const Operator& operation) {
@@ -86,23 +46,12 @@ void rename_column(ColumnId& column_id, const ColumnMap& columns) {
 
 }  // namespace
 
-void visit_plan(PlanNode& node, absl::FunctionRef<void(PlanNode&)> visit) {
-  for (PlanNode& child : node.children) visit_plan(child, visit);
-  visit(node);
-}
-
 ColumnSet collect_defined_columns(PlanNode& node) {
   ColumnSet columns;
   visit_plan(node, [&](PlanNode& part) {
     visit_column_definitions(part.operation, [&](ColumnId& id) { columns.insert(id); });
   });
   return columns;
-}
-
-bool reads_any(const Expression& expression, const ColumnSet& columns) {
-  bool is_found = false;
-  visit_column_references(expression, [&](ColumnId id) { is_found |= columns.contains(id); });
-  return is_found;
 }
 
 bool reads_any(PlanNode& node, const ColumnSet& columns) {
@@ -149,15 +98,6 @@ bool is_repeatable(const QueryPlan& plan, PlanNode& node) {
   bool result = true;
   visit_plan(node, [&](PlanNode& part) { result &= is_operator_repeatable(plan, part.operation); });
   return result && !has_volatile_expression(node);
-}
-
-bool has_volatile_expression(PlanNode& node) { return has_expression(node, is_volatile); }
-
-bool has_expression(PlanNode& node, bool (*predicate)(const Expression&)) {
-  bool result = false;
-  visit_plan(node,
-             [&](PlanNode& part) { result |= has_operator_expression(part.operation, predicate); });
-  return result;
 }
 
 ColumnId project_expression(QueryPlan& plan, PlanNode& node, Expression expression) {

@@ -16,11 +16,7 @@ inline constexpr size_t kMaxPlanColumnCount = 100'000;
 
 inline PlanNode make_single_row() { return {ValuesOperator{{}, {{}}}}; }
 
-// Calls `visit` for `node` and its descendants, children first.
-void visit_plan(PlanNode& node, absl::FunctionRef<void(PlanNode&)> visit);
-
 ColumnSet collect_defined_columns(PlanNode& node);
-bool reads_any(const Expression& expression, const ColumnSet& columns);
 bool reads_any(PlanNode& node, const ColumnSet& columns);
 
 // Replaces the definitions of the mapped columns and the references to them.
@@ -33,10 +29,6 @@ PlanNode clone_plan(QueryPlan& plan, const PlanNode& node, ColumnMap& columns);
 // Returns whether two evaluations of `node` on one snapshot have the same rows. A LIMIT, a row
 // number or the rounding of a float sum depends on the order in which rows arrive.
 bool is_repeatable(const QueryPlan& plan, PlanNode& node);
-
-// Tests the expressions of the filters, joins and projections in `node`.
-bool has_expression(PlanNode& node, bool (*predicate)(const Expression&));
-bool has_volatile_expression(PlanNode& node);
 
 // Returns the column that holds `expression`, after adding a projection to `node` if needed.
 ColumnId project_expression(QueryPlan& plan, PlanNode& node, Expression expression);

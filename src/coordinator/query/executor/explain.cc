@@ -1,5 +1,7 @@
 #include "coordinator/query/executor/explain.h"
 
+#include <set>
+
 #include "coordinator/query/executor/plan_description.h"
 #include "coordinator/query/scan_plan.h"
 
@@ -166,9 +168,17 @@ class PlanPrinter {
     if (const auto* scan = std::get_if<ExternalScanOperator>(&node.operation)) {
       print_host_plan(scan_.get_host_query(scan->source_index));
     }
-    if (!node.children.empty()) {
+    // A shared plan is printed below the first of its scans.
+    const auto* shared_scan = std::get_if<SharedScanOperator>(&node.operation);
+    std::span children = node.children;
+    if (shared_scan != nullptr && printed_shared_plans_.insert(shared_scan->plan_index).second) {
+      const SharedPlan& shared = scan_.get_plan().shared_plans[shared_scan->plan_index];
+      children = {&shared.root, 1};
+      child_slice = {++slice_count_, describe_location(shared.processes)};
+    }
+    if (!children.empty()) {
       call_host([&] { ExplainOpenGroup("Plans", "Plans", false, explain_); });
-      for (const PlanNode& child : node.children) print_node(child, child_slice, nullptr);
+      for (const PlanNode& child : children) print_node(child, child_slice, nullptr);
       call_host([&] { ExplainCloseGroup("Plans", "Plans", false, explain_); });
     }
     explain_->indent = saved_indent;
@@ -180,6 +190,7 @@ class PlanPrinter {
   const PlanDescriber describer_;
   const bool is_text_;
   int slice_count_ = 0;
+  std::set<uint32_t> printed_shared_plans_;
 };
 
 }  // namespace

@@ -81,7 +81,7 @@ std::string format_host_call(const Expression& call, const std::vector<std::stri
 PlanDescriber::PlanDescriber(const BoundQuery& bound, const QueryPlan& plan)
     : bound_(bound), column_names_(bound.column_names) {
   column_names_.resize(plan.column_types.size());
-  name_columns(plan.root);
+  visit_roots(plan, [&](const PlanNode& root) { name_columns(root); });
 }
 
 void PlanDescriber::name_columns(const PlanNode& node) {
@@ -121,6 +121,11 @@ void PlanDescriber::name_columns(const PlanNode& node) {
                                      : get_name(kWindowFunctionNames, function.kind);
               set_name(function.column_id,
                        fmt::format("{}({}) OVER w", name, format_columns(function.arguments)));
+            }
+          },
+          [&](const SharedScanOperator& scan) {
+            for (size_t index = 0; index < scan.columns.size(); ++index) {
+              set_name(scan.columns[index], format_columns({scan.source_columns[index]}));
             }
           },
           [&](const ExpandOperator& expand) {
@@ -244,6 +249,14 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
           },
           [&](const CopyScanOperator&) -> Description { return {"Copy Scan"}; },
           [&](const WriteOperator&) -> Description { return {"Insert"}; },
+          [&](const SharedScanOperator& scan) -> Description {
+            return {.name = "Shared Scan",
+                    .details = {{"Shared Plan", std::to_string(scan.plan_index + 1)}}};
+          },
+          [&](const UnnestOperator& unnest) -> Description {
+            return {.name = unnest.is_outer ? "Outer Unnest" : "Unnest",
+                    .details = {{"Function", format_expression(unnest.call)}}};
+          },
           [&](const ValuesOperator&) -> Description { return {"Values"}; },
           [&](const ExternalScanOperator&) -> Description { return {"Host Scan"}; },
           [&](const FilterOperator& filter) -> Description {
@@ -284,7 +297,8 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
           [&](const AppendOperator&) -> Description { return {"Append"}; },
           [&](const ExchangeOperator& exchange) -> Description {
             return {.name = get_name(kExchangeNames, exchange.kind),
-                    .details = {{"Hash Key", format_columns(exchange.keys)}}};
+                    .details = {{"Hash Key", format_columns(exchange.keys)},
+                                {"Merge Key", format_sort_keys(exchange.merge_keys)}}};
           }},
       node.operation);
   std::erase_if(description.details, [](const auto& detail) { return detail.second.empty(); });

@@ -1,0 +1,53 @@
+#pragma once
+
+// The rows of a SharedPlan in one process: one slice stores them, and shared scans read them.
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "execution/runtime/pipeline.h"
+#include "execution/spill_file.h"
+
+namespace mpp {
+
+// Thread-safe.
+class SharedRows {
+ public:
+  SharedRows(const QueryEnvironment& environment, OperatorCounters& counters);
+
+  // Registers a scan whose slice `wake` resumes. Precondition: no task of the query has run.
+  void add_scan(WakeCallback wake);
+  // Frees the rows after the last scan.
+  void remove_scan();
+  [[nodiscard]] bool has_scans() const { return scan_count_ > 0; }
+
+  // Never blocks: rows beyond the memory budget go to a file.
+  void add_batch(Batch batch);
+  void finish();
+  // Returns kBlocked before finish(), and kFinished if `batch_index` is past the last batch.
+  ReadResult read_batch(size_t batch_index, Batch& batch);
+
+ private:
+  const std::filesystem::path& spill_directory_;
+  OperatorCounters& counters_;
+  std::vector<WakeCallback> wake_callbacks_;
+  std::atomic<size_t> scan_count_ = 0;
+  std::atomic<bool> is_finished_ = false;
+
+  // Once is_finished_ is set, scans read the rows without it.
+  std::mutex mutex_;
+  MemoryReservation reservation_;
+  std::vector<Batch> batches_;
+  std::unique_ptr<SpillFile> file_;
+};
+
+// The root of the slice that runs shared plan `plan_index`. All its pipelines have a sink.
+std::unique_ptr<PhysicalOperator> make_shared_rows_writer(const SliceContext& slice,
+                                                          uint32_t plan_index);
+std::unique_ptr<PhysicalOperator> make_shared_scan(const SliceContext& slice, const PlanNode& node,
+                                                   Demand demand);
+// Declares that the scan will read nothing. Replaces make_shared_scan().
+void close_shared_scan(const SliceContext& slice, const PlanNode& node);
+
+}  // namespace mpp

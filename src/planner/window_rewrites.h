@@ -1,0 +1,21 @@
+#pragma once
+
+// Ways to evaluate a window without partition keys that do not sort all rows in one process.
+
+#include "planner/plan_tree.h"
+
+namespace mpp {
+
+// Returns whether all functions are aggregates of the whole input, as in count(*) OVER ().
+bool is_total_window(const WindowOperator& window);
+
+// Returns a join of `rows` with their aggregates, which emits the `output_columns` of the window.
+// Precondition: is_total_window(window).
+PlanNode join_window_totals(QueryPlan& plan, const WindowOperator& window,
+                            const SharedScanOperator& rows,
+                            const std::vector<ColumnId>& output_columns);
+
+// Returns whether `node` emits the rows of an unpartitioned window that is sorted by `keys`.
+bool is_sorted_by_window(PlanNode& node, const std::vector<SortKey>& keys);
+
+}  // namespace mpp
