@@ -31,6 +31,8 @@ struct GetNodeStateReply {
 // Sent if the state shows that neither side has an old disk. The node stores `epoch` durably.
 struct ActivateNode {
   EpochPosition epoch;
+  // Random. Names the socket of direct_protocol.h until this connection ends; 0 for no socket.
+  uint64_t direct_socket_id = 0;
 };
 
 // Phase one. Sent after every write of the transaction to this node has been acknowledged. Makes

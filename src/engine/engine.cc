@@ -3,8 +3,10 @@
 #include <mutex>
 
 #include "common/log.h"
+#include "engine/direct_server.h"
 #include "engine/protocol.h"
 #include "engine/store/store_service.h"
+#include "network/tcp_mesh.h"
 
 namespace mpp {
 namespace {
@@ -14,12 +16,14 @@ class NodeEngine final : public Engine {
  public:
   NodeEngine(const EngineOptions& options, DurableStore& durable_store,
              HostEvaluator& host_evaluator)
-      : mesh_(Mesh::create(
+      : mesh_(std::make_unique<TcpMesh>(
             options.mesh,
-            {.on_message = [this](Message message) { handle_message(std::move(message)); },
-             .on_connect = [](NodeIndex) {},
-             .on_disconnect = std::bind_front(&NodeEngine::handle_disconnect, this)})),
-        store_(options, durable_store, *mesh_),
+            MeshCallbacks{.on_message = std::bind_front(&NodeEngine::handle_message, this),
+                          .on_connect = [](NodeIndex) {},
+                          .on_disconnect = std::bind_front(&NodeEngine::handle_disconnect, this)})),
+        direct_server_(mesh_->get_io_context(), *mesh_,
+                       std::bind_front(&NodeEngine::handle_message, this)),
+        store_(options, durable_store, direct_server_),
         queries_(QueryManager::create(options.mesh, *mesh_, options.queries, host_evaluator,
                                       std::bind_front(&StoreService::capture_tables, &store_),
                                       std::bind_front(&StoreService::buffer_rows, &store_))) {
@@ -34,6 +38,7 @@ class NodeEngine final : public Engine {
     }
     store_.handle_coordinator_disconnect();
     store_.stop();
+    mesh_->stop();
   }
 
   std::chrono::milliseconds run_main_thread_work() override {
@@ -74,6 +79,11 @@ class NodeEngine final : public Engine {
     }
     if (std::holds_alternative<GetNodeState>(control.body)) {
       queries_->handle_disconnect(kCoordinatorIndex, "the coordinator has reconnected");
+      direct_server_.close_socket();
+    }
+    if (const auto* activation = std::get_if<ActivateNode>(&control.body);
+        activation != nullptr && activation->direct_socket_id != 0) {
+      direct_server_.open_socket(activation->direct_socket_id);
     }
     if (const auto* configuration = std::get_if<ConfigureReplication>(&control.body)) {
       mesh_->set_terms(configuration->terms);
@@ -85,13 +95,16 @@ class NodeEngine final : public Engine {
     const std::lock_guard lock(callback_mutex_);
     if (is_stopped_) return;
     queries_->handle_disconnect(node_index, reason);
-    if (node_index == kCoordinatorIndex) store_.handle_coordinator_disconnect();
+    if (node_index != kCoordinatorIndex) return;
+    direct_server_.close_socket();
+    store_.handle_coordinator_disconnect();
   }
 
   // Recursive, because a change of terms reports disconnects at once.
   std::recursive_mutex callback_mutex_;
   bool is_stopped_ = false;
-  std::unique_ptr<Mesh> mesh_;
+  std::unique_ptr<TcpMesh> mesh_;
+  DirectServer direct_server_;
   StoreService store_;
   std::unique_ptr<QueryManager> queries_;
 };

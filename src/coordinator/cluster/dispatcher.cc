@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "coordinator/cluster/admission.h"
+#include "coordinator/cluster/outcome_queue.h"
 #include "coordinator/cluster/resolver.h"
 #include "coordinator/cluster/standby.h"
 #include "host/error_boundary.h"
@@ -79,6 +80,7 @@ void run_dispatcher() {
                                   [latch = MyLatch] { SetLatch(latch); });
   get_shared_state().dispatcher_process_number = MyProcNumber;
   Resolver resolver(*supervisor, options.peer_timeout);
+  OutcomeTimer outcome_timer;
   auto next_trim_time = std::chrono::steady_clock::now();
   while (!ShutdownRequestPending) {
     if (supervisor->has_seen_successor()) return stop_superseded_coordinator();
@@ -89,6 +91,8 @@ void run_dispatcher() {
     }
     supervisor->write_pair_records();
     std::chrono::milliseconds timeout = resolver.run_due_work();
+    if (outcome_timer.advance()) supervisor->send_queued_outcomes();
+    timeout = std::min(timeout, outcome_timer.get_timeout());
     if (admit_queued_queries()) timeout = std::min(timeout, kAdmissionPollInterval);
     call_host([&] {
       WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, timeout.count(),

@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 
+#include "coordinator/cluster/session_socket.h"
 #include "coordinator/cluster/shared_state.h"
 #include "network/frame.h"
 
@@ -28,11 +29,11 @@ class DispatcherLink {
 
   // Does no I/O. Drops the message if there is no connection, since its routes are stale then.
   void queue_message(std::span<const NodeRoute> routes, Channel channel, std::string_view payload);
-  [[nodiscard]] size_t get_queued_bytes() const { return output_.size() - output_offset_; }
+  [[nodiscard]] size_t get_queued_bytes() const { return socket_.get_queued_bytes(); }
   // Writes all queued messages; interruptible.
   void flush();
   // As flush(), but gives up after a short time, and calls nothing that can raise an error.
-  void try_flush() noexcept;
+  void try_flush() noexcept { socket_.try_flush(); }
   // Flushes, and then waits for at most a second for messages, which it handles.
   void receive_messages();
   // Handles the messages that have arrived, without waiting. Closes a connection that has ended.
@@ -41,19 +42,14 @@ class DispatcherLink {
  private:
   void connect();
   void disconnect() noexcept;
-  // Returns whether the queue is empty.
-  bool write_available() noexcept;
 
   const std::function<void(Message)> handle_message_;
   const uint64_t session_id_;
-  int socket_ = -1;
+  SessionSocket socket_;
   uint64_t disconnect_count_ = 0;
   // The dispatcher run that socket_ leads to.
   uint64_t dispatcher_start_count_ = 0;
   WaitEventSet* read_events_ = nullptr;
-  FrameDecoder decoder_;
-  std::string output_;
-  size_t output_offset_ = 0;
 };
 
 }  // namespace mpp

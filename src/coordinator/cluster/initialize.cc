@@ -1,5 +1,7 @@
 #include "coordinator/cluster/admission.h"
 #include "coordinator/cluster/dispatcher.h"
+#include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/outcome_queue.h"
 #include "coordinator/cluster/shared_state.h"
 #include "coordinator/cluster/snapshot_registry.h"
 #include "coordinator/cluster/transaction.h"
@@ -11,6 +13,8 @@ namespace mpp {
 
 void initialize_cluster() {
   initialize_shared_state();
+  initialize_outcome_queues();
+  initialize_node_client();
   initialize_admission();
   initialize_snapshot_registry();
   initialize_transactions();

@@ -63,6 +63,7 @@ NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
 
 NodeSupervisor::~NodeSupervisor() {
   router_.stop();
+  send_queued_outcomes();
   mesh_.stop();
   for (NodeIndex index = 0; index < endpoints_.size(); ++index) {
     get_node_status(index).set_state(NodeState::kDown, "the dispatcher has stopped");
@@ -72,7 +73,15 @@ NodeSupervisor::~NodeSupervisor() {
 }
 
 void NodeSupervisor::send(NodeRoute route, const ControlMessage& control) {
+  const SendBatch batch;
+  send_queued_outcomes_to_node(mesh_, route.node_index);
   send_on_route(mesh_, route, encode_control_message({route.node_index}, control));
+}
+
+void NodeSupervisor::send_queued_outcomes() {
+  for (NodeIndex index = 0; index < endpoints_.size(); ++index) {
+    send_queued_outcomes_to_node(mesh_, index);
+  }
 }
 
 void NodeSupervisor::disconnect(NodeRoute route, std::string reason) {
@@ -134,7 +143,9 @@ void NodeSupervisor::continue_handshake(NodeIndex node_index, const ControlBody&
     }
     if (failover_ && !failover_->accept_server(node_index)) return;
     get_node_status(node_index).incarnation = state->incarnation;
-    send_handshake_request(node_index, ActivateNode{get_epoch_position(node_index)});
+    // Request ids start at a random value.
+    const uint64_t socket_id = get_node_status(node_index).direct_socket_id = allocate_request_id();
+    send_handshake_request(node_index, ActivateNode{get_epoch_position(node_index), socket_id});
   } else {
     if (failover_) failover_->handle_activation(node_index);
     set_node_state(node_index, NodeState::kUp);

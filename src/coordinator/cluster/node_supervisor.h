@@ -28,6 +28,8 @@ class NodeSupervisor {
 
   // Drops the message unless the node is up and its connection has that generation.
   void send(NodeRoute route, const ControlMessage& control);
+  // See outcome_queue.h.
+  void send_queued_outcomes();
   // Closes the node's connection, if it still has that generation.
   void disconnect(NodeRoute route, std::string reason);
   // Returns the messages that nodes have sent to the dispatcher itself.

@@ -10,6 +10,7 @@
 #include "common/log.h"
 #include "common/serialization.h"
 #include "common/thread.h"
+#include "coordinator/cluster/outcome_queue.h"
 #include "engine/protocol.h"
 
 namespace mpp {
@@ -26,6 +27,13 @@ bool send_on_route(TcpMesh& mesh, NodeRoute route, Message message) {
   return mesh.send_if(std::move(message), [&] {
     return get_node_status(route.node_index).is_reachable(route.generation);
   });
+}
+
+void send_queued_outcomes_to_node(TcpMesh& mesh, NodeIndex node_index) {
+  if (auto outcomes = take_queued_outcomes(node_index)) {
+    send_on_route(mesh, {node_index, get_node_status(node_index).get_generation()},
+                  encode_control_message({node_index}, {.body = std::move(*outcomes)}));
+  }
 }
 
 SessionRouter::SessionRouter(TcpMesh& mesh, size_t node_count, size_t max_session_count)
@@ -97,6 +105,7 @@ void SessionRouter::handle_frame(Session& session, const FrameHeader& header, st
   for (const NodeRoute& route : session.routes) {
     // Set first, so that the loss of the node either drops the message or wakes the session.
     session.has_used_node.at(route.node_index) = true;
+    send_queued_outcomes_to_node(mesh_, route.node_index);
     is_message_dropped |= !send_on_route(
         mesh_, route,
         {.source = {kCoordinatorIndex, session.id},

@@ -17,6 +17,8 @@ namespace mpp {
 // Sends the message, unless the node is not up or its connection has another generation. So nothing
 // reaches a node whose disk was not checked on that connection. Thread-safe.
 bool send_on_route(TcpMesh& mesh, NodeRoute route, Message message);
+// See outcome_queue.h. Thread-safe.
+void send_queued_outcomes_to_node(TcpMesh& mesh, NodeIndex node_index);
 
 // Forwards messages between the sessions' Unix sockets and the mesh. Its own thread reads the
 // sessions and writes to the nodes, and the mesh's thread does the opposite, so no message passes

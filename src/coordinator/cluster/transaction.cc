@@ -7,6 +7,7 @@
 #include "coordinator/cluster/commit_pause.h"
 #include "coordinator/cluster/gxid.h"
 #include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/outcome_queue.h"
 #include "coordinator/cluster/shared_state.h"
 #include "coordinator/cluster/snapshot_registry.h"
 #include "coordinator/cluster/standby.h"
@@ -116,6 +117,7 @@ void run_phase_one() {
   for (const NodeIndex index : state.participants) {
     votes.emplace_back(index, PrepareTransaction{state.context});
   }
+  send_queued_requests();
   // A node votes after its earlier requests, whatever their results, so those are checked here.
   flush_writes();
   for (PendingReply& vote : votes) vote.await<PrepareTransactionReply>();
@@ -133,6 +135,11 @@ void run_phase_two(bool is_committed) noexcept {
   const Gxid gxid = finished.context.gxid;
   try {
     hit_fault_point(is_committed ? "commit_after_decision" : "abort_before_settle");
+    if (is_committed) {
+      std::erase_if(finished.participants, [&](NodeIndex node_index) {
+        return queue_commit_outcome(node_index, gxid, XactLastCommitEnd);
+      });
+    }
     try_notify_nodes(
         finished.participants,
         SettleTransactions{{{gxid, is_committed}}, is_committed ? XactLastCommitEnd : 0});
