@@ -67,6 +67,9 @@ struct AcquireRowLocks {
   std::string keys;
   // The row ids come from FindKeys, so no snapshot protects them. A removed row is kDeleted.
   bool may_be_removed = false;
+  // The transaction is about to update the rows that it locks. Their keys then count as undecided
+  // for other transactions, so the session may hold back a write that keeps those keys.
+  bool announces_update = false;
 };
 
 enum class RowStatus : uint8_t {

@@ -118,6 +118,15 @@ uint64_t get_previous_epoch_end() {
   return is_first_start && replay_end != InvalidXLogRecPtr ? replay_end : GetXLogInsertRecPtr();
 }
 
+// The ids that the end of recovery skips would hide lost transactions.
+Gxid get_previous_epoch_next_gxid() {
+  const SharedState& shared = get_shared_state();
+  if (shared.dispatcher_start_count == 0 && shared.replayed_next_gxid != kInvalidGxid) {
+    return shared.replayed_next_gxid;
+  }
+  return call_host([] { return U64FromFullTransactionId(ReadNextFullTransactionId()); });
+}
+
 // Calls `update` with the records of all pairs, and flushes them.
 template <typename Update>
 void update_pair_records(Update update) {
@@ -137,8 +146,7 @@ void update_pair_records(Update update) {
 }  // namespace
 
 ClusterHistory begin_epoch() {
-  const Gxid next_gxid =
-      call_host([] { return U64FromFullTransactionId(ReadNextFullTransactionId()); });
+  const Gxid next_gxid = get_previous_epoch_next_gxid();
   const VotePage page = load_vote_page();
   for (NodeIndex index = 0; index < page.node_count; ++index) {
     raise_atomic(get_node_status(index).vote_number, page.vote_numbers[index]);

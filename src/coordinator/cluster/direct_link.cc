@@ -99,6 +99,10 @@ void DirectLink::receive_replies() {
   read_frames(false);
 }
 
+void DirectLink::receive_available_replies() {
+  if (socket_.is_open()) read_frames(false);
+}
+
 void DirectLink::wait_until_idle() {
   while (queued_request_count_ + unanswered_request_count_ > 0) receive_replies();
 }

@@ -34,6 +34,8 @@ class DirectLink {
   void try_flush();
   // Flushes, and then waits for a short time for replies, which it handles.
   void receive_replies();
+  // Handles the replies that have arrived, also from an earlier generation.
+  void receive_available_replies();
   // Returns once the node has answered all requests, or the link is closed.
   void wait_until_idle();
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/cluster/gxid_block.h"
 #include "coordinator/cluster/shared_state.h"
 #include "coordinator/cluster/standby.h"
 #include "host/error_boundary.h"
@@ -26,18 +27,21 @@ Gxid widen_xid(TransactionId xid, FullTransactionId next_xid) {
 }
 
 // Recovery advances the next id past the id of every record that it replays.
-Gxid assign_gxid(bool (*replicate)(uint64_t position)) {
+LoggedGxid assign_logged_gxid() {
   const Gxid gxid = call_host([] { return U64FromFullTransactionId(GetTopFullTransactionId()); });
+  if (gxid <= get_shared_state().durable_gxid) return {gxid};
+  // A record carries the id of the innermost subtransaction, which may not have one yet.
+  call_host([] { GetCurrentTransactionId(); });
+  return {gxid, insert_empty_wal_record()};
+}
+
+bool flush_gxid(LoggedGxid logged, bool (*replicate)(uint64_t position)) {
   std::atomic<Gxid>& durable_gxid = get_shared_state().durable_gxid;
-  if (durable_gxid < gxid) {
-    // A record carries the id of the innermost subtransaction, which may not have one yet.
-    call_host([] { GetCurrentTransactionId(); });
-    const XLogRecPtr record_end = insert_empty_wal_record();
-    call_host([&] { XLogFlush(record_end); });
-    if (!replicate(record_end)) return kInvalidGxid;
-    raise_atomic(durable_gxid, gxid);
-  }
-  return gxid;
+  if (logged.gxid <= durable_gxid) return true;
+  call_host([&] { XLogFlush(logged.record_end); });
+  if (!replicate(logged.record_end)) return false;
+  raise_atomic(durable_gxid, logged.gxid);
+  return true;
 }
 
 }  // namespace
@@ -79,15 +83,28 @@ uint64_t insert_empty_wal_record() {
   });
 }
 
-Gxid assign_durable_gxid() {
-  return assign_gxid([](uint64_t position) {
+LoggedGxid assign_unique_gxid() {
+  const LoggedGxid logged = assign_logged_gxid();
+  const Gxid durable_gxid = get_shared_state().durable_gxid;
+  // While the standby is lost, a transaction fails before it takes locks that it cannot commit.
+  if (durable_gxid == kInvalidGxid || logged.gxid >= get_gxid_block_end(durable_gxid) ||
+      is_standby_required()) {
+    make_gxid_durable(logged);
+  }
+  return logged;
+}
+
+void make_gxid_durable(LoggedGxid logged) {
+  flush_gxid(logged, [](uint64_t position) {
     require_replicated(position);
     return true;
   });
 }
 
 Gxid try_assign_durable_gxid() {
-  return is_standby_stalled() ? kInvalidGxid : assign_gxid(try_replicate_in_dispatcher);
+  if (is_standby_stalled()) return kInvalidGxid;
+  const LoggedGxid logged = assign_logged_gxid();
+  return flush_gxid(logged, try_replicate_in_dispatcher) ? logged.gxid : kInvalidGxid;
 }
 
 Outcome find_outcome(Gxid gxid) {

@@ -20,10 +20,19 @@ std::vector<TransactionId> list_snapshot_ids(Snapshot snapshot);
 DistributedSnapshot widen_snapshot_ids(std::span<const TransactionId> snapshot_ids);
 Gxid get_oldest_running_gxid(const DistributedSnapshot& snapshot);
 
+struct LoggedGxid {
+  Gxid gxid = kInvalidGxid;
+  // The end of a WAL record with this id or a higher one; 0 if the id was already durable.
+  uint64_t record_end = 0;
+};
+
 // Assigns the current transaction's id, and ensures that it is not assigned again after a crash
-// or a promotion.
-Gxid assign_durable_gxid();
-// The same for the dispatcher. Returns kInvalidGxid if the standby does not confirm the id.
+// or a promotion. That needs a flush only at the start of a block (gxid_block.h).
+LoggedGxid assign_unique_gxid();
+// Ensures that the WAL shows the id after a crash or a promotion. A concurrent commit has often
+// flushed its record.
+void make_gxid_durable(LoggedGxid logged);
+// Both steps, for the dispatcher. Returns kInvalidGxid if the standby does not confirm the id.
 Gxid try_assign_durable_gxid();
 // Inserts a WAL record without content into the current transaction, and returns its end.
 uint64_t insert_empty_wal_record();

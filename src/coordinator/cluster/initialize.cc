@@ -1,5 +1,6 @@
 #include "coordinator/cluster/admission.h"
 #include "coordinator/cluster/dispatcher.h"
+#include "coordinator/cluster/gxid_block.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/outcome_queue.h"
 #include "coordinator/cluster/shared_state.h"
@@ -19,6 +20,7 @@ void initialize_cluster() {
   initialize_snapshot_registry();
   initialize_transactions();
   initialize_transaction_waits();
+  register_gxid_block_skip();
   register_dispatcher();
   register_resource_manager({});
 }

@@ -322,7 +322,9 @@ ControlBody PendingReply::await_body() {
   while (!request.reply) {
     if (const auto error = session.find_lost_connection(request.dependency)) {
       // The reply may have arrived before the loss, while the session was idle.
-      session.link.receive_available_messages();
+      DirectLink* direct_link = request.dependency.direct_link;
+      direct_link == nullptr ? session.link.receive_available_messages()
+                             : direct_link->receive_available_replies();
       if (!request.reply) throw *error;
     } else {
       session.receive_messages(request.dependency.direct_link);

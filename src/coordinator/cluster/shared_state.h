@@ -79,8 +79,11 @@ class NodeStatus {
 struct SharedState {
   // Starts at a random value, so that ids are not reused after a restart.
   std::atomic<uint64_t> next_session_id = 0;
-  // No transaction id up to this one is assigned again after a crash or a promotion.
+  // This id, or a higher one, is in WAL that survives a crash and a promotion.
   std::atomic<Gxid> durable_gxid = kInvalidGxid;
+  // The next id that the replayed WAL shows, before gxid_block.h skips any. Invalid without
+  // recovery.
+  std::atomic<Gxid> replayed_next_gxid = kInvalidGxid;
   // No node can ask for the outcome of a transaction below this id. Invalid while unknown.
   std::atomic<Gxid> oldest_unsettled_gxid = kInvalidGxid;
   // The WAL position of the last commit that became visible before the standby had it.

@@ -34,13 +34,6 @@ constexpr std::chrono::milliseconds kShutdownPollInterval = 100ms;
 XLogRecPtr stalled_position = InvalidXLogRecPtr;
 bool is_commit_replicating = false;
 
-// The checkpointer publishes the setting, so that all processes see a change at the same time.
-bool is_standby_required() {
-  const bits8 status = static_cast<volatile WalSndCtlData*>(WalSndCtl)->sync_standbys_status;
-  if (status & SYNC_STANDBY_INIT) return status & SYNC_STANDBY_DEFINED;
-  return SyncRepStandbyNames != nullptr && SyncRepStandbyNames[0] != '\0';
-}
-
 // Joins the host's queue unless `position` is replicated. The WAL
 // sender then sets our latch. SyncRepWaitForLSN() has no timeout and does not report a cancel.
 bool enqueue_waiter(XLogRecPtr position) {
@@ -73,6 +66,13 @@ void set_cancel_signal_mask(int action) {
 }
 
 }  // namespace
+
+// The checkpointer publishes the setting, so that all processes see a change at the same time.
+bool is_standby_required() {
+  const bits8 status = static_cast<volatile WalSndCtlData*>(WalSndCtl)->sync_standbys_status;
+  if (status & SYNC_STANDBY_INIT) return status & SYNC_STANDBY_DEFINED;
+  return SyncRepStandbyNames != nullptr && SyncRepStandbyNames[0] != '\0';
+}
 
 bool wait_for_standby(uint64_t position, std::chrono::milliseconds timeout) {
   if (!is_standby_required() || !enqueue_waiter(position)) return true;

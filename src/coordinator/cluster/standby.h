@@ -8,6 +8,9 @@
 
 namespace mpp {
 
+// Returns whether commits wait for a standby.
+bool is_standby_required();
+
 // Returns whether the standby has flushed the WAL up to `position` within `timeout`. It may return
 // false early if an interrupt is pending. Precondition: `position` is flushed locally.
 bool wait_for_standby(uint64_t position, std::chrono::milliseconds timeout);

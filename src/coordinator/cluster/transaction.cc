@@ -30,6 +30,7 @@ namespace {
 struct TransactionState {
   // Without snapshot, command id and subtransaction id. The gxid is set by the first write.
   TransactionContext context;
+  LoggedGxid logged_gxid;
   std::vector<NodeIndex> participants;
   SubTransactionId last_started_subtransaction_id = TopSubTransactionId;
   // The highest id with writes that are not rolled back, or a bound above it.
@@ -111,6 +112,8 @@ void run_phase_one() {
   state.has_voted = true;
   if (state.participants.empty()) return flush_writes();
 
+  // A node stores the id with its vote, and takes a coordinator that lacks it for an old disk.
+  make_gxid_durable(state.logged_gxid);
   hit_fault_point("commit_before_prepare");
   std::vector<PendingReply> votes;
   votes.reserve(state.participants.size());
@@ -231,7 +234,8 @@ TransactionContext make_write_context(std::span<const NodeIndex> node_indexes, C
                 "distributed tables cannot be changed after the nodes have voted on the commit");
   }
   if (state.context.gxid == kInvalidGxid) {
-    state.context.gxid = assign_durable_gxid();
+    state.logged_gxid = assign_unique_gxid();
+    state.context.gxid = state.logged_gxid.gxid;
     hit_fault_point("write_after_gxid");
   }
   note_subtransaction_write(state.context.gxid);

@@ -21,7 +21,7 @@ namespace mpp {
 TransactionContext make_read_context(Snapshot snapshot);
 
 // Returns the context for a write or row lock, and makes the nodes participants of the commit.
-// Assigns the gxid and makes it durable first.
+// Assigns the gxid first.
 TransactionContext make_write_context(std::span<const NodeIndex> node_indexes, CommandId command_id,
                                       SubTransactionId subtransaction_id);
 

@@ -313,7 +313,8 @@ TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot
                       crosscheck, *failure);
     if (result == TM_Ok)
       buffer_row(relation, command_id, slot,
-                 {locator, old_row.result.origin, *lock_mode == LockTupleNoKeyExclusive});
+                 {locator, old_row.result.origin, *lock_mode == LockTupleNoKeyExclusive,
+                  old_row.is_update_announced});
     return result;
   });
   if (outcome != TM_Ok) return outcome;

@@ -61,7 +61,8 @@ AcquireRowLocks RowCache::make_message(NodeIndex node_index, const RowRequest& r
           .mode = request.mode,
           .is_newest_version_requested = request.is_newest_version_requested,
           .stops_at_conflict = request.stops_at_conflict && request.mode,
-          .may_be_removed = request.may_be_removed};
+          .may_be_removed = request.may_be_removed,
+          .announces_update = request.announces_update};
 }
 
 size_t RowCache::request_rows(std::span<const int64_t> locators, const RowRequest& request) {
@@ -127,6 +128,7 @@ size_t RowCache::store_reply(const AcquireRowLocksReply& reply, std::span<const 
       row.result.command_id = *command_id;
     } else if (result.status == RowStatus::kOk) {
       row.held_mode = std::max(row.held_mode, request.mode);
+      row.is_update_announced |= request.announces_update;
     } else if (result.status == RowStatus::kBlocked) {
       first_blocked_index = std::min<size_t>(first_blocked_index, index);
     }

@@ -21,6 +21,7 @@ struct CachedRow {
   // Final unless it is kOk without a lock, or kBlocked.
   RowResult result;
   std::optional<RowLockMode> held_mode;
+  bool is_update_announced = false;
   // With kUpdated: the newest version when it was requested, or 0.
   int64_t successor_locator = 0;
   // Null if only a successor was read.
@@ -36,6 +37,8 @@ struct RowRequest {
   bool stops_at_conflict = true;
   // The rows were found by key, so cleanup may remove them during a wait.
   bool may_be_removed = false;
+  // See AcquireRowLocks.
+  bool announces_update = false;
 };
 
 class RowCache {

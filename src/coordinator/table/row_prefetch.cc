@@ -42,6 +42,7 @@ struct LockPlan {
   AttrNumber table_oid_column = InvalidAttrNumber;
   absl::flat_hash_map<Oid, LockTarget> targets;
   bool is_merge = false;
+  bool is_update = false;
   // Set if the source is a scan for one key.
   std::optional<UniqueKeyFilter> key_condition;
   TupleTableSlot* scan_slot = nullptr;
@@ -59,8 +60,9 @@ class RowLockPrefetcher : public Prefetcher {
     const LockTarget& target = plan_.targets.begin()->second;
     RowCache& cache = RowCache::get(target.relation);
     note_row_lock_request(*target.request.mode, 1);
-    const auto locator =
-        cache.request_key(*plan_.key_condition, target.request, plan_.is_existence_test);
+    RowRequest request = target.request;
+    request.announces_update = plan_.is_update;
+    const auto locator = cache.request_key(*plan_.key_condition, request, plan_.is_existence_test);
     if (locator) cache.store_row(cache.load_row(*locator), *locator, plan_.scan_slot);
     return locator.has_value();
   }
@@ -177,7 +179,8 @@ bool has_only_constants(const List* targets) {
 void prefetch_for_modification(ModifyTableState* node) {
   if (node->operation == CMD_INSERT) return install_upsert_prefetch(node);
   LockPlan plan{.table_oid_column = static_cast<AttrNumber>(node->mt_resultOidAttno),
-                .is_merge = node->operation == CMD_MERGE};
+                .is_merge = node->operation == CMD_MERGE,
+                .is_update = node->operation == CMD_UPDATE};
   for (ResultRelInfo& table : std::span(node->resultRelInfo, node->mt_nrels)) {
     if (!is_distributed_table(table.ri_RelationDesc)) continue;
     plan.ctid_column = table.ri_RowIdAttNo;

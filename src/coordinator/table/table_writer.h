@@ -17,6 +17,8 @@ struct RowVersion {
   RowId origin = kInvalidRowId;
   // The new version has this one's values in all unique keys.
   bool has_same_keys = false;
+  // See AcquireRowLocks::announces_update.
+  bool is_update_announced = false;
 };
 
 // The transaction has locked every version that these changes remove.

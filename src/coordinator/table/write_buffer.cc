@@ -3,6 +3,7 @@
 #include <roaring/roaring64map.hh>
 
 #include <algorithm>
+#include <list>
 #include <map>
 #include <set>
 
@@ -20,6 +21,8 @@ constexpr size_t kRowsPerNode = 8192;
 constexpr size_t kMaxBufferBytes = size_t{16} << 20;
 // Larger buffers are sent when many tables, such as partitions, are written at once.
 constexpr size_t kMaxTotalBufferBytes = size_t{128} << 20;
+// Bounds the statements whose writes are sent but not yet acknowledged.
+constexpr size_t kMaxRetiredBufferCount = 32;
 
 // Provisional locators have node indexes that no node has. Only AFTER triggers fetch a row by its
 // provisional ctid, so the rows of other tables share one that cannot be resolved.
@@ -49,6 +52,8 @@ class WriteBuffer {
   [[nodiscard]] CommandId get_command_id() const { return command_id_; }
   [[nodiscard]] SubTransactionId get_subtransaction_id() const { return subtransaction_id_; }
   [[nodiscard]] bool may_conflict() const { return may_conflict_; }
+  [[nodiscard]] bool has_only_announced_updates() const { return has_only_announced_updates_; }
+  [[nodiscard]] bool is_tracked() const { return is_tracked_; }
   [[nodiscard]] bool has_sent_last_request() const {
     return !may_conflict_ && !failure_ && builder_.get_row_count() == 0 &&
            changes_.deleted_locators.empty() && changes_.moved_locators.empty() &&
@@ -61,6 +66,7 @@ class WriteBuffer {
   void add_row(TupleTableSlot* slot, RowVersion replaced_version, size_t max_byte_count) {
     slot->tts_tid = make_item_pointer(make_provisional_locator());
     may_conflict_ |= !replaced_version.has_same_keys;
+    has_only_announced_updates_ &= replaced_version.is_update_announced;
     if (replaced_version.origin != kInvalidRowId) {
       changes_.replaced_versions.resize(builder_.get_row_count());
       changes_.replaced_versions.push_back(replaced_version);
@@ -78,6 +84,7 @@ class WriteBuffer {
   void add_deletion(int64_t locator, bool is_moved) {
     std::vector<int64_t>& locators = is_moved ? changes_.moved_locators : changes_.deleted_locators;
     locators.push_back(locator);
+    has_only_announced_updates_ = false;
     removed_locators_.add(static_cast<uint64_t>(locator));
     if (locators.size() >= max_row_count_) send_changes(false);
   }
@@ -126,11 +133,22 @@ class WriteBuffer {
   int64_t first_provisional_locator_ = 0;
   size_t next_measured_row_count_ = 0;
   bool may_conflict_ = false;
+  bool has_only_announced_updates_ = true;
   std::optional<ErrorInfo> failure_;
 };
 
 // One buffer per storage keeps a table's writes in order.
 std::map<StorageId, WriteBuffer> buffers;
+// Buffers of earlier commands that only wait for acknowledgements. They have no request left to
+// send, so later writes cannot overtake them.
+std::list<WriteBuffer> retired_buffers;
+
+void await_retired_buffers() {
+  if (!retired_buffers.empty()) send_queued_requests();
+  for (; !retired_buffers.empty(); retired_buffers.pop_front()) {
+    retired_buffers.front().send_changes(true);
+  }
+}
 
 void flush_storage(StorageId storage_id) {
   const auto found = buffers.find(storage_id);
@@ -146,6 +164,12 @@ WriteBuffer& get_buffer(Relation relation, CommandId command_id) {
   if (found != buffers.end() && found->second.get_command_id() == command_id &&
       found->second.get_subtransaction_id() == GetCurrentSubTransactionId()) {
     return found->second;
+  }
+  if (retired_buffers.size() >= kMaxRetiredBufferCount) await_retired_buffers();
+  if (found != buffers.end() && found->second.has_sent_last_request() &&
+      found->second.has_only_announced_updates() && !found->second.is_tracked()) {
+    retired_buffers.push_back(std::move(found->second));
+    buffers.erase(found);
   }
   flush_storage(storage_id);
   return buffers.try_emplace(storage_id, relation, table, command_id).first->second;
@@ -214,6 +238,7 @@ std::span<const int64_t> list_following_locators(const TableDescriptor& table,
 }
 
 void flush_writes() {
+  await_retired_buffers();
   while (!buffers.empty()) flush_storage(buffers.begin()->first);
 }
 
@@ -225,7 +250,8 @@ void send_final_writes() {
 }
 
 void complete_statement_writes(CommandId command_id) {
-  bool has_unacknowledged_writes = false;
+  bool has_urgent_writes = false;
+  bool has_deferrable_writes = false;
   for (auto entry = buffers.begin(); entry != buffers.end();) {
     auto& [storage_id, buffer] = *entry++;
     if (buffer.get_command_id() < command_id) continue;
@@ -233,15 +259,22 @@ void complete_statement_writes(CommandId command_id) {
       flush_storage(storage_id);
     } else {
       buffer.send_changes(false);
-      has_unacknowledged_writes = true;
+      (buffer.has_only_announced_updates() ? has_deferrable_writes : has_urgent_writes) = true;
     }
   }
-  if (has_unacknowledged_writes) send_queued_requests();
+  if (has_urgent_writes) {
+    send_queued_requests();
+  } else if (has_deferrable_writes) {
+    defer_queued_requests();
+  }
 }
 
 void discard_writes(SubTransactionId subtransaction_id) {
   std::erase_if(buffers, [&](const auto& entry) {
     return entry.second.get_subtransaction_id() >= subtransaction_id;
+  });
+  std::erase_if(retired_buffers, [&](const WriteBuffer& buffer) {
+    return buffer.get_subtransaction_id() >= subtransaction_id;
   });
   if (subtransaction_id == TopSubTransactionId) {
     tracked_locators.clear();

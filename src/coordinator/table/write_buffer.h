@@ -38,6 +38,7 @@ void flush_writes();
 void send_final_writes();
 // Sends the writes of this and later commands, and waits for those that may have a key conflict.
 // The others can fail only with their node, which the next flush or the commit reports.
+// Announced updates are only queued, and leave with the next request to their node.
 void complete_statement_writes(CommandId command_id);
 
 // Forgets the writes of this subtransaction and its descendants. Does not throw.

@@ -30,6 +30,14 @@ RowResult get_key_status(const RowVersions& versions, uint32_t position, Gxid gx
   return {};
 }
 
+// A row that holds its key is undecided if its new version has not arrived yet.
+void apply_announced_update(const RowLocks& locks, RowId origin, Gxid gxid, RowResult& holder) {
+  const Gxid updater = locks.find_announced_updater(origin);
+  if (holder.status == RowStatus::kOk && updater != kInvalidGxid && updater != gxid) {
+    holder = {.status = RowStatus::kBlocked, .gxid = updater};
+  }
+}
+
 }  // namespace
 
 std::optional<WriteRowsReply> find_key_conflict(NodeStore& store, NodeStore::Lock& lock,
@@ -49,7 +57,13 @@ std::optional<WriteRowsReply> find_key_conflict(NodeStore& store, NodeStore::Loc
   std::optional<WriteRowsReply> conflict;
   for (const auto& result : key_probe.probe_table(probe)) {
     for (const auto& [key_set, match] : result.matches) {
-      const RowResult holder = get_key_status(result.segment->versions, match.position, gxid);
+      RowResult holder = get_key_status(result.segment->versions, match.position, gxid);
+      if (const RowLocks& locks = store.find_table(storage_id)->get_locks();
+          holder.status == RowStatus::kOk && locks.has_announced_updates()) {
+        const RowId origin =
+            read_identities(*result.segment->stored, {&match.position, 1})[0].origin;
+        apply_announced_update(locks, origin, gxid, holder);
+      }
       if (holder.status == RowStatus::kOk) {
         return WriteRowsReply{.duplicate_key = DuplicateKey{
                                   key_set->get_key_id(), key_set->get_key_values(match.row_index)}};
@@ -86,9 +100,12 @@ FindKeysReply find_keys(NodeStore& store, const FindKeys& request) {
     for (const StoredVersion& version :
          describe_versions(*probed.segment, probed.matches.identities, gxid)) {
       RowResult& result = reply.results[match++->row_index];
-      const RowResult holder =
-          get_key_status(probed.segment->versions, version.identity.position, gxid);
+      RowResult holder = get_key_status(probed.segment->versions, version.identity.position, gxid);
+      apply_announced_update(store.find_table(schema.storage_id)->get_locks(),
+                             version.identity.origin, gxid, holder);
       if (holder.status == RowStatus::kDeleted || result.status == RowStatus::kOk) continue;
+      // Of an undecided update's two versions, the old one is reported.
+      if (result.status == RowStatus::kBlocked && holder.gxid == version.creator) continue;
       result = version.make_result();
       result.status = holder.status;
       result.gxid = holder.gxid;

@@ -191,6 +191,9 @@ class RowLocker {
       if (result.gxid == kInvalidGxid) {
         locks.add_lock(gxid_, request_.transaction.subtransaction_id, result.origin,
                        *request_.mode);
+        if (request_.announces_update) {
+          locks.announce_update(gxid_, request_.transaction.subtransaction_id, result.origin);
+        }
       }
     }
     if (result.gxid != kInvalidGxid) result.status = RowStatus::kBlocked;
@@ -262,7 +265,12 @@ AcquireRowLocksReply acquire_row_locks(NodeStore& store, const AcquireRowLocks& 
     const bool is_visible = holder.creator_gxid == transaction.gxid
                                 ? holder.creator_command_id < transaction.command_id
                                 : transaction.snapshot.is_finished(holder.creator_gxid);
-    if (holder.status == RowStatus::kOk && is_visible) by_row_id.row_ids.push_back(holder.row_id);
+    // The snapshot still sees a committed version that a running transaction is changing.
+    const bool is_holder =
+        holder.status == RowStatus::kOk ||
+        (holder.status == RowStatus::kBlocked && holder.gxid != holder.creator_gxid &&
+         !transaction.snapshot.is_finished(holder.gxid));
+    if (is_holder && is_visible) by_row_id.row_ids.push_back(holder.row_id);
   }
   if (by_row_id.row_ids.empty()) return {};
   {

@@ -30,7 +30,20 @@ void RowLocks::add_lock(Gxid gxid, uint32_t subtransaction_id, RowId origin, Row
   holder.origins_by_mode[static_cast<int>(mode)].add(static_cast<uint64_t>(origin));
 }
 
+Gxid RowLocks::find_announced_updater(RowId origin) const {
+  const auto entry = announced_updates_.find(origin);
+  return entry == announced_updates_.end() ? kInvalidGxid : entry->second.first;
+}
+
+void RowLocks::release_locks(Gxid gxid) {
+  holders_.erase(gxid);
+  std::erase_if(announced_updates_, [&](const auto& entry) { return entry.second.first == gxid; });
+}
+
 void RowLocks::roll_back(Gxid gxid, const AbortedSubtransactions& aborted) {
+  std::erase_if(announced_updates_, [&](const auto& entry) {
+    return entry.second.first == gxid && aborted.contains(entry.second.second);
+  });
   const auto entry = holders_.find(gxid);
   if (entry == holders_.end()) return;
   Holder& holder = entry->second;

@@ -22,8 +22,15 @@ class RowLocks {
   [[nodiscard]] Gxid find_conflict(Gxid gxid, RowId origin, RowLockMode mode) const;
   [[nodiscard]] bool is_held(Gxid gxid, RowId origin, RowLockMode mode) const;
   void add_lock(Gxid gxid, uint32_t subtransaction_id, RowId origin, RowLockMode mode);
+  // See AcquireRowLocks::announces_update. Not durable, since the write precedes the vote.
+  void announce_update(Gxid gxid, uint32_t subtransaction_id, RowId origin) {
+    announced_updates_.try_emplace(origin, gxid, subtransaction_id);
+  }
+  // Returns the transaction that has announced an update of the row, or kInvalidGxid.
+  [[nodiscard]] Gxid find_announced_updater(RowId origin) const;
+  [[nodiscard]] bool has_announced_updates() const { return !announced_updates_.empty(); }
   void roll_back(Gxid gxid, const AbortedSubtransactions& aborted);
-  void release_locks(Gxid gxid) { holders_.erase(gxid); }
+  void release_locks(Gxid gxid);
 
   // A prepared transaction keeps its locks across a restart.
   using EncodedLocks = std::vector<std::pair<RowLockMode, std::string>>;
@@ -39,6 +46,8 @@ class RowLocks {
   };
 
   std::map<Gxid, Holder> holders_;
+  // By origin: the gxid and the subtransaction.
+  std::map<RowId, std::pair<Gxid, uint32_t>> announced_updates_;
 };
 
 }  // namespace mpp
