@@ -1,6 +1,5 @@
 #include "coordinator/cluster/session_socket.h"
 
-#include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -20,7 +19,7 @@ namespace mpp {
 namespace {
 
 // Bounds the delay of an interrupt that arrives just before a blocking read.
-constexpr timeval kBlockingReadTimeout{.tv_usec = 20'000};
+constexpr int kBlockingReadMilliseconds = 20;
 constexpr int kTryFlushMilliseconds = 100;
 constexpr size_t kMaxIdleOutputBytes = size_t{1} << 20;
 
@@ -47,11 +46,7 @@ bool SessionSocket::connect(std::string_view name) {
       offsetof(sockaddr_un, sun_path) + name.copy(address.sun_path, sizeof address.sun_path - 1);
   call_host([] { ReserveExternalFD(); });
   descriptor_ = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  // Only the connection attempt depends on O_NONBLOCK. The timeout also makes a signal end a read.
-  if (is_open() && ::connect(descriptor_, reinterpret_cast<sockaddr*>(&address), size) == 0 &&
-      setsockopt(descriptor_, SOL_SOCKET, SO_RCVTIMEO, &kBlockingReadTimeout,
-                 sizeof kBlockingReadTimeout) == 0 &&
-      fcntl(descriptor_, F_SETFL, 0) == 0) {
+  if (is_open() && ::connect(descriptor_, reinterpret_cast<sockaddr*>(&address), size) == 0) {
     return true;
   }
   const int error_number = errno;
@@ -71,8 +66,8 @@ void SessionSocket::close() noexcept {
 
 bool SessionSocket::write_available() noexcept {
   while (get_queued_bytes() > 0) {
-    const ssize_t result = send(descriptor_, output_.data() + output_offset_, get_queued_bytes(),
-                                MSG_NOSIGNAL | MSG_DONTWAIT);
+    const ssize_t result =
+        send(descriptor_, output_.data() + output_offset_, get_queued_bytes(), MSG_NOSIGNAL);
     if (result < 0 && errno == EAGAIN) return false;
     if (result < 0) {
       shutdown(descriptor_, SHUT_RDWR);
@@ -94,14 +89,18 @@ void SessionSocket::try_flush() noexcept {
 
 SessionSocket::ReadResult SessionSocket::read_frames(bool may_block,
                                                      FrameDecoder::FrameHandler handle_frame) {
+  // A blocking recv() would also be woken when the peer reads the request.
+  if (may_block) {
+    pollfd request{.fd = descriptor_, .events = POLLIN};
+    pgstat_report_wait_start(get_node_wait_event());
+    const int ready_count = poll(&request, 1, kBlockingReadMilliseconds);
+    pgstat_report_wait_end();
+    if (ready_count <= 0) return ReadResult::kEmpty;
+  }
   for (ReadResult status = ReadResult::kEmpty;; status = ReadResult::kReceived) {
     const std::span<char> buffer = decoder_.get_read_buffer();
-    const bool is_blocking = std::exchange(may_block, false);
-    if (is_blocking) pgstat_report_wait_start(get_node_wait_event());
-    const ssize_t result =
-        recv(descriptor_, buffer.data(), buffer.size(), is_blocking ? 0 : MSG_DONTWAIT);
-    if (is_blocking) pgstat_report_wait_end();
-    if (result < 0 && (errno == EAGAIN || errno == EINTR)) return status;
+    const ssize_t result = recv(descriptor_, buffer.data(), buffer.size(), 0);
+    if (result < 0 && errno == EAGAIN) return status;
     if (result <= 0) return ReadResult::kClosed;
     decoder_.decode(result, handle_frame);
     if (static_cast<size_t>(result) < buffer.size()) return ReadResult::kReceived;

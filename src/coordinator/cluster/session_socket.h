@@ -39,7 +39,7 @@ class SessionSocket {
 
   enum class ReadResult { kReceived, kEmpty, kClosed };
   // Handles the frames that have arrived. With `may_block`, first waits for a few milliseconds or
-  // until a signal arrives, which saves the system call of a separate wait. The caller must close
+  // until a signal arrives, which needs no WaitEventSet per socket. The caller must close
   // the socket after kClosed or an exception.
   ReadResult read_frames(bool may_block, FrameDecoder::FrameHandler handle_frame);
 
