@@ -277,10 +277,12 @@ void StoreService::handle(const Requester& requester, PrepareTransaction request
                          "transaction {} has not ended a statement whose rows are buffered",
                          vote.transaction.gxid);
            }
-           const NodeStore::Lock lock = store_.acquire_lock();
+           NodeStore::Lock lock = store_.acquire_lock();
            store_.prepare(vote.transaction, get_current_timestamp());
-           send_reply_after_flush(
-               requester, PrepareTransactionReply{store_.get_participant().get_vote_number()});
+           const PrepareTransactionReply reply{store_.get_participant().get_vote_number()};
+           // The main thread needs the lock as soon as it wakes.
+           lock.unlock();
+           send_reply_after_flush(requester, reply);
          });
 }
 

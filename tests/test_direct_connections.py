@@ -1,0 +1,250 @@
+"""The short paths of small transactions: direct connections, queued outcomes, held-back updates."""
+
+import psycopg
+import pytest
+
+from harness import wait_until
+from harness.accounts import ACCOUNT_COUNT, create_accounts, run_in_background
+
+DISPATCHER = "pg_mpp dispatcher"
+ENGINE = "pg_mpp engine"
+IDS = range(1, ACCOUNT_COUNT + 1)
+# The limit of engine/direct_server.cc.
+MAX_DIRECT_SESSION_COUNT = 128
+
+
+@pytest.fixture(scope="module")
+def module_cluster(start_module_cluster):
+    return start_module_cluster(2, {"max_connections": "150", "mpp.peer_timeout": "60s"})
+
+
+@pytest.fixture
+def cluster(module_cluster):
+    module_cluster.start()
+    module_cluster.wait_until_available()
+    create_accounts(module_cluster)
+    yield module_cluster
+    for node in module_cluster.nodes:
+        node.disarm_all_faults()
+    module_cluster.close_connections()
+
+
+@pytest.fixture(params=["on", "off"], ids=["direct", "dispatcher"])
+def connect(request, cluster):
+    options = f"-c mpp.enable_direct_connections={request.param}"
+    return lambda **parameters: cluster.connect(options=options, **parameters)
+
+
+def read_balance(connection, account_id):
+    query = "SELECT balance FROM accounts WHERE id = %s"
+    return connection.execute(query, [account_id]).fetchone()[0]
+
+
+def deposit(connection, account_id, amount=1):
+    statement = "UPDATE accounts SET balance = balance + %s WHERE id = %s"
+    assert connection.execute(statement, [amount, account_id]).rowcount == 1
+
+
+def deposit_to_all(connection):
+    with connection.transaction():
+        for account_id in IDS:
+            deposit(connection, account_id)
+
+
+def fetch_total(cluster):
+    return cluster.fetch_value("SELECT sum(balance) FROM accounts")
+
+
+def wait_until_blocked(cluster, connection):
+    query = f"SELECT pg_blocking_pids({connection.info.backend_pid})"
+    wait_until(lambda: cluster.fetch_value(query))
+
+
+def test_short_transactions_do_not_need_the_dispatcher(cluster):
+    connection = cluster.connect()
+    deposit_to_all(connection)
+    # At this point, the dispatcher holds none of the host's locks.
+    cluster.coordinator.arm_fault("resolver_before_round", "pause")
+    cluster.coordinator.wait_for_fault("resolver_before_round")
+    with cluster.coordinator.pause(DISPATCHER):
+        deposit(connection, 1)
+        assert read_balance(connection, 1) == 2
+
+
+def test_sessions_beyond_the_limit_use_the_dispatcher(cluster):
+    connections = [cluster.connect() for _ in range(MAX_DIRECT_SESSION_COUNT + 3)]
+    for connection in connections:
+        deposit(connection, 1)
+    assert {read_balance(connection, 1) for connection in connections} == {len(connections)}
+
+
+def test_session_reconnects_after_a_restart_of_the_node(cluster, connect):
+    connection = connect()
+    deposit_to_all(connection)
+    cluster.data_nodes[0].kill()
+    cluster.start()
+    cluster.wait_until_available()
+    deposit_to_all(connection)
+    assert fetch_total(cluster) == 2 * ACCOUNT_COUNT
+
+
+def test_vote_from_an_earlier_connection_is_not_counted(cluster):
+    connection = cluster.connect(autocommit=False)
+    deposit(connection, 1)
+    cluster.coordinator.arm_fault("direct_vote_before_count", "pause")
+    commit = run_in_background(connection.commit)
+    cluster.coordinator.wait_for_fault("direct_vote_before_count")
+    # These handshakes cannot compare the disks with the vote.
+    for node in cluster.data_nodes:
+        node.kill()
+    cluster.start()
+    cluster.wait_until_available()
+    cluster.coordinator.disarm_fault("direct_vote_before_count")
+    with pytest.raises(psycopg.OperationalError, match="was disconnected"):
+        commit.result()
+    wait_until(lambda: not cluster.execute("SELECT * FROM mpp.prepared_transactions"))
+    assert fetch_total(cluster) == 0
+
+
+def test_wait_for_a_paused_node_can_be_cancelled(cluster, connect):
+    connection = connect()
+    deposit_to_all(connection)
+    connection.execute("SET statement_timeout = '100ms'")
+    with (
+        cluster.data_nodes[0].pause(ENGINE),
+        cluster.data_nodes[1].pause(ENGINE),
+        pytest.raises(psycopg.errors.QueryCanceled),
+    ):
+        deposit(connection, 1)
+    # The late reply must not be taken for that of another request.
+    cluster.wait_until_available()
+    connection.execute("RESET statement_timeout")
+    deposit(connection, 1, 10)
+    assert read_balance(connection, 1) == 11
+
+
+def test_short_and_large_requests_stay_in_order(cluster):
+    cluster.execute(
+        "DROP TABLE IF EXISTS notes; CREATE TABLE notes (id integer PRIMARY KEY, body text);"
+        " INSERT INTO notes VALUES (1, '')"
+    )
+    connection = cluster.connect()
+    expected_body = ""
+    for _ in range(5):
+        with connection.transaction():
+            for suffix in ["a", "b", "c" * 50_000, "d"]:
+                connection.execute("UPDATE notes SET body = body || %s WHERE id = 1", [suffix])
+                expected_body += suffix
+        assert cluster.execute("SELECT body FROM notes") == [(expected_body,)]
+        connection.execute("UPDATE notes SET body = '' WHERE id = 1")
+        expected_body = ""
+
+
+def test_outcomes_travel_with_requests(cluster, connect):
+    connection = connect()
+    # The dispatcher's main thread then neither empties the queues nor answers a node's question.
+    cluster.coordinator.arm_fault("resolver_before_round", "pause")
+    cluster.coordinator.wait_for_fault("resolver_before_round")
+    for account_id in IDS:
+        deposit(connection, account_id)
+        assert read_balance(connection, account_id) == 1
+    deposit_to_all(connection)
+    assert fetch_total(cluster) == 2 * ACCOUNT_COUNT
+
+
+def test_outcomes_beyond_a_full_queue_are_sent_at_once(cluster):
+    connections = [cluster.connect() for _ in range(48)]
+    cluster.coordinator.arm_fault("resolver_before_round", "pause")
+    cluster.coordinator.wait_for_fault("resolver_before_round")
+    cluster.coordinator.arm_fault("commit_after_decision", "pause")
+    commits = [run_in_background(deposit, *pair) for pair in zip(connections, IDS, strict=False)]
+    query = "SELECT count(*) FROM mpp.prepared_transactions"
+    wait_until(lambda: cluster.fetch_value(query) >= len(connections))
+    cluster.coordinator.disarm_fault("commit_after_decision")
+    for commit in commits:
+        commit.result()
+    assert fetch_total(cluster) == len(connections)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "INSERT INTO accounts VALUES (1, 7)",
+        "INSERT INTO accounts VALUES (1, 7) ON CONFLICT DO NOTHING",
+    ],
+)
+def test_insert_waits_for_an_update_that_is_held_back(cluster, connect, statement):
+    updater, inserter = connect(autocommit=False), connect()
+    deposit(updater, 1)
+    insert = run_in_background(inserter.execute, statement)
+    wait_until_blocked(cluster, inserter)
+    updater.execute("DELETE FROM accounts WHERE id = 1")
+    updater.commit()
+    assert insert.result().rowcount == 1
+    assert read_balance(inserter, 1) == 7
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT FROM accounts WHERE id = 1 FOR NO KEY UPDATE",
+        "SAVEPOINT first; UPDATE accounts SET balance = 1 WHERE id = 1; ROLLBACK TO first",
+    ],
+)
+def test_insert_does_not_wait_without_an_update(connect, statement):
+    holder = connect(autocommit=False)
+    holder.execute(statement)
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        connect().execute("INSERT INTO accounts VALUES (1, 7)")
+
+
+def test_held_back_updates_follow_savepoints(cluster, connect):
+    connection = connect(autocommit=False)
+    for account_id in IDS:
+        deposit(connection, account_id, 1)
+        connection.execute("SAVEPOINT first")
+        deposit(connection, account_id, 10)
+        connection.execute("ROLLBACK TO first" if account_id % 2 else "RELEASE first")
+        deposit(connection, account_id, 100)
+    connection.commit()
+    expected_rows = [(account_id, 101 if account_id % 2 else 111) for account_id in IDS]
+    assert cluster.execute("SELECT * FROM accounts ORDER BY id") == expected_rows
+
+
+def test_held_back_update_is_not_lost_silently_in_a_restart(cluster, connect):
+    connection = connect(autocommit=False)
+    deposit(connection, 1)
+    for node in cluster.data_nodes:
+        node.kill()
+    cluster.start()
+    with pytest.raises(psycopg.Error):
+        connection.commit()
+    cluster.wait_until_available()
+    assert fetch_total(cluster) == 0
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_unflushed_gxid_is_not_reused_after_a_crash(cluster, has_checkpoint):
+    # Nothing flushes the WAL between the writes and the crash.
+    cluster.execute("ALTER SYSTEM SET wal_writer_delay = '10s'")
+    cluster.execute("SELECT pg_reload_conf()")
+    cluster.coordinator.arm_fault("resolver_before_round", "pause")
+    cluster.coordinator.wait_for_fault("resolver_before_round")
+    if has_checkpoint:
+        cluster.execute("CHECKPOINT")
+    connection = cluster.connect()
+    # Enough ids to cross the end of a block.
+    for _ in range(1000):
+        with connection.transaction(force_rollback=True):
+            deposit(connection, 2)
+    connection.autocommit = False
+    deposit(connection, 1)
+    assert read_balance(connection, 1) == 1
+    (gxid,) = connection.execute("SELECT txid_current()").fetchone()
+    cluster.coordinator.kill()
+    cluster.coordinator.disarm_fault("resolver_before_round")
+    cluster.start()
+    assert cluster.fetch_value(f"SELECT txid_status({gxid})") == "aborted"
+    cluster.execute("ALTER SYSTEM RESET wal_writer_delay")
+    deposit_to_all(cluster.connect())
+    assert fetch_total(cluster) == ACCOUNT_COUNT
