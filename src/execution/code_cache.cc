@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/table_lookup.h"
 #include "execution/expression/vector_operations.h"
 
 namespace mpp {
@@ -38,7 +39,7 @@ std::shared_ptr<uint32_t[]> CodeCache::map_rows(const Vector& column, Compute co
     compute(flatten_vector(column), results.get());
     return results;
   }
-  look_up_rows(results_.data(), column.codes.get(), column.row_count, results.get());
+  look_up_rows(results_, column.codes.get(), column.row_count, results.get());
   if (known_count_ < entry_count) compute_missing_results(column, compute, results.get());
   return results;
 }

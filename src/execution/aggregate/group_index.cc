@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/error.h"
+#include "common/table_lookup.h"
 
 namespace mpp {
 namespace {
@@ -258,7 +259,7 @@ bool GroupIndex::look_up_in_array(std::span<const KeyPart> parts, uint32_t row_c
   if (is_single_group) row_count = 1;
   uint32_t* groups = groups_.data();
   uint32_t* table = group_of_key_.data();
-  if (look_up_rows(table, keys, row_count, groups) != kNoId) return is_single_group;
+  if (look_up_rows(group_of_key_, keys, row_count, groups) != kNoId) return is_single_group;
 
   const auto is_unresolved = [=](size_t row) { return groups[row] == kNoId; };
   collect_set_rows(make_mask(row_count, is_unresolved).get(), row_count, unresolved_rows_);

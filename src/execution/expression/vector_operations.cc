@@ -79,16 +79,6 @@ Mask blend_bytes(const uint8_t* mask, uint32_t row_count, const Mask& set_bytes,
 
 }  // namespace
 
-uint32_t look_up_rows(const uint32_t* table, const uint32_t* indexes, size_t row_count,
-                      uint32_t* output) {
-  uint32_t all_bits = 0;
-  // Scalar loads are faster than the compiler's emulation of a gather.
-#pragma GCC novector
-#pragma GCC unroll 8
-  for (size_t row = 0; row < row_count; ++row) all_bits |= output[row] = table[indexes[row]];
-  return all_bits;
-}
-
 Mask get_null_mask(const Vector& vector) {
   if (!vector.may_have_nulls()) return nullptr;
   if (vector.layout == Layout::kFlat) return vector.nulls;

@@ -33,10 +33,6 @@ MPP_VECTORIZED Sum sum_rows(size_t row_count, Term term) noexcept {
   return sum;
 }
 
-// Sets output[row] to table[indexes[row]], and returns the bitwise OR of the results.
-uint32_t look_up_rows(const uint32_t* table, const uint32_t* indexes, size_t row_count,
-                      uint32_t* output);
-
 template <typename Predicate>
 Mask make_mask(uint32_t row_count, Predicate predicate) {
   Mask mask = allocate_array<uint8_t>(row_count);

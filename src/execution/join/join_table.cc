@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/error.h"
+#include "common/table_lookup.h"
 #include "common/vector_builder.h"
 #include "execution/operators/batch_buffer.h"
 
@@ -141,11 +142,8 @@ Vector JoinTable::gather_column(size_t column_index, const std::shared_ptr<uint3
   }
   if (!codes) return make_dictionary_vector(values, rows, row_count);
   std::shared_ptr<uint32_t[]> gathered_codes = allocate_array<uint32_t>(row_count);
-  uint32_t* __restrict output = gathered_codes.get();
-  const uint32_t* input = codes.get();
-  const uint32_t* indexes = rows.get();
-#pragma GCC unroll 8
-  for (uint32_t index = 0; index < row_count; ++index) output[index] = input[indexes[index]];
+  look_up_rows({codes.get(), row_count_ + (layout_.has_null_row ? 1 : 0)}, rows.get(), row_count,
+               gathered_codes.get());
   return make_dictionary_vector(values, std::move(gathered_codes), row_count);
 }
 

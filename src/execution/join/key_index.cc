@@ -11,6 +11,7 @@
 #include "common/hash.h"
 #include "common/prefetch.h"
 #include "common/simd.h"
+#include "common/table_lookup.h"
 
 namespace mpp {
 namespace {
@@ -19,6 +20,12 @@ constexpr uint32_t kRowsPerStep = 1 << 16;
 // An array is used if it is about as small as the hash table, or is cheap to fill anyway.
 constexpr uint64_t kArrayElementsPerRow = 8;
 constexpr uint64_t kFreeArrayElements = 1 << 18;
+// Keys are ranked if their array would exceed the L1 cache and be mostly empty.
+constexpr uint64_t kMinRankedRangeSize = 1 << 13;
+constexpr uint64_t kMinRankedRangePerRow = 3;
+constexpr uint64_t kMaxRankedRangePerRow = 64;
+// Ranking is a single step of a job.
+constexpr uint32_t kMaxRankedRowCount = 1 << 20;
 constexpr uint32_t kMinPrefetchedRowCount = 1 << 13;
 
 // Returns a job that calls `process(begin, end)` on consecutive parts of [begin, end).
@@ -158,13 +165,18 @@ void KeyIndex::choose_representation() {
   const IntegerRange range =
       is_one_integer ? compute_range(keys_[0]).value_or(IntegerRange{}) : IntegerRange{};
   const uint64_t span = static_cast<uint64_t>(range.max) - range.min;
+  const bool is_ranked =
+      row_count_ <= kMaxRankedRowCount &&
+      span >= std::max(kMinRankedRangeSize, kMinRankedRangePerRow * row_count_) &&
+      span < kFreeArrayElements + kMaxRankedRangePerRow * row_count_;
   is_array_ =
-      keys_.empty() ||
+      keys_.empty() || is_ranked ||
       (is_one_integer &&
        span < std::min<uint64_t>(kFreeArrayElements + kArrayElementsPerRow * row_count_, kNoRow));
   if (is_array_) {
     min_key_ = range.min;
-    array_size_ = span + 1;
+    array_size_ = key_range_size_ = span + 1;
+    if (is_ranked) rank_keys();
     array_ = allocate_array<uint32_t>(array_size_ + 1);
     std::fill_n(array_.get(), array_size_ + 1, kNoRow);
   } else {
@@ -173,6 +185,15 @@ void KeyIndex::choose_representation() {
     deferred_rows_by_partition_.resize(
         std::clamp<size_t>(row_count_ / kRowsPerStep, 1, std::max<size_t>(max_task_count_, 1)));
   }
+}
+
+void KeyIndex::rank_keys() {
+  KeyRanks& ranks = ranks_.emplace(key_range_size_);
+  const int64_t* keys = keys_[0].get_values<int64_t>();
+  for (uint32_t row = 0; row < row_count_; ++row) {
+    if (is_row_included(row)) ranks.add_offset(keys[row] - min_key_);
+  }
+  array_size_ = ranks.assign_ranks();
 }
 
 std::vector<BuildJob> KeyIndex::get_next_jobs() {
@@ -213,7 +234,8 @@ void KeyIndex::insert_into_array(uint32_t begin, uint32_t end) {
   uint32_t combined_next_rows = kNoRow;
   for (uint32_t row = begin; row < end; ++row) {
     if (!is_row_included(row)) continue;
-    uint32_t& first_row = array_[keys == nullptr ? 0 : keys[row] - min_key_];
+    const uint32_t offset = keys == nullptr ? 0 : keys[row] - min_key_;
+    uint32_t& first_row = array_[ranks_ ? ranks_->get_rank(offset) : offset];
     combined_next_rows &= next_rows_[row] = first_row;
     first_row = row;
     ++inserted_count;
@@ -303,11 +325,12 @@ void KeyIndex::find_rows(std::span<const Vector> keys, std::span<uint32_t> rows)
   }
   if (is_array_) {
     const uint32_t* array = array_.get();
-    compute_offsets(normalized_keys[0].get_values<int64_t>(), rows.size(), min_key_, array_size_,
-                    array != nullptr ? array_size_ : kNoRow, rows.data());
+    const uint32_t missing_index = array != nullptr ? array_size_ : kNoRow;
+    compute_offsets(normalized_keys[0].get_values<int64_t>(), rows.size(), min_key_,
+                    key_range_size_, ranks_ ? key_range_size_ : missing_index, rows.data());
+    if (ranks_) ranks_->replace_by_ranks(rows, missing_index);
     if (array != nullptr) {
-#pragma GCC unroll 8
-      for (uint32_t& row : rows) row = array[row];
+      look_up_rows({array, array_size_ + 1}, rows.data(), rows.size(), rows.data());
     }
   } else {
     find_in_hash_table(normalized_keys, rows);
@@ -343,6 +366,7 @@ size_t KeyIndex::get_byte_count() const {
   size_t byte_count =
       ((array_ ? array_size_ : 0) + (next_rows_ ? row_count_ : 0)) * sizeof(uint32_t);
   byte_count += table_.get_byte_count();
+  if (ranks_) byte_count += ranks_->get_byte_count();
   for (const Vector& key : keys_) byte_count += key.get_byte_count();
   return byte_count;
 }

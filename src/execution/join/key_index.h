@@ -3,11 +3,13 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "common/vector.h"
 #include "execution/id_table.h"
+#include "execution/join/key_ranks.h"
 
 namespace mpp {
 
@@ -43,6 +45,7 @@ class KeyIndex {
   }
 
   void choose_representation();
+  void rank_keys();
   void insert_into_array(uint32_t begin, uint32_t end);
   void hash_rows(uint32_t begin, uint32_t end);
   void insert_into_partition(size_t partition_index, uint32_t begin, uint32_t end);
@@ -63,9 +66,12 @@ class KeyIndex {
   std::atomic<bool> has_rows_ = false;
   std::shared_ptr<uint32_t[]> next_rows_;
 
-  // The array has one element per key from min_key_, then kNoRow. It is dropped if element i is i.
+  // The array has one element per key from min_key_, or per rank if there are ranks, then kNoRow.
+  // It is dropped if element i is i.
   bool is_array_ = false;
   int64_t min_key_ = 0;
+  uint64_t key_range_size_ = 0;
+  std::optional<KeyRanks> ranks_;
   uint64_t array_size_ = 0;
   std::shared_ptr<uint32_t[]> array_;
 
