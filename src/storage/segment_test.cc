@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <hwy/targets.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -13,6 +12,7 @@
 #include "common/error.h"
 #include "common/hash.h"
 #include "common/serialization.h"
+#include "common/test_simd_targets.h"
 #include "storage/encoding/column_format.h"
 #include "storage/encoding/encoded_column.h"
 #include "storage/segment_lookup.h"
@@ -59,11 +59,7 @@ Vector make_integers(uint32_t row_count, const std::function<int64_t(uint32_t)>&
   return column;
 }
 
-// Runs each test once per instruction set that this CPU supports.
-class SegmentTargetTest : public testing::TestWithParam<int64_t> {
-  void SetUp() override { hwy::DisableTargets(GetParam() - 1); }
-  void TearDown() override { hwy::DisableTargets(0); }
-};
+using SegmentTargetTest = SimdTargetTest;
 
 TEST_P(SegmentTargetTest, ReadsTheRowsThatWereEncoded) {
   for (int seed = 0; seed < 200; ++seed) {
@@ -104,14 +100,7 @@ TEST_P(SegmentTargetTest, FindsExactlyTheEqualRows) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Targets, SegmentTargetTest, testing::ValuesIn([] {
-                           std::vector<int64_t> targets;
-                           for (const int64_t target :
-                                {HWY_AVX3_DL, HWY_AVX3, HWY_AVX2, HWY_STATIC_TARGET}) {
-                             if ((hwy::SupportedTargets() & target) != 0) targets.push_back(target);
-                           }
-                           return targets;
-                         }()));
+INSTANTIATE_TEST_SUITE_P(Targets, SegmentTargetTest, testing::ValuesIn(list_simd_targets()));
 
 TEST(SegmentTest, MissingColumnHasItsMissingValue) {
   const auto segment = Segment::from_bytes(encode_one_column(make_integers(3, std::identity())));

@@ -11,14 +11,20 @@ using Clock = std::chrono::steady_clock;
 
 // A selective scan emits a short batch after this time, so that its task can yield or stop.
 constexpr auto kMaxReadDuration = std::chrono::milliseconds(1);
-// Rows move to the batch in whole words of the selection.
-constexpr uint32_t kBatchCapacity = kBatchRowCount + 64;
+// Longer batches halve the operators' cost per batch, and still fit the L2 cache if they are
+// narrow.
+constexpr size_t kMaxLongBatchColumnCount = 8;
 
 class ScanReader final : public SourceReader {
  public:
-  explicit ScanReader(ScanState& state) : state_(state), selector_(state) {
+  explicit ScanReader(ScanState& state)
+      : state_(state),
+        selector_(state),
+        target_row_count_(state.output_column_indexes.size() <= kMaxLongBatchColumnCount
+                              ? 2 * kBatchRowCount
+                              : kBatchRowCount) {
     for (const size_t index : state.output_column_indexes) {
-      collectors_.emplace_back(state.scan.columns[index].schema.type.id, kBatchCapacity);
+      collectors_.emplace_back(state.scan.columns[index].schema.type.id, get_capacity());
     }
   }
 
@@ -33,17 +39,20 @@ class ScanReader final : public SourceReader {
   }
 
  private:
+  // The spare rows let most selective row groups be decoded at once.
+  [[nodiscard]] uint32_t get_capacity() const { return target_row_count_ * 3 / 2; }
+
   // Returns false if the table has no further rows for this reader.
   bool collect_rows() {
     std::optional<Clock::time_point> deadline;
-    while (row_count_ < kBatchRowCount) {
+    while (row_count_ < target_row_count_) {
       if (!unread_rows_.is_empty()) {
         if (needs_new_batch()) break;
         collect_unread_rows();
         continue;
       }
       if (!selector_.select_next_group(unread_rows_)) return false;
-      if (row_count_ + unread_rows_.get_row_count() >= kBatchRowCount) continue;
+      if (row_count_ + unread_rows_.get_row_count() >= target_row_count_) continue;
       const Clock::time_point now = Clock::now();
       if (!deadline) deadline = now + kMaxReadDuration;
       if (now > *deadline) break;
@@ -66,8 +75,8 @@ class ScanReader final : public SourceReader {
       row_count_ += unread_rows_.get_row_count();
       return unread_rows_.clear();
     }
-    const bool does_all_fit = row_count_ + unread_rows_.get_row_count() <= kBatchCapacity;
-    if (!does_all_fit) partial_rows_.take_prefix(unread_rows_, kBatchRowCount - row_count_);
+    const bool does_all_fit = row_count_ + unread_rows_.get_row_count() <= get_capacity();
+    if (!does_all_fit) partial_rows_.take_prefix(unread_rows_, target_row_count_ - row_count_);
     const RowSelection& rows = does_all_fit ? unread_rows_ : partial_rows_;
     for (size_t index = 0; index < collectors_.size(); ++index) {
       selector_.get_cursor().read_group(state_.output_column_indexes[index],
@@ -79,6 +88,7 @@ class ScanReader final : public SourceReader {
 
   ScanState& state_;
   RowGroupSelector selector_;
+  const uint32_t target_row_count_;
   std::vector<ColumnCollector> collectors_;
   uint32_t row_count_ = 0;
   size_t batch_segment_index_ = SIZE_MAX;

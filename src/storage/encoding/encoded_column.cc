@@ -75,6 +75,7 @@ class EncodedColumn::ChunkReader {
   ChunkReader(const EncodedColumn& column, const Chunk& chunk, uint32_t group_index,
               const RowSelection& selection)
       : summary(chunk.summary), reader(chunk.bytes, column.source_->get_name()) {
+    column.prefetch_chunk_header(group_index + 1);
     const uint32_t generation = column.source_->check_generation();
     if (column.has_checksums_ && summary.value_count > 0 &&
         chunk.verified_generation.load(std::memory_order_relaxed) != generation) {
@@ -208,6 +209,13 @@ Vector EncodedColumn::read_entries(std::span<uint32_t> codes) const {
   return select_rows(copy_entries(dictionary_column_->read_rows(positions)), codes);
 }
 
+// A scan alternates between many columns, whose entries and headers would each be a cache miss.
+inline void EncodedColumn::prefetch_chunk_header(uint32_t group_index) const {
+  if (group_index * kRowGroupRowCount >= row_count_) return;
+  __builtin_prefetch(chunks_.get() + group_index + 1);
+  __builtin_prefetch(chunks_[group_index].bytes.data());
+}
+
 Match EncodedColumn::Summary::match(const IntegerPredicate& predicate, bool accepts_null) const {
   const Match null_match = accepts_null ? Match::kAll : Match::kNone;
   if (value_count == 0) return null_match;
@@ -221,6 +229,7 @@ Match EncodedColumn::match_column(const IntegerPredicate& predicate, bool accept
 
 Match EncodedColumn::match_group(uint32_t group_index, const IntegerPredicate& predicate,
                                  bool accepts_null) const {
+  prefetch_chunk_header(group_index + 1);
   return chunks_[group_index].summary.match(predicate, accepts_null);
 }
 

@@ -89,6 +89,7 @@ class EncodedColumn {
   [[nodiscard]] Vector copy_entries(const Vector& entries) const;
   // Returns the entries at `codes` without decoding the others, and modifies `codes`.
   [[nodiscard]] Vector read_entries(std::span<uint32_t> codes) const;
+  void prefetch_chunk_header(uint32_t group_index) const;
   void read_codes(ChunkReader& chunk, const RowSelection& selection,
                   ColumnCollector& collector) const;
   template <typename T>

@@ -1,35 +1,26 @@
 #include "storage/encoding/packed_kernels.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <utility>
 
-// The kernels keep vectors in class members, which targets with sizeless vectors do not allow.
-// The other excluded targets would only repeat the code of a retained one.
-#ifndef HWY_DISABLED_TARGETS
-#define HWY_DISABLED_TARGETS \
-  (HWY_ALL_SVE | HWY_RVV | HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_SPR | HWY_AVX3_ZEN4 | HWY_AVX10_2)
-#endif
+#include "common/simd_targets.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "storage/encoding/packed_kernels.cc"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "storage/encoding/packed_unpacker-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace mpp::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
-
-using CodeTag = hn::CappedTag<uint32_t, 16>;
-using CodeVector = hn::Vec<CodeTag>;
 using ValueTag = hn::Repartition<uint64_t, CodeTag>;
-using ByteTag = hn::Repartition<uint8_t, CodeTag>;
-constexpr CodeTag kCodeTag;
 constexpr ValueTag kValueTag;
-constexpr uint32_t kLaneCount = hn::MaxLanes(kCodeTag);
 constexpr uint32_t kValueLaneCount = kLaneCount / 2;
-// Hardware prefetchers stop at page boundaries; this distance also reaches the next row group.
-constexpr size_t kPrefetchDistanceBytes = 8192;
 constexpr size_t kCacheLineBytes = 64;
 
 #if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX2
@@ -61,110 +52,95 @@ template <typename Tag>
 HWY_INLINE uint32_t store_selected(Tag tag, hn::Vec<Tag> vector, uint64_t mask_bits,
                                    hn::TFromD<Tag>* output) {
   mask_bits &= (uint64_t{1} << hn::MaxLanes(tag)) - 1;
-  const auto mask = hn::LoadMaskBits(tag, reinterpret_cast<const uint8_t*>(&mask_bits));
-  hn::StoreU(hn::Compress(vector, mask), tag, output);
+  hn::StoreU(hn::CompressBits(vector, reinterpret_cast<const uint8_t*>(&mask_bits)), tag, output);
   return count_word_bits(mask_bits);
 }
 
-// Extracts one vector of codes: each lane combines the two 32-bit words that hold its code.
-class LaneUnpacker {
- public:
-  HWY_INLINE LaneUnpacker(uint32_t bit_width, uint32_t first_bit) {
-    const auto bit_offsets = hn::MulAdd(hn::Iota(kCodeTag, 0), hn::Set(kCodeTag, bit_width),
-                                        hn::Set(kCodeTag, first_bit));
-    const auto shift_mask = hn::Set(kCodeTag, 31);
-    low_indexes_ = hn::ShiftRight<5>(bit_offsets);
-    high_indexes_ = hn::And(hn::ShiftRight<5>(hn::Add(bit_offsets, shift_mask)),
-                            hn::Set(kCodeTag, kLaneCount - 1));
-    right_shifts_ = hn::And(bit_offsets, shift_mask);
-    left_shifts_ = hn::And(hn::Sub(hn::Zero(kCodeTag), bit_offsets), shift_mask);
-    code_mask_ = hn::Set(kCodeTag, static_cast<uint32_t>((uint64_t{1} << bit_width) - 1));
-  }
-
-  HWY_INLINE CodeVector unpack(const uint8_t* data) const {
-    const auto words = hn::BitCast(kCodeTag, hn::LoadU(ByteTag(), data));
-    const auto low = hn::TableLookupLanes(words, hn::IndicesFromVec(kCodeTag, low_indexes_));
-    const auto high = hn::TableLookupLanes(words, hn::IndicesFromVec(kCodeTag, high_indexes_));
-    return hn::And(hn::Or(hn::Shr(low, right_shifts_), hn::Shl(high, left_shifts_)), code_mask_);
-  }
-
- private:
-  CodeVector low_indexes_, high_indexes_, right_shifts_, left_shifts_, code_mask_;
-};
-
-class WordUnpacker {
- public:
-  // With four lanes, every second vector may start in the middle of a byte.
-  HWY_INLINE explicit WordUnpacker(PackedArray array)
-      : array_(array),
-        even_(array.bit_width, 0),
-        odd_(array.bit_width, kLaneCount * array.bit_width % 8) {}
-
-  // Calls visit(codes, index of the first lane within the word) for the 64 rows of a mask word.
-  template <typename Visitor>
-  HWY_INLINE void visit_codes(uint32_t word, const Visitor& visit) const {
-    const uint8_t* data = array_.data + size_t{word} * 8 * array_.bit_width;
-#pragma GCC unroll 16
-    for (uint32_t row = 0; row < 64; row += kLaneCount) {
-      const uint8_t* vector_data = data + row * array_.bit_width / 8;
-      __builtin_prefetch(vector_data + kPrefetchDistanceBytes);
-      visit((row % 8 == 0 ? even_ : odd_).unpack(vector_data), row);
-    }
-  }
-
- private:
-  PackedArray array_;
-  LaneUnpacker even_, odd_;
-};
-
-// Calls visit(code) for each selected row. The loads are too irregular for the hardware prefetcher,
-// so unless they touch few cache lines, those of the next row group are requested along with them.
+// Calls visit(code) for each selected row. A cache line costs over twice as much in irregular loads
+// as in a sequential read, so if they touch many lines, they request those of the next row group.
 template <typename Visitor>
 HWY_INLINE void gather_codes(PackedArray array, const RowSelection& selection, Visitor visit) {
   const std::span<const uint16_t> rows = selection.get_row_indexes();
   const size_t word_byte_count = size_t{8} * array.bit_width;
   const size_t byte_count =
       (selection.get_end_word() - selection.get_begin_word()) * word_byte_count;
-  if (rows.size() * 10 * kCacheLineBytes <= byte_count) {
-    for (const uint32_t row : rows) visit(array.get_code(row));
-    return;
-  }
   const uint8_t* ahead =
       array.data + (kRowGroupWordCount + selection.get_begin_word()) * word_byte_count;
-  const size_t stride = byte_count / std::max<size_t>(1, rows.size()) + 1;
-  for (const uint32_t row : rows) {
-    for (size_t offset = 0; offset < stride; offset += kCacheLineBytes) {
-      __builtin_prefetch(ahead + offset, 0, 2);
+  const auto visit_rows = [&]<size_t kPrefetchCount>() HWY_ATTR {
+    const size_t stride = byte_count / std::max<size_t>(1, rows.size() * kPrefetchCount) + 1;
+#pragma GCC novector
+#pragma GCC unroll 4
+    for (const uint32_t row : rows) {
+      for (size_t index = 0; index < kPrefetchCount; ++index, ahead += stride) {
+        __builtin_prefetch(ahead, 0, 2);
+      }
+      visit(array.get_code(row));
     }
-    ahead += stride;
-    visit(array.get_code(row));
-  }
+  };
+  const size_t line_count = byte_count / kCacheLineBytes;
+  if (line_count <= rows.size()) return visit_rows.template operator()<1>();
+  if (line_count <= 3 * rows.size()) return visit_rows.template operator()<3>();
+  visit_rows.template operator()<0>();
 }
 
-void unpack_codes(PackedArray array, const RowSelection& selection, uint32_t* codes) {
-  if (selection.is_sparse()) {
-    return gather_codes(array, selection, [&](uint64_t code) { *codes++ = code; });
-  }
-  const WordUnpacker unpacker(array);
+// Unpacks all rows of the words of `selection`, and stores the selected ones.
+template <typename Tag>
+HWY_INLINE void compress_codes(Tag tag, PackedArray array, const RowSelection& selection,
+                               hn::TFromD<Tag>* codes) {
+  const WordUnpacker<Tag> unpacker(array);
   const uint32_t end_word = selection.get_end_word();
-  const bool is_full = selection.has_only_full_words();
   for (uint32_t word = selection.get_begin_word(); word < end_word; ++word) {
     const uint64_t mask = selection.get_words()[word];
-    unpacker.visit_codes(word, [&](CodeVector vector, uint32_t row) HWY_ATTR {
-      if (is_full) {
-        hn::StoreU(vector, kCodeTag, codes);
-        codes += kLaneCount;
-      } else {
-        codes += store_selected(kCodeTag, vector, mask >> row, codes);
-      }
+    unpacker.visit_codes(word, [&](hn::Vec<Tag> vector, uint32_t row) HWY_ATTR {
+      codes += store_selected(tag, vector, mask >> row, codes);
     });
   }
 }
 
-HWY_INLINE hn::Vec<ValueTag> map_codes(hn::Vec<ValueTag> codes, const CodeMapping& mapping) {
-  codes = hn::Min(codes, hn::Set(kValueTag, mapping.max_code));
+// Calls visit(codes) for each vector. Precondition: selection.has_only_full_words().
+template <typename Visitor>
+HWY_INLINE void visit_all_codes(PackedArray array, const RowSelection& selection,
+                                const Visitor& visit) {
+  const WordUnpacker unpacker(array);
+  const uint32_t end_word = selection.get_end_word();
+  for (uint32_t word = selection.get_begin_word(); word < end_word; ++word) {
+    unpacker.visit_codes(word, [&](CodeVector vector, uint32_t) HWY_ATTR { visit(vector); });
+  }
+}
+
+void unpack_codes(PackedArray array, const RowSelection& selection, uint32_t* codes) {
+  // A selected row costs about as much as a vector of all rows.
+  if (selection.is_sparse(64 / kLaneCount)) {
+    return gather_codes(array, selection, [&](uint64_t code) { *codes++ = code; });
+  }
+  if (selection.has_only_full_words()) {
+    return visit_all_codes(array, selection, [&](CodeVector vector) HWY_ATTR {
+      hn::StoreU(vector, kCodeTag, codes);
+      codes += kLaneCount;
+    });
+  }
+#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX3_DL
+  if (array.bit_width <= 16) {
+    HWY_ALIGN uint16_t short_codes[kRowGroupRowCount + 64];
+    compress_codes(ShortCodeTag(), array, selection, short_codes);
+    const uint32_t row_count = selection.get_row_count();
+    for (uint32_t index = 0; index < row_count; index += kLaneCount) {
+      const auto vector = hn::Load(hn::Rebind<uint16_t, CodeTag>(), short_codes + index);
+      hn::StoreU(hn::PromoteTo(kCodeTag, vector), kCodeTag, codes + index);
+    }
+    return;
+  }
+#endif
+  compress_codes(kCodeTag, array, selection, codes);
+}
+
+HWY_INLINE hn::Vec<ValueTag> scale_codes(hn::Vec<ValueTag> codes, const CodeMapping& mapping) {
   if (mapping.multiplier != 1) codes = hn::Mul(codes, hn::Set(kValueTag, mapping.multiplier));
   return hn::Add(codes, hn::Set(kValueTag, mapping.base));
+}
+
+HWY_INLINE hn::Vec<ValueTag> map_codes(hn::Vec<ValueTag> codes, const CodeMapping& mapping) {
+  return scale_codes(hn::Min(codes, hn::Set(kValueTag, mapping.max_code)), mapping);
 }
 
 HWY_INLINE hn::Vec<ValueTag> load_widened(const uint32_t* codes) {
@@ -204,16 +180,26 @@ void unpack_wide_values(PackedArray array, CodeMapping mapping, const RowSelecti
 void unpack_values(PackedArray array, CodeMapping mapping, const RowSelection& selection,
                    int64_t* values) {
   if (array.bit_width > kMaxNarrowBitWidth) {
-    if (!selection.is_sparse()) return unpack_wide_values(array, mapping, selection, values);
+    if (!selection.is_sparse(5)) return unpack_wide_values(array, mapping, selection, values);
     return gather_codes(array, selection,
                         [&](uint64_t code) { *values++ = mapping.get_value(code); });
   }
+  auto* output = reinterpret_cast<uint64_t*>(values);
+  const auto max_code = hn::Set(kCodeTag, std::min<uint64_t>(mapping.max_code, UINT32_MAX));
+  const auto store_values = [&](CodeVector codes) HWY_ATTR {
+    codes = hn::Min(codes, max_code);
+    hn::StoreU(scale_codes(hn::PromoteLowerTo(kValueTag, codes), mapping), kValueTag, output);
+    hn::StoreU(scale_codes(hn::PromoteUpperTo(kValueTag, codes), mapping), kValueTag,
+               output + kValueLaneCount);
+    output += kLaneCount;
+  };
+  // In one pass, the stores overlap with the wait for memory.
+  if (selection.has_only_full_words()) return visit_all_codes(array, selection, store_values);
   HWY_ALIGN uint32_t codes[kRowGroupRowCount + kOutputPaddingCount];
   HWY_NAMESPACE::unpack_codes(array, selection, codes);
   const uint32_t row_count = selection.get_row_count();
-  for (uint32_t index = 0; index < row_count; index += kValueLaneCount) {
-    hn::StoreU(map_codes(load_widened(codes + index), mapping), kValueTag,
-               reinterpret_cast<uint64_t*>(values) + index);
+  for (uint32_t index = 0; index < row_count; index += kLaneCount) {
+    store_values(hn::Load(kCodeTag, codes + index));
   }
 }
 
@@ -249,77 +235,6 @@ uint32_t unpack_block(const LinearBlock& block, CodeMapping mapping, uint64_t ma
   return row_count;
 }
 
-// Unpacks only the selected rows, which suits sparse selections and expensive tests.
-template <typename Test>
-HWY_INLINE void filter_selected(PackedArray array, RowSelection& selection, const Test& test) {
-  HWY_ALIGN uint32_t codes[kRowGroupRowCount + 64];
-  HWY_NAMESPACE::unpack_codes(array, selection, codes);
-  uint64_t bits[kRowGroupWordCount + 2];
-  const uint32_t row_count = selection.get_row_count();
-  uint64_t word = 0;
-  for (uint32_t index = 0; index < row_count; index += kLaneCount) {
-    word = index % 64 == 0 ? 0 : word;
-    word |= hn::BitsFromMask(kCodeTag, test(hn::Load(kCodeTag, codes + index))) << index % 64;
-    bits[index / 64] = word;
-  }
-  selection.retain_bits(bits);
-}
-
-template <typename Test>
-HWY_INLINE void filter_codes(PackedArray array, RowSelection& selection, const Test& test) {
-  if (selection.is_sparse()) return filter_selected(array, selection, test);
-  const WordUnpacker unpacker(array);
-  uint64_t* words = selection.get_mutable_words();
-  const uint32_t end_word = selection.get_end_word();
-  for (uint32_t word = selection.get_begin_word(); word < end_word; ++word) {
-    uint64_t matches = 0;
-    unpacker.visit_codes(word, [&](CodeVector codes, uint32_t row) HWY_ATTR {
-      matches |= hn::BitsFromMask(kCodeTag, test(codes)) << row;
-    });
-    words[word] &= matches;
-  }
-  selection.finish_update();
-}
-
-void filter_code_range(PackedArray array, uint32_t min_code, uint32_t max_code,
-                       RowSelection& selection) {
-  const auto min = hn::Set(kCodeTag, min_code);
-  const auto span = hn::Set(kCodeTag, max_code - min_code);
-  filter_codes(array, selection,
-               [=](CodeVector codes) HWY_ATTR { return hn::Le(hn::Sub(codes, min), span); });
-}
-
-void filter_code_bitmap(PackedArray array, uint32_t min_code, uint32_t max_code,
-                        const uint32_t* bitmap, uint32_t first_bit, RowSelection& selection) {
-  bitmap += first_bit / 32;
-  first_bit %= 32;
-  const auto min = hn::Set(kCodeTag, min_code);
-  const auto span = hn::Set(kCodeTag, max_code - min_code);
-  const auto offset = hn::Set(kCodeTag, first_bit);
-  const auto make_test = [=](auto load_words) HWY_ATTR {
-    return [=](CodeVector codes) HWY_ATTR {
-      const auto distances = hn::Sub(codes, min);
-      const auto bits = hn::Add(hn::Min(distances, span), offset);
-      const auto shifted =
-          hn::Shr(load_words(hn::ShiftRight<5>(bits)), hn::And(bits, hn::Set(kCodeTag, 31)));
-      return hn::And(hn::Le(distances, span), hn::TestBit(shifted, hn::Set(kCodeTag, 1)));
-    };
-  };
-  if (first_bit + max_code - min_code < 2 * kLaneCount * 32) {
-    const auto low_words = hn::LoadU(kCodeTag, bitmap);
-    const auto high_words = hn::LoadU(kCodeTag, bitmap + kLaneCount);
-    filter_codes(array, selection, make_test([=](CodeVector indexes) HWY_ATTR {
-                   return hn::TwoTablesLookupLanes(kCodeTag, low_words, high_words,
-                                                   hn::IndicesFromVec(kCodeTag, indexes));
-                 }));
-  } else {
-    filter_selected(array, selection, make_test([=](CodeVector indexes) HWY_ATTR {
-                      const hn::RebindToSigned<CodeTag> index_tag;
-                      return hn::GatherIndex(kCodeTag, bitmap, hn::BitCast(index_tag, indexes));
-                    }));
-  }
-}
-
 uint32_t count_set_bits(const uint64_t* words, uint32_t word_count) {
   uint64_t bit_count = 0;
   for (uint32_t word = 0; word < word_count; ++word) bit_count += count_word_bits(words[word]);
@@ -334,22 +249,59 @@ uint32_t count_prefix_words(const uint64_t* words, uint32_t word_count, uint32_t
   return word;
 }
 
-void list_set_bits(const uint64_t* words, uint32_t begin_word, uint32_t end_word,
-                   uint16_t* bit_indexes) {
-#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX3_DL
-  const hn::FixedTag<uint16_t, 32> index_tag;
-  auto indexes = hn::Iota(index_tag, begin_word * 64);
-  for (uint32_t word = begin_word; word < end_word; ++word) {
-    for (uint32_t shift = 0; shift < 64; shift += 32) {
-      bit_indexes += store_selected(index_tag, indexes, words[word] >> shift, bit_indexes);
-      indexes = hn::Add(indexes, hn::Set(index_tag, 32));
+[[maybe_unused]] alignas(16) constexpr auto kSetBitsOfByte = [] {
+  std::array<std::array<uint16_t, 8>, 256> table{};
+  for (uint32_t byte = 0; byte < table.size(); ++byte) {
+    for (uint32_t bits = byte, count = 0; bits != 0; bits &= bits - 1) {
+      table[byte][count++] = std::countr_zero(bits);
     }
   }
-#else
+  return table;
+}();
+
+void list_set_bits(const uint64_t* words, uint32_t begin_word, uint32_t end_word,
+                   [[maybe_unused]] uint32_t bit_count, uint16_t* bit_indexes) {
+#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX3_DL
+  const hn::FixedTag<uint16_t, 32> index_tag;
+  const auto offsets = hn::Iota(ByteTag(), 0);
+  auto first_index = hn::Set(index_tag, begin_word * 64);
   for (uint32_t word = begin_word; word < end_word; ++word) {
-    for (uint64_t bits = words[word]; bits != 0; bits &= bits - 1) {
-      *bit_indexes++ = word * 64 + __builtin_ctzll(bits);
+    const auto mask = hn::LoadMaskBits(ByteTag(), reinterpret_cast<const uint8_t*>(words + word));
+    const auto selected = hn::Compress(offsets, mask);
+    const uint32_t count = count_word_bits(words[word]);
+    hn::StoreU(hn::Add(hn::PromoteLowerTo(index_tag, selected), first_index), index_tag,
+               bit_indexes);
+    if (count > 32) {
+      hn::StoreU(hn::Add(hn::PromoteUpperTo(index_tag, selected), first_index), index_tag,
+                 bit_indexes + 32);
     }
+    bit_indexes += count;
+    first_index = hn::Add(first_index, hn::Set(index_tag, 64));
+  }
+#else
+  // Both loops write more indexes than they keep, since a branch per word would be mispredicted.
+  if (bit_count < 2 * (end_word - begin_word)) {
+    for (uint32_t word = begin_word; word < end_word; ++word) {
+      uint64_t bits = words[word];
+      uint16_t* output = std::exchange(bit_indexes, bit_indexes + count_word_bits(bits));
+      do {
+        for (int step = 0; step < 4; ++step, bits &= bits - 1) {
+          *output++ = word * 64 + std::countr_zero(bits);
+        }
+      } while (bits != 0);
+    }
+    return;
+  }
+  const hn::FixedTag<uint16_t, 8> index_tag;
+  auto first_index = hn::Set(index_tag, begin_word * 64);
+  const auto* bytes = reinterpret_cast<const uint8_t*>(words);
+#pragma GCC unroll 8
+  for (uint32_t index = begin_word * 8; index < end_word * 8; ++index) {
+    const uint8_t byte = bytes[index];
+    hn::StoreU(hn::Add(hn::LoadU(index_tag, kSetBitsOfByte[byte].data()), first_index), index_tag,
+               bit_indexes);
+    bit_indexes += count_word_bits(byte);
+    first_index = hn::Add(first_index, hn::Set(index_tag, 8));
   }
 #endif
 }
@@ -428,10 +380,6 @@ uint32_t get_bit_width(uint64_t max_code) {
   return bit_width > 56 ? 64 : bit_width;
 }
 
-#define MPP_DISPATCH(name, ...)     \
-  HWY_EXPORT_T(name##_table, name); \
-  return HWY_DYNAMIC_DISPATCH_T(name##_table)(__VA_ARGS__)
-
 void unpack_codes(PackedArray array, const RowSelection& selection, uint32_t* codes) {
   MPP_DISPATCH(unpack_codes, array, selection, codes);
 }
@@ -446,16 +394,6 @@ uint32_t unpack_block(const LinearBlock& block, CodeMapping mapping, uint64_t ma
   MPP_DISPATCH(unpack_block, block, mapping, mask, values);
 }
 
-void filter_code_range(PackedArray array, uint32_t min_code, uint32_t max_code,
-                       RowSelection& selection) {
-  MPP_DISPATCH(filter_code_range, array, min_code, max_code, selection);
-}
-
-void filter_code_bitmap(PackedArray array, uint32_t min_code, uint32_t max_code,
-                        const uint32_t* bitmap, uint32_t first_bit, RowSelection& selection) {
-  MPP_DISPATCH(filter_code_bitmap, array, min_code, max_code, bitmap, first_bit, selection);
-}
-
 uint32_t count_set_bits(const uint64_t* words, uint32_t word_count) {
   MPP_DISPATCH(count_set_bits, words, word_count);
 }
@@ -465,8 +403,8 @@ uint32_t count_prefix_words(const uint64_t* words, uint32_t word_count, uint32_t
 }
 
 void list_set_bits(const uint64_t* words, uint32_t begin_word, uint32_t end_word,
-                   uint16_t* bit_indexes) {
-  MPP_DISPATCH(list_set_bits, words, begin_word, end_word, bit_indexes);
+                   uint32_t bit_count, uint16_t* bit_indexes) {
+  MPP_DISPATCH(list_set_bits, words, begin_word, end_word, bit_count, bit_indexes);
 }
 
 uint32_t extract_bits(const uint64_t* words, const uint64_t* masks, uint32_t word_count,

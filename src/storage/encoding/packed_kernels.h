@@ -82,8 +82,9 @@ void filter_code_bitmap(PackedArray array, uint32_t min_code, uint32_t max_code,
 uint32_t count_set_bits(const uint64_t* words, uint32_t word_count);
 // Returns the number of leading words, at most `word_count`, that hold `bit_count` set bits.
 uint32_t count_prefix_words(const uint64_t* words, uint32_t word_count, uint32_t bit_count);
+// `bit_count` is the number of set bits. `bit_indexes` has 64 elements of padding.
 void list_set_bits(const uint64_t* words, uint32_t begin_word, uint32_t end_word,
-                   uint16_t* bit_indexes);
+                   uint32_t bit_count, uint16_t* bit_indexes);
 // Concatenates the bits of `words` that `masks` selects, from bit `bit_offset` of `output`. Clears
 // the other bits of the words that it writes, and returns the end offset.
 uint32_t extract_bits(const uint64_t* words, const uint64_t* masks, uint32_t word_count,

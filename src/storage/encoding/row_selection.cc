@@ -8,7 +8,7 @@
 namespace mpp {
 
 std::span<const uint16_t> RowSelection::get_row_indexes() const {
-  if (!has_row_indexes_) list_set_bits(words_, begin_word_, end_word_, row_indexes_);
+  if (!has_row_indexes_) list_set_bits(words_, begin_word_, end_word_, row_count_, row_indexes_);
   has_row_indexes_ = true;
   return {row_indexes_, row_count_};
 }

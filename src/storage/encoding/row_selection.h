@@ -30,8 +30,10 @@ class RowSelection {
   [[nodiscard]] bool has_only_full_words() const {
     return row_count_ == (end_word_ - begin_word_) * 64;
   }
-  // Returns whether reading the rows one by one is cheaper than unpacking all of them.
-  [[nodiscard]] bool is_sparse() const { return row_count_ < (end_word_ - begin_word_) * 5; }
+  // Returns whether a word has fewer than `rows_per_word` selected rows on average.
+  [[nodiscard]] bool is_sparse(uint32_t rows_per_word) const {
+    return row_count_ < (end_word_ - begin_word_) * rows_per_word;
+  }
   // The ascending indexes of the selected rows. Valid until the selection changes.
   [[nodiscard]] std::span<const uint16_t> get_row_indexes() const;
 

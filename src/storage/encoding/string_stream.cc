@@ -103,7 +103,7 @@ void read_concatenation(CompactReader& reader, uint32_t value_count, const RowSe
     return std::string_view(bytes + begin, std::max<int64_t>(0, end - begin));
   };
   const auto get_begin = [&](uint32_t row) { return row > 0 ? end_offsets.get_value(row - 1) : 0; };
-  if (selection.is_sparse()) {
+  if (selection.is_sparse(5)) {
     for (const uint32_t row : selection.get_row_indexes()) {
       *values++ = get_string(get_begin(row), end_offsets.get_value(row));
     }
