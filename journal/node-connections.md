@@ -43,3 +43,13 @@ rotate them, while the secret already exists.
   client needs to verify, and the server needs no context.
 - Under AddressSanitizer every Abseil hash table crashed: its header adds generation counters that the
   precompiled library does not have. `NDEBUG_SANITIZER` turns them off.
+
+## A paused dispatcher
+
+Only the dispatcher declares a node down, so sessions waited without limit while it was paused. A
+deadline per request would not do, because a query may be silent for hours. The dispatcher's network
+thread now increments a counter in shared memory five times a second, and a session looks at it only
+after a wait has timed out, which costs nothing on the fast path. That thread also sends the
+heartbeats to the nodes, so a session gives up only when the nodes would have done so too. A session adds
+up its own waits instead of comparing clocks; otherwise all sessions would fail after a pause of the
+whole machine.

@@ -90,6 +90,36 @@ def test_wait_for_a_paused_dispatcher_can_be_canceled(cluster):
     assert connection.execute(BALANCE).fetchone() == (0,)
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [BALANCE, DEPOSIT, "INSERT INTO accounts SELECT -n, 0 FROM generate_series(1, 300000) n"],
+    ids=["read", "update", "bulk_insert"],
+)
+def test_wait_for_a_paused_dispatcher_fails(cluster, statement):
+    connection = cluster.connect()
+    with (
+        cluster.coordinator.pause(DISPATCHER),
+        pytest.raises(psycopg.errors.ConnectionFailure, match="dispatcher process has not run"),
+    ):
+        connection.execute(statement)
+    assert wait_until(
+        lambda: connection.execute(BALANCE).fetchone(), ignored_errors=(psycopg.OperationalError,)
+    ) == (0,)
+
+
+def test_wait_for_a_paused_node_fails_while_the_dispatcher_is_paused(cluster):
+    with (
+        cluster.coordinator.pause(DISPATCHER),
+        cluster.data_nodes[0].pause(),
+        cluster.data_nodes[1].pause(),
+        pytest.raises(psycopg.errors.ConnectionFailure, match="dispatcher process has not run"),
+    ):
+        cluster.execute(f"{DEPOSIT} WHERE id = 1")
+    assert wait_until(
+        lambda: cluster.execute(BALANCE), ignored_errors=(psycopg.OperationalError,)
+    ) == [(0,)]
+
+
 def test_open_cursor_never_returns_a_partial_result(cluster):
     cluster.execute("CREATE TABLE wide AS SELECT md5(n::text) FROM generate_series(1, 400000) AS n")
     connection = cluster.connect(autocommit=False)

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "coordinator/cluster/dispatcher_watchdog.h"
 #include "coordinator/cluster/shared_state.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
@@ -225,13 +226,17 @@ void wait_for_grant() {
     before_shmem_exit([](int, Datum) { leave_queue(); }, 0);
     return WaitEventExtensionNew("MppAdmission");
   });
-  call_host([] {
-    while (slots[MyProcNumber].state == GrantState::kQueued) {
-      WaitLatch(MyLatch, WL_LATCH_SET | WL_EXIT_ON_PM_DEATH, -1, wait_event);
+  constexpr int kWaitMilliseconds = 1000;
+  while (slots[MyProcNumber].state == GrantState::kQueued) {
+    const int events = call_host([] {
+      const int result = WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH,
+                                   kWaitMilliseconds, wait_event);
       ResetLatch(MyLatch);
       CHECK_FOR_INTERRUPTS();
-    }
-  });
+      return result;
+    });
+    if (events & WL_TIMEOUT) check_dispatcher_heartbeat(kWaitMilliseconds);
+  }
 }
 
 }  // namespace

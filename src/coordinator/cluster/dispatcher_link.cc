@@ -4,6 +4,7 @@
 
 #include "common/serialization.h"
 #include "coordinator/cluster/admission.h"
+#include "coordinator/cluster/dispatcher_watchdog.h"
 #include "host/error_boundary.h"
 
 extern "C" {
@@ -115,7 +116,7 @@ void DispatcherLink::receive_messages() {
   }
   const uint32 wait_event = get_node_wait_event();
   const NodeWaitScope wait_scope;
-  const bool is_readable = call_host([&] {
+  const uint32 events = call_host([&] {
     CHECK_FOR_INTERRUPTS();
     WaitEvent event{};
     WaitEventSetWait(read_events_, kWaitMilliseconds, &event, 1, wait_event);
@@ -123,9 +124,10 @@ void DispatcherLink::receive_messages() {
       ResetLatch(MyLatch);
       CHECK_FOR_INTERRUPTS();
     }
-    return (event.events & WL_SOCKET_READABLE) != 0;
+    return event.events;
   });
-  if (is_readable) receive_available_messages();
+  if (events & WL_SOCKET_READABLE) receive_available_messages();
+  if (events == 0) check_dispatcher_heartbeat(kWaitMilliseconds);
 }
 
 void DispatcherLink::receive_available_messages() {

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "common/log.h"
+#include "coordinator/cluster/dispatcher_watchdog.h"
 #include "host/settings.h"
 
 namespace mpp {
@@ -58,6 +59,7 @@ NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
                    wake_main_thread_, [this] { return allocate_request_id(); },
                    [this](NodeIndex index) { send_handshake_request(index, GetNodeState{}); }});
   }
+  schedule_heartbeat();
   mesh_.start();
 }
 
@@ -107,6 +109,14 @@ EpochPosition NodeSupervisor::get_epoch_position(NodeIndex node_index) const {
 
 void NodeSupervisor::write_pair_records() {
   if (failover_) failover_->write_records();
+}
+
+void NodeSupervisor::schedule_heartbeat() {
+  ++get_shared_state().dispatcher_heartbeat;
+  heartbeat_timer_.expires_after(kDispatcherHeartbeatInterval);
+  heartbeat_timer_.async_wait([this](const asio::error_code& error) {
+    if (!error) schedule_heartbeat();
+  });
 }
 
 void NodeSupervisor::start_handshake(NodeIndex node_index) {

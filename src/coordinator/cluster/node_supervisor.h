@@ -43,6 +43,7 @@ class NodeSupervisor {
   uint64_t allocate_request_id() { return next_request_id_++; }
 
  private:
+  void schedule_heartbeat();
   void start_handshake(NodeIndex node_index);
   void refuse_node(NodeIndex node_index, const std::string& reason);
   void send_handshake_request(NodeIndex node_index, ControlBody request);
@@ -62,6 +63,7 @@ class NodeSupervisor {
   std::mutex mutex_;
   std::vector<NodeMessage> messages_;
   TcpMesh mesh_;
+  asio::steady_timer heartbeat_timer_{mesh_.get_io_context()};
   SessionRouter router_;
   // Not set in a cluster without mirrors.
   std::optional<FailoverController> failover_;

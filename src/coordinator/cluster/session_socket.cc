@@ -7,6 +7,7 @@
 
 #include <utility>
 
+#include "coordinator/cluster/dispatcher_watchdog.h"
 #include "host/error_boundary.h"
 
 extern "C" {
@@ -32,12 +33,15 @@ uint32 get_node_wait_event() {
 
 void wait_for_latch_or_socket(int socket_events, int socket, int timeout_milliseconds) {
   const uint32 wait_event = get_node_wait_event();
-  call_host([&] {
-    WaitLatchOrSocket(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH | socket_events,
-                      socket, timeout_milliseconds, wait_event);
+  const int events = call_host([&] {
+    const int result =
+        WaitLatchOrSocket(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH | socket_events,
+                          socket, timeout_milliseconds, wait_event);
     ResetLatch(MyLatch);
     CHECK_FOR_INTERRUPTS();
+    return result;
   });
+  if (socket_events != 0 && (events & WL_TIMEOUT)) check_dispatcher_heartbeat(timeout_milliseconds);
 }
 
 bool SessionSocket::connect(std::string_view name) {

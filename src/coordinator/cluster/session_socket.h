@@ -11,7 +11,7 @@ namespace mpp {
 // The wait event of a session that waits for a data node.
 uint32 get_node_wait_event();
 // Returns when the latch is set, one of the WL_SOCKET_* events occurs or the timeout expires.
-// Handles interrupts.
+// Handles interrupts. A wait for a socket throws if the dispatcher has stalled.
 void wait_for_latch_or_socket(int socket_events, int socket, int timeout_milliseconds);
 
 // Frames on a Unix socket of a session.

@@ -1,0 +1,38 @@
+#include "coordinator/cluster/dispatcher_watchdog.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "coordinator/cluster/shared_state.h"
+#include "host/settings.h"
+
+namespace mpp {
+namespace {
+
+// The timeout once another session has failed, so that the sessions in a lock queue do not wait for
+// mpp.peer_timeout each. It lets a dispatcher that has just been resumed send its next heartbeat.
+constexpr int kKnownStallMilliseconds = 1000;
+
+}  // namespace
+
+void check_dispatcher_heartbeat(int waited_milliseconds) {
+  static uint64_t last_heartbeat = 0;
+  static int64_t silent_milliseconds = 0;
+  SharedState& shared = get_shared_state();
+  const uint64_t heartbeat = shared.dispatcher_heartbeat;
+  const bool has_changed = std::exchange(last_heartbeat, heartbeat) != heartbeat;
+  silent_milliseconds = has_changed ? 0 : silent_milliseconds + waited_milliseconds;
+  const bool is_known_stall = shared.stalled_heartbeat == heartbeat;
+  if (silent_milliseconds < get_peer_timeout().count() &&
+      (!is_known_stall || silent_milliseconds < kKnownStallMilliseconds)) {
+    return;
+  }
+  shared.stalled_heartbeat = heartbeat;
+  throw Error(sqlstate::kConnectionFailure,
+              fmt::format("the dispatcher process has not run for mpp.peer_timeout ({} ms)",
+                          get_peer_timeout().count()),
+              {}, "Send SIGCONT to the process \"pg_mpp dispatcher\", or restart the coordinator.");
+}
+
+}  // namespace mpp
