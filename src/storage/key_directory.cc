@@ -18,10 +18,10 @@
 namespace mpp {
 namespace {
 
-// Compaction soon replaces a smaller segment.
-constexpr uint32_t kMinHashedRowCount = 4096;
+// A smaller segment is searched quickly, and compaction soon replaces it.
+constexpr uint32_t kMinHashedRowCount = 512;
 // Keys are hashed if the bounds of more segments than this contain them.
-constexpr size_t kMaxOverlapCount = 2;
+constexpr ptrdiff_t kMaxOverlapCount = 2;
 // Leaves 8 bits of an entry to the fingerprint, so that about 7% of the absent keys find a match.
 constexpr size_t kMaxMemberCount = 255;
 constexpr size_t kMinFileBackedTableBytes = size_t{16} << 20;
@@ -194,9 +194,17 @@ KeyDirectory::KeyDirectory(std::vector<ColumnSchema> columns, std::span<const In
                            const std::filesystem::path& temporary_directory)
     : columns_(std::move(columns)), last_segment_id_(inputs.back().segment_id) {
   std::vector<Member> members;
+  std::vector<int64_t> minimums;
+  std::vector<int64_t> maximums;
   for (const Input& input : inputs) {
-    members.push_back({&input, read_bounds(*input.segment, columns_.front())});
+    const Member& member =
+        members.emplace_back(&input, read_bounds(*input.segment, columns_.front()));
+    if (member.get_row_count() < kMinHashedRowCount) continue;
+    minimums.push_back(member.bounds.min);
+    maximums.push_back(member.bounds.max);
   }
+  std::ranges::sort(minimums);
+  std::ranges::sort(maximums);
   const auto list_members = [&](const HashTable& table) {
     std::vector<Member> result;
     for (const SegmentId segment_id : table.get_segment_ids()) {
@@ -220,12 +228,10 @@ KeyDirectory::KeyDirectory(std::vector<ColumnSchema> columns, std::span<const In
   for (const Member& member : members) {
     if (hashed_ids.contains(member.input->segment_id)) continue;
     const int64_t midpoint = std::midpoint(member.bounds.min, member.bounds.max);
-    const auto contains_midpoint = [&](const Member& other) {
-      return overlaps(other.bounds, {midpoint, midpoint}) &&
-             other.get_row_count() >= kMinHashedRowCount;
-    };
-    if (member.get_row_count() >= kMinHashedRowCount &&
-        std::cmp_greater(std::ranges::count_if(members, contains_midpoint), kMaxOverlapCount)) {
+    const ptrdiff_t overlap_count =
+        (std::ranges::upper_bound(minimums, midpoint) - minimums.begin()) -
+        (std::ranges::lower_bound(maximums, midpoint) - maximums.begin());
+    if (member.get_row_count() >= kMinHashedRowCount && overlap_count > kMaxOverlapCount) {
       new_members.push_back(member);
     } else {
       bounded_segments_.push_back({member.input->segment_id, member.bounds});

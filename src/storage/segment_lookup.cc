@@ -4,6 +4,7 @@
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/hash.h"
 #include "storage/encoding/column_format.h"
@@ -27,7 +28,6 @@ std::vector<uint32_t> find_matches(const EncodedColumn& column, const IntegerPre
   return positions;
 }
 
-// The result may include positions whose value only shares hash bits with a key.
 std::vector<uint32_t> search_index(const EncodedColumn& index, const Vector& keys) {
   const KeyIndexLayout layout(index.get_row_count());
   std::vector<int64_t> first_entries = layout.get_first_entries(keys);
@@ -38,12 +38,14 @@ std::vector<uint32_t> search_index(const EncodedColumn& index, const Vector& key
   const int64_t position_mask = layout.get_position_mask();
   std::vector<uint32_t> positions;
   auto first_key = first_entries.begin();
-  for (uint32_t group = 0; group < get_row_group_count(index.get_row_count()); ++group) {
+  const auto groups = std::views::iota(uint32_t{0}, get_row_group_count(index.get_row_count()));
+  for (auto next_group = groups.begin(); first_key != first_entries.end(); ++next_group) {
+    next_group = std::ranges::partition_point(next_group, groups.end(), [&](uint32_t group) {
+      return index.get_group_bounds(group).max < *first_key;
+    });
+    if (next_group == groups.end()) break;
+    const uint32_t group = *next_group;
     const IntegerRange bounds = index.get_group_bounds(group);
-    while (first_key != first_entries.end() && (*first_key | position_mask) < bounds.min)
-      ++first_key;
-    if (first_key == first_entries.end()) break;
-    if (*first_key > bounds.max) continue;
     const IntegerStream entries = index.open_integers(group);
     const uint32_t entry_count = index.get_group_row_count(group);
     for (auto key = first_key; key != first_entries.end() && *key <= bounds.max; ++key) {
@@ -53,6 +55,9 @@ std::vector<uint32_t> search_index(const EncodedColumn& index, const Vector& key
         positions.push_back(entry & position_mask);
       }
     }
+    // The entries of one key may continue in the next group.
+    while (first_key != first_entries.end() && (*first_key | position_mask) <= bounds.max)
+      ++first_key;
   }
   std::ranges::sort(positions);
   return positions;
@@ -119,13 +124,19 @@ std::vector<uint32_t> select_equal_rows(const Vector& candidates, const Vector& 
   return matches;
 }
 
+std::vector<uint32_t> find_candidate_positions(const EncodedColumn& column,
+                                               const Vector& flat_keys) {
+  if (excludes_keys(column, flat_keys)) return {};
+  return search_index(*column.get_index(), flat_keys);
+}
+
 std::vector<uint32_t> find_positions(const EncodedColumn& column, const Vector& keys) {
   if (keys.row_count == 0) return {};
   const Vector flat_keys = flatten_vector(keys);
-  if (excludes_keys(column, flat_keys)) return {};
-  if (const EncodedColumn* index = column.get_index()) {
-    return retain_equal_positions(column, search_index(*index, flat_keys), flat_keys);
+  if (column.get_index() != nullptr) {
+    return retain_equal_positions(column, find_candidate_positions(column, flat_keys), flat_keys);
   }
+  if (excludes_keys(column, flat_keys)) return {};
   if (column.has_dictionary()) {
     const std::vector<uint32_t> codes = select_equal_rows(*column.get_dictionary(), flat_keys);
     return find_matches(column, IntegerPredicate::from_codes(codes));

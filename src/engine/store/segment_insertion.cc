@@ -70,6 +70,7 @@ void SegmentInsertion::inherit_keys(std::span<const ReplacedRows> replaced_rows)
 }
 
 WriteRowsReply SegmentInsertion::install() {
+  constexpr uint32_t kMinBulkRowCount = 1 << 16;
   if (duplicate_key_) return {.duplicate_key = duplicate_key_};
   NodeStore::Lock lock = store_.acquire_lock();
   store_.observe_transaction(transaction_);
@@ -79,6 +80,12 @@ WriteRowsReply SegmentInsertion::install() {
   }
   Table& table = store_.open_table(transaction_, schema_.storage_id);
   for (auto& stored : std::exchange(segments_, {})) {
+    // A load's next segment would search this one for as many keys.
+    if (const uint32_t row_count = stored->metadata.row_count; row_count >= kMinBulkRowCount) {
+      for (const UniqueKeySet& key_set : key_sets_) {
+        store_.note_key_searches(schema_.storage_id, key_set.get_columns(), {row_count, row_count});
+      }
+    }
     table.insert_segment(transaction_, std::move(stored));
   }
   return {.first_row_id = first_row_id_};

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "common/hash.h"
+#include "storage/segment_lookup.h"
 
 namespace mpp {
 namespace {
@@ -113,7 +114,10 @@ std::vector<uint32_t> UniqueKeySet::find_candidates(const StoredSegment& stored,
     std::iota(positions.begin(), positions.end(), 0);
     return positions;
   }
-  return stored.segment->find_rows(column_schemas_[index], values);
+  const EncodedColumn* column = stored.segment->find_column(column_schemas_[index]);
+  return column != nullptr && column->get_index() != nullptr
+             ? find_candidate_positions(*column, values)
+             : stored.segment->find_rows(column_schemas_[index], values);
 }
 
 std::vector<UniqueKeySet::Match> UniqueKeySet::find_matches(
