@@ -9,6 +9,7 @@
 
 #include "common/decimal.h"
 #include "common/integer_codec.h"
+#include "common/prefetch.h"
 #include "common/serialization.h"
 #include "common/simd.h"
 
@@ -21,8 +22,8 @@ constexpr size_t kMaxPrefixLength = 64;
 constexpr uint32_t kMinDeduplicatedRowCount = 16;
 // The search for duplicate strings ends when it has found this many more than half the rows so far.
 constexpr uint32_t kDistinctSampleCount = 48;
-// The same for dictionary codes, which are cheaper to compare.
-constexpr uint32_t kDistinctCodeSampleCount = 1024;
+constexpr uint64_t kSlotsPerRow = 4;
+constexpr size_t kPrefetchDistance = 24;
 
 template <typename T>
 using Words = std::array<int64_t, sizeof(T) / 8>;
@@ -85,7 +86,8 @@ MPP_VECTORIZED bool has_small_alphabet(std::span<const uint8_t> bytes) {
 // Writes the common prefix, the lengths of the suffixes, and their bytes as integers.
 void encode_strings(std::span<const std::string_view> strings, std::string& output) {
   std::string_view prefix = strings.empty() ? "" : strings[0].substr(0, kMaxPrefixLength);
-  for (size_t index = 1; index < strings.size() && !prefix.empty(); ++index) {
+  for (size_t index = 1; index < strings.size(); ++index) {
+    prefetch_string(strings[std::min(index + kPrefetchDistance, strings.size() - 1)]);
     if (strings[index].starts_with(prefix)) continue;
     prefix = {prefix.begin(), std::ranges::mismatch(prefix, strings[index]).in1};
   }
@@ -161,18 +163,29 @@ Vector deduplicate_strings(const Vector& vector) {
 Vector shrink_dictionary(const Vector& vector) {
   if (vector.physical_type != PhysicalType::kString) return flatten_vector(vector);
   if (vector.dictionary->row_count <= vector.row_count / 8) return vector;
-  absl::flat_hash_map<uint32_t, uint32_t> new_codes;
-  std::vector<uint32_t> entries;
-  const std::shared_ptr<uint32_t[]> codes = allocate_array<uint32_t>(vector.row_count);
-  for (uint32_t index = 0; index < vector.row_count; ++index) {
-    const auto [entry, is_new] = new_codes.try_emplace(vector.codes[index], entries.size());
-    if (is_new) entries.push_back(vector.codes[index]);
-    if (entries.size() > std::min(vector.row_count / 2, kDistinctCodeSampleCount + index / 2))
-      return deduplicate_strings(flatten_vector(vector));
-    codes[index] = entry->second;
+  // Codes that share a slot evict each other, which only repeats an entry.
+  const uint32_t slot_count = std::bit_ceil(
+      std::min<uint64_t>(vector.dictionary->row_count, kSlotsPerRow * vector.row_count + 1));
+  const std::shared_ptr<uint32_t[]> slot_array = allocate_array<uint32_t>(slot_count);
+  const std::shared_ptr<uint32_t[]> entry_array = allocate_array<uint32_t>(vector.row_count + 1);
+  const std::shared_ptr<uint32_t[]> code_array = allocate_array<uint32_t>(vector.row_count);
+  uint32_t* slots = slot_array.get();
+  uint32_t* entries = entry_array.get();
+  uint32_t* codes = code_array.get();
+  std::fill_n(slots, slot_count, 0);
+  entries[0] = vector.row_count > 0 ? vector.codes[0] : 0;
+  uint32_t entry_count = 1;
+  for (const uint32_t code : std::span(vector.codes.get(), vector.row_count)) {
+    uint32_t& slot = slots[code & (slot_count - 1)];
+    const uint32_t is_new = entries[slot] != code ? 1 : 0;
+    entries[entry_count] = code;
+    *codes++ = slot += (entry_count - slot) * is_new;
+    entry_count += is_new;
   }
-  return make_dictionary_vector(std::make_shared<Vector>(select_rows(*vector.dictionary, entries)),
-                                codes, vector.row_count);
+  if (entry_count > vector.row_count / 4 * 3) return deduplicate_strings(flatten_vector(vector));
+  return make_dictionary_vector(
+      std::make_shared<Vector>(select_rows(*vector.dictionary, {entries, entry_count})), code_array,
+      vector.row_count);
 }
 
 Vector choose_layout(const Vector& vector) {

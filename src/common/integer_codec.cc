@@ -49,6 +49,27 @@ uint8_t get_code_width(uint64_t max_code) {
 
 size_t get_packed_size(size_t count, size_t bit_width) { return (count * bit_width + 7) / 8; }
 
+constexpr uint64_t kEveryByte = 0x0101010101010101;
+
+// Concatenates the low `bit_width` bits of eight bytes, whose other bits are 0.
+uint64_t compress_bytes(uint64_t bits, uint32_t bit_width) {
+  constexpr uint64_t kEvenBytes = 0x00FF00FF00FF00FF;
+  constexpr uint64_t kEvenPairs = 0x0000FFFF0000FFFF;
+  bits = (bits & kEvenBytes) | (bits >> 8 & kEvenBytes) << bit_width;
+  bits = (bits & kEvenPairs) | (bits >> 16 & kEvenPairs) << 2 * bit_width;
+  return (bits & UINT32_MAX) | bits >> 32 << 4 * bit_width;
+}
+
+// The inverse of compress_bytes(). Ignores the bits above 8 * `bit_width`.
+uint64_t expand_bytes(uint64_t bits, uint32_t bit_width) {
+  const uint64_t quad_mask = (uint64_t{1} << 4 * bit_width) - 1;
+  const uint64_t pair_masks = ((uint64_t{1} << 2 * bit_width) - 1) * 0x0000000100000001;
+  const uint64_t byte_masks = ((uint64_t{1} << bit_width) - 1) * 0x0001000100010001;
+  bits = (bits & quad_mask) | (bits >> 4 * bit_width & quad_mask) << 32;
+  bits = (bits & pair_masks) | (bits >> 2 * bit_width & pair_masks) << 16;
+  return (bits & byte_masks) | (bits >> bit_width & byte_masks) << 8;
+}
+
 // Writes up to 8 bytes past the result, which is the end of the codes.
 template <typename T>
 MPP_VECTORIZED char* pack_codes(std::span<const T> values, uint64_t base, uint32_t bit_width,
@@ -61,6 +82,14 @@ MPP_VECTORIZED char* pack_codes(std::span<const T> values, uint64_t base, uint32
       output += sizeof code;
     }
   } else if (bit_width > 0) {
+    if constexpr (sizeof(T) == 1) {
+      for (; values.size() >= 8; values = values.subspan(8), output += bit_width) {
+        uint64_t bytes = 0;
+        std::memcpy(&bytes, values.data(), sizeof bytes);
+        bytes = compress_bytes(bytes - base * kEveryByte, bit_width);
+        std::memcpy(output, &bytes, sizeof bytes);
+      }
+    }
     uint64_t bits = 0;
     uint32_t bit_count = 0;
     for (const T value : values) {
@@ -86,6 +115,14 @@ MPP_VECTORIZED void unpack_codes(const char* input, uint64_t base, uint32_t bit_
     std::memcpy(values.data(), input, values.size_bytes());
     for (T& value : values) value = static_cast<T>(base + value);
     return;
+  }
+  if constexpr (sizeof(T) == 1) {
+    for (; bit_width < 8 && values.size() >= 8; values = values.subspan(8), input += bit_width) {
+      uint64_t bytes = 0;
+      std::memcpy(&bytes, input, sizeof bytes);
+      bytes = expand_bytes(bytes, bit_width) + base * kEveryByte;
+      std::memcpy(values.data(), &bytes, sizeof bytes);
+    }
   }
   const uint64_t mask = ~uint64_t{0} >> (64 - bit_width);
   size_t bit_offset = 0;

@@ -5,11 +5,13 @@
 
 #include "common/decimal.h"
 #include "common/error.h"
+#include "common/prefetch.h"
 
 namespace mpp {
 namespace {
 
 constexpr size_t kMaxRowCount = UINT32_MAX;
+constexpr uint32_t kPrefetchDistance = 16;
 
 template <typename T>
 std::shared_ptr<T[]> grow_array(const T* array, size_t count, size_t capacity) {
@@ -202,8 +204,10 @@ void VectorBuilder::append_flat(const Vector& source) {
   });
   if (source.physical_type == PhysicalType::kString) {
     if (!arena_) arena_ = std::make_shared<StringArena>();
-    for (auto& text : std::span(vector_.get_values<std::string_view>() + offset, count)) {
-      text = arena_->copy_string(text);
+    std::string_view* strings = vector_.get_values<std::string_view>() + offset;
+    for (uint32_t index = 0; index < count; ++index) {
+      prefetch_string(strings[std::min(index + kPrefetchDistance, count - 1)]);
+      strings[index] = arena_->copy_string(strings[index]);
     }
   }
   if (source.nulls) allocate_nulls();

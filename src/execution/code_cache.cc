@@ -23,7 +23,8 @@ std::shared_ptr<uint32_t[]> CodeCache::map_rows(const Vector& column, Compute co
     use_count_ = known_count_ = 0;
     results_.clear();
     are_results_codes_ = false;
-    if (entry_count > 0 && entry_count <= std::max(column.row_count, kSmallDictionarySize)) {
+    if (mode_ == Mode::kMayComputeAll && entry_count > 0 &&
+        entry_count <= std::max(column.row_count, kSmallDictionarySize)) {
       results_.resize(known_count_ = entry_count);
       compute(*dictionary_, results_.data());
       are_results_codes_ = std::ranges::equal(results_, std::views::iota(0U, entry_count));

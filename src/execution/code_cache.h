@@ -18,6 +18,14 @@ class CodeCache {
 
   static constexpr uint32_t kUnknown = UINT32_MAX - 1;
 
+  enum class Mode : uint8_t {
+    kMayComputeAll,
+    // Entries are computed in the order of their first rows, and no others are.
+    kComputeReferenced,
+  };
+
+  explicit CodeCache(Mode mode = Mode::kMayComputeAll) : mode_(mode) {}
+
   // Returns the result of each row of `column`, which may have any layout. The array may be the
   // column's codes.
   std::shared_ptr<uint32_t[]> map_rows(const Vector& column, Compute compute);
@@ -25,6 +33,7 @@ class CodeCache {
  private:
   void compute_missing_results(const Vector& column, Compute compute, uint32_t* results);
 
+  Mode mode_;
   std::shared_ptr<const Vector> dictionary_;
   uint64_t use_count_ = 0;
   // By code; empty while the dictionary is too large for the rows that have referred to it.

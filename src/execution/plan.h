@@ -139,6 +139,8 @@ struct AggregateOperator {
   std::vector<Aggregate> aggregates;
   // A later aggregation combines the output, so a group may be emitted more than once.
   bool is_partial = false;
+  // With is_partial: the input rows of one node, or 0 if unknown.
+  double estimated_rows_per_node = 0;
   // Only in the optimizer's input: subsets of `keys`, with ExpandOperator's meaning. The operator
   // then emits `set_keys` in place of `keys`, and `set_index_column`.
   std::vector<std::vector<ColumnId>> grouping_sets;

@@ -60,7 +60,8 @@ double CardinalityEstimator::describe_scan(const ScanOperator& scan) {
     column.distinct_count = std::max(kDefaultDistinctCount, std::sqrt(table_row_count));
     const auto statistics = table.column_statistics.find(schema.column_number);
     if (statistics != table.column_statistics.end()) {
-      const auto& [null_fraction, distinct_count, byte_count] = statistics->second;
+      const auto& [null_fraction, distinct_count, byte_count, max_frequency] = statistics->second;
+      column.max_frequency = max_frequency;
       column.null_fraction = null_fraction;
       if (distinct_count > 0) column.distinct_count = distinct_count;
       const bool is_dictionary_coded = distinct_count > 0 && distinct_count < 256;

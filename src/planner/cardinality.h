@@ -13,6 +13,8 @@ struct ColumnEstimate {
   // filtered dimension divided by its key's domain give the selectivity of the join.
   double distinct_count = 0;
   double null_fraction = 0;
+  // The fraction of the rows that have the most common value, or 0 if unknown.
+  double max_frequency = 0;
   // Encoded size in an exchange.
   double byte_count = 4;
   // Set for a column of a scan.

@@ -202,6 +202,32 @@ class JoinOrderSearch {
     }
   }
 
+  // A join that only tests whether a key exists in `input` need not receive the key twice.
+  void remove_repeated_keys(const JoinStep& step, const ColumnList& keys, Subplan& input) {
+    constexpr double kMinRowsPerNode = 10'000;
+    constexpr double kMaxGroupFraction = 0.9;
+    const double row_count = costs_.get_local_rows(input.get_row_count(), input.distribution);
+    if ((step.kind != JoinKind::kSemi && step.kind != JoinKind::kAnti &&
+         step.kind != JoinKind::kMark) ||
+        !step.conditions.empty() || !input.distribution.is_partitioned() ||
+        row_count < kMinRowsPerNode) {
+      return;
+    }
+    AggregateOperator distinct{.is_partial = true, .estimated_rows_per_node = row_count};
+    for (const ColumnId key : keys) append_unique(distinct.keys, key);
+    if (const auto& operands = step.dependent_relation->in_operands) {
+      append_unique(distinct.keys, operands->second);
+    }
+    const double fraction = estimator_.estimate_group_count(distinct.keys, row_count) / row_count;
+    if (distinct.keys.empty() || input.is_unique_in(distinct.keys) ||
+        fraction > kMaxGroupFraction) {
+      return;
+    }
+    const double output_row_count = input.get_row_count() * fraction;
+    input.node = make_node(std::move(distinct), std::move(input.node));
+    input.node.estimated_row_count = output_row_count;
+  }
+
   Subplan build_subplan(const Candidate& candidate) {
     if (candidate.inputs[0] == nullptr) {
       return std::move(graph_.relations[std::countr_zero(candidate.relations)].subplan);
@@ -231,6 +257,9 @@ class JoinOrderSearch {
         }
       }
       const Motion& motion = candidate.placement.motions[child_index];
+      if (side == 1 && motion.kind != Motion::Kind::kNone && projection.empty()) {
+        remove_repeated_keys(step, keys, input);
+      }
       if (motion.kind == Motion::Kind::kBroadcast) {
         exchanges_.broadcast_rows(input, candidate.placement.distribution);
       }

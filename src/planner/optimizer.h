@@ -15,6 +15,8 @@ struct ColumnStatistics {
   // 0 if unknown.
   double distinct_count = 0;
   double average_byte_count = 8;
+  // Of the most common value, or 0 if unknown.
+  double max_frequency = 0;
 };
 
 // The input of one ScanOperator, indexed by its table_index. A table that a query reads twice has

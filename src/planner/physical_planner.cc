@@ -21,6 +21,8 @@ struct Requirement {
   bool is_order_preserved = false;
   // No more rows than this are read.
   std::optional<int64_t> row_limit;
+  // The consumer needs no exchange if the rows are partitioned by one of these columns.
+  std::vector<ColumnId> grouping_keys;
 };
 
 // The columns of a scan, which a unique key among them determines.
@@ -220,21 +222,30 @@ class PhysicalPlanner {
     return subplan;
   }
 
+  bool spreads_rows(ColumnId key) {
+    constexpr double kMinValuesPerNode = 1000;
+    // Of a node's share of the rows.
+    constexpr double kMaxValueShare = 0.5;
+    const ColumnEstimate& estimate = estimator_.get_column(key);
+    return estimate.distinct_count >= kMinValuesPerNode * input_.node_count &&
+           estimate.null_fraction < 0.01 &&
+           estimate.max_frequency * input_.node_count <= kMaxValueShare;
+  }
+
   // Brings the rows that are equal in `keys` to the same process.
-  void group_rows(Subplan& subplan, std::span<const ColumnId> keys, double row_bytes) {
+  void group_rows(Subplan& subplan, std::span<const ColumnId> keys, double row_bytes,
+                  std::span<const ColumnId> preferred_keys = {}) {
     if (subplan.distribution.is_grouped_by(keys)) return;
     if (keys.empty() || costs_.is_gather_cheaper({subplan.get_row_count(), row_bytes})) {
       return exchanges_.gather_to_coordinator(subplan);
     }
     // One key with enough values spreads the rows, is cheaper to hash, and suits later operators.
-    constexpr double kMinValuesPerNode = 1000;
-    const auto widest_key = std::ranges::max_element(
-        keys, {}, [&](ColumnId key) { return estimator_.get_column(key).distinct_count; });
-    const ColumnEstimate& estimate = estimator_.get_column(*widest_key);
-    if (estimate.distinct_count >= kMinValuesPerNode * input_.node_count &&
-        estimate.null_fraction < 0.01) {
-      keys = {widest_key, 1};
-    }
+    const auto get_rank = [&](ColumnId key) {
+      return std::tuple(spreads_rows(key), contains(preferred_keys, key),
+                        estimator_.get_column(key).distinct_count);
+    };
+    const auto best_key = std::ranges::max_element(keys, {}, get_rank);
+    if (spreads_rows(*best_key)) keys = {best_key, 1};
     exchanges_.collocate_groups(subplan, keys);
   }
 
@@ -256,8 +267,8 @@ class PhysicalPlanner {
     return renames;
   }
 
-  Subplan plan_operator(AggregateOperator& grouping, PlanNode& node, Requirement /*requirement*/) {
-    Subplan subplan = plan_node(std::move(node.children[0]));
+  Subplan plan_operator(AggregateOperator& grouping, PlanNode& node, Requirement requirement) {
+    Subplan subplan = plan_node(std::move(node.children[0]), {.grouping_keys = grouping.keys});
     const double row_count = subplan.get_row_count();
     const double group_count = estimator_.estimate_group_count(grouping.keys, row_count);
     const double row_bytes = estimator_.estimate_row_bytes(node.output_columns);
@@ -275,19 +286,22 @@ class PhysicalPlanner {
             ? group_count
             : input_.node_count *
                   estimator_.estimate_group_count(grouping.keys, row_count / input_.node_count);
+    const double rows_per_node = costs_.get_local_rows(row_count, subplan.distribution);
     if (grouping.is_partial) {
+      grouping.estimated_rows_per_node = rows_per_node;
       add_operator(subplan, std::move(grouping), partial_count);
       subplan.unique_keys.clear();
       return subplan;
     }
     ProjectOperator renames = remove_dependent_keys(grouping);
     if (!subplan.distribution.is_grouped_by(grouping.keys)) {
-      AggregateOperator partial{.keys = grouping.keys, .is_partial = true};
+      AggregateOperator partial{
+          .keys = grouping.keys, .is_partial = true, .estimated_rows_per_node = rows_per_node};
       for (Aggregate& aggregate : grouping.aggregates) {
         partial.aggregates.push_back(split_aggregate(plan_, aggregate));
       }
       add_operator(subplan, std::move(partial), partial_count);
-      group_rows(subplan, grouping.keys, row_bytes);
+      group_rows(subplan, grouping.keys, row_bytes, requirement.grouping_keys);
     }
     subplan.unique_keys = {grouping.keys};
     subplan.domain_row_count = group_count;

@@ -44,6 +44,17 @@ double get_histogram_width(HeapTuple statistics) {
   return width;
 }
 
+// Host code.
+double read_max_frequency(HeapTuple statistics) {
+  AttStatsSlot slot;
+  if (!get_attstatsslot(&slot, statistics, STATISTIC_KIND_MCV, InvalidOid, ATTSTATSSLOT_NUMBERS)) {
+    return 0;
+  }
+  const double frequency = slot.nnumbers > 0 ? slot.numbers[0] : 0;
+  free_attstatsslot(&slot);
+  return frequency;
+}
+
 // Host code. When most values of a sample occur once, ANALYZE underestimates a skewed column's
 // distinct count by orders of magnitude. Integer keys are usually dense, so their range is better.
 double estimate_distinct_count(HeapTuple statistics, double row_count) {
@@ -88,9 +99,10 @@ TableInfo describe_scanned_table(Relation relation, const BoundTable& table, boo
     const FormData_pg_statistic statistics = *as<FormData_pg_statistic>(GETSTRUCT(tuple));
     const double distinct_count =
         call_host([&] { return estimate_distinct_count(tuple, info.row_count); });
+    const double max_frequency = call_host([&] { return read_max_frequency(tuple); });
     ReleaseSysCache(tuple);
     info.column_statistics[column] = {statistics.stanullfrac, distinct_count,
-                                      static_cast<double>(statistics.stawidth)};
+                                      static_cast<double>(statistics.stawidth), max_frequency};
   }
   return info;
 }

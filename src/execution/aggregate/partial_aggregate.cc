@@ -1,6 +1,7 @@
 #include "execution/aggregate/partial_aggregate.h"
 
-#include <array>
+#include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "execution/aggregate/partitioned_table.h"
@@ -8,23 +9,55 @@
 namespace mpp {
 namespace {
 
-// A row that is sent costs far more than one that is grouped, so grouping is given up only on
-// strong evidence: uniform keys with this few repeats have over 6 million values.
-struct Sample {
-  uint64_t row_count;
-  double max_group_fraction;
-};
-constexpr std::array<Sample, 2> kSamples{{{1 << 15, 0.9975}, {1 << 18, 0.98}}};
+// Grouping a row costs about this fraction of sending it to another machine and merging it there.
+constexpr double kMinRepeatFraction = 0.12;
 // A table that is full has had its chance to reduce.
-constexpr double kMaxGroupFractionWhenFull = 0.8;
-// Grouping is tried again after this many times the rows of the last attempt.
-constexpr double kBypassFactor = 16;
+constexpr double kMinRepeatFractionWhenFull = 0.2;
+// The repeats are counted at each multiple of kSampleFactor, from the size before these. The second
+// applies if the optimizer expects many repeats, which may be far apart.
+constexpr uint64_t kFirstSampleRowCount = 1 << 15;
+constexpr uint64_t kFirstLongSampleRowCount = 1 << 19;
+constexpr uint64_t kMaxSampleRowCount = 1 << 21;
+constexpr uint64_t kSampleFactor = 4;
+constexpr double kMaxGroupFractionForLongSample = 0.3;
+// The input is assumed to have at least this many times the rows of a sample.
+constexpr double kMinInputFactor = 8;
+// Fewer repeats do not show how their fraction grows.
+constexpr double kMinRepeatCount = 32;
+// Grouping is tried again, with a longer sample, after this many times the rows of the last one.
+constexpr uint64_t kBypassFactor = 32;
+
+struct Sample {
+  double row_count = 0;
+  double repeat_count = 0;
+
+  [[nodiscard]] double get_repeat_fraction() const { return repeat_count / row_count; }
+};
+
+// The fraction of repeats grows linearly with the rows if keys are uniform, and slower if they are
+// skewed or clustered.
+double extrapolate_repeat_fraction(Sample earlier, Sample later, double row_count) {
+  double exponent = 1;
+  if (earlier.repeat_count >= kMinRepeatCount && later.row_count > earlier.row_count) {
+    exponent = std::clamp(std::log(later.get_repeat_fraction() / earlier.get_repeat_fraction()) /
+                              std::log(later.row_count / earlier.row_count),
+                          0.25, 1.0);
+  }
+  return later.get_repeat_fraction() * std::pow(row_count / later.row_count, exponent);
+}
 
 class PartialAggregate final : public Transform {
  public:
   PartialAggregate(const OperatorContext& context, std::span<const ColumnId> output_columns)
-      : aggregation_(context, output_columns), budget_(context.memory_budget) {
-    table_.emplace(aggregation_, budget_);
+      : aggregation_(context, output_columns),
+        budget_(context.memory_budget),
+        expected_row_count_(
+            std::get<AggregateOperator>(context.node.operation).estimated_rows_per_node) {
+    if (context.node.estimated_row_count <
+        kMaxGroupFractionForLongSample * context.node.children[0].estimated_row_count) {
+      min_sample_row_count_ = kFirstLongSampleRowCount;
+    }
+    start_table();
   }
 
   TransformResult transform(Batch& input, Batch& output) override {
@@ -35,18 +68,7 @@ class PartialAggregate final : public Transform {
       return TransformResult::kNeedsInput;
     }
     const bool is_full = !table_->add_batch(input);
-    const bool is_sampled =
-        sample_index_ < kSamples.size() &&
-        table_->table.get_input_row_count() >= kSamples[sample_index_].row_count;
-    if (is_sampled && !is_full) {
-      table_->table.merge_buffered_rows();
-      const double group_fraction =
-          static_cast<double>(table_->table.get_group_count()) / get_input_row_count();
-      if (group_fraction > kSamples[sample_index_].max_group_fraction) start_bypass();
-      // The fraction does not rise again in a larger sample.
-      sample_index_ =
-          group_fraction > kSamples.back().max_group_fraction ? sample_index_ + 1 : kSamples.size();
-    }
+    if (!is_full && table_->table.get_input_row_count() >= next_sample_row_count_) check_sample();
     is_draining_ = is_full || bypass_row_count_ > 0;
     return is_draining_ ? drain_table(output) : TransformResult::kNeedsInput;
   }
@@ -59,12 +81,36 @@ class PartialAggregate final : public Transform {
   }
 
  private:
-  [[nodiscard]] double get_input_row_count() const {
-    return static_cast<double>(table_->table.get_input_row_count());
+  void start_table() {
+    table_.emplace(aggregation_, budget_);
+    last_sample_ = {};
+    next_sample_row_count_ = min_sample_row_count_ / kSampleFactor;
+    drained_group_count_ = 0;
+    is_draining_ = false;
+  }
+
+  [[nodiscard]] Sample make_sample(uint64_t group_count) const {
+    const uint64_t row_count = table_->table.get_input_row_count();
+    return {static_cast<double>(row_count), static_cast<double>(row_count - group_count)};
   }
 
   void start_bypass() {
-    bypass_row_count_ = static_cast<int64_t>(get_input_row_count() * kBypassFactor);
+    bypass_row_count_ = static_cast<int64_t>(table_->table.get_input_row_count() * kBypassFactor);
+  }
+
+  void check_sample() {
+    table_->table.merge_buffered_rows();
+    const Sample sample = make_sample(table_->table.get_group_count());
+    const double row_count = std::max(expected_row_count_, kMinInputFactor * sample.row_count);
+    if (next_sample_row_count_ >= min_sample_row_count_ &&
+        extrapolate_repeat_fraction(last_sample_, sample, row_count) < kMinRepeatFraction) {
+      start_bypass();
+      min_sample_row_count_ = std::min(next_sample_row_count_ * kSampleFactor, kMaxSampleRowCount);
+    }
+    last_sample_ = sample;
+    next_sample_row_count_ = sample.get_repeat_fraction() < kMinRepeatFraction / 2
+                                 ? next_sample_row_count_ * kSampleFactor
+                                 : UINT64_MAX;
   }
 
   TransformResult drain_table(Batch& output) {
@@ -72,20 +118,20 @@ class PartialAggregate final : public Transform {
       drained_group_count_ += output.row_count;
       return TransformResult::kHasMoreOutput;
     }
-    if (static_cast<double>(std::exchange(drained_group_count_, 0)) >
-        kMaxGroupFractionWhenFull * get_input_row_count()) {
+    if (make_sample(drained_group_count_).get_repeat_fraction() < kMinRepeatFractionWhenFull) {
       start_bypass();
     }
-    sample_index_ = 0;
-    table_.emplace(aggregation_, budget_);
-    is_draining_ = false;
+    start_table();
     return TransformResult::kNeedsInput;
   }
 
   const Aggregation aggregation_;
   MemoryBudget& budget_;
+  const double expected_row_count_;
   std::optional<BudgetedTable> table_;
-  size_t sample_index_ = 0;
+  uint64_t min_sample_row_count_ = kFirstSampleRowCount;
+  uint64_t next_sample_row_count_ = 0;
+  Sample last_sample_;
   bool is_draining_ = false;
   uint64_t drained_group_count_ = 0;
   int64_t bypass_row_count_ = 0;

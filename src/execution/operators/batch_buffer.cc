@@ -8,7 +8,6 @@
 namespace mpp {
 namespace {
 
-constexpr uint32_t kUnknownCode = UINT32_MAX;
 // With more distinct strings, lookups miss the cache; they go on only while most find a duplicate.
 constexpr size_t kMinEntriesForSampling = 8192;
 
@@ -54,66 +53,35 @@ std::optional<Vector> try_concatenate_codes(std::span<const Batch> batches, size
 StringDictionaryBuilder::StringDictionaryBuilder(TypeId type_id, uint32_t row_count)
     : type_id_(type_id), codes_(allocate_array<uint32_t>(row_count)) {}
 
-uint32_t StringDictionaryBuilder::encode_row(const Vector& flat_source, uint32_t row_index) {
-  if (flat_source.nulls && flat_source.nulls[row_index] != 0) {
-    if (!null_code_) {
-      null_code_ = entries_.size();
-      entries_.emplace_back("");
-    }
-    return *null_code_;
-  }
-  const std::string_view text = flat_source.get_values<std::string_view>()[row_index];
-  if (!is_deduplicating_) {
-    entries_.push_back(arena_->copy_string(text));
-    return entries_.size() - 1;
-  }
-  const auto add_entry = [&](const auto& construct) {
-    entries_.push_back(arena_->copy_string(text));
-    construct(entries_.back(), entries_.size() - 1);
-  };
-  return codes_by_entry_.lazy_emplace(text, add_entry)->second;
+void StringDictionaryBuilder::encode_strings(const Vector& flat, uint32_t* codes) {
+  if (is_deduplicating_) return interner_->intern_values(flat, codes);
+  std::iota(codes, codes + flat.row_count, interner_->get_id_count());
+  interner_->append_values(flat);
 }
 
 void StringDictionaryBuilder::append_vector(const Vector& source) {
   uint32_t* codes = codes_.get() + row_count_;
-  if (source.layout == Layout::kConstant) {
-    std::fill_n(codes, source.row_count, encode_row(source, 0));
-  } else if (source.layout == Layout::kFlat) {
-    for (uint32_t index = 0; index < source.row_count; ++index) {
-      codes[index] = encode_row(source, index);
-    }
-  } else if (source.dictionary == source_dictionary_ ||
-             source.dictionary->row_count / 16 <= source.row_count) {
-    if (std::exchange(source_dictionary_, source.dictionary) != source.dictionary) {
-      source_codes_.assign(source.dictionary->row_count, kUnknownCode);
-    }
-    for (uint32_t index = 0; index < source.row_count; ++index) {
-      uint32_t& code = source_codes_[source.codes[index]];
-      if (code == kUnknownCode) code = encode_row(*source.dictionary, source.codes[index]);
-      codes[index] = code;
-    }
+  if (source.layout == Layout::kFlat) {
+    encode_strings(source, codes);
+  } else if (source.layout == Layout::kConstant) {
+    uint32_t code = 0;
+    if (source.row_count > 0) encode_strings(flatten_vector(slice_rows(source, 0, 1)), &code);
+    std::fill_n(codes, source.row_count, code);
   } else {
-    for (uint32_t index = 0; index < source.row_count; ++index) {
-      codes[index] = encode_row(*source.dictionary, source.codes[index]);
-    }
+    const auto mapped_codes = codes_by_source_code_.map_rows(
+        source, [this](const Vector& flat, uint32_t* output) { encode_strings(flat, output); });
+    std::copy_n(mapped_codes.get(), source.row_count, codes);
   }
   row_count_ += source.row_count;
-  if (entries_.size() > kMinEntriesForSampling && entries_.size() > size_t{row_count_} * 7 / 8) {
+  const size_t entry_count = interner_->get_id_count();
+  if (entry_count > kMinEntriesForSampling && entry_count > size_t{row_count_} * 7 / 8) {
     is_deduplicating_ = false;
   }
 }
 
 Vector StringDictionaryBuilder::finish() {
-  Vector dictionary = make_flat_vector(type_id_, entries_.size());
-  std::ranges::copy(entries_, dictionary.get_values<std::string_view>());
-  dictionary.string_owner = std::move(arena_);
-  if (null_code_) {
-    dictionary.nulls = allocate_array<uint8_t>(entries_.size());
-    std::fill_n(dictionary.nulls.get(), entries_.size(), 0);
-    dictionary.nulls[*null_code_] = 1;
-  }
-  return make_dictionary_vector(std::make_shared<Vector>(std::move(dictionary)), std::move(codes_),
-                                row_count_);
+  return make_dictionary_vector(std::make_shared<Vector>(interner_->get_values(type_id_)),
+                                std::move(codes_), row_count_);
 }
 
 Batch detach_small_batch(Batch batch) {

@@ -2,8 +2,6 @@
 
 // Merging of small batches and hash partitioning, for exchanges and spill files.
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <numeric>
 #include <span>
@@ -11,6 +9,8 @@
 
 #include "common/vector.h"
 #include "common/vector_builder.h"
+#include "execution/code_cache.h"
+#include "execution/value_interner.h"
 
 namespace mpp {
 
@@ -25,19 +25,14 @@ class StringDictionaryBuilder {
   Vector finish();
 
  private:
-  uint32_t encode_row(const Vector& flat_source, uint32_t row_index);
+  void encode_strings(const Vector& flat, uint32_t* codes);
 
   TypeId type_id_;
   std::shared_ptr<uint32_t[]> codes_;
   uint32_t row_count_ = 0;
-  std::shared_ptr<StringArena> arena_ = std::make_shared<StringArena>();
-  std::vector<std::string_view> entries_;
-  absl::flat_hash_map<std::string_view, uint32_t> codes_by_entry_;
-  std::optional<uint32_t> null_code_;
+  std::unique_ptr<ValueInterner> interner_ = ValueInterner::create(PhysicalType::kString);
   bool is_deduplicating_ = true;
-  // The codes of the entries of the last source dictionary that were used so far.
-  std::shared_ptr<const Vector> source_dictionary_;
-  std::vector<uint32_t> source_codes_;
+  CodeCache codes_by_source_code_{CodeCache::Mode::kComputeReferenced};
 };
 
 // Collects batches and returns them as one. Strings that arrive as dictionaries stay dictionaries.

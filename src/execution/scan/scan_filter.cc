@@ -212,12 +212,13 @@ void ScanFilter::select_rows(const SegmentCursor& cursor, const Batch& batch) {
 
 void ScanFilter::apply(SegmentCursor& cursor, uint32_t group_index, RowSelection& selection) {
   const bool is_optional = definition_.key_filter && !definition_.key_filter->is_exact();
-  if (is_optional && passed_row_count_ > kMaxUsefulPassFraction * tested_row_count_ &&
-      ++skipped_group_count_ % kSamplingPeriod != 0) {
+  const bool is_useless =
+      is_optional && passed_row_count_ > kMaxUsefulPassFraction * tested_row_count_;
+  if (is_useless && ++skipped_group_count_ % kSamplingPeriod != 0) {
     return;
   }
   const uint32_t row_count = selection.get_row_count();
-  if (unbound_row_count_ &&
+  if (unbound_row_count_ && !is_useless &&
       (*unbound_row_count_ += row_count) >= column_->get_entry_count() / kEntriesPerUnboundRow) {
     unbound_row_count_.reset();
     bind_dictionary(cursor);

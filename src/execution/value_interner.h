@@ -16,6 +16,8 @@ class ValueInterner {
 
   // Writes the id of each row. Precondition: `values` is flat and has the interner's physical type.
   virtual void intern_values(const Vector& values, uint32_t* ids) = 0;
+  // Gives each row the next id. intern_values() may not be called afterwards.
+  virtual void append_values(const Vector& values) = 0;
 
   [[nodiscard]] virtual uint32_t get_id_count() const = 0;
   // Returns a flat vector that is indexed by id.

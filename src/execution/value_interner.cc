@@ -1,4 +1,4 @@
-#include "execution/aggregate/value_interner.h"
+#include "execution/value_interner.h"
 
 #include "common/hash.h"
 #include "common/memory_pool.h"
@@ -24,7 +24,10 @@ class TypedInterner final : public ValueInterner {
       table_.rebuild(get_id_count(), row_count, [this](uint32_t id) { return hashes_[id]; });
     }
     const auto hashes = allocate_array<uint64_t>(row_count);
-    hash_for_table(std::span(&input, 1), {hashes.get(), row_count});
+    // Text is hashed without normalization.
+    Vector plain = input;
+    if constexpr (kIsString) plain.type_id = TypeId::kText;
+    hash_for_table(std::span(&plain, 1), {hashes.get(), row_count});
     table_.guess_ids(hashes.get(), row_count, ids);
     const std::vector<uint32_t> unresolved_rows = find_unresolved_rows(input, ids);
     const T* values = input.get_values<T>();
@@ -41,14 +44,26 @@ class TypedInterner final : public ValueInterner {
     }
   }
 
+  void append_values(const Vector& input) override {
+    const T* values = input.get_values<T>();
+    for (uint32_t row = 0; row < input.row_count; ++row) {
+      if constexpr (kIsString) {
+        prefetch_string(values[std::min(row + kPrefetchDistance, input.row_count - 1)]);
+      }
+      if (input.nulls && input.nulls[row] != 0) appended_null_ids_.push_back(get_id_count());
+      add_value(values[row], 0);
+    }
+  }
+
   [[nodiscard]] uint32_t get_id_count() const override { return values_.size(); }
 
   [[nodiscard]] Vector get_values(TypeId type_id) const override {
     Vector result = generate_vector<T>(type_id, get_id_count(),
                                        [values = values_.data()](size_t id) { return values[id]; });
-    if (null_id_ != kNoId) {
+    if (null_id_ != kNoId || !appended_null_ids_.empty()) {
       result.nulls =
           make_mask(get_id_count(), [null_id = null_id_](size_t id) { return id == null_id; });
+      for (const uint32_t id : appended_null_ids_) result.nulls[id] = 1;
     }
     if constexpr (kIsString) result.string_owner = arena_;
     if constexpr (std::is_same_v<T, int64_t>) result.range = compute_bounds(result);
@@ -104,6 +119,7 @@ class TypedInterner final : public ValueInterner {
   PooledVector<uint64_t> hashes_;
   PooledVector<T> values_;
   uint32_t null_id_ = kNoId;
+  std::vector<uint32_t> appended_null_ids_;
   std::shared_ptr<StringArena> arena_ = std::make_shared<StringArena>();
 };
 
