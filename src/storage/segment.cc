@@ -130,22 +130,29 @@ class StoredSegment final : public Segment {
 
 std::string encode_segment(std::span<const ColumnNumber> column_numbers, const Batch& rows,
                            std::span<const ColumnNumber> lookup_columns) {
-  const bool is_small = rows.row_count <= kMaxSmallRowCount;
+  return encode_segment(column_numbers, rows.row_count, [&](size_t index) { return rows.columns[index]; }, lookup_columns);
+}
+
+std::string encode_segment(std::span<const ColumnNumber> column_numbers, uint32_t row_count,
+                           absl::FunctionRef<Vector(size_t index)> get_column,
+                           std::span<const ColumnNumber> lookup_columns) {
+  const bool is_small = row_count <= kMaxSmallRowCount;
   std::string entries;
   std::string data;
   // Growing by doubling would copy and fault in the bytes again. Unused pages are never touched.
-  data.reserve(size_t{rows.row_count} * column_numbers.size() * 4);
+  data.reserve(size_t{row_count} * column_numbers.size() * 4);
   std::vector<std::pair<size_t, size_t>> extents;
   for (size_t index = 0; index < column_numbers.size(); ++index) {
     const size_t offset = data.size();
     const bool is_lookup_column = std::ranges::count(lookup_columns, column_numbers[index]) > 0;
-    encode_column(rows.columns[index], {!is_small, is_lookup_column}, data);
+    const Vector column = get_column(index);
+    encode_column(column, {!is_small, is_lookup_column}, data);
     const std::string_view bytes = std::string_view(data).substr(offset);
     const auto duplicate = std::ranges::find_if(extents, [&](const auto& extent) {
       return std::string_view(data).substr(extent.first, extent.second) == bytes;
     });
     write_signed_varint(column_numbers[index], entries);
-    write_varint(static_cast<uint8_t>(rows.columns[index].type_id), entries);
+    write_varint(static_cast<uint8_t>(column.type_id), entries);
     write_signed_varint(duplicate != extents.end() ? duplicate - extents.end() : std::ssize(bytes),
                         entries);
     if (duplicate != extents.end()) data.resize(offset);
@@ -155,7 +162,7 @@ std::string encode_segment(std::span<const ColumnNumber> column_numbers, const B
   write_varint(data.size(), table);
   table += entries;
   std::string covered;
-  write_varint(rows.row_count, covered);
+  write_varint(row_count, covered);
   write_varint(column_numbers.size(), covered);
   write_varint(table.size(), covered);
   covered += table;
@@ -165,8 +172,9 @@ std::string encode_segment(std::span<const ColumnNumber> column_numbers, const B
   segment.push_back(kFormatVersion);
   write_uint32(compute_checksum(covered), segment);
   write_varint(covered.size(), segment);
-  segment.reserve(segment.size() + covered.size() + data.size());
-  return std::move(segment.append(covered).append(data));
+  segment += covered;
+  // Moving the bytes within their buffer faults in no new pages.
+  return is_small ? std::move(segment) : std::move(data.insert(0, segment));
 }
 
 std::shared_ptr<const Segment> Segment::open_file(std::filesystem::path path) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <filesystem>
 #include <memory>
 #include <span>
@@ -20,6 +22,10 @@ inline constexpr uint32_t kMaxSegmentRowCount = 1 << 20;
 // values. A hidden column whose values are consecutive, or equal to the row id, takes no space.
 // Precondition: 0 < rows.row_count <= kMaxSegmentRowCount.
 std::string encode_segment(std::span<const ColumnNumber> column_numbers, const Batch& rows,
+                           std::span<const ColumnNumber> lookup_columns);
+// As above, with only one column in memory at a time.
+std::string encode_segment(std::span<const ColumnNumber> column_numbers, uint32_t row_count,
+                           absl::FunctionRef<Vector(size_t index)> get_column,
                            std::span<const ColumnNumber> lookup_columns);
 
 // An immutable, checksummed set of encoded columns. Thread-safe. A position is a row's index in the

@@ -4,7 +4,6 @@
 #include <future>
 
 #include "common/batch_codec.h"
-#include "common/vector_builder.h"
 #include "engine/store/row_lookup.h"
 #include "engine/store/segment_insertion.h"
 
@@ -179,22 +178,18 @@ class RowWriter::Buffer {
   // Waits for the previous build first, and returns its conflict.
   WriteRowsReply start_build(const WriteRows& request) {
     if (WriteRowsReply reply = await_build(); has_conflict(reply)) return reply;
-    const uint32_t row_count = rows_.get_row_count();
-    if (row_count == 0) return {};
+    if (rows_.get_row_count() == 0) return {};
     return run_or_fail([&] {
       std::packaged_task<std::unique_ptr<SegmentInsertion>()> task(
-          [&builder = environment_.builder, rows = rows_.finish(),
+          [&builder = environment_.builder, rows = std::exchange(rows_, CompactRows(type_ids_)),
            insertion = std::make_unique<SegmentInsertion>(environment_.store, request)]() mutable {
             // The future keeps the captures alive, so they are moved out.
             auto pending = std::move(insertion);
-            pending->build(std::move(rows), SegmentInsertion::Numbering::kStoredOrder, builder);
+            pending->build(std::move(rows), builder);
             return has_conflict(pending->install()) ? std::move(pending) : nullptr;
           });
       build_ = task.get_future();
       environment_.run_build(std::move(task));
-      for (size_t index = 0; request.has_more_rows && index < type_ids_.size(); ++index) {
-        rows_.get_column(index).reserve_rows(row_count + row_count / 8);
-      }
       return WriteRowsReply{};
     });
   }
@@ -204,7 +199,7 @@ class RowWriter::Buffer {
   const uint32_t command_id_;
   const uint32_t subtransaction_id_;
   const std::vector<TypeId> type_ids_;
-  BatchBuilder rows_;
+  CompactRows rows_;
   // The rows before those. The result is null if they were installed.
   std::future<std::unique_ptr<SegmentInsertion>> build_;
   std::unique_ptr<SegmentInsertion> conflicting_insertion_;

@@ -16,6 +16,29 @@ SegmentInsertion::SegmentInsertion(NodeStore& store, const WriteRows& request)
 void SegmentInsertion::build(Batch batch, Numbering numbering, const SegmentBuilder& builder) {
   NumberedRows rows{.batch = std::move(batch)};
   for (Vector& column : rows.batch.columns) column = flatten_vector(column);
+  build_segments(std::move(rows), numbering, builder);
+}
+
+void SegmentInsertion::build(CompactRows compact_rows, const SegmentBuilder& builder) {
+  std::vector<ColumnNumber> key_columns = schema_.order_by;
+  for (const UniqueKey& key : schema_.unique_keys) {
+    key_columns.insert(key_columns.end(), key.columns.begin(), key.columns.end());
+  }
+  NumberedRows rows{.batch = {.row_count = compact_rows.get_row_count()}};
+  // The other columns are loaded while they are encoded.
+  for (const TypeId type_id : compact_rows.get_type_ids()) {
+    const size_t index = rows.batch.columns.size();
+    const bool is_loaded =
+        index == schema_.columns.size() || rows.batch.row_count > kMaxSegmentRowCount ||
+        std::ranges::count(key_columns, schema_.columns[index].column_number) > 0;
+    rows.batch.columns.push_back(is_loaded ? compact_rows.read_column(index) : Vector{type_id});
+  }
+  rows.compact_rows = std::make_shared<CompactRows>(std::move(compact_rows));
+  build_segments(std::move(rows), Numbering::kStoredOrder, builder);
+}
+
+void SegmentInsertion::build_segments(NumberedRows rows, Numbering numbering,
+                                      const SegmentBuilder& builder) {
   for (const ColumnSchema& column : schema_.columns)
     rows.column_numbers.push_back(column.column_number);
   rows.column_numbers.push_back(kOriginColumn);
@@ -48,6 +71,10 @@ void SegmentInsertion::build(Batch batch, Numbering numbering, const SegmentBuil
   sort_rows(rows, order_by);
   if (numbering == Numbering::kStoredOrder) assign_row_ids(rows, first_row_id_);
 
+  if (row_count <= kMaxSegmentRowCount) {
+    return segments_.push_back(
+        builder.build_segment(schema_.storage_id, rows, get_segment_design(schema_)));
+  }
   for (uint32_t offset = 0; offset < row_count; offset += kMaxSegmentRowCount) {
     const NumberedRows part{
         rows.column_numbers,

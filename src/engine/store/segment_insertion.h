@@ -32,6 +32,8 @@ class SegmentInsertion {
 
   // `batch` has the schema's columns and then the origins, and is not empty.
   void build(Batch batch, Numbering numbering, const SegmentBuilder& builder);
+  // As above, in kStoredOrder.
+  void build(CompactRows compact_rows, const SegmentBuilder& builder);
   // Drops the check of each unique key whose new values all belonged to `replaced_rows`, as in most
   // updates. No other row can have them: the deleted rows still block other transactions.
   void inherit_keys(std::span<const ReplacedRows> replaced_rows);
@@ -39,6 +41,8 @@ class SegmentInsertion {
   WriteRowsReply install();
 
  private:
+  void build_segments(NumberedRows rows, Numbering numbering, const SegmentBuilder& builder);
+
   NodeStore& store_;
   TransactionContext transaction_;
   TableSchema schema_;

@@ -53,7 +53,6 @@ SegmentMetadata describe_rows(const NumberedRows& rows, SegmentDesign design) {
   const auto [min_row_id, max_row_id] = std::ranges::minmax(row_ids);
   SegmentMetadata metadata{
       .row_count = rows.batch.row_count,
-      .decoded_byte_count = rows.batch.get_byte_count(),
       .min_row_id = min_row_id,
       .max_row_id = max_row_id,
       .has_consecutive_row_ids =
@@ -73,6 +72,12 @@ SegmentMetadata describe_rows(const NumberedRows& rows, SegmentDesign design) {
 const Vector* NumberedRows::find_column(ColumnNumber column_number) const {
   const auto entry = std::ranges::find(column_numbers, column_number);
   return entry == column_numbers.end() ? nullptr : &batch.columns[entry - column_numbers.begin()];
+}
+
+Vector NumberedRows::load_column(size_t index) const {
+  if (!compact_rows || batch.columns[index].row_count > 0) return batch.columns[index];
+  const Vector column = compact_rows->read_column(index);
+  return compact_order.empty() ? column : select_rows(column, compact_order);
 }
 
 void NumberedRows::add_column(ColumnNumber column_number, Vector column) {
@@ -105,7 +110,10 @@ std::vector<uint32_t> sort_rows(NumberedRows& rows, std::span<const ColumnNumber
   std::vector<uint32_t> order = compute_cluster_order(key_columns, rows.batch.row_count);
   if (!std::ranges::is_sorted(order)) {
     // One column at a time, so that the rows are never in memory twice.
-    for (Vector& column : rows.batch.columns) column = select_rows(column, order);
+    for (Vector& column : rows.batch.columns) {
+      if (column.row_count > 0) column = select_rows(column, order);
+    }
+    if (rows.compact_rows) rows.compact_order = order;
   }
   return order;
 }
@@ -117,8 +125,10 @@ void assign_row_ids(NumberedRows& rows, RowId first_row_id) {
   row_ids.range = IntegerRange{first_row_id, first_row_id + row_count - 1};
   Vector origins = row_ids;
   if (const Vector* old_origins = rows.find_column(kOriginColumn)) {
-    origins = make_flat_vector(TypeId::kInt64, row_count);
-    for (uint32_t row = 0; row < row_count; ++row) {
+    const bool has_origins = !old_origins->range || old_origins->range->min != kInvalidRowId ||
+                             old_origins->range->max != kInvalidRowId;
+    if (has_origins) origins = make_flat_vector(TypeId::kInt64, row_count);
+    for (uint32_t row = 0; has_origins && row < row_count; ++row) {
       const RowId origin = old_origins->get_values<RowId>()[row];
       origins.get_values<RowId>()[row] = origin == kInvalidRowId ? first_row_id + row : origin;
     }
@@ -138,13 +148,20 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(StorageId sto
   metadata = describe_rows(rows, std::move(design));
   std::vector<ColumnNumber> indexed_columns = metadata.lookup_columns;
   indexed_columns.push_back(kRowIdColumn);
-  std::string bytes = encode_segment(rows.column_numbers, rows.batch, indexed_columns);
+  const auto load_column = [&](size_t index) {
+    Vector column = rows.load_column(index);
+    metadata.decoded_byte_count += column.get_byte_count();
+    return column;
+  };
+  std::string bytes =
+      encode_segment(rows.column_numbers, metadata.row_count, load_column, indexed_columns);
   metadata.byte_count = bytes.size();
   if (metadata.row_count >= file_min_rows_ || bytes.size() > kMaxRecordSegmentBytes) {
     metadata.file_name = files_.make_file_name(storage_id);
     stored->segment = files_.create_file(metadata.file_name, bytes);
   } else {
     stored->segment = Segment::from_bytes(bytes);
+    bytes.shrink_to_fit();
     stored->record_bytes = std::move(bytes);
   }
   return stored;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "storage/segment.h"
+#include "storage/table/compact_rows.h"
 #include "storage/table/records.h"
 #include "storage/table/segment_files.h"
 
@@ -23,7 +24,12 @@ struct StoredSegment {
 struct NumberedRows {
   std::vector<ColumnNumber> column_numbers;
   Batch batch;
+  // If set, a vector of `batch` without rows stands for the column of the same index in here.
+  std::shared_ptr<const CompactRows> compact_rows;
+  // The indexes of the rows in `compact_rows`; empty if they are in order.
+  std::vector<uint32_t> compact_order;
 
+  [[nodiscard]] Vector load_column(size_t index) const;
   // Returns null if there is no such column.
   [[nodiscard]] const Vector* find_column(ColumnNumber column_number) const;
   void add_column(ColumnNumber column_number, Vector column);
@@ -33,7 +39,7 @@ ColumnSchema get_hidden_column(ColumnNumber column_number);
 SegmentDesign get_segment_design(const TableSchema& schema);
 Vector make_row_id_vector(std::span<const RowId> row_ids);
 
-// Sorts the rows by `order_by`. Returns the old index of each row.
+// Sorts the rows by `order_by`, at most once. Those columns must be loaded. Returns the old index of each row.
 std::vector<uint32_t> sort_rows(NumberedRows& rows, std::span<const ColumnNumber> order_by);
 
 // Numbers the rows in their order. Rows without an origin become their own.

@@ -1,0 +1,45 @@
+#include "storage/table/compact_rows.h"
+
+#include <gtest/gtest.h>
+
+#include "common/random_vectors.h"
+#include "common/vector_builder.h"
+
+namespace mpp {
+namespace {
+
+// NaN must equal itself.
+Value get_comparable_value(const Vector& vector, uint32_t row) {
+  const Value value = vector.get_value(row);
+  const auto* number = std::get_if<double>(&value);
+  return number != nullptr ? std::bit_cast<int64_t>(*number) : value;
+}
+
+TEST(CompactRowsTest, ReturnsTheRowsThatABatchBuilderReturns) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 100; ++round) {
+    CompactRows rows(kRandomTypeIds);
+    BatchBuilder builder(kRandomTypeIds);
+    for (uint64_t batch_count = 1 + random() % 5; batch_count > 0; --batch_count) {
+      Batch batch{.row_count = static_cast<uint32_t>(1 + random() % 200)};
+      for (const TypeId type_id : kRandomTypeIds) {
+        batch.columns.push_back(make_random_vector(random, type_id, batch.row_count));
+      }
+      rows.append_batch(batch);
+      builder.append_batch(batch);
+    }
+    const Batch expected = builder.finish();
+    for (size_t index = 0; index < expected.columns.size(); ++index) {
+      const Vector column = rows.read_column(index);
+      ASSERT_EQ(column.row_count, expected.row_count);
+      for (uint32_t row = 0; row < column.row_count; ++row) {
+        ASSERT_TRUE(get_comparable_value(column, row) ==
+                    get_comparable_value(expected.columns[index], row))
+            << "round " << round << ", column " << index << ", row " << row;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace mpp
