@@ -41,7 +41,7 @@ def is_written_on_nodes(connection, statement):
             True,
         ),
         ("INSERT INTO t (k) SELECT id FROM source ORDER BY id LIMIT 5", False),
-        ("INSERT INTO t (k) SELECT id FROM source RETURNING k", False),
+        ("INSERT INTO t (k) SELECT id FROM source RETURNING k", True),
     ],
 )
 def test_insert_select(oracle, placement, statement, expects_nodes):

@@ -64,6 +64,18 @@ CONFLICTS = [
 ]
 
 
+@pytest.fixture(params=[-1, 0], ids=["coordinator", "nodes"])
+def connect(connect, request):
+    """Runs each test with the statements applied by the host executor, and by the data nodes."""
+
+    def connect_with_setting():
+        connection = connect()
+        connection.execute(f"SET mpp.bulk_modification_rows = {request.param}")
+        return connection
+
+    return connect_with_setting
+
+
 def run_interleaving(connect, setup, steps):
     """Runs (session, statement) steps. Returns whether each one waited, and its outcome."""
     monitor = connect()
@@ -201,10 +213,14 @@ def test_deadlock_across_nodes_is_detected(compare_interleaving):
     assert outcomes[3][2] == "40P01"
 
 
-def test_waiters_for_one_row_are_served_in_order(compare_interleaving):
+def test_waiters_for_one_row_are_served_in_order(connect):
+    """A heap is no reference here: its waiters race for the row's new version."""
     append_digit = "BEGIN; UPDATE t SET value = value * 10 + {} WHERE id = 1"
     updates = [(name, append_digit.format(digit)) for digit, name in enumerate("abc")]
-    compare_interleaving([*updates, *((name, "COMMIT") for name in "abc")])
+    steps = [*updates, *((name, "COMMIT") for name in "abc")]
+    outcomes, rows = run_interleaving(connect, SETUP.format(options=HASH), steps)
+    assert [has_waited for _, has_waited, *_ in outcomes] == [False, True, True] + [False] * 3
+    assert rows[0] == (1, 10012)
 
 
 def test_row_that_moved_to_another_node_is_a_serialization_failure(connect):

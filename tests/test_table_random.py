@@ -56,6 +56,7 @@ def draw_statement(generator):
 def test_random_statements_match_heap(oracle, seed):
     generator = random.Random(seed)
     oracle.mpp.prepare_threshold = oracle.reference.prepare_threshold = None
+    oracle.mpp.execute(f"SET mpp.bulk_modification_rows = {[0, 100, -1][seed % 3]}")
     placement = generator.choice(PLACEMENTS)
     oracle.execute(f"CREATE TABLE t (id int PRIMARY KEY, value numeric) WITH ({placement})")
     for _ in range(STEP_COUNT):

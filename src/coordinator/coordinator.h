@@ -8,5 +8,6 @@ void initialize_cluster();
 void initialize_tables();
 void initialize_queries();
 void initialize_loads();
+void initialize_modifications();
 
 }  // namespace mpp

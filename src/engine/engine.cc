@@ -26,7 +26,8 @@ class NodeEngine final : public Engine {
         store_(options, durable_store, direct_server_),
         queries_(QueryManager::create(options.mesh, *mesh_, options.queries, host_evaluator,
                                       std::bind_front(&StoreService::capture_tables, &store_),
-                                      std::bind_front(&StoreService::buffer_rows, &store_))) {
+                                      std::bind_front(&StoreService::buffer_rows, &store_),
+                                      std::bind_front(&StoreService::claim_rows, &store_))) {
     mesh_->start();
   }
 

@@ -53,7 +53,7 @@ class NodeQueryManager final : public QueryManager {
  public:
   NodeQueryManager(const MeshOptions& mesh_options, Mesh& mesh, QueryManagerOptions options,
                    HostEvaluator& host_evaluator, CaptureTables capture_tables,
-                   BufferRows buffer_rows)
+                   BufferRows buffer_rows, ClaimRows claim_rows)
       : data_nodes_(mesh_options.data_nodes),
         node_index_(mesh_options.node_index),
         retention_time_(2 * mesh_options.peer_timeout),
@@ -62,6 +62,7 @@ class NodeQueryManager final : public QueryManager {
         host_evaluator_(host_evaluator),
         capture_tables_(std::move(capture_tables)),
         buffer_rows_(std::move(buffer_rows)),
+        claim_rows_(std::move(claim_rows)),
         memory_budget_(options_.memory_limit_bytes),
         join_table_cache_(options_.memory_limit_bytes / 4),
         streams_(StreamManager::create(mesh, options_.streams)),
@@ -107,6 +108,7 @@ class NodeQueryManager final : public QueryManager {
   HostEvaluator& host_evaluator_;
   const CaptureTables capture_tables_;
   const BufferRows buffer_rows_;
+  const ClaimRows claim_rows_;
   MemoryBudget memory_budget_;
   JoinTableCache join_table_cache_;
   const std::unique_ptr<StreamManager> streams_;
@@ -237,7 +239,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   }
 
   // A write that followed the cancellation could also follow the transaction's vote.
-  void buffer_rows(const WriteOperator& write, std::string rows, BufferRowsCallback done) {
+  void buffer_rows(const WriteOperator& write, BufferedRows rows, BufferRowsCallback done) {
     const std::lock_guard lock(mutex_);
     if (is_cancelled_) throw Error(sqlstate::kQueryCanceled, "the query was cancelled");
     manager_.buffer_rows_(write, std::move(rows), std::move(done));
@@ -267,6 +269,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
            .is_timed = request_.is_analyzed,
            .tables = std::move(tables_),
            .buffer_rows = std::bind_front(&Query::buffer_rows, this),
+           .claim_rows = manager_.claim_rows_,
            .join_table_cache = &manager_.join_table_cache_},
           manager_.options_.thread_count,
           {.on_ready =
@@ -404,9 +407,10 @@ std::unique_ptr<QueryManager> QueryManager::create(const MeshOptions& mesh_optio
                                                    QueryManagerOptions options,
                                                    HostEvaluator& host_evaluator,
                                                    CaptureTables capture_tables,
-                                                   BufferRows buffer_rows) {
+                                                   BufferRows buffer_rows, ClaimRows claim_rows) {
   return std::make_unique<NodeQueryManager>(mesh_options, mesh, std::move(options), host_evaluator,
-                                            std::move(capture_tables), std::move(buffer_rows));
+                                            std::move(capture_tables), std::move(buffer_rows),
+                                            std::move(claim_rows));
 }
 
 }  // namespace mpp

@@ -36,7 +36,8 @@ class QueryManager {
                                               QueryManagerOptions options,
                                               HostEvaluator& host_evaluator,
                                               CaptureTables capture_tables,
-                                              BufferRows buffer_rows = {});
+                                              BufferRows buffer_rows = {},
+                                              ClaimRows claim_rows = {});
   virtual ~QueryManager() = default;
 
   virtual void start_query(StartQuery request) = 0;

@@ -32,6 +32,9 @@ struct WriteRows {
   // last request to that node, which may have no rows, clears it. Key conflicts among buffered rows
   // may be reported by a later request; the rows then stay buffered.
   bool has_more_rows = false;
+  // Every buffered row of this command has the unique keys of a version that the command has
+  // deleted. That version blocks other transactions, so the keys need no check.
+  bool are_keys_unchanged = false;
 };
 
 struct DuplicateKey {

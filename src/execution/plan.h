@@ -10,6 +10,7 @@
 
 #include "execution/expression.h"
 #include "execution/load/copy_format.h"
+#include "execution/load/row_claim.h"
 #include "storage/schema.h"
 #include "transaction/snapshot.h"
 
@@ -243,6 +244,9 @@ struct ExchangeOperator {
   // kGather from data nodes to the session only: the child is a sort by these keys, which are among
   // the output columns, and the receiver merges the senders' rows.
   std::vector<SortKey> merge_keys;
+  // kRepartition to all data nodes: the one key is a row locator, and a row goes to the node that
+  // it names. A row with a NULL goes to any node.
+  bool is_keyed_by_locator = false;
 };
 
 // No children. Data nodes only; never in the optimizer's input. Emits the rows of a COPY input that
@@ -263,6 +267,39 @@ struct CopyScanOperator {
   uint32_t chunk_bytes = 0;
 };
 
+// Data nodes only; never in the optimizer's input. Locks and marks the row versions that its input
+// names, which are on this node (see RowClaim). Emits every input row, with two more columns.
+struct ClaimOperator {
+  TransactionContext transaction;
+  StorageId storage_id = 0;
+  ColumnId locator_column = 0;
+  // A RowAction.
+  ColumnId action_column = 0;
+  // The old and the new value of each assigned column of a unique key. An update that changes one
+  // takes an exclusive lock; with `is_exclusive`, every claim does.
+  std::vector<std::pair<ColumnId, ColumnId>> assigned_keys;
+  bool is_exclusive = false;
+  // The new version's distribution key; empty if updated rows stay on their node.
+  std::vector<ColumnId> distribution_key;
+  uint32_t node_count = 1;
+  // RowClaim::outcome, or the action if that needs no claim.
+  ColumnId outcome_column = 0;
+  // The origin of the new version; kInvalidRowId if it is new on its node.
+  ColumnId origin_column = 0;
+};
+
+// How a WriteOperator treats the rows of a ClaimOperator. It writes those with a new version.
+struct ClaimedInput {
+  ColumnId outcome_column = 0;
+  ColumnId origin_column = 0;
+  // See WriteRows.
+  bool are_keys_unchanged = false;
+  // Reported for the rows with outcome kDefer.
+  std::vector<ColumnId> deferred_columns;
+  // If there are any, reported for the inserted, updated and deleted rows.
+  std::vector<ColumnId> changed_columns;
+};
+
 // Data nodes only; never in the optimizer's input. Adds its child's rows to this node's buffer for
 // the table, which the session flushes afterwards. Emits no rows, and sends the session
 // WriteReports.
@@ -276,22 +313,28 @@ struct WriteOperator {
   std::vector<ColumnId> columns;
   // Predicates on `columns` that are true for a row that violates a constraint.
   std::vector<Expression> violations;
+  // If set, `columns` may be empty, and then nothing is written.
+  std::optional<ClaimedInput> claimed_input;
 };
 
 struct WriteReport {
-  // Only in a node's last report: all its rows, written or not.
-  uint64_t row_count = 0;
+  // Only in a node's last report: all its rows, written or not, indexed by RowAction. Rows without
+  // an outcome count as kInsert.
+  std::vector<uint64_t> row_counts;
+  // Empty, or encode_batch() of the columns that ClaimedInput lists.
+  std::string deferred_rows;
+  std::string changed_rows;
   // Empty, or encode_batch() of rows that met a constraint or a key conflict. The session raises
   // the error, or waits for the other transaction and writes them.
   std::string unwritten_rows;
   bool has_violation = false;
 };
 
-using Operator =
-    std::variant<ScanOperator, ValuesOperator, ExternalScanOperator, FilterOperator,
-                 ProjectOperator, JoinOperator, AggregateOperator, ExpandOperator, SortOperator,
-                 LimitOperator, WindowOperator, AppendOperator, ExchangeOperator,
-                 SharedScanOperator, UnnestOperator, CopyScanOperator, WriteOperator>;
+using Operator = std::variant<ScanOperator, ValuesOperator, ExternalScanOperator, FilterOperator,
+                              ProjectOperator, JoinOperator, AggregateOperator, ExpandOperator,
+                              SortOperator, LimitOperator, WindowOperator, AppendOperator,
+                              ExchangeOperator, SharedScanOperator, UnnestOperator,
+                              CopyScanOperator, ClaimOperator, WriteOperator>;
 
 struct PlanNode {
   Operator operation;

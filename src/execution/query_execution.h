@@ -35,8 +35,15 @@ using ExternalSource = std::function<bool(Batch&)>;
 // on any thread, with the rows if a key conflict prevented that, or with an error.
 using BufferRowsCallback =
     std::function<void(std::string unwritten_rows, std::optional<ErrorInfo>)>;
+struct BufferedRows {
+  std::string rows;
+  // See WriteRows.
+  std::vector<RowId> origins;
+};
 using BufferRows =
-    std::function<void(const WriteOperator& write, std::string rows, BufferRowsCallback done)>;
+    std::function<void(const WriteOperator& write, BufferedRows rows, BufferRowsCallback done)>;
+// Sets the outcomes and origins. Waits only for the store's lock and for segment reads.
+using ClaimRows = std::function<void(const ClaimOperator& claim, std::span<RowClaim> claims)>;
 
 class JoinTableCache;
 
@@ -54,6 +61,7 @@ struct QueryEnvironment {
   std::vector<ExternalSource> external_sources;
   // Data nodes only.
   BufferRows buffer_rows;
+  ClaimRows claim_rows;
   // Optional.
   JoinTableCache* join_table_cache = nullptr;
 };

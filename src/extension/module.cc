@@ -24,6 +24,7 @@ void _PG_init() {
     mpp::initialize_tables();
     mpp::initialize_queries();
     mpp::initialize_loads();
+    mpp::initialize_modifications();
     // Only the coordinator defines every setting, and all servers share one configuration.
     MarkGUCPrefixReserved("mpp");
   }

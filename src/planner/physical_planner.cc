@@ -139,7 +139,7 @@ class PhysicalPlanner {
 
   template <typename LoadOperator>
     requires std::same_as<LoadOperator, CopyScanOperator> ||
-             std::same_as<LoadOperator, WriteOperator>
+             std::same_as<LoadOperator, ClaimOperator> || std::same_as<LoadOperator, WriteOperator>
   Subplan plan_operator(LoadOperator& /*operation*/, PlanNode& /*node*/,
                         const Requirement& /*requirement*/) {
     throw Error(sqlstate::kInternalError, "the optimizer's input has a load operator");

@@ -28,6 +28,11 @@ constexpr int64_t make_row_locator(NodeIndex node_index, RowId row_id) {
   return (int64_t{node_index} << kRowIdBits) | row_id;
 }
 
+constexpr NodeIndex get_locator_node(int64_t row_locator) { return row_locator >> kRowIdBits; }
+constexpr RowId get_locator_row_id(int64_t row_locator) {
+  return row_locator & ((int64_t{1} << kRowIdBits) - 1);
+}
+
 struct ColumnSchema {
   ColumnNumber column_number = 0;
   Type type;

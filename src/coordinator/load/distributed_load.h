@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "coordinator/query/distributed_query.h"
+#include "coordinator/load/write_execution.h"
 #include "coordinator/table/table_writer.h"
 #include "execution/operators/batch_buffer.h"
 
@@ -17,31 +17,23 @@ class DistributedLoad {
   DistributedLoad(QueryPlan plan, Relation relation, CommandId command_id, Snapshot snapshot,
                   std::vector<ExternalSource> external_sources = {}, bool is_analyzed = false);
 
-  [[nodiscard]] QueryId get_query_id() const { return query_->get_query_id(); }
+  [[nodiscard]] QueryId get_query_id() const { return execution_.get_query_id(); }
   // Handles what has arrived. If it returns false, there is nothing to do until the next message.
   bool make_progress();
   // Waits for the plan and flushes the nodes' buffers. Returns the number of rows of the write.
   uint64_t finish();
   // Precondition: finish() has returned.
-  std::vector<OperatorStatistics> collect_statistics() { return query_->collect_statistics(); }
+  std::vector<OperatorStatistics> collect_statistics() { return execution_.collect_statistics(); }
 
  private:
   void write_returned_rows(const WriteReport& report);
   void flush_replicated_rows();
 
   Relation relation_;
-  std::vector<NodeIndex> written_nodes_;
+  WriteExecution execution_;
   std::optional<TableWriter> writer_;
   // Set for a replicated table, where each request becomes a segment.
   std::optional<BatchBuffer> replicated_rows_;
-  std::unique_ptr<DistributedQuery> query_;
-  // Reset after the last report.
-  std::unique_ptr<StreamReceiver> reports_;
-  bool is_plan_finished_ = false;
-  uint64_t row_count_ = 0;
 };
-
-// The addresses of the engines of these nodes.
-std::vector<Address> get_node_addresses(const std::vector<NodeIndex>& node_indexes);
 
 }  // namespace mpp

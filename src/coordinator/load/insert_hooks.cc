@@ -5,6 +5,7 @@
 
 #include "coordinator/load/distributed_load.h"
 #include "coordinator/load/hooks.h"
+#include "coordinator/load/plan_stack.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/planning/query_splitter.h"
@@ -62,35 +63,6 @@ PlanState* find_query_scan(PlanState* node) {
   const bool is_query_scan =
       IsA(node, CustomScanState) && as<CustomScan>(node->plan)->methods == &kQueryScanMethods;
   return is_query_scan ? node : nullptr;
-}
-
-bool can_run_on_nodes(const Operator& operation) {
-  bool result = true;
-  const auto check_expression = [&](const Expression& root) {
-    visit_expression(root, [&](const Expression& part) { result &= !part.is_coordinator_only; });
-  };
-  if (const auto* project = std::get_if<ProjectOperator>(&operation)) {
-    for (const NamedExpression& named : project->expressions) check_expression(named.expression);
-  } else if (const auto* filter = std::get_if<FilterOperator>(&operation)) {
-    std::ranges::for_each(filter->filters, check_expression);
-  } else {
-    return false;
-  }
-  return result;
-}
-
-// Removes the gather below the row-wise operators of the top slice, and returns its senders. A
-// table has no order, so a full sort goes too. Returns nullopt for any other top slice.
-std::optional<std::vector<NodeIndex>> remove_gather(PlanNode& node) {
-  const auto* sort = std::get_if<SortOperator>(&node.operation);
-  std::optional<std::vector<NodeIndex>> senders;
-  if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
-    senders = exchange->senders;
-  } else if (can_run_on_nodes(node.operation) || (sort != nullptr && !sort->row_limit)) {
-    senders = remove_gather(node.children[0]);
-  }
-  if (senders && !can_run_on_nodes(node.operation)) node = PlanNode(std::move(node.children[0]));
-  return senders;
 }
 
 class TableDestination final : public RowDestination {

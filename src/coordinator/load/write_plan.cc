@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "coordinator/cluster/node_client.h"
+#include "coordinator/load/plan_stack.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "execution/runtime/columns.h"
 
@@ -17,47 +18,12 @@ extern "C" {
 namespace mpp {
 namespace {
 
-uint32_t find_max_id(const PlanNode& node) {
-  uint32_t id = node.id;
-  for (const PlanNode& child : node.children) id = std::max(id, find_max_id(child));
-  return id;
-}
-
-// Round-robin rows need no exchange if all nodes produce them; otherwise any key spreads them.
-std::vector<ColumnId> choose_keys(const TableDescriptor& table,
-                                  const std::vector<ColumnId>& columns, size_t input_node_count) {
-  std::vector<ColumnId> keys;
-  if (table.placement == Placement::kReplicated) return keys;
-  for (const ColumnNumber column_number : table.distribution_columns) {
-    keys.push_back(columns[table.get_column_index(column_number)]);
-  }
-  if (table.placement == Placement::kHash || input_node_count == get_node_count()) return keys;
-  for (size_t index = 0; index < columns.size(); ++index) {
-    if (table.schema.columns[index].type.id != TypeId::kOpaque) keys.push_back(columns[index]);
-  }
-  return keys;
-}
-
 // Host code.
 BooleanTest* make_violation(void* constraint) {
   BooleanTest* test = makeNode(BooleanTest);
   test->arg = static_cast<Expr*>(constraint);
   test->booltesttype = IS_FALSE;
   return test;
-}
-
-// Returns a `constraint IS FALSE` for each enforced CHECK constraint.
-List* list_violations(Relation relation) {
-  const TupleConstr* constraints = RelationGetDescr(relation)->constr;
-  return call_host([&] {
-    List* violations = NIL;
-    for (int index = 0; constraints != nullptr && index < constraints->num_check; ++index) {
-      if (!constraints->check[index].ccenforced) continue;
-      violations =
-          lappend(violations, make_violation(stringToNode(constraints->check[index].ccbin)));
-    }
-    return violations;
-  });
 }
 
 // Host code.
@@ -135,6 +101,21 @@ Expression bind_predicate(Relation relation, const TableDescriptor& table, Node*
   return conjunction;
 }
 
+}  // namespace
+
+List* list_violations(Relation relation) {
+  const TupleConstr* constraints = RelationGetDescr(relation)->constr;
+  return call_host([&] {
+    List* violations = NIL;
+    for (int index = 0; constraints != nullptr && index < constraints->num_check; ++index) {
+      if (!constraints->check[index].ccenforced) continue;
+      violations =
+          lappend(violations, make_violation(stringToNode(constraints->check[index].ccbin)));
+    }
+    return violations;
+  });
+}
+
 std::vector<Expression> bind_violations(Relation relation, const TableDescriptor& table,
                                         const std::vector<ColumnSource>& sources,
                                         bool checks_domains) {
@@ -156,20 +137,39 @@ std::vector<Expression> bind_violations(Relation relation, const TableDescriptor
   return violations;
 }
 
-}  // namespace
+// Round-robin rows need no exchange if all nodes produce them; otherwise any key spreads them.
+std::vector<ColumnId> choose_exchange_keys(const TableDescriptor& table,
+                                           const std::vector<ColumnId>& columns,
+                                           size_t input_node_count) {
+  std::vector<ColumnId> keys;
+  if (table.placement == Placement::kReplicated) return keys;
+  for (const ColumnNumber column_number : table.distribution_columns) {
+    keys.push_back(columns[table.get_column_index(column_number)]);
+  }
+  if (table.placement == Placement::kHash || input_node_count == get_node_count()) return keys;
+  for (size_t index = 0; index < columns.size(); ++index) {
+    if (table.schema.columns[index].type.id != TypeId::kOpaque) keys.push_back(columns[index]);
+  }
+  return keys;
+}
+
+const char* find_write_obstacle(Relation relation) {
+  if (relation->trigdesc != nullptr) return "a table with triggers or foreign keys";
+  if (relation->rd_rel->relispartition) return "a partition";
+  const TupleConstr* constraints = RelationGetDescr(relation)->constr;
+  if (constraints != nullptr && constraints->has_generated_virtual) {
+    return "a virtual generated column";
+  }
+  if (!can_check_on_nodes(relation, list_violations(relation))) {
+    return "a CHECK constraint that only the coordinator can evaluate";
+  }
+  return describe_table(relation)->schema.columns.empty() ? "a table without columns" : nullptr;
+}
 
 bool can_write_on_nodes(Relation relation) {
-  if (!is_distributed_table(relation) || relation->trigdesc != nullptr ||
-      relation->rd_rel->relispartition) {
-    return false;
-  }
   const TupleConstr* constraints = RelationGetDescr(relation)->constr;
-  if (constraints != nullptr &&
-      (constraints->has_generated_stored || constraints->has_generated_virtual)) {
-    return false;
-  }
-  if (!can_check_on_nodes(relation, list_violations(relation))) return false;
-  return !describe_table(relation)->schema.columns.empty();
+  return is_distributed_table(relation) && find_write_obstacle(relation) == nullptr &&
+         (constraints == nullptr || !constraints->has_generated_stored);
 }
 
 bool can_check_domains_on_nodes(Relation relation) {
@@ -197,14 +197,7 @@ std::vector<NodeIndex> list_data_nodes() {
 void set_write_root(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> input_nodes,
                     Relation relation, const std::vector<ColumnSource>& sources) {
   const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
-  uint32_t last_id = find_max_id(input);
-  const auto add_parent = [&](Operator operation, std::vector<ColumnId> output_columns) {
-    PlanNode parent{std::move(operation), {}, std::move(output_columns), ++last_id};
-    parent.estimated_row_count = parent.output_columns.empty() ? 0 : input.estimated_row_count;
-    parent.children.push_back(std::move(input));
-    input = std::move(parent);
-  };
-
+  PlanStack stack(plan, std::move(input), std::move(input_nodes));
   WriteOperator write{.schema = table->schema,
                       .is_replicated = table->placement == Placement::kReplicated};
   ProjectOperator constants;
@@ -218,7 +211,7 @@ void set_write_root(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> inpu
     }
   }
   // A COPY scan leaves a violating line to the host, whose error then names the line.
-  auto* copy_scan = std::get_if<CopyScanOperator>(&input.operation);
+  auto* copy_scan = std::get_if<CopyScanOperator>(&stack.get_top().operation);
   for (Expression& violation : bind_violations(relation, *table, sources, copy_scan != nullptr)) {
     const bool is_checked_by_scan =
         copy_scan != nullptr && !references_columns(violation, copy_scan->default_columns);
@@ -226,16 +219,13 @@ void set_write_root(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> inpu
   }
   std::vector<ColumnId> columns;
   add_columns(columns, write.columns);
-  if (!constants.expressions.empty()) add_parent(std::move(constants), columns);
-  if (auto keys = choose_keys(*table, write.columns, input_nodes.size()); !keys.empty()) {
-    add_parent(ExchangeOperator{ExchangeKind::kRepartition, std::move(keys), input_nodes,
-                                list_data_nodes()},
-               columns);
-    input_nodes = list_data_nodes();
+  if (!constants.expressions.empty()) stack.add_operator(std::move(constants), columns);
+  if (auto keys = choose_exchange_keys(*table, write.columns, stack.get_nodes().size());
+      !keys.empty()) {
+    stack.add_exchange({ExchangeKind::kRepartition, std::move(keys), {}, list_data_nodes()},
+                       columns);
   }
-  add_parent(std::move(write), {});
-  add_parent(ExchangeOperator{.senders = input_nodes, .receivers = {kCoordinatorIndex}}, {});
-  plan.root = std::move(input);
+  stack.finish_with_write(std::move(write));
 }
 
 }  // namespace mpp

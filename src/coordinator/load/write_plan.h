@@ -12,6 +12,9 @@
 
 namespace mpp {
 
+// Returns the property of the distributed table for which the host must see every new row, or null.
+// The caller has to compute stored generated columns.
+const char* find_write_obstacle(Relation relation);
 // Returns whether the table has no property that needs the host to see every new row.
 bool can_write_on_nodes(Relation relation);
 // A COPY scan also evaluates the constraints of the columns' domains.
@@ -27,6 +30,17 @@ using ColumnSource = std::variant<Value, ColumnId>;
 std::optional<Expression> bind_row_predicate(Relation relation, Node* predicate,
                                              const std::vector<ColumnSource>& sources);
 bool references_columns(const Expression& expression, std::span<const ColumnId> columns);
+
+// Returns a `constraint IS FALSE` for each enforced CHECK constraint.
+List* list_violations(Relation relation);
+// Returns WriteOperator::violations.
+std::vector<Expression> bind_violations(Relation relation, const TableDescriptor& table,
+                                        const std::vector<ColumnSource>& sources,
+                                        bool checks_domains = false);
+// Returns the keys by which new rows with `columns` must be repartitioned, if any.
+std::vector<ColumnId> choose_exchange_keys(const TableDescriptor& table,
+                                           const std::vector<ColumnId>& columns,
+                                           size_t input_node_count);
 
 // Sets the root of `plan` to one that sends the rows of `input`, which runs on `input_nodes`, to
 // the nodes that store them. `sources` has an entry for each column of the table's schema. The root

@@ -244,7 +244,9 @@ bool refers_to_ctid(Node* node, void* context) {
   return expression_tree_walker(node, refers_to_ctid, context);
 }
 
-void install_prefetcher(PlanState* node) {
+}  // namespace
+
+void install_modification_prefetch(PlanState* node) {
   if (refers_to_ctid(reinterpret_cast<Node*>(castNode(ModifyTable, node->plan)->returningLists),
                      nullptr)) {
     call_cpp([&] { require_final_ctids(node->state->es_output_cid); });
@@ -256,18 +258,16 @@ void install_prefetcher(PlanState* node) {
   }
 }
 
-}  // namespace
-
 void install_row_prefetch(QueryDesc* query, bool is_run_to_completion) {
   MemoryContext previous_context = MemoryContextSwitchTo(query->estate->es_query_cxt);
   PlanState* root = query->planstate;
-  if (IsA(root, ModifyTableState)) install_prefetcher(root);
+  if (IsA(root, ModifyTableState)) install_modification_prefetch(root);
   if (IsA(root, LockRowsState) && !query->already_executed) {
     call_cpp([&] { prefetch_for_locks(castNode(LockRowsState, root), is_run_to_completion); });
   }
   const List* modifications = query->estate->es_auxmodifytables;
   for (int index = 0; index < list_length(modifications); ++index) {
-    install_prefetcher(static_cast<PlanState*>(list_nth(modifications, index)));
+    install_modification_prefetch(static_cast<PlanState*>(list_nth(modifications, index)));
   }
   MemoryContextSwitchTo(previous_context);
 }

@@ -13,4 +13,7 @@ namespace mpp {
 // consume every row. Idempotent. Reports errors with ereport.
 void install_row_prefetch(QueryDesc* query, bool is_run_to_completion);
 
+// The same for one ModifyTable node that has not run. The memory context must be the executor's.
+void install_modification_prefetch(PlanState* node);
+
 }  // namespace mpp

@@ -26,6 +26,9 @@ constexpr size_t kBulkRowCount = 1000;
 // check after every deadlock_timeout, and the bulk writer only after this many.
 constexpr int kBulkDeadlockTimeoutFactor = 3;
 
+constexpr int kVictimCheckIntervalMs = 20;
+
+bool is_deadlock_victim = false;
 size_t requested_row_count = 0;
 // Indexed by RowLockMode.
 std::bitset<4> requested_modes;
@@ -106,18 +109,34 @@ void reset_row_lock_requests() {
 void lock_rows_in_order(Relation relation, std::vector<int64_t> locators,
                         const RowRequest& request) {
   std::ranges::sort(locators);
-  note_row_lock_request(*request.mode, locators.size());
+  if (request.mode) note_row_lock_request(*request.mode, locators.size());
   RowCache& cache = RowCache::get(relation);
   std::optional<RowWaiter> waiter;
   for (std::span<const int64_t> remaining = locators; !remaining.empty();) {
     const size_t blocked_index = cache.request_rows(remaining, request);
     remaining = remaining.subspan(blocked_index);
     if (remaining.empty()) break;
-    if (blocked_index != 0 || !waiter) waiter.emplace(relation, *request.mode);
+    if (blocked_index != 0 || !waiter) {
+      waiter.emplace(relation, request.mode.value_or(RowLockMode::kKeyShare));
+    }
     const CachedRow* row = cache.find_row(remaining.front());
     if (row->result.status != RowStatus::kBlocked) row = cache.find_row(row->successor_locator);
     waiter->wait_for_holder(get_locator_node(remaining.front()), RowResult(row->result));
   }
+}
+
+DeadlockVictimScope::DeadlockVictimScope() : saved_timeout_ms_(DeadlockTimeout) {
+  enable_timeout_every(get_deadlock_check_timeout(),
+                       TimestampTzPlusMilliseconds(GetCurrentTimestamp(), kVictimCheckIntervalMs),
+                       kVictimCheckIntervalMs);
+  DeadlockTimeout = 1;
+  is_deadlock_victim = true;
+}
+
+DeadlockVictimScope::~DeadlockVictimScope() {
+  is_deadlock_victim = false;
+  DeadlockTimeout = saved_timeout_ms_;
+  disable_timeout(get_deadlock_check_timeout(), false);
 }
 
 RowWaiter::~RowWaiter() {
@@ -126,11 +145,13 @@ RowWaiter::~RowWaiter() {
 
 void RowWaiter::wait_for_holder(NodeIndex node_index, const RowResult& conflict) {
   const TimeoutId timeout_id = get_deadlock_check_timeout();
-  const absl::Cleanup restore_timeouts = [timeout_id, timeout_ms = DeadlockTimeout] {
+  absl::Cleanup restore_timeouts = [timeout_id, timeout_ms = DeadlockTimeout] {
     DeadlockTimeout = timeout_ms;
     disable_timeout(timeout_id, false);
   };
-  if (requested_row_count >= kBulkRowCount) {
+  if (is_deadlock_victim) {
+    std::move(restore_timeouts).Cancel();
+  } else if (requested_row_count >= kBulkRowCount) {
     DeadlockTimeout = std::min(DeadlockTimeout, INT_MAX / kBulkDeadlockTimeoutFactor) *
                       kBulkDeadlockTimeoutFactor;
   } else if (is_bulk_writer(conflict.gxid)) {

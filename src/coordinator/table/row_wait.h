@@ -23,8 +23,22 @@ void reset_row_lock_requests();
 void wait_for_writer(Gxid gxid, NodeIndex node_index);
 
 // Locks rows of one node in ascending order, waiting for each conflict. Skips rows that are gone.
+// Without a mode, only waits for the transactions that are changing the rows.
 void lock_rows_in_order(Relation relation, std::vector<int64_t> locators,
                         const RowRequest& request);
+
+// While it exists, the session checks for a deadlock long before any other waiter does, so that it
+// is the one whose wait fails. Does not nest.
+class DeadlockVictimScope {
+ public:
+  DeadlockVictimScope();
+  DeadlockVictimScope(const DeadlockVictimScope&) = delete;
+  DeadlockVictimScope& operator=(const DeadlockVictimScope&) = delete;
+  ~DeadlockVictimScope();
+
+ private:
+  int saved_timeout_ms_;
+};
 
 // A position in the queue of those who wait for one row. It is kept across retries, so that a
 // waiter is not overtaken by later waiters.

@@ -47,11 +47,6 @@ void check_storage_is_visible(Relation relation, Snapshot snapshot);
 // Returns whether `snapshot` sees the transaction as finished, or it is the current transaction.
 bool is_finished_in_snapshot(Gxid gxid, Snapshot snapshot);
 
-constexpr NodeIndex get_locator_node(int64_t row_locator) { return row_locator >> kRowIdBits; }
-constexpr RowId get_locator_row_id(int64_t row_locator) {
-  return row_locator & ((int64_t{1} << kRowIdBits) - 1);
-}
-
 // A row's ctid encodes its kRowLocatorColumn.
 ItemPointerData make_item_pointer(int64_t row_locator);
 int64_t get_row_locator(const ItemPointerData& item_pointer);

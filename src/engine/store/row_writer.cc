@@ -105,6 +105,7 @@ class RowWriter::Buffer {
         storage_id_(request.schema.storage_id),
         command_id_(request.transaction.command_id),
         subtransaction_id_(request.transaction.subtransaction_id),
+        are_keys_unchanged_(request.are_keys_unchanged),
         type_ids_(get_type_ids(rows)),
         rows_(type_ids_) {
     ++environment_.buffer_count;
@@ -182,9 +183,11 @@ class RowWriter::Buffer {
     return run_or_fail([&] {
       std::packaged_task<std::unique_ptr<SegmentInsertion>()> task(
           [&builder = environment_.builder, rows = std::exchange(rows_, CompactRows(type_ids_)),
+           are_keys_unchanged = are_keys_unchanged_,
            insertion = std::make_unique<SegmentInsertion>(environment_.store, request)]() mutable {
             // The future keeps the captures alive, so they are moved out.
             auto pending = std::move(insertion);
+            if (are_keys_unchanged) pending->skip_key_checks();
             pending->build(std::move(rows), builder);
             return has_conflict(pending->install()) ? std::move(pending) : nullptr;
           });
@@ -198,6 +201,7 @@ class RowWriter::Buffer {
   const StorageId storage_id_;
   const uint32_t command_id_;
   const uint32_t subtransaction_id_;
+  const bool are_keys_unchanged_;
   const std::vector<TypeId> type_ids_;
   CompactRows rows_;
   // The rows before those. The result is null if they were installed.

@@ -45,6 +45,7 @@ void SegmentInsertion::build_segments(NumberedRows rows, Numbering numbering,
   const uint32_t row_count = rows.batch.row_count;
   if (!is_replica_) {
     for (const UniqueKey& key : schema_.unique_keys) {
+      if (!are_keys_checked_) break;
       std::vector<Vector> key_columns;
       for (const ColumnNumber column_number : key.columns) {
         if (const Vector* column = rows.find_column(column_number)) key_columns.push_back(*column);

@@ -30,6 +30,8 @@ class SegmentInsertion {
   // Ignores the rows and the deletes of `request`.
   SegmentInsertion(NodeStore& store, const WriteRows& request);
 
+  // See WriteRows::are_keys_unchanged. Precedes build().
+  void skip_key_checks() { are_keys_checked_ = false; }
   // `batch` has the schema's columns and then the origins, and is not empty.
   void build(Batch batch, Numbering numbering, const SegmentBuilder& builder);
   // As above, in kStoredOrder.
@@ -48,6 +50,7 @@ class SegmentInsertion {
   TableSchema schema_;
   // Node 0 has numbered the rows and checked their keys.
   bool is_replica_;
+  bool are_keys_checked_ = true;
   RowId first_row_id_;
   std::vector<UniqueKeySet> key_sets_;
   std::optional<DuplicateKey> duplicate_key_;

@@ -7,6 +7,7 @@
 #include "common/log.h"
 #include "engine/store/key_checks.h"
 #include "engine/store/key_reader.h"
+#include "engine/store/row_claimer.h"
 #include "engine/store/row_locker.h"
 #include "engine/store/segment_insertion.h"
 #include "engine/store/storage_usage.h"
@@ -148,12 +149,15 @@ void StoreService::capture_tables(const TransactionContext& transaction,
       });
 }
 
-void StoreService::buffer_rows(const WriteOperator& write, std::string rows,
+void StoreService::buffer_rows(const WriteOperator& write, BufferedRows rows,
                                BufferRowsCallback done) {
-  WriteRows request{.transaction = write.transaction,
-                    .schema = write.schema,
-                    .rows = std::move(rows),
-                    .has_more_rows = true};
+  WriteRows request{
+      .transaction = write.transaction,
+      .schema = write.schema,
+      .rows = std::move(rows.rows),
+      .origins = std::move(rows.origins),
+      .has_more_rows = true,
+      .are_keys_unchanged = write.claimed_input && write.claimed_input->are_keys_unchanged};
   transactions_.submit(
       write.transaction.gxid, Cost::kBulk,
       [this, request = std::move(request), done = std::move(done)](RowWriter& writer) mutable {
@@ -166,6 +170,18 @@ void StoreService::buffer_rows(const WriteOperator& write, std::string rows,
         }
         done(std::move(request.rows), std::move(error));
       });
+}
+
+// A claim is not ordered among the transaction's requests. One that follows the cancellation of its
+// query belongs to an aborted subtransaction, which the store refuses or rolls back.
+void StoreService::claim_rows(const ClaimOperator& claim, std::span<RowClaim> claims) {
+  try {
+    check_is_active();
+    hit_fault_point("write_before_apply");
+    mpp::claim_rows(store_, claim.transaction, claim.storage_id, claims);
+  } catch (const Error& error) {
+    throw Error(name_node(error.get_info()));
+  }
 }
 
 std::chrono::milliseconds StoreService::run_main_thread_work() {

@@ -32,7 +32,9 @@ class StoreService {
   void capture_tables(const TransactionContext& transaction, std::vector<StorageId> storage_ids,
                       CaptureQueue::Callback done);
   // See BufferRows.
-  void buffer_rows(const WriteOperator& write, std::string rows, BufferRowsCallback done);
+  void buffer_rows(const WriteOperator& write, BufferedRows rows, BufferRowsCallback done);
+  // See ClaimRows. Runs on the calling thread, and throws Error.
+  void claim_rows(const ClaimOperator& claim, std::span<RowClaim> claims);
 
   // See Engine.
   std::chrono::milliseconds run_main_thread_work();

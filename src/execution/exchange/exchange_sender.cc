@@ -137,9 +137,13 @@ class ExchangeWriter final : public PipelineWriter {
       rows.columns.resize(state_.sent_column_count);
       return queue_rows(std::move(rows), 0, state_.exchange.receivers.size());
     }
-    const RowPartitions partitions = partition_rows(
-        hash_batch(rows, state_.key_indexes), partition_count_,
-        [count = partition_count_](uint64_t hash) { return get_node_for_hash(hash, count); });
+    const RowPartitions partitions =
+        state_.exchange.is_keyed_by_locator
+            ? partition_by_locator(rows.columns[state_.key_indexes[0]], partition_count_)
+            : partition_rows(hash_batch(rows, state_.key_indexes), partition_count_,
+                             [count = partition_count_](uint64_t hash) {
+                               return get_node_for_hash(hash, count);
+                             });
     rows.columns.resize(state_.sent_column_count);
     for (size_t index = 0; index < partition_count_; ++index) {
       const std::span<const uint32_t> row_indexes = partitions.get_rows(index);

@@ -8,6 +8,8 @@ namespace mpp {
 
 std::unique_ptr<PhysicalOperator> make_copy_scan(const SliceContext& slice, const PlanNode& node,
                                                  Demand demand);
+std::unique_ptr<PhysicalOperator> make_claim_operator(const SliceContext& slice,
+                                                      const PlanNode& node, Demand demand);
 std::unique_ptr<PhysicalOperator> make_write_operator(const SliceContext& slice,
                                                       const PlanNode& node, Demand demand);
 

@@ -1,3 +1,4 @@
+#include <array>
 #include <deque>
 #include <mutex>
 
@@ -24,27 +25,61 @@ struct PendingWrites {
   std::deque<std::string> reports;
 };
 
+// Indexed by RowAction.
+using RowCounters = std::array<std::atomic<uint64_t>, kRowActionCount>;
+
+// Some columns of some input rows, which are held until they are worth a message.
+struct RowCollector {
+  ColumnSelector selector;
+  BatchBuffer buffer;
+
+  // `row_indexes` is ascending.
+  void append_rows(const Batch& batch, std::span<const uint32_t> row_indexes) {
+    if (row_indexes.empty()) return;
+    buffer.append_batch(row_indexes.size() == batch.row_count
+                            ? selector.copy_columns(batch)
+                            : selector.gather_rows(batch, row_indexes));
+  }
+  [[nodiscard]] bool is_due(bool is_last) const {
+    return is_last ? buffer.get_row_count() > 0 : buffer.get_byte_count() >= kRequestBytes;
+  }
+  std::string encode_rows() {
+    std::string bytes;
+    encode_batch(buffer.take_rows(), bytes);
+    return bytes;
+  }
+};
+
 class TableSink final : public PipelineWriter {
  public:
-  TableSink(const SliceContext& slice, const WriteOperator& write, std::vector<size_t> indexes,
-            StreamSender& reports, std::atomic<uint64_t>& row_count)
+  TableSink(const SliceContext& slice, const WriteOperator& write,
+            std::span<const ColumnId> input_columns, StreamSender& reports, RowCounters& row_counts)
       : slice_(slice),
         write_(write),
-        column_indexes_(std::move(indexes)),
         reports_(reports),
-        row_count_(row_count),
-        violations_(write.violations, write.columns, slice.query.evaluation) {}
+        row_counts_(row_counts),
+        violations_(write.violations, write.columns, slice.query.evaluation),
+        written_{{input_columns, write.columns}} {
+    if (const auto& claimed = write.claimed_input) {
+      outcome_index_ = find_column_index(input_columns, claimed->outcome_column);
+      origin_index_ = find_column_index(input_columns, claimed->origin_column);
+      deferred_ = {{input_columns, claimed->deferred_columns}};
+      changed_ = {{input_columns, claimed->changed_columns}};
+    }
+  }
 
   void write(Batch batch) override {
-    Batch rows{.row_count = batch.row_count};
-    for (const size_t index : column_indexes_) rows.columns.push_back(batch.columns[index]);
-    row_count_ += rows.row_count;
-    buffer_.append_batch(std::move(rows));
-    if (buffer_.get_byte_count() >= kRequestBytes) submit_rows();
+    if (write_.claimed_input) {
+      split_claimed_rows(batch);
+    } else {
+      row_counts_[static_cast<size_t>(RowAction::kInsert)] += batch.row_count;
+      written_.buffer.append_batch(written_.selector.take_columns(batch));
+    }
+    send_due_rows(false);
   }
 
   void finish() override {
-    if (buffer_.get_row_count() > 0) submit_rows();
+    send_due_rows(true);
     is_finished_ = true;
   }
 
@@ -66,8 +101,47 @@ class TableSink final : public PipelineWriter {
   }
 
  private:
+  void split_claimed_rows(const Batch& batch) {
+    const Vector outcomes = flatten_vector(batch.columns[outcome_index_]);
+    const Vector origins = flatten_vector(batch.columns[origin_index_]);
+    const bool reports_changes = !write_.claimed_input->changed_columns.empty();
+    std::array<uint64_t, kRowActionCount> row_counts{};
+    std::vector<uint32_t> written_rows;
+    std::vector<uint32_t> deferred_rows;
+    std::vector<uint32_t> changed_rows;
+    for (uint32_t row = 0; row < batch.row_count; ++row) {
+      const auto outcome = static_cast<RowAction>(outcomes.get_values<int64_t>()[row]);
+      ++row_counts.at(static_cast<size_t>(outcome));
+      if (outcome == RowAction::kDefer) deferred_rows.push_back(row);
+      if (outcome <= RowAction::kDelete && reports_changes) changed_rows.push_back(row);
+      if (has_new_version(outcome) && !write_.columns.empty()) {
+        written_rows.push_back(row);
+        origins_.push_back(origins.get_values<RowId>()[row]);
+      }
+    }
+    for (size_t index = 0; index < row_counts.size(); ++index) {
+      row_counts_[index] += row_counts[index];
+    }
+    written_.append_rows(batch, written_rows);
+    deferred_.append_rows(batch, deferred_rows);
+    changed_.append_rows(batch, changed_rows);
+  }
+
+  void send_due_rows(bool is_last) {
+    if (written_.is_due(is_last)) submit_rows();
+    if (deferred_.is_due(is_last)) queue_report({.deferred_rows = deferred_.encode_rows()});
+    if (changed_.is_due(is_last)) queue_report({.changed_rows = changed_.encode_rows()});
+  }
+
+  void queue_report(const WriteReport& report) {
+    std::string payload = serialize(report);
+    const std::lock_guard lock(pending_->mutex);
+    pending_->reports.push_back(std::move(payload));
+  }
+
   void submit_rows() {
-    Batch rows = buffer_.take_rows();
+    Batch rows = written_.buffer.take_rows();
+    std::vector<RowId> origins = std::exchange(origins_, {});
     // A cast between types with one representation leaves the vector's own type.
     for (size_t index = 0; index < rows.columns.size(); ++index) {
       rows.columns[index].type_id = write_.schema.columns[index].type.id;
@@ -75,16 +149,15 @@ class TableSink final : public PipelineWriter {
     const bool has_violation = !violations_.find_rows(rows).empty();
     std::string bytes;
     encode_batch(rows, bytes);
+    if (has_violation || write_.is_replicated) {
+      return queue_report({.unwritten_rows = std::move(bytes), .has_violation = has_violation});
+    }
     {
       const std::lock_guard lock(pending_->mutex);
-      if (has_violation || write_.is_replicated) {
-        return pending_->reports.push_back(serialize(
-            WriteReport{.unwritten_rows = std::move(bytes), .has_violation = has_violation}));
-      }
       ++pending_->request_count;
     }
     slice_.query.environment.buffer_rows(
-        write_, std::move(bytes),
+        write_, {std::move(bytes), std::move(origins)},
         [pending = pending_, wake = slice_.wake](std::string unwritten_rows,
                                                  std::optional<ErrorInfo> error) {
           {
@@ -102,11 +175,16 @@ class TableSink final : public PipelineWriter {
 
   const SliceContext& slice_;
   const WriteOperator& write_;
-  const std::vector<size_t> column_indexes_;
   StreamSender& reports_;
-  std::atomic<uint64_t>& row_count_;
+  RowCounters& row_counts_;
   ViolationFinder violations_;
-  BatchBuffer buffer_;
+  RowCollector written_;
+  // The remaining members up to `changed_` serve a ClaimedInput.
+  std::vector<RowId> origins_;
+  size_t outcome_index_ = 0;
+  size_t origin_index_ = 0;
+  RowCollector deferred_{{{}, {}}};
+  RowCollector changed_{{{}, {}}};
   const std::shared_ptr<PendingWrites> pending_ = std::make_shared<PendingWrites>();
   bool is_finished_ = false;
 };
@@ -120,6 +198,11 @@ class TableWrite final : public PhysicalOperator {
         input_(slice, node.children[0]),
         reports_(open_report_stream(slice, node)) {
     add_columns(input_columns_, write_.columns);
+    if (const auto& claimed = write_.claimed_input) {
+      add_columns(input_columns_, {{claimed->outcome_column, claimed->origin_column}});
+      add_columns(input_columns_, claimed->deferred_columns);
+      add_columns(input_columns_, claimed->changed_columns);
+    }
     input_.open({input_columns_});
   }
 
@@ -129,9 +212,7 @@ class TableWrite final : public PhysicalOperator {
     if (!pipeline) return make_count_pipeline();
     if (!pipeline->has_sink()) {
       set_sink(*pipeline, counters_, [this] {
-        return std::make_unique<TableSink>(slice_, write_,
-                                           find_column_indexes(input_columns_, write_.columns),
-                                           *reports_, counters_.row_count);
+        return std::make_unique<TableSink>(slice_, write_, input_columns_, *reports_, row_counts_);
       });
     }
     return pipeline;
@@ -141,15 +222,19 @@ class TableWrite final : public PhysicalOperator {
   // Emits no rows. It is a pipeline because the last report may have to wait for credit.
   Pipeline make_count_pipeline() {
     is_count_sent_ = true;
-    return make_pipeline(
-        make_function_source(1,
-                             [this](Batch& /*batch*/) {
-                               std::string report = serialize(WriteReport{counters_.row_count});
-                               return reports_->send(0, report, 1, true) == SendResult::kBlocked
-                                          ? ReadResult::kBlocked
-                                          : ReadResult::kFinished;
-                             }),
-        counters_);
+    WriteReport last_report{.row_counts = {row_counts_.begin(), row_counts_.end()}};
+    for (size_t index = 0; index <= static_cast<size_t>(RowAction::kDelete); ++index) {
+      counters_.row_count += row_counts_[index];
+    }
+    return make_pipeline(make_function_source(1,
+                                              [this, last_report](Batch& /*batch*/) {
+                                                std::string report = serialize(last_report);
+                                                return reports_->send(0, report, 1, true) ==
+                                                               SendResult::kBlocked
+                                                           ? ReadResult::kBlocked
+                                                           : ReadResult::kFinished;
+                                              }),
+                         counters_);
   }
 
   const SliceContext& slice_;
@@ -158,6 +243,7 @@ class TableWrite final : public PhysicalOperator {
   PlanInput input_;
   const std::unique_ptr<StreamSender> reports_;
   std::vector<ColumnId> input_columns_;
+  RowCounters row_counts_{};
   bool is_count_sent_ = false;
 };
 

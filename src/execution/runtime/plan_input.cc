@@ -39,6 +39,8 @@ std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice, const
     factory = make_shared_scan;
   } else if (is_operator<CopyScanOperator>(node)) {
     factory = make_copy_scan;
+  } else if (is_operator<ClaimOperator>(node)) {
+    factory = make_claim_operator;
   } else if (is_operator<WriteOperator>(node)) {
     factory = make_write_operator;
   }

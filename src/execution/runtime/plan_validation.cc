@@ -181,8 +181,25 @@ class NodeValidator {
       check_representation(scan.fields[index].type.id, scan.columns[index]);
     }
   }
+  void check_integer_columns(std::initializer_list<ColumnId> column_ids) const {
+    check_columns(column_ids);
+    for (const ColumnId column_id : column_ids) check_representation(TypeId::kInt64, column_id);
+  }
+  void check_operator(const ClaimOperator& claim) {
+    check_child_count(1);
+    require(processes_.front() != kCoordinatorIndex, "a claim is in the session");
+    check_columns(claim.distribution_key);
+    for (const auto& [old_key, new_key] : claim.assigned_keys) check_columns({{old_key, new_key}});
+    check_integer_columns({claim.locator_column, claim.action_column});
+    define_columns({{claim.outcome_column, claim.origin_column}});
+  }
   void check_operator(const WriteOperator& write) {
     check_child_count(1);
+    if (const auto& claimed = write.claimed_input) {
+      check_integer_columns({claimed->outcome_column, claimed->origin_column});
+      check_columns(claimed->deferred_columns);
+      check_columns(claimed->changed_columns);
+    }
     check_columns(write.columns);
     available_columns_ = {write.columns.begin(), write.columns.end()};
     check_predicates(write.violations);
@@ -291,6 +308,10 @@ class NodeValidator {
   void check_operator(const ExchangeOperator& exchange) const {
     check_child_count(1);
     check_columns(exchange.keys);
+    if (exchange.is_keyed_by_locator) {
+      require(exchange.keys.size() == 1, "an exchange by row locator does not have one key");
+      check_integer_columns({exchange.keys[0]});
+    }
     require(exchange.kind <= ExchangeKind::kBroadcast &&
                 (exchange.kind != ExchangeKind::kGather || exchange.receivers.size() == 1),
             "the exchange kind is unknown, or a gather has several receivers");

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <map>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -18,10 +19,16 @@ namespace mpp {
 // Not thread-safe.
 class RowLocks {
  public:
+  using OriginSet = roaring::Roaring64Map;
+
   // Returns another transaction that holds a lock in conflict with `mode`, or kInvalidGxid.
   [[nodiscard]] Gxid find_conflict(Gxid gxid, RowId origin, RowLockMode mode) const;
   [[nodiscard]] bool is_held(Gxid gxid, RowId origin, RowLockMode mode) const;
   void add_lock(Gxid gxid, uint32_t subtransaction_id, RowId origin, RowLockMode mode);
+  // The same as find_conflict() and add_lock(), for many rows.
+  [[nodiscard]] OriginSet collect_conflicts(Gxid gxid, RowLockMode mode) const;
+  void add_locks(Gxid gxid, uint32_t subtransaction_id, std::span<const uint64_t> origins,
+                 RowLockMode mode);
   // See AcquireRowLocks::announces_update. Not durable, since the write precedes the vote.
   void announce_update(Gxid gxid, uint32_t subtransaction_id, RowId origin) {
     announced_updates_.try_emplace(origin, gxid, subtransaction_id);
@@ -38,7 +45,6 @@ class RowLocks {
   void restore_locks(Gxid gxid, const EncodedLocks& locks);
 
  private:
-  using OriginSet = roaring::Roaring64Map;
   struct Holder {
     std::map<std::pair<uint32_t, RowLockMode>, OriginSet> origins_by_subtransaction;
     // The unions of origins_by_subtransaction.

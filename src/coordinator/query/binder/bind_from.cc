@@ -3,6 +3,7 @@
 #include "host/datum_conversion.h"
 
 extern "C" {
+#include "catalog/pg_type.h"
 #include "optimizer/prep.h"
 }
 
@@ -21,6 +22,13 @@ bool has_lateral_entry(Node* item, const Scope& scope) {
   }
   return !IsA(item, JoinExpr) || has_lateral_entry(as<JoinExpr>(item)->larg, scope) ||
          has_lateral_entry(as<JoinExpr>(item)->rarg, scope);
+}
+
+// The host cannot evaluate such a Var; see bind_query().
+bool reads_row_locator(RangeTblEntry* entry) {
+  return has_descendant(entry, [](Node* node, Index) {
+    return IsA(node, Var) && as<Var>(node)->varattno < 0 && as<Var>(node)->vartype == INT8OID;
+  });
 }
 
 bool is_true(Node* predicate) {
@@ -153,7 +161,7 @@ PlanNode Binder::bind_range_entry(int index, Scope& scope) {
       }
     } catch (const UnsupportedQuery&) {
       if (!is_analyzing() || (entry->rtekind != RTE_SUBQUERY && entry->rtekind != RTE_VALUES) ||
-          has_outer_reference(entry)) {
+          has_outer_reference(entry) || reads_row_locator(entry)) {
         throw;
       }
       source_index = add_entry_source(index, scope);

@@ -7,6 +7,7 @@
 #include "coordinator/query/table_statistics.h"
 #include "coordinator/table/table_descriptor.h"
 #include "host/host_objects.h"
+#include "planner/plan_tree.h"
 
 extern "C" {
 #include "access/sysattr.h"
@@ -62,12 +63,27 @@ BoundQuery EngineScan::bind_plan() {
   return bind_query(get_field<Query>(query_fields_, kQueryField), sources, row_counts, execution);
 }
 
+void EngineScan::add_locator_filter() {
+  const size_t index = std::ranges::find(slot_indexes_, -1) - slot_indexes_.begin();
+  if (needed_locators_.empty() || is_replicated_table_ || index == slot_indexes_.size()) return;
+  PlanNode& root = bound_.plan.root;
+  const std::vector<ColumnId> columns = root.output_columns;
+  Expression filter = make_operation(ExpressionKind::kInList, kBoolType,
+                                     {make_column(bound_.plan, columns[index])});
+  for (const int64_t locator : needed_locators_) {
+    filter.arguments.push_back(make_constant(locator, {TypeId::kInt64}));
+  }
+  root = add_filter(std::move(root), {std::move(filter)});
+  root.output_columns = columns;
+}
+
 void EngineScan::prepare_plan() {
   if (plan_) return;
   const auto start_time = std::chrono::steady_clock::now();
   MemoryContextReset(memory_);
   const MemoryContextScope scope(memory_);
   bound_ = bind_plan();
+  add_locator_filter();
   optimize_bound_query(bound_, state_->ss.ps.state->es_snapshot);
   if (destination_ && !destination_->redirect_plan(bound_.plan)) destination_.reset();
   plan_ = std::make_shared<const QueryPlan>(std::move(bound_.plan));

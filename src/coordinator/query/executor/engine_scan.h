@@ -35,6 +35,9 @@ class EngineScan {
   void set_destination(std::unique_ptr<RowDestination> destination) {
     destination_ = std::move(destination);
   }
+  // For a table scan that emits ctid: the rows with other locators need not be returned.
+  // Precondition: no row was fetched.
+  void restrict_to_rows(std::vector<int64_t> locators) { needed_locators_ = std::move(locators); }
   void restart(bool have_parameters_changed);
   // Stops the query and releases the host's resources.
   void finish();
@@ -53,6 +56,7 @@ class EngineScan {
  private:
   [[nodiscard]] bool is_table_scan() const { return state_->ss.ss_currentRelation != nullptr; }
   BoundQuery bind_plan();
+  void add_locator_filter();
   void prepare_plan();
   void start_host_statements();
   void finish_host_statements();
@@ -71,6 +75,8 @@ class EngineScan {
   std::vector<int> slot_indexes_;
   std::vector<DatumConverter> converters_;
   bool is_replicated_table_ = false;
+  // Empty if all rows are needed.
+  std::vector<int64_t> needed_locators_;
 
   // Its plan is moved to `plan_`.
   BoundQuery bound_;

@@ -248,7 +248,10 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
                     {{"Filter", format_conjunction(scan.filters)}}};
           },
           [&](const CopyScanOperator&) -> Description { return {"Copy Scan"}; },
-          [&](const WriteOperator&) -> Description { return {"Insert"}; },
+          [&](const ClaimOperator&) -> Description { return {"Claim Rows"}; },
+          [&](const WriteOperator& write) -> Description {
+            return {write.claimed_input ? "Write Changes" : "Insert"};
+          },
           [&](const SharedScanOperator& scan) -> Description {
             return {.name = "Shared Scan",
                     .details = {{"Shared Plan", std::to_string(scan.plan_index + 1)}}};

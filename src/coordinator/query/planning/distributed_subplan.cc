@@ -171,15 +171,21 @@ List* make_placeholder_targets(const RangeTblEntry& entry, int index) {
   return targets;
 }
 
-PlannedStmt* make_distributed_statement(const DistributedSubplan& subplan, int cursor_options) {
+Plan* add_query_scan(PlannedStmt* statement, const DistributedSubplan& subplan) {
   RangeTblEntry* entry = make_placeholder_entry(subplan);
+  statement->rtable = lappend(statement->rtable, entry);
+  const int index = list_length(statement->rtable);
   CustomScan* scan = makeNode(CustomScan);
   scan->methods = &kQueryScanMethods;
   scan->custom_private = subplan.fields;
-  scan->custom_scan_tlist = make_placeholder_targets(*entry, 1);
-  scan->custom_relids = bms_make_singleton(1);
+  scan->custom_scan_tlist = make_placeholder_targets(*entry, index);
+  scan->custom_relids = bms_make_singleton(index);
   scan->scan.plan.targetlist = make_result_targets(subplan, *entry, INDEX_VAR);
+  add_subplan_dependencies(statement, subplan);
+  return &scan->scan.plan;
+}
 
+PlannedStmt* make_distributed_statement(const DistributedSubplan& subplan, int cursor_options) {
   PlannedStmt* statement = makeNode(PlannedStmt);
   statement->commandType = CMD_SELECT;
   statement->queryId = subplan.query->queryId;
@@ -187,13 +193,12 @@ PlannedStmt* make_distributed_statement(const DistributedSubplan& subplan, int c
   statement->utilityStmt = subplan.query->utilityStmt;
   statement->stmt_location = subplan.query->stmt_location;
   statement->stmt_len = subplan.query->stmt_len;
-  statement->rtable = lappend(NIL, entry);
-  statement->planTree = &scan->scan.plan;
+  statement->planTree = add_query_scan(statement, subplan);
   if ((cursor_options & CURSOR_OPT_SCROLL) != 0) {
     statement->planTree = materialize_finished_plan(statement->planTree);
-    statement->planTree->targetlist = make_result_targets(subplan, *entry, OUTER_VAR);
+    statement->planTree->targetlist =
+        make_result_targets(subplan, *linitial_node(RangeTblEntry, statement->rtable), OUTER_VAR);
   }
-  add_subplan_dependencies(statement, subplan);
   return statement;
 }
 

@@ -26,6 +26,9 @@ bool can_distribute(Query* query, const char** reason);
 // As can_distribute(), but returns the subplan or null. The subplan keeps a reference to `query`.
 DistributedSubplan* try_distribute(Query* query, const char** reason);
 
+// Returns the scan that runs `subplan`, and adds its range table entries and its dependencies.
+Plan* add_query_scan(PlannedStmt* statement, const DistributedSubplan& subplan);
+
 // Returns the statement whose only node runs `subplan`.
 PlannedStmt* make_distributed_statement(const DistributedSubplan& subplan, int cursor_options);
 

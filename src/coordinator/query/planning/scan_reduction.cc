@@ -29,27 +29,6 @@ bool is_reducible(const RangeTblEntry& entry) {
          });
 }
 
-// Returns whether the engine and the host could select different rows.
-bool has_arbitrary_result(Query* query) {
-  return contain_volatile_functions(as_node(query)) || call_cpp([&] {
-           return has_descendant(query, [](Node* node, Index) {
-             if (IsA(node, Aggref)) {
-               const Oid type_oid = as<Aggref>(node)->aggtype;
-               const std::string_view name =
-                   call_host([&] { return get_func_name(as<Aggref>(node)->aggfnoid); });
-               return type_oid == FLOAT4OID || type_oid == FLOAT8OID ||
-                      (name != "count" && name != "sum" && name != "avg" && name != "min" &&
-                       name != "max");
-             }
-             const auto* part = as<Query>(node);
-             return IsA(node, TableSampleClause) ||
-                    (IsA(node, Query) &&
-                     (part->limitCount != nullptr || part->limitOffset != nullptr ||
-                      part->hasDistinctOn || part->hasWindowFuncs));
-           });
-         });
-}
-
 bool has_join(const FromExpr& join_tree) {
   return list_length(join_tree.fromlist) > 1 ||
          (join_tree.fromlist != NIL && !IsA(linitial(join_tree.fromlist), RangeTblRef));
@@ -129,6 +108,26 @@ Query* make_reduction_query(const Query& statement, FromExpr* join_tree, int ind
 }
 
 }  // namespace
+
+bool has_arbitrary_result(Query* query) {
+  return contain_volatile_functions(as_node(query)) || call_cpp([&] {
+           return has_descendant(query, [](Node* node, Index) {
+             if (IsA(node, Aggref)) {
+               const Oid type_oid = as<Aggref>(node)->aggtype;
+               const std::string_view name =
+                   call_host([&] { return get_func_name(as<Aggref>(node)->aggfnoid); });
+               return type_oid == FLOAT4OID || type_oid == FLOAT8OID ||
+                      (name != "count" && name != "sum" && name != "avg" && name != "min" &&
+                       name != "max");
+             }
+             const auto* part = as<Query>(node);
+             return IsA(node, TableSampleClause) ||
+                    (IsA(node, Query) &&
+                     (part->limitCount != nullptr || part->limitOffset != nullptr ||
+                      part->hasDistinctOn || part->hasWindowFuncs));
+           });
+         });
+}
 
 List* add_scan_reductions(Query* statement) {
   FromExpr* join_tree = statement->jointree;

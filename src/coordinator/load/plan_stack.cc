@@ -1,0 +1,65 @@
+#include "coordinator/load/plan_stack.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace mpp {
+namespace {
+
+uint32_t find_max_id(const PlanNode& node) {
+  uint32_t id = node.id;
+  for (const PlanNode& child : node.children) id = std::max(id, find_max_id(child));
+  return id;
+}
+
+bool can_run_on_nodes(const Operator& operation) {
+  bool result = true;
+  const auto check_expression = [&](const Expression& root) {
+    visit_expression(root, [&](const Expression& part) { result &= !part.is_coordinator_only; });
+  };
+  if (const auto* project = std::get_if<ProjectOperator>(&operation)) {
+    for (const NamedExpression& named : project->expressions) check_expression(named.expression);
+  } else if (const auto* filter = std::get_if<FilterOperator>(&operation)) {
+    std::ranges::for_each(filter->filters, check_expression);
+  } else {
+    return false;
+  }
+  return result;
+}
+
+}  // namespace
+
+std::optional<std::vector<NodeIndex>> remove_gather(PlanNode& node) {
+  const auto* sort = std::get_if<SortOperator>(&node.operation);
+  std::optional<std::vector<NodeIndex>> senders;
+  if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
+    senders = exchange->senders;
+  } else if (can_run_on_nodes(node.operation) || (sort != nullptr && !sort->row_limit)) {
+    senders = remove_gather(node.children[0]);
+  }
+  if (senders && !can_run_on_nodes(node.operation)) node = PlanNode(std::move(node.children[0]));
+  return senders;
+}
+
+PlanStack::PlanStack(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> nodes)
+    : plan_(plan), top_(std::move(input)), nodes_(std::move(nodes)), last_id_(find_max_id(top_)) {}
+
+void PlanStack::add_operator(Operator operation, std::vector<ColumnId> output_columns) {
+  PlanNode parent{std::move(operation), {}, std::move(output_columns), ++last_id_};
+  parent.estimated_row_count = parent.output_columns.empty() ? 0 : top_.estimated_row_count;
+  parent.children.push_back(std::move(top_));
+  top_ = std::move(parent);
+}
+
+void PlanStack::add_exchange(ExchangeOperator exchange, std::vector<ColumnId> output_columns) {
+  exchange.senders = std::exchange(nodes_, exchange.receivers);
+  add_operator(std::move(exchange), std::move(output_columns));
+}
+
+void PlanStack::finish_with_write(WriteOperator write) {
+  add_operator(std::move(write), {});
+  add_exchange({.receivers = {kCoordinatorIndex}}, {});
+  plan_.root = std::move(top_);
+}
+
+}  // namespace mpp

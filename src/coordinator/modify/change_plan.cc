@@ -1,0 +1,144 @@
+#include "coordinator/modify/change_plan.h"
+
+#include "coordinator/cluster/node_client.h"
+#include "coordinator/load/plan_stack.h"
+#include "coordinator/load/write_plan.h"
+#include "execution/operators/operators.h"
+
+namespace mpp {
+namespace {
+
+// The output of a change query; see ChangeLayout.
+struct ChangeColumns {
+  ChangeColumns(std::span<const ColumnId> columns, const ChangeLayout& layout, size_t row_width) {
+    const auto take_columns = [&](size_t count) {
+      const auto taken = std::exchange(columns, columns.subspan(count)).first(count);
+      return std::vector(taken.begin(), taken.end());
+    };
+    locator = take_columns(1)[0];
+    action = take_columns(1)[0];
+    new_row = take_columns(layout.has_new_rows ? row_width : 0);
+    old_keys = take_columns(list_length(layout.assigned_key_columns));
+    proposed_row = take_columns(layout.is_upsert ? row_width : 0);
+    returned = take_columns(columns.size());
+  }
+
+  ColumnId locator;
+  ColumnId action;
+  std::vector<ColumnId> new_row;
+  std::vector<ColumnId> old_keys;
+  std::vector<ColumnId> proposed_row;
+  std::vector<ColumnId> returned;
+};
+
+// Returns whether the values of the column come from a scan in the slice of `node`.
+bool is_scanned_in_slice(const PlanNode& node, ColumnId column_id) {
+  if (std::holds_alternative<ScanOperator>(node.operation)) return true;
+  if (std::holds_alternative<ExchangeOperator>(node.operation)) return false;
+  if (const auto* project = std::get_if<ProjectOperator>(&node.operation)) {
+    const std::optional<ColumnId> source = find_projected_column(*project, column_id);
+    if (!source) return false;
+    column_id = *source;
+  }
+  return std::ranges::any_of(node.children, [&](const PlanNode& child) {
+    return contains_column(child.output_columns, column_id) &&
+           is_scanned_in_slice(child, column_id);
+  });
+}
+
+void send_to_old_versions(PlanStack& stack, const TableDescriptor& table, ColumnId locator,
+                          const std::vector<ColumnId>& columns) {
+  if (table.placement == Placement::kReplicated) {
+    // Node 0 decides the conflicts of all copies.
+    if (stack.get_nodes() != std::vector<NodeIndex>{0}) {
+      stack.add_exchange({.receivers = {0}}, columns);
+    }
+  } else if (!is_scanned_in_slice(stack.get_top(), locator)) {
+    stack.add_exchange({.kind = ExchangeKind::kRepartition,
+                        .keys = {locator},
+                        .receivers = list_data_nodes(),
+                        .is_keyed_by_locator = true},
+                       columns);
+  }
+}
+
+ClaimOperator make_claim(QueryPlan& plan, const TableDescriptor& table, const ChangeLayout& layout,
+                         const ChangeColumns& columns) {
+  ClaimOperator claim{.storage_id = table.schema.storage_id,
+                      .locator_column = columns.locator,
+                      .action_column = columns.action,
+                      // ON CONFLICT chooses its lock before it knows the new values.
+                      .is_exclusive = layout.is_upsert && layout.assigned_key_columns != NIL,
+                      .node_count = get_node_count(),
+                      .outcome_column = plan.add_column({TypeId::kInt32}),
+                      .origin_column = plan.add_column({TypeId::kInt64})};
+  foreach_int(number, layout.assigned_key_columns) {
+    claim.assigned_keys.emplace_back(
+        columns.old_keys[foreach_current_index(number)],
+        columns.new_row[table.get_column_index(static_cast<ColumnNumber>(number))]);
+  }
+  if (layout.is_distribution_key_assigned) {
+    claim.distribution_key = choose_exchange_keys(table, columns.new_row, get_node_count());
+  }
+  return claim;
+}
+
+void append_columns(std::vector<ColumnId>& columns, std::span<const ColumnId> added_columns) {
+  columns.insert(columns.end(), added_columns.begin(), added_columns.end());
+}
+
+WriteOperator make_write(Relation target, const TableDescriptor& table, const ChangeLayout& layout,
+                         const ChangeColumns& columns, const ClaimOperator& claim) {
+  ClaimedInput input{
+      .outcome_column = claim.outcome_column,
+      .origin_column = claim.origin_column,
+      .are_keys_unchanged = !layout.has_inserts && layout.assigned_key_columns == NIL,
+      .deferred_columns = {columns.locator, columns.action}};
+  append_columns(input.deferred_columns, columns.proposed_row);
+  WriteOperator write;
+  if (table.placement == Placement::kReplicated) {
+    input.changed_columns = {columns.locator, claim.outcome_column, claim.origin_column};
+    append_columns(input.changed_columns, columns.new_row);
+  } else if (layout.has_new_rows) {
+    write.schema = table.schema;
+    write.columns = columns.new_row;
+    write.violations = bind_violations(target, table, {write.columns.begin(), write.columns.end()});
+  }
+  append_columns(input.changed_columns, columns.returned);
+  write.claimed_input = std::move(input);
+  return write;
+}
+
+}  // namespace
+
+void set_change_root(QueryPlan& plan, Relation target, const ChangeLayout& layout) {
+  const std::shared_ptr<const TableDescriptor> table = describe_table(target);
+  const ChangeColumns columns(plan.root.output_columns, layout, table->schema.columns.size());
+  std::vector<ColumnId> input_columns;
+  add_columns(input_columns, plan.root.output_columns);
+  PlanNode input = std::move(plan.root);
+  std::vector<NodeIndex> nodes = remove_gather(input).value_or(std::vector{kCoordinatorIndex});
+  PlanStack stack(plan, std::move(input), std::move(nodes));
+  // A plain INSERT has no old versions, so its rows can be claimed on any data node.
+  if (layout.has_old_rows || stack.get_nodes() != list_data_nodes()) {
+    send_to_old_versions(stack, *table, columns.locator, input_columns);
+  }
+
+  ClaimOperator claim = make_claim(plan, *table, layout, columns);
+  WriteOperator write = make_write(target, *table, layout, columns, claim);
+  std::vector<ColumnId> claimed_columns = {claim.outcome_column, claim.origin_column};
+  add_columns(claimed_columns, write.columns);
+  add_columns(claimed_columns, write.claimed_input->deferred_columns);
+  add_columns(claimed_columns, write.claimed_input->changed_columns);
+  stack.add_operator(std::move(claim), claimed_columns);
+  if (table->placement == Placement::kHash &&
+      (layout.has_inserts || layout.is_distribution_key_assigned)) {
+    stack.add_exchange({.kind = ExchangeKind::kRepartition,
+                        .keys = choose_exchange_keys(*table, columns.new_row, get_node_count()),
+                        .receivers = list_data_nodes()},
+                       claimed_columns);
+  }
+  stack.finish_with_write(std::move(write));
+}
+
+}  // namespace mpp

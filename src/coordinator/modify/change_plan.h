@@ -1,0 +1,21 @@
+#pragma once
+
+#include "coordinator/modify/change_query.h"
+#include "execution/plan.h"
+
+namespace mpp {
+
+// The columns of ClaimedInput::deferred_columns; the proposed row of an upsert follows them.
+enum DeferredColumn { kDeferredLocator, kDeferredAction, kDeferredColumnCount };
+// The nodes do not write a replicated table, so its ClaimedInput::changed_columns start with these
+// and the new row. The RETURNING list comes last for any table.
+enum ReplicatedColumn { kChangedLocator, kChangedOutcome, kChangedOrigin, kChangedColumnCount };
+
+// Turns the optimized plan of a change query into one that applies its rows to `target`:
+//
+//   change query -> to the old version's node -> claim -> to the new version's node -> write
+//
+// An exchange is left out if no row has to move. Throws Error or HostError.
+void set_change_root(QueryPlan& plan, Relation target, const ChangeLayout& layout);
+
+}  // namespace mpp

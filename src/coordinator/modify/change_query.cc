@@ -1,0 +1,241 @@
+#include "coordinator/modify/change_query.h"
+
+#include <algorithm>
+
+#include "coordinator/modify/query_layers.h"
+#include "coordinator/query/planning/scan_reduction.h"
+#include "coordinator/query/scan_plan.h"
+#include "coordinator/table/table_descriptor.h"
+
+extern "C" {
+#include "catalog/pg_collation.h"
+#include "catalog/pg_type.h"
+#include "utils/builtins.h"
+}
+
+namespace mpp {
+namespace {
+
+// Three nested queries evaluate each expression once: the join chooses the action, the second
+// computes the assigned values, and the third the generated columns and the RETURNING list.
+class ChangeQueryBuilder {
+ public:
+  ChangeQueryBuilder(const Query& statement, Relation target, List* arbiter_columns)
+      : statement_(statement),
+        target_(target),
+        changes_(list_change_actions(statement, target, arbiter_columns)),
+        values_(make_outer_query(statement.hasSubLinks)),
+        output_(make_outer_query(statement.hasSubLinks)) {}
+
+  ChangeQuery build_query() {
+    ChangeLayout layout = describe_layout();
+    choose_action();
+    action_ = export_value(values_, select_by_action([](const ChangeAction& action) {
+                             return make_int4(static_cast<int32>(*action.kind));
+                           }));
+    append_target(output_, pass_through(changes_.locator));
+    append_target(output_, action_);
+    if (layout.has_new_rows) new_row_ = compute_new_row();
+    foreach_ptr(Node, value, new_row_) {
+      if (value != nullptr) append_target(output_, value);
+    }
+    foreach_int(number, layout.assigned_key_columns) append_target(output_, get_old_value(number));
+    foreach_ptr(Node, value, changes_.proposed_row) {
+      if (value != nullptr) append_target(output_, pass_through(value));
+    }
+    foreach_node(TargetEntry, target, statement_.returningList) {
+      Node* value = replace_values(as_node(target->expr),
+                                   [&](Node* part) { return get_returned_value(part); });
+      append_target(output_, layout.is_upsert && !IsA(value, Var) ? guard_new_value(value) : value);
+    }
+    Query* query = attach_inner_query(attach_inner_query(changes_.join, values_), output_);
+    layout.is_repeatable = !has_arbitrary_result(query);
+    return {query, layout};
+  }
+
+ private:
+  [[nodiscard]] bool has_action(RowAction kind) const {
+    foreach_ptr(ChangeAction, action, changes_.actions) {
+      if (action->kind == kind) return true;
+    }
+    return false;
+  }
+
+  [[nodiscard]] ChangeLayout describe_layout() const {
+    ChangeLayout layout{
+        .has_old_rows = changes_.has_old_rows,
+        .has_new_rows = has_action(RowAction::kInsert) || has_action(RowAction::kUpdate),
+        .has_inserts = has_action(RowAction::kInsert),
+        .is_upsert = statement_.onConflict != nullptr};
+    call_cpp([&] {
+      const std::shared_ptr<const TableDescriptor> table = describe_table(target_);
+      const auto is_assigned = [&](ColumnNumber number) {
+        return bms_is_member(number, changes_.assigned_columns);
+      };
+      layout.is_distribution_key_assigned =
+          std::ranges::any_of(table->distribution_columns, is_assigned);
+      for (const UniqueKey& key : table->schema.unique_keys) {
+        for (const ColumnNumber number : key.columns) {
+          if (!is_assigned(number)) continue;
+          layout.assigned_key_columns = call_host(
+              [&] { return list_append_unique_int(layout.assigned_key_columns, number); });
+        }
+      }
+    });
+    return layout;
+  }
+
+  // Sets `action_index_`, and removes the rows that take no action.
+  void choose_action() {
+    if (list_length(changes_.actions) == 1 &&
+        as<ChangeAction>(linitial(changes_.actions))->condition == nullptr) {
+      return;
+    }
+    Node* no_action = as_node(makeNullConst(INT4OID, -1, InvalidOid));
+    CaseExpr* choice = add_case_branch(nullptr, makeBoolConst(false, false), no_action);
+    foreach_ptr(ChangeAction, action, changes_.actions) {
+      add_case_branch(choice,
+                      action->condition != nullptr ? action->condition : makeBoolConst(true, false),
+                      action->kind ? make_int4(foreach_current_index(action)) : no_action);
+    }
+    action_index_ = export_value(changes_.join, as_node(choice));
+    values_->jointree->quals = make_null_test(action_index_, IS_NOT_NULL);
+  }
+
+  // Returns the expression of `values_` that is `get_value(action)` for the row's action, and
+  // unspecified if that is null.
+  Node* select_by_action(absl::FunctionRef<Node*(const ChangeAction&)> get_value) {
+    CaseExpr* choice = nullptr;
+    foreach_ptr(ChangeAction, action, changes_.actions) {
+      Node* value = action->kind ? get_value(*action) : nullptr;
+      if (value == nullptr) continue;
+      value = replace_values(value, [&](Node* part) { return export_value(changes_.join, part); });
+      if (action_index_ == nullptr) return value;
+      choice = add_case_branch(
+          choice, make_equality(action_index_, make_int4(foreach_current_index(action))), value);
+    }
+    if (choice == nullptr) return as_node(makeNullConst(INT4OID, -1, InvalidOid));
+    // A column needs no guard, since reading it cannot fail.
+    Expr* first_result = linitial_node(CaseWhen, choice->args)->result;
+    foreach_node(CaseWhen, branch, choice->args) {
+      if (!IsA(branch->result, Var) || !equal(branch->result, first_result)) return as_node(choice);
+    }
+    return as_node(first_result);
+  }
+
+  List* compute_new_row() {
+    List* row = NIL;
+    for (int index = 0; index < RelationGetNumberOfAttributes(target_); ++index) {
+      const FormData_pg_attribute& attribute = *TupleDescAttr(RelationGetDescr(target_), index);
+      const auto get_value = [&](const ChangeAction& action) {
+        return action.new_row != NIL ? as_node(list_nth(action.new_row, index)) : nullptr;
+      };
+      const bool is_assignable = !attribute.attisdropped && attribute.attgenerated == '\0';
+      row = lappend(row,
+                    is_assignable ? export_value(values_, select_by_action(get_value)) : nullptr);
+    }
+    List* complete_row = NIL;
+    foreach_ptr(Node, value, add_generated_columns(target_, row)) {
+      const bool is_generated = value != list_nth(row, foreach_current_index(value));
+      complete_row = lappend(complete_row, is_generated ? guard_new_value(value) : value);
+    }
+    return complete_row;
+  }
+
+  // Keeps `value` from being evaluated for a row without a new version.
+  Node* guard_new_value(Node* value) {
+    if (action_index_ == nullptr) return value;
+    List* tests = make_list({test_action(RowAction::kInsert), test_action(RowAction::kUpdate)});
+    return as_node(add_case_branch(nullptr, as_node(make_orclause(tests)), value));
+  }
+
+  Node* pass_through(Node* value) {
+    return export_value(values_, export_value(changes_.join, value));
+  }
+
+  Node* get_old_value(int number) {
+    const FormData_pg_attribute& attribute = *TupleDescAttr(RelationGetDescr(target_), number - 1);
+    if (!changes_.has_old_rows) {
+      return as_node(
+          makeNullConst(attribute.atttypid, attribute.atttypmod, attribute.attcollation));
+    }
+    return pass_through(
+        as_node(makeVar(statement_.resultRelation, attribute.attnum, attribute.atttypid,
+                        attribute.atttypmod, attribute.attcollation, 0)));
+  }
+
+  Node* test_action(RowAction kind) {
+    return make_equality(action_, make_int4(static_cast<int32>(kind)));
+  }
+
+  // `value` is a Var of the RETURNING list, or merge_action().
+  Node* get_returned_value(Node* value) {
+    if (IsA(value, MergeSupportFunc)) {
+      CaseExpr* name = nullptr;
+      for (const auto& [kind, text] :
+           {std::pair(RowAction::kInsert, "INSERT"), std::pair(RowAction::kUpdate, "UPDATE"),
+            std::pair(RowAction::kDelete, "DELETE")}) {
+        name = add_case_branch(name, test_action(kind),
+                               as_node(makeConst(TEXTOID, -1, DEFAULT_COLLATION_OID, -1,
+                                                 CStringGetTextDatum(text), false, false)));
+      }
+      return as_node(name);
+    }
+    Var* column = as<Var>(value);
+    const VarReturningType version = std::exchange(column->varreturningtype, VAR_RETURNING_DEFAULT);
+    // The binder refuses a system column or a whole row.
+    if (column->varno != statement_.resultRelation || column->varattno <= 0) {
+      return pass_through(value);
+    }
+    if (version == VAR_RETURNING_OLD) return get_old_value(column->varattno);
+    Node* new_value = new_row_ != NIL ? as_node(list_nth(new_row_, column->varattno - 1)) : nullptr;
+    if (!has_action(RowAction::kDelete) && new_value != nullptr) return new_value;
+    Node* deleted_value =
+        version == VAR_RETURNING_NEW
+            ? as_node(makeNullConst(column->vartype, column->vartypmod, column->varcollid))
+            : get_old_value(column->varattno);
+    if (new_value == nullptr) return deleted_value;
+    CaseExpr* choice = add_case_branch(nullptr, test_action(RowAction::kDelete), deleted_value);
+    choice->defresult = as<Expr>(new_value);
+    return as_node(choice);
+  }
+
+  const Query& statement_;
+  Relation target_;
+  ChangeActions changes_;
+  Query* values_;
+  Query* output_;
+  // In `values_`: the index of the row's action. Null if there is only one, without a condition.
+  Node* action_index_ = nullptr;
+  // In `output_`.
+  Node* action_ = nullptr;
+  List* new_row_ = NIL;
+};
+
+}  // namespace
+
+List* ChangeLayout::encode_fields() const {
+  List* fields = NIL;
+  for (const bool flag : {has_old_rows, has_new_rows, has_inserts, is_upsert,
+                          is_distribution_key_assigned, is_repeatable}) {
+    fields = lappend(fields, makeBoolean(flag));
+  }
+  return lappend(fields, assigned_key_columns);
+}
+
+ChangeLayout ChangeLayout::decode_fields(List* fields) {
+  const auto get_flag = [&](int index) { return boolVal(list_nth(fields, index)); };
+  return {get_flag(0),
+          get_flag(1),
+          get_flag(2),
+          get_flag(3),
+          get_flag(4),
+          get_flag(5),
+          as<List>(llast(fields))};
+}
+
+ChangeQuery make_change_query(const Query& statement, Relation target, List* arbiter_columns) {
+  return ChangeQueryBuilder(statement, target, arbiter_columns).build_query();
+}
+
+}  // namespace mpp

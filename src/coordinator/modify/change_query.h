@@ -1,0 +1,38 @@
+#pragma once
+
+// The SELECT that computes what a data-modifying statement does with each row. Host code.
+
+#include "coordinator/modify/change_actions.h"
+
+namespace mpp {
+
+// The query emits, in this order:
+// - the row locator of the old version, and the RowAction;
+// - with `has_new_rows`, the columns of the target's schema for the new version;
+// - the old values of `assigned_key_columns`;
+// - with `is_upsert`, the columns of the schema for the proposed row;
+// - the RETURNING list.
+struct ChangeLayout {
+  bool has_old_rows = false;
+  bool has_new_rows = false;
+  bool has_inserts = false;
+  bool is_upsert = false;
+  bool is_distribution_key_assigned = false;
+  // A second evaluation with the same snapshot gives each old version the same action and values.
+  bool is_repeatable = false;
+  // The attribute numbers in unique keys that an update may change.
+  List* assigned_key_columns = NIL;
+
+  // For a plan's custom_private list.
+  [[nodiscard]] List* encode_fields() const;
+  static ChangeLayout decode_fields(List* fields);
+};
+
+struct ChangeQuery {
+  Query* query;
+  ChangeLayout layout;
+};
+
+ChangeQuery make_change_query(const Query& statement, Relation target, List* arbiter_columns);
+
+}  // namespace mpp

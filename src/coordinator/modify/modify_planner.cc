@@ -1,0 +1,183 @@
+// Decides whether the data nodes apply a data-modifying statement. Host code.
+
+#include "coordinator/coordinator.h"
+#include "coordinator/load/write_plan.h"
+#include "coordinator/modify/change_query.h"
+#include "coordinator/modify/modify_scan.h"
+#include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/planning/distributed_subplan.h"
+#include "coordinator/query/query_settings.h"
+#include "coordinator/query/table_statistics.h"
+
+extern "C" {
+#include "access/table.h"
+#include "commands/explain.h"
+#include "commands/explain_format.h"
+#include "optimizer/planner.h"
+#include "parser/parsetree.h"
+#include "utils/guc.h"
+#include "utils/plancache.h"
+}
+
+namespace mpp {
+namespace {
+
+// The host looks up one key of an upsert in the time in which the nodes scan this many.
+constexpr double kScannedRowsPerLookup = 2000;
+
+planner_hook_type next_planner_hook;
+explain_per_node_hook_type next_explain_hook;
+int min_row_count;
+
+bool has_sort(Node* node, void* context) {
+  if (node == nullptr) return false;
+  if (!IsA(node, Query)) return expression_tree_walker_impl(node, has_sort, context);
+  return as<Query>(node)->sortClause != NIL ||
+         query_tree_walker_impl(as<Query>(node), has_sort, context, 0);
+}
+
+bool has_distributed_source(const Query& insert) {
+  foreach_node(RangeTblEntry, entry, insert.rtable) {
+    if (entry->rtekind == RTE_SUBQUERY && reads_distributed_table(entry)) return true;
+  }
+  return reads_distributed_table(insert.cteList);
+}
+
+// Returns false for an INSERT that coordinator/load redirects, or whose rows start in the session.
+bool is_candidate(const Query& statement, Relation target) {
+  if (min_row_count < 0 || !is_query_pushdown_enabled() || !statement.canSetTag ||
+      !is_distributed_table(target)) {
+    return false;
+  }
+  return statement.commandType != CMD_INSERT || statement.onConflict != nullptr ||
+         (has_distributed_source(statement) && (statement.returningList != NIL || !call_cpp([&] {
+                                                  return can_write_on_nodes(target);
+                                                })));
+}
+
+const char* find_obstacle(Query* statement, Relation target, const ModifyTable& plan) {
+  if (rt_fetch(statement->resultRelation, statement->rtable)->inh &&
+      target->rd_rel->relhassubclass) {
+    return "a table with children";
+  }
+  if (statement->commandType != CMD_DELETE || target->trigdesc != nullptr) {
+    if (const char* obstacle = call_cpp([&] { return find_write_obstacle(target); }))
+      return obstacle;
+  }
+  if (statement->withCheckOptions != NIL) return "a row security policy or a view's CHECK OPTION";
+  if (statement->hasModifyingCTE) return "a data-modifying CTE";
+  if (const char* name = call_cpp([&] { return find_side_effect(as_node(statement)); })) {
+    return psprintf("volatile function %s", name);
+  }
+  if (statement->commandType != CMD_INSERT) return nullptr;
+  // Clients match such rows with their input by position.
+  if (statement->returningList != NIL &&
+      (!has_distributed_source(*statement) || has_sort(as_node(statement), nullptr))) {
+    return "RETURNING for a source that has an order";
+  }
+  if (statement->onConflict != nullptr && min_row_count > 0 &&
+      outerPlan(&plan)->plan_rows * kScannedRowsPerLookup <
+          call_cpp([&] { return estimate_table_rows(target); })) {
+    return "few rows for the size of the table";
+  }
+  return nullptr;
+}
+
+// Any other key that ON CONFLICT checks makes the attempt fail if it has a conflict.
+List* find_arbiter_columns(Relation target, const ModifyTable& plan) {
+  return call_cpp([&] {
+    List* columns = NIL;
+    const std::shared_ptr<const TableDescriptor> table = describe_table(target);
+    for (const UniqueKey& key : table->schema.unique_keys) {
+      if (plan.arbiterIndexes != NIL && !list_member_oid(plan.arbiterIndexes, key.key_id)) continue;
+      for (const ColumnNumber number : key.columns) {
+        columns = call_host([&] { return lappend_int(columns, number); });
+      }
+      break;
+    }
+    return columns;
+  });
+}
+
+Plan* make_modify_scan(Plan* change_scan, Plan* host_plan, const ChangeLayout& layout) {
+  CustomScan* scan = makeNode(CustomScan);
+  scan->methods = &kModifyScanMethods;
+  scan->custom_private = layout.encode_fields();
+  Plan* plan = &scan->scan.plan;
+  outerPlan(plan) = change_scan;
+  innerPlan(plan) = host_plan;
+  plan->plan_rows = host_plan->plan_rows;
+  foreach_node(TargetEntry, returned, host_plan->targetlist) {
+    TargetEntry* target = flatCopyTargetEntry(returned);
+    target->expr = as<Expr>(makeVarFromTargetEntry(INNER_VAR, returned));
+    plan->targetlist = lappend(plan->targetlist, target);
+  }
+  return plan;
+}
+
+// Returns null if it has changed `planned`, and otherwise why the host executor runs the statement.
+const char* plan_on_nodes(Query* statement, Relation target, PlannedStmt* planned) {
+  const ModifyTable& plan = *as<ModifyTable>(planned->planTree);
+  if (outerPlan(&plan)->plan_rows < min_row_count) return "few rows";
+  const char* reason = find_obstacle(statement, target, plan);
+  if (reason != nullptr) return reason;
+  List* arbiter_columns = find_arbiter_columns(target, plan);
+  if (statement->onConflict != nullptr && arbiter_columns == NIL) return "no unique key";
+  const ChangeQuery changes = make_change_query(*statement, target, arbiter_columns);
+  const DistributedSubplan* subplan = try_distribute(changes.query, &reason);
+  if (subplan == nullptr) return reason != nullptr ? reason : "a source on the coordinator";
+  planned->planTree =
+      make_modify_scan(add_query_scan(planned, *subplan), planned->planTree, changes.layout);
+  return nullptr;
+}
+
+PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_options,
+                            ParamListInfo parameters) {
+  if (query->resultRelation == 0) {
+    return next_planner_hook(query, query_text, cursor_options, parameters);
+  }
+  Relation target = table_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
+  // The host's planner changes its input.
+  Query* statement = is_candidate(*query, target) ? copy_node(query) : nullptr;
+  PlannedStmt* planned = next_planner_hook(query, query_text, cursor_options, parameters);
+  if (statement != nullptr && IsA(planned->planTree, ModifyTable)) {
+    auto* plan = as<ModifyTable>(planned->planTree);
+    // The host reads only the element of each target from this list.
+    if (const char* reason = plan_on_nodes(statement, target, planned)) {
+      plan->fdwPrivLists = lappend(plan->fdwPrivLists, makeString(pstrdup(reason)));
+    }
+  }
+  table_close(target, NoLock);
+  return planned;
+}
+
+void explain_node(PlanState* node, List* ancestors, const char* relationship, const char* plan_name,
+                  ExplainState* explain) {
+  if (next_explain_hook != nullptr) {
+    next_explain_hook(node, ancestors, relationship, plan_name, explain);
+  }
+  if (!IsA(node, ModifyTableState)) return;
+  const auto* plan = as<ModifyTable>(node->plan);
+  if (list_length(plan->fdwPrivLists) > list_length(plan->resultRelations)) {
+    ExplainPropertyText("Runs on Coordinator", strVal(llast(plan->fdwPrivLists)), explain);
+  }
+}
+
+void invalidate_cached_plans(int new_value, void* /*extra*/) {
+  if (new_value != min_row_count) ResetPlanCache();
+}
+
+}  // namespace
+
+void initialize_modifications() {
+  DefineCustomIntVariable(
+      "mpp.bulk_modification_rows",
+      "Estimated rows from which the data nodes apply an UPDATE, DELETE, MERGE or upsert.",
+      "With -1, the coordinator always does.", &min_row_count, 100, -1, INT_MAX, PGC_USERSET,
+      GUC_EXPLAIN, nullptr, invalidate_cached_plans, nullptr);
+  RegisterCustomScanMethods(&kModifyScanMethods);
+  next_planner_hook = std::exchange(planner_hook, plan_statement);
+  next_explain_hook = std::exchange(explain_per_node_hook, explain_node);
+}
+
+}  // namespace mpp

@@ -1,0 +1,251 @@
+#include "coordinator/modify/node_attempt.h"
+
+#include <algorithm>
+#include <map>
+
+#include "common/batch_codec.h"
+#include "common/fault_point.h"
+#include "coordinator/load/write_execution.h"
+#include "coordinator/modify/change_plan.h"
+#include "coordinator/table/row_wait.h"
+#include "coordinator/table/table_writer.h"
+#include "coordinator/table/write_buffer.h"
+#include "host/host_objects.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "pgstat.h"
+}
+
+namespace mpp {
+namespace {
+
+// Bounds the session's memory for their locators.
+constexpr size_t kMaxDeferredRowCount = 1 << 20;
+// Each request returns its rows to the session.
+constexpr size_t kLockRequestRowCount = 8192;
+constexpr std::string_view kDeadlockDetected = "40P01";
+constexpr char kKeyConflictReason[] = "a conflict in a unique key";
+
+// Ends the attempt.
+struct RollbackRequest {
+  const char* reason;
+};
+
+class NodeAttempt {
+ public:
+  NodeAttempt(const AttemptInput& input, AttemptResult& result)
+      : input_(input),
+        layout_(input.layout),
+        table_(describe_table(input.target)),
+        writer_(table_, input.executor->es_output_cid, DuplicateKeyAction::kRecord),
+        result_(result) {}
+
+  void run(QueryPlan plan, std::vector<ExternalSource> sources, bool is_analyzed) {
+    {
+      WriteExecution execution(std::move(plan), input_.executor->es_output_cid,
+                               input_.executor->es_snapshot, std::move(sources), is_analyzed);
+      while (!execution.is_finished()) {
+        if (!execution.make_progress(
+                [this](const WriteReport& report) { handle_report(report); })) {
+          wait_for_messages();
+        }
+      }
+      if (is_analyzed) result_.statistics = execution.collect_statistics();
+      count_rows(execution);
+      if (layout_.has_new_rows && !is_replicated()) {
+        for (const NodeIndex node_index : execution.get_written_nodes()) {
+          writer_.adopt_buffer(node_index);
+        }
+      }
+    }
+    hit_fault_point("modification_after_plan");
+    write_or_roll_back([this] { writer_.finish(); });
+    if (!deferred_rows_.empty()) wait_or_roll_back([this] { lock_deferred_rows(); });
+  }
+
+ private:
+  [[nodiscard]] bool is_replicated() const { return table_->placement == Placement::kReplicated; }
+
+  // The nodes have locked rows in no order, so a wait could close a cycle that PostgreSQL's own
+  // order avoids. The rollback breaks it, and the host executor then locks in order.
+  static void wait_or_roll_back(absl::FunctionRef<void()> wait) {
+    try {
+      const DeadlockVictimScope scope;
+      wait();
+    } catch (const HostError& error) {
+      if (error.get_info().sqlstate != kDeadlockDetected) throw;
+      throw RollbackRequest{"a transaction that holds some of the rows waits for others"};
+    }
+  }
+
+  // Whether a duplicate is an error can depend on the order of the rows, or on a deferred row.
+  void write_or_roll_back(absl::FunctionRef<void()> write) {
+    wait_or_roll_back(write);
+    if (writer_.get_duplicate_key()) throw RollbackRequest{kKeyConflictReason};
+  }
+
+  void handle_report(const WriteReport& report) {
+    if (!report.unwritten_rows.empty()) {
+      if (report.has_violation)
+        check_constraints(input_.target, decode_batch(report.unwritten_rows));
+      throw RollbackRequest{kKeyConflictReason};
+    }
+    if (!report.deferred_rows.empty()) add_deferred_rows(decode_batch(report.deferred_rows));
+    if (report.changed_rows.empty()) return;
+    const Batch rows = decode_batch(report.changed_rows);
+    std::span<const Vector> columns = rows.columns;
+    if (is_replicated()) columns = columns.subspan(write_replicated_rows(rows));
+    if (input_.returned_rows != nullptr) input_.returned_rows->append_rows(columns);
+  }
+
+  void add_deferred_rows(const Batch& rows) {
+    // An old snapshot may see two rows with one key, if the transaction has inserted the second.
+    if (layout_.is_upsert ? IsolationUsesXactSnapshot() : !layout_.is_repeatable) {
+      throw RollbackRequest{"a concurrent change of a row, which cannot be processed separately"};
+    }
+    if ((deferred_row_count_ += rows.row_count) > kMaxDeferredRowCount) {
+      throw RollbackRequest{"concurrent changes of too many rows"};
+    }
+    for (uint32_t row = 0; row < rows.row_count; ++row) {
+      const int64_t locator = read_locator(rows.columns[kDeferredLocator], row);
+      const auto action = static_cast<RowAction>(read_integer(rows.columns[kDeferredAction], row));
+      deferred_rows_[{get_locator_node(locator), action}].push_back(locator);
+    }
+    if (layout_.is_upsert) {
+      input_.proposed_rows->append_rows(std::span(rows.columns).subspan(kDeferredColumnCount));
+    }
+  }
+
+  static int64_t read_integer(const Vector& column, uint32_t row) {
+    return std::get<int64_t>(column.get_value(row));
+  }
+
+  // The rows of a replicated table are identified as those of node 0, whichever node was read.
+  [[nodiscard]] int64_t read_locator(const Vector& column, uint32_t row) const {
+    const int64_t locator = read_integer(column, row);
+    return is_replicated() ? get_locator_row_id(locator) : locator;
+  }
+
+  // Node 0 has marked the old versions. Returns the number of columns that describe the changes.
+  size_t write_replicated_rows(const Batch& rows) {
+    RowChanges changes;
+    std::vector<uint32_t> new_rows;
+    for (uint32_t row = 0; row < rows.row_count; ++row) {
+      const auto outcome = static_cast<RowAction>(read_integer(rows.columns[kChangedOutcome], row));
+      RowVersion version;
+      if (removes_version(outcome)) {
+        version = {read_locator(rows.columns[kChangedLocator], row),
+                   read_integer(rows.columns[kChangedOrigin], row)};
+      }
+      if (outcome == RowAction::kDelete) {
+        changes.deleted_locators.push_back(version.locator);
+        continue;
+      }
+      new_rows.push_back(row);
+      changes.replaced_versions.push_back(version);
+    }
+    const size_t width = layout_.has_new_rows ? table_->schema.columns.size() : 0;
+    changes.rows.row_count = new_rows.size();
+    for (size_t index = 0; index < width; ++index) {
+      changes.rows.columns.push_back(
+          select_rows(rows.columns[kChangedColumnCount + index], new_rows));
+      changes.rows.columns.back().type_id = table_->schema.columns[index].type.id;
+    }
+    if (!new_rows.empty()) check_constraints(input_.target, changes.rows);
+    write_or_roll_back([&] { writer_.write(std::move(changes)); });
+    return kChangedColumnCount + width;
+  }
+
+  void count_rows(const WriteExecution& execution) {
+    if (execution.get_row_count(RowAction::kRepeat) > 0) {
+      // The second proposal for a key is an error only if the first one updates the row.
+      if (layout_.is_upsert) throw RollbackRequest{kKeyConflictReason};
+      if (input_.command == CMD_MERGE) {
+        throw Error(sqlstate::kCardinalityViolation,
+                    "MERGE command cannot affect row a second time", "",
+                    "Ensure that not more than one source row matches any one target row.");
+      }
+    }
+    const auto inserted_count = static_cast<int64_t>(execution.get_row_count(RowAction::kInsert));
+    const auto updated_count = static_cast<int64_t>(execution.get_row_count(RowAction::kUpdate));
+    const auto deleted_count = static_cast<int64_t>(execution.get_row_count(RowAction::kDelete));
+    result_.row_count = inserted_count + updated_count + deleted_count;
+    note_row_lock_request(RowLockMode::kNoKeyExclusive, updated_count + deleted_count);
+    // This creates the counters of the subtransaction, unless the table has no statistics.
+    call_host([&] { pgstat_count_heap_insert(input_.target, inserted_count); });
+    if (const PgStat_TableStatus* status = input_.target->pgstat_info) {
+      status->trans->tuples_updated += updated_count;
+      status->trans->tuples_deleted += deleted_count;
+    }
+  }
+
+  void lock_deferred_rows() {
+    for (auto& [group, locators] : deferred_rows_) {
+      const RowAction action = group.second;
+      std::ranges::sort(locators);
+      result_.deferred_locators.insert(result_.deferred_locators.end(), locators.begin(),
+                                       locators.end());
+      // That action is the plan's own, for a row on which the host will raise an error.
+      if (action == RowAction::kDefer) continue;
+      RowRequest request{.command_id = input_.executor->es_output_cid,
+                         .is_newest_version_requested = !IsolationUsesXactSnapshot()};
+      if (action != RowAction::kCheck) {
+        request.mode =
+            action == RowAction::kDelete ? RowLockMode::kExclusive : RowLockMode::kNoKeyExclusive;
+      }
+      for (std::span<const int64_t> rest = locators; !rest.empty();) {
+        const auto part = rest.first(std::min(rest.size(), kLockRequestRowCount));
+        lock_rows_in_order(input_.target, {part.begin(), part.end()}, request);
+        rest = rest.subspan(part.size());
+      }
+    }
+    std::ranges::sort(result_.deferred_locators);
+  }
+
+  const AttemptInput& input_;
+  const ChangeLayout& layout_;
+  const std::shared_ptr<const TableDescriptor> table_;
+  TableWriter writer_;
+  AttemptResult& result_;
+  std::map<std::pair<NodeIndex, RowAction>, std::vector<int64_t>> deferred_rows_;
+  size_t deferred_row_count_ = 0;
+};
+
+// Rolls the subtransaction back if `function` throws. Memory and resources stay the caller's, since
+// the statement's host plans outlive the subtransaction.
+void run_in_subtransaction(absl::FunctionRef<void()> function) {
+  const auto call_in_caller_context = [context = CurrentMemoryContext,
+                                       owner = CurrentResourceOwner](void (*step)()) {
+    call_host(step);
+    MemoryContextSwitchTo(context);
+    CurrentResourceOwner = owner;
+  };
+  call_in_caller_context([] { BeginInternalSubTransaction(nullptr); });
+  try {
+    function();
+  } catch (...) {
+    call_in_caller_context(RollbackAndReleaseCurrentSubTransaction);
+    throw;
+  }
+  call_in_caller_context(ReleaseCurrentSubTransaction);
+}
+
+}  // namespace
+
+AttemptResult attempt_on_nodes(const AttemptInput& input, QueryPlan plan,
+                               std::vector<ExternalSource> external_sources, bool is_analyzed) {
+  // The waits of an enclosing statement's writes do not belong to the attempt.
+  flush_writes();
+  AttemptResult result;
+  try {
+    run_in_subtransaction([&] {
+      NodeAttempt(input, result).run(std::move(plan), std::move(external_sources), is_analyzed);
+    });
+  } catch (const RollbackRequest& request) {
+    return {.rollback_reason = request.reason, .statistics = std::move(result.statistics)};
+  }
+  return result;
+}
+
+}  // namespace mpp

@@ -1,0 +1,41 @@
+#pragma once
+
+// Applies a statement's changes on the data nodes, in a subtransaction that either commits or
+// leaves no trace. Functions throw Error or HostError.
+
+#include <vector>
+
+#include "coordinator/modify/change_query.h"
+#include "coordinator/modify/row_store.h"
+#include "execution/query_execution.h"
+
+namespace mpp {
+
+struct AttemptInput {
+  EState* executor = nullptr;
+  CmdType command = CMD_UNKNOWN;
+  Relation target = nullptr;
+  ChangeLayout layout;
+  // These receive the rows of the RETURNING list, and the deferred proposals of an upsert. Each is
+  // null if the statement has none.
+  RowStore* returned_rows = nullptr;
+  RowStore* proposed_rows = nullptr;
+};
+
+struct AttemptResult {
+  // If set, nothing was changed, and the host executor must run the whole statement.
+  const char* rollback_reason = nullptr;
+  // The rows that were inserted, updated or deleted.
+  uint64_t row_count = 0;
+  // Ascending. The host executor must still process these rows. The transaction has waited for
+  // them, and holds the locks that their actions need.
+  std::vector<int64_t> deferred_locators;
+  // Only if `is_analyzed`, and the plan ran to its end.
+  std::vector<OperatorStatistics> statistics;
+};
+
+// `plan` is a result of set_change_root().
+AttemptResult attempt_on_nodes(const AttemptInput& input, QueryPlan plan,
+                               std::vector<ExternalSource> external_sources, bool is_analyzed);
+
+}  // namespace mpp

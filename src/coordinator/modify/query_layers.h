@@ -1,0 +1,41 @@
+#pragma once
+
+// Builds nested SELECTs from the parts of a data-modifying statement. Host code.
+
+#include <absl/functional/function_ref.h>
+
+#include "coordinator/query/host_tree.h"
+
+namespace mpp {
+
+// Returns a SELECT without targets over the FROM clause, WHERE clause and CTEs of `statement`.
+Query* make_select_over_statement(const Query& statement);
+
+// Returns a SELECT without targets whose FROM clause will be set by attach_inner_query().
+Query* make_outer_query(bool has_sublinks);
+
+void append_target(Query* query, Node* value);
+
+// Adds `value` to the targets of `inner` unless it is there, and returns the outer query's Var.
+Node* export_value(Query* inner, Node* value);
+
+// Returns the range table entry by which `outer` reads `inner`, and moves the CTEs to `outer`.
+// Precondition: the targets of `inner` are complete.
+RangeTblEntry* make_subquery_entry(Query* inner, Query* outer);
+
+// Makes `inner` the only FROM item of `outer`, and returns `outer`.
+Query* attach_inner_query(Query* inner, Query* outer);
+
+// Returns a copy of `expression` in which each Var of its own query level, and each call of
+// merge_action(), is replaced. `replace` receives and returns expressions of that level.
+Node* replace_values(Node* expression, absl::FunctionRef<Node*(Node*)> replace);
+
+Node* make_table_reference(int index);
+Node* make_int4(int32 value);
+Node* make_null_test(Node* value, NullTestType kind);
+// Adds a branch to `expression`, or starts a CASE whose ELSE result is NULL if that is null.
+CaseExpr* add_case_branch(CaseExpr* expression, Node* condition, Node* result);
+// Precondition: both operands have one type, which has a default equality operator.
+Node* make_equality(Node* left, Node* right);
+
+}  // namespace mpp
