@@ -12,7 +12,8 @@ QUERIES = [
     """SELECT count(*), sum(a.i - b.i)
        FROM facts a JOIN facts b ON a.{key} = b.{key} WHERE b.i % 10 = 1""",
     """SELECT count(*), sum(i) FROM facts a
-       WHERE i < 9000 AND NOT EXISTS (SELECT FROM facts b WHERE b.{key} = a.{key} AND b.i > 200000)""",
+       WHERE i < 9000
+         AND NOT EXISTS (SELECT FROM facts b WHERE b.{key} = a.{key} AND b.i > 200000)""",
 ]
 
 
