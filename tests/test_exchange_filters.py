@@ -91,9 +91,13 @@ def test_probe_key_bounds_keep_the_unmatched_rows_of_a_full_join(explain):
     )
 
 
-def test_a_remote_filter_is_cached_until_its_dimension_changes(explain, oracle):
+@pytest.mark.parametrize("receiver_count", [2, 4, CLUSTER_SIZE])
+def test_a_remote_filter_is_cached_until_its_dimension_changes(explain, oracle, receiver_count):
+    oracle.mpp.execute(f"SET mpp.consolidated_node_count = {receiver_count}")
+
     def measure(tier=1):
         nodes = explain(ACCOUNT_QUERY.format(tier))
+        assert get_repartition(nodes)["Receivers"] == receiver_count
         return count_scanned_rows(nodes, "orders"), get_repartition(nodes)["Sent Bytes"]
 
     row_count, uncached_bytes = measure()
@@ -109,6 +113,17 @@ def test_a_remote_filter_is_cached_until_its_dimension_changes(explain, oracle):
     assert measure()[0] == 2020
     oracle.execute("ROLLBACK")
     assert measure()[0] == 2010
+    # These accounts are on all nodes, including those that receive no rows.
+    for index in range(1, 31):
+        oracle.execute(f"UPDATE accounts SET tier = 1 WHERE id = {5 * index}")
+        assert measure()[0] == 2010 + 10 * index
+
+
+def test_a_consolidated_build_side_is_cached_with_all_its_rows(explain, connection):
+    connection.execute("SET mpp.consolidated_node_count = 4")
+    keys = ", ".join(f"({key})" for key in range(1, 500, 5))
+    explain(f"SELECT * FROM ({ACCOUNT_QUERY.format(1)}) t JOIN (VALUES {keys}) v (id) USING (id)")
+    assert count_scanned_rows(explain(ACCOUNT_QUERY.format(1)), "orders") == 2000
 
 
 def test_a_filtered_build_side_is_not_cached(explain):

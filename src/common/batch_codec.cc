@@ -280,7 +280,7 @@ void encode_batch(const Batch& batch, std::string& output) {
   output.append(kIntegerCodecPaddingBytes, '\0');
 }
 
-Batch decode_batch(std::string_view bytes) {
+Batch decode_next_batch(std::string_view& bytes) {
   ByteReader reader(
       bytes.substr(0, bytes.size() - std::min(bytes.size(), kIntegerCodecPaddingBytes)));
   const auto [row_count, column_count] = reader.read<std::pair<uint32_t, uint32_t>>();
@@ -288,7 +288,13 @@ Batch decode_batch(std::string_view bytes) {
   for (uint32_t index = 0; index < column_count; ++index) {
     batch.columns.push_back(decode_vector(reader, row_count, false));
   }
-  reader.require(reader.get_remaining_bytes().empty(), "the batch has trailing bytes");
+  bytes = bytes.substr(bytes.size() - reader.get_remaining_bytes().size());
+  return batch;
+}
+
+Batch decode_batch(std::string_view bytes) {
+  Batch batch = decode_next_batch(bytes);
+  ByteReader(bytes).require(bytes.empty(), "the batch has trailing bytes");
   return batch;
 }
 

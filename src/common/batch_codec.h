@@ -13,5 +13,7 @@ void encode_batch(const Batch& batch, std::string& output);
 
 // The result does not refer to `bytes`. Throws Error on malformed input.
 Batch decode_batch(std::string_view bytes);
+// The same for the first of several concatenated batches, which it removes from `bytes`.
+Batch decode_next_batch(std::string_view& bytes);
 
 }  // namespace mpp

@@ -396,6 +396,7 @@ void NodeQueryManager::finish_query(QueryFinished result, std::vector<bool> is_p
 }
 
 void NodeQueryManager::send_result(QueryFinished result) {
+  result.idle_fraction = pool_->get_idle_fraction();
   const QueryId query_id = result.query_id;
   mesh_.send(encode_control_message({kCoordinatorIndex, query_id.session_id},
                                     {.body = std::move(result)}));

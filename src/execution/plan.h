@@ -230,16 +230,21 @@ struct AppendOperator {
   std::vector<std::vector<ColumnId>> child_columns;
 };
 
-enum class ExchangeKind : uint8_t { kGather, kRepartition, kBroadcast };
+enum class ExchangeKind : uint8_t {
+  kGather,
+  kRepartition,
+  kBroadcast,
+  kConsolidate,  // Each sender's rows are one partition, whose number is the sender's position.
+};
 
 // The child is a slice that runs on `senders`. Preserves order only with `merge_keys`.
 struct ExchangeOperator {
   ExchangeKind kind = ExchangeKind::kGather;
-  // kRepartition: a row goes to receivers[get_node_for_hash(hash of the keys, receivers.size())].
+  // kRepartition: a row is in partition get_node_for_hash(hash of the keys, partition count).
   std::vector<ColumnId> keys;
   // Data nodes, or only kCoordinatorIndex for the session.
   std::vector<NodeIndex> senders;
-  // The processes that run the enclosing slice; for kRepartition, any non-empty subset of them.
+  // The processes that run the enclosing slice. Each gets a contiguous range of the partitions.
   std::vector<NodeIndex> receivers;
   // kGather from data nodes to the session only: the child is a sort by these keys, which are among
   // the output columns, and the receiver merges the senders' rows.
@@ -247,6 +252,8 @@ struct ExchangeOperator {
   // kRepartition to all data nodes: the one key is a row locator, and a row goes to the node that
   // it names. A row with a NULL goes to any node.
   bool is_keyed_by_locator = false;
+  // kRepartition: 0 stands for the number of receivers.
+  uint32_t partition_count = 0;
 };
 
 // No children. Data nodes only; never in the optimizer's input. Emits the rows of a COPY input that

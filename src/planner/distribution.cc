@@ -10,9 +10,6 @@ namespace {
 // Encoding, decoding and the network, at about 200 MB/s per node.
 constexpr double kTransferRowCost = 6;
 constexpr double kTransferByteCost = 5;
-// Every stream sends at least an end marker. On virtual machines a message costs this much of the
-// two ends' cores together.
-constexpr double kStreamCost = 120'000;
 constexpr double kGroupRowCost = 20;
 constexpr double kBuildRowCost = 6;
 constexpr double kBuildByteCost = 0.5;
@@ -21,10 +18,6 @@ constexpr double kCacheMissCost = 5;
 constexpr double kCachedBuildRowCount = 200'000;
 constexpr double kOutputRowCost = 1.5;
 constexpr double kPairCost = 2;
-
-double get_transfer_cost(RowVolume rows) {
-  return rows.row_count * (kTransferRowCost + kTransferByteCost * rows.row_bytes);
-}
 
 }  // namespace
 
@@ -59,6 +52,10 @@ Distribution make_hash_distribution(std::span<const ColumnId> keys) {
 bool Subplan::is_unique_in(std::span<const ColumnId> columns) const {
   return std::ranges::any_of(unique_keys,
                              [&](const auto& key) { return contains_all(columns, key); });
+}
+
+double CostModel::get_transfer_cost(RowVolume rows) {
+  return rows.row_count * (kTransferRowCost + kTransferByteCost * rows.row_bytes);
 }
 
 double CostModel::get_repartition_cost(RowVolume rows, const Distribution& source) const {
@@ -124,22 +121,6 @@ void ExchangeBuilder::broadcast_rows(Subplan& subplan, const Distribution& targe
 void ExchangeBuilder::repartition_rows(Subplan& subplan, std::span<const ColumnId> keys) const {
   add_exchange(subplan, {ExchangeKind::kRepartition, {keys.begin(), keys.end()}},
                make_hash_distribution(keys));
-}
-
-void ExchangeBuilder::collocate_groups(Subplan& subplan, std::span<const ColumnId> keys) const {
-  constexpr double kRowCountPerReceiver = 25'000;
-  // Bounds a receiver's excess load if the row count is underestimated.
-  constexpr uint32_t kMaxSendersPerReceiver = 8;
-  constexpr uint32_t kMinReceiverCount = 4;
-  const double receiver_count =
-      std::max<double>(subplan.get_row_count() / kRowCountPerReceiver,
-                       std::max(node_count_ / kMaxSendersPerReceiver, kMinReceiverCount));
-  if (2 * receiver_count >= node_count_) return repartition_rows(subplan, keys);
-  ExchangeOperator exchange{ExchangeKind::kRepartition, {keys.begin(), keys.end()}};
-  for (uint32_t index = 0; index < receiver_count; ++index) {
-    exchange.receivers.push_back((preferred_node_ + index) % node_count_);
-  }
-  add_exchange(subplan, std::move(exchange), {});
 }
 
 void ExchangeBuilder::restrict_to_one_node(Subplan& subplan) const {

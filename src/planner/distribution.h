@@ -61,12 +61,17 @@ struct RowVolume {
 // Costs are nanoseconds of the busiest process.
 class CostModel {
  public:
+  // Every stream sends at least an end marker. On virtual machines a message costs this much of the
+  // two ends' cores together.
+  static constexpr double kStreamCost = 120'000;
+
   explicit CostModel(uint32_t node_count) : node_count_(node_count) {}
 
   // Returns the rows that one process holds.
   [[nodiscard]] double get_local_rows(double row_count, const Distribution& distribution) const {
     return distribution.is_partitioned() ? row_count / node_count_ : row_count;
   }
+  [[nodiscard]] static double get_transfer_cost(RowVolume rows);
   [[nodiscard]] double get_repartition_cost(RowVolume rows, const Distribution& source) const;
   // The cost of making all rows available wherever the rows of `target` are.
   [[nodiscard]] double get_broadcast_cost(RowVolume rows, const Distribution& source,
@@ -93,9 +98,6 @@ class ExchangeBuilder {
   void broadcast_rows(Subplan& subplan, const Distribution& target) const;
   // Without keys, the rows go to one data node.
   void repartition_rows(Subplan& subplan, std::span<const ColumnId> keys) const;
-  // As repartition_rows(), but few rows go to only some nodes, which takes fewer messages. The
-  // result then has no hash key, although rows with equal keys are on the same node.
-  void collocate_groups(Subplan& subplan, std::span<const ColumnId> keys) const;
   // Makes a replicated subplan run on one node, for operators whose result depends on row order.
   void restrict_to_one_node(Subplan& subplan) const;
 

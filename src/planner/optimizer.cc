@@ -7,6 +7,7 @@
 #include "planner/physical_planner.h"
 #include "planner/plan_tree.h"
 #include "planner/shared_plans.h"
+#include "planner/slice_consolidation.h"
 
 namespace mpp {
 namespace {
@@ -100,7 +101,10 @@ QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input) {
   place_shared_plans(plan);
   plan.root = restore_output_columns(plan, std::move(plan.root), expected_columns, columns);
   uint32_t next_id = 0;
-  visit_roots(plan, [&](PlanNode& root) { assign_node_ids(root, next_id); });
+  visit_roots(plan, [&](PlanNode& root) {
+    consolidate_slices(root, input);
+    assign_node_ids(root, next_id);
+  });
   return plan;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -46,6 +47,12 @@ struct OptimizerInput {
   uint32_t node_count = 1;
   // Runs the slices that need only one data node. Should be a node that is up.
   NodeIndex preferred_node = 0;
+  // Other queries that use the data nodes now.
+  uint32_t running_query_count = 0;
+  // Unless 0, replaces the cost-based number of nodes for each slice that need not run on all.
+  uint32_t consolidated_node_count = 0;
+  // Returns that many distinct data nodes for such a slice, in ascending order.
+  std::function<std::vector<NodeIndex>(uint32_t)> choose_nodes;
   SelectivityEstimator* estimator = nullptr;
 };
 

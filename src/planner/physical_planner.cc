@@ -246,7 +246,7 @@ class PhysicalPlanner {
     };
     const auto best_key = std::ranges::max_element(keys, {}, get_rank);
     if (spreads_rows(*best_key)) keys = {best_key, 1};
-    exchanges_.collocate_groups(subplan, keys);
+    exchanges_.repartition_rows(subplan, keys);
   }
 
   // Turns the keys that a unique key among them determines into aggregates. Returns the projection

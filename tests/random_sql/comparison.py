@@ -29,6 +29,7 @@ def compare_random_queries(connection, seed, query_count):
     rng = random.Random(seed)
     connection.prepare_threshold = None
     connection.execute("SET jit = off")
+    connection.execute(f"SET mpp.consolidated_node_count = {seed % 3}")
     tables = create_tables(rng, connection)
     outcome = Outcome()
     while outcome.compared_count < query_count:

@@ -61,7 +61,7 @@ struct Slot {
 // Followed by one Slot per backend, and by the process numbers of the slots in use, by deadline.
 struct Queue {
   LWLock lock;
-  int member_count;
+  std::atomic<int> member_count;
   std::atomic<int> queued_count;
 };
 
@@ -284,6 +284,11 @@ std::vector<AdmissionEntry> list_admission_entries() {
     }
   });
   return entries;
+}
+
+uint32_t estimate_running_query_count() {
+  return std::clamp<int>(queue->member_count - queue->queued_count, 0,
+                         get_max_running_query_count());
 }
 
 bool admit_queued_queries() {

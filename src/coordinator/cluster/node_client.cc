@@ -252,6 +252,7 @@ class Session : public Transport {
   }
 
   void handle_query_finished(NodeIndex node_index, QueryFinished finished) {
+    get_node_status(node_index).idle_fraction = finished.idle_fraction;
     const auto entry = queries.find(finished.query_id.sequence);
     if (entry == queries.end()) return;
     Query& query = entry->second;
@@ -277,15 +278,6 @@ Session& get_session() {
 }  // namespace
 
 uint32_t get_node_count() { return get_data_nodes().size(); }
-
-NodeIndex choose_available_node() {
-  static uint32_t counter = MyProcPid;
-  const uint32_t node_count = get_node_count();
-  for (uint32_t attempt = 0; attempt < node_count; ++attempt) {
-    if (get_node_status(++counter % node_count).get_state() == NodeState::kUp) break;
-  }
-  return counter % node_count;
-}
 
 bool are_all_nodes_up() {
   for (NodeIndex node_index = 0; node_index < get_node_count(); ++node_index) {

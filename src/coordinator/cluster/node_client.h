@@ -14,8 +14,6 @@
 namespace mpp {
 
 [[nodiscard]] uint32_t get_node_count();
-// Returns a node that is up, if any is; the choice rotates between calls.
-[[nodiscard]] NodeIndex choose_available_node();
 [[nodiscard]] bool are_all_nodes_up();
 // Waits briefly for a node that is reconnecting. Throws if it is not up.
 void wait_for_node(NodeIndex node_index);

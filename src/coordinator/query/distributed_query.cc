@@ -6,6 +6,7 @@
 
 #include "common/serialization.h"
 #include "coordinator/cluster/admission.h"
+#include "coordinator/cluster/node_choice.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/read_retry.h"
 #include "coordinator/cluster/transaction.h"

@@ -19,6 +19,7 @@ constexpr const char* kForwardedSettings[] = {
 
 bool enable_query_pushdown = true;
 int session_memory_limit_kb;
+int consolidated_node_count;
 
 void invalidate_cached_plans(bool new_value, void* /*extra*/) {
   if (new_value != enable_query_pushdown) ResetPlanCache();
@@ -36,7 +37,13 @@ void define_query_settings() {
       "Memory for the joins, aggregates and sorts of a query on the coordinator.",
       "mpp.memory_limit applies if it is lower.", &session_memory_limit_kb, 64 << 10, 64, INT_MAX,
       PGC_USERSET, GUC_UNIT_KB, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable("mpp.consolidated_node_count",
+                          "Data nodes that run a slice above a repartition.",
+                          "0 lets the optimizer choose for each slice.", &consolidated_node_count,
+                          0, 0, kMaxNodeCount, PGC_USERSET, GUC_EXPLAIN, nullptr, nullptr, nullptr);
 }
+
+uint32_t get_consolidated_node_count() { return consolidated_node_count; }
 
 bool is_query_pushdown_enabled() { return enable_query_pushdown; }
 

@@ -12,6 +12,9 @@ void define_query_settings();
 // mpp.enable_query_pushdown: whether joins, aggregates and sorts may run in the engine.
 bool is_query_pushdown_enabled();
 
+// mpp.consolidated_node_count: see OptimizerInput.
+uint32_t get_consolidated_node_count();
+
 // What the operators of one query may hold together in the session.
 size_t get_session_memory_limit_bytes();
 

@@ -1,7 +1,10 @@
 #include "coordinator/query/table_statistics.h"
 
+#include "coordinator/cluster/admission.h"
+#include "coordinator/cluster/node_choice.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/query/binder/plan_builder.h"
+#include "coordinator/query/query_settings.h"
 #include "coordinator/table/table_descriptor.h"
 #include "coordinator/table/table_storage.h"
 #include "host/datum_conversion.h"
@@ -190,7 +193,11 @@ double estimate_table_rows(Relation relation) {
 }
 
 void optimize_bound_query(BoundQuery& bound, Snapshot snapshot) {
-  OptimizerInput input{.node_count = get_node_count(), .preferred_node = choose_available_node()};
+  OptimizerInput input{.node_count = get_node_count(),
+                       .preferred_node = choose_available_node(),
+                       .running_query_count = estimate_running_query_count(),
+                       .consolidated_node_count = get_consolidated_node_count(),
+                       .choose_nodes = choose_idle_nodes};
   bool is_joined = false;
   visit_roots(bound.plan, [&](PlanNode& root) {
     visit_plan(root, [&](PlanNode& node) {

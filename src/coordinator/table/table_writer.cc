@@ -4,6 +4,7 @@
 
 #include "common/batch_codec.h"
 #include "common/hash.h"
+#include "coordinator/cluster/node_choice.h"
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/table/row_wait.h"
 #include "host/datum_conversion.h"

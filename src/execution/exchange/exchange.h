@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "execution/operators/batch_buffer.h"
 #include "execution/runtime/pipeline.h"
 
 namespace mpp {
@@ -24,8 +25,9 @@ std::unique_ptr<PhysicalOperator> make_exchange_receiver(const SliceContext& sli
                                                          const PlanNode& node, Demand demand);
 // The source of make_exchange_receiver() for an exchange with merge keys.
 std::shared_ptr<Source> make_merging_source(const SliceContext& slice, const PlanNode& node);
-// Throws Error unless the batch in `payload` has columns of the types `type_ids`.
-Batch decode_exchange_batch(std::string_view payload, std::span<const TypeId> type_ids,
+// Removes the first batch from `payload`; a gather sends only one in a message. Throws Error unless
+// it has columns of the types `type_ids`.
+Batch decode_exchange_batch(std::string_view& payload, std::span<const TypeId> type_ids,
                             uint32_t plan_node_id);
 // Tells the senders that this process will read nothing. Replaces make_exchange_receiver().
 void close_exchange_receiver(const SliceContext& slice, const PlanNode& node);
@@ -34,10 +36,13 @@ inline Address get_address(const QueryEnvironment& environment, NodeIndex node_i
   return {node_index, node_index == kCoordinatorIndex ? environment.query_id.session_id : 0};
 }
 
-// False for a process that runs the consuming slice of a repartition to fewer processes.
-inline bool is_receiver(const ExchangeOperator& exchange, const QueryEnvironment& environment) {
-  return std::ranges::count(exchange.receivers, environment.node_index) > 0;
-}
+// Return the other ends of the streams of one process, which may include itself.
+std::span<const NodeIndex> get_receivers(const ExchangeOperator& exchange, NodeIndex sender);
+std::span<const NodeIndex> get_senders(const ExchangeOperator& exchange, NodeIndex receiver);
+
+// Groups the rows of a repartition by the position of their receiver.
+RowPartitions partition_by_receiver(const ExchangeOperator& exchange, const Batch& rows,
+                                    std::span<const size_t> key_indexes);
 
 inline bool is_partitioned_by(const ExchangeOperator& exchange, ColumnId column_id) {
   return exchange.kind == ExchangeKind::kRepartition && exchange.keys == std::vector{column_id};

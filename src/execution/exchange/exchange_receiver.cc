@@ -15,8 +15,9 @@ class ReceiverSource final : public Source {
       : type_ids_(slice.query.get_type_ids(node.output_columns)), plan_node_id_(node.id) {
     const QueryEnvironment& environment = slice.query.environment;
     const auto& exchange = std::get<ExchangeOperator>(node.operation);
-    std::vector<Address> senders = get_remote_addresses(environment, exchange.senders);
-    if (!senders.empty() && is_receiver(exchange, environment)) {
+    std::vector<Address> senders =
+        get_remote_addresses(environment, get_senders(exchange, environment.node_index));
+    if (!senders.empty()) {
       stream_ = environment.streams->open_receiver({environment.query_id, node.id},
                                                    std::move(senders), slice.wake);
     }
@@ -40,7 +41,7 @@ class ReceiverSource final : public Source {
       if (offset_ == message_.row_count) {
         message_ = {};
         offset_ = 0;
-        const ReadResult result = source_.receive(message_);
+        const ReadResult result = receive_batch();
         if (result != ReadResult::kBatch) return result;
       }
       const uint32_t remaining_count = message_.row_count - offset_;
@@ -52,19 +53,30 @@ class ReceiverSource final : public Source {
     }
 
    private:
+    ReadResult receive_batch() {
+      if (encoded_batches_.empty()) {
+        payload_.clear();
+        const ReadResult result = source_.receive(payload_, message_);
+        if (payload_.empty()) return result;
+        encoded_batches_ = payload_;
+      }
+      message_ = decode_exchange_batch(encoded_batches_, source_.type_ids_, source_.plan_node_id_);
+      return ReadResult::kBatch;
+    }
+
     ReceiverSource& source_;
+    std::string payload_;
+    // The part of payload_ that is not yet decoded.
+    std::string_view encoded_batches_;
     Batch message_;
     uint32_t offset_ = 0;
   };
 
-  ReadResult receive(Batch& batch) {
+  // With kBatch, either `payload` or `batch` is set.
+  ReadResult receive(std::string& payload, Batch& batch) {
     // Remote senders go first, because their credit takes a round trip to return.
-    std::string payload;
     const ReceiveResult remote = stream_ ? stream_->receive(payload) : ReceiveResult::kFinished;
-    if (remote == ReceiveResult::kPayload) {
-      batch = decode_exchange_batch(payload, type_ids_, plan_node_id_);
-      return ReadResult::kBatch;
-    }
+    if (remote == ReceiveResult::kPayload) return ReadResult::kBatch;
     const ReceiveResult local =
         local_queue_ ? local_queue_->receive(batch) : ReceiveResult::kFinished;
     if (local == ReceiveResult::kPayload) return ReadResult::kBatch;
@@ -81,9 +93,9 @@ class ReceiverSource final : public Source {
 
 }  // namespace
 
-Batch decode_exchange_batch(std::string_view payload, std::span<const TypeId> type_ids,
+Batch decode_exchange_batch(std::string_view& payload, std::span<const TypeId> type_ids,
                             uint32_t plan_node_id) {
-  Batch batch = decode_batch(payload);
+  Batch batch = decode_next_batch(payload);
   const auto has_type = [](const Vector& column, TypeId type_id) {
     return get_physical_type(column.type_id) == get_physical_type(type_id) &&
            (column.type_id == TypeId::kNumeric) == (type_id == TypeId::kNumeric);
@@ -93,16 +105,6 @@ Batch decode_exchange_batch(std::string_view payload, std::span<const TypeId> ty
                 "exchange {} received a batch whose columns do not match the plan", plan_node_id);
   }
   return batch;
-}
-
-std::vector<Address> get_remote_addresses(const QueryEnvironment& environment,
-                                          std::span<const NodeIndex> node_indexes) {
-  std::vector<Address> addresses;
-  for (const NodeIndex node_index : node_indexes) {
-    if (node_index == environment.node_index) continue;
-    addresses.push_back(get_address(environment, node_index));
-  }
-  return addresses;
 }
 
 std::unique_ptr<PhysicalOperator> make_exchange_receiver(const SliceContext& slice,

@@ -4,7 +4,6 @@
 
 #include "common/batch_codec.h"
 #include "common/error.h"
-#include "common/hash.h"
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/local_queue.h"
 #include "execution/exchange/remote_filter.h"
@@ -14,12 +13,21 @@
 namespace mpp {
 namespace {
 
-// A message costs a system call on each side, so rows are buffered until each receiver's share
-// has this size in memory; encoding typically shrinks it by a factor of 2 to 4.
+// Rows are buffered until each receiver's share has this size in memory.
 constexpr size_t kBufferBytesPerReceiver = size_t{128} << 10;
-constexpr size_t kMaxBufferBytes = size_t{4} << 20;
+constexpr size_t kMaxBufferBytes = size_t{2} << 20;
+// A message costs as much CPU time as this many bytes, so encoded batches are joined up to it.
+constexpr size_t kMinMessageBytes = size_t{48} << 10;
+constexpr size_t kMaxUnsentBytes = size_t{4} << 20;
+constexpr uint32_t kMaxMessageRowCount = 1 << 20;
 // Rows of a slow producer are sent after this time, so that a LIMIT above can end the query.
 constexpr std::chrono::milliseconds kMaxGatherDelay{20};
+
+// Concatenated batches.
+struct EncodedRows {
+  uint32_t row_count = 0;
+  std::string payload;
+};
 
 // What the writers of one exchange share in this process.
 struct SenderState {
@@ -27,15 +35,17 @@ struct SenderState {
   PlanNodeCounters& counters;
   // Input batches have the emitted columns first, then any other keys.
   size_t sent_column_count = 0;
+  std::span<const NodeIndex> receivers;
   std::vector<size_t> key_indexes;
   std::unique_ptr<StreamSender> stream;
   std::shared_ptr<LocalQueue> local_queue;
-  // The position of this process among the exchange's receivers, or SIZE_MAX.
+  // The position of this process among `receivers`, or SIZE_MAX.
   size_t local_index = SIZE_MAX;
 
   // The rows that finished writers had not sent. They are merged into the last messages.
   std::mutex mutex;
   BatchBuffer remainder;
+  std::vector<EncodedRows> encoded_remainders;
 
   [[nodiscard]] size_t get_stream_index(size_t receiver_index) const {
     return receiver_index - (receiver_index > local_index ? 1 : 0);
@@ -56,8 +66,11 @@ class ExchangeWriter final : public PipelineWriter {
         partition_count_(state.exchange.kind == ExchangeKind::kRepartition
                              ? state.exchange.receivers.size()
                              : 1),
-        buffer_limit_bytes_(std::min(kBufferBytesPerReceiver * partition_count_, kMaxBufferBytes)) {
-  }
+        buffer_limit_bytes_(std::min(kBufferBytesPerReceiver * partition_count_, kMaxBufferBytes)),
+        min_message_bytes_(state.exchange.kind == ExchangeKind::kGather
+                               ? 0
+                               : std::min(kMinMessageBytes, kMaxUnsentBytes / partition_count_)),
+        unsent_rows_(partition_count_) {}
 
   void write(Batch batch) override {
     // Very wide rows are sent in several messages, because the size of a message is limited.
@@ -75,10 +88,20 @@ class ExchangeWriter final : public PipelineWriter {
     {
       const std::lock_guard lock(state_.mutex);
       state_.remainder.append_buffer(std::exchange(buffer_, {}));
-      if (!is_last_ && state_.remainder.get_byte_count() < buffer_limit_bytes_) return;
-      std::swap(buffer_, state_.remainder);
+      if (is_last_ || state_.remainder.get_byte_count() >= buffer_limit_bytes_) {
+        std::swap(buffer_, state_.remainder);
+      }
     }
-    queue_buffer();
+    encode_buffer();
+    const std::lock_guard lock(state_.mutex);
+    state_.encoded_remainders.resize(partition_count_);
+    for (size_t index = 0; index < partition_count_; ++index) {
+      EncodedRows remainder = std::exchange(state_.encoded_remainders[index], {});
+      unsent_rows_[index].row_count += remainder.row_count;
+      unsent_rows_[index].payload += remainder.payload;
+    }
+    queue_messages();
+    state_.encoded_remainders.swap(unsent_rows_);
   }
 
   SinkState flush() override {
@@ -106,8 +129,7 @@ class ExchangeWriter final : public PipelineWriter {
   }
   struct QueuedMessage {
     std::vector<size_t> stream_indexes;
-    uint32_t row_count = 0;
-    std::string payload;
+    EncodedRows rows;
     // Sending consumes a payload, so all but the last receiver get a copy, made one at a time.
     std::string copy;
   };
@@ -115,15 +137,15 @@ class ExchangeWriter final : public PipelineWriter {
   // Sends to the receivers that have credit, and returns whether those were all.
   bool send_message(QueuedMessage& message) {
     const bool is_shared = message.stream_indexes.size() > 1;
-    std::string& payload = is_shared ? message.copy : message.payload;
+    std::string& payload = is_shared ? message.copy : message.rows.payload;
     std::erase_if(message.stream_indexes, [&](size_t stream_index) {
       if (payload.empty()) {
-        payload.reserve(message.payload.size() + kStreamTrailerBytes);
-        payload = message.payload;
+        payload.reserve(message.rows.payload.size() + kStreamTrailerBytes);
+        payload = message.rows.payload;
       }
       const size_t byte_count = payload.size();
       const SendResult result =
-          state_.stream->send(stream_index, payload, message.row_count, is_last_);
+          state_.stream->send(stream_index, payload, message.rows.row_count, is_last_);
       if (result == SendResult::kSent) state_.counters.sent_byte_count += byte_count;
       return result != SendResult::kBlocked;
     });
@@ -131,48 +153,68 @@ class ExchangeWriter final : public PipelineWriter {
   }
 
   void queue_buffer() {
+    encode_buffer();
+    queue_messages();
+  }
+
+  void encode_buffer() {
     if (buffer_.get_row_count() == 0) return;
     Batch rows = buffer_.take_rows();
     if (partition_count_ == 1) {
       rows.columns.resize(state_.sent_column_count);
-      return queue_rows(std::move(rows), 0, state_.exchange.receivers.size());
+      return add_rows(std::move(rows), 0);
     }
     const RowPartitions partitions =
-        state_.exchange.is_keyed_by_locator
-            ? partition_by_locator(rows.columns[state_.key_indexes[0]], partition_count_)
-            : partition_rows(hash_batch(rows, state_.key_indexes), partition_count_,
-                             [count = partition_count_](uint64_t hash) {
-                               return get_node_for_hash(hash, count);
-                             });
+        partition_by_receiver(state_.exchange, rows, state_.key_indexes);
     rows.columns.resize(state_.sent_column_count);
     for (size_t index = 0; index < partition_count_; ++index) {
       const std::span<const uint32_t> row_indexes = partitions.get_rows(index);
       if (row_indexes.empty()) continue;
-      queue_rows(row_indexes.size() == rows.row_count ? rows : select_rows(rows, row_indexes),
-                 index, index + 1);
+      add_rows(row_indexes.size() == rows.row_count ? rows : select_rows(rows, row_indexes), index);
     }
   }
 
-  // Queues `rows` for the receivers at positions [begin, end), encoding them at most once.
-  void queue_rows(Batch rows, size_t begin, size_t end) {
-    QueuedMessage message{.row_count = rows.row_count};
-    for (size_t index = begin; index < end; ++index) {
+  // Returns the streams of the partition's receivers that are open and in another process.
+  [[nodiscard]] std::vector<size_t> list_streams(size_t partition_index) const {
+    const size_t end = partition_count_ == 1 ? state_.receivers.size() : partition_index + 1;
+    std::vector<size_t> stream_indexes;
+    for (size_t index = partition_index; index < end; ++index) {
       if (index != state_.local_index && !state_.is_closed(index)) {
-        message.stream_indexes.push_back(state_.get_stream_index(index));
+        stream_indexes.push_back(state_.get_stream_index(index));
       }
     }
-    if (!message.stream_indexes.empty()) {
-      encode_batch(rows, message.payload);
-      messages_.push_back(std::move(message));
+    return stream_indexes;
+  }
+
+  void add_rows(Batch rows, size_t partition_index) {
+    if (!list_streams(partition_index).empty()) {
+      unsent_rows_[partition_index].row_count += rows.row_count;
+      encode_batch(rows, unsent_rows_[partition_index].payload);
     }
-    if (begin <= state_.local_index && state_.local_index < end) local_batch_ = std::move(rows);
+    if (state_.local_queue && (partition_count_ == 1 || partition_index == state_.local_index)) {
+      local_batch_ = std::move(rows);
+    }
+  }
+
+  void queue_messages() {
+    for (size_t index = 0; index < partition_count_; ++index) {
+      EncodedRows& rows = unsent_rows_[index];
+      const bool is_full =
+          rows.payload.size() >= min_message_bytes_ || rows.row_count >= kMaxMessageRowCount;
+      if (rows.row_count > 0 && (is_last_ || is_full)) {
+        messages_.push_back({list_streams(index), std::exchange(rows, {})});
+      }
+    }
   }
 
   SenderState& state_;
   const bool is_last_;
   const uint32_t partition_count_;
   const size_t buffer_limit_bytes_;
+  const size_t min_message_bytes_;
   BatchBuffer buffer_;
+  // By partition.
+  std::vector<EncodedRows> unsent_rows_;
   std::vector<Batch> deferred_batches_;
   std::chrono::steady_clock::time_point first_write_time_;
   // Rows are buffered only while nothing is queued, so each receiver has at most one message.
@@ -196,11 +238,12 @@ class SenderOperator final : public ExchangeSender {
       input_.open(std::move(demand_));
     }
     const QueryEnvironment& environment = slice.query.environment;
-    std::vector<Address> receivers = get_remote_addresses(environment, exchange.receivers);
-    if (receivers.size() < exchange.receivers.size()) {
+    state_.receivers = get_receivers(exchange, environment.node_index);
+    std::vector<Address> receivers = get_remote_addresses(environment, state_.receivers);
+    if (receivers.size() < state_.receivers.size()) {
       state_.local_queue = slice.query.local_queues.at(node.id);
-      state_.local_index = std::ranges::find(exchange.receivers, environment.node_index) -
-                           exchange.receivers.begin();
+      state_.local_index =
+          std::ranges::find(state_.receivers, environment.node_index) - state_.receivers.begin();
     }
     if (!receivers.empty()) {
       state_.stream = environment.streams->open_sender({environment.query_id, node.id},
@@ -209,7 +252,7 @@ class SenderOperator final : public ExchangeSender {
   }
 
   [[nodiscard]] bool is_closed() const override {
-    for (size_t index = 0; index < state_.exchange.receivers.size(); ++index) {
+    for (size_t index = 0; index < state_.receivers.size(); ++index) {
       if (!state_.is_closed(index)) return false;
     }
     return true;

@@ -72,7 +72,8 @@ class MergingSource final : public Source {
       std::string payload;
       const ReceiveResult result = stream_->receive_from(index, payload);
       if (result == ReceiveResult::kPayload) {
-        rows.next_batch = decode_exchange_batch(payload, type_ids_, node_.id);
+        std::string_view bytes = payload;
+        rows.next_batch = decode_exchange_batch(bytes, type_ids_, node_.id);
       }
       rows.is_ended = result == ReceiveResult::kFinished;
       is_ready = is_ready && result != ReceiveResult::kBlocked;

@@ -2,7 +2,6 @@
 
 #include "common/batch_codec.h"
 #include "common/error.h"
-#include "common/hash.h"
 #include "common/serialization.h"
 #include "execution/exchange/exchange.h"
 #include "execution/join/join_layout.h"
@@ -41,6 +40,17 @@ const SummaryExchange::CachedFilter* find_cached_filter(const QueryContext& quer
   return query.summaries ? query.summaries->find_cached_filter(exchange_node.id) : nullptr;
 }
 
+// Returns the subtree that yields the rows of `build`, if they depend only on one table. The
+// senders of `filtered` report its version, so they must have all its rows.
+const PlanNode* find_cacheable_build(const PlanNode& build, const ExchangeOperator& filtered) {
+  const auto* exchange = std::get_if<ExchangeOperator>(&build.operation);
+  const bool is_consolidated = exchange != nullptr &&
+                               exchange->kind == ExchangeKind::kConsolidate &&
+                               exchange->senders == filtered.senders;
+  const PlanNode& source = is_consolidated ? build.children[0] : build;
+  return JoinTableCache::is_cacheable(source) ? &source : nullptr;
+}
+
 void plan_subtree(const PlanNode& node, QueryContext& query) {
   const auto* join = std::get_if<JoinOperator>(&node.operation);
   const bool is_selective =
@@ -49,11 +59,11 @@ void plan_subtree(const PlanNode& node, QueryContext& query) {
   for (size_t index = 0; is_selective && index < join->left_keys.size(); ++index) {
     const auto add_filter = [&](const PlanNode& source, ColumnId column_id) {
       const auto* exchange = std::get_if<ExchangeOperator>(&source.operation);
-      const RemoteFilter filter{
-          node.id, index, column_id,
-          JoinTableCache::is_cacheable(node.children[1]) ? &node.children[1] : nullptr,
-          join->right_keys[index]};
-      if (exchange != nullptr && source.estimated_row_count >= kMinExchangeRowCount &&
+      if (!accepts_remote_filter(exchange)) return true;
+      const RemoteFilter filter{node.id, index, column_id,
+                                find_cacheable_build(node.children[1], *exchange),
+                                join->right_keys[index]};
+      if (source.estimated_row_count >= kMinExchangeRowCount &&
           node.children[1].estimated_row_count * static_cast<double>(exchange->senders.size()) <=
               source.estimated_row_count * get_key_count_factor(filter) &&
           can_apply_join_filter(source.children[0], column_id)) {
@@ -77,8 +87,7 @@ Batch select_sent_keys(const QueryContext& query, const PlanNode& exchange_node,
   if (is_partitioned_by(exchange, filter.column_id)) {
     // A replicated build side also has the keys of rows that other receivers get.
     const RowPartitions partitions =
-        partition_rows(hash_batch(keys, std::array<size_t, 1>{0}), receiver_count,
-                       [&](uint64_t hash) { return get_node_for_hash(hash, receiver_count); });
+        partition_by_receiver(exchange, keys, std::array<size_t, 1>{0});
     const auto position = std::ranges::find(exchange.receivers, query.environment.node_index);
     keys = select_rows(keys, partitions.get_rows(position - exchange.receivers.begin()));
   }
@@ -110,10 +119,7 @@ void plan_remote_filters(QueryContext& query) {
 
 void send_remote_filter(const SliceContext& slice, const PlanNode& exchange_node, bool needs_rows) {
   QueryContext& query = slice.query;
-  if (!query.remote_filters.contains(exchange_node.id) ||
-      !is_receiver(std::get<ExchangeOperator>(exchange_node.operation), query.environment)) {
-    return;
-  }
+  if (!query.remote_filters.contains(exchange_node.id)) return;
   const SummaryExchange::CachedFilter* cached = find_cached_filter(query, exchange_node);
   if (cached == nullptr) return send_keys(query, exchange_node, needs_rows);
   query.summaries->run_when_finished([&query, &exchange_node, needs_rows, cached] {

@@ -13,6 +13,11 @@
 
 namespace mpp {
 
+// A consolidation passes all rows, so that a filter made of them can be cached.
+inline bool accepts_remote_filter(const ExchangeOperator* exchange) {
+  return exchange != nullptr && exchange->kind != ExchangeKind::kConsolidate;
+}
+
 // Fills query.remote_filters from the plan's estimates, alike in every process.
 void plan_remote_filters(QueryContext& query);
 

@@ -7,6 +7,7 @@
 #include "common/hash.h"
 #include "common/serialization.h"
 #include "execution/exchange/exchange.h"
+#include "execution/exchange/remote_filter.h"
 #include "execution/join/join_layout.h"
 #include "execution/operators/operators.h"
 #include "execution/scan/key_bounds.h"
@@ -73,10 +74,11 @@ MergedSummary merge_summaries(std::vector<NodeSummary> summaries) {
   return merged;
 }
 
-// Returns the one scan that yields all values of the column, with its id there, if `processes` run
-// that scan.
+// Returns the one scan that yields all values of the column, with its id there, if `participants`
+// run that scan. `processes` run `node`.
 std::optional<std::pair<const PlanNode*, ColumnId>> find_source_scan(
-    const PlanNode& node, ColumnId column_id, const std::vector<NodeIndex>& processes) {
+    const PlanNode& node, ColumnId column_id, const std::vector<NodeIndex>& processes,
+    const std::vector<NodeIndex>& participants) {
   std::vector<std::pair<const PlanNode*, ColumnId>> targets;
   const bool is_traced =
       visit_filter_targets(node, column_id, [&](const PlanNode& target, ColumnId target_column_id) {
@@ -85,10 +87,11 @@ std::optional<std::pair<const PlanNode*, ColumnId>> find_source_scan(
       });
   if (!is_traced || targets.size() != 1) return std::nullopt;
   const auto [target, target_column_id] = targets[0];
-  if (std::holds_alternative<ScanOperator>(target->operation)) return targets[0];
+  if (std::holds_alternative<ScanOperator>(target->operation) && processes == participants)
+    return targets[0];
   const auto* exchange = std::get_if<ExchangeOperator>(&target->operation);
-  if (exchange == nullptr || exchange->senders != processes) return std::nullopt;
-  return find_source_scan(target->children[0], target_column_id, processes);
+  if (exchange == nullptr) return std::nullopt;
+  return find_source_scan(target->children[0], target_column_id, exchange->senders, participants);
 }
 
 bool is_plain_integer(TypeId type_id) {
@@ -107,9 +110,9 @@ class SummaryExchange::Operator final : public PhysicalOperator {
         summary_{slice.query.environment.node_index, get_process_nonce()} {
     const QueryEnvironment& environment = slice.query.environment;
     const std::vector<NodeIndex>& participants = exchange.participants_;
-    const NodeIndex hub =
-        participants[hash_integer(environment.query_id.session_id + environment.query_id.sequence) %
-                     participants.size()];
+    const NodeIndex hub = exchange.hub_candidates_[hash_integer(environment.query_id.session_id +
+                                                                environment.query_id.sequence) %
+                                                   exchange.hub_candidates_.size()];
     is_hub_ = hub == environment.node_index;
     peers_ = get_remote_addresses(environment, is_hub_ ? participants : std::vector{hub});
     // Remote filters use the complements of other ids; the root has none, having no join above it.
@@ -259,13 +262,13 @@ void SummaryExchange::plan_bounds_filter(const PlanNode& join_node, size_t key_i
   const auto& join = std::get<JoinOperator>(join_node.operation);
   const auto add_filter = [&](const PlanNode& node, ColumnId column_id) {
     const auto* exchange = std::get_if<ExchangeOperator>(&node.operation);
-    if (exchange == nullptr || node.estimated_row_count < kMinExchangeRowCount ||
+    if (!accepts_remote_filter(exchange) || node.estimated_row_count < kMinExchangeRowCount ||
         !can_apply_join_filter(node.children[0], column_id)) {
       return true;
     }
     // The receivers run the join, and so the part of its probe side above any exchange.
-    const auto scan =
-        find_source_scan(join_node.children[0], join.left_keys[key_index], exchange->receivers);
+    const auto scan = find_source_scan(join_node.children[0], join.left_keys[key_index],
+                                       exchange->receivers, exchange->senders);
     if (scan &&
         KeyBoundsFinder::has_usable_filter(std::get<ScanOperator>(scan->first->operation)) &&
         add_participants(*exchange)) {
@@ -279,10 +282,14 @@ void SummaryExchange::plan_bounds_filter(const PlanNode& join_node, size_t key_i
   visit_filter_targets(join_node.children[1], join.right_keys[key_index], add_filter);
 }
 
-// All participants are then peers, so that losing any of them fails the query on the others.
+// A receiver and each participant are peers, so that losing either fails the query on the other.
 bool SummaryExchange::add_participants(const ExchangeOperator& exchange) {
-  if (exchange.senders.size() < 2 || exchange.senders != exchange.receivers) return false;
-  if (participants_.empty()) participants_ = exchange.senders;
+  if (exchange.receivers.size() < 2 || !std::ranges::includes(exchange.senders, exchange.receivers))
+    return false;
+  if (participants_.empty()) {
+    participants_ = exchange.senders;
+    hub_candidates_ = exchange.receivers;
+  }
   return participants_ == exchange.senders;
 }
 

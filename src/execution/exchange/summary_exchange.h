@@ -57,11 +57,12 @@ class SummaryExchange {
 
   void plan_subtree(const QueryContext& query, const PlanNode& node);
   void plan_bounds_filter(const PlanNode& join_node, size_t key_index);
-  // Returns false unless the exchange connects the same data nodes as all other chosen ones.
+  // Returns false unless the exchange has the same senders as all other chosen ones.
   bool add_participants(const ExchangeOperator& exchange);
   void finish();
 
   std::vector<NodeIndex> participants_;
+  std::vector<NodeIndex> hub_candidates_;
   // By exchange node id; summaries list them in this order.
   std::map<uint32_t, BoundsFilter> bounds_filters_;
   std::map<uint32_t, CachedFilter> cached_filters_;

@@ -1,5 +1,8 @@
 #include "execution/runtime/executor_pool.h"
 
+#include <cmath>
+#include <utility>
+
 #include "common/thread.h"
 
 namespace mpp {
@@ -9,10 +12,11 @@ namespace {
 constexpr TaskClock::duration kTimeSlice = std::chrono::milliseconds(4);
 // A job waits for newer jobs at most this long.
 constexpr TaskClock::duration kMaxDelay = std::chrono::milliseconds(50);
+constexpr std::chrono::duration<double> kIdleAveragingTime{4};
 
 }  // namespace
 
-ExecutorPool::ExecutorPool(size_t thread_count) {
+ExecutorPool::ExecutorPool(size_t thread_count) : thread_count_(thread_count) {
   while (threads_.size() < thread_count) {
     threads_.push_back(start_thread("mpp executor", [this] { run_jobs(); }));
   }
@@ -48,6 +52,19 @@ void ExecutorPool::enqueue(std::shared_ptr<Job> job, bool is_urgent) {
   queued_job.position_ = queue_.emplace(deadline, std::move(job));
 }
 
+double ExecutorPool::get_idle_fraction() {
+  const std::lock_guard lock(mutex_);
+  update_idle_fraction(TaskClock::now());
+  return idle_fraction_;
+}
+
+void ExecutorPool::update_idle_fraction(TaskClock::time_point now) {
+  const double current =
+      1 - static_cast<double>(busy_thread_count_) / static_cast<double>(thread_count_);
+  const double weight = std::exp((std::exchange(update_time_, now) - now) / kIdleAveragingTime);
+  idle_fraction_ = std::lerp(current, idle_fraction_, weight);
+}
+
 void ExecutorPool::run_jobs() {
   std::unique_lock lock(mutex_);
   while (true) {
@@ -55,12 +72,15 @@ void ExecutorPool::run_jobs() {
     if (is_stopped_) return;
     std::shared_ptr<Job> job = std::move(queue_.extract(queue_.begin()).mapped());
     job->position_.reset();
-    lock.unlock();
     const TaskClock::time_point start = TaskClock::now();
+    update_idle_fraction(start);
+    ++busy_thread_count_;
+    lock.unlock();
     const bool is_ready = job->run(start + kTimeSlice);
-    const TaskClock::duration run_time = TaskClock::now() - start;
     lock.lock();
-    job->used_time_ += run_time;
+    update_idle_fraction(TaskClock::now());
+    --busy_thread_count_;
+    job->used_time_ += update_time_ - start;
     if (is_ready && !is_stopped_ && !job->position_) {
       enqueue(std::move(job), false);
       continue;

@@ -38,15 +38,24 @@ class ExecutorPool {
   void schedule(std::shared_ptr<Job> job, bool is_urgent);
   // Joins the threads after their current time slices, and drops the queued and all later jobs.
   void stop();
+  // Returns the share of the last few seconds in which the threads had no job.
+  [[nodiscard]] double get_idle_fraction();
 
  private:
   void enqueue(std::shared_ptr<Job> job, bool is_urgent);
   void run_jobs();
+  // Requires mutex_.
+  void update_idle_fraction(TaskClock::time_point now);
 
   std::mutex mutex_;
   std::condition_variable queue_changed_;
   std::multimap<TaskClock::time_point, std::shared_ptr<Job>> queue_;
   bool is_stopped_ = false;
+  const size_t thread_count_;
+  size_t busy_thread_count_ = 0;
+  // An exponential moving average up to update_time_.
+  double idle_fraction_ = 1;
+  TaskClock::time_point update_time_ = TaskClock::now();
   std::vector<std::thread> threads_;
 };
 

@@ -312,7 +312,8 @@ class NodeValidator {
       require(exchange.keys.size() == 1, "an exchange by row locator does not have one key");
       check_integer_columns({exchange.keys[0]});
     }
-    require(exchange.kind <= ExchangeKind::kBroadcast &&
+    require(exchange.kind <= ExchangeKind::kConsolidate &&
+                exchange.partition_count <= node_count_ &&
                 (exchange.kind != ExchangeKind::kGather || exchange.receivers.size() == 1),
             "the exchange kind is unknown, or a gather has several receivers");
     const auto* sort = std::get_if<SortOperator>(&node_.children[0].operation);
@@ -320,14 +321,8 @@ class NodeValidator {
                                             exchange.receivers == std::vector{kCoordinatorIndex} &&
                                             exchange.senders != exchange.receivers),
             "a merge does not gather a sort by its keys from data nodes to the session");
-    const auto is_receiver = [&](NodeIndex process) {
-      return std::ranges::count(exchange.receivers, process) > 0;
-    };
-    const size_t receiver_count = std::ranges::count_if(processes_, is_receiver);
-    require(
-        receiver_count == exchange.receivers.size() &&
-            receiver_count >= (exchange.kind == ExchangeKind::kRepartition ? 1 : processes_.size()),
-        "the receivers are not the processes that run the enclosing slice");
+    require(std::ranges::is_permutation(exchange.receivers, processes_),
+            "the receivers are not the processes that run the enclosing slice");
     std::vector<NodeIndex> senders = exchange.senders;
     std::ranges::sort(senders);
     require(!senders.empty() && std::ranges::adjacent_find(senders) == senders.end() &&

@@ -121,9 +121,10 @@ void QueryRuntime::add_shared_slices() {
 void QueryRuntime::add_slices(const PlanNode& node, Slice* enclosing_slice) {
   Slice* child_slice = enclosing_slice;
   if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
-    const bool is_sender = std::ranges::count(exchange->senders, context_.environment.node_index);
+    const NodeIndex node_index = context_.environment.node_index;
+    const bool is_sender = std::ranges::count(exchange->senders, node_index);
     child_slice = is_sender ? &add_slice(node) : nullptr;
-    if (is_sender && is_receiver(*exchange, context_.environment)) {
+    if (is_sender && std::ranges::count(get_receivers(*exchange, node_index), node_index) > 0) {
       context_.local_queues[node.id] =
           std::make_shared<LocalQueue>(child_slice->context.wake, enclosing_slice->context.wake);
     }

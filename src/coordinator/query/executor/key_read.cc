@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/batch_codec.h"
+#include "coordinator/cluster/node_choice.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/read_retry.h"
 #include "coordinator/cluster/transaction.h"

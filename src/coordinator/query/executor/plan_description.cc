@@ -30,7 +30,7 @@ constexpr const char* kJoinNames[] = {
 constexpr const char* kWindowFunctionNames[] = {
     "",      "row_number", "rank", "dense_rank",  "percent_rank", "cume_dist",
     "ntile", "lag",        "lead", "first_value", "last_value",   "nth_value"};
-constexpr const char* kExchangeNames[] = {"Gather", "Repartition", "Broadcast"};
+constexpr const char* kExchangeNames[] = {"Gather", "Repartition", "Broadcast", "Consolidate"};
 
 template <typename Enum>
 const char* get_name(std::span<const char* const> names, Enum value) {
