@@ -135,8 +135,14 @@ def test_postmaster_death_during_the_wait_for_the_standby_is_no_panic(hosts):
 def test_recovered_commit_reaches_no_node(hosts):
     connection, _ = begin_unreplicated_commit(hosts)
     hosts.coordinator.kill()
-    start = hosts.run("start", hosts.coordinator, "--timeout=4", check=False)
-    assert "waiting for its standby" in start.stderr
+
+    def is_waiting_for_standby():
+        start = hosts.run("start", hosts.coordinator, "--timeout=4", check=False)
+        assert start.returncode != 0
+        return "waiting for its standby" in start.stderr
+
+    # On a slow disk, the first command times out during crash recovery.
+    wait_until(is_waiting_for_standby)
     assert hosts.count_prepared() == 2
     promote_after_loss(hosts)
     assert hosts.fetch_balance() == 0
