@@ -16,8 +16,8 @@ namespace {
 // Rows are buffered until each receiver's share has this size in memory.
 constexpr size_t kBufferBytesPerReceiver = size_t{128} << 10;
 constexpr size_t kMaxBufferBytes = size_t{2} << 20;
-// A message costs as much CPU time as this many bytes, so encoded batches are joined up to it.
-constexpr size_t kMinMessageBytes = size_t{48} << 10;
+// Encoded batches are joined up to this size, so that most streams take one message and no credit.
+constexpr size_t kMinMessageBytes = size_t{256} << 10;
 constexpr size_t kMaxUnsentBytes = size_t{4} << 20;
 constexpr uint32_t kMaxMessageRowCount = 1 << 20;
 // Rows of a slow producer are sent after this time, so that a LIMIT above can end the query.
