@@ -5,18 +5,22 @@ import pytest
 from harness.explain import explain, is_wholly_distributed
 
 LONG_LIST = ", ".join(f'"{"x" * n}", {n}.5' for n in range(40))
+SHORT_JSON_VALUES = """
+    1 1.0 1.00 -1 10000 0.0001 0 -0.0 1e300 1e-300 "1" true false null [] {} [1] [[1]]
+    [1.000] [1,[2]] [[1],2] [[],[1]] [[1],[]] ["a","b"] ["ab",""] {"a":1,"bb":[2]}
+    {"bb":[2.0],"a":1.0} {"a":"bb"} {"ab":"b"}"""
+INTEGER_ARRAYS = "{} {1} {1,2} {2,1} {{1,2}} {{1},{2}} [0:1]={1,2} {NULL,1} {1,NULL} {0,1}"
+TEXT_ARRAYS = '{} {a} {a,b} {ab,""} {NULL,b} {a,NULL} {""} {NULL} {abcde,b}'
 VALUES = {
     "jsonb": [
-        *"""1 1.0 1.00 -1 10000 0.0001 0 -0.0 1e300 1e-300 "1" true false null [] {} [1] [[1]]
-        [1.000] [1,[2]] [[1],2] [[],[1]] [[1],[]] ["a","b"] ["ab",""] {"a":1,"bb":[2]}
-        {"bb":[2.0],"a":1.0} {"a":"bb"} {"ab":"b"}""".split(),
+        *SHORT_JSON_VALUES.split(),
         "1." + "0" * 100,
         f"[{LONG_LIST}, 1]",
         f"[{LONG_LIST}, 1.0]",
         f"[{LONG_LIST}, 2]",
     ],
-    "smallint[]": "{} {1} {1,2} {2,1} {{1,2}} {{1},{2}} [0:1]={1,2} {NULL,1} {1,NULL} {0,1}".split(),
-    "text[]": '{} {a} {a,b} {ab,""} {NULL,b} {a,NULL} {""} {NULL} {abcde,b}'.split(),
+    "smallint[]": INTEGER_ARRAYS.split(),
+    "text[]": TEXT_ARRAYS.split(),
 }
 
 

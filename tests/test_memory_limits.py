@@ -68,9 +68,8 @@ def test_large_window_partition_is_held_in_files(cluster):
         "DECLARE numbered NO SCROLL CURSOR FOR SELECT rank() OVER (ORDER BY label) FROM items"
     )
     assert connection.execute("FETCH numbered").fetchone() == (1,)
-    # The only data node runs the whole query.
-    (pid,) = cluster.data_nodes[0].get_worker_pids("pg_mpp engine")
-    mappings = Path(f"/proc/{pid}/maps")
+    # The session evaluates a window without partitions, above the merge of the sorted rows.
+    mappings = Path(f"/proc/{connection.info.backend_pid}/maps")
     assert "pgsql_tmp" in mappings.read_text()
     connection.commit()
     wait_until(lambda: "pgsql_tmp" not in mappings.read_text())
@@ -81,7 +80,8 @@ def test_sessions_share_one_budget_on_the_coordinator(start_cluster):
     cluster.execute(
         "CREATE TABLE items AS SELECT md5(id::text) AS label FROM generate_series(1, 100000) id"
     )
-    query = "SELECT label FROM items ORDER BY label"
+    # The LIMIT keeps the sort on the coordinator.
+    query = "SELECT label FROM (SELECT label FROM items LIMIT 100000) ORDER BY label"
 
     def is_spilled():
         nodes = iterate_nodes(explain(cluster.connect(), query, ", ANALYZE"))

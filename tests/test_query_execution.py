@@ -251,6 +251,8 @@ def test_sources_of_writes_are_distributed(accounts, connection):
 def test_joins_of_writes_fetch_only_matching_rows(
     accounts, connection, statement, fetched_row_count
 ):
+    # Otherwise the data nodes apply the statement, and no row is fetched.
+    connection.execute("SET mpp.bulk_modification_rows = -1")
     with connection.transaction(force_rollback=True):
         plan = explain(connection, statement, ", ANALYZE")
     scans = [n for n in find_nodes(plan, "Custom Scan") if n.get("Relation Name") == "accounts"]

@@ -92,7 +92,8 @@ def test_plain_dump_restores_into_distributed_tables(cluster, create_database, t
     )
     source.execute(WAREHOUSE.format(replicated="", distributed=""))
     source.execute("""
-        CREATE TABLE bookings (id serial PRIMARY KEY, days daterange, EXCLUDE USING gist (days WITH &&));
+        CREATE TABLE bookings (id serial PRIMARY KEY, days daterange,
+                               EXCLUDE USING gist (days WITH &&));
         CREATE TABLE "User List" (id int PRIMARY KEY, email text, tags jsonb);
         CREATE UNIQUE INDEX ON "User List" (lower(email));
         CREATE INDEX ON "User List" USING gin (tags);
