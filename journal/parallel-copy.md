@@ -64,5 +64,29 @@ CSV rows with a domain, an enum and a text column (3 nodes on 8 cores, alternati
 0.16 and 0.23 s, against 1.50, 1.38 and 1.34 s for a table that a fourth column with a volatile
 default keeps on the coordinator.
 
-An omitted `serial` column still does that. PostgreSQL numbers rows in input order, so the session
-would have to reserve a range per chunk, including for the lines that come back to it.
+## Sequences and other volatile defaults
+
+PostgreSQL numbers rows in input order. A line that `ON_ERROR ignore` skips takes no value, and one
+that `WHERE` rejects takes one.
+
+| Option | Verdict |
+|---|---|
+| The session counts a chunk's lines and reserves a range before it sends the chunk | Rejected: skipped lines leave gaps, the session would have to scan every byte for quotes, and with `ON_NODES` it has no bytes |
+| A range per node | Rejected: not in input order |
+| A node reports a chunk's row count and keeps it; the session computes values in input order, between the lines that the host parses, and sends them | Chosen. It is exact, and works for any default that cannot read the table |
+
+`nextval()` takes a buffer lock per call and writes WAL every 32. `reserve_sequence_values` instead
+advances the sequence's page by a whole range and clears its `log_cnt`, so the host's next `nextval()`
+logs a position beyond the range. `nextval()` followed by `setval()` would race with other sessions.
+
+## Binary format, `WHERE` and replicated tables
+
+A binary tuple is treated as a line: the chunker follows the length fields, and whatever is malformed
+goes to the host, which raises its own error. The evaluators cannot call receive functions, whose
+argument has the type `internal`, so arrays and rarer types stay on the coordinator.
+
+The byte order mark was skipped only on the paths that the hook took over, which left out `WHERE`,
+heap tables and temporary tables in read-only transactions. The hook now takes every `COPY FROM`.
+
+Copies of a replicated table must agree on row ids, so the nodes return parsed batches to the session,
+which writes them in requests of 16 MB.
