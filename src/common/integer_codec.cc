@@ -1,9 +1,11 @@
 #include "common/integer_codec.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 #include <numeric>
+#include <utility>
 #include <vector>
 
 #include "common/simd.h"
@@ -70,6 +72,46 @@ uint64_t expand_bytes(uint64_t bits, uint32_t bit_width) {
   return (bits & byte_masks) | (bits >> bit_width & byte_masks) << 8;
 }
 
+// Eight codes fill a whole number of bytes, so a group's shifts are constants for each bit width,
+// and no code waits for the one before it.
+constexpr size_t kGroupValueCount = 8;
+constexpr uint32_t kMaxGroupBitWidth = 32;
+
+template <typename T, uint32_t kBitWidth>
+void pack_groups(const T* values, size_t group_count, uint64_t base, char* output) {
+  for (; group_count > 0; --group_count, values += kGroupValueCount, output += kBitWidth) {
+    uint64_t words[(kBitWidth + 7) / 8] = {};
+#pragma GCC unroll 8
+    for (uint32_t index = 0; index < kGroupValueCount; ++index) {
+      const uint64_t code = values[index] - base;
+      const uint32_t offset = index * kBitWidth;
+      words[offset / 64] |= code << offset % 64;
+      if (offset % 64 + kBitWidth > 64) words[offset / 64 + 1] |= code >> (64 - offset % 64);
+    }
+    std::memcpy(output, words, sizeof words);
+  }
+}
+
+template <typename T, uint32_t kBitWidth>
+void unpack_groups(const char* __restrict input, size_t group_count, uint64_t base,
+                   T* __restrict values) {
+  for (; group_count > 0; --group_count, values += kGroupValueCount, input += kBitWidth) {
+#pragma GCC unroll 8
+    for (uint32_t index = 0; index < kGroupValueCount; ++index) {
+      uint64_t bits = 0;
+      std::memcpy(&bits, input + index * kBitWidth / 8, sizeof bits);
+      values[index] = static_cast<T>(
+          base + (bits >> index * kBitWidth % 8 & ((uint64_t{1} << kBitWidth) - 1)));
+    }
+  }
+}
+
+// Indexed by the bit width less 1.
+template <typename T>
+constexpr auto kGroupKernels = []<uint32_t... kIndexes>(std::integer_sequence<uint32_t, kIndexes...>) {
+  return std::array{std::pair(&pack_groups<T, kIndexes + 1>, &unpack_groups<T, kIndexes + 1>)...};
+}(std::make_integer_sequence<uint32_t, std::min<uint32_t>(kMaxGroupBitWidth, 8 * sizeof(T))>());
+
 // Writes up to 8 bytes past the result, which is the end of the codes.
 template <typename T>
 MPP_VECTORIZED char* pack_codes(std::span<const T> values, uint64_t base, uint32_t bit_width,
@@ -89,6 +131,12 @@ MPP_VECTORIZED char* pack_codes(std::span<const T> values, uint64_t base, uint32
         bytes = compress_bytes(bytes - base * kEveryByte, bit_width);
         std::memcpy(output, &bytes, sizeof bytes);
       }
+    }
+    if (bit_width <= kGroupKernels<T>.size()) {
+      const size_t group_count = values.size() / kGroupValueCount;
+      kGroupKernels<T>[bit_width - 1].first(values.data(), group_count, base, output);
+      values = values.subspan(group_count * kGroupValueCount);
+      output += group_count * bit_width;
     }
     uint64_t bits = 0;
     uint32_t bit_count = 0;
@@ -123,6 +171,12 @@ MPP_VECTORIZED void unpack_codes(const char* input, uint64_t base, uint32_t bit_
       bytes = expand_bytes(bytes, bit_width) + base * kEveryByte;
       std::memcpy(values.data(), &bytes, sizeof bytes);
     }
+  }
+  if (bit_width <= kGroupKernels<T>.size()) {
+    const size_t group_count = values.size() / kGroupValueCount;
+    kGroupKernels<T>[bit_width - 1].second(input, group_count, base, values.data());
+    values = values.subspan(group_count * kGroupValueCount);
+    input += group_count * bit_width;
   }
   const uint64_t mask = ~uint64_t{0} >> (64 - bit_width);
   size_t bit_offset = 0;
