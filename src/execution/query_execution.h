@@ -31,12 +31,12 @@ struct OperatorStatistics {
 // Sets the next batch of an ExternalScanOperator, with all its `columns`; returns false at the end.
 using ExternalSource = std::function<bool(Batch&)>;
 
-// Adds encode_batch() rows to the node's buffer for the table. Does not block. Calls `done` once,
-// on any thread, with the rows if a key conflict prevented that, or with an error.
+// Adds rows to the node's buffer for the table. Does not block. Calls `done` once,
+// on any thread, with their encode_batch() if a key conflict prevented that, or with an error.
 using BufferRowsCallback =
     std::function<void(std::string unwritten_rows, std::optional<ErrorInfo>)>;
 struct BufferedRows {
-  std::string rows;
+  Batch rows;
   // See WriteRows.
   std::vector<RowId> origins;
 };

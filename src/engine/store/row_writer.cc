@@ -10,10 +10,8 @@
 namespace mpp {
 namespace {
 
-// Returns the request's rows, with their origins as the last column.
-Batch decode_rows(const WriteRows& request) {
-  if (request.rows.empty()) return {};
-  Batch rows = decode_batch(request.rows);
+// Returns `rows` with the request's origins as the last column.
+Batch add_origins(const WriteRows& request, Batch rows) {
   if (rows.row_count == 0) return {};
   const auto has_type = [](const Vector& values, const ColumnSchema& column) {
     return values.type_id == column.type.id;
@@ -224,9 +222,13 @@ void RowWriter::roll_back(const TransactionContext& transaction) {
 }
 
 WriteRowsReply RowWriter::write_rows(const WriteRows& request) {
+  return write_rows(request, request.rows.empty() ? Batch() : decode_batch(request.rows));
+}
+
+WriteRowsReply RowWriter::write_rows(const WriteRows& request, Batch new_rows) {
   roll_back(request.transaction);
-  Batch rows = decode_rows(request);
-  if (rows.row_count > 0) environment_.files.check_free_space(request.rows.size());
+  Batch rows = add_origins(request, std::move(new_rows));
+  if (rows.row_count > 0) environment_.files.check_free_space(rows.get_byte_count());
   {
     const NodeStore::Lock lock = environment_.store.acquire_lock();
     environment_.store.open_table(request.transaction, request.schema.storage_id);

@@ -36,6 +36,8 @@ class RowWriter {
 
   // Takes the store's lock, and may read and write segments. Throws Error.
   WriteRowsReply write_rows(const WriteRows& request);
+  // As above, with `new_rows` in place of request.rows.
+  WriteRowsReply write_rows(const WriteRows& request, Batch new_rows);
   // Drops the buffers of transaction.aborted_subtransactions.
   void roll_back(const TransactionContext& transaction);
   [[nodiscard]] bool has_buffered_rows() const;

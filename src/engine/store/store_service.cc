@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "common/batch_codec.h"
 #include "common/fault_point.h"
 #include "common/log.h"
 #include "engine/store/key_checks.h"
@@ -154,17 +155,16 @@ void StoreService::buffer_rows(const WriteOperator& write, BufferedRows rows,
   WriteRows request{
       .transaction = write.transaction,
       .schema = write.schema,
-      .rows = std::move(rows.rows),
       .origins = std::move(rows.origins),
       .has_more_rows = true,
       .are_keys_unchanged = write.claimed_input && write.claimed_input->are_keys_unchanged};
   transactions_.submit(
       write.transaction.gxid, Cost::kBulk,
-      [this, request = std::move(request), done = std::move(done)](RowWriter& writer) mutable {
+      [this, request = std::move(request), batch = std::move(rows.rows), done = std::move(done)](RowWriter& writer) mutable {
         std::optional<ErrorInfo> error;
         try {
           hit_fault_point("write_before_apply");
-          if (!has_conflict(writer.write_rows(request))) request.rows.clear();
+          if (has_conflict(writer.write_rows(request, batch))) encode_batch(batch, request.rows);
         } catch (...) {
           error = name_node(describe_current_exception());
         }

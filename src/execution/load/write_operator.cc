@@ -147,9 +147,9 @@ class TableSink final : public PipelineWriter {
       rows.columns[index].type_id = write_.schema.columns[index].type.id;
     }
     const bool has_violation = !violations_.find_rows(rows).empty();
-    std::string bytes;
-    encode_batch(rows, bytes);
     if (has_violation || write_.is_replicated) {
+      std::string bytes;
+      encode_batch(rows, bytes);
       return queue_report({.unwritten_rows = std::move(bytes), .has_violation = has_violation});
     }
     {
@@ -157,7 +157,7 @@ class TableSink final : public PipelineWriter {
       ++pending_->request_count;
     }
     slice_.query.environment.buffer_rows(
-        write_, {std::move(bytes), std::move(origins)},
+        write_, {std::move(rows), std::move(origins)},
         [pending = pending_, wake = slice_.wake](std::string unwritten_rows,
                                                  std::optional<ErrorInfo> error) {
           {
