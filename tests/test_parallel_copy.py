@@ -571,3 +571,13 @@ def test_data_nodes_parse_the_input(connection, definition, options, where):
     assert outcome == "COPY 100"
     # The first line of text is the coordinator's.
     assert f"loaded {100 if is_binary else 99} rows parsed by the data nodes" in notices[-1]
+
+
+def test_every_date_equals_postgres(oracle):
+    oracle.execute("CREATE TABLE t (day date, original text); SET mpp.copy_chunk_size = '4kB'")
+    years = [1, 4, 100, 400, 1600, 1900, 1999, 2000, 2023, 2024, 2100, 9999]
+    days = [
+        f"{y:04}-{m:02}-{d:02}" for y in years for m in range(14) for d in (0, 1, *range(28, 33))
+    ]
+    data = "".join(f"{day},{day}\n" for day in days)
+    assert assert_same_copy(oracle, "FORMAT csv, ON_ERROR ignore", data) == "COPY 641"

@@ -121,17 +121,32 @@ inline bool parse_boolean(std::string_view text, int64_t& value) {
 
 // YYYY-MM-DD has this meaning under every DateStyle.
 inline bool parse_date(std::string_view text, int64_t& value) {
-  constexpr int kMonthLengths[] = {31, 29, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31};
-  CivilDate date;
-  if (text.size() != 10 || text[4] != '-' || text[7] != '-' ||
-      !parse_short_digits(text.data(), 4, date.year) ||
-      !parse_short_digits(text.data() + 5, 2, date.month) ||
-      !parse_short_digits(text.data() + 8, 2, date.day) || date.year == 0 || date.month == 0 ||
-      date.month > 12 || date.day == 0 || date.day > kMonthLengths[date.month - 1] ||
-      (date.month == 2 && date.day == 29 && !std::chrono::year(date.year).is_leap())) {
+  constexpr uint8_t kMonthLengths[] = {31, 29, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31};
+  // Counted from March, so that a leap day is the last of its year.
+  constexpr uint16_t kMonthOffsets[] = {306, 337, 0, 31, 61, 92, 122, 153, 184, 214, 245, 275};
+  constexpr int64_t kFirstDay = get_day_number({.year = 0, .month = 3, .day = 1});
+  if (text.size() != 10 || text[4] != '-' || text[7] != '-') return false;
+  uint64_t first_bytes = 0;
+  uint64_t last_bytes = 0;
+  std::memcpy(&first_bytes, text.data(), sizeof first_bytes);
+  std::memcpy(&last_bytes, text.data() + 2, sizeof last_bytes);
+  // YYYYMMDD.
+  const uint64_t digits = (first_bytes & 0xFFFFFFFF) | (first_bytes >> 8 & 0xFFFF00000000) |
+                          (last_bytes & 0xFFFF000000000000);
+  int64_t number = 0;
+  if (!parse_short_digits(reinterpret_cast<const char*>(&digits), sizeof digits, number))
+    return false;
+  const uint32_t year = static_cast<uint32_t>(number) / 10000;
+  const uint32_t month_index = static_cast<uint32_t>(number) / 100 % 100 - 1;
+  const uint32_t day_index = static_cast<uint32_t>(number) % 100 - 1;
+  if (year == 0 || month_index >= 12 || day_index >= kMonthLengths[month_index] ||
+      (month_index == 1 && day_index == 28 &&
+       !std::chrono::year(static_cast<int>(year)).is_leap())) {
     return false;
   }
-  value = get_day_number(date);
+  const uint32_t year_count = year - (month_index < 2);
+  value = kFirstDay + year_count * 365 + year_count / 4 - year_count / 100 + year_count / 400 +
+          kMonthOffsets[month_index] + day_index;
   return true;
 }
 

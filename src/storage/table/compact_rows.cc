@@ -42,8 +42,7 @@ std::shared_ptr<T[]> widen_integers(const Narrow& integers, size_t count) {
 }  // namespace
 
 CompactRows::CompactRows(std::span<const TypeId> type_ids)
-    : type_ids_(type_ids.begin(), type_ids.end()),
-      pieces_(type_ids.size()) {}
+    : type_ids_(type_ids.begin(), type_ids.end()), pieces_(type_ids.size()) {}
 
 char* CompactRows::allocate(size_t byte_count) {
   constexpr size_t kAlignment = alignof(Int128);
@@ -118,7 +117,8 @@ CompactRows::Piece CompactRows::store_vector(const Vector& vector) {
     return piece;
   }
   for (const uint32_t code : std::span(vector.codes.get(), vector.row_count)) {
-    byte_count_ += sizeof(std::string_view) + dictionary.get_values<std::string_view>()[code].size();
+    byte_count_ +=
+        sizeof(std::string_view) + dictionary.get_values<std::string_view>()[code].size();
   }
   return piece;
 }
@@ -166,8 +166,11 @@ Vector CompactRows::read_column(size_t column_index) const {
   const std::vector<Piece>& pieces = pieces_[column_index];
   if (get_physical_type(type_id) != PhysicalType::kString) {
     VectorBuilder builder(type_id);
-    builder.reserve_rows(row_count_);
-    for (const Piece& piece : pieces) builder.append_vector(load_piece(piece, type_id));
+    for (const Piece& piece : pieces) {
+      builder.append_vector(load_piece(piece, type_id));
+      // Only now, because a numeric's first piece sets the scale and drops the capacity.
+      builder.reserve_rows(row_count_ - builder.get_row_count());
+    }
     return builder.finish();
   }
   // A VectorBuilder would copy the bytes of the strings.

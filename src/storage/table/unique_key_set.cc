@@ -11,6 +11,8 @@ namespace mpp {
 namespace {
 
 constexpr uint32_t kEmptySlot = UINT32_MAX;
+// The tag's bits lie between those that select the slot and those that select the node.
+constexpr int kTagShift = 16;
 constexpr uint32_t kPrefetchDistance = 16;
 
 bool are_values_equal(const Vector& left, uint32_t left_row, const Vector& right,
@@ -66,6 +68,7 @@ UniqueKeySet::UniqueKeySet(const TableSchema& schema, const UniqueKey& key,
   }
   key_bounds_ = compute_key_bounds(key_columns_.at(0));
   const auto row_count = static_cast<uint32_t>(keys_.hashes.size());
+  row_mask_ = static_cast<uint32_t>(std::bit_ceil(size_t{row_count} + 1) - 1);
   slots_.assign(std::bit_ceil(size_t{2} * row_count + 1), kEmptySlot);
   for (uint32_t row = 0; row < row_count; ++row) {
     if (row + kPrefetchDistance < row_count) {
@@ -74,10 +77,10 @@ UniqueKeySet::UniqueKeySet(const TableSchema& schema, const UniqueKey& key,
     if (are_nulls_distinct_ && keys_.has_null(row)) continue;
     uint32_t& slot = slots_[find_slot(keys_, row)];
     if (slot == kEmptySlot) {
-      slot = row;
+      slot = row | (keys_.hashes[row] >> kTagShift & ~row_mask_);
       ++key_count_;
     } else {
-      duplicates_.emplace_back(row, slot);
+      duplicates_.emplace_back(row, slot & row_mask_);
     }
   }
 }
@@ -91,8 +94,9 @@ std::vector<Value> UniqueKeySet::get_key_values(uint32_t row_index) const {
 size_t UniqueKeySet::find_slot(const NormalizedKeys& keys, uint32_t row) const {
   const size_t mask = slots_.size() - 1;
   for (size_t slot = keys.hashes[row] & mask;; slot = (slot + 1) & mask) {
-    const uint32_t indexed_row = slots_[slot];
-    if (indexed_row == kEmptySlot) return slot;
+    if (slots_[slot] == kEmptySlot) return slot;
+    if (((slots_[slot] ^ keys.hashes[row] >> kTagShift) & ~row_mask_) != 0) continue;
+    const uint32_t indexed_row = slots_[slot] & row_mask_;
     bool is_equal = keys_.hashes[indexed_row] == keys.hashes[row];
     for (size_t column = 0; is_equal && column < keys.columns.size(); ++column) {
       is_equal = are_values_equal(keys_.columns[column], indexed_row, keys.columns[column], row);
@@ -143,8 +147,8 @@ std::vector<UniqueKeySet::Match> UniqueKeySet::match_positions(
   }
   const NormalizedKeys candidates(columns);
   for (uint32_t row = 0; row < positions.size(); ++row) {
-    const uint32_t row_index = slots_[find_slot(candidates, row)];
-    if (row_index != kEmptySlot) matches.push_back({positions[row], row_index});
+    const uint32_t slot = slots_[find_slot(candidates, row)];
+    if (slot != kEmptySlot) matches.push_back({positions[row], slot & row_mask_});
   }
   return matches;
 }

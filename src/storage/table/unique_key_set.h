@@ -67,7 +67,8 @@ class UniqueKeySet {
   std::vector<Vector> key_columns_;
   NormalizedKeys keys_;
   IntegerRange key_bounds_;
-  // Open addressing; a slot holds a row index.
+  // Open addressing. A slot has a row index in these bits, and bits of its hash in the others.
+  uint32_t row_mask_ = 0;
   std::vector<uint32_t> slots_;
   std::vector<std::pair<uint32_t, uint32_t>> duplicates_;
 };
