@@ -248,3 +248,52 @@ def test_unflushed_gxid_is_not_reused_after_a_crash(cluster, has_checkpoint):
     cluster.execute("ALTER SYSTEM RESET wal_writer_delay")
     deposit_to_all(cluster.connect())
     assert fetch_total(cluster) == ACCOUNT_COUNT
+
+
+def test_update_by_key_uses_the_version_that_its_snapshot_sees(cluster, connect):
+    other = connect()
+    # The identifiers are those of an updated, a deleted and reinserted, and a new row.
+    expected_errors = {1: "concurrent update", 2: "concurrent delete", 1000: None}
+    readers = {account_id: connect() for account_id in expected_errors}
+    for reader in readers.values():
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    for _ in range(3):
+        deposit(other, 1)
+    other.execute("DELETE FROM accounts WHERE id = 2")
+    other.execute("INSERT INTO accounts VALUES (2, 0), (1000, 0)")
+    for account_id, expected_error in expected_errors.items():
+        statement = f"UPDATE accounts SET balance = 9 WHERE id = {account_id}"
+        if expected_error is None:
+            assert readers[account_id].execute(statement).rowcount == 0
+        else:
+            with pytest.raises(psycopg.errors.SerializationFailure, match=expected_error):
+                readers[account_id].execute(statement)
+
+
+def test_update_by_key_waits_for_a_running_update(cluster, connect):
+    holder, waiter = connect(autocommit=False), connect()
+    holder.execute("UPDATE accounts SET balance = 5 WHERE id = 1")
+    assert read_balance(holder, 1) == 5
+    update = run_in_background(deposit, waiter, 1)
+    wait_until_blocked(cluster, waiter)
+    holder.commit()
+    update.result()
+    assert read_balance(waiter, 1) == 6
+
+
+def test_update_of_a_missing_key_changes_nothing(cluster, connect):
+    connection = connect(autocommit=False)
+    connection.execute("DELETE FROM accounts WHERE id = 1")
+    connection.commit()
+    connection.execute("DELETE FROM accounts WHERE id = 2")
+    for account_id in [1, 2, 1000]:
+        for statement in [
+            "UPDATE accounts SET balance = 1 WHERE id = %s RETURNING id",
+            "DELETE FROM accounts WHERE id = %s RETURNING id",
+            "SELECT id FROM accounts WHERE id = %s FOR UPDATE",
+        ]:
+            assert connection.execute(statement, [account_id]).fetchall() == []
+    connection.commit()
+    assert cluster.execute("SELECT count(*), sum(balance) FROM accounts") == [
+        (ACCOUNT_COUNT - 2, 0)
+    ]

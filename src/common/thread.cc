@@ -2,8 +2,12 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <pthread.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <csignal>
+#include <cstdint>
 
 namespace mpp {
 
@@ -18,6 +22,27 @@ std::thread start_thread(std::string name, std::function<void()> function) {
     pthread_setname_np(pthread_self(), name.c_str());
     function();
   });
+}
+
+void request_short_time_slice() {
+  // The first version of the kernel's sched_attr, which older C libraries do not declare.
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_nanoseconds, deadline_nanoseconds, period_nanoseconds;
+  } attributes{};
+  constexpr uint64_t kResetOnForkFlag = 1;
+  constexpr uint64_t kSliceNanoseconds = 100'000;
+  // The flag would also reset a negative nice value.
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 ||
+      attributes.policy != SCHED_OTHER || attributes.nice < 0) {
+    return;
+  }
+  attributes.flags = kResetOnForkFlag;
+  attributes.runtime_nanoseconds = kSliceNanoseconds;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace mpp

@@ -10,4 +10,9 @@ namespace mpp {
 // main thread. Every thread in a server process must be created by this function.
 std::thread start_thread(std::string name, std::function<void()> function);
 
+// Lets the calling thread, which must work in short bursts, preempt busy threads when it wakes. Its
+// share of the CPU stays the same. Has no effect before Linux 6.12, or on the threads that it
+// starts.
+void request_short_time_slice();
+
 }  // namespace mpp

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "common/memory_pool.h"
+#include "common/thread.h"
 #include "datanode/engine_status.h"
 #include "datanode/evaluator_pool.h"
 #include "datanode/heap_store.h"
@@ -102,6 +103,7 @@ void run_engine() {
   DurableStore& store = *open_heap_store().release();
   retain_freed_memory();
   Engine& engine = *Engine::create(make_engine_options(), store, *new EvaluatorPool).release();
+  request_short_time_slice();
   auto next_report_time = std::chrono::steady_clock::now();
   while (!ShutdownRequestPending) {
     const std::chrono::milliseconds timeout = engine.run_main_thread_work();

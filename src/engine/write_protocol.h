@@ -64,8 +64,9 @@ struct AcquireRowLocks {
   // The rows after the first kBlocked one are only read, and repeat its status and gxid. Callers
   // that lock in row id order then cannot deadlock on this node.
   bool stops_at_conflict = false;
-  // In place of `row_ids`: encode_batch() of the columns of key `key_id`. Selects the live holder
-  // of each key if the transaction's snapshot sees it; the reply omits the other keys.
+  // In place of `row_ids`: encode_batch() of one value of key `key_id`. Selects the version that
+  // the transaction's snapshot sees. The reply has no result if there is none, or if only a scan
+  // can tell.
   uint32_t key_id = 0;
   std::string keys;
   // The row ids come from FindKeys, so no snapshot protects them. A removed row is kDeleted.
@@ -101,6 +102,8 @@ struct AcquireRowLocksReply {
   // Both have one entry per requested row, in order, whatever its status.
   std::vector<RowResult> results;
   std::string rows;
+  // The snapshot sees no row with the requested key.
+  bool is_key_absent = false;
 };
 
 // Finds the current holder of each key, regardless of the snapshot (for ON CONFLICT).

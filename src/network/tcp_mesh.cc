@@ -100,7 +100,10 @@ void TcpMesh::start() {
     }
   }
   asio::co_spawn(io_context_, run_ticks(), asio::detached);
-  thread_ = start_thread("mpp network", [this] { io_context_.run(); });
+  thread_ = start_thread("mpp network", [this] {
+    request_short_time_slice();
+    io_context_.run();
+  });
 }
 
 void TcpMesh::stop() {

@@ -48,7 +48,10 @@ SessionRouter::SessionRouter(TcpMesh& mesh, size_t node_count, size_t max_sessio
   fs::permissions(kDispatcherSocketPath, fs::perms::owner_read | fs::perms::owner_write);
   acceptor_.listen(static_cast<int>(max_session_count));
   asio::co_spawn(io_context_, accept_sessions(), asio::detached);
-  thread_ = start_thread("mpp sessions", [this] { io_context_.run(); });
+  thread_ = start_thread("mpp sessions", [this] {
+    request_short_time_slice();
+    io_context_.run();
+  });
 }
 
 void SessionRouter::stop() {

@@ -36,8 +36,9 @@ class ReadAhead {
     if (!std::exchange(is_started_, true) &&
         call_cpp([&] { return prefetcher_->find_only_row(); })) {
       is_exhausted_ = true;
-      source_->ps_ExprContext->ecxt_scantuple =
-          reinterpret_cast<ScanState*>(source_)->ss_ScanTupleSlot;
+      TupleTableSlot* scan_slot = reinterpret_cast<ScanState*>(source_)->ss_ScanTupleSlot;
+      if (TTS_EMPTY(scan_slot)) return output_slot_;
+      source_->ps_ExprContext->ecxt_scantuple = scan_slot;
       return ExecProject(source_->ps_ProjInfo);
     }
     if (next_index_ == tuples_.size()) fill_batch();

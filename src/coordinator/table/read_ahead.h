@@ -19,7 +19,7 @@ class Prefetcher {
   virtual ~Prefetcher() = default;
 
   // Called first. Returns true after storing the only row that the source, a scan, would find in
-  // its scan slot. The source is then not run.
+  // its scan slot, which stays empty if there is none. The source is then not run.
   virtual bool find_only_row() { return false; }
   // Forgets the rows of the previous batch.
   virtual void start_batch() = 0;

@@ -73,30 +73,30 @@ size_t RowCache::request_rows(std::span<const int64_t> locators, const RowReques
                      locators, request);
 }
 
-std::optional<int64_t> RowCache::request_key(const UniqueKeyFilter& condition,
-                                             const RowRequest& request, bool may_be_stale) {
+KeyLookup RowCache::request_key(const UniqueKeyFilter& condition, const RowRequest& request,
+                                bool may_be_stale) {
   std::pair<uint32_t, std::string> key(condition.key.key_id, "");
   encode_batch(condition.values, key.second);
   if (const auto holder = key_holders_.find(key); may_be_stale && holder != key_holders_.end()) {
     const CachedRow& row = rows_.at(holder->second);
-    if (row.result.status == RowStatus::kOk && row.held_mode >= request.mode) return holder->second;
+    if (row.result.status == RowStatus::kOk && row.held_mode >= request.mode)
+      return {holder->second};
   }
   const NodeIndex node_index = locate_keys(*table_, condition.key, condition.values).front();
   AcquireRowLocks message = make_message(node_index, request);
   message.is_newest_version_requested = false;
   std::tie(message.key_id, message.keys) = key;
   const auto reply = PendingReply(node_index, std::move(message)).await<AcquireRowLocksReply>();
-  if (reply.results.empty()) return std::nullopt;
+  if (reply.results.empty()) return {.is_absent = reply.is_key_absent};
   const RowResult& result = reply.results.front();
   const int64_t locator = make_row_locator(node_index, result.row_id);
   store_reply(reply, {&locator, 1}, request);
   // An older snapshot may also see the row whose deletion made the key free for this transaction.
   const bool may_have_twin =
       IsolationUsesXactSnapshot() && result.creator_gxid == GetTopFullTransactionIdIfAny().value;
-  if (may_have_twin || rows_.at(locator).result.status == RowStatus::kSelfModified)
-    return std::nullopt;
+  if (may_have_twin || rows_.at(locator).result.status == RowStatus::kSelfModified) return {};
   if (may_be_stale) key_holders_[std::move(key)] = locator;
-  return locator;
+  return {locator};
 }
 
 size_t RowCache::store_reply(const AcquireRowLocksReply& reply, std::span<const int64_t> locators,

@@ -41,6 +41,12 @@ struct RowRequest {
   bool announces_update = false;
 };
 
+struct KeyLookup {
+  std::optional<int64_t> locator;
+  // Without a locator: there is no such row. Otherwise only a scan can tell.
+  bool is_absent = false;
+};
+
 class RowCache {
  public:
   // The result is valid until the next call, or until host code runs.
@@ -58,11 +64,11 @@ class RowCache {
   // One round trip. Returns the index of the first blocked row, or else the row count.
   // Precondition: the rows are on one node.
   size_t request_rows(std::span<const int64_t> locators, const RowRequest& request);
-  // One round trip. Returns the row with the key, unless only a scan can tell which row the active
-  // snapshot sees. With `may_be_stale`, a row that is already locked needs no round trip, but may
-  // have been updated since.
-  std::optional<int64_t> request_key(const UniqueKeyFilter& condition, const RowRequest& request,
-                                     bool may_be_stale);
+  // One round trip. Returns the row with the key that the active snapshot sees. With
+  // `may_be_stale`, a row that is already locked needs no round trip, but may have been updated
+  // since.
+  KeyLookup request_key(const UniqueKeyFilter& condition, const RowRequest& request,
+                        bool may_be_stale);
   // Returns the version with its content, reading it if necessary.
   CachedRow load_row(int64_t locator);
   // The slot owns the datums afterwards.

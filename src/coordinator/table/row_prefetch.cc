@@ -20,6 +20,7 @@ extern "C" {
 #include "executor/executor.h"
 #include "nodes/nodeFuncs.h"
 #include "utils/lsyscache.h"
+#include "utils/snapmgr.h"
 }
 
 namespace mpp {
@@ -62,9 +63,14 @@ class RowLockPrefetcher : public Prefetcher {
     note_row_lock_request(*target.request.mode, 1);
     RowRequest request = target.request;
     request.announces_update = plan_.is_update;
-    const auto locator = cache.request_key(*plan_.key_condition, request, plan_.is_existence_test);
+    const auto [locator, is_absent] =
+        cache.request_key(*plan_.key_condition, request, plan_.is_existence_test);
     if (locator) cache.store_row(cache.load_row(*locator), *locator, plan_.scan_slot);
-    return locator.has_value();
+    if (is_absent) {
+      check_storage_is_visible(target.relation, GetActiveSnapshot());
+      ExecClearTuple(plan_.scan_slot);
+    }
+    return locator || is_absent;
   }
 
   void start_batch() override {

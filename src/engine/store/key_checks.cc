@@ -74,15 +74,18 @@ std::optional<WriteRowsReply> find_key_conflict(NodeStore& store, NodeStore::Loc
   return conflict;
 }
 
-FindKeysReply find_keys(NodeStore& store, const FindKeys& request) {
-  const TableSchema& schema = request.schema;
-  const auto key = std::ranges::find(schema.unique_keys, request.key_id, &UniqueKey::key_id);
+UniqueKeySet decode_key_set(const TableSchema& schema, uint32_t key_id, std::string_view keys) {
+  const auto key = std::ranges::find(schema.unique_keys, key_id, &UniqueKey::key_id);
   if (key == schema.unique_keys.end()) {
     throw_error(sqlstate::kProtocolViolation, "storage {} has no unique key {}", schema.storage_id,
-                request.key_id);
+                key_id);
   }
-  Batch keys = decode_batch(request.keys);
-  const UniqueKeySet key_set(schema, *key, std::move(keys.columns));
+  return {schema, *key, decode_batch(keys).columns};
+}
+
+FindKeysReply find_keys(NodeStore& store, const FindKeys& request) {
+  const TableSchema& schema = request.schema;
+  const UniqueKeySet key_set = decode_key_set(schema, request.key_id, request.keys);
   NodeStore::Lock lock = store.acquire_lock();
   store.observe_transaction(request.transaction);
   KeyProbe key_probe(store, lock, schema.storage_id, {&key_set, 1});
@@ -93,7 +96,8 @@ FindKeysReply find_keys(NodeStore& store, const FindKeys& request) {
     return KeyHolders{read_identities(*target.stored, positions), std::move(matches)};
   };
 
-  FindKeysReply reply{.results = std::vector(keys.row_count, RowResult{RowStatus::kDeleted})};
+  FindKeysReply reply{.results =
+                          std::vector(key_set.get_row_count(), RowResult{RowStatus::kDeleted})};
   const Gxid gxid = request.transaction.gxid;
   for (const auto& probed : key_probe.probe_table(probe)) {
     auto match = probed.matches.matches.begin();
@@ -104,8 +108,6 @@ FindKeysReply find_keys(NodeStore& store, const FindKeys& request) {
       apply_announced_update(store.find_table(schema.storage_id)->get_locks(),
                              version.identity.origin, gxid, holder);
       if (holder.status == RowStatus::kDeleted || result.status == RowStatus::kOk) continue;
-      // Of an undecided update's two versions, the old one is reported.
-      if (result.status == RowStatus::kBlocked && holder.gxid == version.creator) continue;
       result = version.make_result();
       result.status = holder.status;
       result.gxid = holder.gxid;

@@ -19,4 +19,7 @@ std::optional<WriteRowsReply> find_key_conflict(NodeStore& store, NodeStore::Loc
 // Serves the request. Takes the store's lock, and may read segments. Throws Error.
 FindKeysReply find_keys(NodeStore& store, const FindKeys& request);
 
+// `keys` is encode_batch() of the columns of that unique key.
+UniqueKeySet decode_key_set(const TableSchema& schema, uint32_t key_id, std::string_view keys);
+
 }  // namespace mpp

@@ -7,7 +7,7 @@
 
 #include "common/batch_codec.h"
 #include "common/vector_builder.h"
-#include "engine/store/key_checks.h"
+#include "engine/store/key_version.h"
 #include "engine/store/row_lookup.h"
 
 namespace mpp {
@@ -48,7 +48,10 @@ std::vector<RowIdentity> select_newest(const TableSegment& segment,
 class RowLocker {
  public:
   RowLocker(NodeStore& store, const AcquireRowLocks& request)
-      : store_(store), request_(request), gxid_(request.transaction.gxid) {}
+      : store_(store),
+        request_(request),
+        gxid_(request.transaction.gxid),
+        row_ids_(request.row_ids) {}
 
   AcquireRowLocksReply run() {
     AcquireRowLocksReply reply;
@@ -56,11 +59,17 @@ class RowLocker {
     {
       NodeStore::Lock lock = store_.acquire_lock();
       store_.observe_transaction(request_.transaction);
-      find_all_versions(lock);
+      if (request_.keys.empty()) {
+        find_all_versions(lock);
+      } else if (const KeyVersion key = find_key_version(store_, lock, request_); key.version) {
+        select_version(lock, *key.version);
+      } else {
+        return {.is_key_absent = key.is_absent};
+      }
       const StorageId storage_id = request_.schema.storage_id;
       table_ = request_.mode ? &store_.open_table(request_.transaction, storage_id)
                              : store_.find_table(storage_id);
-      for (const RowId row_id : request_.row_ids) {
+      for (const RowId row_id : row_ids_) {
         reply.results.push_back(resolve_row(row_id, addresses.emplace_back()));
       }
     }
@@ -107,7 +116,7 @@ class RowLocker {
 
   // Finds the requested rows, and the newest versions of those that are deleted.
   void find_all_versions(NodeStore::Lock& lock) {
-    const RowIdSet row_ids(request_.row_ids);
+    const RowIdSet row_ids(row_ids_);
     RowIdSet origins({});
     for (int attempt = 0;; ++attempt) {
       find_versions(lock, row_ids, origins);
@@ -122,6 +131,12 @@ class RowLocker {
       if (is_complete) return;
       origins = RowIdSet(std::move(needed_origins));
     }
+  }
+
+  void select_version(NodeStore::Lock& lock, const StoredVersion& version) {
+    row_ids_ = {version.identity.row_id};
+    if (version.deleter != kInvalidGxid) return find_all_versions(lock);
+    versions_.by_row_id.emplace(version.identity.row_id, version);
   }
 
   RowResult resolve_row(RowId row_id, RowAddress& address) {
@@ -243,6 +258,7 @@ class RowLocker {
   NodeStore& store_;
   const AcquireRowLocks& request_;
   const Gxid gxid_;
+  std::vector<RowId> row_ids_;
   Table* table_ = nullptr;
   VersionMaps versions_;
   // Set at the first conflict if the request stops there.
@@ -256,28 +272,7 @@ AcquireRowLocksReply acquire_row_locks(NodeStore& store, const AcquireRowLocks& 
     throw_error(sqlstate::kProtocolViolation, "row lock mode {} is out of range",
                 static_cast<int>(*request.mode));
   }
-  if (request.keys.empty()) return RowLocker(store, request).run();
-
-  const TransactionContext& transaction = request.transaction;
-  AcquireRowLocks by_row_id = request;
-  for (const RowResult& holder :
-       find_keys(store, {transaction, request.schema, request.key_id, request.keys}).results) {
-    const bool is_visible = holder.creator_gxid == transaction.gxid
-                                ? holder.creator_command_id < transaction.command_id
-                                : transaction.snapshot.is_finished(holder.creator_gxid);
-    // The snapshot still sees a committed version that a running transaction is changing.
-    const bool is_holder =
-        holder.status == RowStatus::kOk ||
-        (holder.status == RowStatus::kBlocked && holder.gxid != holder.creator_gxid &&
-         !transaction.snapshot.is_finished(holder.gxid));
-    if (is_holder && is_visible) by_row_id.row_ids.push_back(holder.row_id);
-  }
-  if (by_row_id.row_ids.empty()) return {};
-  {
-    const NodeStore::Lock lock = store.acquire_lock();
-    store.check_coverage(transaction.snapshot);
-  }
-  return RowLocker(store, by_row_id).run();
+  return RowLocker(store, request).run();
 }
 
 }  // namespace mpp

@@ -5,7 +5,7 @@ namespace mpp {
 // A bulk request may wait for a build, so there are spare threads for the others.
 TransactionQueues::TransactionQueues(WriteEnvironment& environment, size_t thread_count)
     : environment_(environment),
-      short_threads_("mpp-request", thread_count),
+      short_threads_("mpp-request", thread_count, /*has_short_tasks=*/true),
       bulk_threads_("mpp-load", thread_count + 2) {}
 
 void TransactionQueues::submit(Gxid gxid, Cost cost, Request request) {

@@ -17,7 +17,7 @@ class WorkerPool {
   // A task must not throw.
   using Task = absl::AnyInvocable<void()>;
 
-  WorkerPool(const std::string& name, size_t thread_count);
+  WorkerPool(const std::string& name, size_t thread_count, bool has_short_tasks = false);
   ~WorkerPool() { stop(); }
 
   void submit(Task task);

@@ -5,8 +5,8 @@
 namespace mpp {
 
 KeyProbe::KeyProbe(NodeStore& store, NodeStore::Lock& lock, StorageId storage_id,
-                   std::span<const UniqueKeySet> key_sets)
-    : store_(store), lock_(lock), storage_id_(storage_id) {
+                   std::span<const UniqueKeySet> key_sets, Versions versions)
+    : store_(store), lock_(lock), storage_id_(storage_id), versions_(versions) {
   for (const UniqueKeySet& key_set : key_sets) searches_.push_back({&key_set});
   const Table* table = store.find_table(storage_id);
   if (table == nullptr || !table->get_key_directories()) return;
@@ -46,7 +46,9 @@ std::vector<UniqueKeySet::Match> KeyProbe::find_matches(size_t set_index,
       return {};
     key_rows = candidate->key_rows;
   }
-  return key_set.find_matches(*target.stored, target.deleted_positions.get(), key_rows);
+  const PositionSet* skipped_positions =
+      versions_ == Versions::kAll ? nullptr : target.deleted_positions.get();
+  return key_set.find_matches(*target.stored, skipped_positions, key_rows);
 }
 
 }  // namespace mpp

@@ -11,25 +11,27 @@ namespace mpp {
 // Matches unique keys against the segments of a table that may hold them.
 class KeyProbe {
  public:
+  enum class Versions { kUndeleted, kAll };
+
   // Releases `lock` meanwhile. `key_sets` must outlive this object.
   KeyProbe(NodeStore& store, NodeStore::Lock& lock, StorageId storage_id,
-           std::span<const UniqueKeySet> key_sets);
+           std::span<const UniqueKeySet> key_sets, Versions versions = Versions::kUndeleted);
 
   // As probe_segments(), for a `probe` that calls find_matches(). Requires the lock.
   template <typename Probe>
   auto probe_table(Probe probe) {
-    const auto has_undeleted_rows = [](const TableSegment& segment) {
-      return segment.versions.get_deleted_count() < segment.stored->metadata.row_count;
+    const auto is_relevant = [this](const TableSegment& segment) {
+      return versions_ == Versions::kAll ||
+             segment.versions.get_deleted_count() < segment.stored->metadata.row_count;
     };
-    auto results =
-        probe_segments(store_, lock_, storage_id_, has_undeleted_rows, probe, selection_);
+    auto results = probe_segments(store_, lock_, storage_id_, is_relevant, probe, selection_);
     for (const Search& search : searches_) {
       store_.note_key_searches(storage_id_, search.key_set->get_columns(), search.uncovered);
     }
     return results;
   }
 
-  // Returns the rows of `target` that have a key of key_sets[set_index], apart from deleted ones.
+  // Returns the rows of `target` that have a key of key_sets[set_index].
   std::vector<UniqueKeySet::Match> find_matches(size_t set_index, const ProbeTarget& target);
 
  private:
@@ -43,6 +45,7 @@ class KeyProbe {
   NodeStore& store_;
   NodeStore::Lock& lock_;
   const StorageId storage_id_;
+  const Versions versions_;
   std::vector<Search> searches_;
   SegmentSelection selection_;
 };

@@ -187,9 +187,13 @@ void RowVersions::set_owner(Gxid gxid, uint32_t command_id, uint32_t subtransact
 void RowVersions::add_deletions(const StampedPositions& deletions,
                                 const PositionSet& moved_positions) {
   if (deletions.empty()) return;
-  // Captured snapshots share the old set.
-  auto deleted =
-      deleted_ ? std::make_shared<PositionSet>(*deleted_) : std::make_shared<PositionSet>();
+  // Captures and probes may share the old set. Taking a reference orders their reads before the
+  // change, which use_count() alone would not.
+  const bool is_shared = deleted_.use_count() > 1;
+  auto deleted = std::const_pointer_cast<PositionSet>(deleted_);
+  if (!deleted || is_shared) {
+    deleted = deleted ? std::make_shared<PositionSet>(*deleted) : std::make_shared<PositionSet>();
+  }
   for (const auto& [gxid, positions] : deletions) {
     deletions_[gxid] |= positions;
     *deleted |= positions;

@@ -109,7 +109,8 @@ class RowVersions {
   }
   [[nodiscard]] const PositionSet& get_moved_positions() const { return moved_; }
   [[nodiscard]] const PositionSet& get_dead_positions() const;
-  // The union of get_deletions(), or null. The set is never modified.
+  // The union of get_deletions(), or null. The set is not modified while a copy of the pointer
+  // exists.
   [[nodiscard]] const std::shared_ptr<const PositionSet>& get_deleted_positions() const {
     return deleted_;
   }

@@ -86,7 +86,16 @@ void SegmentFiles::remove_file(const std::string& file_name) const {
 
 void SegmentFiles::check_free_space(uint64_t byte_count) const {
   if (options_.reserved_disk_bytes == 0) return;
+  // No disk fills the margin within the period, so small writes can skip the system call.
+  constexpr uint64_t kMaxSmallByteCount = 4096;
+  constexpr uint64_t kMarginByteCount = uint64_t{2} << 30;
+  constexpr std::chrono::milliseconds kMeasurementPeriod{100};
+  const auto now = std::chrono::steady_clock::now();
+  if (byte_count <= kMaxSmallByteCount && now < ample_space_deadline_.load()) return;
   const uint64_t free_byte_count = std::filesystem::space(options_.directory).available;
+  if (free_byte_count >= options_.reserved_disk_bytes + kMarginByteCount) {
+    ample_space_deadline_ = now + kMeasurementPeriod;
+  }
   if (free_byte_count < options_.reserved_disk_bytes + byte_count) {
     throw Error(sqlstate::kDiskFull,
                 fmt::format("the disk of \"{}\" is full", options_.directory.string()),

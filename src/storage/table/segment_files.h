@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -45,6 +46,8 @@ class SegmentFiles {
  private:
   SegmentFileOptions options_;
   std::atomic<uint64_t> next_file_number_ = 0;
+  // Until then, small writes rely on the last measurement of the free space.
+  mutable std::atomic<std::chrono::steady_clock::time_point> ample_space_deadline_;
 };
 
 }  // namespace mpp

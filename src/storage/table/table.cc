@@ -151,6 +151,7 @@ void Table::prepare(Gxid gxid) {
 
 void Table::commit(Gxid gxid) {
   visit_written_segments(gxid, [&](SegmentId segment_id, TableSegment& segment) {
+    latest_snapshot_.reset();
     segment.versions.commit(gxid);
     if (const auto record = segment.intent_record_ids.extract(gxid)) {
       segment.deletion_record_ids.push_back(record.mapped());
@@ -162,7 +163,6 @@ void Table::commit(Gxid gxid) {
     }
     max_committed_gxid_ = std::max(max_committed_gxid_, gxid);
     content_id_ = allocate_content_id();
-    latest_snapshot_.reset();
   });
   writers_.erase(gxid);
   locks_.release_locks(gxid);

@@ -26,6 +26,7 @@ class UniqueKeySet {
 
   [[nodiscard]] const std::vector<ColumnSchema>& get_columns() const { return column_schemas_; }
   [[nodiscard]] SoughtKeys get_sought_keys() const { return {key_bounds_, keys_.hashes}; }
+  [[nodiscard]] size_t get_row_count() const { return keys_.hashes.size(); }
   [[nodiscard]] uint32_t get_key_id() const { return key_id_; }
   [[nodiscard]] std::vector<Value> get_key_values(uint32_t row_index) const;
   // Each row whose key equals that of an earlier row, with the first such row.
