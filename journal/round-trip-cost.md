@@ -1,5 +1,7 @@
 # The cost of a round trip
 
+[short-transactions.md](short-transactions.md) continues this entry, and revises two of its rejections.
+
 A request passes from the session to the dispatcher, to the node, and back. Figures are from 8 nodes
 and pgbench (32 prepared clients, one million rows) on 8 cores of a virtual machine that other jobs
 loaded. Rates moved by up to 2x between runs, so CPU time per transaction is the better guide.

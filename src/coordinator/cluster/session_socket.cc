@@ -24,6 +24,15 @@ constexpr int kBlockingReadMilliseconds = 20;
 constexpr int kTryFlushMilliseconds = 100;
 constexpr size_t kMaxIdleOutputBytes = size_t{1} << 20;
 
+// A blocking recv() would also be woken when the peer reads the request.
+bool wait_until_readable(int descriptor) {
+  pollfd request{.fd = descriptor, .events = POLLIN};
+  pgstat_report_wait_start(get_node_wait_event());
+  const int ready_count = poll(&request, 1, kBlockingReadMilliseconds);
+  pgstat_report_wait_end();
+  return ready_count > 0;
+}
+
 }  // namespace
 
 uint32 get_node_wait_event() {
@@ -93,21 +102,18 @@ void SessionSocket::try_flush() noexcept {
 
 SessionSocket::ReadResult SessionSocket::read_frames(bool may_block,
                                                      FrameDecoder::FrameHandler handle_frame) {
-  // A blocking recv() would also be woken when the peer reads the request.
-  if (may_block) {
-    pollfd request{.fd = descriptor_, .events = POLLIN};
-    pgstat_report_wait_start(get_node_wait_event());
-    const int ready_count = poll(&request, 1, kBlockingReadMilliseconds);
-    pgstat_report_wait_end();
-    if (ready_count <= 0) return ReadResult::kEmpty;
-  }
-  for (ReadResult status = ReadResult::kEmpty;; status = ReadResult::kReceived) {
+  for (ReadResult status = ReadResult::kEmpty;;) {
     const std::span<char> buffer = decoder_.get_read_buffer();
     const ssize_t result = recv(descriptor_, buffer.data(), buffer.size(), 0);
-    if (result < 0 && errno == EAGAIN) return status;
+    if (result < 0 && errno == EAGAIN) {
+      if (std::exchange(may_block, false) && wait_until_readable(descriptor_)) continue;
+      return status;
+    }
     if (result <= 0) return ReadResult::kClosed;
     decoder_.decode(result, handle_frame);
     if (static_cast<size_t>(result) < buffer.size()) return ReadResult::kReceived;
+    status = ReadResult::kReceived;
+    may_block = false;
   }
 }
 

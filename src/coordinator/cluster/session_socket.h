@@ -38,9 +38,9 @@ class SessionSocket {
   void try_flush() noexcept;
 
   enum class ReadResult { kReceived, kEmpty, kClosed };
-  // Handles the frames that have arrived. With `may_block`, first waits for a few milliseconds or
-  // until a signal arrives, which needs no WaitEventSet per socket. The caller must close
-  // the socket after kClosed or an exception.
+  // Handles the frames that have arrived. With `may_block` and none there, waits for a few
+  // milliseconds or until a signal arrives, which needs no WaitEventSet per socket. The caller must
+  // close the socket after kClosed or an exception.
   ReadResult read_frames(bool may_block, FrameDecoder::FrameHandler handle_frame);
 
  private:
