@@ -121,7 +121,9 @@ TEST_F(RowLockerTest, LockByKeySelectsOnlyAVersionThatTheSnapshotSees) {
   };
   const TransactionContext old_transaction = begin();
   update_all_and_commit();
-  EXPECT_TRUE(lock_by_key(old_transaction).empty());
+  const RowResult old_version = lock_by_key(old_transaction).at(0);
+  EXPECT_EQ(old_version.row_id, row_id);
+  EXPECT_EQ(old_version.status, RowStatus::kUpdated);
   EXPECT_EQ(lock_by_key(begin()).at(0).row_id, get_current_row_id());
   synchronize();
   call(CompactStorage{schema});
