@@ -186,3 +186,14 @@ def test_snapshot_with_hard_deletes(oracle):
         oracle.assert_same_result("TABLE history")
     open_versions = "SELECT id, region, amount, updated_at FROM history WHERE dbt_valid_to IS NULL"
     assert set(oracle.assert_same_result(open_versions)) == set(oracle.assert_same_result(MODEL))
+
+
+def test_seed_is_reloaded(oracle):
+    oracle.execute('CREATE TABLE seed ("id" integer, "name" text, "rate" float8, "day" date)')
+    rows = ",".join(f"({id},'n''{id}',{id / 8},'2024-01-02'::date)" for id in range(10000))
+    for reset in ["", "TRUNCATE TABLE seed;"]:
+        oracle.execute(
+            f"""BEGIN; {reset} INSERT INTO seed ("id", "name", "rate", "day") VALUES {rows};
+            COMMENT ON COLUMN seed.name IS 'A name'; COMMIT"""
+        )
+        assert len(oracle.assert_same_result("TABLE seed")) == 10000

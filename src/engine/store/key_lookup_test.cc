@@ -162,9 +162,17 @@ TEST_P(KeyLookupBenchmark, DISABLED_LoadAndLookUp) {
   commit(load);
   std::mt19937_64 random(1);
   const auto choose_id = [&] { return static_cast<int64_t>(random() % row_count); };
-  for (const std::string_view name : {"first reads", "read"}) {
-    measure(name, 50000, [&] { ASSERT_EQ(count_rows_by_key(choose_id(), take_snapshot()), 1); });
-  }
+  const auto read_row = [&] { ASSERT_EQ(count_rows_by_key(choose_id(), take_snapshot()), 1); };
+  // The directory's last build would otherwise count as the cost of the following requests.
+  measure("completing the directory", 1, [&] {
+    wait_until([&] {
+      for (int index = 0; index < 100; ++index) read_row();
+      const auto table = capture();
+      return table->key_directories &&
+             table->key_directories->front()->get_last_segment_id() >= table->segment_ids.back();
+    });
+  });
+  measure("read", 50000, read_row);
   measure("duplicate", 10000, [&] { ASSERT_FALSE(try_insert(encode_rows(choose_id(), 1))); });
   measure("inserting 1 row", 5000, [&] { ASSERT_TRUE(try_insert(take_rows(1))); });
   measure("inserting 1,000 rows", 200, [&] { ASSERT_TRUE(try_insert(take_rows(1000))); });
