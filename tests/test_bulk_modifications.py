@@ -214,6 +214,7 @@ def test_prepared_statements_functions_and_privileges(oracle):
     "statement",
     [
         "UPDATE t SET amount = amount + 1",
+        "UPDATE t SET amount = t.amount + 1 FROM s WHERE s.id = t.id",
         f"{MERGE} WHEN MATCHED THEN UPDATE SET amount = t.amount + 1",
         f"{UPSERT} (id) DO UPDATE SET amount = t.amount + 1",
     ],
@@ -221,15 +222,26 @@ def test_prepared_statements_functions_and_privileges(oracle):
 def test_only_contended_rows_reach_the_coordinator(connect, statement):
     bulk, point = connect(), connect()
     bulk.execute(f"{SETUP.format(HASH, HASH)}; {FORCE_NODES}")
+    set_estimated_row_counts(bulk, {"t": 1e6, "s": 1e6})
     point.execute("BEGIN; UPDATE t SET amount = 1000 WHERE id IN (400, 402)")
     is_waiting = f"SELECT cardinality(pg_blocking_pids({bulk.info.backend_pid})) > 0"
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(analyze_modification, bulk, statement)
         wait_until(lambda: future.done() or point.execute(is_waiting).fetchone()[0])
         point.execute("COMMIT")
-        assert future.result(60)["Rows Deferred to Coordinator"] == 2
+        root = future.result(60)
+    assert root["Rows Deferred to Coordinator"] == 2
+    assert all(gather["Actual Rows"] <= 2 for gather in find_nodes(root, "Gather"))
     amounts = bulk.execute("SELECT amount FROM t WHERE id IN (400, 402, 404) ORDER BY id")
     assert amounts.fetchall() == [(1001,), (1001,), (102,)]
+
+
+def test_cursor_cannot_change_a_row_that_the_nodes_have_updated(connection):
+    connection.execute(f"{SETUP.format(HASH, HASH)}; {FORCE_NODES}")
+    connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM t FOR UPDATE; FETCH c")
+    connection.execute("UPDATE t SET amount = 1")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="same row"):
+        connection.execute("UPDATE t SET amount = 2 WHERE CURRENT OF c")
 
 
 def test_attempt_yields_to_a_transaction_that_needs_its_rows(connect):
@@ -299,7 +311,8 @@ def draw_statement(generator):
     source = choose(
         [
             f"(SELECT * FROM s WHERE id > 0 AND {draw_condition('s')})",
-            f"(SELECT id - {generator.randrange(299)} AS id, kind, amount, label FROM s WHERE id > 0)",
+            f"(SELECT id - {generator.randrange(299)} AS id, kind, amount, label FROM s"
+            " WHERE id > 0)",
             "(SELECT id % 97 AS id, max(kind) AS kind, sum(amount) AS amount, min(label) AS label"
             " FROM s WHERE id > 0 GROUP BY 1)",
             "(SELECT id, 1 AS kind, 0.5 AS amount, 'local' AS label FROM local)",
@@ -343,3 +356,88 @@ def test_random_modifications_match_heap(oracle, seed):
             oracle.assert_same_result("DELETE FROM t WHERE id >= 1024")
         oracle.execute(generator.choice(["COMMIT", "COMMIT", "ROLLBACK"]))
     oracle.assert_same_result("SELECT * FROM s LEFT JOIN t USING (id)")
+
+
+PARTITIONED_SETUP = f"""
+    CREATE TABLE p (id int, day int NOT NULL, amount int CHECK (amount >= 0), UNIQUE (id, day))
+        PARTITION BY RANGE (day) WITH ({HASH});
+    CREATE TABLE p0 PARTITION OF p FOR VALUES FROM (0) TO (10);
+    CREATE TABLE p1 PARTITION OF p FOR VALUES FROM (10) TO (20) PARTITION BY LIST (day);
+    CREATE TABLE p1a PARTITION OF p1 FOR VALUES IN (10, 11);
+    CREATE TABLE p1b PARTITION OF p1 DEFAULT;
+    CREATE TABLE p2 PARTITION OF p (CHECK (amount < 5000)) FOR VALUES FROM (20) TO (30);
+    CREATE TABLE s AS SELECT n AS id, n % 30 AS day FROM generate_series(1, 900) n;
+    INSERT INTO p SELECT id, day, id FROM s
+"""
+
+
+def test_partitions_are_written_on_the_nodes(oracle):
+    oracle.execute(f"{PARTITIONED_SETUP}; SET plan_cache_mode = force_generic_plan")
+    oracle.execute("PREPARE raise(int) AS UPDATE p SET amount = amount + 1 WHERE day >= $1")
+    oracle.mpp.execute(FORCE_NODES)
+    insert = "INSERT INTO p SELECT id + 1000, day, 1 FROM s"
+    assert find_nodes(explain(oracle.mpp, insert), "Insert")
+    oracle.assert_same_result(insert)
+    for statement in [
+        "UPDATE p SET amount = p.amount + s.day FROM s WHERE s.id = p.id RETURNING p.*",
+        "DELETE FROM p WHERE day BETWEEN 8 AND 11 AND id % 4 = 0",
+        "MERGE INTO p USING s ON s.id = p.id WHEN NOT MATCHED BY SOURCE AND p.day > 3 THEN DELETE",
+        "UPDATE p2 SET day = 25",
+        "INSERT INTO p0 SELECT id, 1, 0 FROM s ON CONFLICT DO NOTHING",
+        "EXECUTE raise(15)",
+        "EXECUTE raise(99)",
+    ]:
+        assert explain(oracle.mpp, statement)["Custom Plan Provider"] == "MppModify", statement
+        oracle.assert_same_result(statement)
+    oracle.assert_same_result("UPDATE p SET day = (day + 7) % 30 WHERE id > 1000")
+    for statement in [
+        "INSERT INTO p SELECT -id, day + 1, 0 FROM s",
+        "INSERT INTO p1 SELECT -id, day, 0 FROM s",
+        "INSERT INTO p0 SELECT -id, day, 0 FROM s",
+        "INSERT INTO p SELECT -id, day, id * 10 FROM s",
+        "INSERT INTO p SELECT id, day, 0 FROM s",
+        "UPDATE p2 SET day = 5",
+    ]:
+        oracle.assert_same_error(statement)
+    oracle.assert_same_result("SELECT tableoid::regclass::text, * FROM p")
+
+
+def test_copy_into_partitions_names_the_line_without_a_partition(connection):
+    connection.execute(f"{PARTITIONED_SETUP}; TRUNCATE p")
+
+    def copy_rows(extra_line):
+        with connection.cursor().copy("COPY p FROM STDIN") as copy:
+            copy.write("".join(f"{n}\t{n % 30}\t1\n" for n in range(150_000)) + extra_line)
+
+    with pytest.raises(psycopg.errors.CheckViolation, match="no partition(.|\n)*line 150001"):
+        copy_rows("1\t30\t1\n")
+    copy_rows("")
+    counts = connection.execute("SELECT count(*) FROM p GROUP BY tableoid ORDER BY tableoid")
+    assert counts.fetchall() == [(50_000,), (10_000,), (40_000,), (50_000,)]
+
+
+@pytest.mark.parametrize("has_deadlock", [False, True])
+def test_contended_rows_in_partitions(connect, has_deadlock):
+    bulk, point = connect(), connect()
+    bulk.execute(f"{PARTITIONED_SETUP}; {FORCE_NODES}")
+    ids = [row[0] for row in bulk.execute("SELECT id FROM p1b ORDER BY ctid")]
+    update = "UPDATE p1b SET amount = amount + 1000 WHERE id = {}"
+    point.execute(f"SET deadlock_timeout = '60s'; BEGIN; {update.format(ids[0])}")
+    is_waiting = f"SELECT cardinality(pg_blocking_pids({bulk.info.backend_pid})) > 0"
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(bulk.execute, "UPDATE p SET amount = amount + 1 RETURNING *")
+        wait_until(lambda: future.done() or point.execute(is_waiting).fetchone()[0])
+        if has_deadlock:
+            point.execute(update.format(ids[-1]))
+        point.execute("COMMIT")
+        returned_rows = future.result(60).fetchall()
+    changed_ids = [ids[0], ids[-1]] if has_deadlock else [ids[0]]
+    expected = [(n, n % 30, n + 1 + 1000 * (n in changed_ids)) for n in range(1, 901)]
+    assert sorted(returned_rows) == sorted(bulk.execute("TABLE p")) == expected
+
+
+def test_rewrite_keeps_rows_that_violate_an_unvalidated_constraint(oracle):
+    create_tables(oracle)
+    oracle.execute("ALTER TABLE s ADD CHECK (kind > 3) NOT VALID; ALTER TABLE s ADD UNIQUE (id)")
+    oracle.mpp.execute("VACUUM FULL s")
+    oracle.assert_same_result("TABLE s")

@@ -322,9 +322,19 @@ struct WriteOperator {
   std::vector<Expression> violations;
   // If set, `columns` may be empty, and then nothing is written.
   std::optional<ClaimedInput> claimed_input;
+  // If there are any, each row is instead written by partitions[partition_column], which has no
+  // partitions of its own, and the same `columns`.
+  std::vector<WriteOperator> partitions;
+  ColumnId partition_column = 0;
+  // Repeated in the reports.
+  uint32_t relation_oid = 0;
 };
 
 struct WriteReport {
+  // The table of the rows below.
+  uint32_t relation_oid = 0;
+  // Only in a node's last report: the relation and the row count of each partition that got rows.
+  std::vector<std::pair<uint32_t, uint64_t>> partition_row_counts;
   // Only in a node's last report: all its rows, written or not, indexed by RowAction. Rows without
   // an outcome count as kInsert.
   std::vector<uint64_t> row_counts;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/load/copy_defaults.h"
+#include "coordinator/load/partitions.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/binder/expression_builder.h"
 #include "coordinator/query/binder/opaque_types.h"
@@ -148,7 +149,7 @@ Value evaluate_default(CopyFromState state, const ColumnSchema& column) {
 // Fills the fields of `scan`, and returns the source of each column of the table.
 std::optional<std::vector<ColumnSource>> describe_columns(CopyFromState state, QueryPlan& plan,
                                                           CopyScanOperator& scan) {
-  const std::shared_ptr<const TableDescriptor> table = describe_table(state->rel);
+  const std::shared_ptr<const TableDescriptor> table = describe_stored_relation(state->rel);
   const std::vector<ColumnSchema>& columns = table->schema.columns;
   std::vector<ColumnSource> sources(columns.size());
   foreach_int(column_number, state->attnumlist) {

@@ -1,7 +1,7 @@
 #include "coordinator/load/distributed_load.h"
 
 #include "common/batch_codec.h"
-#include "host/error_boundary.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "pgstat.h"
@@ -11,18 +11,27 @@ namespace mpp {
 
 DistributedLoad::DistributedLoad(QueryPlan plan, Relation relation, CommandId command_id,
                                  Snapshot snapshot, std::vector<ExternalSource> external_sources,
-                                 bool is_analyzed)
+                                 bool is_analyzed, DuplicateKeyAction duplicate_key_action)
     : relation_(relation),
-      execution_(std::move(plan), command_id, snapshot, std::move(external_sources), is_analyzed) {
-  if (execution_.get_written_nodes().empty()) return;
-  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
-  if (table->placement == Placement::kReplicated) replicated_rows_.emplace();
-  writer_.emplace(table, command_id);
+      command_id_(command_id),
+      duplicate_key_action_(duplicate_key_action),
+      execution_(std::move(plan), command_id, snapshot, std::move(external_sources), is_analyzed) {}
+
+DistributedLoad::Target& DistributedLoad::get_target(Oid relation_oid) {
+  if (const auto entry = targets_.find(relation_oid); entry != targets_.end()) return entry->second;
+  const std::shared_ptr<const TableDescriptor> table =
+      describe_table(OpenRelation(relation_oid, NoLock).get());
+  Target target{{table, command_id_, duplicate_key_action_}};
+  if (table->placement == Placement::kReplicated) target.replicated_rows.emplace();
+  return targets_.emplace(relation_oid, std::move(target)).first->second;
 }
 
 bool DistributedLoad::make_progress() {
   return execution_.make_progress([this](const WriteReport& report) {
     if (!report.unwritten_rows.empty()) write_returned_rows(report);
+    for (const auto& [relation_oid, row_count] : report.partition_row_counts) {
+      get_target(relation_oid).row_count += row_count;
+    }
   });
 }
 
@@ -30,32 +39,49 @@ bool DistributedLoad::make_progress() {
 void DistributedLoad::write_returned_rows(const WriteReport& report) {
   constexpr size_t kReplicatedRequestBytes = size_t{16} << 20;
   Batch rows = decode_batch(report.unwritten_rows);
-  if (report.has_violation) check_constraints(relation_, rows);
-  if (!replicated_rows_) return writer_->write({.rows = std::move(rows), .has_more_rows = true});
-  replicated_rows_->append_batch(std::move(rows));
-  if (replicated_rows_->get_byte_count() >= kReplicatedRequestBytes) flush_replicated_rows();
+  const OpenRelation relation(report.relation_oid, NoLock);
+  if (report.has_violation) check_constraints(relation.get(), rows);
+  if (!is_distributed_table(relation.get())) {
+    throw_error(sqlstate::kSerializationFailure,
+                "a partition was attached to table \"{}\" during the statement",
+                RelationGetRelationName(relation.get()));
+  }
+  Target& target = get_target(report.relation_oid);
+  if (!target.replicated_rows) {
+    return target.writer.write({.rows = std::move(rows), .has_more_rows = true});
+  }
+  target.replicated_rows->append_batch(std::move(rows));
+  if (target.replicated_rows->get_byte_count() >= kReplicatedRequestBytes) {
+    target.flush_replicated_rows();
+  }
 }
 
-void DistributedLoad::flush_replicated_rows() {
-  if (replicated_rows_->get_row_count() > 0)
-    writer_->write({.rows = replicated_rows_->take_rows()});
+void DistributedLoad::Target::flush_replicated_rows() {
+  if (replicated_rows->get_row_count() > 0) writer.write({.rows = replicated_rows->take_rows()});
 }
 
 uint64_t DistributedLoad::finish() {
   while (!execution_.is_finished()) {
     if (!make_progress()) wait_for_messages();
   }
-  if (!writer_) return 0;
-  if (replicated_rows_) {
-    flush_replicated_rows();
-  } else {
-    for (const NodeIndex node_index : execution_.get_written_nodes()) {
-      writer_->adopt_buffer(node_index);
-    }
-  }
-  writer_->finish();
+  if (execution_.get_written_nodes().empty()) return 0;
   const uint64_t row_count = execution_.get_row_count(RowAction::kInsert);
-  call_host([&] { pgstat_count_heap_insert(relation_, static_cast<int64_t>(row_count)); });
+  if (is_distributed_table(relation_))
+    get_target(RelationGetRelid(relation_)).row_count = row_count;
+  for (auto& [relation_oid, target] : targets_) {
+    if (target.replicated_rows) {
+      target.flush_replicated_rows();
+    } else {
+      for (const NodeIndex node_index : execution_.get_written_nodes()) {
+        target.writer.adopt_buffer(node_index);
+      }
+    }
+    target.writer.finish();
+    if (duplicate_key_action_ == DuplicateKeyAction::kReportIndexBuild) continue;
+    const OpenRelation relation(relation_oid, NoLock);
+    call_host(
+        [&] { pgstat_count_heap_insert(relation.get(), static_cast<int64_t>(target.row_count)); });
+  }
   return row_count;
 }
 

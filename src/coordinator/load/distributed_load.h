@@ -1,6 +1,6 @@
 #pragma once
 
-#include <memory>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -14,8 +14,10 @@ namespace mpp {
 // Methods throw Error or HostError; the destructor cancels the plan.
 class DistributedLoad {
  public:
+  // With kReportIndexBuild the load is a rewrite, whose rows do not count as inserted.
   DistributedLoad(QueryPlan plan, Relation relation, CommandId command_id, Snapshot snapshot,
-                  std::vector<ExternalSource> external_sources = {}, bool is_analyzed = false);
+                  std::vector<ExternalSource> external_sources = {}, bool is_analyzed = false,
+                  DuplicateKeyAction duplicate_key_action = DuplicateKeyAction::kReportViolation);
 
   [[nodiscard]] QueryId get_query_id() const { return execution_.get_query_id(); }
   // Handles what has arrived. If it returns false, there is nothing to do until the next message.
@@ -26,14 +28,24 @@ class DistributedLoad {
   std::vector<OperatorStatistics> collect_statistics() { return execution_.collect_statistics(); }
 
  private:
+  // The table, or one of its partitions.
+  struct Target {
+    TableWriter writer;
+    // Set for a replicated table, where each request becomes a segment.
+    std::optional<BatchBuffer> replicated_rows;
+    uint64_t row_count = 0;
+
+    void flush_replicated_rows();
+  };
+
+  Target& get_target(Oid relation_oid);
   void write_returned_rows(const WriteReport& report);
-  void flush_replicated_rows();
 
   Relation relation_;
+  CommandId command_id_;
+  DuplicateKeyAction duplicate_key_action_;
   WriteExecution execution_;
-  std::optional<TableWriter> writer_;
-  // Set for a replicated table, where each request becomes a segment.
-  std::optional<BatchBuffer> replicated_rows_;
+  std::map<Oid, Target> targets_;
 };
 
 }  // namespace mpp

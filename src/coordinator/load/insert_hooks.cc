@@ -5,6 +5,7 @@
 
 #include "coordinator/load/distributed_load.h"
 #include "coordinator/load/hooks.h"
+#include "coordinator/load/partitions.h"
 #include "coordinator/load/plan_stack.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/executor/engine_scan.h"
@@ -110,7 +111,7 @@ class TableDestination final : public RowDestination {
   std::optional<std::vector<ColumnSource>> find_columns(const QueryPlan& plan,
                                                         Relation relation) const {
     std::vector<ColumnSource> sources;
-    const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
+    const std::shared_ptr<const TableDescriptor> table = describe_stored_relation(relation);
     for (const ColumnSchema& column : table->schema.columns) {
       Expr* expression = trace_column(source_, column.column_number - 1);
       if (expression == nullptr) return std::nullopt;

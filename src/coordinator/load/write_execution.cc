@@ -8,6 +8,7 @@
 
 extern "C" {
 #include "access/xact.h"
+#include "executor/execPartition.h"
 #include "executor/executor.h"
 }
 
@@ -16,7 +17,10 @@ namespace {
 
 // The operators that write are in a chain of single children below the root.
 void set_transaction(PlanNode& node, const TransactionContext& transaction) {
-  if (auto* write = std::get_if<WriteOperator>(&node.operation)) write->transaction = transaction;
+  if (auto* write = std::get_if<WriteOperator>(&node.operation)) {
+    write->transaction = transaction;
+    for (WriteOperator& partition : write->partitions) partition.transaction = transaction;
+  }
   if (auto* claim = std::get_if<ClaimOperator>(&node.operation)) claim->transaction = transaction;
   if (node.children.size() == 1) set_transaction(node.children[0], transaction);
 }
@@ -69,9 +73,10 @@ std::vector<Address> get_node_addresses(const std::vector<NodeIndex>& node_index
 }
 
 void check_constraints(Relation relation, const Batch& rows) {
-  if (RelationGetDescr(relation)->constr == nullptr) return;
-  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
-  const std::vector<ColumnSchema>& columns = table->schema.columns;
+  const bool has_constraints = RelationGetDescr(relation)->constr != nullptr;
+  const bool is_partitioned = relation->rd_rel->relkind == RELKIND_PARTITIONED_TABLE;
+  if (!has_constraints && !is_partitioned && !relation->rd_rel->relispartition) return;
+  const std::vector<ColumnSchema> columns = describe_columns(RelationGetDescr(relation));
   std::vector<DatumConverter> converters;
   for (const ColumnSchema& column : columns) converters.emplace_back(column.type);
   call_host([&] {
@@ -80,6 +85,12 @@ void check_constraints(Relation relation, const Batch& rows) {
     ResultRelInfo* target = makeNode(ResultRelInfo);
     InitResultRelInfo(target, relation, 0, nullptr, 0);
     TupleTableSlot* slot = MakeSingleTupleTableSlot(RelationGetDescr(relation), &TTSOpsVirtual);
+    ModifyTableState* insert = makeNode(ModifyTableState);
+    insert->ps.state = executor;
+    insert->operation = CMD_INSERT;
+    insert->resultRelInfo = insert->rootResultRelInfo = target;
+    PartitionTupleRouting* routing =
+        is_partitioned ? ExecSetupPartitionTupleRouting(executor, relation) : nullptr;
     MemoryContextSwitchTo(GetPerTupleMemoryContext(executor));
     for (uint32_t row = 0; row < rows.row_count; ++row) {
       ResetPerTupleExprContext(executor);
@@ -90,8 +101,11 @@ void check_constraints(Relation relation, const Batch& rows) {
         slot->tts_values[slot_index] =
             converters[index].to_datum(rows.columns[index], row, slot->tts_isnull[slot_index]);
       }
-      ExecConstraints(target, slot, executor);
+      if (is_partitioned) ExecFindPartition(insert, target, routing, slot, executor);
+      if (has_constraints) ExecConstraints(target, slot, executor);
+      if (relation->rd_rel->relispartition) ExecPartitionCheck(target, slot, executor, true);
     }
+    if (is_partitioned) ExecCleanupTupleRouting(insert, routing);
     MemoryContextSwitchTo(caller_context);
     ExecDropSingleTupleTableSlot(slot);
     FreeExecutorState(executor);

@@ -4,14 +4,17 @@
 #include <numeric>
 
 #include "coordinator/cluster/node_client.h"
+#include "coordinator/load/partitions.h"
 #include "coordinator/load/plan_stack.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "execution/runtime/columns.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "nodes/execnodes.h"
 #include "optimizer/optimizer.h"
 #include "utils/lsyscache.h"
+#include "utils/partcache.h"
 #include "utils/typcache.h"
 }
 
@@ -65,10 +68,16 @@ List* list_domain_violations(Relation relation) {
   });
 }
 
+// Host code. Returns null if the table is not a partition, or may hold any row.
+Node* get_partition_constraint(Relation relation) {
+  List* conjuncts = RelationGetPartitionQual(relation);
+  return conjuncts != NIL ? as_node(make_ands_explicit(conjuncts)) : nullptr;
+}
+
 bool can_check_on_nodes(Relation relation, List* violations) {
   foreach_ptr(Node, violation, violations) {
     if (call_host([&] { return contain_volatile_functions(violation); }) ||
-        !can_filter_on_nodes(RelationGetRelid(relation), violation)) {
+        !can_filter_on_nodes(list_stored_relations(relation).at(0), violation)) {
       return false;
     }
   }
@@ -85,7 +94,8 @@ Expression make_source_expression(const ColumnSource& source, Type type) {
 Expression bind_predicate(Relation relation, const TableDescriptor& table, Node* predicate,
                           const std::vector<ColumnSource>& sources) {
   List* filters = call_host([&] { return lappend(NIL, predicate); });
-  PlanNode node = bind_table_scan(RelationGetRelid(relation), NIL, filters, {}).plan.root;
+  PlanNode node =
+      bind_table_scan(list_stored_relations(relation).at(0), NIL, filters, {}).plan.root;
   const auto* filter = std::get_if<FilterOperator>(&node.operation);
   Expression conjunction = make_operation(ExpressionKind::kAnd, {TypeId::kBool},
                                           {make_constant(int64_t{1}, {TypeId::kBool})});
@@ -101,6 +111,52 @@ Expression bind_predicate(Relation relation, const TableDescriptor& table, Node*
   return conjunction;
 }
 
+// One exchange must serve all partitions.
+bool can_route_on_nodes(Relation relation) {
+  const std::vector<Oid> leaf_oids = list_stored_relations(relation);
+  if (relation->trigdesc != nullptr || leaf_oids.empty() ||
+      leaf_oids.size() > kMaxWrittenPartitionCount) {
+    return false;
+  }
+  std::shared_ptr<const TableDescriptor> first_table;
+  return std::ranges::all_of(leaf_oids, [&](Oid leaf_oid) {
+    const OpenRelation leaf(leaf_oid, NoLock);
+    if (!is_interchangeable_partition(relation, leaf.get()) || !can_write_on_nodes(leaf.get())) {
+      return false;
+    }
+    const std::shared_ptr<const TableDescriptor> table = describe_table(leaf.get());
+    if (!first_table) first_table = table;
+    return table->placement == first_table->placement &&
+           table->distribution_columns == first_table->distribution_columns;
+  });
+}
+
+// Fills write.partitions, and returns the index of a row's partition. The last entry is the table
+// itself, for the rows that have none; the session raises the error for them.
+Expression add_partitions(Relation relation, const std::vector<ColumnSource>& sources,
+                          WriteOperator& write) {
+  constexpr Type kIndexType{TypeId::kInt32};
+  const Expression always = make_constant(int64_t{1}, {TypeId::kBool});
+  WriteOperator unrouted = write;
+  unrouted.violations = {always};
+  Expression route = make_operation(ExpressionKind::kCase, kIndexType, {});
+  for (const Oid leaf_oid : list_stored_relations(relation)) {
+    const OpenRelation leaf(leaf_oid, NoLock);
+    const std::shared_ptr<const TableDescriptor> table = describe_table(leaf.get());
+    Node* constraint = call_host([&] { return get_partition_constraint(leaf.get()); });
+    route.arguments.push_back(
+        constraint != nullptr ? bind_predicate(leaf.get(), *table, constraint, sources) : always);
+    route.arguments.push_back(make_constant(std::ssize(write.partitions), kIndexType));
+    WriteOperator& partition = write.partitions.emplace_back(unrouted);
+    partition.schema = table->schema;
+    partition.violations = bind_violations(leaf.get(), *table, sources);
+    partition.relation_oid = leaf_oid;
+  }
+  route.arguments.push_back(make_constant(std::ssize(write.partitions), kIndexType));
+  write.partitions.push_back(std::move(unrouted));
+  return route;
+}
+
 }  // namespace
 
 List* list_violations(Relation relation) {
@@ -111,6 +167,9 @@ List* list_violations(Relation relation) {
       if (!constraints->check[index].ccenforced) continue;
       violations =
           lappend(violations, make_violation(stringToNode(constraints->check[index].ccbin)));
+    }
+    if (Node* constraint = get_partition_constraint(relation)) {
+      violations = lappend(violations, make_violation(constraint));
     }
     return violations;
   });
@@ -137,36 +196,29 @@ std::vector<Expression> bind_violations(Relation relation, const TableDescriptor
   return violations;
 }
 
-// Round-robin rows need no exchange if all nodes produce them; otherwise any key spreads them.
-std::vector<ColumnId> choose_exchange_keys(const TableDescriptor& table,
-                                           const std::vector<ColumnId>& columns,
-                                           size_t input_node_count) {
+std::vector<ColumnId> select_distribution_key(const TableDescriptor& table,
+                                              const std::vector<ColumnId>& columns) {
   std::vector<ColumnId> keys;
-  if (table.placement == Placement::kReplicated) return keys;
   for (const ColumnNumber column_number : table.distribution_columns) {
     keys.push_back(columns[table.get_column_index(column_number)]);
-  }
-  if (table.placement == Placement::kHash || input_node_count == get_node_count()) return keys;
-  for (size_t index = 0; index < columns.size(); ++index) {
-    if (table.schema.columns[index].type.id != TypeId::kOpaque) keys.push_back(columns[index]);
   }
   return keys;
 }
 
 const char* find_write_obstacle(Relation relation) {
   if (relation->trigdesc != nullptr) return "a table with triggers or foreign keys";
-  if (relation->rd_rel->relispartition) return "a partition";
   const TupleConstr* constraints = RelationGetDescr(relation)->constr;
   if (constraints != nullptr && constraints->has_generated_virtual) {
     return "a virtual generated column";
   }
   if (!can_check_on_nodes(relation, list_violations(relation))) {
-    return "a CHECK constraint that only the coordinator can evaluate";
+    return "a CHECK or partition constraint that only the coordinator can evaluate";
   }
   return describe_table(relation)->schema.columns.empty() ? "a table without columns" : nullptr;
 }
 
 bool can_write_on_nodes(Relation relation) {
+  if (relation->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) return can_route_on_nodes(relation);
   const TupleConstr* constraints = RelationGetDescr(relation)->constr;
   return is_distributed_table(relation) && find_write_obstacle(relation) == nullptr &&
          (constraints == nullptr || !constraints->has_generated_stored);
@@ -179,7 +231,7 @@ bool can_check_domains_on_nodes(Relation relation) {
 std::optional<Expression> bind_row_predicate(Relation relation, Node* predicate,
                                              const std::vector<ColumnSource>& sources) {
   if (!can_check_on_nodes(relation, call_host([&] { return lappend(NIL, predicate); }))) return {};
-  return bind_predicate(relation, *describe_table(relation), predicate, sources);
+  return bind_predicate(relation, *describe_stored_relation(relation), predicate, sources);
 }
 
 bool references_columns(const Expression& expression, std::span<const ColumnId> columns) {
@@ -195,11 +247,12 @@ std::vector<NodeIndex> list_data_nodes() {
 }
 
 void set_write_root(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> input_nodes,
-                    Relation relation, const std::vector<ColumnSource>& sources) {
-  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
+                    Relation relation, const std::vector<ColumnSource>& sources, bool is_rewrite) {
+  const std::shared_ptr<const TableDescriptor> table = describe_stored_relation(relation);
   PlanStack stack(plan, std::move(input), std::move(input_nodes));
   WriteOperator write{.schema = table->schema,
-                      .is_replicated = table->placement == Placement::kReplicated};
+                      .is_replicated = table->placement == Placement::kReplicated,
+                      .relation_oid = RelationGetRelid(relation)};
   ProjectOperator constants;
   for (uint32_t index = 0; index < sources.size(); ++index) {
     const ColumnSchema& column = table->schema.columns[index];
@@ -210,20 +263,42 @@ void set_write_root(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> inpu
       write.columns.push_back(std::get<ColumnId>(sources[index]));
     }
   }
+  std::vector<Expression> violations;
   // A COPY scan leaves a violating line to the host, whose error then names the line.
   auto* copy_scan = std::get_if<CopyScanOperator>(&stack.get_top().operation);
-  for (Expression& violation : bind_violations(relation, *table, sources, copy_scan != nullptr)) {
+  if (!is_rewrite) {
+    violations = bind_violations(relation, *table, sources, copy_scan != nullptr);
+  }
+  std::optional<Expression> route;
+  if (!is_distributed_table(relation)) {
+    route = add_partitions(relation, sources, write);
+    violations.push_back(make_comparison(Comparison::kEqual, *route, route->arguments.back()));
+  }
+  for (Expression& violation : violations) {
     const bool is_checked_by_scan =
         copy_scan != nullptr && !references_columns(violation, copy_scan->default_columns);
+    // The partitions have all constraints of their table.
+    if (!is_checked_by_scan && route) continue;
     (is_checked_by_scan ? copy_scan->violations : write.violations).push_back(std::move(violation));
   }
   std::vector<ColumnId> columns;
   add_columns(columns, write.columns);
-  if (!constants.expressions.empty()) stack.add_operator(std::move(constants), columns);
-  if (auto keys = choose_exchange_keys(*table, write.columns, stack.get_nodes().size());
-      !keys.empty()) {
-    stack.add_exchange({ExchangeKind::kRepartition, std::move(keys), {}, list_data_nodes()},
-                       columns);
+  ExchangeOperator exchange{.kind = ExchangeKind::kRepartition,
+                            .keys = select_distribution_key(*table, write.columns),
+                            .receivers = list_data_nodes()};
+  std::vector<ColumnId> sent_columns = columns;
+  // Round-robin rows stay where they are if all nodes produce them. A NULL locator spreads them.
+  if (table->placement == Placement::kRoundRobin &&
+      (is_rewrite || stack.get_nodes() != exchange.receivers)) {
+    exchange.is_keyed_by_locator = true;
+    exchange.keys = {sent_columns.emplace_back(plan.add_column({TypeId::kInt64}))};
+    constants.expressions.push_back({exchange.keys[0], make_constant({}, {TypeId::kInt64})});
+  }
+  if (!constants.expressions.empty()) stack.add_operator(std::move(constants), sent_columns);
+  if (!exchange.keys.empty()) stack.add_exchange(std::move(exchange), columns);
+  if (route) {
+    write.partition_column = columns.emplace_back(plan.add_column(route->type));
+    stack.add_operator(ProjectOperator{{{write.partition_column, std::move(*route)}}}, columns);
   }
   stack.finish_with_write(std::move(write));
 }

@@ -31,21 +31,22 @@ std::optional<Expression> bind_row_predicate(Relation relation, Node* predicate,
                                              const std::vector<ColumnSource>& sources);
 bool references_columns(const Expression& expression, std::span<const ColumnId> columns);
 
-// Returns a `constraint IS FALSE` for each enforced CHECK constraint.
+// Returns a `constraint IS FALSE` for each enforced CHECK constraint, and for the partition bounds.
 List* list_violations(Relation relation);
 // Returns WriteOperator::violations.
 std::vector<Expression> bind_violations(Relation relation, const TableDescriptor& table,
                                         const std::vector<ColumnSource>& sources,
                                         bool checks_domains = false);
-// Returns the keys by which new rows with `columns` must be repartitioned, if any.
-std::vector<ColumnId> choose_exchange_keys(const TableDescriptor& table,
-                                           const std::vector<ColumnId>& columns,
-                                           size_t input_node_count);
+// `columns` are those of the table's schema. The result is empty unless the table is hashed.
+std::vector<ColumnId> select_distribution_key(const TableDescriptor& table,
+                                              const std::vector<ColumnId>& columns);
 
 // Sets the root of `plan` to one that sends the rows of `input`, which runs on `input_nodes`, to
 // the nodes that store them. `sources` has an entry for each column of the table's schema. The root
-// is a gather above the WriteOperator, whose transaction is left unset.
+// is a gather above the WriteOperator, whose transaction is left unset. A rewrite checks no
+// constraint, since one that is NOT VALID may not hold, and evens out a round-robin table.
 void set_write_root(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> input_nodes,
-                    Relation relation, const std::vector<ColumnSource>& sources);
+                    Relation relation, const std::vector<ColumnSource>& sources,
+                    bool is_rewrite = false);
 
 }  // namespace mpp

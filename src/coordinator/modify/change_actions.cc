@@ -4,7 +4,6 @@
 #include "coordinator/modify/query_layers.h"
 
 extern "C" {
-#include "access/sysattr.h"
 #include "catalog/pg_type.h"
 #include "parser/parse_coerce.h"
 #include "parser/parsetree.h"
@@ -43,8 +42,7 @@ class ActionLister {
         target_(target),
         result_{.join = make_select_over_statement(statement),
                 .has_old_rows = true,
-                .locator = as_node(makeVar(statement.resultRelation, SelfItemPointerAttributeNumber,
-                                           INT8OID, -1, InvalidOid, 0))} {}
+                .locator = make_locator(statement.resultRelation)} {}
 
   ChangeActions list_actions(List* arbiter_columns) {
     if (statement_.commandType == CMD_MERGE) {

@@ -78,7 +78,7 @@ ClaimOperator make_claim(QueryPlan& plan, const TableDescriptor& table, const Ch
         columns.new_row[table.get_column_index(static_cast<ColumnNumber>(number))]);
   }
   if (layout.is_distribution_key_assigned) {
-    claim.distribution_key = choose_exchange_keys(table, columns.new_row, get_node_count());
+    claim.distribution_key = select_distribution_key(table, columns.new_row);
   }
   return claim;
 }
@@ -95,7 +95,7 @@ WriteOperator make_write(Relation target, const TableDescriptor& table, const Ch
       .are_keys_unchanged = !layout.has_inserts && layout.assigned_key_columns == NIL,
       .deferred_columns = {columns.locator, columns.action}};
   append_columns(input.deferred_columns, columns.proposed_row);
-  WriteOperator write;
+  WriteOperator write{.relation_oid = RelationGetRelid(target)};
   if (table.placement == Placement::kReplicated) {
     input.changed_columns = {columns.locator, claim.outcome_column, claim.origin_column};
     append_columns(input.changed_columns, columns.new_row);
@@ -134,7 +134,7 @@ void set_change_root(QueryPlan& plan, Relation target, const ChangeLayout& layou
   if (table->placement == Placement::kHash &&
       (layout.has_inserts || layout.is_distribution_key_assigned)) {
     stack.add_exchange({.kind = ExchangeKind::kRepartition,
-                        .keys = choose_exchange_keys(*table, columns.new_row, get_node_count()),
+                        .keys = select_distribution_key(*table, columns.new_row),
                         .receivers = list_data_nodes()},
                        claimed_columns);
   }

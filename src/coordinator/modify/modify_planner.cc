@@ -1,6 +1,7 @@
 // Decides whether the data nodes apply a data-modifying statement. Host code.
 
 #include "coordinator/coordinator.h"
+#include "coordinator/load/partitions.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/modify/change_query.h"
 #include "coordinator/modify/modify_scan.h"
@@ -45,9 +46,11 @@ bool has_distributed_source(const Query& insert) {
 
 // Returns false for an INSERT that coordinator/load redirects, or whose rows start in the session.
 bool is_candidate(const Query& statement, Relation target) {
-  if (min_row_count < 0 || !is_query_pushdown_enabled() || !statement.canSetTag ||
-      !is_distributed_table(target)) {
-    return false;
+  if (min_row_count < 0 || !is_query_pushdown_enabled() || !statement.canSetTag) return false;
+  if (!is_distributed_table(target)) {
+    return target->rd_rel->relkind == RELKIND_PARTITIONED_TABLE &&
+           statement.commandType != CMD_INSERT &&
+           reads_distributed_table(rt_fetch(statement.resultRelation, statement.rtable));
   }
   return statement.commandType != CMD_INSERT || statement.onConflict != nullptr ||
          (has_distributed_source(statement) && (statement.returningList != NIL || !call_cpp([&] {
@@ -56,10 +59,6 @@ bool is_candidate(const Query& statement, Relation target) {
 }
 
 const char* find_obstacle(Query* statement, Relation target, const ModifyTable& plan) {
-  if (rt_fetch(statement->resultRelation, statement->rtable)->inh &&
-      target->rd_rel->relhassubclass) {
-    return "a table with children";
-  }
   if (statement->commandType != CMD_DELETE || target->trigdesc != nullptr) {
     if (const char* obstacle = call_cpp([&] { return find_write_obstacle(target); }))
       return obstacle;
@@ -99,12 +98,12 @@ List* find_arbiter_columns(Relation target, const ModifyTable& plan) {
   });
 }
 
-Plan* make_modify_scan(Plan* change_scan, Plan* host_plan, const ChangeLayout& layout) {
+Plan* make_modify_scan(List* change_scans, List* layouts, Plan* host_plan) {
   CustomScan* scan = makeNode(CustomScan);
   scan->methods = &kModifyScanMethods;
-  scan->custom_private = layout.encode_fields();
+  scan->custom_plans = change_scans;
+  scan->custom_private = layouts;
   Plan* plan = &scan->scan.plan;
-  outerPlan(plan) = change_scan;
   innerPlan(plan) = host_plan;
   plan->plan_rows = host_plan->plan_rows;
   foreach_node(TargetEntry, returned, host_plan->targetlist) {
@@ -115,19 +114,73 @@ Plan* make_modify_scan(Plan* change_scan, Plan* host_plan, const ChangeLayout& l
   return plan;
 }
 
-// Returns null if it has changed `planned`, and otherwise why the host executor runs the statement.
-const char* plan_on_nodes(Query* statement, Relation target, PlannedStmt* planned) {
-  const ModifyTable& plan = *as<ModifyTable>(planned->planTree);
-  if (outerPlan(&plan)->plan_rows < min_row_count) return "few rows";
+// Returns the same statement for one partition of its target. The host's plan checks the
+// privileges.
+Query* retarget_statement(const Query* statement, Relation partition) {
+  Query* copy = copy_node(statement);
+  RangeTblEntry* entry = rt_fetch(copy->resultRelation, copy->rtable);
+  entry->relid = RelationGetRelid(partition);
+  entry->relkind = partition->rd_rel->relkind;
+  entry->perminfoindex = 0;
+  return copy;
+}
+
+struct TargetPlans {
+  // Of DistributedSubplan, and of encoded ChangeLayouts.
+  List* subplans = NIL;
+  List* layouts = NIL;
+};
+
+// This and the next function return null, or else why the host executor runs the statement.
+const char* add_target_plan(Query* statement, Relation table, Relation target,
+                            const ModifyTable& plan, TargetPlans& plans) {
+  if (target != table) {
+    if (!call_cpp([&] { return is_interchangeable_partition(table, target); })) {
+      return "a partition that is local, or has other column numbers";
+    }
+    statement = retarget_statement(statement, target);
+  }
   const char* reason = find_obstacle(statement, target, plan);
   if (reason != nullptr) return reason;
   List* arbiter_columns = find_arbiter_columns(target, plan);
   if (statement->onConflict != nullptr && arbiter_columns == NIL) return "no unique key";
   const ChangeQuery changes = make_change_query(*statement, target, arbiter_columns);
-  const DistributedSubplan* subplan = try_distribute(changes.query, &reason);
+  if (target != table && (changes.layout.has_inserts || plan.partColsUpdated)) {
+    return "new rows that must be routed to partitions";
+  }
+  if (list_length(plan.resultRelations) > 1 && !changes.layout.is_repeatable) {
+    return "a source that cannot be evaluated once for each partition";
+  }
+  DistributedSubplan* subplan = try_distribute(changes.query, &reason);
   if (subplan == nullptr) return reason != nullptr ? reason : "a source on the coordinator";
-  planned->planTree =
-      make_modify_scan(add_query_scan(planned, *subplan), planned->planTree, changes.layout);
+  plans.subplans = lappend(plans.subplans, subplan);
+  plans.layouts = lappend(plans.layouts, changes.layout.encode_fields());
+  return nullptr;
+}
+
+const char* plan_on_nodes(Query* statement, Relation table, PlannedStmt* planned) {
+  const ModifyTable& plan = *as<ModifyTable>(planned->planTree);
+  if (outerPlan(&plan)->plan_rows < min_row_count) return "few rows";
+  if (table->trigdesc != nullptr) return "a table with triggers or foreign keys";
+  if (list_length(plan.resultRelations) > kMaxWrittenPartitionCount) return "too many partitions";
+  if (is_distributed_table(table) && table->rd_rel->relhassubclass &&
+      rt_fetch(statement->resultRelation, statement->rtable)->inh) {
+    return "a table with children";
+  }
+  TargetPlans plans;
+  foreach_int(index, plan.resultRelations) {
+    Relation target = table_open(rt_fetch(index, planned->rtable)->relid, NoLock);
+    const char* reason = is_distributed_table(target) || target != table
+                             ? add_target_plan(statement, table, target, plan, plans)
+                             : "no partition";
+    table_close(target, NoLock);
+    if (reason != nullptr) return reason;
+  }
+  List* change_scans = NIL;
+  foreach_ptr(DistributedSubplan, subplan, plans.subplans) {
+    change_scans = lappend(change_scans, add_query_scan(planned, *subplan));
+  }
+  planned->planTree = make_modify_scan(change_scans, plans.layouts, planned->planTree);
   return nullptr;
 }
 

@@ -1,7 +1,8 @@
 #pragma once
 
-// The root of a statement that the data nodes apply. Its outer child is the MppQuery scan of the
-// change query, and its inner child is the host's ModifyTable. custom_private has the ChangeLayout.
+// The root of a statement that the data nodes apply. Its inner child is the host's ModifyTable. For
+// each of that node's result relations, custom_plans has the MppQuery scan of a change query, and
+// custom_private its ChangeLayout.
 
 #include "coordinator/query/scan_plan.h"
 

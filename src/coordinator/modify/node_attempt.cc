@@ -237,6 +237,8 @@ AttemptResult attempt_on_nodes(const AttemptInput& input, QueryPlan plan,
                                std::vector<ExternalSource> external_sources, bool is_analyzed) {
   // The waits of an enclosing statement's writes do not belong to the attempt.
   flush_writes();
+  // A cached lock would let the host change a version that the nodes have removed.
+  RowCache::clear_all();
   AttemptResult result;
   try {
     run_in_subtransaction([&] {

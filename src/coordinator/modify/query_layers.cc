@@ -1,12 +1,15 @@
 #include "coordinator/modify/query_layers.h"
 
+#include <algorithm>
 #include <utility>
 
 extern "C" {
+#include "access/sysattr.h"
 #include "catalog/pg_type.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/tlist.h"
 #include "rewrite/rewriteManip.h"
+#include "utils/array.h"
 #include "utils/typcache.h"
 }
 
@@ -142,6 +145,24 @@ CaseExpr* add_case_branch(CaseExpr* expression, Node* condition, Node* result) {
   branch->result = as<Expr>(result);
   expression->args = lappend(expression->args, branch);
   return expression;
+}
+
+Node* make_locator(int index) {
+  return as_node(makeVar(index, SelfItemPointerAttributeNumber, INT8OID, -1, InvalidOid, 0));
+}
+
+Node* make_locator_filter(int index, std::span<const int64_t> locators) {
+  Datum* elements = palloc_array(Datum, locators.size());
+  std::ranges::transform(locators, elements, [](int64_t value) { return Int64GetDatum(value); });
+  ArrayType* array = construct_array_builtin(elements, static_cast<int>(locators.size()), INT8OID);
+  ScalarArrayOpExpr* filter = makeNode(ScalarArrayOpExpr);
+  filter->opno = lookup_type_cache(INT8OID, TYPECACHE_EQ_OPR)->eq_opr;
+  filter->useOr = true;
+  filter->args =
+      lappend(lappend(NIL, make_locator(index)),
+              makeConst(INT8ARRAYOID, -1, InvalidOid, -1, PointerGetDatum(array), false, false));
+  set_sa_opfuncid(filter);
+  return as_node(filter);
 }
 
 Node* make_equality(Node* left, Node* right) {

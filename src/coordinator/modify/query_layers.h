@@ -4,6 +4,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <span>
+
 #include "coordinator/query/host_tree.h"
 
 namespace mpp {
@@ -35,6 +37,9 @@ Node* make_int4(int32 value);
 Node* make_null_test(Node* value, NullTestType kind);
 // Adds a branch to `expression`, or starts a CASE whose ELSE result is NULL if that is null.
 CaseExpr* add_case_branch(CaseExpr* expression, Node* condition, Node* result);
+// The row locator of range table entry `index`, and whether it is one of `locators`.
+Node* make_locator(int index);
+Node* make_locator_filter(int index, std::span<const int64_t> locators);
 // Precondition: both operands have one type, which has a default equality operator.
 Node* make_equality(Node* left, Node* right);
 

@@ -24,6 +24,7 @@ RowStore::RowStore(EState* executor, TupleDesc descriptor, std::vector<int> attr
 }
 
 void RowStore::append_rows(std::span<const Vector> columns) {
+  row_count_ += columns.front().row_count;
   const MemoryContextScope scope(datum_context_);
   call_host([&] {
     for (uint32_t row = 0; row < columns.front().row_count; ++row) {
@@ -40,6 +41,8 @@ void RowStore::append_rows(std::span<const Vector> columns) {
 }
 
 TupleTableSlot* RowStore::fetch_row() {
+  if (row_count_ == 0) return ExecClearTuple(output_slot_);
+  --row_count_;
   tuplestore_gettupleslot(rows_, true, false, output_slot_);
   return output_slot_;
 }

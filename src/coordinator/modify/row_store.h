@@ -20,6 +20,9 @@ class RowStore {
 
   // `columns` has at least one element.
   void append_rows(std::span<const Vector> columns);
+  [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
+  // Drops the later rows. No row may be appended afterwards.
+  void truncate_rows(uint64_t row_count) { row_count_ = row_count; }
   // Host code, as is release(). Returns an empty slot after the last row.
   TupleTableSlot* fetch_row();
   // An abort needs no call: it closes the file and frees the memory.
@@ -30,6 +33,8 @@ class RowStore {
   std::vector<DatumConverter> converters_;
   MemoryContext datum_context_;
   Tuplestorestate* rows_ = nullptr;
+  // Of the rows that have not been fetched.
+  uint64_t row_count_ = 0;
   TupleTableSlot* input_slot_ = nullptr;
   TupleTableSlot* output_slot_ = nullptr;
 };

@@ -1,15 +1,13 @@
 #include "coordinator/table/table_storage.h"
 
 #include <algorithm>
-#include <numeric>
 
-#include "common/vector_builder.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/read_retry.h"
 #include "coordinator/cluster/transaction.h"
-#include "coordinator/query/distributed_query.h"
+#include "coordinator/load/distributed_load.h"
+#include "coordinator/load/write_plan.h"
 #include "coordinator/table/storage_file.h"
-#include "coordinator/table/table_writer.h"
 #include "host/host_objects.h"
 
 extern "C" {
@@ -28,7 +26,6 @@ namespace {
 
 // The host's assumption for a heap of ten pages, at 32 bytes per row.
 constexpr double kDefaultRowCount = 2550;
-constexpr size_t kCopiedBytesPerWrite = size_t{8} << 20;
 
 TableSize last_table_size;
 
@@ -43,34 +40,23 @@ std::vector<Reply> request_from_all_nodes(const ControlBody& request) {
   return replies;
 }
 
-std::unique_ptr<DistributedQuery> start_full_scan(Relation relation, Snapshot snapshot) {
-  return DistributedQuery::start_table_scan(relation, snapshot,
-                                            describe_table(relation)->schema.columns);
-}
-
-// Returns the row count.
-double copy_rows(DistributedQuery& source, Relation target) {
-  const std::shared_ptr<const TableDescriptor> table = describe_table(target);
-  TableWriter writer(table, call_host([] { return GetCurrentCommandId(true); }),
-                     DuplicateKeyAction::kReportIndexBuild);
-  double row_count = 0;
-  std::vector<Batch> batches;
-  size_t byte_count = 0;
-  for (bool has_more_rows = true; has_more_rows;) {
-    Batch batch;
-    has_more_rows = source.fetch_batch(batch);
-    if (has_more_rows) {
-      row_count += batch.row_count;
-      byte_count += batch.get_byte_count();
-      batches.push_back(std::move(batch));
-    }
-    if (batches.empty() || (has_more_rows && byte_count < kCopiedBytesPerWrite)) continue;
-    writer.write({.rows = concatenate_batches(batches), .has_more_rows = has_more_rows});
-    batches.clear();
-    byte_count = 0;
+// Sends the committed rows and the transaction's own from node to node, and returns their count.
+// `target` has the columns of `source`.
+double copy_rows(const TableDescriptor& source, double estimated_row_count, Relation target) {
+  QueryPlan plan;
+  ScanOperator scan{.storage_id = source.schema.storage_id};
+  std::vector<ColumnId> columns;
+  for (const ColumnSchema& column : source.schema.columns) {
+    scan.columns.push_back({columns.emplace_back(plan.add_column(column.type)), column});
   }
-  writer.finish();
-  return row_count;
+  set_write_root(plan, {std::move(scan), {}, columns, 0, std::max(estimated_row_count, 1.0)},
+                 source.placement == Placement::kReplicated ? std::vector{choose_available_node()}
+                                                            : list_data_nodes(),
+                 target, {columns.begin(), columns.end()}, /*is_rewrite=*/true);
+  const LatestSnapshot snapshot;
+  DistributedLoad load(std::move(plan), target, call_host([] { return GetCurrentCommandId(true); }),
+                       snapshot.get(), {}, false, DuplicateKeyAction::kReportIndexBuild);
+  return static_cast<double>(load.finish());
 }
 
 void create_storage(Relation relation, const RelFileLocator* locator, char persistence,
@@ -116,8 +102,7 @@ void copy_for_vacuum_full(Relation old_table, Relation new_table, Relation index
   *frozen_xid = InvalidTransactionId;
   *min_multixact = InvalidMultiXactId;
   *row_count = call_cpp([&] {
-    const LatestSnapshot snapshot;
-    return copy_rows(*start_full_scan(old_table, snapshot.get()), new_table);
+    return copy_rows(*describe_table(old_table), old_table->rd_rel->reltuples, new_table);
   });
 }
 
@@ -209,21 +194,19 @@ TableSize get_last_table_size() { return last_table_size; }
 
 void drop_storages(std::vector<StorageId> storage_ids) {
   if (storage_ids.empty()) return;
-  std::vector<NodeIndex> node_indexes(get_node_count());
-  std::iota(node_indexes.begin(), node_indexes.end(), 0);
   const CommandId command_id = call_host([] { return GetCurrentCommandId(true); });
   request_from_all_nodes<EmptyReply>(
-      DropStorages{make_write_context(node_indexes, command_id, GetCurrentSubTransactionId()),
+      DropStorages{make_write_context(list_data_nodes(), command_id, GetCurrentSubTransactionId()),
                    std::move(storage_ids)});
 }
 
 void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels) {
   call_host([&] { LockRelation(relation, AccessExclusiveLock); });
-  const LatestSnapshot snapshot;
-  const std::unique_ptr<DistributedQuery> source = start_full_scan(relation, snapshot.get());
+  const std::shared_ptr<const TableDescriptor> source = describe_table(relation);
+  const double estimated_row_count = relation->rd_rel->reltuples;
   change_labels();
   call_host([&] { RelationSetNewRelfilenumber(relation, relation->rd_rel->relpersistence); });
-  const double row_count = copy_rows(*source, relation);
+  const double row_count = copy_rows(*source, estimated_row_count, relation);
   call_host([&] {
     CommandCounterIncrement();
     if (row_count == 0) return;

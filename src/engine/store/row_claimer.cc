@@ -76,7 +76,7 @@ class RowClaimer {
         claim.origin = identity.origin;
         if (is_removed) {
           claim.outcome = RowAction::kRepeat;
-        } else if (!is_changed && try_lock(claim)) {
+        } else if (!is_changed && try_lock(table.get_locks(), claim)) {
           claim.outcome = claim.action;
           is_removed = removes_version(claim.action);
           if (is_removed) marks[claim.is_moved].push_back(identity.position);
@@ -89,8 +89,11 @@ class RowClaimer {
     }
   }
 
-  bool try_lock(const RowClaim& claim) {
-    if (claim.action == RowAction::kCheck) return true;
+  bool try_lock(const RowLocks& locks, const RowClaim& claim) {
+    if (claim.action == RowAction::kCheck) {
+      const Gxid updater = locks.find_announced_updater(claim.origin);
+      return updater == kInvalidGxid || updater == transaction_.gxid;
+    }
     const auto origin = static_cast<uint64_t>(claim.origin);
     if (locked_origins_[claim.is_exclusive].contains(origin)) return false;
     claimed_origins_[claim.is_exclusive].push_back(origin);

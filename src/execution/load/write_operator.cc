@@ -133,7 +133,8 @@ class TableSink final : public PipelineWriter {
     if (changed_.is_due(is_last)) queue_report({.changed_rows = changed_.encode_rows()});
   }
 
-  void queue_report(const WriteReport& report) {
+  void queue_report(WriteReport report) {
+    report.relation_oid = write_.relation_oid;
     std::string payload = serialize(report);
     const std::lock_guard lock(pending_->mutex);
     pending_->reports.push_back(std::move(payload));
@@ -158,15 +159,15 @@ class TableSink final : public PipelineWriter {
     }
     slice_.query.environment.buffer_rows(
         write_, {std::move(rows), std::move(origins)},
-        [pending = pending_, wake = slice_.wake](std::string unwritten_rows,
-                                                 std::optional<ErrorInfo> error) {
+        [pending = pending_, wake = slice_.wake, relation_oid = write_.relation_oid](
+            std::string unwritten_rows, std::optional<ErrorInfo> error) {
           {
             const std::lock_guard lock(pending->mutex);
             --pending->request_count;
             if (error && !pending->error) pending->error = std::move(error);
             if (!unwritten_rows.empty()) {
-              pending->reports.push_back(
-                  serialize(WriteReport{.unwritten_rows = std::move(unwritten_rows)}));
+              pending->reports.push_back(serialize(WriteReport{
+                  .relation_oid = relation_oid, .unwritten_rows = std::move(unwritten_rows)}));
             }
           }
           wake();
@@ -189,6 +190,60 @@ class TableSink final : public PipelineWriter {
   bool is_finished_ = false;
 };
 
+// Passes each row to the sink of its partition.
+class PartitionSink final : public PipelineWriter {
+ public:
+  using CreateSink = std::function<std::unique_ptr<TableSink>(size_t partition_index)>;
+
+  PartitionSink(size_t column_index, size_t partition_count, CreateSink create_sink)
+      : column_index_(column_index),
+        sinks_(partition_count),
+        create_sink_(std::move(create_sink)) {}
+
+  void write(Batch batch) override {
+    buffer_.append_batch(std::move(batch));
+    if (buffer_.get_byte_count() >= kMaxPendingRequestCount * kRequestBytes) route_rows();
+  }
+
+  void finish() override {
+    if (buffer_.get_row_count() > 0) route_rows();
+    for (const auto& sink : sinks_) {
+      if (sink) sink->finish();
+    }
+  }
+
+  SinkState flush() override {
+    SinkState state = SinkState::kReady;
+    for (const auto& sink : sinks_) {
+      if (sink && sink->flush() == SinkState::kBlocked) state = SinkState::kBlocked;
+    }
+    return state;
+  }
+
+ private:
+  void route_rows() {
+    const Batch rows = buffer_.take_rows();
+    const Vector indexes = flatten_vector(rows.columns[column_index_]);
+    const RowPartitions partitions = partition_rows(
+        {indexes.get_values<int64_t>(), indexes.get_values<int64_t>() + rows.row_count},
+        sinks_.size(),
+        [&](uint64_t index) { return std::min<uint64_t>(index, sinks_.size() - 1); });
+    for (size_t index = 0; index < sinks_.size(); ++index) {
+      const std::span<const uint32_t> row_indexes = partitions.get_rows(index);
+      if (row_indexes.empty()) continue;
+      if (!sinks_[index]) sinks_[index] = create_sink_(index);
+      sinks_[index]->write(row_indexes.size() == rows.row_count ? rows
+                                                                : select_rows(rows, row_indexes));
+    }
+  }
+
+  const size_t column_index_;
+  // Null until the partition gets a row.
+  std::vector<std::unique_ptr<TableSink>> sinks_;
+  const CreateSink create_sink_;
+  BatchBuffer buffer_;
+};
+
 class TableWrite final : public PhysicalOperator {
  public:
   TableWrite(const SliceContext& slice, const PlanNode& node)
@@ -203,6 +258,7 @@ class TableWrite final : public PhysicalOperator {
       add_columns(input_columns_, claimed->deferred_columns);
       add_columns(input_columns_, claimed->changed_columns);
     }
+    if (!write_.partitions.empty()) add_columns(input_columns_, {&write_.partition_column, 1});
     input_.open({input_columns_});
   }
 
@@ -211,21 +267,43 @@ class TableWrite final : public PhysicalOperator {
     std::optional<Pipeline> pipeline = input_.get_next_pipeline();
     if (!pipeline) return make_count_pipeline();
     if (!pipeline->has_sink()) {
-      set_sink(*pipeline, counters_, [this] {
-        return std::make_unique<TableSink>(slice_, write_, input_columns_, *reports_, row_counts_);
-      });
+      set_sink(*pipeline, counters_, [this] { return create_sink(); });
     }
     return pipeline;
   }
 
  private:
+  std::unique_ptr<PipelineWriter> create_sink() {
+    const auto create_table_sink = [this](size_t index) {
+      return std::make_unique<TableSink>(
+          slice_, write_.partitions.empty() ? write_ : write_.partitions[index], input_columns_,
+          *reports_, row_counts_[index]);
+    };
+    if (write_.partitions.empty()) return create_table_sink(0);
+    return std::make_unique<PartitionSink>(
+        find_column_index(input_columns_, write_.partition_column), write_.partitions.size(),
+        create_table_sink);
+  }
+
+  WriteReport count_rows() {
+    WriteReport report{.row_counts = {row_counts_[0].begin(), row_counts_[0].end()}};
+    constexpr auto kInsertIndex = static_cast<size_t>(RowAction::kInsert);
+    for (size_t index = 0; index < write_.partitions.size(); ++index) {
+      const uint64_t row_count = row_counts_[index][kInsertIndex];
+      if (row_count == 0) continue;
+      report.partition_row_counts.emplace_back(write_.partitions[index].relation_oid, row_count);
+      if (index > 0) report.row_counts[kInsertIndex] += row_count;
+    }
+    for (size_t index = 0; index <= static_cast<size_t>(RowAction::kDelete); ++index) {
+      counters_.row_count += report.row_counts[index];
+    }
+    return report;
+  }
+
   // Emits no rows. It is a pipeline because the last report may have to wait for credit.
   Pipeline make_count_pipeline() {
     is_count_sent_ = true;
-    WriteReport last_report{.row_counts = {row_counts_.begin(), row_counts_.end()}};
-    for (size_t index = 0; index <= static_cast<size_t>(RowAction::kDelete); ++index) {
-      counters_.row_count += row_counts_[index];
-    }
+    const WriteReport last_report = count_rows();
     return make_pipeline(make_function_source(1,
                                               [this, last_report](Batch& /*batch*/) {
                                                 std::string report = serialize(last_report);
@@ -243,7 +321,8 @@ class TableWrite final : public PhysicalOperator {
   PlanInput input_;
   const std::unique_ptr<StreamSender> reports_;
   std::vector<ColumnId> input_columns_;
-  RowCounters row_counts_{};
+  // One for each partition, or for the table.
+  std::vector<RowCounters> row_counts_{std::max<size_t>(write_.partitions.size(), 1)};
   bool is_count_sent_ = false;
 };
 

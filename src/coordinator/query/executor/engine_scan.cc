@@ -63,6 +63,16 @@ BoundQuery EngineScan::bind_plan() {
   return bind_query(get_field<Query>(query_fields_, kQueryField), sources, row_counts, execution);
 }
 
+void EngineScan::restrict_reduction(Node* filter) {
+  if (!is_table_scan() || query_fields_ == NIL) return;
+  call_host([&] {
+    query_fields_ = list_copy(query_fields_);
+    Query* query = copy_node(get_field<Query>(query_fields_, kQueryField));
+    query->jointree->quals = make_and_qual(query->jointree->quals, filter);
+    lfirst(list_nth_cell(query_fields_, kQueryField)) = query;
+  });
+}
+
 void EngineScan::add_locator_filter() {
   const size_t index = std::ranges::find(slot_indexes_, -1) - slot_indexes_.begin();
   if (needed_locators_.empty() || is_replicated_table_ || index == slot_indexes_.size()) return;

@@ -38,6 +38,9 @@ class EngineScan {
   // For a table scan that emits ctid: the rows with other locators need not be returned.
   // Precondition: no row was fetched.
   void restrict_to_rows(std::vector<int64_t> locators) { needed_locators_ = std::move(locators); }
+  // If this is a reduced table scan, adds `filter` to the join that selects its rows.
+  // Precondition: no row was fetched.
+  void restrict_reduction(Node* filter);
   void restart(bool have_parameters_changed);
   // Stops the query and releases the host's resources.
   void finish();
