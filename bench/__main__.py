@@ -21,6 +21,7 @@ from bench.key_access import KeyAccessOptions, compare_key_access
 from bench.loading import DIALECTS, LoadOptions, load_warehouse
 from bench.main_job.driver import run_main_job
 from bench.main_job.history import JobOptions
+from bench.modifications import ModificationOptions, compare_modifications
 from bench.workload import REPOSITORY_DIRECTORY, WORKLOADS, read_reports
 
 # Each entry has the flag, the field of the options class, the minimum and the description.
@@ -113,6 +114,9 @@ def make_parser() -> argparse.ArgumentParser:
     add_command(commands, "main-job", run_main_job, JobOptions, JOB_OPTIONS)
     add_command(commands, "csv-load", compare_csv_load, CsvLoadOptions, [REPEAT_OPTION])
     add_command(commands, "key-access", compare_key_access, KeyAccessOptions, KEY_ACCESS_OPTIONS)
+    add_command(
+        commands, "modifications", compare_modifications, ModificationOptions, [REPEAT_OPTION]
+    )
     demo = commands.add_parser("demo", help="Starts a cluster and runs a short main job.")
     demo.set_defaults(run=run_demo)
     demo.add_argument("--dir", dest="directory", type=Path, default=REPOSITORY_DIRECTORY / "demo")
