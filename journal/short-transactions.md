@@ -14,7 +14,7 @@ usable. pgbench itself needs 15 to 25 microseconds per statement.
 | Transfer | 300 / 6.7 | 900 | 1,681 / 23: session 787, dispatcher 178, node 713 |
 
 Both are bound by CPU, not by the latency of flushes, which was the wrong guess of the earlier entry.
-A wakeup costs about 25 microseconds here, with the cache misses that follow it, and the profile of
+A wakeup costs an estimated 25 microseconds here, with the cache misses that follow it, and the profile of
 our own code is flat. A transfer needs 4 wakeups for the client, 2 for the commit record, 2 x 2 for
 the locks and 2 x 6 for the votes (network thread, main thread, three disk waits, session). Those 22
 alone are 550 microseconds, and the host's executor needs 150 more.
@@ -28,7 +28,7 @@ copies of one build agree within 2%.
 | Change, each on top of the previous | Its own effect |
 |---|---|
 | Direct connections, and outcomes in a shared queue | Lookups 30,200 to 45,300 a second (157 to 123 microseconds); transfers 3,070 to 4,130 |
-| No flush of the id at the first write | Session: 16.7 to 13.8 switches per transfer, and 12 to 15% less CPU |
+| No flush of the id at the first write | Session: 16.7 to 13.8 switches per transfer, and about 6% less CPU relative to the nodes |
 | The write leaves with the vote request; one reply for both | Node's network thread: 4.3 to 3.6 switches; no gain in CPU above the noise |
 | `poll` instead of a blocking `recv` | Session: 13.4 to 11.0 switches |
 | One key probe per lock, delete marks changed in place, no `statfs` per write | Paired: network thread 590 to 552 microseconds |
@@ -78,8 +78,24 @@ slice. Four nodes on one core each, 100 analysts, WAL in memory; milliseconds, o
 | Executors at nice 10 | 6.4 | 13.1 |
 | Executors in `SCHED_IDLE` | 6.8 | 11.2 |
 
-The last two would starve queries beside any other busy process. Paired, the short slices give 15% more
-lookups and the same transfers; the main thread groups fewer votes and needs 12% more CPU.
+The last two would starve queries beside any other busy process. With the short slices, lookups went
+from 37,600 to 40,400 a second and transfers stayed at 3,900 (one run each); the main thread groups
+fewer votes, and needs 12% more CPU when paired.
+
+## The result
+
+Thousands a second, alternately, at a load of about 100 on the machine's other cores. The first two
+runs of the old build were disturbed: the cores had almost no idle time.
+
+| | Before | After | Plain PostgreSQL | After, as a share |
+|---|---|---|---|---|
+| Integer lookups | 15.3; 30.1 | 40.5; 38.6 | 93.5; 105.6 | 43%; 37% |
+| uuid lookups | 14.9; 31.9 | 37.5; 34.7 | 97.5; 90.1 | 38%; 39% |
+| Transfers | 2.2; 2.8 | 3.9; 3.5 | 13.5; 13.8 | 29%; 25% |
+
+`python -m bench key-access --rows 1000000 --duration 5` gave 34%, 36% and 31% under the same load.
+The old build had 28%, 30% and 22% on the loaded machine, against 34%, 35% and 25% on an idle one. The
+new build was not measured on an idle machine. Transfers miss the target.
 
 ## What did not help
 
