@@ -24,8 +24,20 @@ with a one-byte window, and `tests/test_backpressure.py` runs real servers with 
 ## Scheduling
 
 Strict "least CPU used goes first" starves a long report for as long as short ones keep arriving.
-The pool instead orders by ready time plus CPU used, capped at 50 ms, with 4 ms time slices. These
-two values are reasoned, not tuned.
+The pool first ordered by ready time plus CPU used, capped at 50 ms, with 4 ms time slices. That made
+the heaviest reports, which decide the p99, yield to every other at each of their exchanges. Now queries
+between 12 and 500 ms of CPU run oldest first, and three levels share the threads 8 : 8 : 1. The bounds
+are reasoned, not tuned.
+
+64 machines, 300 analysts with 20 s think time and the writes, one run of 45 to 50 s each (the second
+build also had ten minutes of other changes):
+
+| Order | p50 (ms) | p99 (ms) | `claim_exposure` p50 | `monthly_revenue` p99 | Saturated, reports per hour |
+|---|---|---|---|---|---|
+| By CPU used | 108 | 1,430 | 1,186 | 365 | 100,400 |
+| Three levels | 146 | 838 | 632 | 712 | 102,900 |
+
+The cost falls on short reports that pass 12 ms on the slowest machine and then wait for older ones.
 
 ## Messages
 

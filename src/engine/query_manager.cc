@@ -348,7 +348,7 @@ void NodeQueryManager::start_query(StartQuery request) {
     if (!queries_.try_emplace(query_id, query).second) return;
   }
   streams_->open_query(query_id);
-  pool_->schedule(std::move(query), false);
+  pool_->schedule(query, false);
 }
 
 void NodeQueryManager::cancel_query(QueryId query_id) {

@@ -10,46 +10,35 @@ namespace {
 
 // Long enough to amortize reloading the caches after a switch between queries.
 constexpr TaskClock::duration kTimeSlice = std::chrono::milliseconds(4);
-// A job waits for newer jobs at most this long.
-constexpr TaskClock::duration kMaxDelay = std::chrono::milliseconds(50);
 constexpr std::chrono::duration<double> kIdleAveragingTime{4};
 
 }  // namespace
 
-ExecutorPool::ExecutorPool(size_t thread_count) : thread_count_(thread_count) {
+ExecutorPool::ExecutorPool(size_t thread_count)
+    : queue_(thread_count), thread_count_(thread_count) {
   while (threads_.size() < thread_count) {
     threads_.push_back(start_thread("mpp executor", [this] { run_jobs(); }));
   }
 }
 
 void ExecutorPool::stop() {
-  decltype(queue_) dropped_jobs;
+  JobQueue dropped_jobs(thread_count_);
   {
     const std::lock_guard lock(mutex_);
     is_stopped_ = true;
-    dropped_jobs.swap(queue_);
+    std::swap(dropped_jobs, queue_);
   }
   queue_changed_.notify_all();
   for (std::thread& thread : threads_) thread.join();
   threads_.clear();
 }
 
-void ExecutorPool::schedule(std::shared_ptr<Job> job, bool is_urgent) {
+void ExecutorPool::schedule(const std::shared_ptr<Job>& job, bool is_urgent) {
   {
     const std::lock_guard lock(mutex_);
-    if (is_stopped_ || (job->position_ && !is_urgent)) return;
-    enqueue(std::move(job), is_urgent);
+    if (is_stopped_ || !queue_.push_job(job, is_urgent, TaskClock::now())) return;
   }
   queue_changed_.notify_one();
-}
-
-void ExecutorPool::enqueue(std::shared_ptr<Job> job, bool is_urgent) {
-  Job& queued_job = *job;
-  if (queued_job.position_) queue_.erase(*queued_job.position_);
-  const TaskClock::time_point deadline =
-      is_urgent ? TaskClock::time_point()
-                : TaskClock::now() + std::min(queued_job.used_time_, kMaxDelay);
-  queued_job.position_ = queue_.emplace(deadline, std::move(job));
 }
 
 double ExecutorPool::get_idle_fraction() {
@@ -68,10 +57,9 @@ void ExecutorPool::update_idle_fraction(TaskClock::time_point now) {
 void ExecutorPool::run_jobs() {
   std::unique_lock lock(mutex_);
   while (true) {
-    queue_changed_.wait(lock, [this] { return is_stopped_ || !queue_.empty(); });
+    queue_changed_.wait(lock, [this] { return is_stopped_ || !queue_.is_empty(); });
     if (is_stopped_) return;
-    std::shared_ptr<Job> job = std::move(queue_.extract(queue_.begin()).mapped());
-    job->position_.reset();
+    std::shared_ptr<Job> job = queue_.pop_job();
     const TaskClock::time_point start = TaskClock::now();
     update_idle_fraction(start);
     ++busy_thread_count_;
@@ -80,9 +68,9 @@ void ExecutorPool::run_jobs() {
     lock.lock();
     update_idle_fraction(TaskClock::now());
     --busy_thread_count_;
-    job->used_time_ += update_time_ - start;
-    if (is_ready && !is_stopped_ && !job->position_) {
-      enqueue(std::move(job), false);
+    queue_.add_run_time(*job, update_time_ - start);
+    if (is_ready && !is_stopped_) {
+      queue_.push_job(std::move(job), false, update_time_);
       continue;
     }
     // This may be the last reference, and the job's destructor may schedule other jobs.

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "execution/runtime/pipeline_task.h"
+
+namespace mpp {
+
+// The order in which a data node runs its ready queries. A job's level follows from the run time
+// that it has used, and the levels share the threads by weight, so none starves.
+//
+// - Short jobs run in the order of their ready time plus their run time.
+// - Medium jobs run oldest first. All nodes then work on the same queries, which end sooner than if
+//   they took turns.
+// - Long jobs take turns.
+//
+// Not thread-safe.
+class JobQueue {
+ public:
+  class Job;
+  using Jobs = std::multimap<TaskClock::time_point, std::shared_ptr<Job>>;
+
+  class Job {
+   public:
+    virtual ~Job() = default;
+    // Works until `deadline`, and returns whether more work is ready. Must not throw. Runs on
+    // several threads at once if the job is scheduled while it runs.
+    virtual bool run(TaskClock::time_point deadline) = 0;
+
+   private:
+    friend class JobQueue;
+    const TaskClock::time_point start_time_ = TaskClock::now();
+    // Divided by the thread count.
+    TaskClock::duration used_time_{};
+    // While the job is queued: its level's index, and its entry there.
+    std::optional<std::pair<size_t, Jobs::iterator>> position_;
+  };
+
+  explicit JobQueue(size_t thread_count) : thread_count_(thread_count) {}
+
+  // An urgent job goes first. Returns false if the job was already queued.
+  bool push_job(std::shared_ptr<Job> job, bool is_urgent, TaskClock::time_point now);
+  // Precondition: the queue is not empty.
+  std::shared_ptr<Job> pop_job();
+  void add_run_time(Job& job, TaskClock::duration run_time);
+  [[nodiscard]] bool is_empty() const;
+
+ private:
+  struct Level {
+    Jobs jobs;
+    // The run time of its jobs, divided by its weight. The least goes next.
+    TaskClock::duration virtual_time{};
+  };
+
+  size_t thread_count_;
+  std::array<Level, 3> levels_;
+  // Of the level that was chosen last.
+  TaskClock::duration virtual_time_{};
+};
+
+}  // namespace mpp

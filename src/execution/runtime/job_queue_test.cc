@@ -1,0 +1,75 @@
+#include "execution/runtime/job_queue.h"
+
+#include <gtest/gtest.h>
+
+namespace mpp {
+namespace {
+
+using std::chrono::milliseconds;
+
+struct CountingJob final : JobQueue::Job {
+  bool run(TaskClock::time_point /*deadline*/) override { return ++run_count > 0; }
+  int run_count = 0;
+};
+
+class JobQueueTest : public testing::Test {
+ protected:
+  std::shared_ptr<CountingJob> add_job(milliseconds used_time) {
+    auto job = std::make_shared<CountingJob>();
+    queue_.add_run_time(*job, used_time);
+    queue_.push_job(job, false, now_);
+    return job;
+  }
+
+  void run_jobs(int count, milliseconds time_slice) {
+    for (int index = 0; index < count; ++index) {
+      std::shared_ptr<JobQueue::Job> job = queue_.pop_job();
+      job->run(now_ += time_slice);
+      queue_.add_run_time(*job, time_slice);
+      queue_.push_job(std::move(job), false, now_);
+    }
+  }
+
+  JobQueue queue_{1};
+  TaskClock::time_point now_ = TaskClock::now();
+};
+
+TEST_F(JobQueueTest, MediumJobsRunOldestFirst) {
+  const auto older = add_job(milliseconds(200));
+  const auto newer = add_job(milliseconds(20));
+  run_jobs(50, milliseconds(4));
+  EXPECT_EQ(older->run_count, 50);
+  EXPECT_EQ(newer->run_count, 0);
+}
+
+TEST_F(JobQueueTest, LongJobsTakeTurnsAndKeepTheirShare) {
+  const auto first = add_job(milliseconds(600));
+  const auto second = add_job(milliseconds(60'000));
+  const auto medium = add_job(milliseconds(20));
+  run_jobs(360, milliseconds(1));
+  EXPECT_NEAR(first->run_count, 20, 1);
+  EXPECT_NEAR(second->run_count, 20, 1);
+  EXPECT_NEAR(medium->run_count, 320, 2);
+}
+
+TEST_F(JobQueueTest, NewJobRunsNextAfterAnyIdleTime) {
+  add_job(milliseconds(20));
+  add_job(milliseconds(600));
+  run_jobs(1000, milliseconds(4));
+  const auto job = add_job(milliseconds(0));
+  run_jobs(1, milliseconds(4));
+  EXPECT_EQ(job->run_count, 1);
+}
+
+TEST_F(JobQueueTest, UrgentJobIsMovedAndNotDuplicated) {
+  const auto other = add_job(milliseconds(0));
+  const auto job = add_job(milliseconds(600));
+  EXPECT_FALSE(queue_.push_job(job, false, now_));
+  EXPECT_FALSE(queue_.push_job(job, true, now_));
+  EXPECT_EQ(queue_.pop_job(), job);
+  EXPECT_EQ(queue_.pop_job(), other);
+  EXPECT_TRUE(queue_.is_empty());
+}
+
+}  // namespace
+}  // namespace mpp
