@@ -47,6 +47,16 @@ std::optional<char> get_postgres_state(pid_t pid) {
   return state == 'Z' || state == 'X' ? std::nullopt : std::optional(state);
 }
 
+// After kill -9, a process looks alive until the kernel next schedules it.
+bool has_pending_kill(pid_t pid) {
+  constexpr std::string_view kLabel = "\nShdPnd:\t";
+  const std::string status = read_file(fmt::format("/proc/{}/status", pid)).value_or("");
+  const size_t offset = status.find(kLabel);
+  if (offset == status.npos) return false;
+  const uint64_t signals = std::strtoull(status.c_str() + offset + kLabel.size(), nullptr, 16);
+  return (signals >> (SIGKILL - 1) & 1) != 0;
+}
+
 bool has_working_directory(pid_t pid, const fs::path& directory, std::error_code& error) {
   return fs::equivalent(fmt::format("/proc/{}/cwd", pid), directory, error);
 }
@@ -121,6 +131,7 @@ bool can_read_paths(std::optional<Account> account, const std::vector<fs::path>&
 }
 
 std::optional<char> get_server_process_state(pid_t pid, const fs::path& data_directory) {
+  if (has_pending_kill(pid)) return std::nullopt;
   const std::optional<char> state = get_postgres_state(pid);
   std::error_code error;
   // In a container, even root may be unable to inspect a process of another user.
