@@ -100,15 +100,16 @@ void unpack_groups(const char* __restrict input, size_t group_count, uint64_t ba
     for (uint32_t index = 0; index < kGroupValueCount; ++index) {
       uint64_t bits = 0;
       std::memcpy(&bits, input + index * kBitWidth / 8, sizeof bits);
-      values[index] = static_cast<T>(
-          base + (bits >> index * kBitWidth % 8 & ((uint64_t{1} << kBitWidth) - 1)));
+      values[index] =
+          static_cast<T>(base + (bits >> index * kBitWidth % 8 & ((uint64_t{1} << kBitWidth) - 1)));
     }
   }
 }
 
 // Indexed by the bit width less 1.
 template <typename T>
-constexpr auto kGroupKernels = []<uint32_t... kIndexes>(std::integer_sequence<uint32_t, kIndexes...>) {
+constexpr auto kGroupKernels = []<uint32_t... kIndexes>(
+                                   std::integer_sequence<uint32_t, kIndexes...>) {
   return std::array{std::pair(&pack_groups<T, kIndexes + 1>, &unpack_groups<T, kIndexes + 1>)...};
 }(std::make_integer_sequence<uint32_t, std::min<uint32_t>(kMaxGroupBitWidth, 8 * sizeof(T))>());
 

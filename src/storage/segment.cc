@@ -130,7 +130,9 @@ class StoredSegment final : public Segment {
 
 std::string encode_segment(std::span<const ColumnNumber> column_numbers, const Batch& rows,
                            std::span<const ColumnNumber> lookup_columns) {
-  return encode_segment(column_numbers, rows.row_count, [&](size_t index) { return rows.columns[index]; }, lookup_columns);
+  return encode_segment(
+      column_numbers, rows.row_count, [&](size_t index) { return rows.columns[index]; },
+      lookup_columns);
 }
 
 std::string encode_segment(std::span<const ColumnNumber> column_numbers, uint32_t row_count,

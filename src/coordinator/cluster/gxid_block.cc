@@ -14,7 +14,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Data nodes use 213. This resource manager writes no records.
+// See also host/resource_manager.h. This resource manager writes no records.
 constexpr RmgrId kResourceManagerId = 214;
 
 // The host creates a page of pg_xact, pg_subtrans or pg_commit_ts when it assigns the first id of

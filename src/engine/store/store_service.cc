@@ -158,18 +158,19 @@ void StoreService::buffer_rows(const WriteOperator& write, BufferedRows rows,
       .origins = std::move(rows.origins),
       .has_more_rows = true,
       .are_keys_unchanged = write.claimed_input && write.claimed_input->are_keys_unchanged};
-  transactions_.submit(
-      write.transaction.gxid, Cost::kBulk,
-      [this, request = std::move(request), batch = std::move(rows.rows), done = std::move(done)](RowWriter& writer) mutable {
-        std::optional<ErrorInfo> error;
-        try {
-          hit_fault_point("write_before_apply");
-          if (has_conflict(writer.write_rows(request, batch))) encode_batch(batch, request.rows);
-        } catch (...) {
-          error = name_node(describe_current_exception());
-        }
-        done(std::move(request.rows), std::move(error));
-      });
+  transactions_.submit(write.transaction.gxid, Cost::kBulk,
+                       [this, request = std::move(request), batch = std::move(rows.rows),
+                        done = std::move(done)](RowWriter& writer) mutable {
+                         std::optional<ErrorInfo> error;
+                         try {
+                           hit_fault_point("write_before_apply");
+                           if (has_conflict(writer.write_rows(request, batch)))
+                             encode_batch(batch, request.rows);
+                         } catch (...) {
+                           error = name_node(describe_current_exception());
+                         }
+                         done(std::move(request.rows), std::move(error));
+                       });
 }
 
 // A claim is not ordered among the transaction's requests. One that follows the cancellation of its

@@ -39,7 +39,8 @@ ColumnSchema get_hidden_column(ColumnNumber column_number);
 SegmentDesign get_segment_design(const TableSchema& schema);
 Vector make_row_id_vector(std::span<const RowId> row_ids);
 
-// Sorts the rows by `order_by`, at most once. Those columns must be loaded. Returns the old index of each row.
+// Sorts the rows by `order_by`, at most once. Those columns must be loaded. Returns the old index
+// of each row.
 std::vector<uint32_t> sort_rows(NumberedRows& rows, std::span<const ColumnNumber> order_by);
 
 // Numbers the rows in their order. Rows without an origin become their own.
