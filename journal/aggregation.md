@@ -74,5 +74,5 @@ same answer as without a limit. They spilled 458 MB, and the anonymous memory of
 A byte sent between the test machines costs nearly 200 times a byte scanned, so passing rows through
 too early is the worse mistake. It starts only if 262,144 rows have under 2% repeats, or a full table
 reduced by under 20%. The price: grouping 20 million rows by two keys that rarely repeat runs both
-phases at full cost. Radix partitioning before the lookup, which would keep such tables in the cache,
-has not been tried.
+phases at full cost. That rule was later replaced, and large tables partitioned; see
+`partitioned-aggregation.md`.

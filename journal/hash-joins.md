@@ -45,6 +45,25 @@ the build cost for a replicated table, `full_star` took 103, 106, 100 with the c
 without it, and 118, 117, 118 with the earlier plan and the cache. Six other queries did not change
 measurably.
 
+## Buckets instead of linear probing
+
+The index described above took 24 bytes per row at half load, and mispredicted the end of most
+probes: 11 ns per key with 51,000 sparse integers, all in the cache. Joins now use the aggregation's
+`IdTable`, at 6 ids per cache line (11 bytes per row). One pass reads the buckets and another
+compares the keys, both without branches; about 3% of the rows then take a slow path. The key must be
+fetched, which the exact hash had avoided, but facts that are joined in load order find it near the
+previous one. Threads fill disjoint ranges of buckets, and the few rows that overflow a range are
+inserted last.
+
+| CPU (ms), minimum and median | Linear probing | Buckets |
+|---|---|---|
+| 960,000 probes of 51,000 sparse keys, with scan and grouping | 17.6, 20.3 | 10.8, 12.4 |
+| `churned_users`, 8 nodes | 367, 388 | 303, 308 |
+| `top_providers`, 8 nodes | 494, 499 | 433, 434 |
+
+The same commit vectorized the hash of uuids and the unpacking of integers wider than 32 bits, which
+had 60% of `country_activity`: 267, 291 before and 113, 115 after.
+
 ## What remains
 
 In a profile of the weighted reports, joins take about 11% of the data nodes' CPU: inserting into

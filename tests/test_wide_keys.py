@@ -6,6 +6,7 @@ QUERIES = [
     "SELECT i FROM facts WHERE {key} = (SELECT {key} FROM facts WHERE i = 7)",
     "SELECT i, {key} FROM facts WHERE i % 9000 < 2 AND {key} IS NOT NULL",
     "SELECT i % 3, count(DISTINCT {key}), max(i) FROM facts GROUP BY 1",
+    "SELECT count(DISTINCT {key}), count(DISTINCT i / 2 * 0.25), count(*) FROM facts",
     """SELECT row_count, count(*), sum(first_row)
        FROM (SELECT count(*) AS row_count, min(i) AS first_row FROM facts GROUP BY {key}, i % 2) t
        GROUP BY 1""",

@@ -12,6 +12,7 @@
 #include "common/prefetch.h"
 #include "common/serialization.h"
 #include "common/simd.h"
+#include "common/string_equality.h"
 
 namespace mpp {
 namespace {
@@ -88,7 +89,8 @@ void encode_strings(std::span<const std::string_view> strings, std::string& outp
   std::string_view prefix = strings.empty() ? "" : strings[0].substr(0, kMaxPrefixLength);
   for (size_t index = 1; index < strings.size(); ++index) {
     prefetch_string(strings[std::min(index + kPrefetchDistance, strings.size() - 1)]);
-    if (strings[index].starts_with(prefix)) continue;
+    if (prefix.empty() || are_values_equal(strings[index].substr(0, prefix.size()), prefix))
+      continue;
     prefix = {prefix.begin(), std::ranges::mismatch(prefix, strings[index]).in1};
   }
   ByteWriter(output).write(static_cast<uint8_t>(prefix.size()));

@@ -54,6 +54,39 @@ MPP_VECTORIZED void hash_word_pairs(const Int128* values, size_t count,
   }
 }
 
+// Equals hash_decimal(). A multiple of 10, times the inverse of 5 and rotated, is its tenth; any
+// other number is then greater than every tenth.
+MPP_VECTORIZED void hash_decimals(const int64_t* values, size_t count, int scale,
+                                  uint64_t* __restrict hashes) {
+  constexpr uint64_t kInverseOfFive = 0xCCCCCCCCCCCCCCCD;
+  constexpr size_t kStepCount = 256;
+  uint64_t scales[kStepCount];
+  while (count > 0) {
+    const size_t step_count = std::min(count, kStepCount);
+    for (size_t index = 0; index < step_count; ++index) {
+      const auto bits = static_cast<uint64_t>(values[index]);
+      hashes[index] = values[index] < 0 ? -bits : bits;
+      scales[index] = scale;
+    }
+    for (int digit = 0; digit < scale; ++digit) {
+      for (size_t index = 0; index < step_count; ++index) {
+        const uint64_t product = hashes[index] * kInverseOfFive;
+        const uint64_t tenth = product >> 1 | product << 63;
+        const bool is_multiple = tenth <= UINT64_MAX / 10;
+        hashes[index] = is_multiple ? tenth : hashes[index];
+        scales[index] -= is_multiple ? 1 : 0;
+      }
+    }
+    for (size_t index = 0; index < step_count; ++index) {
+      const auto sign = static_cast<uint64_t>(values[index] >> 63);
+      hashes[index] = hash_words((hashes[index] ^ sign) - sign, sign) + scales[index] * kNullHash;
+    }
+    count -= step_count;
+    values += step_count;
+    hashes += step_count;
+  }
+}
+
 MPP_VECTORIZED void combine_hashes(const uint64_t* column_hashes, size_t count,
                                    uint64_t* __restrict hashes) {
   for (size_t index = 0; index < count; ++index) {
@@ -81,12 +114,18 @@ void hash_column(const Vector& column, uint64_t* hashes) {
     }
     return;
   }
+  if (column.layout == Layout::kConstant && row_count > 1) {
+    hash_column(slice_rows(column, 0, 1), hashes);
+    std::fill_n(hashes + 1, row_count - 1, hashes[0]);
+    return;
+  }
   const bool is_numeric = column.type_id == TypeId::kNumeric;
   const Vector flat = flatten_vector(is_numeric ? column : normalize_keys(column));
   visit_physical_type(flat.physical_type, [&]<typename T>() {
     const T* values = flat.get_values<T>();
     if constexpr (std::is_same_v<T, int64_t>) {
-      if (!is_numeric) return hash_integers(values, row_count, hashes);
+      return is_numeric ? hash_decimals(values, row_count, flat.scale, hashes)
+                        : hash_integers(values, row_count, hashes);
     } else if constexpr (std::is_same_v<T, Int128>) {
       if (!is_numeric) return hash_word_pairs(values, row_count, hashes);
     }

@@ -6,6 +6,7 @@
 
 #include "common/decimal.h"
 #include "common/memory_pool.h"
+#include "common/min_and_max.h"
 #include "common/simd.h"
 #include "common/vector_builder.h"
 
@@ -56,12 +57,13 @@ size_t get_element_size(PhysicalType physical_type) {
 }
 
 // Returns min > max if all rows are NULL.
-MPP_VECTORIZED IntegerRange compute_bounds(const int64_t* values, const uint8_t* nulls,
-                                           size_t count) {
+MPP_VECTORIZED IntegerRange compute_non_null_bounds(const int64_t* values, const uint8_t* nulls,
+                                                    size_t count) {
   constexpr int64_t kLowest = std::numeric_limits<int64_t>::min();
   constexpr int64_t kHighest = std::numeric_limits<int64_t>::max();
   int64_t min = kHighest;
   int64_t max = kLowest;
+  if (nulls == nullptr && count > 0) return find_min_and_max(values, count);
   for (size_t index = 0; index < count; ++index) {
     const int64_t value = values[index];
     const bool is_null = nulls != nullptr && nulls[index] != 0;
@@ -212,7 +214,7 @@ std::optional<IntegerRange> compute_range(const Vector& vector) {
   const uint32_t count =
       vector.layout == Layout::kConstant ? std::min(vector.row_count, 1U) : vector.row_count;
   const IntegerRange range =
-      compute_bounds(vector.get_values<int64_t>(), vector.nulls.get(), count);
+      compute_non_null_bounds(vector.get_values<int64_t>(), vector.nulls.get(), count);
   return range.min <= range.max ? std::optional(range) : std::nullopt;
 }
 

@@ -60,6 +60,27 @@ TEST(Vector, SelectsAndSlicesEveryLayout) {
   });
 }
 
+TEST(Hash, IsEqualForAllRepresentationsOfANumeric) {
+  std::mt19937_64 random(1);
+  constexpr uint32_t kRowCount = 700;
+  Vector narrow = make_flat_vector(TypeId::kNumeric, PhysicalType::kInt64, kRowCount);
+  const std::span values(narrow.get_values<int64_t>(), kRowCount);
+  for (int64_t& value : values) {
+    const auto factor = static_cast<int64_t>(get_power_of_ten(static_cast<int>(random() % 19)));
+    value = static_cast<int64_t>(random()) / factor * factor;
+  }
+  std::ranges::copy(std::array<int64_t, 3>{0, INT64_MIN, INT64_MAX}, values.begin());
+  for (const uint8_t scale : {0, 2, 20}) {
+    narrow.scale = scale;
+    const Vector text = normalize_keys(narrow);
+    std::array<uint64_t, kRowCount> actual{};
+    std::array<uint64_t, kRowCount> expected{};
+    hash_keys(std::span(&narrow, 1), actual);
+    hash_keys(std::span(&text, 1), expected);
+    EXPECT_EQ(actual, expected);
+  }
+}
+
 TEST(Hash, AgreesWithSqlEquality) {
   check_for_all_types(60, [](auto& random, TypeId type_id) {
     constexpr uint32_t kRowCount = 24;

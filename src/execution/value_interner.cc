@@ -4,6 +4,7 @@
 #include "common/memory_pool.h"
 #include "common/prefetch.h"
 #include "common/string_arena.h"
+#include "common/string_equality.h"
 #include "execution/expression/vector_operations.h"
 #include "execution/id_table.h"
 
@@ -38,7 +39,7 @@ class TypedInterner final : public ValueInterner {
         continue;
       }
       ids[row] = table_.find_or_insert(hashes[row], get_id_count(), [&](uint32_t id) {
-        return values_[id] == values[row] && id != null_id_;
+        return are_values_equal(values_[id], values[row]) && id != null_id_;
       });
       if (ids[row] == get_id_count()) add_value(values[row], hashes[row]);
     }
@@ -102,7 +103,7 @@ class TypedInterner final : public ValueInterner {
         __builtin_prefetch(locate_later(index + 2 * kPrefetchDistance));
         if constexpr (kIsString) prefetch_string(*locate_later(index + kPrefetchDistance));
       }
-      flags[rows[index]] = stored[ids[rows[index]]] != values[rows[index]];
+      flags[rows[index]] = !are_values_equal(stored[ids[rows[index]]], values[rows[index]]);
     }
     collect_set_rows(flags, input.row_count, rows);
     return rows;

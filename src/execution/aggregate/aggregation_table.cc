@@ -88,6 +88,12 @@ uint32_t AggregationTable::get_group_count() const {
   return key_columns_.empty() ? 1 : index_->get_group_count();
 }
 
+uint32_t AggregationTable::get_max_interned_count() const {
+  uint32_t count = 0;
+  for (const KeyColumn& column : key_columns_) count = std::max(count, column.get_interned_count());
+  return count;
+}
+
 size_t AggregationTable::get_byte_count() const {
   size_t byte_count = index_->get_byte_count() + counters_.get_byte_count();
   for (const KeyColumn& column : key_columns_) byte_count += column.get_byte_count();

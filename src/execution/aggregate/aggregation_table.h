@@ -40,9 +40,8 @@ class AggregationTable {
     index_->expect_input(row_count, group_count);
   }
   void add_batch(const Batch& batch);
-  [[nodiscard]] bool is_key_interned(size_t key_index) const {
-    return key_columns_[key_index].is_interned();
-  }
+  // Returns the most distinct values that an interned key has.
+  [[nodiscard]] uint32_t get_max_interned_count() const;
   // See KeyColumn::release_key_encoder(). No batch may be added afterwards.
   std::unique_ptr<KeyEncoder> release_key_encoder(size_t key_index) {
     return key_columns_[key_index].release_key_encoder();

@@ -63,6 +63,16 @@ const int64_t* KeyColumn::retain_values(Vector vector) {
   return static_cast<const int64_t*>(buffers_.emplace_back(std::move(vector.values)).get());
 }
 
+void KeyColumn::encode_constant(const Vector& column, std::vector<KeyPart>& parts) {
+  const size_t first_index = parts.size();
+  const Vector first_row = flatten_vector(slice_rows(column, 0, 1));
+  encode_keys(first_row, parts);
+  for (KeyPart& part : std::span(parts).subspan(first_index)) {
+    const int64_t value = std::visit([](auto values) -> int64_t { return values[0]; }, part.values);
+    part = {RepeatedValue<int64_t>{value}, {value, value}};
+  }
+}
+
 void KeyColumn::encode_words(const Vector& column, std::vector<KeyPart>& parts) {
   const Mask null_mask = get_null_mask(column);
   const uint8_t* nulls = null_mask ? retain_array(null_mask) : nullptr;
@@ -111,6 +121,15 @@ void KeyColumn::encode_words(const Vector& column, std::vector<KeyPart>& parts) 
 
 void KeyColumn::encode_numerics(const Vector& column, std::vector<KeyPart>& parts) {
   const Vector flat = flatten_vector(column);
+  if (!numeric_scale_)
+    numeric_scale_ = flat.physical_type == PhysicalType::kString ? 0 : flat.scale;
+  const int scale = *numeric_scale_;
+  if (flat.physical_type == PhysicalType::kInt64 && flat.scale == scale && !flat.nulls) {
+    parts.push_back({RepeatedValue<int64_t>{scale}, {scale, scale}});
+    parts.push_back({retain_values(flat), flat.range.value_or(kAnyInteger)});
+    parts.push_back({RepeatedValue<int64_t>{0}, {0, 0}});
+    return;
+  }
   const auto tags = allocate_array<uint8_t>(flat.row_count);
   const auto low_words = allocate_array<int64_t>(flat.row_count);
   const auto high_words = allocate_array<int64_t>(flat.row_count);
@@ -127,6 +146,11 @@ void KeyColumn::encode_numerics(const Vector& column, std::vector<KeyPart>& part
       encoder_->intern_rows(slice_rows(flat, row, 1), &id);
       key = {id, kInternedTag};
     }
+    if (int64_t unscaled = 0;
+        key->scale < scale &&
+        !__builtin_mul_overflow(key->unscaled, get_power_of_ten(scale - key->scale), &unscaled)) {
+      key = {unscaled, scale};
+    }
     tags[row] = key->scale;
     low_words[row] = static_cast<int64_t>(key->unscaled);
     // 0 for every value that fits 64 bits, whatever its sign.
@@ -138,6 +162,7 @@ void KeyColumn::encode_numerics(const Vector& column, std::vector<KeyPart>& part
 }
 
 void KeyColumn::encode_keys(const Vector& column, std::vector<KeyPart>& parts) {
+  if (column.layout == Layout::kConstant) return encode_constant(column, parts);
   buffers_.clear();
   if (type_id_ == TypeId::kNumeric) return encode_numerics(column, parts);
   if (!is_interned_ && !null_filler_ && !representative_builder_ && has_wide_dictionary(column)) {

@@ -15,7 +15,8 @@ namespace mpp {
 //
 // A string is its interned id, and so is a wide value if the first batch has a dictionary. Any
 // other fixed-width value is a NULL flag and its 64-bit words.
-// A numeric is split into a tag and the two words of its digits without trailing zeros.
+// A numeric is split into a tag and the two words of its digits: at the scale of the first batch
+// if they fit one word there, else without trailing zeros.
 class KeyColumn {
  public:
   KeyColumn(TypeId type_id, size_t first_part_index);
@@ -27,12 +28,15 @@ class KeyColumn {
   void add_groups(const Vector& column, std::span<const uint32_t> first_rows);
   // No batch may be encoded after the first call.
   Vector read_keys(const GroupIndex& index, uint32_t first_group, uint32_t group_count);
-  [[nodiscard]] bool is_interned() const { return is_interned_; }
+  [[nodiscard]] uint32_t get_interned_count() const {
+    return encoder_ ? encoder_->get_id_count() : 0;
+  }
   // Returns null unless ids determine the keys. Otherwise read_keys() then returns the kInt64 ids.
   std::unique_ptr<KeyEncoder> release_key_encoder();
   [[nodiscard]] size_t get_byte_count() const;
 
  private:
+  void encode_constant(const Vector& column, std::vector<KeyPart>& parts);
   void encode_words(const Vector& column, std::vector<KeyPart>& parts);
   void encode_numerics(const Vector& column, std::vector<KeyPart>& parts);
   template <typename T>
@@ -46,6 +50,8 @@ class KeyColumn {
   std::vector<std::shared_ptr<const void>> buffers_;
   // The word of every NULL row: some value of the column, so that the field stays narrow.
   std::optional<int64_t> null_filler_;
+  // Of the first batch.
+  std::optional<int> numeric_scale_;
 
   // For interned keys, and for numerics that exceed 128 bits.
   std::unique_ptr<KeyEncoder> encoder_;

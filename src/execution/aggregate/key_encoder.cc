@@ -16,17 +16,17 @@ void KeyEncoder::intern_rows(const Vector& values, uint32_t* ids) {
 }
 
 KeyPart KeyEncoder::encode_values(const Vector& column) {
-  if (column.layout == Layout::kConstant) {
-    uint32_t id = 0;
-    intern_rows(slice_rows(column, 0, 1), &id);
-    return {RepeatedValue<int64_t>{id}, {id, id}};
-  }
   ids_ = ids_by_code_.map_rows(
       column, [this](const Vector& values, uint32_t* ids) { intern_rows(values, ids); });
   return {ids_.get(), {0, interner_->get_id_count() - 1}};
 }
 
 Vector KeyEncoder::encode_as_vector(const Vector& column) {
+  if (column.layout == Layout::kConstant) {
+    uint32_t id = 0;
+    intern_rows(slice_rows(column, 0, 1), &id);
+    return make_constant_vector(TypeId::kInt64, int64_t{id}, column.row_count);
+  }
   const KeyPart part = encode_values(column);
   Vector ids = std::visit(
       [&](auto values) {

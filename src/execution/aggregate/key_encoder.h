@@ -22,6 +22,7 @@ class KeyEncoder {
   // `ids` is a flat kInt64 vector, and part of a result with about `group_count` rows. No value
   // may be encoded after the first call.
   Vector decode_ids(const Vector& ids, uint64_t group_count);
+  [[nodiscard]] uint32_t get_id_count() const { return interner_->get_id_count(); }
   [[nodiscard]] size_t get_byte_count() const { return interner_->get_byte_count(); }
 
  private:

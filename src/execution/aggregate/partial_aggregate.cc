@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "execution/aggregate/partitioned_table.h"
+#include "execution/runtime/columns.h"
 
 namespace mpp {
 namespace {
@@ -48,11 +49,13 @@ double extrapolate_repeat_fraction(Sample earlier, Sample later, double row_coun
 
 class PartialAggregate final : public Transform {
  public:
-  PartialAggregate(const OperatorContext& context, std::span<const ColumnId> output_columns)
+  PartialAggregate(const OperatorContext& context, std::span<const ColumnId> output_columns,
+                   size_t set_count)
       : aggregation_(context, output_columns),
         budget_(context.memory_budget),
         expected_row_count_(
-            std::get<AggregateOperator>(context.node.operation).estimated_rows_per_node) {
+            std::get<AggregateOperator>(context.node.operation).estimated_rows_per_node /
+            static_cast<double>(set_count)) {
     if (context.node.estimated_row_count <
         kMaxGroupFractionForLongSample * context.node.children[0].estimated_row_count) {
       min_sample_row_count_ = kFirstLongSampleRowCount;
@@ -137,11 +140,58 @@ class PartialAggregate final : public Transform {
   int64_t bypass_row_count_ = 0;
 };
 
+// Gives each set of an expansion its own table, in which the keys of the other sets are constants
+// that take no bits, and which gives up or is partitioned on its own.
+class PartialAggregateBySet final : public Transform {
+ public:
+  PartialAggregateBySet(const OperatorContext& context, std::span<const ColumnId> output_columns,
+                        const ExpandOperator& expand)
+      : set_column_index_(
+            find_column_index(context.node.children[0].output_columns, expand.set_index_column)) {
+    while (aggregates_.size() < expand.sets.size()) {
+      aggregates_.push_back(
+          std::make_unique<PartialAggregate>(context, output_columns, expand.sets.size()));
+    }
+  }
+
+  TransformResult transform(Batch& input, Batch& output) override {
+    // A batch has one set. The results would be right with any choice of table.
+    const Value set_index =
+        input.row_count > 0 ? input.columns[set_column_index_].get_value(0) : Value(int64_t{0});
+    return aggregates_.at(std::get<int64_t>(set_index))->transform(input, output);
+  }
+
+  bool flush(Batch& output) override {
+    while (!aggregates_.empty() && !aggregates_.back()->flush(output)) aggregates_.pop_back();
+    return !aggregates_.empty();
+  }
+
+ private:
+  const size_t set_column_index_;
+  std::vector<std::unique_ptr<PartialAggregate>> aggregates_;
+};
+
+// Returns the expansion whose set index is a key of `node`, if only projections are between them.
+const ExpandOperator* find_expansion(const PlanNode& node) {
+  constexpr size_t kMaxSetCount = 32;
+  const PlanNode* input = &node.children.at(0);
+  while (std::holds_alternative<ProjectOperator>(input->operation)) input = &input->children.at(0);
+  const auto* expand = std::get_if<ExpandOperator>(&input->operation);
+  const std::vector<ColumnId>& keys = std::get<AggregateOperator>(node.operation).keys;
+  return expand != nullptr && !expand->sets.empty() && expand->sets.size() <= kMaxSetCount &&
+                 contains_column(keys, expand->set_index_column)
+             ? expand
+             : nullptr;
+}
+
 }  // namespace
 
 std::unique_ptr<Transform> make_partial_aggregate(const OperatorContext& context,
                                                   std::span<const ColumnId> output_columns) {
-  return std::make_unique<PartialAggregate>(context, output_columns);
+  if (const ExpandOperator* expand = find_expansion(context.node)) {
+    return std::make_unique<PartialAggregateBySet>(context, output_columns, *expand);
+  }
+  return std::make_unique<PartialAggregate>(context, output_columns, 1);
 }
 
 }  // namespace mpp

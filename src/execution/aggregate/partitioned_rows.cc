@@ -25,6 +25,10 @@ struct ColumnFormat {
   bool has_nulls;
   bool has_display_scales;
 
+  [[nodiscard]] size_t get_field_count() const {
+    return (physical_type == PhysicalType::kInt128 ? 2 : 1) + (has_nulls ? 1 : 0) +
+           (has_display_scales ? 1 : 0);
+  }
   bool operator==(const ColumnFormat&) const = default;
 };
 
@@ -54,9 +58,9 @@ Vector widen_bytes(const uint8_t* bytes, uint8_t absent_value, uint32_t row_coun
 }
 
 void append_field_values(const Vector& column, const ColumnFormat& format, FieldValues& fields) {
-  const bool is_one_word = format.physical_type != PhysicalType::kInt128 && !format.has_nulls &&
-                           !format.has_display_scales;
-  const Vector input = is_one_word ? decode_dictionary(column) : flatten_vector(column);
+  const size_t first_index = fields.size();
+  const bool is_constant = column.layout == Layout::kConstant;
+  const Vector input = flatten_vector(is_constant ? slice_rows(column, 0, 1) : column);
   if (format.physical_type == PhysicalType::kInt128) {
     for (const size_t word_index : {0, 1}) {
       fields.push_back(generate_vector<int64_t>(
@@ -73,6 +77,9 @@ void append_field_values(const Vector& column, const ColumnFormat& format, Field
   if (format.has_nulls) fields.push_back(widen_bytes(input.nulls.get(), 0, input.row_count));
   if (format.has_display_scales) {
     fields.push_back(widen_bytes(input.display_scales.get(), input.scale, input.row_count));
+  }
+  for (size_t index = first_index; is_constant && index < fields.size(); ++index) {
+    fields[index].layout = Layout::kConstant;
   }
 }
 
@@ -145,18 +152,25 @@ struct PartitionedRows::Layout {
   [[nodiscard]] Batch unpack_rows(const uint64_t* words, uint32_t row_count) const {
     Batch batch{.row_count = row_count};
     const Field* field = fields.data();
-    const auto unpack_next = [&] { return unpack_field(*field++, words, row_count); };
+    uint32_t value_count = 0;
+    const auto unpack_next = [&] { return unpack_field(*field++, words, value_count); };
     const auto unpack_next_bytes = [&] {
       const Vector values = unpack_next();
-      return make_mask(row_count,
+      return make_mask(value_count,
                        [input = values.get_values<int64_t>()](size_t row) { return input[row]; });
     };
     for (const ColumnFormat& format : formats) {
+      const bool is_constant =
+          std::all_of(field, field + format.get_field_count(),
+                      [](const Field& part) { return part.get_bit_count() == 0; });
+      value_count = is_constant ? 1 : row_count;
       Vector column = unpack_next();
       if (format.physical_type == PhysicalType::kInt128) {
         column = combine_words(format.type_id, column, unpack_next());
       }
       if (format.physical_type != PhysicalType::kInt64) column.range.reset();
+      if (is_constant) column.layout = mpp::Layout::kConstant;
+      column.row_count = row_count;
       column.type_id = format.type_id;
       column.physical_type = format.physical_type;
       column.scale = format.scale;

@@ -105,7 +105,7 @@ bool PartitionedTable::needs_partitions(const Batch& batch) {
   // Interning is not partitioned, so it must not be what finds most of the groups.
   return growth_factor * static_cast<double>(single_table_->get_byte_count()) >=
              kMinPartitionedByteCount &&
-         (aggregation_.key_types.size() > 1 || !single_table_->is_key_interned(0)) &&
+         single_table_->get_max_interned_count() < group_count - group_count / 64 &&
          std::ranges::count(aggregation_.key_types, TypeId::kBpchar) == 0 &&
          std::ranges::none_of(aggregation_.calls, has_string_argument) &&
          !has_local_keys(batch, aggregation_.key_indexes);

@@ -7,6 +7,7 @@
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/local_queue.h"
 #include "execution/exchange/remote_filter.h"
+#include "execution/exchange/row_splitter.h"
 #include "execution/operators/batch_buffer.h"
 #include "execution/operators/operators.h"
 
@@ -167,10 +168,9 @@ class ExchangeWriter final : public PipelineWriter {
     const RowPartitions partitions =
         partition_by_receiver(state_.exchange, rows, state_.key_indexes);
     rows.columns.resize(state_.sent_column_count);
+    std::vector<Batch> parts = split_rows(rows, partitions);
     for (size_t index = 0; index < partition_count_; ++index) {
-      const std::span<const uint32_t> row_indexes = partitions.get_rows(index);
-      if (row_indexes.empty()) continue;
-      add_rows(row_indexes.size() == rows.row_count ? rows : select_rows(rows, row_indexes), index);
+      if (parts[index].row_count > 0) add_rows(std::move(parts[index]), index);
     }
   }
 

@@ -11,6 +11,7 @@
 #include "common/hash.h"
 #include "common/prefetch.h"
 #include "common/simd.h"
+#include "common/string_equality.h"
 #include "common/table_lookup.h"
 
 namespace mpp {
@@ -97,7 +98,8 @@ void mark_differences(const T* probe_values, const T* build_values, std::span<co
       prefetch_string(*locate_value(index));
     }
     for (size_t index = 0; index < rows.size(); ++index) {
-      differs[index] |= rows[index] != kNoRow && build_values[rows[index]] != probe_values[index];
+      differs[index] |= rows[index] != kNoRow &&
+                        !are_values_equal(build_values[rows[index]], probe_values[index]);
     }
   } else {
     const size_t last_index = rows.size() - 1;

@@ -31,9 +31,10 @@ uint32_t get_bloom_bits(uint64_t hash) {
          1U << (bits >> 15 & 31);
 }
 
-MPP_VECTORIZED void test_bloom(std::span<const int64_t> values, const uint32_t* words,
-                               uint32_t index_mask, uint8_t* __restrict flags) {
-  // Hashing is a separate loop so that it is vectorized, and the cache misses then overlap.
+// Calls `visit(value index, word index, bits)` for each value. Hashing is a separate loop so that
+// it is vectorized, and the cache misses then overlap.
+template <typename Visitor>
+void visit_bloom_words(std::span<const int64_t> values, uint32_t index_mask, Visitor visit) {
   constexpr size_t kStepCount = 256;
   uint32_t indexes[kStepCount];
   uint32_t bits[kStepCount];
@@ -44,10 +45,22 @@ MPP_VECTORIZED void test_bloom(std::span<const int64_t> values, const uint32_t* 
       indexes[index] = hash & index_mask;
       bits[index] = get_bloom_bits(hash);
     }
-    for (size_t index = 0; index < count; ++index) {
-      flags[offset + index] = (words[indexes[index]] & bits[index]) == bits[index];
-    }
+    for (size_t index = 0; index < count; ++index)
+      visit(offset + index, indexes[index], bits[index]);
   }
+}
+
+MPP_VECTORIZED void fill_bloom(std::span<const int64_t> values, uint32_t* words,
+                               uint32_t index_mask) {
+  visit_bloom_words(values, index_mask,
+                    [=](size_t /*index*/, uint32_t word, uint32_t bits) { words[word] |= bits; });
+}
+
+MPP_VECTORIZED void test_bloom(std::span<const int64_t> values, const uint32_t* words,
+                               uint32_t index_mask, uint8_t* __restrict flags) {
+  visit_bloom_words(values, index_mask, [=](size_t index, uint32_t word, uint32_t bits) {
+    flags[index] = (words[word] & bits) == bits;
+  });
 }
 
 MPP_VECTORIZED void test_bitmap(std::span<const int64_t> values, IntegerRange bounds,
@@ -234,10 +247,7 @@ IntegerPredicate IntegerPredicate::from_values(std::span<const int64_t> values) 
   }
   predicate.kind_ = Kind::kBloom;
   predicate.words_.assign(std::bit_ceil(std::max<size_t>(1024, values.size() / 2)), 0);
-  for (const int64_t value : values) {
-    const uint64_t hash = hash_integer(value);
-    predicate.words_[hash & (predicate.words_.size() - 1)] |= get_bloom_bits(hash);
-  }
+  fill_bloom(values, predicate.words_.data(), predicate.words_.size() - 1);
   if (values.size() <= kMaxPruningValueCount) predicate.intervals_ = make_point_intervals(values);
   return predicate;
 }

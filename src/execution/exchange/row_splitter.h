@@ -1,0 +1,12 @@
+#pragma once
+
+#include <vector>
+
+#include "execution/operators/batch_buffer.h"
+
+namespace mpp {
+
+// Returns the rows of each partition, as select_rows() would.
+std::vector<Batch> split_rows(const Batch& rows, const RowPartitions& partitions);
+
+}  // namespace mpp
