@@ -44,7 +44,7 @@ both. `timestamptz` is not converted, because its bounds depend on the time zone
 - Radix partitioning was expected to be the gap for millions of groups. The group table's own
   functions are about 12% of `top_pages` and 20% of `duplicate_charges`, so it was not built.
 
-## What remains
+## What remained then
 
 - A partial aggregation that removes 4% of the rows (`user_page_pairs`) or 0.3% (`duplicate_charges`)
   takes about a fifth of the query. Giving up earlier is wrong when the input is much longer than the

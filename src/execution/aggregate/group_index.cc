@@ -281,18 +281,18 @@ bool GroupIndex::look_up_in_array(std::span<const KeyPart> parts, uint32_t row_c
 void GroupIndex::look_up_in_bitmap(std::span<const KeyPart> parts, uint32_t row_count) {
   uint32_t* keys = reserve_buffer(narrow_keys_, row_count);
   pack_word(parts, row_count, 0, keys);
-  first_rows_.resize(row_count);
-  uint32_t* first_rows = first_rows_.data();
+  // A store whose address depended on the bitmap would make the next row wait for this one.
+  const Mask is_first = allocate_array<uint8_t>(row_count);
+  uint8_t* flags = is_first.get();
   uint64_t* bitmap = key_bitmap_.data();
-  uint32_t added_count = 0;
   for (uint32_t row = 0; row < row_count; ++row) {
-    const uint64_t word = bitmap[keys[row] / 64];
-    const uint64_t bit = uint64_t{1} << keys[row] % 64;
-    bitmap[keys[row] / 64] = word | bit;
-    first_rows[added_count] = row;
-    added_count += (word & bit) == 0 ? 1 : 0;
+    const uint32_t key = keys[row];
+    const uint64_t word = bitmap[key / 64];
+    bitmap[key / 64] = word | uint64_t{1} << key % 64;
+    flags[row] = ~word >> key % 64 & 1;
   }
-  store_narrow_keys(keys, added_count);
+  collect_set_rows(flags, row_count, first_rows_);
+  store_narrow_keys(keys, first_rows_.size());
 }
 
 // Adds the groups of the first `added_count` elements of first_rows_.
