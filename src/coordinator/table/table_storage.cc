@@ -1,6 +1,7 @@
 #include "coordinator/table/table_storage.h"
 
 #include <algorithm>
+#include "coordinator/cluster/node_choice.h"
 
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/read_retry.h"
