@@ -42,6 +42,10 @@ then leave in key ranges, which the block encoding of messages turns into 16 ins
 The two changes were measured together, and at a quieter moment: bounds are computed from four parts
 of an array at once (12% of the profile before, under 2% after), and the next block is prefetched.
 
+Under a load average of 150 the final build took 29, 33 for the first shape and 8.4, 8.8 for the
+third, so the last column owes part of its gain to the quiet moment: the gain on the first shape is
+2.4x to 3.5x, and that on the third is within the noise.
+
 ## Wrong guesses
 
 - **That the final merge would gain too.** Its 51,000 groups take 1.3 MB, and partitioning costs more

@@ -67,8 +67,18 @@ Sixteen further queries on the same tables gave 0.9x to 7.6x DuckDB, with equal 
 - Reading an exchange's buffer once in chunks, instead of once per receiver, was within the noise on
   8 nodes. It was kept because each of 64 receivers touches a separate cache line per row.
 
+## Result
+
+`latency` gave geometric means of 3.9x and 3.5x DuckDB on `events`, and 3.0x and 2.8x on `billing`,
+in two runs; these include other changes to sorting and scans. `throughput` with 8 sessions and 60
+queries gave 2.9x and 2.5x. Only `patient_concentration` was slower (0.7x): its window without
+partitions runs in the session. The Jarrow reports gave equal answers, but the cost of these changes
+to them was not measured apart from the others of that day.
+
 ## What remains
 
+- A join or sort that buffers a few hundred rows of each of many segments keeps their dictionaries
+  alive beyond the cache's limit, and its budget counts only one entry per row.
 - Groupings that hardly reduce their input, by text with 100,000 values or more, run at 1.0x to 1.3x
   DuckDB: `age_bands`, several distinct counts by a key, and `ROLLUP` over such a column. Their
   profiles are flat. Each row is grouped, sent and grouped again, and a message repeats strings that
