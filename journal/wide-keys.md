@@ -75,6 +75,9 @@ queries gave 2.9x and 2.5x. Only `patient_concentration` was slower (0.7x): its 
 partitions runs in the session. The Jarrow reports gave equal answers, but the cost of these changes
 to them was not measured apart from the others of that day.
 
+With `mpp.memory_limit` at 24 MB and three threads per node, all 36 queries still equalled DuckDB's
+answers, and took up to 5 times as long.
+
 ## What remains
 
 - A join or sort that buffers a few hundred rows of each of many segments keeps their dictionaries
