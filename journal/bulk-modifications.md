@@ -44,6 +44,46 @@ waiter's one check can still fall into that first millisecond after the cycle cl
 deadlock error that PostgreSQL's order might have avoided. The loser of two overlapping bulk
 statements has to recheck every row anyway, so the host path costs it little extra.
 
+## Measurements
+
+`python -m bench modifications TARGET --rows 10000000`, on 8 cores of a busy machine with the data in
+`/dev/shm`: 4 nodes, or one PostgreSQL with 2 GB of buffers, or DuckDB. Each statement is rolled back,
+so no commit is included. The targets ran one after the other. The host path
+(`mpp.bulk_modification_rows = -1`) and PostgreSQL ran once; the other columns give the range of three
+runs. PostgreSQL has no index on the filtered columns. Milliseconds:
+
+| Statement | Rows | Host path | Nodes | PostgreSQL | DuckDB |
+|---|---|---|---|---|---|
+| Update by key (host path in both) | 1 | 2.6 | 0.6 to 2.4 | 1.2 | 1.4 to 3.2 |
+| Update | 100 | 8.2 | 3.1 to 4.6 | 626 | 6.8 to 7.5 |
+| Update | 10,000 | 39 | 5.5 to 6.5 | 790 | 32 to 47 |
+| Update | 300,000 | 914 | 16 to 21 | 1,838 | 28 to 33 |
+| Update | 10,000,000 | 26,759 | 292 to 380 | 38,243 | 42 to 68 |
+| Update of the distribution key | 1,000,000 | 2,643 | 54 to 101 | 3,729 | 7,828 to 8,527 |
+| UPDATE ... FROM | 1,000,000 | 4,064 | 62 to 76 | 14,898 | 135 to 163 |
+| Delete | 5,000,000 | 10,076 | 77 to 79 | 2,332 | 3,721 to 3,847 |
+| DELETE ... USING | 1,000,000 | 3,002 | 28 to 30 | 9,147 | 1,286 to 1,369 |
+| MERGE, half inserts | 2,000,000 | 23,461 | 144 to 161 | 22,159 | 991 to 1,015 |
+| Upsert, half inserts | 2,000,000 | 42,464 | 131 to 148 | 10,247 | 1,303 to 1,453 |
+
+A fourth run on the nodes, after a rebuild, was slower for MERGE and the upsert (203 and 238 ms).
+DuckDB wins the whole-table update by 6x, because it changes one column in place and a segment is
+rewritten with all five. Closing that gap needs per-column deltas, which every scan would pay for.
+
+The threshold comes from the mean of 40 executions in a loop, twice each:
+
+| Statement | Host path | Nodes |
+|---|---|---|
+| Update of 1 row by a scan | 1.5, 1.6 | 2.0, 2.4 |
+| Update of 10 rows | 2.4, 2.5 | 2.4, 2.4 |
+| Update of 100 rows | 2.7, 2.9 | 2.2, 2.4 |
+| Update from 2 rows of VALUES | 2.4, 2.7 | 3.1, 3.1 |
+| Upsert of 100 rows | 4.8, 5.4 | 4.6, 4.7 |
+| Upsert of 1,000 scattered rows | 10.7, 11.0 | 5.5, 5.7 |
+
+The paths meet at about 10 rows. The default is 100, because an attempt also makes every node vote at
+the commit. A large statement that is estimated below it stays slow; switching at run time was not built.
+
 ## Faults that were found
 
 - The binder turns a subquery that it cannot run into a host source. It did that to an inner layer of
@@ -53,6 +93,8 @@ statements has to recheck every row anyway, so the host path costs it little ext
 - Skipping the key check for the rows that keep their keys was first planned per row. It is wrong if
   the statement also inserts: the old version is already marked and the new one is still in a buffer,
   so an insert of that key passes. The check is skipped only if no row can get a new key.
+- The first node-to-node rewrite left the rows of a round-robin table where they were, so a table that
+  was hashed on a skewed key stayed skewed. The exchange now spreads them.
 - The test that waiters for one row are served in order compared with a heap and failed under load.
   A heap's waiters race for the new version, so the test now states the expected order itself.
 
@@ -61,7 +103,8 @@ statements has to recheck every row anyway, so the host path costs it little ext
 An INSERT or COPY evaluates the partitions' constraints as one CASE after the exchange, and a sink per
 partition takes the rows. The cost is linear in the number of partitions, hence the limit of 256. An
 UPDATE, DELETE or MERGE runs one change query per partition, in the host's lock order. That reuses
-everything, but evaluates a joined source once per partition.
+everything, but evaluates a joined source once per partition. With 20 partitions and 10 million rows,
+INSERT ... SELECT took 356 ms and a whole-table update 383 ms (one run each, with the commit).
 
 ## Not built
 

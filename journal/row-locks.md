@@ -6,6 +6,9 @@ row. At 1.6 ms per round trip, a correction of 200,000 rows would take 640 s.
 
 ## Where the statement runs
 
+This entry describes the host path. Large statements now start on the nodes, and use it for their
+contended rows (`bulk-modifications.md`).
+
 | Option | Result |
 |---|---|
 | On the nodes, rerun after a conflict | Rejected. A rerun is not PostgreSQL's recheck, and a bulk statement starves while point updates keep hitting its rows. |

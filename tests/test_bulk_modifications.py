@@ -439,5 +439,7 @@ def test_contended_rows_in_partitions(connect, has_deadlock):
 def test_rewrite_keeps_rows_that_violate_an_unvalidated_constraint(oracle):
     create_tables(oracle)
     oracle.execute("ALTER TABLE s ADD CHECK (kind > 3) NOT VALID; ALTER TABLE s ADD UNIQUE (id)")
-    oracle.mpp.execute("VACUUM FULL s")
+    oracle.execute("CREATE TABLE no_columns AS SELECT FROM s")
+    oracle.mpp.execute("VACUUM FULL s, no_columns")
     oracle.assert_same_result("TABLE s")
+    oracle.assert_same_result("SELECT count(*) FROM no_columns")

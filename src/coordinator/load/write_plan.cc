@@ -13,6 +13,7 @@
 extern "C" {
 #include "nodes/execnodes.h"
 #include "optimizer/optimizer.h"
+#include "partitioning/partdesc.h"
 #include "utils/lsyscache.h"
 #include "utils/partcache.h"
 #include "utils/typcache.h"
@@ -113,6 +114,11 @@ Expression bind_predicate(Relation relation, const TableDescriptor& table, Node*
 
 // One exchange must serve all partitions.
 bool can_route_on_nodes(Relation relation) {
+  // Listing the partitions locks them all, which thousands of them would make expensive.
+  if (call_host([&] { return RelationGetPartitionDesc(relation, true); })->nparts >
+      kMaxWrittenPartitionCount) {
+    return false;
+  }
   const std::vector<Oid> leaf_oids = list_stored_relations(relation);
   if (relation->trigdesc != nullptr || leaf_oids.empty() ||
       leaf_oids.size() > kMaxWrittenPartitionCount) {
