@@ -18,6 +18,10 @@ ordinary SELECT, so join order, exchanges, decorrelation, row security and host 
 | A key lookup and the SET expressions inside a node operator | Not built. It avoids the scan of the target, but is a second implementation of actions, generated columns and RETURNING. |
 | A join at the snapshot | Chosen. Keys that the snapshot does not see, and repeated keys, surface as duplicates and send the statement to the host. Small sources keep the host's lookups. |
 
+DO NOTHING is often used to remove duplicates, which would always end on the host. If the source has
+no order, a DISTINCT ON over the key runs first. It prefers a row that violates a constraint, because
+PostgreSQL checks the rows that it then skips.
+
 ## Contended rows
 
 | Option | Result |

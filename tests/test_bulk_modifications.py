@@ -68,6 +68,7 @@ STATEMENTS = [
     " WHEN MATCHED THEN UPDATE SET label = s.label",
     "MERGE INTO even USING local ON even.id = local.id WHEN NOT MATCHED BY SOURCE THEN DELETE",
     f"{UPSERT} DO NOTHING RETURNING *",
+    "INSERT INTO t (id) SELECT 597 + kind FROM s ON CONFLICT DO NOTHING RETURNING id",
     f"{UPSERT} (id) DO UPDATE SET amount = t.amount + excluded.amount, kind = excluded.ratio"
     " WHERE excluded.kind > 2 RETURNING old.amount, new.*, id + 1",
     f"{UPSERT} ON CONSTRAINT t_pkey DO UPDATE SET id = -t.id",
@@ -89,6 +90,7 @@ ERRORS = [
     " INSERT (id) VALUES (300)",
     "INSERT INTO t (id) SELECT kind + 1 FROM s ON CONFLICT (id) DO UPDATE SET kind = 1",
     "INSERT INTO t (id) SELECT kind + 1000 FROM s ON CONFLICT (id) DO UPDATE SET kind = 1",
+    "INSERT INTO t (id, amount) SELECT 1000, id * 112 FROM s ON CONFLICT DO NOTHING",
     "INSERT INTO t (id, amount) SELECT id, 100000 FROM s WHERE id = 300 ON CONFLICT DO NOTHING",
 ]
 

@@ -2,12 +2,16 @@
 
 #include "coordinator/load/write_plan.h"
 #include "coordinator/modify/query_layers.h"
+#include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/planning/distributed_subplan.h"
+#include "host/datum_conversion.h"
 
 extern "C" {
 #include "catalog/pg_type.h"
 #include "parser/parse_coerce.h"
 #include "parser/parsetree.h"
 #include "rewrite/rewriteHandler.h"
+#include "utils/typcache.h"
 }
 
 namespace mpp {
@@ -33,6 +37,18 @@ Node* make_join(JoinType type, Node* left, Node* right, Node* condition) {
   join->rarg = right;
   join->quals = condition;
   return as_node(join);
+}
+
+void add_sort_key(Query* query, int target_number, bool is_descending) {
+  auto* target = list_nth_node(TargetEntry, query->targetList, target_number - 1);
+  const TypeCacheEntry* type = lookup_type_cache(
+      exprType(as_node(target->expr)), TYPECACHE_EQ_OPR | TYPECACHE_LT_OPR | TYPECACHE_GT_OPR);
+  SortGroupClause* key = makeNode(SortGroupClause);
+  key->tleSortGroupRef = target->ressortgroupref = target_number;
+  key->eqop = type->eq_opr;
+  key->sortop = is_descending ? type->gt_opr : type->lt_opr;
+  key->reverse_sort = is_descending;
+  query->sortClause = lappend(query->sortClause, key);
 }
 
 class ActionLister {
@@ -149,27 +165,50 @@ class ActionLister {
     }
   }
 
+  // DO NOTHING inserts only the first row for a key. If the rows have no order, any will do.
+  [[nodiscard]] bool can_remove_repeated_keys(List* arbiter_columns) const {
+    foreach_int(number, arbiter_columns) {
+      const FormData_pg_attribute& attribute = get_attribute(number);
+      if (!attribute.attnotnull || !call_cpp([&] {
+            return get_engine_type(attribute.atttypid, -1).id != TypeId::kOpaque &&
+                   has_bytewise_order(attribute.attcollation);
+          })) {
+        return false;
+      }
+    }
+    return statement_.onConflict->action == ONCONFLICT_NOTHING && !has_ordered_source(statement_);
+  }
+
   // Returns the query of the proposed rows, which has a target for each attribute.
-  Query* make_proposal_query() {
+  Query* make_proposal_query(List* arbiter_columns) {
     Query* source = make_select_over_statement(statement_);
     List* row = NIL;
     foreach_ptr(Node, value, make_new_row(CMD_INSERT, statement_.targetList)) {
       row = lappend(row, value != nullptr ? export_value(source, value) : nullptr);
     }
     Query* proposals = make_outer_query(false);
-    foreach_ptr(Node, value, add_generated_columns(target_, row)) {
+    row = add_generated_columns(target_, row);
+    foreach_ptr(Node, value, row) {
       append_target(proposals, value != nullptr ? value : make_int4(0));
+    }
+    if (can_remove_repeated_keys(arbiter_columns)) {
+      foreach_int(number, arbiter_columns) add_sort_key(proposals, number, false);
+      proposals->hasDistinctOn = true;
+      proposals->distinctClause = list_copy(proposals->sortClause);
+      // A row that violates a constraint must remain, to raise its error.
+      append_target(proposals, make_proposal_violation(row));
+      add_sort_key(proposals, list_length(proposals->targetList), true);
     }
     return attach_inner_query(source, proposals);
   }
 
   // The host checks the constraints of a proposed row even if it is not inserted.
-  Node* make_proposal_violation() {
+  Node* make_proposal_violation(List* row) {
     List* violations = NIL;
     foreach_ptr(Node, violation, call_cpp([&] { return list_violations(target_); })) {
-      violations = lappend(violations, substitute_row(violation, result_.proposed_row));
+      violations = lappend(violations, substitute_row(violation, row));
     }
-    foreach_ptr(Node, value, result_.proposed_row) {
+    foreach_ptr(Node, value, row) {
       if (value != nullptr && get_attribute(foreach_current_index(value) + 1).attnotnull) {
         violations = lappend(violations, make_null_test(value, IS_NULL));
       }
@@ -186,7 +225,7 @@ class ActionLister {
       if (foreach_current_index(entry) + 1 == statement_.resultRelation) continue;
       *entry = {.type = T_RangeTblEntry, .eref = entry->eref, .rtekind = RTE_RESULT};
     }
-    RangeTblEntry* proposals = make_subquery_entry(make_proposal_query(), join);
+    RangeTblEntry* proposals = make_subquery_entry(make_proposal_query(arbiter_columns), join);
     int index = clause.exclRelIndex;
     if (index == 0) {
       join->rtable = lappend(join->rtable, proposals);
@@ -213,7 +252,7 @@ class ActionLister {
         nullptr);
 
     add_action(make_null_test(result_.locator, IS_NULL), RowAction::kInsert, inserted_row);
-    add_action(make_proposal_violation(), RowAction::kDefer);
+    add_action(make_proposal_violation(result_.proposed_row), RowAction::kDefer);
     if (clause.action == ONCONFLICT_NOTHING) return add_action(nullptr, RowAction::kCheck);
     add_command(clause.onConflictWhere, CMD_UPDATE, clause.onConflictSet);
     if (clause.onConflictWhere != nullptr) add_action(nullptr, RowAction::kLock);
@@ -228,6 +267,23 @@ class ActionLister {
 
 ChangeActions list_change_actions(const Query& statement, Relation target, List* arbiter_columns) {
   return ActionLister(statement, target).list_actions(arbiter_columns);
+}
+
+bool has_distributed_source(const Query& insert) {
+  foreach_node(RangeTblEntry, entry, insert.rtable) {
+    if (entry->rtekind == RTE_SUBQUERY && reads_distributed_table(entry)) return true;
+  }
+  return reads_distributed_table(insert.cteList);
+}
+
+bool has_ordered_source(const Query& insert) {
+  List* sources = list_concat_copy(insert.rtable, insert.cteList);
+  return !has_distributed_source(insert) || call_cpp([&] {
+    return has_descendant(sources, [](Node* node, Index) {
+      return IsA(node, Query) &&
+             (as<Query>(node)->sortClause != NIL || as<Query>(node)->setOperations != nullptr);
+    });
+  });
 }
 
 List* add_generated_columns(Relation target, List* row) {

@@ -41,6 +41,11 @@ struct ChangeActions {
 // `arbiter_columns` are the attribute numbers of a unique key that ON CONFLICT checks.
 ChangeActions list_change_actions(const Query& statement, Relation target, List* arbiter_columns);
 
+// For an INSERT: whether it selects from a distributed table, and whether its rows may have an
+// order.
+bool has_distributed_source(const Query& insert);
+bool has_ordered_source(const Query& insert);
+
 // Returns `row` with the expressions of its stored generated columns.
 List* add_generated_columns(Relation target, List* row);
 

@@ -30,20 +30,6 @@ planner_hook_type next_planner_hook;
 explain_per_node_hook_type next_explain_hook;
 int min_row_count;
 
-bool has_sort(Node* node, void* context) {
-  if (node == nullptr) return false;
-  if (!IsA(node, Query)) return expression_tree_walker_impl(node, has_sort, context);
-  return as<Query>(node)->sortClause != NIL ||
-         query_tree_walker_impl(as<Query>(node), has_sort, context, 0);
-}
-
-bool has_distributed_source(const Query& insert) {
-  foreach_node(RangeTblEntry, entry, insert.rtable) {
-    if (entry->rtekind == RTE_SUBQUERY && reads_distributed_table(entry)) return true;
-  }
-  return reads_distributed_table(insert.cteList);
-}
-
 // Returns false for an INSERT that coordinator/load redirects, or whose rows start in the session.
 bool is_candidate(const Query& statement, Relation target) {
   if (min_row_count < 0 || !is_query_pushdown_enabled() || !statement.canSetTag) return false;
@@ -70,8 +56,7 @@ const char* find_obstacle(Query* statement, Relation target, const ModifyTable& 
   }
   if (statement->commandType != CMD_INSERT) return nullptr;
   // Clients match such rows with their input by position.
-  if (statement->returningList != NIL &&
-      (!has_distributed_source(*statement) || has_sort(as_node(statement), nullptr))) {
+  if (statement->returningList != NIL && has_ordered_source(*statement)) {
     return "RETURNING for a source that has an order";
   }
   if (statement->onConflict != nullptr && min_row_count > 0 &&
