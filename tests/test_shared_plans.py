@@ -1,4 +1,4 @@
-"""Subplans that are computed once for several readers, and sorts that the coordinator merges."""
+"""Plans that avoid repeated work and large sorts in one process: sharing, merging, rank filters."""
 
 import pytest
 
@@ -57,6 +57,49 @@ def test_repeated_subplan_runs_once(oracle, subtests):
             assert is_wholly_distributed(plan)
             assert count_scans(plan, "sales") == 1
             assert len(find_nodes(plan, "Shared Scan")) > 1
+
+
+def test_grouping_sets_are_computed_from_their_supersets(oracle, subtests):
+    set_estimated_row_counts(oracle.mpp, {"sales": 1e7})
+    for sets in [
+        "ROLLUP (customer, amount, id / 2)",
+        "CUBE (customer, id / 2), amount",
+        "GROUPING SETS ((id / 2, amount), (amount), (amount), (customer), (), ())",
+    ]:
+        for condition in ["id % 9 = 1", "id % 9 + 1 = 0"]:
+            query = (
+                "SELECT grouping(customer, amount, id / 2), customer, amount, id / 2, count(*),"
+                f" avg(id), min(note) FROM sales WHERE {condition} GROUP BY {sets}"
+            )
+            with subtests.test(query):
+                oracle.assert_same_result(query)
+                assert find_nodes(explain(oracle.mpp, query), "Shared Scan")
+
+
+def test_rank_filter_drops_rows_before_the_sort(oracle, subtests):
+    for window, condition in [
+        ("rank() OVER (PARTITION BY customer ORDER BY amount DESC)", "= 1"),
+        ("rank() OVER (PARTITION BY customer ORDER BY amount / (id % 7 + 1), id)", "< 4"),
+        ("row_number() OVER (PARTITION BY customer ORDER BY id DESC)", "<= 3"),
+        ("row_number() OVER (PARTITION BY customer ORDER BY note)", "= 2"),
+        ("rank() OVER (ORDER BY customer NULLS FIRST)", "<= 200"),
+        ("rank() OVER (ORDER BY 1e50 * id DESC)", "<= 5"),
+        ("rank() OVER (ORDER BY id * interval '1 day' DESC)", "<= 5"),
+    ]:
+        query = f"SELECT * FROM (SELECT *, {window} AS n FROM sales) s WHERE n {condition}"
+        with subtests.test(query):
+            assert oracle.assert_same_result(query)
+            filters = find_nodes(explain(oracle.mpp, query, ", ANALYZE"), "Rank Filter")
+            assert filters[-1]["Actual Rows"] < ROW_COUNT / 3
+
+
+def test_rank_filter_passes_rows_on_when_its_memory_is_full(oracle):
+    query = (
+        "SELECT count(*), max(wide) FROM (SELECT repeat(note, 20) AS wide, rank() OVER"
+        " (PARTITION BY customer ORDER BY id % 5 = 0) AS n FROM sales) s WHERE n = 1"
+    )
+    assert oracle.assert_same_result(query)
+    assert find_nodes(explain(oracle.mpp, query), "Rank Filter")
 
 
 def test_copies_that_can_be_filtered_stay_separate(oracle):

@@ -222,6 +222,18 @@ struct WindowOperator {
   std::vector<WindowFunction> functions;
   // The input arrives sorted by `order_keys`, and there are no partition keys.
   bool is_input_sorted = false;
+  // Only for the optimizer: a filter above drops the rows whose rank is greater.
+  std::optional<uint32_t> rank_limit;
+};
+
+inline constexpr uint32_t kMaxRankLimit = 1000;
+
+// May drop any row that at least `rank_limit` rows of its partition precede by `order_key`.
+struct RankFilterOperator {
+  std::vector<ColumnId> partition_keys;
+  SortKey order_key;
+  // From 1 to kMaxRankLimit.
+  size_t rank_limit = 1;
 };
 
 // UNION ALL: columns[i] is child_columns[child index][i], which has the same TypeId.
@@ -351,7 +363,7 @@ using Operator = std::variant<ScanOperator, ValuesOperator, ExternalScanOperator
                               ProjectOperator, JoinOperator, AggregateOperator, ExpandOperator,
                               SortOperator, LimitOperator, WindowOperator, AppendOperator,
                               ExchangeOperator, SharedScanOperator, UnnestOperator,
-                              CopyScanOperator, ClaimOperator, WriteOperator>;
+                              RankFilterOperator, CopyScanOperator, ClaimOperator, WriteOperator>;
 
 struct PlanNode {
   Operator operation;

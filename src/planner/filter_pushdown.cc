@@ -5,6 +5,7 @@
 #include "execution/expression_evaluator.h"
 #include "planner/plan_tree.h"
 #include "planner/predicates.h"
+#include "planner/window_rewrites.h"
 
 namespace mpp {
 namespace {
@@ -88,6 +89,7 @@ class FilterPushdown {
     } else if (auto* append = get_operator<AppendOperator>(node)) {
       push_into_append(node, *append, extract_filters(filters, std::not_fn(is_coordinator_only)));
     } else if (!node.children.empty()) {
+      if (auto* window = get_operator<WindowOperator>(node)) set_rank_limit(*window, filters);
       Filters pushed = extract_child_filters(node, filters);
       node.children[0] = push_filters(std::move(node.children[0]), std::move(pushed));
     }

@@ -7,6 +7,7 @@
 #include "planner/aggregate_lowering.h"
 #include "planner/join_order.h"
 #include "planner/predicates.h"
+#include "planner/rollup_cascade.h"
 #include "planner/shared_plans.h"
 #include "planner/window_rewrites.h"
 
@@ -157,6 +158,13 @@ class PhysicalPlanner {
     plan_.shared_plans[plan_index].root = std::exchange(subplan.node, {});
     subplan.node.estimated_row_count = row_count;
     shared_subplans_[plan_index] = std::move(subplan);
+  }
+
+  uint32_t add_shared_plan(Subplan subplan) {
+    const auto plan_index = static_cast<uint32_t>(plan_.shared_plans.size());
+    plan_.shared_plans.emplace_back();
+    finish_shared_plan(plan_index, std::move(subplan));
+    return plan_index;
   }
 
   Subplan plan_operator(SharedScanOperator& scan, PlanNode& /*node*/, Requirement /*requirement*/) {
@@ -311,7 +319,19 @@ class PhysicalPlanner {
   }
 
   Subplan plan_operator(ExpandOperator& expand, PlanNode& node, Requirement /*requirement*/) {
+    // Fewer groups are copied faster than they are stored.
+    constexpr double kMinCascadedGroupCount = 30'000;
+    const std::optional<AggregateOperator> finest =
+        can_cascade_grouping_sets(node)
+            ? std::optional(*get_operator<AggregateOperator>(node.children[0]))
+            : std::nullopt;
     Subplan subplan = plan_node(std::move(node.children[0]));
+    if (finest && subplan.distribution.is_partitioned() &&
+        subplan.get_row_count() >= kMinCascadedGroupCount * input_.node_count) {
+      const uint32_t plan_index = add_shared_plan(std::move(subplan));
+      return plan_node(
+          cascade_grouping_sets(plan_, expand, *finest, plan_index, node.output_columns));
+    }
     const auto set_count = static_cast<double>(expand.sets.size());
     for (size_t index = 0; index < expand.keys.size(); ++index) {
       estimator_.get_column(expand.set_keys[index]) =
@@ -378,24 +398,42 @@ class PhysicalPlanner {
     return subplan;
   }
 
+  // Adds a filter for the window's rank limit if it is estimated to drop most rows.
+  void add_rank_filter(Subplan& subplan, const WindowOperator& window) {
+    const double row_count = subplan.get_row_count();
+    if (!window.rank_limit || row_count < kMinParallelSortRowCount) return;
+    const double process_count =
+        subplan.distribution.is_grouped_by(window.partition_keys) ? 1 : input_.node_count;
+    const double kept_count =
+        *window.rank_limit * process_count *
+        estimator_.estimate_group_count(window.partition_keys, row_count / process_count);
+    if (kept_count > row_count / 2) return;
+    add_operator(
+        subplan,
+        RankFilterOperator{window.partition_keys, window.order_keys[0], *window.rank_limit},
+        kept_count);
+  }
+
   Subplan plan_operator(WindowOperator& window, PlanNode& node, Requirement /*requirement*/) {
     Subplan subplan = plan_node(std::move(node.children[0]));
     exchanges_.restrict_to_one_node(subplan);
     const double row_bytes = estimator_.estimate_row_bytes(subplan.node.output_columns);
     if (is_total_window(window) && subplan.distribution.is_partitioned() &&
         subplan.get_row_count() >= kMinParallelSortRowCount) {
-      const auto plan_index = static_cast<uint32_t>(plan_.shared_plans.size());
       const std::vector<ColumnId> columns = subplan.node.output_columns;
-      plan_.shared_plans.emplace_back();
-      finish_shared_plan(plan_index, std::move(subplan));
+      const uint32_t plan_index = add_shared_plan(std::move(subplan));
       return plan_node(
           join_window_totals(plan_, window, {plan_index, columns, columns}, node.output_columns));
     }
+    add_rank_filter(subplan, window);
     if (window.partition_keys.empty() && !window.order_keys.empty()) {
       window.is_input_sorted = is_sorted_by_window(subplan.node, window.order_keys) ||
                                gather_sorted_rows(subplan, {window.order_keys});
     }
-    group_rows(subplan, window.partition_keys, row_bytes);
+    if (!subplan.distribution.is_grouped_by(window.partition_keys)) {
+      group_rows(subplan, window.partition_keys, row_bytes);
+      add_rank_filter(subplan, window);
+    }
     add_operator(subplan, std::move(window), subplan.get_row_count());
     return subplan;
   }
@@ -470,9 +508,13 @@ class PhysicalPlanner {
     return {std::move(node), std::move(distribution), {}, row_count};
   }
 
-  static Subplan plan_operator(ExchangeOperator& /*exchange*/, PlanNode& /*node*/,
-                               Requirement /*requirement*/) {
-    throw_error(sqlstate::kInternalError, "the optimizer's input contains an exchange");
+  template <typename AddedOperator>
+    requires std::same_as<AddedOperator, ExchangeOperator> ||
+             std::same_as<AddedOperator, RankFilterOperator>
+  static Subplan plan_operator(AddedOperator& /*operation*/, PlanNode& /*node*/,
+                               const Requirement& /*requirement*/) {
+    throw_error(sqlstate::kInternalError,
+                "the optimizer's input contains an exchange or a rank filter");
   }
 
   QueryPlan& plan_;

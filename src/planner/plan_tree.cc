@@ -188,6 +188,9 @@ void visit_column_references(Operator& operation, absl::FunctionRef<void(ColumnI
                  [&](WindowOperator& window) {
                    visitor.visit_all(window.partition_keys, window.order_keys, window.functions);
                  },
+                 [&](RankFilterOperator& filter) {
+                   visitor.visit_all(filter.partition_keys, filter.order_key);
+                 },
                  [&](AppendOperator& append) { visitor.visit_all(append.child_columns); },
                  [&](ExchangeOperator& exchange) {
                    visitor.visit_all(exchange.keys, exchange.merge_keys);

@@ -1,8 +1,31 @@
 #include "planner/window_rewrites.h"
 
 #include "planner/column_pruning.h"
+#include "planner/predicates.h"
 
 namespace mpp {
+
+void set_rank_limit(WindowOperator& window, std::span<const Expression> filters) {
+  // Other functions can depend on the rows that follow.
+  const auto is_rank = [](const WindowFunction& function) {
+    return function.kind == WindowFunctionKind::kRowNumber ||
+           function.kind == WindowFunctionKind::kRank;
+  };
+  if (window.order_keys.empty() || !std::ranges::all_of(window.functions, is_rank)) return;
+  for (const Expression& filter : filters) {
+    if (filter.kind != ExpressionKind::kCompare || !is_constant_comparison(filter) ||
+        std::ranges::count(window.functions, filter.arguments[0].column_id,
+                           &WindowFunction::column_id) == 0 ||
+        !contains(std::array{Comparison::kEqual, Comparison::kLess, Comparison::kLessEqual},
+                  filter.comparison)) {
+      continue;
+    }
+    const auto* bound = std::get_if<int64_t>(&filter.arguments[1].value);
+    if (bound == nullptr || *bound < 1 || *bound > kMaxRankLimit) continue;
+    const int64_t limit = *bound - (filter.comparison == Comparison::kLess ? 1 : 0);
+    window.rank_limit = std::clamp<uint32_t>(limit, 1, window.rank_limit.value_or(kMaxRankLimit));
+  }
+}
 
 bool is_total_window(const WindowOperator& window) {
   const auto is_outermost = [&](const FrameBound& bound) {

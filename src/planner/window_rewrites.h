@@ -1,10 +1,13 @@
 #pragma once
 
-// Ways to evaluate a window without partition keys that do not sort all rows in one process.
+// Ways to evaluate a window without sorting all its rows, or not in one process.
 
 #include "planner/plan_tree.h"
 
 namespace mpp {
+
+// Sets window.rank_limit if one of `filters`, which apply to its output, bounds a rank.
+void set_rank_limit(WindowOperator& window, std::span<const Expression> filters);
 
 // Returns whether all functions are aggregates of the whole input, as in count(*) OVER ().
 bool is_total_window(const WindowOperator& window);

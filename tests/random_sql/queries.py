@@ -13,6 +13,7 @@ from random_sql.expressions import (
 from random_sql.schemas import COLUMN_TYPES
 
 JOIN_KINDS = ["JOIN"] * 5 + ["LEFT JOIN"] * 3 + ["RIGHT JOIN", "FULL JOIN"]
+DIRECTIONS = ["", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
 SET_OPERATORS = ["UNION ALL"] * 3 + ["UNION", "INTERSECT", "EXCEPT", "INTERSECT ALL", "EXCEPT ALL"]
 
 
@@ -199,6 +200,21 @@ class QueryGenerator:
         sql += f" OVER ({partition} {rng.choice([order, order, ''])})"
         return self.finish_aggregate(function, sql, type_class)
 
+    def draw_top_ranks(self, depth):
+        """Return a query that keeps the first rows of each partition."""
+        rng, alias = self.rng, next(self.aliases)
+        source, columns = self.draw_joins(depth, rng.choice([1, 1, 2]))
+        keys = [canonicalize(rng.choice(columns)) for _ in range(3)]
+        partition = rng.choice(["", f"PARTITION BY {keys[0].sql}", f"PARTITION BY {keys[0].sql}"])
+        order = ", ".join(f"{key.sql}{rng.choice(DIRECTIONS)}" for key in [*keys[1:], keys[0]])
+        targets = ", ".join(f"{key.sql} AS o{index}" for index, key in enumerate(keys))
+        return Query(
+            f"SELECT * FROM (SELECT {targets}, {rng.choice(['rank', 'row_number'])}()"
+            f" OVER ({partition} ORDER BY {order}) AS o3 FROM {source}) {alias}"
+            f" WHERE o3 {rng.choice(['=', '<', '<='])} {rng.randint(1, 3)}",
+            [key.type_class for key in keys] + ["int"],
+        )
+
     def draw_grouping(self, columns):
         """Return the operands of a grouped query, and its GROUP BY and HAVING clauses."""
         rng, expressions = self.rng, ExpressionGenerator(self.rng, columns)
@@ -257,6 +273,8 @@ class QueryGenerator:
         rng = self.rng
         if allows_cte and depth > 0 and rng.random() < 0.15:
             return self.draw_with_query(depth)
+        if rng.random() < 0.04:
+            return self.draw_top_ranks(depth - 1)
         is_ordered = rng.random() < 0.25
         if rng.random() < 0.12:
             type_classes = rng.sample(TYPE_CLASSES, rng.randint(1, 3))
@@ -267,7 +285,6 @@ class QueryGenerator:
             sql, type_classes = query.sql, query.type_classes
         if is_ordered:
             positions = rng.sample(range(1, len(type_classes) + 1), len(type_classes))
-            directions = ["", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
-            sql += " ORDER BY " + ", ".join(f"{p}{rng.choice(directions)}" for p in positions)
+            sql += " ORDER BY " + ", ".join(f"{p}{rng.choice(DIRECTIONS)}" for p in positions)
             sql += rng.choice(["", " LIMIT 5", " LIMIT 12 OFFSET 2", " OFFSET 3", " LIMIT 1"])
         return Query(sql, type_classes, is_ordered)

@@ -15,7 +15,7 @@ std::unique_ptr<PhysicalOperator> make_leaf_operator(const SliceContext& slice,
 // Aggregate, sort and window.
 std::unique_ptr<PhysicalOperator> make_blocking_operator(const SliceContext& slice,
                                                          const PlanNode& node, Demand demand);
-// Filter, project, expand, unnest and limit.
+// Filter, project, expand, unnest, rank filter and limit.
 std::unique_ptr<PhysicalOperator> make_streaming_operator(const SliceContext& slice,
                                                           const PlanNode& node, Demand demand);
 std::unique_ptr<PhysicalOperator> make_append_operator(const SliceContext& slice,

@@ -6,6 +6,7 @@
 #include "execution/aggregate/partial_aggregate.h"
 #include "execution/operators/operators.h"
 #include "execution/operators/row_filter.h"
+#include "execution/window/rank_filter.h"
 
 namespace mpp {
 namespace {
@@ -137,6 +138,11 @@ class StreamingOperator final : public PhysicalOperator {
       add_referenced_columns(input_columns_, unnest->call);
       create_transform_ = [this, context = slice.get_operator_context(node)] {
         return make_unnest_transform(context, input_columns_, output_columns_);
+      };
+    } else if (std::holds_alternative<RankFilterOperator>(node.operation)) {
+      input_columns_ = node.children[0].output_columns;
+      create_transform_ = [this, context = slice.get_operator_context(node)] {
+        return make_rank_filter(context, output_columns_);
       };
     } else if (std::holds_alternative<AggregateOperator>(node.operation)) {
       configure_partial_aggregate(slice.get_operator_context(node));

@@ -116,6 +116,9 @@ bool visit_filter_targets(const PlanNode& node, ColumnId column_id,
   if (const auto* window = std::get_if<WindowOperator>(&node.operation)) {
     return contains_column(window->partition_keys, column_id) && can_child_apply(0, column_id);
   }
+  if (const auto* filter = std::get_if<RankFilterOperator>(&node.operation)) {
+    return contains_column(filter->partition_keys, column_id) && can_child_apply(0, column_id);
+  }
   if (const auto* append = std::get_if<AppendOperator>(&node.operation)) {
     const size_t column_index = find_column_index(append->columns, column_id);
     for (size_t index = 0; index < node.children.size(); ++index) {

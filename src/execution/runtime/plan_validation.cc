@@ -296,6 +296,13 @@ class NodeValidator {
     }
     for (const WindowFunction& function : window.functions) define_column(function.column_id);
   }
+  void check_operator(const RankFilterOperator& filter) const {
+    check_child_count(1);
+    check_columns(filter.partition_keys);
+    check_column(filter.order_key.column_id);
+    require(filter.rank_limit >= 1 && filter.rank_limit <= kMaxRankLimit,
+            "the rank limit is out of range");
+  }
   void check_operator(const AppendOperator& append) {
     check_child_count(append.child_columns.size());
     for (size_t index = 0; index < node_.children.size(); ++index) {

@@ -297,6 +297,12 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
                     .details = {{"Partition Key", format_columns(window.partition_keys)},
                                 {"Sort Key", format_sort_keys(window.order_keys)}}};
           },
+          [&](const RankFilterOperator& filter) -> Description {
+            return {.name = "Rank Filter",
+                    .details = {{"Partition Key", format_columns(filter.partition_keys)},
+                                {"Sort Key", format_sort_keys({filter.order_key})},
+                                {"Limit", std::to_string(filter.rank_limit)}}};
+          },
           [&](const AppendOperator&) -> Description { return {"Append"}; },
           [&](const ExchangeOperator& exchange) -> Description {
             return {.name = get_name(kExchangeNames, exchange.kind),
