@@ -4,6 +4,11 @@ import pytest
 
 from harness.explain import explain, is_wholly_distributed
 
+JSON_TEXTS = """
+    1 1.0 1.00 -1 10000 0.0001 0 -0.0 1e300 1e-300 "1" true false null [] {} [1] [[1]] [1.000]
+    [1,[2]] [[1],2] [[],[1]] [[1],[]] ["a","b"] ["ab",""] {"a":1,"bb":[2]} {"bb":[2.0],"a":1.0}
+    {"a":"bb"} {"ab":"b"}
+"""
 LONG_LIST = ", ".join(f'"{"x" * n}", {n}.5' for n in range(40))
 SHORT_JSON_VALUES = """
     1 1.0 1.00 -1 10000 0.0001 0 -0.0 1e300 1e-300 "1" true false null [] {} [1] [[1]]

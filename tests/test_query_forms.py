@@ -103,6 +103,14 @@ JOINS = """
 """
 
 AGGREGATES = """
+    SELECT id, count(*) OVER w, avg(price) OVER w, min(note) OVER w, stddev(quantity) OVER w,
+           sum(id * interval '1 hour') OVER w, sum(quantity::real) OVER w, lag(id) OVER w
+        FROM orders WINDOW w AS (PARTITION BY code ORDER BY id
+                                 ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW);
+    SELECT id, sum(id) OVER (ORDER BY day RANGE '2 days' PRECEDING EXCLUDE GROUP),
+           max(price) OVER (ORDER BY quantity GROUPS 1 PRECEDING EXCLUDE TIES),
+           sum(id) OVER (ORDER BY day GROUPS BETWEEN 1 FOLLOWING AND 2 FOLLOWING EXCLUDE TIES),
+           sum(id) OVER (RANGE UNBOUNDED PRECEDING EXCLUDE CURRENT ROW) FROM orders;
     SELECT avg(quantity), avg(price), avg(id::bigint), bool_or(quantity > 4), every(id > 0),
            variance(price), var_pop(quantity), stddev(quantity), stddev_pop(price) FROM orders;
     SELECT c.id, c.name, count(*) FROM customers c JOIN orders o ON o.customer = c.id GROUP BY c.id;
@@ -294,7 +302,8 @@ MIXED_QUERIES = """
     SELECT id, unnest(tags) FROM orders ORDER BY id LIMIT 5;
     SELECT json_agg(o ORDER BY id) FROM orders o WHERE id < 4;
     SELECT count(*) FROM orders GROUP BY note COLLATE any_case;
-    SELECT note COLLATE "unicode", count(*) FROM orders GROUP BY 1 ORDER BY 1 LIMIT 2;
+    SELECT id FROM orders ORDER BY note COLLATE any_case, id LIMIT 2;
+    SELECT id, first_value(id) OVER (ORDER BY id ROWS 2 PRECEDING EXCLUDE CURRENT ROW) FROM orders;
     SELECT negate(id), rank() OVER (ORDER BY price) FROM orders ORDER BY price, id LIMIT 5;
     SELECT customer, negate(count(*)::int) FROM orders WHERE negate(id) > -50 AND id > 9
         GROUP BY customer;

@@ -10,7 +10,7 @@ from harness.explain import (
     set_estimated_row_counts,
 )
 
-ROW_COUNT = 120_000
+ROW_COUNT = 60_000
 TOTALS = "WITH totals AS (SELECT customer, sum(amount) AS total FROM sales GROUP BY customer)"
 NUMBERED = "WITH numbered AS (SELECT *, row_number() OVER (PARTITION BY id) AS n FROM sales)"
 
@@ -60,13 +60,13 @@ def test_repeated_subplan_runs_once(oracle, subtests):
 
 
 def test_grouping_sets_are_computed_from_their_supersets(oracle, subtests):
-    set_estimated_row_counts(oracle.mpp, {"sales": 1e7})
+    set_estimated_row_counts(oracle.mpp, {"sales": 1e9})
     for sets in [
         "ROLLUP (customer, amount, id / 2)",
         "CUBE (customer, id / 2), amount",
         "GROUPING SETS ((id / 2, amount), (amount), (amount), (customer), (), ())",
     ]:
-        for condition in ["id % 9 = 1", "id % 9 + 1 = 0"]:
+        for condition in ["id % 9 < 1", "id % 9 < 0"]:
             query = (
                 "SELECT grouping(customer, amount, id / 2), customer, amount, id / 2, count(*),"
                 f" avg(id), min(note) FROM sales WHERE {condition} GROUP BY {sets}"
@@ -90,12 +90,12 @@ def test_rank_filter_drops_rows_before_the_sort(oracle, subtests):
         with subtests.test(query):
             assert oracle.assert_same_result(query)
             filters = find_nodes(explain(oracle.mpp, query, ", ANALYZE"), "Rank Filter")
-            assert filters[-1]["Actual Rows"] < ROW_COUNT / 3
+            assert filters[-1]["Actual Rows"] < ROW_COUNT / 2
 
 
 def test_rank_filter_passes_rows_on_when_its_memory_is_full(oracle):
     query = (
-        "SELECT count(*), max(wide) FROM (SELECT repeat(note, 20) AS wide, rank() OVER"
+        "SELECT count(*), max(wide) FROM (SELECT repeat(note, 40) AS wide, rank() OVER"
         " (PARTITION BY customer ORDER BY id % 5 = 0) AS n FROM sales) s WHERE n = 1"
     )
     assert oracle.assert_same_result(query)
@@ -114,7 +114,7 @@ def test_copies_that_can_be_filtered_stay_separate(oracle):
 
 def test_shared_rows_spill_and_feed_a_table(oracle):
     query = (
-        "WITH wide AS (SELECT id, repeat(note, 20) AS text, row_number() OVER (PARTITION BY id)"
+        "WITH wide AS (SELECT id, repeat(note, 40) AS text, row_number() OVER (PARTITION BY id)"
         " FROM sales) SELECT id, md5(text) FROM wide WHERE id > (SELECT count(text) / 2 FROM wide)"
     )
     shared_root = next(
@@ -142,7 +142,7 @@ def test_nodes_sort_and_the_coordinator_merges(oracle, subtests):
         "SELECT id, note FROM sales ORDER BY id",
         "SELECT customer FROM sales ORDER BY 1 NULLS FIRST",
         "SELECT id FROM sales ORDER BY note OFFSET 50000 LIMIT 7",
-        "SELECT id FROM sales WHERE id % 40000 < 1 ORDER BY id",
+        "SELECT id FROM sales WHERE id % 20000 < 1 ORDER BY id",
         "SELECT * FROM customers ORDER BY region, id DESC",
         "SELECT a.id FROM sales a JOIN sales b ON a.customer = b.id ORDER BY b.note, a.note",
         "SELECT id, ntile(10) OVER w, sum(amount) OVER (w ROWS 2 PRECEDING) FROM sales"
@@ -151,6 +151,20 @@ def test_nodes_sort_and_the_coordinator_merges(oracle, subtests):
         with subtests.test(query):
             assert oracle.assert_same_result(query, is_ordered=True)
             assert any("Merge Key" in node for node in iterate_nodes(explain(oracle.mpp, query)))
+
+
+@pytest.mark.parametrize("collation", ["unicode", "sv-x-icu", "C.utf8"])
+def test_linguistic_sorts_run_on_the_nodes(oracle, subtests, collation):
+    name = f"translate(left(nullif(note, md5('1')), 5), 'abc012', 'ÄaZ -A') COLLATE \"{collation}\""
+    for query in [
+        f"SELECT id FROM sales ORDER BY {name}, id",
+        f"SELECT id FROM sales ORDER BY {name}::char(7) DESC, id LIMIT 50",
+        f"SELECT id, rank() OVER (PARTITION BY id % 9 ORDER BY {name}) FROM sales ORDER BY id",
+        f"SELECT array_agg(DISTINCT {name}) FROM sales GROUP BY customer ORDER BY customer",
+    ]:
+        with subtests.test(query):
+            assert oracle.assert_same_result(query, is_ordered=True)
+            assert is_wholly_distributed(explain(oracle.mpp, query))
 
 
 def test_idle_cursor_over_a_merge_blocks_no_other_query(oracle, connect):

@@ -11,6 +11,7 @@
 #include "execution/expression.h"
 #include "execution/load/copy_format.h"
 #include "execution/load/row_claim.h"
+#include "execution/sort/collator.h"
 #include "storage/schema.h"
 #include "transaction/snapshot.h"
 
@@ -162,6 +163,8 @@ struct SortKey {
   ColumnId column_id = 0;
   bool is_descending = false;
   bool are_nulls_first = false;
+  // Without one, strings sort by their bytes.
+  std::optional<Collation> collation;
 
   bool operator==(const SortKey&) const = default;
 };
@@ -203,6 +206,9 @@ enum class WindowFunctionKind : uint8_t {
   kNthValue,
 };
 
+// The rows of its frame that a function sees. A frame with EXCLUDE consists of up to three parts.
+enum class FramePart : uint8_t { kAll, kBeforeRow, kAfterRow, kBeforePeers, kAfterPeers, kRow };
+
 struct WindowFunction {
   ColumnId column_id = 0;
   WindowFunctionKind kind = WindowFunctionKind::kRowNumber;
@@ -210,6 +216,7 @@ struct WindowFunction {
   // The SQL function's arguments, in order.
   std::vector<ColumnId> arguments;
   std::optional<ColumnId> filter;
+  FramePart frame_part = FramePart::kAll;
 };
 
 // Sorts its input and adds columns to it.

@@ -11,7 +11,9 @@ void set_rank_limit(WindowOperator& window, std::span<const Expression> filters)
     return function.kind == WindowFunctionKind::kRowNumber ||
            function.kind == WindowFunctionKind::kRank;
   };
-  if (window.order_keys.empty() || !std::ranges::all_of(window.functions, is_rank)) return;
+  if (window.order_keys.empty() || window.order_keys[0].collation ||
+      !std::ranges::all_of(window.functions, is_rank))
+    return;
   for (const Expression& filter : filters) {
     if (filter.kind != ExpressionKind::kCompare || !is_constant_comparison(filter) ||
         std::ranges::count(window.functions, filter.arguments[0].column_id,
@@ -35,7 +37,8 @@ bool is_total_window(const WindowOperator& window) {
   return window.partition_keys.empty() && window.order_keys.empty() &&
          is_outermost(window.frame_start) && is_outermost(window.frame_end) &&
          std::ranges::all_of(window.functions, [](const WindowFunction& function) {
-           return function.kind == WindowFunctionKind::kAggregate;
+           return function.kind == WindowFunctionKind::kAggregate &&
+                  function.frame_part == FramePart::kAll;
          });
 }
 

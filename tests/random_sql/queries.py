@@ -192,13 +192,20 @@ class QueryGenerator:
         rng = self.rng
         function, sql, type_class = self.draw_aggregate(expressions, allows_distinct=False)
         frame = rng.choice(["", "", "GROUPS 1 PRECEDING", "RANGE UNBOUNDED PRECEDING"])
+        if frame and rng.random() < 0.4:
+            frame += f" EXCLUDE {rng.choice(['CURRENT ROW', 'GROUP', 'TIES'])}"
         if rng.random() < 0.3:
             function, sql, type_class = "rank", rng.choice(["rank()", "dense_rank()"]), "int"
         key = rng.choice(["{}", "{}", "to_jsonb({})"]).format(expressions.draw_operand().sql)
         partition = rng.choice(["", f"PARTITION BY {key}"])
-        order = f"ORDER BY {expressions.draw_operand().sql} {rng.choice(['', 'DESC'])} {frame}"
+        order = f"ORDER BY {self.draw_sort_key(expressions.draw_operand())} {frame}"
         sql += f" OVER ({partition} {rng.choice([order, order, ''])})"
         return self.finish_aggregate(function, sql, type_class)
+
+    def draw_sort_key(self, operand):
+        is_collated = operand.type_class in ("text", "char") and self.rng.random() < 0.3
+        collation = ' COLLATE "unicode"' if is_collated else ""
+        return f"{operand.sql}{collation}{self.rng.choice(DIRECTIONS)}"
 
     def draw_top_ranks(self, depth):
         """Return a query that keeps the first rows of each partition."""
@@ -206,7 +213,7 @@ class QueryGenerator:
         source, columns = self.draw_joins(depth, rng.choice([1, 1, 2]))
         keys = [canonicalize(rng.choice(columns)) for _ in range(3)]
         partition = rng.choice(["", f"PARTITION BY {keys[0].sql}", f"PARTITION BY {keys[0].sql}"])
-        order = ", ".join(f"{key.sql}{rng.choice(DIRECTIONS)}" for key in [*keys[1:], keys[0]])
+        order = ", ".join(self.draw_sort_key(key) for key in [*keys[1:], keys[0]])
         targets = ", ".join(f"{key.sql} AS o{index}" for index, key in enumerate(keys))
         return Query(
             f"SELECT * FROM (SELECT {targets}, {rng.choice(['rank', 'row_number'])}()"

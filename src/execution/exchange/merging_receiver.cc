@@ -41,8 +41,8 @@ class MergingSource final : public Source {
         {environment.query_id, node.id}, get_remote_addresses(environment, exchange.senders),
         slice.wake);
     for (const SortKey& key : exchange.merge_keys) {
-      order_.push_back({find_column_index(node.output_columns, key.column_id), key.is_descending,
-                        key.are_nulls_first});
+      order_.push_back(
+          make_order_column(find_column_index(node.output_columns, key.column_id), key));
     }
     std::vector<std::unique_ptr<SortedRun>> runs(exchange.senders.size());
     for (auto& run : runs) run = std::make_unique<PrefetchedRun>(senders_.emplace_back());

@@ -79,7 +79,12 @@ class NodeValidator {
     for (const ColumnId column_id : column_ids) check_column(column_id);
   }
   void check_sort_keys(std::span<const SortKey> keys) const {
-    for (const SortKey& key : keys) check_column(key.column_id);
+    for (const SortKey& key : keys) {
+      check_column(key.column_id);
+      const TypeId type_id = get_type_id(key.column_id);
+      require(!key.collation || type_id == TypeId::kText || type_id == TypeId::kBpchar,
+              "a key with a collation is not text");
+    }
   }
   void check_child_count(size_t count) const {
     require(node_.children.size() == count, "the number of children is wrong");
@@ -289,7 +294,10 @@ class NodeValidator {
             "a window over sorted input has partition keys");
     for (const WindowFunction& function : window.functions) {
       require(function.kind <= WindowFunctionKind::kNthValue &&
-                  function.aggregate_function <= AggregateFunction::kAnyValue,
+                  function.aggregate_function <= AggregateFunction::kAnyValue &&
+                  function.frame_part <= (function.kind == WindowFunctionKind::kAggregate
+                                              ? FramePart::kRow
+                                              : FramePart::kAll),
               "a window function is unknown");
       check_columns(function.arguments);
       if (function.filter) check_column(*function.filter);
@@ -302,6 +310,7 @@ class NodeValidator {
     check_column(filter.order_key.column_id);
     require(filter.rank_limit >= 1 && filter.rank_limit <= kMaxRankLimit,
             "the rank limit is out of range");
+    require(!filter.order_key.collation, "a rank filter has a collation");
   }
   void check_operator(const AppendOperator& append) {
     check_child_count(append.child_columns.size());

@@ -11,6 +11,7 @@ namespace {
 
 // Bounds the time for which a writer cannot be cancelled.
 constexpr uint32_t kMaxRunRowCount = 1 << 21;
+constexpr uint32_t kMaxCollatedRunRowCount = 1 << 16;
 // The normalized keys and the permutation.
 constexpr size_t kSortBytesPerRow = 32;
 // The runs per merge while other holders exceed the budget. A cursor may keep its last merge open.
@@ -43,7 +44,7 @@ class ExternalSorter::Writer final : public SinkWriter {
                              builder_.get_row_count() * kSortBytesPerRow)) {
       finish_run();
       spill_memory_runs();
-    } else if (builder_.get_row_count() >= kMaxRunRowCount) {
+    } else if (builder_.get_row_count() >= sorter_.max_run_row_count_) {
       finish_run();
       if (sorter_.context_.memory_budget.is_exceeded()) spill_memory_runs();
     }
@@ -118,11 +119,14 @@ ExternalSorter::ExternalSorter(const OperatorContext& context, std::span<const S
       row_limit_(row_limit ? std::max<int64_t>(0, *row_limit) : UINT64_MAX),
       max_merged_run_count_(std::clamp<size_t>(
           context.memory_budget.get_limit_bytes() / 8 / kMergeBytesPerRun, 8, 128)),
+      max_run_row_count_(
+          std::ranges::any_of(keys, [](const SortKey& key) { return key.collation.has_value(); })
+              ? kMaxCollatedRunRowCount
+              : kMaxRunRowCount),
       merge_reservation_(context.memory_budget) {
   for (const SortKey& key : keys) {
     add_columns(columns_, {&key.column_id, 1});
-    order_.push_back(
-        {find_column_index(columns_, key.column_id), key.is_descending, key.are_nulls_first});
+    order_.push_back(make_order_column(find_column_index(columns_, key.column_id), key));
   }
 }
 

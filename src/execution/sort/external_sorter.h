@@ -39,6 +39,7 @@ class ExternalSorter {
   std::vector<OrderColumn> order_;
   const uint64_t row_limit_;
   const size_t max_merged_run_count_;
+  const uint32_t max_run_row_count_;
 
   std::mutex runs_mutex_;
   std::deque<std::unique_ptr<SortedRun>> runs_;

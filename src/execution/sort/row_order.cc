@@ -1,5 +1,7 @@
 #include "execution/sort/row_order.h"
 
+#include <functional>
+
 #include "common/decimal.h"
 #include "common/hash.h"
 #include "execution/expression/vector_operations.h"
@@ -55,7 +57,13 @@ int compare_rows(const Batch& left, uint32_t left_row, const Batch& right, uint3
       return is_null(left_value) == key.are_nulls_first ? -1 : 1;
     }
     if (is_null(left_value)) continue;
-    const int result = compare_values(left_column.type_id, left_value, right_value);
+    const auto get_text = [&](const Value& value) {
+      const std::string_view text = std::get<std::string>(value);
+      return left_column.type_id == TypeId::kBpchar ? trim_padding(text) : text;
+    };
+    const int result = key.collator != nullptr
+                           ? key.collator->compare(get_text(left_value), get_text(right_value))
+                           : compare_values(left_column.type_id, left_value, right_value);
     if (result != 0) return (result < 0) != key.is_descending ? -1 : 1;
   }
   return 0;
@@ -69,7 +77,7 @@ std::vector<uint32_t> select_rows_up_to(const Vector& column, const Vector& thre
   const uint8_t* nulls = keys.nulls.get();
   std::vector<uint32_t> rows(keys.row_count);
   size_t count = 0;
-  visit_comparable(keys, limit, [&](const auto* values, const auto* limit_value, auto compare) {
+  const auto select = [&](const auto* values, const auto* limit_value, auto compare) {
     for (uint32_t row = 0; row < rows.size(); ++row) {
       rows[count] = row;
       if (nulls != nullptr && nulls[row] != 0) {
@@ -81,7 +89,13 @@ std::vector<uint32_t> select_rows_up_to(const Vector& column, const Vector& thre
         count += order.is_descending ? result >= 0 : result <= 0;
       }
     }
-  });
+  };
+  if (order.collator != nullptr) {
+    select(keys.get_values<std::string_view>(), limit.get_values<std::string_view>(),
+           std::bind_front(&Collator::compare, order.collator));
+  } else {
+    visit_comparable(keys, limit, select);
+  }
   rows.resize(count);
   return rows;
 }

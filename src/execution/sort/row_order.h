@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/vector.h"
+#include "execution/plan.h"
 
 namespace mpp {
 
@@ -13,7 +14,12 @@ struct OrderColumn {
   size_t column_index = 0;
   bool is_descending = false;
   bool are_nulls_first = false;
+  const Collator* collator = nullptr;
 };
+
+inline OrderColumn make_order_column(size_t column_index, const SortKey& key) {
+  return {column_index, key.is_descending, key.are_nulls_first, find_collator(key.collation)};
+}
 
 // Returns the row indexes of `rows` in sorted order. The order of equal rows is unspecified.
 std::vector<uint32_t> sort_rows(const Batch& rows, std::span<const OrderColumn> order);

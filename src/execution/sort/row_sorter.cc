@@ -2,7 +2,9 @@
 // word only for rows that are still tied. Integer columns share a word as far as their ranges
 // allow.
 
+#include <absl/container/flat_hash_map.h>
 #include <hwy/contrib/sort/vqsort.h>
+#include <boost/sort/spinsort/spinsort.hpp>
 
 #include <algorithm>
 #include <bit>
@@ -30,6 +32,29 @@ struct KeyLevel {
   std::optional<RowComparator> comparator;
   bool is_descending = false;
 };
+
+// Returns each row's position among the distinct strings, since a collator's comparison is slow.
+std::vector<uint32_t> rank_strings(const Vector& flat, const Collator& collator) {
+  absl::flat_hash_map<std::string_view, uint32_t> ids;
+  std::vector<std::string_view> strings;
+  std::vector<uint32_t> ranks(flat.row_count);
+  for (uint32_t row = 0; row < flat.row_count; ++row) {
+    const std::string_view text = flat.is_null(row) ? "" : flat.get_values<std::string_view>()[row];
+    const auto [entry, is_new] = ids.try_emplace(text, strings.size());
+    if (is_new) strings.push_back(text);
+    ranks[row] = entry->second;
+  }
+  std::vector<uint32_t> sorted_ids(strings.size());
+  std::iota(sorted_ids.begin(), sorted_ids.end(), 0);
+  // A merge sort needs the fewest comparisons, and fewer still for the sorted runs of a merge.
+  boost::sort::spinsort(sorted_ids.begin(), sorted_ids.end(), [&](uint32_t left, uint32_t right) {
+    return collator.compare(strings[left], strings[right]) < 0;
+  });
+  std::vector<uint32_t> rank_by_id(strings.size());
+  for (uint32_t rank = 0; rank < sorted_ids.size(); ++rank) rank_by_id[sorted_ids[rank]] = rank;
+  for (uint32_t& rank : ranks) rank = rank_by_id[rank];
+  return ranks;
+}
 
 class RowSorter {
  public:
@@ -68,7 +93,10 @@ class RowSorter {
     if (nulls != nullptr) {
       add_field(nullptr, key.are_nulls_first, [nulls](uint32_t row) { return nulls[row]; });
     }
-    if (keys.physical_type == PhysicalType::kInt64) {
+    if (key.collator != nullptr) {
+      const std::vector<uint32_t> ranks = rank_strings(keys, *key.collator);
+      add_field(nulls, key.is_descending, [&](uint32_t row) { return ranks[row]; });
+    } else if (keys.physical_type == PhysicalType::kInt64) {
       add_field(nulls, key.is_descending,
                 [values = keys.get_values<int64_t>()](uint32_t row) { return values[row]; });
     } else if (keys.physical_type == PhysicalType::kInt128) {

@@ -52,6 +52,12 @@ std::vector<int64_t> compute_order_keys(const Vector& column, const SortKey& ord
     fill_keys([&](uint32_t row) { return get_order_key({}, convert_to_double(values, row)); });
     return keys;
   }
+  if (values.type_id == TypeId::kInterval) {
+    fill_keys([&](uint32_t row) {
+      return get_order_key({}, static_cast<double>(values.get_values<Int128>()[row]));
+    });
+    return keys;
+  }
   visit_physical_type(values.physical_type, [&]<typename T>() {
     fill_keys(
         [typed = values.get_values<T>()](uint32_t row) { return get_order_key({}, typed[row]); });
@@ -162,6 +168,8 @@ class RankFilter final : public Transform {
       held_row_count_ = held_byte_count_ = 0;
       for (HeldBatch& held : std::exchange(held_batches_, {})) hold_batch(std::move(held));
       next_retest_row_count_ = std::max(3 * held_row_count_, kMinRetestedRowCount);
+      // Keys that tie, such as strings with a common prefix, exclude nothing.
+      if (held_row_count_ == input_row_count_) return false;
     }
     const size_t byte_count =
         held_byte_count_ + heaps_.capacity() * sizeof(int64_t) + partitions_->get_byte_count();

@@ -189,10 +189,13 @@ class WindowReader final : public SourceReader {
     }
     results_ = Batch{.row_count = layout_.get_row_count()};
     for (const WindowFunction& function : window_.functions) {
+      const bool is_clipped = function.frame_part != FramePart::kAll;
+      PooledVector<RowRange> parts;
+      if (is_clipped) parts = clip_frames(frames, layout_, function.frame_part);
       WindowCall call{.function = function,
                       .result_type_id = context_.plan.column_types[function.column_id].id,
                       .layout = layout_,
-                      .frames = frames,
+                      .frames = is_clipped ? parts : frames,
                       .filter = function.filter ? get_argument(*function.filter) : nullptr,
                       .is_cancelled = context_.evaluation.is_cancelled};
       for (const ColumnId argument : function.arguments) {

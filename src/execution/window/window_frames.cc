@@ -91,4 +91,24 @@ PooledVector<RowRange> compute_frames(const WindowOperator& window, const Window
   return frames;
 }
 
+PooledVector<RowRange> clip_frames(std::span<const RowRange> frames, const WindowLayout& layout,
+                                   FramePart part) {
+  using enum FramePart;
+  PooledVector<RowRange> parts(frames.size());
+  layout.visit_rows([&](const WindowLayout::RowContext& context) {
+    const RowRange frame = frames[context.row];
+    const RowRange center = part == kBeforePeers || part == kAfterPeers
+                                ? context.peers
+                                : RowRange{context.row, context.row + 1};
+    const uint32_t begin = std::clamp(center.begin, frame.begin, frame.end);
+    const uint32_t end = std::clamp(center.end, frame.begin, frame.end);
+    if (part == kBeforeRow || part == kBeforePeers) {
+      parts[context.row] = {frame.begin, begin};
+    } else {
+      parts[context.row] = part == kRow ? RowRange{begin, end} : RowRange{end, frame.end};
+    }
+  });
+  return parts;
+}
+
 }  // namespace mpp

@@ -72,4 +72,8 @@ bool has_range_offset(const WindowOperator& window);
 PooledVector<RowRange> compute_frames(const WindowOperator& window, const WindowLayout& layout,
                                       const Vector* order_key);
 
+// Returns `part` of each frame. These bounds do not decrease either.
+PooledVector<RowRange> clip_frames(std::span<const RowRange> frames, const WindowLayout& layout,
+                                   FramePart part);
+
 }  // namespace mpp

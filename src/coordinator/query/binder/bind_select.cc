@@ -74,9 +74,13 @@ SortKey make_sort_key(QueryPlan& plan, PlanNode& node, const SortGroupClause& cl
     throw UnsupportedQuery("sorting by an operator that is not the type's default");
   }
   require_collation(exprType(expression), exprCollation(expression));
-  if (!has_bytewise_order(exprCollation(expression))) refuse_collation(exprCollation(expression));
+  std::optional<Collation> collation;
+  if (!has_bytewise_order(exprCollation(expression))) {
+    collation = find_linguistic_collation(exprCollation(expression));
+    if (!collation) refuse_collation(exprCollation(expression));
+  }
   return {project_expression(plan, node, get_order_key(make_column(plan, column_id))),
-          clause.sortop == operators.gt_opr, clause.nulls_first};
+          clause.sortop == operators.gt_opr, clause.nulls_first, std::move(collation)};
 }
 
 Node* get_clause_expression(const SortGroupClause& clause, List* targets) {

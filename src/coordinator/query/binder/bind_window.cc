@@ -9,6 +9,7 @@ extern "C" {
 #include "catalog/pg_type.h"
 #include "datatype/timestamp.h"
 #include "optimizer/optimizer.h"
+#include "utils/fmgroids.h"
 }
 
 namespace mpp {
@@ -27,25 +28,60 @@ constexpr std::pair<std::string_view, WindowFunctionKind> kWindowFunctions[] = {
     {"last_value", WindowFunctionKind::kLastValue},
     {"nth_value", WindowFunctionKind::kNthValue}};
 
+// By the type of a sum or count.
+constexpr std::pair<TypeId, Oid> kAdditions[] = {{TypeId::kInt64, F_INT8PL},
+                                                 {TypeId::kNumeric, F_NUMERIC_ADD},
+                                                 {TypeId::kFloat32, F_FLOAT4PL},
+                                                 {TypeId::kFloat64, F_FLOAT8PL},
+                                                 {TypeId::kInterval, F_INTERVAL_PL}};
+
+// Returns the parts of the frame that EXCLUDE leaves, in row order.
+std::vector<FramePart> list_frame_parts(const WindowClause& clause) {
+  using enum FramePart;
+  switch (clause.frameOptions & FRAMEOPTION_EXCLUSION) {
+    case FRAMEOPTION_EXCLUDE_CURRENT_ROW:
+      return {kBeforeRow, kAfterRow};
+    case FRAMEOPTION_EXCLUDE_GROUP:
+      return {kBeforePeers, kAfterPeers};
+    case FRAMEOPTION_EXCLUDE_TIES:
+      return {kBeforePeers, kRow, kAfterPeers};
+    default:
+      return {kAll};
+  }
+}
+
 class WindowPrimitiveBuilder final : public PrimitiveBuilder {
  public:
   using DefineColumn = absl::FunctionRef<ColumnId(Expression)>;
 
-  WindowPrimitiveBuilder(QueryPlan& plan, WindowOperator& window, std::optional<Expression> filter,
+  WindowPrimitiveBuilder(QueryPlan& plan, const CallBuilder& calls, WindowOperator& window,
+                         std::span<const FramePart> parts, std::optional<Expression> filter,
                          DefineColumn define)
-      : plan_(plan), window_(window), filter_(std::move(filter)), define_(define) {}
+      : plan_(plan),
+        calls_(calls),
+        window_(window),
+        parts_(parts),
+        filter_(std::move(filter)),
+        define_(define) {}
 
   Expression add_primitive(AggregateFunction function, std::optional<Expression> argument,
                            Type result_type) override {
-    WindowFunction primitive{plan_.add_column(result_type), WindowFunctionKind::kAggregate,
-                             function};
+    WindowFunction primitive{.kind = WindowFunctionKind::kAggregate,
+                             .aggregate_function = function};
     if (argument) {
       if (filter_ && can_raise_error(*argument)) argument = make_conditional(*filter_, *argument);
       primitive.arguments.push_back(define_(std::move(*argument)));
     }
     if (filter_) primitive.filter = define_(*filter_);
-    window_.functions.push_back(primitive);
-    return make_column(plan_, primitive.column_id);
+    Expression result;
+    for (const FramePart& part : parts_) {
+      primitive.column_id = plan_.add_column(result_type);
+      primitive.frame_part = part;
+      window_.functions.push_back(primitive);
+      Expression value = make_column(plan_, primitive.column_id);
+      result = &part == &parts_.front() ? value : combine_parts(function, result, value);
+    }
+    return result;
   }
 
   Expression get_pivot(const Expression& /*value*/) override {
@@ -53,8 +89,26 @@ class WindowPrimitiveBuilder final : public PrimitiveBuilder {
   }
 
  private:
+  // The aggregate of an empty part is NULL, or 0 for a count.
+  [[nodiscard]] Expression combine_parts(AggregateFunction function, const Expression& left,
+                                         const Expression& right) const {
+    using enum AggregateFunction;
+    if (function == kAnyValue) return make_coalesce(left, right);
+    if (function == kMin || function == kMax) {
+      // Of equal values, such as 1.0 and 1.00, the host's aggregate keeps the later one.
+      return make_operation(function == kMin ? ExpressionKind::kLeast : ExpressionKind::kGreatest,
+                            left.type, {right, left});
+    }
+    const auto* addition =
+        std::ranges::find(kAdditions, left.type.id, &std::pair<TypeId, Oid>::first);
+    return make_operation(ExpressionKind::kCoalesce, left.type,
+                          {calls_.make_call(addition->second, {left, right}), left, right});
+  }
+
   QueryPlan& plan_;
+  const CallBuilder& calls_;
   WindowOperator& window_;
+  std::span<const FramePart> parts_;
   std::optional<Expression> filter_;
   DefineColumn define_;
 };
@@ -134,9 +188,7 @@ void Binder::bind_windows(List* targets, Scope& scope) {
   const std::vector<SortKey> input_order = get_output_order(scope.node);
   foreach_node(WindowClause, clause, scope.query->windowClause) {
     if (!contains(functions | std::views::transform(&WindowFunc::winref), clause->winref)) continue;
-    if ((clause->frameOptions & FRAMEOPTION_EXCLUSION) != 0) {
-      throw UnsupportedQuery("a window frame with EXCLUDE");
-    }
+    const std::vector<FramePart> parts = list_frame_parts(*clause);
     WindowOperator window;
     std::vector<NamedExpression> projection;
     const auto define = [&](Expression value) {
@@ -173,7 +225,7 @@ void Binder::bind_windows(List* targets, Scope& scope) {
         if (function->aggfilter != nullptr) {
           filter = bind_single_evaluation(as_node(function->aggfilter), scope);
         }
-        WindowPrimitiveBuilder primitives(plan_, window, std::move(filter), define);
+        WindowPrimitiveBuilder primitives(plan_, calls_, window, parts, std::move(filter), define);
         scope.computed_values.emplace_back(as_node(function),
                                            expand_aggregate(call, calls_, primitives));
         continue;
@@ -181,10 +233,16 @@ void Binder::bind_windows(List* targets, Scope& scope) {
       const auto* entry = std::ranges::find(kWindowFunctions, get_builtin_name(function->winfnoid),
                                             [](const auto& pair) { return pair.first; });
       if (entry == std::end(kWindowFunctions)) refuse_aggregate(function->winfnoid);
+      if (parts.size() > 1 && entry->second >= WindowFunctionKind::kFirstValue) {
+        throw UnsupportedQuery("first_value, last_value or nth_value of a frame with EXCLUDE");
+      }
       WindowFunction bound{plan_.add_column(call.result_type), entry->second};
       for (Expression& argument : call.arguments) bound.arguments.push_back(define(argument));
       scope.computed_values.emplace_back(as_node(function), make_column(plan_, bound.column_id));
       window.functions.push_back(std::move(bound));
+    }
+    if (is_analyzing() && parts.size() > 1 && window.order_keys.empty() && !input_order.empty()) {
+      throw UnsupportedQuery("a frame with EXCLUDE that takes its order from a subquery");
     }
     inherit_order(window, input_order);
     scope.node =

@@ -167,6 +167,37 @@ bool has_bytewise_order(Oid collation_oid) {
          (collation_oid == DEFAULT_COLLATION_OID && get_database_locale().has_code_point_order);
 }
 
+std::optional<Collation> find_linguistic_collation(Oid collation_oid) {
+  const pg_locale_t locale = call_host([&] { return pg_newlocale_from_collation(collation_oid); });
+  if (GetDatabaseEncoding() != PG_UTF8 || !locale->deterministic) return std::nullopt;
+  const bool is_icu = locale->provider == COLLPROVIDER_ICU;
+  const bool is_default = collation_oid == DEFAULT_COLLATION_OID;
+  // Returns null for a NULL attribute of the collation's catalog row.
+  const auto read_attribute = [&](AttrNumber of_database, AttrNumber of_collation) {
+    return call_host([&] {
+      const int cache = is_default ? DATABASEOID : COLLOID;
+      HeapTuple tuple =
+          SearchSysCache1(cache, ObjectIdGetDatum(is_default ? MyDatabaseId : collation_oid));
+      if (!HeapTupleIsValid(tuple))
+        elog(ERROR, "cache lookup failed for collation %u", collation_oid);
+      bool is_null = false;
+      const Datum value =
+          SysCacheGetAttr(cache, tuple, is_default ? of_database : of_collation, &is_null);
+      char* result = is_null ? nullptr : TextDatumGetCString(value);
+      ReleaseSysCache(tuple);
+      return result;
+    });
+  };
+  const char* name =
+      is_icu ? read_attribute(Anum_pg_database_datlocale, Anum_pg_collation_colllocale)
+             : read_attribute(Anum_pg_database_datcollate, Anum_pg_collation_collcollate);
+  if (name == nullptr ||
+      read_attribute(Anum_pg_database_daticurules, Anum_pg_collation_collicurules) != nullptr) {
+    return std::nullopt;
+  }
+  return describe_collation(is_icu, name);
+}
+
 bool is_collation_indeterminate(Oid type_oid, Oid collation_oid) {
   return collation_oid == InvalidOid && call_host([&] { return type_is_collatable(type_oid); });
 }

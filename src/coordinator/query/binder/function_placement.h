@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "coordinator/query/host_tree.h"
+#include "execution/sort/collator.h"
 
 namespace mpp {
 
@@ -21,6 +22,9 @@ inline bool is_builtin_object(Oid oid) { return oid < FirstGenbkiObjectId; }
 // Both hold for InvalidOid, which is the collation of types that have none.
 bool has_bytewise_equality(Oid collation_oid);
 bool has_bytewise_order(Oid collation_oid);
+
+// Returns nullopt unless the engine can sort by the collation with a Collator.
+std::optional<Collation> find_linguistic_collation(Oid collation_oid);
 
 // Returns whether `type_oid` needs a collation and `collation_oid` is none, as after a conflict of
 // two implicit ones. The host's functions then raise 42P22, so no kernel may replace them.

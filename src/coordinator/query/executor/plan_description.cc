@@ -213,7 +213,10 @@ std::string PlanDescriber::format_columns(const std::vector<ColumnId>& columns) 
 std::string PlanDescriber::format_sort_keys(const std::vector<SortKey>& keys) const {
   return join_formatted(keys, ", ", [&](const SortKey& key) {
     const char* null_order = key.are_nulls_first ? " NULLS FIRST" : " NULLS LAST";
-    return fmt::format("{}{}{}", format_columns({key.column_id}), key.is_descending ? " DESC" : "",
+    const std::string collation =
+        key.collation ? fmt::format(" COLLATE \"{}\"", key.collation->locale) : "";
+    return fmt::format("{}{}{}{}", format_columns({key.column_id}), collation,
+                       key.is_descending ? " DESC" : "",
                        key.are_nulls_first == key.is_descending ? "" : null_order);
   });
 }
