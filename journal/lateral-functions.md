@@ -30,3 +30,17 @@ commonly protects `jsonb_array_elements(x)`.
 
 The query took 1,447, 2,224 and 1,564 ms before, and 59, 43 and 21 ms after, on the same data and
 overloaded machine, one version after the other.
+
+## The operator on the nodes
+
+A function over a fact table still sent that table to the coordinator, so the first option was built for
+built-in functions. The host source remains for the others.
+
+| Option | Verdict |
+|---|---|
+| Native kernels for `unnest` and `generate_series` | Rejected: jsonb and regular expressions would still be missing |
+| One packed list per input row | Rejected: a batch of long lists has no bound |
+| The evaluator returns about 1 MB of rows with their input row's index | Chosen. A call that ends inside a row's results is repeated and skips them, so evaluators stay stateless |
+
+Counting the words of 2 million arrays took 3,623 to 3,893 ms before and 396 to 404 ms after (8 nodes on 8
+cores, three executions each).

@@ -26,3 +26,14 @@ which exchanges lose. It stays in the host executor.
 Measured with 3 nodes on 8 cores of one machine, alternating: a sorted `string_agg` of 2 million rows
 in 50,000 groups takes 0.25, 0.28 and 0.21 s, against 1.61, 1.19 and 1.84 s in the host executor
 (`mpp.enable_query_pushdown = off`), with equal results.
+
+## JSON aggregates, and jsonb and arrays as keys
+
+A JSON aggregate is a `string_agg` of members that the evaluators format with `json_build_array` or
+`json_build_object`, so PostgreSQL's own code writes every value. A sorted `jsonb_agg` of 2 million objects in
+50,000 groups took 3,001 to 3,738 ms before and 824 to 954 ms after (8 nodes on 8 cores).
+
+Grouping by the bytes of a jsonb or array value would be wrong: `1.0` equals `1.00`, and an array keeps its
+null bitmap after its last NULL is overwritten. A kernel writes a canonical string instead, and the group
+shows any of its values. Grouping 2 million rows by 5,000 documents, which segments store as a dictionary, took
+900 to 1,285 ms before and 8 to 13 ms after.

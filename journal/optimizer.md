@@ -44,8 +44,7 @@ move down to its table, with no separate rewrite.
 Early aggregation evaluates the aggregates' arguments on rows that the join would have removed, so it
 is skipped if an argument can raise an error.
 
-Not built: a shared subplan for a CTE with several references. The references are planned
-separately, which lets each take its own filters and keeps the plan a tree.
+CTEs with several references have their own entry, `shared-plans.md`.
 
 ## Changes after the first run on 64 machines
 

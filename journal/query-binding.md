@@ -72,3 +72,14 @@ input twice. The mean is clamped to the group's range, so that equal values give
 - *A tree search can cross the error boundary at each level.* The jump buffers overflowed the stack on
   a sum of 1,500 terms that PostgreSQL accepts. Searches now recurse in the host's frames.
 - *PostgreSQL's variance of equal floats is 0.* It is not always, so a test that compared the text failed.
+
+## Errors that PostgreSQL raises, and those that it does not
+
+- `CASE WHEN ok THEN (SELECT sum(a / b) FROM t) END` failed even if `ok` was never true. Skipping the join
+  is not enough, because the slices below an exchange start at once. The subquery's inputs are now
+  semi-joined with a copy of the outer rows that need it, under a barrier. That computes the outer rows
+  twice, so it is done only if the subquery divides by a column or calls the host.
+- `extract(year FROM d)::integer = 2024` had become a range, which hid the error for an infinite date.
+  Keeping the call would lose pruning for a form that BI tools generate. It is now a CASE on the infinities,
+  which the scan reduces to the range for a segment without them: 2 to 5 ms for 60 million rows, as before.
+- Errors for rows past a LIMIT remain. Without ORDER BY, which rows come first is arbitrary here.

@@ -34,6 +34,10 @@ std::optional<std::vector<NodeIndex>> remove_gather(PlanNode& node) {
   std::optional<std::vector<NodeIndex>> senders;
   if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
     senders = exchange->senders;
+    PlanNode& input = node.children[0];
+    if (!exchange->merge_keys.empty() && !std::get<SortOperator>(input.operation).row_limit) {
+      input = PlanNode(std::move(input.children[0]));
+    }
   } else if (can_run_on_nodes(node.operation) || (sort != nullptr && !sort->row_limit)) {
     senders = remove_gather(node.children[0]);
   }

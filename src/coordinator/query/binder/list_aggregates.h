@@ -1,6 +1,7 @@
 #pragma once
 
-// Expresses string_agg and array_agg by the list kernels and AggregateFunction::kConcatenate.
+// Expresses string_agg, array_agg and the JSON aggregates by the list kernels and
+// AggregateFunction::kConcatenate.
 
 #include "coordinator/query/binder/aggregate_expansion.h"
 
@@ -9,7 +10,7 @@ namespace mpp {
 bool is_list_aggregate(Oid function_oid);
 
 // Returns whether SQL users rely on the order of the rows of `node`, which the engine does not
-// preserve: it has a sorted subquery, a window, constant rows or a host source such as unnest().
+// preserve: it has a sorted subquery, a window, constant rows, a function, or stored rows.
 bool has_implied_order(PlanNode& node);
 
 // Returns the value of `call`, whose elements are sorted by the int64 `position`.
