@@ -74,6 +74,10 @@ A fourth run on the nodes, after a rebuild, was slower for MERGE and the upsert 
 DuckDB wins the whole-table update by 6x, because it changes one column in place and a segment is
 rewritten with all five. Closing that gap needs per-column deltas, which every scan would pay for.
 
+The main job's bulk correction (10 million shipments, 4 nodes, 24,347 rows) took 105 to 107 ms on the
+host path and 6.3 to 8.8 ms on the nodes, in three alternating runs. With 10 of them a second beside
+the point corrections for 15 s, the totals reconciled and no attempt met a deadlock.
+
 The threshold comes from the mean of 40 executions in a loop, twice each:
 
 | Statement | Host path | Nodes |
@@ -115,5 +119,8 @@ INSERT ... SELECT took 356 ms and a whole-table update 383 ms (one run each, wit
 - Identity and `serial` defaults. The key is needed before the exchange, a transform cannot wait for
   the session, and leased blocks would leave gaps that PostgreSQL does not. It needs an operator that
   materializes its input, reports the count and then numbers the rows.
+- Routing new rows of a MERGE, an upsert or an update of the partition key to partitions.
+- A faster host path for an upsert into a table with a stored generated column or two unique keys.
+  After a rollback, such a statement takes round trips for each row.
 - `ALTER COLUMN ... TYPE`. No hook exposes the host's list of conversions, and the catalog already
   has the new types when the scan starts.
