@@ -186,15 +186,28 @@ void unpack_values(PackedArray array, CodeMapping mapping, const RowSelection& s
   }
   auto* output = reinterpret_cast<uint64_t*>(values);
   const auto max_code = hn::Set(kCodeTag, std::min<uint64_t>(mapping.max_code, UINT32_MAX));
-  const auto store_values = [&](CodeVector codes) HWY_ATTR {
+  const auto store_values = [&](CodeVector codes, uint32_t count = kLaneCount) HWY_ATTR {
     codes = hn::Min(codes, max_code);
     hn::StoreU(scale_codes(hn::PromoteLowerTo(kValueTag, codes), mapping), kValueTag, output);
     hn::StoreU(scale_codes(hn::PromoteUpperTo(kValueTag, codes), mapping), kValueTag,
                output + kValueLaneCount);
-    output += kLaneCount;
+    output += count;
   };
   // In one pass, the stores overlap with the wait for memory.
   if (selection.has_only_full_words()) return visit_all_codes(array, selection, store_values);
+  if (!selection.is_sparse(44)) {
+    const WordUnpacker unpacker(array);
+    const uint32_t end_word = selection.get_end_word();
+    for (uint32_t word = selection.get_begin_word(); word < end_word; ++word) {
+      const uint64_t mask = selection.get_words()[word];
+      unpacker.visit_codes(word, [&](CodeVector codes, uint32_t row) HWY_ATTR {
+        const uint64_t bits = mask >> row & ((1 << kLaneCount) - 1);
+        store_values(hn::CompressBits(codes, reinterpret_cast<const uint8_t*>(&bits)),
+                     count_word_bits(bits));
+      });
+    }
+    return;
+  }
   HWY_ALIGN uint32_t codes[kRowGroupRowCount + kOutputPaddingCount];
   HWY_NAMESPACE::unpack_codes(array, selection, codes);
   const uint32_t row_count = selection.get_row_count();

@@ -19,11 +19,12 @@ class PackedKernelsTest : public SimdTargetTest {
     std::vector<uint8_t> bytes(kRowGroupRowCount * 4 + kPackedPaddingBytes);
     for (uint8_t& byte : bytes) byte = random_();
     for (uint32_t bit_width = 1; bit_width <= kMaxNarrowBitWidth; ++bit_width) {
-      for (const uint32_t period : {1, 2, 5, 12, 25, 50, 400}) {
-        SCOPED_TRACE(testing::Message() << "bit_width " << bit_width << ", period " << period);
+      for (const uint32_t rows_per_ten_selected : {10, 11, 20, 50, 120, 250, 500, 4000}) {
+        SCOPED_TRACE(testing::Message() << "bit_width " << bit_width << ", rows_per_ten_selected "
+                                        << rows_per_ten_selected);
         std::vector<uint32_t> rows = {static_cast<uint32_t>(random_() % 4 * 64)};
         for (uint32_t row = rows[0] + 1; row < kRowGroupRowCount; ++row) {
-          if (random_() % period == 0) rows.push_back(row);
+          if (random_() % rows_per_ten_selected < 10) rows.push_back(row);
         }
         selection_.select_positions(rows);
         check(PackedArray{bytes.data(), bit_width}, rows);
