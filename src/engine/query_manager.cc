@@ -12,6 +12,7 @@
 #include "execution/runtime/executor_pool.h"
 #include "execution/runtime/plan_validation.h"
 #include "execution/runtime/query_runtime.h"
+#include "execution/scan/segment_loader.h"
 #include "storage/encoding/row_selection.h"
 
 namespace mpp {
@@ -111,6 +112,7 @@ class NodeQueryManager final : public QueryManager {
   const ClaimRows claim_rows_;
   MemoryBudget memory_budget_;
   JoinTableCache join_table_cache_;
+  SegmentLoader segment_loader_{2 + options_.thread_count / 4};
   const std::unique_ptr<StreamManager> streams_;
   // Shared with the queries, because a capture may complete after this object is destroyed.
   const std::shared_ptr<ExecutorPool> pool_;
@@ -270,7 +272,8 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
            .tables = std::move(tables_),
            .buffer_rows = std::bind_front(&Query::buffer_rows, this),
            .claim_rows = manager_.claim_rows_,
-           .join_table_cache = &manager_.join_table_cache_},
+           .join_table_cache = &manager_.join_table_cache_,
+           .segment_loader = &manager_.segment_loader_},
           manager_.options_.thread_count,
           {.on_ready =
                [weak_query = weak_from_this()] {
@@ -325,6 +328,7 @@ NodeQueryManager::~NodeQueryManager() {
               fmt::format("data node \"{}\" is shutting down", data_nodes_[node_index_].name)));
   }
   pool_->stop();
+  segment_loader_.stop();
   // Releases the operators while the streams and the memory budget exist.
   for (const auto& query : get_queries()) query->run(TaskClock::now());
 }

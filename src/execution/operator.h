@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -85,12 +86,22 @@ struct JoinFilter {
   std::shared_ptr<const KeyFilter> filter;
 };
 
+class SegmentLoader;
+
+// With a loader, a reader returns kBlocked instead of waiting for the disk, and `wake` is called
+// when it can continue.
+struct BackgroundReads {
+  SegmentLoader* loader = nullptr;
+  std::function<void()> wake;
+};
+
 // Called after the builds that produce `join_filters` have finished. Emits only rows that pass all
 // of them. `output_columns` replaces the node's own, so that columns which only an exact join
 // filter needs are not decoded.
 std::unique_ptr<Source> make_scan(const OperatorContext& context,
                                   std::shared_ptr<const TableSnapshot> table,
                                   std::vector<JoinFilter> join_filters,
-                                  std::vector<ColumnId> output_columns);
+                                  std::vector<ColumnId> output_columns,
+                                  BackgroundReads background_reads = {});
 
 }  // namespace mpp

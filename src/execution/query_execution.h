@@ -46,6 +46,7 @@ using BufferRows =
 using ClaimRows = std::function<void(const ClaimOperator& claim, std::span<RowClaim> claims)>;
 
 class JoinTableCache;
+class SegmentLoader;
 
 // What one process supplies to run its slices of a query. Pointers outlive the execution.
 struct QueryEnvironment {
@@ -64,6 +65,7 @@ struct QueryEnvironment {
   ClaimRows claim_rows;
   // Optional.
   JoinTableCache* join_table_cache = nullptr;
+  SegmentLoader* segment_loader = nullptr;
 };
 
 enum class FetchResult {

@@ -5,7 +5,7 @@
 #include <functional>
 #include <optional>
 
-#include "engine/store/worker_pool.h"
+#include "common/worker_pool.h"
 #include "storage/table/compaction.h"
 
 namespace mpp {

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "engine/store/worker_pool.h"
+#include "common/worker_pool.h"
 #include "storage/table/node_store.h"
 
 namespace mpp {

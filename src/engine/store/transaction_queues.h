@@ -8,8 +8,8 @@
 #include <memory>
 #include <mutex>
 
+#include "common/worker_pool.h"
 #include "engine/store/row_writer.h"
-#include "engine/store/worker_pool.h"
 
 namespace mpp {
 

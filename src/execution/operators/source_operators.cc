@@ -80,7 +80,8 @@ class TableScan final : public PhysicalOperator {
     std::vector<ColumnId> columns;
     add_columns(columns, demand.columns);
     scan_ = make_source_operator(
-        make_scan(context_, table->second, std::move(demand.join_filters), columns),
+        make_scan(context_, table->second, std::move(demand.join_filters), columns,
+                  {slice.query.environment.segment_loader, slice.wake}),
         slice.get_counters(node), columns, demand.columns);
   }
 

@@ -37,7 +37,7 @@ KeyBoundsFinder::KeyBoundsFinder(const OperatorContext& context,
 bool KeyBoundsFinder::advance() {
   for (int step = 0; step < kGroupCountPerStep; ++step) {
     const uint64_t scanned_group_count = counters_.scanned_row_group_count;
-    if (!selector_.select_next_group(selection_)) return true;
+    if (selector_.select_next_group(selection_) == ReadResult::kFinished) return true;
     if (counters_.scanned_row_group_count == scanned_group_count) continue;
     row_count_ += std::min(kRowGroupRowCount, selector_.get_cursor().get_row_count());
     if (row_count_ > max_row_count_) {

@@ -1,19 +1,21 @@
 #include "execution/scan/row_group_selector.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <random>
 #include <utility>
 
 #include "common/hash.h"
+#include "execution/scan/deleted_rows.h"
 #include "storage/segment_lookup.h"
 
 namespace mpp {
 namespace {
 
 constexpr uint32_t kMorselGroupCount = 8;
-constexpr uint32_t kColdCheckPeriod = 4;
+// Reading fewer row groups on demand is cheaper than finding out whether they are in memory.
+constexpr uint32_t kMinLoadedGroupCount = 4;
+// Keeps the disk busy while a single scan computes.
+constexpr size_t kReadAheadSegmentCount = 2;
 
 // Depends only on its arguments, so all readers of a segment agree on the sample.
 std::vector<uint32_t> draw_sample(uint32_t row_count, double fraction, uint64_t seed) {
@@ -28,45 +30,50 @@ std::vector<uint32_t> draw_sample(uint32_t row_count, double fraction, uint64_t 
   return positions;
 }
 
-// Returns whether this thread has read from disk since its previous call.
-bool has_read_from_disk() {
-  thread_local int64_t previous_block_count = 0;
-  rusage usage{};
-  getrusage(RUSAGE_THREAD, &usage);
-  return std::exchange(previous_block_count, usage.ru_inblock) != usage.ru_inblock;
+size_t choose_first_segment(const ScanOperator& scan, const TableSnapshot& table,
+                            SegmentLoader* loader) {
+  return loader == nullptr ? 0
+                           : loader->find_start_position(scan.storage_id, table.segments.size());
 }
 
 }  // namespace
 
+std::optional<size_t> MorselQueue::get_next_segment_index(size_t segment_index) const {
+  const size_t next_index = segment_index + 1 == table_.segments.size() ? 0 : segment_index + 1;
+  return next_index == first_segment_index_ ? std::nullopt : std::optional(next_index);
+}
+
 std::optional<Morsel> MorselQueue::pop_morsel() {
   const std::lock_guard lock(mutex_);
-  if (segment_index_ == table_.segments.size()) return std::nullopt;
+  if (!segment_index_) return std::nullopt;
   const uint32_t group_count =
-      get_row_group_count(table_.segments[segment_index_].segment->get_row_count());
-  const Morsel morsel{segment_index_, group_index_,
+      get_row_group_count(table_.segments[*segment_index_].segment->get_row_count());
+  const Morsel morsel{*segment_index_, group_index_,
                       std::min(group_count, group_index_ + kMorselGroupCount)};
   group_index_ = morsel.end_group == group_count ? 0 : morsel.end_group;
-  if (group_index_ == 0) ++segment_index_;
+  if (group_index_ == 0) segment_index_ = get_next_segment_index(morsel.segment_index);
   return morsel;
 }
 
 uint32_t MorselQueue::skip_segment(size_t segment_index) {
   const std::lock_guard lock(mutex_);
   if (segment_index != segment_index_) return 0;
-  return get_row_group_count(table_.segments[segment_index_++].segment->get_row_count()) -
+  segment_index_ = get_next_segment_index(segment_index);
+  return get_row_group_count(table_.segments[segment_index].segment->get_row_count()) -
          std::exchange(group_index_, 0);
 }
 
 ScanState::ScanState(const OperatorContext& context,
                      std::shared_ptr<const TableSnapshot> table_snapshot,
-                     std::span<const JoinFilter> join_filters)
+                     std::span<const JoinFilter> join_filters, BackgroundReads background_reads)
     : scan(std::get<ScanOperator>(context.node.operation)),
       evaluation(context.evaluation),
       counters(context.counters),
       node_index(context.node_index),
       table(table_snapshot ? std::move(table_snapshot) : std::make_shared<TableSnapshot>()),
       filters(define_filters(scan, join_filters)),
-      morsels(*table) {}
+      background_reads(std::move(background_reads)),
+      morsels(*table, choose_first_segment(scan, *table, this->background_reads.loader)) {}
 
 RowGroupSelector::RowGroupSelector(ScanState& state)
     : state_(state), cursor_(state.scan.columns, state.node_index) {
@@ -75,68 +82,170 @@ RowGroupSelector::RowGroupSelector(ScanState& state)
   }
 }
 
-bool RowGroupSelector::select_next_group(RowSelection& selection) {
+ReadResult RowGroupSelector::select_next_group(RowSelection& selection) {
   selection.clear();
   if (morsel_.begin_group == morsel_.end_group) {
     const std::optional<Morsel> morsel = state_.morsels.pop_morsel();
-    if (!morsel) return false;
+    if (!morsel) return ReadResult::kFinished;
     const bool is_new_segment = morsel->segment_index != morsel_.segment_index;
     morsel_ = *morsel;
-    if (is_new_segment) is_segment_pruned_ = !begin_segment();
+    if (is_new_segment) {
+      is_segment_pruned_ = !begin_segment();
+      load_ = is_segment_pruned_ ? nullptr : request_segment(do_many_groups_match());
+      has_found_missing_chunks_ |= load_ != nullptr;
+      are_next_segments_requested_ = load_ == nullptr;
+    }
+    is_morsel_requested_ = false;
     if (is_segment_pruned_) {
       state_.counters.pruned_row_group_count += morsel_.end_group - morsel_.begin_group +
                                                 state_.morsels.skip_segment(morsel_.segment_index);
       morsel_.begin_group = morsel_.end_group;
-      return true;
+      return ReadResult::kBatch;
     }
   }
+  if (has_found_missing_chunks_ && is_waiting_for_disk()) return ReadResult::kBlocked;
   group_index_ = morsel_.begin_group++;
   if (is_group_pruned()) {
     ++state_.counters.pruned_row_group_count;
-    return true;
+    return ReadResult::kBatch;
   }
   ++state_.counters.scanned_row_group_count;
   select_candidates(selection);
-  remove_deleted_rows(selection);
+  apply_filters(selection);
+  ++scanned_group_count_;
+  if (!selection.is_empty()) {
+    ++matched_group_count_;
+    if (load_ && load_->omits_output_columns) prefetch_output_columns();
+  }
+  return ReadResult::kBatch;
+}
+
+void RowGroupSelector::apply_filters(RowSelection& selection) {
+  const auto apply_each = [&](auto begin, auto end) {
+    for (; begin != end && !selection.is_empty(); ++begin) {
+      (*begin)->apply(cursor_, group_index_, selection);
+    }
+  };
   const auto error_free_end = std::ranges::find_if(
       undecided_filters_,
       [](const ScanFilter* filter) { return filter->get_definition().can_raise_error; });
   std::ranges::sort(undecided_filters_.begin(), error_free_end, {}, &ScanFilter::get_rank);
-  for (ScanFilter* filter : undecided_filters_) {
-    if (!selection.is_empty()) filter->apply(cursor_, group_index_, selection);
+  apply_each(undecided_filters_.begin(), error_free_end);
+  const auto& deleted_positions = state_.table->segments[morsel_.segment_index].deleted_positions;
+  if (deleted_positions && !selection.is_empty()) {
+    remove_deleted_rows(*deleted_positions, group_index_, selection);
   }
-  matched_group_count_ += selection.is_empty() ? 0 : 1;
-  if (++scanned_group_count_ % kColdCheckPeriod == 0) prefetch_if_cold();
-  return true;
+  apply_each(error_free_end, undecided_filters_.end());
 }
 
-// Requesting cached pages would slow a warm scan, so the rest of a segment is requested only after
-// the scan has caused a read.
-void RowGroupSelector::prefetch_if_cold() {
-  if (is_segment_prefetched_ || candidate_positions_ || !has_read_from_disk()) return;
-  is_segment_prefetched_ = true;
-  const uint32_t group_count = get_row_group_count(cursor_.get_row_count());
-  for (uint32_t begin = group_index_ + 1, end = begin; begin < group_count; begin = ++end) {
-    while (end < group_count &&
-           std::ranges::none_of(
-               filters_,
-               [end](const auto& filter) { return filter->match_group(end) == Match::kNone; })) {
-      ++end;
-    }
-    if (end > begin) prefetch_groups(begin, end);
+bool RowGroupSelector::do_many_groups_match() const {
+  return matched_group_count_ >= 2 && matched_group_count_ * 4 >= scanned_group_count_;
+}
+
+// Other scans may have evicted the chunks since they were loaded.
+void RowGroupSelector::request_morsel() {
+  if (candidate_positions_) return;
+  const bool needs_later_outputs = load_ && load_->omits_output_columns && do_many_groups_match();
+  load_ = plan_load(morsel_.begin_group,
+                    needs_later_outputs ? cursor_.get_group_count() : morsel_.end_group,
+                    do_many_groups_match());
+  if (load_) start_load(load_);
+}
+
+bool RowGroupSelector::is_waiting_for_disk() {
+  if ((!load_ || load_->is_finished) && !std::exchange(is_morsel_requested_, true)) {
+    request_morsel();
+  }
+  // The first row groups show whether the later segments need their output columns.
+  if ((do_many_groups_match() || scanned_group_count_ >= kMorselGroupCount) &&
+      !std::exchange(are_next_segments_requested_, true)) {
+    request_next_segments();
+  }
+  return load_ && !load_->is_finished;
+}
+
+std::shared_ptr<SegmentLoad> RowGroupSelector::request_segment(bool includes_output_columns) {
+  if (candidate_positions_ || cursor_.get_group_count() < kMinLoadedGroupCount) {
+    return nullptr;
+  }
+  const std::lock_guard lock(state_.loads_mutex);
+  const auto [entry, is_new] = state_.loads.try_emplace(morsel_.segment_index);
+  if (is_new) entry->second = plan_load(0, cursor_.get_group_count(), includes_output_columns);
+  if (is_new && entry->second) start_load(entry->second);
+  return entry->second;
+}
+
+void RowGroupSelector::request_next_segments() {
+  if (SegmentLoader* loader = state_.background_reads.loader) {
+    loader->report_position(state_.scan.storage_id, morsel_.segment_index);
+    // Chunks that wait in memory for their turn would only displace those of other scans.
+    if (loader->has_backlog()) return;
+  }
+  const auto next = std::make_unique<RowGroupSelector>(state_);
+  std::optional<size_t> index = morsel_.segment_index;
+  for (size_t count = 0; count < kReadAheadSegmentCount; ++count) {
+    index = state_.morsels.get_next_segment_index(*index);
+    if (!index) return;
+    if (const std::lock_guard lock(state_.loads_mutex); state_.loads.contains(*index)) continue;
+    next->morsel_.segment_index = *index;
+    if (next->begin_segment()) next->request_segment(do_many_groups_match());
   }
 }
 
-void RowGroupSelector::prefetch_groups(uint32_t begin_group, uint32_t end_group) {
-  const auto prefetch_columns = [&](std::span<const size_t> column_indexes) {
-    for (const size_t index : column_indexes) {
-      const EncodedColumn* column = cursor_.find_encoded_column(index);
-      if (column != nullptr) column->prefetch_groups(begin_group, end_group);
+std::shared_ptr<SegmentLoad> RowGroupSelector::plan_load(uint32_t first_group, uint32_t end_group,
+                                                         bool includes_output_columns) {
+  const auto is_pruned = [this](uint32_t group) {
+    return std::ranges::any_of(filters_, [group](const auto& filter) {
+      return filter->match_group(group) == Match::kNone;
+    });
+  };
+  // Testing one range per column takes one system call.
+  while (first_group < end_group && is_pruned(first_group)) ++first_group;
+  while (first_group < end_group && is_pruned(end_group - 1)) --end_group;
+  if (end_group - first_group < (has_found_missing_chunks_ ? 1 : kMinLoadedGroupCount))
+    return nullptr;
+
+  std::shared_ptr<SegmentLoad> load;
+  std::vector<bool> is_examined(state_.scan.columns.size());
+  const EncodedColumn* examined_column = nullptr;
+  const auto add_column = [&](size_t index, bool is_needed) {
+    const EncodedColumn* column = cursor_.find_encoded_column(index);
+    if (is_examined[index] || column == nullptr) return;
+    is_examined[index] = true;
+    examined_column = column;
+    if (column->are_groups_in_memory(first_group, end_group)) return;
+    if (!load) load = std::make_shared<SegmentLoad>();
+    load->omits_output_columns |= !is_needed;
+    for (uint32_t begin = first_group, end = begin; is_needed && begin < end_group; begin = ++end) {
+      while (end < end_group && !is_pruned(end)) ++end;
+      if (end > begin) load->ranges.push_back({column, begin, end});
     }
   };
-  for (const FilterDefinition& filter : state_.filters) prefetch_columns(filter.column_indexes);
-  if (matched_group_count_ * 4 >= scanned_group_count_) {
-    prefetch_columns(state_.output_column_indexes);
+  for (const std::unique_ptr<ScanFilter>& filter : filters_) {
+    if (filter->accepts_segment()) continue;
+    for (const size_t index : filter->get_definition().column_indexes) add_column(index, true);
+  }
+  for (const size_t index : state_.output_column_indexes)
+    add_column(index, includes_output_columns);
+  if (examined_column != nullptr && (load || !has_found_missing_chunks_)) {
+    examined_column->get_source().set_random_access(load != nullptr);
+  }
+  if (load) load->segment = state_.table->segments[morsel_.segment_index].segment;
+  return load;
+}
+
+void RowGroupSelector::start_load(const std::shared_ptr<SegmentLoad>& load) const {
+  const auto& [loader, wake] = state_.background_reads;
+  if (loader != nullptr && !load->ranges.empty()) return loader->submit_load(load, wake);
+  load->prefetch_ranges();
+  load->is_finished = true;
+}
+
+// Page faults would read them one page at a time.
+void RowGroupSelector::prefetch_output_columns() {
+  for (const size_t index : state_.output_column_indexes) {
+    const EncodedColumn* column = cursor_.find_encoded_column(index);
+    if (column != nullptr) column->prefetch_groups(group_index_, group_index_ + 1);
   }
 }
 
@@ -151,7 +260,6 @@ bool RowGroupSelector::begin_segment() {
       }
     }
   }
-  is_segment_prefetched_ = false;
   candidate_positions_.reset();
   if (state_.scan.sample_fraction < 1) {
     candidate_positions_ = draw_sample(cursor_.get_row_count(), state_.scan.sample_fraction,
@@ -198,26 +306,6 @@ void RowGroupSelector::select_candidates(RowSelection& selection) {
   if (candidate_positions_) return selection.select_positions(group_candidates_);
   selection.select_all(
       std::min(kRowGroupRowCount, cursor_.get_row_count() - group_index_ * kRowGroupRowCount));
-}
-
-void RowGroupSelector::remove_deleted_rows(RowSelection& selection) const {
-  const auto& deleted_positions = state_.table->segments[morsel_.segment_index].deleted_positions;
-  if (!deleted_positions) return;
-  const uint32_t first_position = group_index_ * kRowGroupRowCount;
-  const uint32_t end_position = first_position + selection.get_end_word() * 64;
-  roaring::api::roaring_uint32_iterator_t iterator;
-  roaring_iterator_init(&deleted_positions->roaring, &iterator);
-  roaring_uint32_iterator_move_equalorlarger(&iterator,
-                                             first_position + selection.get_begin_word() * 64);
-  uint64_t* words = selection.get_mutable_words();
-  while (iterator.has_value && iterator.current_value < end_position) {
-    uint32_t positions[64];
-    const uint32_t count = roaring_uint32_iterator_read(&iterator, positions, std::size(positions));
-    for (uint32_t index = 0; index < count && positions[index] < end_position; ++index) {
-      words[(positions[index] - first_position) / 64] &= ~(uint64_t{1} << positions[index] % 64);
-    }
-  }
-  selection.finish_update();
 }
 
 }  // namespace mpp

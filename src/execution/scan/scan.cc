@@ -29,8 +29,8 @@ class ScanReader final : public SourceReader {
   }
 
   ReadResult read(Batch& batch) override {
-    const bool has_more_rows = collect_rows();
-    if (row_count_ == 0 && !has_more_rows) return ReadResult::kFinished;
+    const ReadResult result = collect_rows();
+    if (row_count_ == 0 && result != ReadResult::kBatch) return result;
     batch.columns.clear();
     batch.columns.reserve(collectors_.size());
     for (ColumnCollector& collector : collectors_) batch.columns.push_back(collector.finish());
@@ -42,8 +42,8 @@ class ScanReader final : public SourceReader {
   // The spare rows let most selective row groups be decoded at once.
   [[nodiscard]] uint32_t get_capacity() const { return target_row_count_ * 3 / 2; }
 
-  // Returns false if the table has no further rows for this reader.
-  bool collect_rows() {
+  // Returns kBatch if further rows may be available at once.
+  ReadResult collect_rows() {
     std::optional<Clock::time_point> deadline;
     while (row_count_ < target_row_count_) {
       if (!unread_rows_.is_empty()) {
@@ -51,13 +51,14 @@ class ScanReader final : public SourceReader {
         collect_unread_rows();
         continue;
       }
-      if (!selector_.select_next_group(unread_rows_)) return false;
+      const ReadResult result = selector_.select_next_group(unread_rows_);
+      if (result != ReadResult::kBatch) return result;
       if (row_count_ + unread_rows_.get_row_count() >= target_row_count_) continue;
       const Clock::time_point now = Clock::now();
       if (!deadline) deadline = now + kMaxReadDuration;
       if (now > *deadline) break;
     }
-    return true;
+    return ReadResult::kBatch;
   }
 
   // Small segments share batches. A large one starts its own, to keep its dictionaries.
@@ -101,8 +102,9 @@ class ScanReader final : public SourceReader {
 class Scan final : public Source {
  public:
   Scan(const OperatorContext& context, std::shared_ptr<const TableSnapshot> table,
-       std::span<const JoinFilter> join_filters, std::span<const ColumnId> output_columns)
-      : state_(context, std::move(table), join_filters) {
+       std::span<const JoinFilter> join_filters, std::span<const ColumnId> output_columns,
+       BackgroundReads background_reads)
+      : state_(context, std::move(table), join_filters, std::move(background_reads)) {
     for (const ColumnId column_id : output_columns) {
       state_.output_column_indexes.push_back(find_column_index(state_.scan, column_id));
     }
@@ -135,8 +137,10 @@ class Scan final : public Source {
 std::unique_ptr<Source> make_scan(const OperatorContext& context,
                                   std::shared_ptr<const TableSnapshot> table,
                                   std::vector<JoinFilter> join_filters,
-                                  std::vector<ColumnId> output_columns) {
-  return std::make_unique<Scan>(context, std::move(table), join_filters, output_columns);
+                                  std::vector<ColumnId> output_columns,
+                                  BackgroundReads background_reads) {
+  return std::make_unique<Scan>(context, std::move(table), join_filters, output_columns,
+                                std::move(background_reads));
 }
 
 }  // namespace mpp

@@ -44,6 +44,11 @@ class ScanFilter {
   [[nodiscard]] bool reads_dictionary(SegmentCursor& cursor) const;
   // Returns kNone if no row of the cursor's new segment can pass.
   Match begin_segment(SegmentCursor& cursor);
+  // Returns whether the bounds show that every row of the current segment passes.
+  [[nodiscard]] bool accepts_segment() const {
+    return is_predicate_sufficient_ &&
+           column_->match_column(*predicate_, accepts_null_) == Match::kAll;
+  }
   // Uses only bounds. kAll means that apply() would keep every row.
   [[nodiscard]] Match match_group(uint32_t group_index) const;
   // Precondition: `selection` is not empty.

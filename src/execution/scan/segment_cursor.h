@@ -19,6 +19,7 @@ class SegmentCursor {
 
   void set_segment(const Segment& segment);
   [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
+  [[nodiscard]] uint32_t get_group_count() const { return get_row_group_count(row_count_); }
   [[nodiscard]] const ScanColumn& get_column(size_t column_index) const {
     return columns_[column_index];
   }

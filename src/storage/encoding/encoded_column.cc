@@ -352,9 +352,9 @@ Vector EncodedColumn::read_all_rows() const {
   return collector.finish();
 }
 
-void EncodedColumn::prefetch_groups(uint32_t begin_group, uint32_t end_group) const {
+std::string_view EncodedColumn::get_group_bytes(uint32_t begin_group, uint32_t end_group) const {
   const std::string_view last_bytes = chunks_[end_group - 1].bytes;
-  source_->prefetch({chunks_[begin_group].bytes.data(), last_bytes.data() + last_bytes.size()});
+  return {chunks_[begin_group].bytes.data(), last_bytes.data() + last_bytes.size()};
 }
 
 }  // namespace mpp

@@ -64,8 +64,17 @@ class EncodedColumn {
   // Precondition: `positions` is ascending.
   [[nodiscard]] Vector read_rows(std::span<const uint32_t> positions) const;
   [[nodiscard]] Vector read_all_rows() const;
-  // Starts reading the chunks of row groups [begin_group, end_group) from disk.
-  void prefetch_groups(uint32_t begin_group, uint32_t end_group) const;
+  [[nodiscard]] const SegmentBytes& get_source() const { return *source_; }
+  // These apply SegmentBytes' methods to the chunks of row groups [begin_group, end_group).
+  void prefetch_groups(uint32_t begin_group, uint32_t end_group) const {
+    source_->prefetch(get_group_bytes(begin_group, end_group));
+  }
+  void wait_for_groups(uint32_t begin_group, uint32_t end_group) const {
+    source_->try_populate(get_group_bytes(begin_group, end_group));
+  }
+  [[nodiscard]] bool are_groups_in_memory(uint32_t begin_group, uint32_t end_group) const {
+    return source_->is_in_memory(get_group_bytes(begin_group, end_group));
+  }
 
  private:
   struct Summary {
@@ -89,6 +98,7 @@ class EncodedColumn {
   [[nodiscard]] Vector copy_entries(const Vector& entries) const;
   // Returns the entries at `codes` without decoding the others, and modifies `codes`.
   [[nodiscard]] Vector read_entries(std::span<uint32_t> codes) const;
+  [[nodiscard]] std::string_view get_group_bytes(uint32_t begin_group, uint32_t end_group) const;
   void prefetch_chunk_header(uint32_t group_index) const;
   void read_codes(ChunkReader& chunk, const RowSelection& selection,
                   ColumnCollector& collector) const;

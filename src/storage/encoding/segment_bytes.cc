@@ -8,7 +8,10 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <functional>
+#include <numeric>
 #include <system_error>
+#include <vector>
 
 #include "storage/encoding/compact_bytes.h"
 #include "storage/encoding/packed_kernels.h"
@@ -105,34 +108,48 @@ uint32_t SegmentBytes::check_generation() const {
   return generation_;
 }
 
+std::span<char> SegmentBytes::get_pages(std::string_view section) const {
+  if (mapped_byte_count_ == 0 || section.empty()) return {};
+  const size_t offset = section.data() - bytes_.data();
+  char* start = const_cast<char*>(bytes_.data());
+  return {start + offset - offset % getpagesize(),
+          start + std::min(bytes_.size(), offset + section.size() + kPackedPaddingBytes)};
+}
+
 void SegmentBytes::prefetch(std::string_view section) const {
-  if (mapped_byte_count_ == 0 || section.empty()) return;
-  const size_t section_offset = section.data() - bytes_.data();
-  const size_t end_offset =
-      std::min(bytes_.size(), section_offset + section.size() + kPackedPaddingBytes);
-  for (size_t offset = section_offset - section_offset % getpagesize(); offset < end_offset;
-       offset += kMaxPrefetchBytes) {
-    madvise(const_cast<char*>(bytes_.data()) + offset,
-            std::min(kMaxPrefetchBytes, end_offset - offset), MADV_WILLNEED);
+  const std::span<char> pages = get_pages(section);
+  for (size_t offset = 0; offset < pages.size(); offset += kMaxPrefetchBytes) {
+    madvise(&pages[offset], std::min(kMaxPrefetchBytes, pages.size() - offset), MADV_WILLNEED);
   }
 }
 
-void SegmentBytes::load_section(std::string_view section) const {
-  if (mapped_byte_count_ == 0 || section.empty()) return;
-  prefetch(section);
-  const size_t section_offset = section.data() - bytes_.data();
-  const size_t begin_offset = section_offset - section_offset % getpagesize();
-  const size_t end_offset =
-      std::min(bytes_.size(), section_offset + section.size() + kPackedPaddingBytes);
+bool SegmentBytes::try_populate(std::string_view section) const {
+  const std::span<char> pages = get_pages(section);
   // Kernels before Linux 5.14 return EINVAL.
-  if (madvise(const_cast<char*>(bytes_.data()) + begin_offset, end_offset - begin_offset,
-              kPopulateReadAdvice) != 0 &&
-      errno == EFAULT) {
-    throw_error(sqlstate::kIoError,
-                "could not read {} bytes at offset {} of {}: the disk returned an error, or the "
-                "file was truncated",
-                section.size(), section_offset, name_);
-  }
+  return pages.empty() || madvise(pages.data(), pages.size(), kPopulateReadAdvice) == 0 ||
+         errno != EFAULT;
+}
+
+void SegmentBytes::load_section(std::string_view section) const {
+  prefetch(section);
+  if (try_populate(section)) return;
+  throw_error(sqlstate::kIoError,
+              "could not read {} bytes at offset {} of {}: the disk returned an error, or the "
+              "file was truncated",
+              section.size(), section.data() - bytes_.data(), name_);
+}
+
+bool SegmentBytes::is_in_memory(std::string_view section) const {
+  const std::span<char> pages = get_pages(section);
+  const size_t page_size = getpagesize();
+  std::vector<unsigned char> states((pages.size() + page_size - 1) / page_size);
+  if (pages.empty() || mincore(pages.data(), pages.size(), states.data()) != 0) return true;
+  return (std::reduce(states.begin(), states.end(), uint8_t{1}, std::bit_and<uint8_t>()) & 1) != 0;
+}
+
+void SegmentBytes::set_random_access(bool is_random) const {
+  if (mapped_byte_count_ == 0 || is_access_random_.exchange(is_random) == is_random) return;
+  madvise(const_cast<char*>(bytes_.data()), bytes_.size(), is_random ? MADV_RANDOM : MADV_NORMAL);
 }
 
 }  // namespace mpp

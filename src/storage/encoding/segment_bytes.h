@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -33,8 +34,18 @@ class SegmentBytes {
   // Waits until `section` is in memory. Throws Error if the disk cannot supply it, where touching
   // it would raise SIGBUS. Call it before the first read of a section.
   void load_section(std::string_view section) const;
+  // Waits for a prefetched section, and returns false if the disk cannot supply it.
+  bool try_populate(std::string_view section) const;
+  // Returns whether `section` can be read without waiting for the disk.
+  [[nodiscard]] bool is_in_memory(std::string_view section) const;
+  // While set, a page fault reads only its own page, so it evicts nothing that others have loaded.
+  // The kernel then also ignores accesses when it chooses pages to evict.
+  void set_random_access(bool is_random) const;
 
  private:
+  // Returns the mapped bytes from the start of the first page of `section` to the end of its
+  // padding; empty if there are none.
+  [[nodiscard]] std::span<char> get_pages(std::string_view section) const;
   void map_file(int descriptor, size_t byte_count);
   void read_file(int descriptor, size_t byte_count);
 
@@ -49,6 +60,7 @@ class SegmentBytes {
   mutable std::atomic<int64_t> modification_time_ = 0;
   mutable std::atomic<int64_t> check_time_ = 0;
   mutable std::atomic<uint32_t> generation_ = 1;
+  mutable std::atomic<bool> is_access_random_ = false;
 };
 
 }  // namespace mpp

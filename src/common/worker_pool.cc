@@ -1,4 +1,4 @@
-#include "engine/store/worker_pool.h"
+#include "common/worker_pool.h"
 
 #include "common/thread.h"
 
