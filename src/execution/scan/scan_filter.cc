@@ -179,7 +179,7 @@ double ScanFilter::estimate_row_cost() const {
       static_cast<double>(column_->get_byte_count()) / column_->get_row_count();
   switch (predicate_->get_kind()) {
     case IntegerPredicate::Kind::kBitmap:
-      return byte_count + (get_span(predicate_->get_bounds()) < 1024 ? 0.5 : 5);
+      return byte_count + (get_span(predicate_->get_bounds()) < 2047 ? 0.5 : 5);
     case IntegerPredicate::Kind::kIntervals:
     case IntegerPredicate::Kind::kBloom:
       return byte_count + 12;
