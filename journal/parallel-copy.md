@@ -48,7 +48,33 @@ and decoded between the write operator and the store, and copied again into the 
 | 1 MB chunks | No gain: 4.1, 4.4, 4.2 s against 4.0, 4.1 s |
 | Higher `malloc` thresholds for `mmap` and trimming | No gain: 3.3, 3.7 s against 3.6, 3.1 s |
 
-Not yet tried: passing batches to the store without encoding them, and reusing the write buffers.
+## The second profile
+
+20 million shipments (2.9 GB) with `ON_NODES`, on a machine with a load average of 60 to 110, where
+wall times varied by 2x. Each change is therefore given as its share of the nodes' samples.
+
+| Change | Before | After |
+|---|---|---|
+| Buffer rows in narrow arrays, and encode one column at a time: a new cluster's first load, alternating, twice | 8.7 and 7.5 s, with 37 and 30 s of system time | 4.5 and 4.5 s, with 7.7 s each |
+| The same, the second load | 4.8 and 4.8 s | 4.9 and 4.1 s |
+| Pass batches to the store without encoding them: the thread `mpp-load`, which also gained from the first change | 13% | 3% |
+| Pack eight codes at a time with constant shifts: packing and unpacking in the executor | 7.8%, about half of it for the store's encoding | No symbol above 0.3% |
+| A date in one multiplication chain; hash tags in the slots of the duplicate check | 1.9% and 2.4% | Not measured alone |
+
+The guess about first-touched memory was right: the first load's extra time is gone. What remains is
+flat: parsing is 17%, concatenating batches before the exchange and before the store about 9%, and
+gathering rows for the partitions and the sort 6%. Sending the store its batches unconcatenated was not
+built: one request per batch of 500 rows would cost as much as the copy.
+
+`python -m bench csv-load --rows 20000000` on that machine gave 610, 774 and 580 MB/s with `ON_NODES`
+and 692, 532 and 446 MB/s through the coordinator, against DuckDB's 244, 330 and 276. The coordinator's
+path loads the eight files with eight statements, and its cores idle for 15 to 30% of the time. The
+likely cause is that every statement ends by waiting for its segment files and its commit.
+
+A batch of 1,000 rows is shorter than a chunk, so the coordinator parses it. A node spent 1.6 ms of CPU
+on its 125 rows on that machine: 37% in the main thread's WAL write and flush, 19% each in the network
+thread and in building the segment, and 25% in merges. No function had more than 1.1% outside the
+kernel, so nothing was changed.
 
 ## A bug that the random test found
 
@@ -90,3 +116,14 @@ heap tables and temporary tables in read-only transactions. The hook now takes e
 
 Copies of a replicated table must agree on row ids, so the nodes return parsed batches to the session,
 which writes them in requests of 16 MB.
+
+The session's CPU time for 400,000 shipments, in ms, three alternating runs; the first column is the
+same build with a chunk size above the input's:
+
+| Load | Parsed by the coordinator | Parsed by the nodes |
+|---|---|---|
+| Omitted `serial` | 1,105, 1,428, 1,496 | 46, 48, 34 |
+| Omitted `gen_random_uuid()` | 1,721, 1,465, 1,848 | 426, 430, 443 |
+| Binary | 1,136, 926, 959 | 89, 97, 92 |
+| `WHERE` | 1,256, 1,088, 1,110 | 30, 31, 34 |
+| Replicated, 2 nodes | 1,017, 1,005, 1,121 | 120, 155, 139 |

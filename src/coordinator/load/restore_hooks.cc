@@ -73,7 +73,7 @@ bool are_tables_distributed_by_default() {
 // its role, its database or PGOPTIONS gets what the dump says.
 bool is_restoring() {
   return !check_function_bodies && namespace_search_path[0] == '\0' && !creating_extension &&
-         are_tables_distributed_by_default();
+         !IsBinaryUpgrade && are_tables_distributed_by_default();
 }
 
 bool is_restoring_heap_tables() {
