@@ -581,3 +581,18 @@ def test_every_date_equals_postgres(oracle):
     ]
     data = "".join(f"{day},{day}\n" for day in days)
     assert assert_same_copy(oracle, "FORMAT csv, ON_ERROR ignore", data) == "COPY 641"
+
+
+@pytest.mark.parametrize("key", ["id", "d"])
+def test_partitioned_table_with_a_sequence_equals_postgres(oracle, key):
+    oracle.execute(f"""
+        CREATE TABLE t (id int, v text NOT NULL, d serial) PARTITION BY RANGE ({key});
+        CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (200);
+        CREATE TABLE high PARTITION OF t FOR VALUES FROM (200) TO (5000); {SMALL_CHUNKS}""")
+    data = make_rows(0, 500)
+    assert assert_same_copy(oracle, "FORMAT csv", data, "(id, v)", "WHERE id % 5 > 0") == "COPY 400"
+    assert assert_same_copy(oracle, "FORMAT csv", data + b"7,\n", "(id, v)")[0] == "23502"
+    oracle.assert_same_result("TABLE low")
+    oracle.mpp.execute("SET client_min_messages = debug1")
+    _, notices = run_copy(oracle.mpp, "FORMAT csv", data, "(id, v)")
+    assert "loaded 499 rows parsed by the data nodes" in notices[-1]
