@@ -57,7 +57,7 @@ at a load average near 100. Before is the per-segment Bloom filter.
 | uuid | 100 million | | 9.3 | | 964 | | 0.49 |
 | text | 1 million | 6.2 | 4.4 | 1,302 | 953 | 0.51 | 0.48 |
 | text | 10 million | 20.8 | 8.2 | 1,269 | 1,281 | 0.60 | 0.67 |
-| text | 100 million | | TEXT_READ | | TEXT_BATCH | | TEXT_LOAD |
+| text | 100 million | | 9.5 | | 1,280 | | 0.67 |
 
 The old code did not finish 100 million rows within a timeout of 600 s; the new code took 187 s for all
 nine cases of the benchmark. Ascending integers read in 4 to 5 µs at every size. A small uuid table
