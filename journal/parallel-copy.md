@@ -66,10 +66,18 @@ flat: parsing is 17%, concatenating batches before the exchange and before the s
 gathering rows for the partitions and the sort 6%. Sending the store its batches unconcatenated was not
 built: one request per batch of 500 rows would cost as much as the copy.
 
-`python -m bench csv-load --rows 20000000` on that machine gave 610, 774 and 580 MB/s with `ON_NODES`
-and 692, 532 and 446 MB/s through the coordinator, against DuckDB's 244, 330 and 276. The coordinator's
-path loads the eight files with eight statements, and its cores idle for 15 to 30% of the time. The
-likely cause is that every statement ends by waiting for its segment files and its commit.
+`python -m bench csv-load --rows 20000000` on that machine, in MB/s:
+
+| Series | DuckDB | `ON_NODES` | Through the coordinator |
+|---|---|---|---|
+| 1 | 244, 330, 276 | 610, 774, 580 (2.21x) | 692, 532, 446 (1.93x) |
+| 2 | 309, 322, 301 | 689, 944, 1,034 (3.06x) | 625, 576, 635 (2.02x) |
+| 3, with 1 MB chunks | 341, 395, 407 | 851, 1,073, 1,189 (2.71x) | 578, 582, 600 (1.47x) |
+
+The coordinator's path has no margin, and does not follow the nodes' gain. Its cores idle for 15 to 30%
+of the time. One of its eight statements (368 MB) took 620 to 680 ms to stream, 110 to 350 ms to build
+and flush the segments, and under 25 ms to commit. Chunks of 64 and 128 kB were no faster. Whether the
+session, the dispatcher or the streams' credit limits the first phase is not known.
 
 A batch of 1,000 rows is shorter than a chunk, so the coordinator parses it. A node spent 1.6 ms of CPU
 on its 125 rows on that machine: 37% in the main thread's WAL write and flush, 19% each in the network
