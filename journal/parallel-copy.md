@@ -76,8 +76,11 @@ built: one request per batch of 500 rows would cost as much as the copy.
 
 The coordinator's path has no margin, and does not follow the nodes' gain. Its cores idle for 15 to 30%
 of the time. One of its eight statements (368 MB) took 620 to 680 ms to stream, 110 to 350 ms to build
-and flush the segments, and under 25 ms to commit. Chunks of 64 and 128 kB were no faster. Whether the
-session, the dispatcher or the streams' credit limits the first phase is not known.
+and flush the segments, and under 25 ms to commit. Chunks of 64 and 128 kB were no faster. In four
+further statements of 580 to 620 ms, the session ran for 230 to 240 ms and the dispatcher's busiest thread
+for 265 to 280 ms, and each waited up to 100 ms for a core. So the stream is near the limit of those two
+threads, and the build cannot overlap it, because a node's 312,000 rows fit in one buffer. Not tried:
+sending chunks past the dispatcher.
 
 A batch of 1,000 rows is shorter than a chunk, so the coordinator parses it. A node spent 1.6 ms of CPU
 on its 125 rows on that machine: 37% in the main thread's WAL write and flush, 19% each in the network
