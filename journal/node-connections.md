@@ -53,3 +53,6 @@ after a wait has timed out, which costs nothing on the fast path. That thread al
 heartbeats to the nodes, so a session gives up only when the nodes would have done so too. A session adds
 up its own waits instead of comparing clocks; otherwise all sessions would fail after a pause of the
 whole machine.
+
+The first limit was `mpp.peer_timeout` itself. At a load average of 160 on 32 cores, it failed one of
+20,000 random queries although nothing was paused, so the limit is twice that.

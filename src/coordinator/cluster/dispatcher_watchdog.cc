@@ -10,8 +10,11 @@
 namespace mpp {
 namespace {
 
+// A multiple of mpp.peer_timeout. The slack keeps a dispatcher that is only starved of CPU time
+// from failing a session before the nodes have closed their connections.
+constexpr int kTimeoutFactor = 2;
 // The timeout once another session has failed, so that the sessions in a lock queue do not wait for
-// mpp.peer_timeout each. It lets a dispatcher that has just been resumed send its next heartbeat.
+// that timeout each. It lets a dispatcher that has just been resumed send its next heartbeat.
 constexpr int kKnownStallMilliseconds = 1000;
 
 }  // namespace
@@ -23,15 +26,16 @@ void check_dispatcher_heartbeat(int waited_milliseconds) {
   const uint64_t heartbeat = shared.dispatcher_heartbeat;
   const bool has_changed = std::exchange(last_heartbeat, heartbeat) != heartbeat;
   silent_milliseconds = has_changed ? 0 : silent_milliseconds + waited_milliseconds;
+  const int64_t timeout_milliseconds = kTimeoutFactor * get_peer_timeout().count();
   const bool is_known_stall = shared.stalled_heartbeat == heartbeat;
-  if (silent_milliseconds < get_peer_timeout().count() &&
+  if (silent_milliseconds < timeout_milliseconds &&
       (!is_known_stall || silent_milliseconds < kKnownStallMilliseconds)) {
     return;
   }
   shared.stalled_heartbeat = heartbeat;
   throw Error(sqlstate::kConnectionFailure,
-              fmt::format("the dispatcher process has not run for mpp.peer_timeout ({} ms)",
-                          get_peer_timeout().count()),
+              fmt::format("the dispatcher process has not run for {} ms, twice mpp.peer_timeout",
+                          timeout_milliseconds),
               {}, "Send SIGCONT to the process \"pg_mpp dispatcher\", or restart the coordinator.");
 }
 
