@@ -8,11 +8,12 @@ import time
 from collections import Counter
 
 from harness.explain import explain, find_nodes
+from history import statements
 from history.failover_faults import FailoverInjector
 from history.faults import FaultInjector
 from history.recorder import RecorderOptions, prepare_history, record_workload
 from history.runs import check_recording, record_in_background
-from history.schema import make_exchange_query
+from history.schema import make_exchange_query, make_schema_script
 
 DURATION = float(os.environ.get("MPP_HISTORY_DURATION", "30"))
 SEED = int(os.environ.get("MPP_HISTORY_SEED", "1"))
@@ -71,7 +72,24 @@ def test_checker_detects_a_server_that_drops_writes(cluster, tmp_path):
         """
     )
     record_workload(options)
-    connection = cluster.connect(options="-c search_path=history_check")
-    assert find_nodes(explain(connection, make_exchange_query(options.writer_count)), "Repartition")
     cluster.execute("DROP SCHEMA history_check CASCADE")
     assert "wrong totals" in check_recording(options.output)[1]
+
+
+def test_workload_reaches_the_distributed_paths(cluster):
+    writer_count = 4
+    connection = cluster.connect(options="-c search_path=history_check")
+    connection.execute(make_schema_script(writer_count))
+    assert find_nodes(explain(connection, make_exchange_query(writer_count)), "Repartition")
+    connection.execute("SET mpp.consolidated_node_count = 1")
+    assert find_nodes(explain(connection, make_exchange_query(writer_count)), "Consolidate")
+    connection.execute("SET mpp.bulk_modification_rows = 0")
+    for statement in [
+        *statements.make_account_updates({1: 5, 2: -5}),
+        *statements.make_entry_increments(0),
+        *statements.make_entry_deletions(0, 1),
+        statements.make_repeated_insertion(0),
+    ]:
+        plan = explain(connection, statement)
+        assert plan.get("Custom Plan Provider") == "MppModify", plan.get("Runs on Coordinator")
+    connection.execute("DROP SCHEMA history_check CASCADE")

@@ -16,6 +16,7 @@ from history.schema import (
     make_exchange_query,
     make_summary_queries,
 )
+from history.statements import draw_settings
 
 FETCH_ROW_COUNT = 500
 MAX_PIN_DURATION = 600
@@ -52,8 +53,10 @@ class Reader:
 
     def read_through_exchanges(self) -> None:
         start_time = time.monotonic()
+        self._client.execute(f"BEGIN{draw_settings(self._generator)}")
         rows = self._client.fetch_rows(make_exchange_query(self._writer_count))
         self._client.log.append_event(parse_summary("exchange", start_time, time.monotonic(), rows))
+        self._client.execute("COMMIT")
 
     def read_one_key(self) -> None:
         start_time = time.monotonic()
@@ -129,5 +132,6 @@ class Reader:
     def _open_snapshot(self) -> tuple[float, float, str]:
         """Takes a snapshot without contacting a data node, and returns its time bounds and id."""
         start_time = time.monotonic()
-        self._client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        settings = draw_settings(self._generator)
+        self._client.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ{settings}; SELECT 1")
         return start_time, time.monotonic(), uuid.uuid4().hex
