@@ -9,14 +9,15 @@ time. One more run used an ordinary user and 2 cores.
 |---|---|---|
 | A statement without an exchange failed in a partition between two data nodes | Until its plan was decoded, a query counted every node as its peer. The two nodes' timeouts expire almost together, so the second one met the test's next statement | The engine |
 | `mppctl start` right after `kill -9` waited for 120 s and started nothing | The postmaster had not been scheduled yet, and looked alive. With its core occupied, `/proc` showed state R and SIGKILL pending, and `mppctl status` said "running" | `mppctl` |
+| A killed node's file system could not be unmounted until the other servers had exited | Inferred from that and the code: `mppctl` listed its file descriptors before `fork`, so a server could inherit another node's `postmaster.pid` from a thread that opened it in between. It now calls `close_range` | `mppctl` |
 | The coordinator's real disk was refused after a test had run on a copy | The nodes had accepted the copy and stored its epoch, so the refusal was right | The test |
 | A start with `--timeout=4` gave another message than expected | Crash recovery spent 3.9 s in `fsync` | The test |
 
-The first guess was that all such failures come from slowness. The third one failed every time on an
+The first guess was that all such failures come from slowness. The test of the copied disk failed every time on an
 idle machine; it can pass only if the copy is outdated before it starts.
 
 Starving threads found nothing that plain overload had not. The run as an ordinary user on 2 cores found
-the `mppctl` bug, which no run as root had shown.
+the `kill -9` bug, which no run as root had shown.
 
 Reading the harness found three more windows, which no run hit: SIGSTOP takes effect per thread, a killed
 process keeps its sockets until its last thread has exited, and a postmaster accepts sessions until it

@@ -17,6 +17,9 @@
 namespace mppctl {
 namespace {
 
+// SYS_close_range on every architecture; not in old C libraries.
+constexpr long kCloseRangeSystemCall = 436;
+
 bool switch_account(std::optional<Account> account) {
   return !account || (setgroups(0, nullptr) == 0 && setgid(account->group_id) == 0 &&
                       setuid(account->user_id) == 0);
@@ -80,8 +83,12 @@ pid_t spawn_process(const Command& command, const FileDescriptor& output) {
   dup2(input.get(), STDIN_FILENO);
   dup2(output.get(), STDOUT_FILENO);
   dup2(output.get(), STDERR_FILENO);
-  for (const int descriptor : descriptors) {
-    if (descriptor > STDERR_FILENO) close(descriptor);
+  // The list lacks the files that other threads have opened since, and a server would keep their
+  // file system busy. It serves only kernels before 5.9.
+  if (syscall(kCloseRangeSystemCall, STDERR_FILENO + 1, ~0U, 0) != 0) {
+    for (const int descriptor : descriptors) {
+      if (descriptor > STDERR_FILENO) close(descriptor);
+    }
   }
   if (setsid() >= 0 && chdir(command.working_directory.c_str()) == 0 &&
       switch_account(command.account)) {
