@@ -126,6 +126,14 @@ AGGREGATES = """
     SELECT percentile_cont(1) WITHIN GROUP (ORDER BY price),
            percentile_disc(0) WITHIN GROUP (ORDER BY day),
            percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY day) FROM orders;
+    SELECT quantity, percentile_cont(ARRAY[0.9, 0, 0.35, 1]) WITHIN GROUP (ORDER BY price),
+           percentile_cont(0.5) WITHIN GROUP (ORDER BY price DESC),
+           percentile_cont(0.5) WITHIN GROUP (ORDER BY price) FILTER (WHERE id > 99),
+           percentile_disc(ARRAY[0.25, 0.75]) WITHIN GROUP (ORDER BY note),
+           percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY quantity) FROM orders GROUP BY 1;
+    SELECT percentile_disc(ARRAY[0.1, 0.9]) WITHIN GROUP (ORDER BY state) FROM orders;
+    SELECT percentile_disc(ARRAY[0.1, 0.9]) WITHIN GROUP (ORDER BY credit) FROM customers;
+    SELECT percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY id) FROM orders WHERE id < 0;
     SELECT mode() WITHIN GROUP (ORDER BY id) FROM orders WHERE id < 0;
     SELECT stddev(ratio) FROM orders WHERE id < 0;
     SELECT ratio, stddev(ratio), corr(ratio, id) FROM orders GROUP BY ratio;
@@ -422,6 +430,21 @@ def test_large_lists_are_built_on_the_nodes(oracle):
     query = "SELECT array_agg(id), array_agg(category) FROM items GROUP BY id % 500"
     for ids, categories in oracle.mpp.execute(query):
         assert [row_id % 20000 for row_id in ids] == categories
+
+
+def test_percentiles_of_one_value_share_a_sort(tables):
+    query = """
+        SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY price),
+               percentile_cont(ARRAY[0.9, 0.99]) WITHIN GROUP (ORDER BY price) FROM orders"""
+    tables.assert_same_result(query)
+    plan = "\n".join(line for (line,) in tables.mpp.execute(f"EXPLAIN {query}"))
+    assert plan.count("->  Window") == 1
+
+
+@pytest.mark.parametrize("fractions", ["{}", "{0.5,NULL}", "{{0.1},{0.9}}", "[0:1]={0,1}"])
+def test_irregular_percentile_arrays_keep_their_shape(tables, fractions):
+    percentiles = f"percentile_disc('{fractions}'::float8[]) WITHIN GROUP (ORDER BY id)"
+    tables.assert_same_result(f"SELECT {percentiles}::text FROM orders")
 
 
 def test_variance_keeps_all_decimals_of_the_squares(oracle):

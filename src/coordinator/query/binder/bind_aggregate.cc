@@ -46,19 +46,6 @@ void collect_references(Node* node, Index depth, const Query& query, GroupedRefe
   });
 }
 
-ColumnId add_unique_aggregate(QueryPlan& plan, AggregateOperator& grouping, Aggregate aggregate,
-                              Type type) {
-  for (const Aggregate& other : grouping.aggregates) {
-    if (std::tie(other.function, other.argument, other.filter, other.is_distinct) ==
-        std::tie(aggregate.function, aggregate.argument, aggregate.filter, aggregate.is_distinct)) {
-      return other.column_id;
-    }
-  }
-  aggregate.column_id = plan.add_column(type);
-  grouping.aggregates.push_back(aggregate);
-  return aggregate.column_id;
-}
-
 // Collects the primitives of all aggregate calls of one query, and their arguments.
 class GroupPrimitiveBuilder final : public PrimitiveBuilder {
  public:
@@ -237,6 +224,7 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
   // A parameter's value can change the plan's shape, but must not change whether it is supported.
   const bool is_input_ordered = is_analyzing() && has_implied_order(scope.node);
   std::vector<std::pair<Node*, Expression>> values;
+  std::vector<RankedInput> ranked_inputs;
   for (Node* function : references.functions) {
     if (IsA(function, GroupingFunc)) {
       const Expression set_index = make_column(grouping.set_index_column, kInt32Type);
@@ -246,7 +234,8 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
     }
     auto* aggregate = as<Aggref>(function);
     if (aggregate->aggkind != AGGKIND_NORMAL) {
-      values.emplace_back(function, bind_ordered_set_aggregate(aggregate, grouping, scope));
+      values.emplace_back(function,
+                          bind_ordered_set_aggregate(aggregate, grouping, ranked_inputs, scope));
       continue;
     }
     HostAggregateCall call{aggregate->aggfnoid, aggregate->inputcollid,
@@ -336,93 +325,6 @@ Expression Binder::bind_list_position(Aggref* aggregate, const AggregateOperator
     filter = filter ? make_and({std::move(is_first_peer), std::move(*filter)}) : is_first_peer;
   }
   return position;
-}
-
-// A window numbers the values of each group, and the aggregation picks them by number.
-Expression Binder::bind_ordered_set_aggregate(Aggref* aggregate, AggregateOperator& grouping,
-                                              Scope& scope) {
-  const Oid function_oid = aggregate->aggfnoid;
-  const bool is_continuous = function_oid == F_PERCENTILE_CONT_FLOAT8_FLOAT8;
-  if (!grouping.grouping_sets.empty() ||
-      !(is_continuous || function_oid == F_PERCENTILE_DISC_FLOAT8_ANYELEMENT ||
-        function_oid == F_MODE) ||
-      (function_oid != F_MODE && !IsA(linitial(aggregate->aggdirectargs), Const))) {
-    refuse_aggregate(function_oid);
-  }
-  Node* argument = as_node(linitial_node(TargetEntry, aggregate->args)->expr);
-  Expression value = bind_expression(argument, scope);
-  if (aggregate->aggfilter != nullptr) {
-    value = make_conditional(bind_expression(as_node(aggregate->aggfilter), scope), value);
-  }
-  std::vector<NamedExpression> projection;
-  const ColumnId value_column = define_local_column(scope, value, projection);
-  scope.node = add_projection(std::move(scope.node), std::move(projection));
-  SortKey order =
-      make_sort_key(plan_, scope.node, *linitial_node(SortGroupClause, aggregate->aggorder),
-                    argument, value_column);
-  order.are_nulls_first = false;
-
-  // For the mode it is the frequency of the row's value, else the number of values in the group.
-  const ColumnId count_column = plan_.add_column(kInt64Type);
-  WindowOperator window{.partition_keys = grouping.keys,
-                        .frame_end = {FrameBoundKind::kUnbounded},
-                        .functions = {{count_column,
-                                       WindowFunctionKind::kAggregate,
-                                       AggregateFunction::kCount,
-                                       {value_column}}}};
-  Expression number;
-  if (function_oid == F_MODE) {
-    append_unique(window.partition_keys, value_column);
-    scope.node = make_node(std::move(window), std::move(scope.node));
-    number = add_ranking(plan_, scope.node, WindowFunctionKind::kRowNumber, grouping.keys,
-                         {{count_column, true}, order});
-  } else {
-    number = make_column(plan_, plan_.add_column(kInt64Type));
-    window.order_keys = {order};
-    window.functions.push_back({number.column_id, WindowFunctionKind::kRowNumber});
-    scope.node = make_node(std::move(window), std::move(scope.node));
-  }
-  const auto add_aggregate = [&](Aggregate primitive, Type type) {
-    return make_column(plan_, add_unique_aggregate(plan_, grouping, primitive, type));
-  };
-  const auto pick_value = [&](Expression expected_number) {
-    const ColumnId filter = project_expression(
-        plan_, scope.node,
-        make_comparison(Comparison::kEqual, calls_.cast_to_float64(number), expected_number));
-    return add_aggregate({0, AggregateFunction::kAnyValue, value_column, filter}, value.type);
-  };
-  if (function_oid == F_MODE) return pick_value(make_float64(1));
-
-  const Expression fraction = bind_expression(as_node(linitial(aggregate->aggdirectargs)), scope);
-  if (const double* ratio = std::get_if<double>(&fraction.value);
-      ratio != nullptr && !(*ratio >= 0 && *ratio <= 1)) {
-    throw_error(sqlstate::kNumericValueOutOfRange, "percentile value {:g} is not between 0 and 1",
-                *ratio);
-  }
-  const auto apply = [&](Oid oid, std::vector<Expression> operands) {
-    return calls_.make_call(oid, std::move(operands));
-  };
-  const Expression one = make_float64(1);
-  const Expression size = calls_.cast_to_float64(make_column(plan_, count_column));
-  if (!is_continuous) {
-    const Expression position = apply(F_CEIL_FLOAT8, {apply(F_FLOAT8MUL, {fraction, size})});
-    return pick_value(
-        make_conditional(make_comparison(Comparison::kLess, position, one), one, position));
-  }
-  const auto get_offset = [&](const Expression& value_count) {
-    return apply(F_FLOAT8MUL, {fraction, apply(F_FLOAT8MI, {value_count, one})});
-  };
-  const auto pick_rounded = [&](Oid rounding) {
-    return pick_value(apply(F_FLOAT8PL, {apply(rounding, {get_offset(size)}), one}));
-  };
-  const Expression lower = pick_rounded(F_FLOOR_FLOAT8);
-  const Expression upper = pick_rounded(F_CEIL_FLOAT8);
-  const Expression offset = get_offset(calls_.cast_to_float64(
-      add_aggregate({0, AggregateFunction::kCount, value_column}, kInt64Type)));
-  const Expression weight = apply(F_FLOAT8MI, {offset, apply(F_FLOOR_FLOAT8, {offset})});
-  return make_conditional(
-      make_comparison(Comparison::kEqual, weight, make_float64(0)), lower,
-      apply(F_FLOAT8PL, {lower, apply(F_FLOAT8MUL, {weight, apply(F_FLOAT8MI, {upper, lower})})}));
 }
 
 }  // namespace mpp

@@ -36,6 +36,15 @@ struct AttachedFunction {
   JoinType join_type = JOIN_INNER;
 };
 
+// The input of an ordered-set aggregate, numbered within each group by a window.
+struct RankedInput {
+  Aggref* aggregate = nullptr;
+  ColumnId value_column = 0;
+  // For the mode it is the frequency of the row's value, else the number of values in the group.
+  ColumnId count_column = 0;
+  Expression row_number;
+};
+
 // One Query while it is being bound.
 struct Scope {
   Query* query = nullptr;
@@ -161,12 +170,15 @@ class Binder {
 
   // bind_aggregate.cc.
   void bind_aggregation(List* targets, List* having, Scope& scope);
-  Expression bind_ordered_set_aggregate(Aggref* aggregate, AggregateOperator& grouping,
-                                        Scope& scope);
   // Returns the sort position of a row in a string_agg or array_agg. For DISTINCT, extends
   // `filter`.
   Expression bind_list_position(Aggref* aggregate, const AggregateOperator& grouping,
                                 std::optional<Expression>& filter, Scope& scope);
+
+  // bind_ordered_set.cc. `ranked_inputs` has those of the query's earlier percentiles.
+  Expression bind_ordered_set_aggregate(Aggref* aggregate, AggregateOperator& grouping,
+                                        std::vector<RankedInput>& ranked_inputs, Scope& scope);
+  RankedInput bind_ranked_input(Aggref* aggregate, const AggregateOperator& grouping, Scope& scope);
 
   // bind_window.cc.
   void bind_windows(List* targets, Scope& scope);
