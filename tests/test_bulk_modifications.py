@@ -438,6 +438,20 @@ def test_contended_rows_in_partitions(connect, has_deadlock):
     assert sorted(returned_rows) == sorted(bulk.execute("TABLE p")) == expected
 
 
+def test_update_of_a_partition_key_locks_for_deletion(connect):
+    """With the weaker lock of other updates, each moved row would need a request of its own."""
+    writer, reader = connect(), connect()
+    writer.execute("""
+        CREATE TABLE plays (id int, day int) PARTITION BY RANGE (day);
+        CREATE TABLE early PARTITION OF plays FOR VALUES FROM (0) TO (10);
+        CREATE TABLE late PARTITION OF plays DEFAULT;
+        INSERT INTO plays SELECT n, n % 10 FROM generate_series(1, 1000) n""")
+    with writer.transaction():
+        writer.execute("UPDATE plays SET day = day + 5")
+        assert reader.execute("SELECT id FROM plays FOR KEY SHARE SKIP LOCKED").fetchall() == []
+    assert writer.execute("SELECT count(*), min(day) FROM late").fetchone() == (500, 10)
+
+
 def test_rewrite_keeps_rows_that_violate_an_unvalidated_constraint(oracle):
     create_tables(oracle)
     oracle.execute("ALTER TABLE s ADD CHECK (kind > 3) NOT VALID; ALTER TABLE s ADD UNIQUE (id)")

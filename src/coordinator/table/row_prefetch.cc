@@ -159,8 +159,9 @@ RowRequest make_request(const EState* estate, RowLockMode mode, bool stops_at_co
 }
 
 RowLockMode choose_lock_mode(ModifyTableState* node, ResultRelInfo* table) {
+  // A row that moves to another partition is deleted from its own.
   const bool may_delete =
-      node->operation == CMD_DELETE ||
+      node->operation == CMD_DELETE || castNode(ModifyTable, node->ps.plan)->partColsUpdated ||
       (node->operation == CMD_MERGE && (node->mt_merge_subcommands & MERGE_DELETE) != 0);
   if (may_delete) return RowLockMode::kExclusive;
   return static_cast<RowLockMode>(
