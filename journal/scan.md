@@ -75,6 +75,8 @@ remains was wrong for this processor: instructions were most of the time.
 | The next chunk's entry and header are prefetched | -1% | |
 | Batches of 4,096 rows | -8% | `trial_balance` -13% to -20% |
 
+The final build against the first, in one run that includes other changes of the executor: -15%.
+
 No gain: batches of 8,192 rows (`trial_balance` -10%, the others +2%), non-temporal prefetches, and any
 threshold for the sparse prefetch from 2 to 10 cache lines per row. What remains of `trial_balance` is
 the scatter into the counters (25%, 2 cycles per row), unpacking to 64 bits (23%) and four passes that
@@ -122,7 +124,9 @@ so bytes are the reliable figure. A short query ran beside the reports.
 | And `MADV_RANDOM` while a segment is missed | 124 MB | 190 MB: 1.7 GB, 5.2 s; 13 ms | 60 MB: 1.6 to 1.8 GB, 3.6 to 5.5 s |
 
 The failures were cascades: one fault on an evicted chunk read 8 MB per column, which evicted the
-chunks of all other scans. `mincore` costs a warm `customer_statement` 0.09 ms of 1.0, and the mix 1%.
+chunks of all other scans. `mincore` costs a warm `customer_statement` 0.1 ms of 1.0, and the mix 1%.
+It cost 0.9 ms while that report's rarely read output columns were on disk, until such columns were
+tested by one chunk and once per segment.
 
 Two scans that start 40 ms apart with a 60 MB cache read 132 MB in all, and eight read 736 MB. Scans
 that drift apart by more than the cache do not meet again; choosing each next segment by the others'

@@ -23,7 +23,8 @@ bool RowGroupSelector::do_many_groups_match() const {
 
 // Other scans may have evicted the chunks since they were loaded.
 void RowGroupSelector::request_morsel() {
-  if (candidate_positions_) return;
+  const bool lacks_only_rare_outputs = load_ && load_->ranges.empty() && !do_many_groups_match();
+  if (candidate_positions_ || lacks_only_rare_outputs) return;
   const bool needs_later_outputs = load_ && load_->omits_output_columns && do_many_groups_match();
   load_ = plan_load(morsel_.begin_group,
                     needs_later_outputs ? cursor_.get_group_count() : morsel_.end_group,
@@ -92,7 +93,12 @@ std::shared_ptr<SegmentLoad> RowGroupSelector::plan_load(uint32_t first_group, u
     if (is_examined[index] || column == nullptr) return;
     is_examined[index] = true;
     examined_column = column;
-    if (column->are_groups_in_memory(first_group, end_group)) return;
+    // The test takes time per page, so one chunk stands for a column that may not be read.
+    const uint32_t middle_group = (first_group + end_group) / 2;
+    if (is_needed ? column->are_groups_in_memory(first_group, end_group)
+                  : column->are_groups_in_memory(middle_group, middle_group + 1)) {
+      return;
+    }
     if (!load) load = std::make_shared<SegmentLoad>();
     load->omits_output_columns |= !is_needed;
     for (uint32_t begin = first_group, end = begin; is_needed && begin < end_group; begin = ++end) {
