@@ -220,7 +220,8 @@ def test_waiters_for_one_row_are_served_in_order(connect):
     steps = [*updates, *((name, "COMMIT") for name in "abc")]
     outcomes, rows = run_interleaving(connect, SETUP.format(options=HASH), steps)
     assert [has_waited for _, has_waited, *_ in outcomes] == [False, True, True] + [False] * 3
-    assert rows[0] == (1, 10012)
+    assert [sqlstate for _, _, sqlstate, *_ in outcomes] == [None] * 6
+    assert rows == [(1, 10012), *((key, 10 * key) for key in range(2, 9))]
 
 
 def test_row_that_moved_to_another_node_is_a_serialization_failure(connect):
