@@ -26,6 +26,13 @@ Filters extract_filters_on(Filters& filters, const ColumnSet& columns) {
   return extract_filters(filters, [&](const Expression& f) { return reads_only(f, columns); });
 }
 
+// As extract_filters_on(), but only the filters that data nodes can evaluate.
+Filters extract_node_filters_on(Filters& filters, const ColumnSet& columns) {
+  return extract_filters(filters, [&](const Expression& filter) {
+    return reads_only(filter, columns) && !is_coordinator_only(filter);
+  });
+}
+
 Filters merge_filters(Filters inner, Filters outer) {
   Filters merged;
   for (Filters* filters : {&inner, &outer}) {
@@ -119,9 +126,7 @@ class FilterPushdown {
     }
     if (get_operator<UnnestOperator>(node) != nullptr) {
       const ColumnSet columns = get_available_columns(node.children[0]);
-      return extract_filters(filters, [&](const Expression& filter) {
-        return reads_only(filter, columns) && !is_coordinator_only(filter);
-      });
+      return extract_node_filters_on(filters, columns);
     }
     const auto* sort = get_operator<SortOperator>(node);
     if (sort != nullptr && !sort->row_limit) {
@@ -133,9 +138,7 @@ class FilterPushdown {
     if (const auto* window = get_operator<WindowOperator>(node)) keys = window->partition_keys;
     if (keys.empty()) return {};
     const ColumnSet columns(keys.begin(), keys.end());
-    return extract_filters(filters, [&](const Expression& filter) {
-      return reads_only(filter, columns) && !is_coordinator_only(filter);
-    });
+    return extract_node_filters_on(filters, columns);
   }
 
   void push_into_append(PlanNode& node, AppendOperator& append, const Filters& filters) {

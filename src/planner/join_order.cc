@@ -96,12 +96,12 @@ class JoinOrderSearch {
     auto& candidates = group.candidates;
     if (candidates.size() == kMaxCandidateCount && candidates.back()->placement.cost <= cost)
       return;
-    const auto rival = std::ranges::find_if(candidates, [&](const Candidate* other) {
+    const auto same_distribution = std::ranges::find_if(candidates, [&](const Candidate* other) {
       return other->placement.distribution == candidate.placement.distribution;
     });
-    if (rival != candidates.end()) {
-      if ((*rival)->placement.cost <= cost) return;
-      candidates.erase(rival);
+    if (same_distribution != candidates.end()) {
+      if ((*same_distribution)->placement.cost <= cost) return;
+      candidates.erase(same_distribution);
     }
     const auto position = std::ranges::find_if(
         candidates, [&](const Candidate* other) { return other->placement.cost > cost; });

@@ -2,6 +2,7 @@
 
 #include "planner/aggregate_lowering.h"
 #include "planner/column_pruning.h"
+#include "planner/common_subplans.h"
 #include "planner/eager_aggregation.h"
 #include "planner/filter_pushdown.h"
 #include "planner/physical_planner.h"
@@ -11,8 +12,6 @@
 
 namespace mpp {
 namespace {
-
-constexpr double kColumnBytes = 12;
 
 std::vector<ColumnId> remove_duplicates(const std::vector<ColumnId>& columns) {
   std::vector<ColumnId> unique_columns;
@@ -42,11 +41,6 @@ PlanNode restore_output_columns(const QueryPlan& plan, PlanNode root,
   return root;
 }
 
-// Returns the fraction of a slice's rows that one data node holds.
-double get_share(const std::vector<NodeIndex>& processes) {
-  return processes[0] == kCoordinatorIndex ? 0 : 1 / static_cast<double>(processes.size());
-}
-
 // Applies the logical rewrites. Returns the columns that are now equivalent to the root's output.
 std::vector<ColumnId> rewrite_tree(QueryPlan& plan, PlanNode& root, const OptimizerInput& input) {
   std::vector<ColumnId> columns = root.output_columns;
@@ -55,32 +49,6 @@ std::vector<ColumnId> rewrite_tree(QueryPlan& plan, PlanNode& root, const Optimi
   root = push_down_filters(plan, std::move(root));
   aggregate_before_joins(plan, root, input);
   return columns;
-}
-
-// `share` is the fraction of the node's estimated rows that one data node holds.
-double estimate_held_bytes(const PlanNode& node, double share) {
-  constexpr double kHashEntryBytes = 16;
-  constexpr double kStreamBytes = 32 << 10;
-  const auto estimate_table_bytes = [&](const PlanNode& rows) {
-    const auto* exchange = std::get_if<ExchangeOperator>(&rows.operation);
-    const bool is_copied = exchange != nullptr && exchange->kind == ExchangeKind::kBroadcast;
-    return rows.estimated_row_count * (is_copied && share > 0 ? 1 : share) *
-           (kHashEntryBytes + kColumnBytes * static_cast<double>(rows.output_columns.size()));
-  };
-  double byte_count = 0;
-  if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
-    const auto sender_count = static_cast<double>(exchange->senders.size());
-    byte_count = share > 0 ? kStreamBytes * sender_count : 0;
-    share = get_share(exchange->senders);
-  } else if (std::holds_alternative<JoinOperator>(node.operation)) {
-    byte_count = estimate_table_bytes(node.children[1]);
-  } else if (std::holds_alternative<AggregateOperator>(node.operation) ||
-             std::holds_alternative<SortOperator>(node.operation) ||
-             std::holds_alternative<WindowOperator>(node.operation)) {
-    byte_count = estimate_table_bytes(node);
-  }
-  for (const PlanNode& child : node.children) byte_count += estimate_held_bytes(child, share);
-  return byte_count;
 }
 
 }  // namespace
@@ -106,17 +74,6 @@ QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input) {
     assign_node_ids(root, next_id);
   });
   return plan;
-}
-
-size_t estimate_node_memory(const QueryPlan& plan) {
-  double byte_count = estimate_held_bytes(plan.root, 0);
-  for (const auto& [root, processes] : plan.shared_plans) {
-    const double share = get_share(processes);
-    byte_count +=
-        estimate_held_bytes(root, share) + root.estimated_row_count * share * kColumnBytes *
-                                               static_cast<double>(root.output_columns.size());
-  }
-  return static_cast<size_t>(std::min(byte_count, 1e15));
 }
 
 }  // namespace mpp

@@ -64,7 +64,4 @@ struct OptimizerInput {
 // that has nothing but filters, projections and limits between it and the root or a limit.
 QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input);
 
-// Returns the estimated peak bytes that the optimized plan holds on one data node.
-size_t estimate_node_memory(const QueryPlan& plan);
-
 }  // namespace mpp

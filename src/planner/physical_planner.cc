@@ -3,11 +3,11 @@
 #include <limits>
 
 #include "common/error.h"
-#include "common/hash.h"
 #include "planner/aggregate_lowering.h"
+#include "planner/append_placement.h"
 #include "planner/join_order.h"
-#include "planner/predicates.h"
 #include "planner/rollup_cascade.h"
+#include "planner/scan_placement.h"
 #include "planner/shared_plans.h"
 #include "planner/window_rewrites.h"
 
@@ -31,38 +31,6 @@ struct FunctionalDependency {
   std::vector<ColumnId> key;
   std::vector<ColumnId> columns;
 };
-
-// Returns nothing if the scan does not read all of the columns.
-std::vector<ColumnId> find_scan_columns(const ScanOperator& scan,
-                                        std::span<const ColumnNumber> column_numbers) {
-  std::vector<ColumnId> column_ids;
-  for (const ColumnNumber number : column_numbers) {
-    const auto column = std::ranges::find(
-        scan.columns, number, [](const ScanColumn& column) { return column.schema.column_number; });
-    if (column == scan.columns.end()) return {};
-    column_ids.push_back(column->column_id);
-  }
-  return column_ids;
-}
-
-// Returns the only node that can hold rows which pass the filters, if they fix the whole key.
-std::optional<NodeIndex> find_key_node(const ScanOperator& scan, std::span<const ColumnId> key,
-                                       uint32_t node_count) {
-  std::vector<Vector> key_values;
-  for (const ColumnId column_id : key) {
-    const auto filter = std::ranges::find_if(scan.filters, [&](const Expression& filter) {
-      return is_equality(filter) && is_constant_comparison(filter) &&
-             filter.arguments[0].column_id == column_id;
-    });
-    if (filter == scan.filters.end()) return std::nullopt;
-    const Expression& constant = filter->arguments[1];
-    key_values.push_back(make_constant_vector(constant.type.id, constant.value, 1));
-  }
-  if (key_values.empty()) return std::nullopt;
-  uint64_t hash = 0;
-  hash_keys(key_values, {&hash, 1});
-  return get_node_for_hash(hash, node_count);
-}
 
 class PhysicalPlanner {
  public:
@@ -96,26 +64,9 @@ class PhysicalPlanner {
   }
 
   Subplan plan_operator(ScanOperator& scan, PlanNode& /*node*/, Requirement /*requirement*/) {
-    const TableInfo& table = input_.tables.at(scan.table_index);
-    Subplan subplan{.domain_row_count = std::max(table.row_count, 1.0)};
-    subplan.node.estimated_row_count = estimator_.describe_scan(scan);
-    const std::vector<ColumnId> key = find_scan_columns(scan, table.distribution_columns);
-    if (input_.node_count == 1) {
-      subplan.distribution = make_single_distribution(0);
-    } else if (table.placement == Placement::kReplicated) {
-      subplan.distribution = {Locus::kReplicated};
-    } else if (table.placement == Placement::kHash) {
-      const std::optional<NodeIndex> key_node = find_key_node(scan, key, input_.node_count);
-      subplan.distribution =
-          key_node ? make_single_distribution(*key_node) : make_hash_distribution(key);
-    }
-    subplan.node.operation = std::move(scan);
-    for (const std::vector<ColumnNumber>& column_numbers : table.unique_keys) {
-      std::vector<ColumnId> unique_key =
-          find_scan_columns(std::get<ScanOperator>(subplan.node.operation), column_numbers);
-      if (unique_key.empty()) continue;
-      dependencies_.push_back({unique_key, get_defined_columns(subplan.node.operation)});
-      subplan.unique_keys.push_back(std::move(unique_key));
+    Subplan subplan = place_scan(std::move(scan), input_, estimator_);
+    for (const std::vector<ColumnId>& key : subplan.unique_keys) {
+      dependencies_.push_back({key, get_defined_columns(subplan.node.operation)});
     }
     return subplan;
   }
@@ -136,14 +87,6 @@ class PhysicalPlanner {
                      row_count <= kMaxReplicatedRowCount
                          ? Distribution{Locus::kConstant}
                          : make_single_distribution(kCoordinatorIndex));
-  }
-
-  template <typename LoadOperator>
-    requires std::same_as<LoadOperator, CopyScanOperator> ||
-             std::same_as<LoadOperator, ClaimOperator> || std::same_as<LoadOperator, WriteOperator>
-  Subplan plan_operator(LoadOperator& /*operation*/, PlanNode& /*node*/,
-                        const Requirement& /*requirement*/) {
-    throw Error(sqlstate::kInternalError, "the optimizer's input has a load operator");
   }
 
   Subplan plan_operator(ExternalScanOperator& /*scan*/, PlanNode& node,
@@ -230,7 +173,7 @@ class PhysicalPlanner {
     return subplan;
   }
 
-  bool spreads_rows(ColumnId key) {
+  bool can_spread_rows(ColumnId key) {
     constexpr double kMinValuesPerNode = 1000;
     // Of a node's share of the rows.
     constexpr double kMaxValueShare = 0.5;
@@ -249,11 +192,11 @@ class PhysicalPlanner {
     }
     // One key with enough values spreads the rows, is cheaper to hash, and suits later operators.
     const auto get_rank = [&](ColumnId key) {
-      return std::tuple(spreads_rows(key), contains(preferred_keys, key),
+      return std::tuple(can_spread_rows(key), contains(preferred_keys, key),
                         estimator_.get_column(key).distinct_count);
     };
     const auto best_key = std::ranges::max_element(keys, {}, get_rank);
-    if (spreads_rows(*best_key)) keys = {best_key, 1};
+    if (can_spread_rows(*best_key)) keys = {best_key, 1};
     exchanges_.repartition_rows(subplan, keys);
   }
 
@@ -438,83 +381,22 @@ class PhysicalPlanner {
     return subplan;
   }
 
-  // Returns the hash distribution that all children have in the same output columns, if any.
-  static Distribution get_common_distribution(const AppendOperator& append,
-                                              const std::vector<Subplan>& children) {
-    std::vector<ColumnId> keys;
-    for (size_t position = 0; position < children[0].distribution.hash_keys.size(); ++position) {
-      for (size_t column = 0; column < append.columns.size() && keys.size() == position; ++column) {
-        bool is_common = true;
-        for (size_t index = 0; index < children.size(); ++index) {
-          const auto& hash_keys = children[index].distribution.hash_keys;
-          is_common = is_common && hash_keys.size() == children[0].distribution.hash_keys.size() &&
-                      contains(hash_keys[position], append.child_columns[index][column]);
-        }
-        if (is_common) keys.push_back(append.columns[column]);
-      }
-      if (keys.size() == position) return {};
-    }
-    return make_hash_distribution(keys);
-  }
-
-  Subplan plan_operator(AppendOperator& append, PlanNode& node, Requirement /*requirement*/) {
+  Subplan plan_operator(AppendOperator& /*append*/, PlanNode& node, Requirement /*requirement*/) {
     std::vector<Subplan> children;
-    double row_count = 0;
-    double node_row_count = 0;
-    for (PlanNode& child : node.children) {
-      const Subplan& subplan = children.emplace_back(plan_node(std::move(child)));
-      row_count += subplan.get_row_count();
-      if (!subplan.distribution.is_on_coordinator()) node_row_count += subplan.get_row_count();
-    }
-    for (size_t column = 0; column < append.columns.size(); ++column) {
-      ColumnEstimate widest;
-      for (const std::vector<ColumnId>& columns : append.child_columns) {
-        const ColumnEstimate estimate = estimator_.get_column(columns[column]);
-        if (estimate.distinct_count > widest.distinct_count) widest = estimate;
-      }
-      widest.table_index.reset();
-      widest.distinct_count = std::max(widest.distinct_count, static_cast<double>(children.size()));
-      estimator_.get_column(append.columns[column]) = widest;
-    }
-
-    const auto is_partitioned = [](const Subplan& child) {
-      return child.distribution.is_partitioned();
-    };
-    const auto is_location = [&](const Subplan& location) {
-      return std::ranges::all_of(children, [&](const Subplan& child) {
-        return child.distribution.is_complete_at(location.distribution);
-      });
-    };
-    Distribution distribution = make_single_distribution(kCoordinatorIndex);
-    if (std::ranges::all_of(children, is_partitioned)) {
-      distribution = get_common_distribution(append, children);
-    } else if (const auto child = std::ranges::find_if(children, is_location);
-               child != children.end()) {
-      distribution = child->distribution;
-    } else if (std::ranges::any_of(children, is_partitioned) &&
-               !costs_.is_gather_cheaper(
-                   {node_row_count, estimator_.estimate_row_bytes(append.columns)})) {
-      distribution = {};
-    }
-    for (size_t index = 0; index < children.size(); ++index) {
-      if (!distribution.is_partitioned()) {
-        exchanges_.broadcast_rows(children[index], distribution);
-      } else if (!is_partitioned(children[index])) {
-        exchanges_.repartition_rows(children[index], {});
-      }
-      node.children[index] = std::move(children[index].node);
-    }
-    node.estimated_row_count = row_count;
-    return {std::move(node), std::move(distribution), {}, row_count};
+    for (PlanNode& child : node.children) children.push_back(plan_node(std::move(child)));
+    return place_append(std::move(node), std::move(children), estimator_, costs_, exchanges_);
   }
 
   template <typename AddedOperator>
     requires std::same_as<AddedOperator, ExchangeOperator> ||
-             std::same_as<AddedOperator, RankFilterOperator>
-  static Subplan plan_operator(AddedOperator& /*operation*/, PlanNode& /*node*/,
+             std::same_as<AddedOperator, RankFilterOperator> ||
+             std::same_as<AddedOperator, CopyScanOperator> ||
+             std::same_as<AddedOperator, ClaimOperator> ||
+             std::same_as<AddedOperator, WriteOperator>
+  static Subplan plan_operator(AddedOperator& /*operation*/, PlanNode& node,
                                const Requirement& /*requirement*/) {
-    throw_error(sqlstate::kInternalError,
-                "the optimizer's input contains an exchange or a rank filter");
+    throw_error(sqlstate::kInternalError, "operator type {} is not valid in the optimizer's input",
+                node.operation.index());
   }
 
   QueryPlan& plan_;

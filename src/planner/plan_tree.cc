@@ -38,13 +38,6 @@ class ReferenceVisitor {
   absl::FunctionRef<void(ColumnId&)> visit_;
 };
 
-template <typename Elements>
-std::vector<ColumnId> get_column_ids(const Elements& elements) {
-  std::vector<ColumnId> column_ids;
-  for (const auto& element : elements) column_ids.push_back(element.column_id);
-  return column_ids;
-}
-
 void collect_available_columns(const PlanNode& node, ColumnSet& columns) {
   for (const ColumnId column_id : get_defined_columns(node.operation)) columns.insert(column_id);
   if (const auto* aggregate = std::get_if<AggregateOperator>(&node.operation)) {
@@ -207,28 +200,11 @@ void visit_column_references(const Expression& expression,
 }
 
 std::vector<ColumnId> get_defined_columns(const Operator& operation) {
-  using Columns = std::vector<ColumnId>;
-  return std::visit(
-      absl::Overload{
-          [](const ScanOperator& scan) { return get_column_ids(scan.columns); },
-          [](const ValuesOperator& values) { return values.columns; },
-          [](const ExternalScanOperator& scan) { return scan.columns; },
-          [](const SharedScanOperator& scan) { return scan.columns; },
-          [](const UnnestOperator& unnest) { return unnest.columns; },
-          [](const ProjectOperator& project) { return get_column_ids(project.expressions); },
-          [](const JoinOperator& join) {
-            return join.kind == JoinKind::kMark ? Columns{join.mark_column} : Columns{};
-          },
-          [](const AggregateOperator& grouping) { return get_column_ids(grouping.aggregates); },
-          [](const ExpandOperator& expand) {
-            Columns columns = expand.set_keys;
-            columns.push_back(expand.set_index_column);
-            return columns;
-          },
-          [](const WindowOperator& window) { return get_column_ids(window.functions); },
-          [](const AppendOperator& append) { return append.columns; },
-          [](const auto&) { return Columns{}; }},
-      operation);
+  std::vector<ColumnId> columns;
+  // The visitor changes nothing.
+  visit_column_definitions(const_cast<Operator&>(operation),
+                           [&](ColumnId id) { columns.push_back(id); });
+  return columns;
 }
 
 bool passes_child_columns(const Operator& operation, size_t child_index) {

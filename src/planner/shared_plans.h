@@ -7,11 +7,6 @@
 
 namespace mpp {
 
-// Replaces equal subtrees by scans of one shared plan, where that is estimated to save work.
-// Precondition: filters are pushed down, so that each copy has all that apply to it, and columns
-// are not yet pruned.
-void share_common_subplans(QueryPlan& plan, const OptimizerInput& input);
-
 // Returns the subplan of `scan`, given the properties of the plan that it reads.
 Subplan describe_shared_scan(SharedScanOperator scan, const Subplan& shared,
                              CardinalityEstimator& estimator);

@@ -17,7 +17,7 @@
 #include "host/error_boundary.h"
 #include "host/host_expression.h"
 #include "host/settings.h"
-#include "planner/optimizer.h"
+#include "planner/memory_estimate.h"
 
 namespace mpp {
 namespace {

@@ -1,0 +1,66 @@
+#include "planner/scan_placement.h"
+
+#include "common/hash.h"
+#include "planner/predicates.h"
+
+namespace mpp {
+namespace {
+
+// Returns nothing if the scan does not read all of the columns.
+std::vector<ColumnId> find_scan_columns(const ScanOperator& scan,
+                                        std::span<const ColumnNumber> column_numbers) {
+  std::vector<ColumnId> column_ids;
+  for (const ColumnNumber number : column_numbers) {
+    const auto column = std::ranges::find(
+        scan.columns, number, [](const ScanColumn& column) { return column.schema.column_number; });
+    if (column == scan.columns.end()) return {};
+    column_ids.push_back(column->column_id);
+  }
+  return column_ids;
+}
+
+// Returns the only node that can hold rows which pass the filters, if they fix the whole key.
+std::optional<NodeIndex> find_key_node(const ScanOperator& scan, std::span<const ColumnId> key,
+                                       uint32_t node_count) {
+  std::vector<Vector> key_values;
+  for (const ColumnId column_id : key) {
+    const auto filter = std::ranges::find_if(scan.filters, [&](const Expression& filter) {
+      return is_equality(filter) && is_constant_comparison(filter) &&
+             filter.arguments[0].column_id == column_id;
+    });
+    if (filter == scan.filters.end()) return std::nullopt;
+    const Expression& constant = filter->arguments[1];
+    key_values.push_back(make_constant_vector(constant.type.id, constant.value, 1));
+  }
+  if (key_values.empty()) return std::nullopt;
+  uint64_t hash = 0;
+  hash_keys(key_values, {&hash, 1});
+  return get_node_for_hash(hash, node_count);
+}
+
+}  // namespace
+
+Subplan place_scan(ScanOperator scan, const OptimizerInput& input,
+                   CardinalityEstimator& estimator) {
+  const TableInfo& table = input.tables.at(scan.table_index);
+  Subplan subplan{.domain_row_count = std::max(table.row_count, 1.0)};
+  subplan.node.estimated_row_count = estimator.describe_scan(scan);
+  const std::vector<ColumnId> key = find_scan_columns(scan, table.distribution_columns);
+  if (input.node_count == 1) {
+    subplan.distribution = make_single_distribution(0);
+  } else if (table.placement == Placement::kReplicated) {
+    subplan.distribution = {Locus::kReplicated};
+  } else if (table.placement == Placement::kHash) {
+    const std::optional<NodeIndex> key_node = find_key_node(scan, key, input.node_count);
+    subplan.distribution =
+        key_node ? make_single_distribution(*key_node) : make_hash_distribution(key);
+  }
+  for (const std::vector<ColumnNumber>& column_numbers : table.unique_keys) {
+    std::vector<ColumnId> unique_key = find_scan_columns(scan, column_numbers);
+    if (!unique_key.empty()) subplan.unique_keys.push_back(std::move(unique_key));
+  }
+  subplan.node.operation = std::move(scan);
+  return subplan;
+}
+
+}  // namespace mpp
