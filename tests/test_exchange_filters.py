@@ -144,3 +144,28 @@ def test_few_groups_are_repartitioned_to_few_nodes(explain, connection):
     assert get_repartition(explain(groups))["Receivers"] < CLUSTER_SIZE
     explain(f"SELECT * FROM ({groups}) g JOIN accounts a ON a.id = g.day")
     explain(f"{groups} ORDER BY 1, 2 LIMIT 3")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE orders o SET amount = r.amount FROM refunds r WHERE r.order_id = o.id",
+        "UPDATE refunds r SET id = -r.id FROM orders o WHERE r.order_id = o.id AND o.amount = 3",
+        "DELETE FROM orders o USING refunds r WHERE r.order_id = o.id",
+        "MERGE INTO orders o USING (SELECT * FROM refunds WHERE id <> 300) r"
+        " ON o.id = 2 * r.order_id WHEN MATCHED THEN UPDATE SET amount = r.amount"
+        " WHEN NOT MATCHED THEN INSERT VALUES (2 * r.order_id, 0, 1, r.amount)",
+        "INSERT INTO refunds SELECT o.id, r.id, o.amount FROM orders o"
+        " JOIN refunds r ON r.order_id = o.id",
+    ],
+    ids=["update", "update_key", "delete", "merge", "insert"],
+)
+@pytest.mark.usefixtures("explain")
+def test_rows_of_a_consolidated_slice_are_written_on_their_own_nodes(oracle, statement):
+    oracle.mpp.execute("SET mpp.consolidated_node_count = 2")
+    plan = oracle.mpp.execute(f"EXPLAIN {statement}").fetchall()
+    assert any("Consolidate" in line for (line,) in plan)
+    oracle.execute(statement)
+    # A row on another node than that of its key would have no match.
+    oracle.mpp.execute("RESET mpp.consolidated_node_count")
+    oracle.assert_same_result("SELECT * FROM orders o FULL JOIN refunds r ON r.id = o.id")
