@@ -107,6 +107,15 @@ def test_bad_setting_is_refused(directory, port, setting, message):
     assert "no cluster" in get_error("status", "--dir", directory / "c")
 
 
+def test_malformed_mirror_list_is_reported_under_its_own_name(directory, port):
+    cluster = directory / "c"
+    run_mppctl("start", "--dir", cluster, "--nodes", 1, "--port", port)
+    run_mppctl("stop", "--dir", cluster)
+    with (cluster / "coordinator" / "postgresql.auto.conf").open("a") as settings:
+        settings.write("mpp.mirrors = 'mirror0'\n")
+    assert 'entry "mirror0" of mpp.mirrors' in get_error("start", "--dir", cluster)
+
+
 def test_port_in_use_is_refused(directory, port):
     with socket.create_server(("127.0.0.1", port + 2)):
         error = get_error("start", "--dir", directory / "c", "--nodes", 1, "--port", port)

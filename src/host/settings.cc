@@ -45,7 +45,7 @@ int reserved_disk_kb;
 std::vector<Endpoint> data_nodes;
 std::vector<Endpoint> mirrors;
 
-std::vector<Endpoint> parse_data_nodes(std::string_view list) {
+std::vector<Endpoint> parse_endpoints(std::string_view setting_name, std::string_view list) {
   std::vector<Endpoint> endpoints;
   for (std::string_view entry : absl::StrSplit(list, ',', absl::SkipWhitespace())) {
     entry = absl::StripAsciiWhitespace(entry);
@@ -55,7 +55,7 @@ std::vector<Endpoint> parse_data_nodes(std::string_view list) {
     if (equals == entry.npos || colon == entry.npos || colon < equals ||
         !absl::SimpleAtoi(entry.substr(colon + 1), &port) || port == 0 || port > UINT16_MAX) {
       throw_error(sqlstate::kInvalidParameterValue,
-                  "entry \"{}\" of mpp.data_nodes does not have the form NAME=HOST:PORT", entry);
+                  "entry \"{}\" of {} does not have the form NAME=HOST:PORT", entry, setting_name);
     }
     endpoints.push_back({std::string(entry.substr(0, equals)),
                          std::string(entry.substr(equals + 1, colon - equals - 1)),
@@ -64,8 +64,8 @@ std::vector<Endpoint> parse_data_nodes(std::string_view list) {
   if (get_node_role() != NodeRole::kNone &&
       (endpoints.size() <= static_cast<size_t>(node_index) || endpoints.size() > kMaxNodeCount)) {
     throw_error(sqlstate::kInvalidParameterValue,
-                "mpp.data_nodes has {} entries, but must have between {} and {}", endpoints.size(),
-                node_index + 1, kMaxNodeCount);
+                "{} has {} entries, but must have between {} and {}", setting_name,
+                endpoints.size(), node_index + 1, kMaxNodeCount);
   }
   return endpoints;
 }
@@ -143,8 +143,8 @@ void define_cluster_settings() {
   define_integer("mpp.reserved_disk_space", "Free disk space below which writes are refused.",
                  &reserved_disk_kb, 256 << 10, 0, GUC_UNIT_KB);
   call_cpp([] {
-    data_nodes = parse_data_nodes(data_node_list);
-    if (*mirror_list != '\0' || is_mirror) mirrors = parse_data_nodes(mirror_list);
+    data_nodes = parse_endpoints("mpp.data_nodes", data_node_list);
+    if (*mirror_list != '\0' || is_mirror) mirrors = parse_endpoints("mpp.mirrors", mirror_list);
     if (!mirrors.empty() && mirrors.size() != data_nodes.size()) {
       throw_error(sqlstate::kInvalidParameterValue,
                   "mpp.mirrors has {} entries, but mpp.data_nodes has {}", mirrors.size(),
