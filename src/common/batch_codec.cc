@@ -161,7 +161,7 @@ Vector deduplicate_strings(const Vector& vector) {
                                 vector.row_count);
 }
 
-// Returns `vector` with only the entries that it refers to, or flat if a dictionary does not pay.
+// Returns `vector` with only the entries that it refers to, or flat if most rows are distinct.
 Vector shrink_dictionary(const Vector& vector) {
   if (vector.physical_type != PhysicalType::kString) return flatten_vector(vector);
   if (vector.dictionary->row_count <= vector.row_count / 8) return vector;

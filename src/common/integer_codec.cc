@@ -248,8 +248,8 @@ void decode_uniform(ByteReader& reader, std::span<T> values) {
   read_codes(reader, read_varint(reader), bit_width, values);
 }
 
-// Blocks pay for values that are nearly sorted or have rare outliers. Returns false, and appends
-// nothing, unless they save a bit per value.
+// Blocks are smaller for values that are nearly sorted or have rare outliers. Returns false, and
+// appends nothing, unless they save a bit per value.
 bool encode_blockwise(std::span<const int64_t> values, uint32_t uniform_width,
                       std::string& output) {
   const size_t block_count = (values.size() + kBlockValueCount - 1) / kBlockValueCount;

@@ -7,7 +7,7 @@
 namespace mpp {
 namespace {
 
-MPP_VECTORIZED IntegerRange compare_all(const int64_t* values, size_t count) noexcept {
+MPP_VECTORIZED IntegerRange compute_min_and_max(const int64_t* values, size_t count) noexcept {
   // Reading four parts at once shortens the chain of dependent comparisons. They may overlap.
   const size_t length = (count + 3) / 4;
   const int64_t* second = values + std::min(length, count - length);
@@ -26,7 +26,7 @@ MPP_VECTORIZED IntegerRange compare_all(const int64_t* values, size_t count) noe
 }  // namespace
 
 IntegerRange find_min_and_max(const int64_t* values, size_t count) noexcept {
-  return compare_all(values, count);
+  return compute_min_and_max(values, count);
 }
 
 }  // namespace mpp

@@ -1,11 +1,12 @@
 // The background worker that holds the engine.
 
 #include <malloc.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <fstream>
 
+#include "common/backup_and_standby.h"
+#include "common/file_limit.h"
 #include "common/memory_pool.h"
 #include "common/thread.h"
 #include "datanode/engine_status.h"
@@ -35,15 +36,6 @@ constexpr std::chrono::milliseconds kStatisticsInterval{1000};
 // alternative, since FATAL can strike while the main thread holds one of their mutexes; and the
 // engine needs no orderly stop, because it recovers from its durable state.
 void exit_without_destructors(int exit_code, Datum /*argument*/) { _exit(exit_code); }
-
-// The engine's descriptors bypass the host's accounting. If they exhausted the limit, the host
-// would PANIC when it opens the next WAL file.
-void raise_file_limit() {
-  rlimit limit;
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 // Enough for the hash tables of the queries that run at one time on a small node.
 constexpr size_t kMaxBlockCacheBytes = 1 << 30;
@@ -97,6 +89,8 @@ void release_excess_memory() {
 void run_engine() {
   wait_for_promotion();
   if (ShutdownRequestPending) return;
+  // The engine's descriptors bypass the host's accounting. If they exhausted the limit, the host
+  // would PANIC when it opens the next WAL file.
   raise_file_limit();
   prepare_directories();
   // Never destroyed; see exit_without_destructors().

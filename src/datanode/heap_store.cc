@@ -11,6 +11,7 @@
 #include "datanode/mirror.h"
 #include "datanode/segment_log.h"
 #include "datanode/worker.h"
+#include "host/datum_conversion.h"
 #include "host/error_boundary.h"
 
 extern "C" {
@@ -170,13 +171,10 @@ class HeapStore final : public DurableStore {
     }
     if (!change.value) return;
     locations_[change.key] = call_host([&] {
-      auto* value = static_cast<bytea*>(palloc(VARHDRSZ + change.value->size()));
-      SET_VARSIZE(value, VARHDRSZ + change.value->size());
-      change.value->copy(VARDATA(value), change.value->size());
-      const Datum values[] = {UInt64GetDatum(change.key), PointerGetDatum(value)};
+      const Datum values[] = {UInt64GetDatum(change.key), make_varlena(*change.value)};
       const bool nulls[] = {false, false};
       HeapTuple tuple = heap_form_tuple(RelationGetDescr(table), values, nulls);
-      pfree(value);
+      pfree(DatumGetPointer(values[1]));
       simple_heap_insert(table, tuple);
       const ItemPointerData location = tuple->t_self;
       heap_freetuple(tuple);

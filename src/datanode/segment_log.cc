@@ -11,6 +11,7 @@ extern "C" {
 #include "access/xlog.h"
 #include "access/xlog_internal.h"
 #include "access/xloginsert.h"
+#include "common/backup_and_standby.h"
 #include "common/file_perm.h"
 #include "storage/fd.h"
 }

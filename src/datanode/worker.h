@@ -9,7 +9,6 @@
 namespace mpp {
 
 // Relative to the data directory, which is the working directory of every server process.
-inline constexpr char kSegmentDirectory[] = "mpp_segments";
 // Base backups skip names with this prefix. Emptied at every start of the engine.
 inline constexpr char kTemporaryDirectory[] = "pgsql_tmp_mpp";
 

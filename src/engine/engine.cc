@@ -75,7 +75,7 @@ class NodeEngine final : public Engine {
       return queries_->cancel_query(cancel->query_id);
     }
     if (std::holds_alternative<GetQueryProgress>(control.body)) {
-      return mesh_->send(encode_control_message(
+      return direct_server_.send(encode_control_message(
           source, {control.request_id, GetQueryProgressReply{queries_->list_progress()}}));
     }
     if (std::holds_alternative<GetNodeState>(control.body)) {

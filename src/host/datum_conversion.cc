@@ -236,18 +236,10 @@ Datum DatumConverter::to_datum(const Vector& vector, uint32_t row_index, bool& i
   if (vector.physical_type == PhysicalType::kDouble) {
     return convert_double(vector.get_values<double>()[row_index]);
   }
-  const bool is_narrow = vector.physical_type == PhysicalType::kInt64;
-  if (type_.id != TypeId::kNumeric) {
-    return is_narrow ? convert_integer(vector.get_values<int64_t>()[row_index])
-                     : convert_int128(vector.get_values<Int128>()[row_index]);
-  }
-  Decimal decimal{
-      is_narrow ? vector.get_values<int64_t>()[row_index] : vector.get_values<Int128>()[row_index],
-      vector.display_scales ? vector.display_scales[row_index] : vector.scale};
-  if (decimal.scale != vector.scale) {
-    decimal.unscaled /= get_power_of_ten(vector.scale - decimal.scale);
-  }
-  return encode_numeric(decimal);
+  if (type_.id == TypeId::kNumeric) return encode_numeric(get_decimal(vector, row_index));
+  return vector.physical_type == PhysicalType::kInt64
+             ? convert_integer(vector.get_values<int64_t>()[row_index])
+             : convert_int128(vector.get_values<Int128>()[row_index]);
 }
 
 Datum DatumConverter::to_datum(const Value& value) const {

@@ -7,6 +7,7 @@
 
 #include "host/datum_conversion.h"
 #include "host/error_boundary.h"
+#include "host/host_objects.h"
 #include "host/set_function_call.h"
 
 extern "C" {
@@ -131,7 +132,7 @@ class LocalHostEvaluator final : public HostEvaluator {
   Vector evaluate(const Expression& call, const Batch& arguments,
                   const EvaluationContext& /*context*/) override {
     // An exception must not leave a context current that the destructor deletes.
-    const ContextRestorer restorer;
+    const MemoryContextScope scope(CurrentMemoryContext);
     std::unique_ptr<CompiledCall>& compiled = calls_[call.text];
     if (!compiled) compiled = std::make_unique<CompiledCall>(call.text, arguments.columns.size());
     if (!call.is_volatile && arguments.columns.size() == 1 &&
@@ -142,11 +143,6 @@ class LocalHostEvaluator final : public HostEvaluator {
   }
 
  private:
-  struct ContextRestorer {
-    MemoryContext context = CurrentMemoryContext;
-    ~ContextRestorer() { MemoryContextSwitchTo(context); }
-  };
-
   absl::flat_hash_map<std::string, std::unique_ptr<CompiledCall>> calls_;
 };
 

@@ -13,7 +13,7 @@ namespace mpp {
 // infinities and values of more than 36 digits.
 std::optional<Decimal> decode_numeric(std::string_view payload);
 
-// Allocates a numeric with display scale `decimal.scale`. Throws HostError if out of memory.
+// Allocates a numeric with display scale `decimal.scale`. Throws std::bad_alloc.
 Datum encode_numeric(Decimal decimal);
 
 }  // namespace mpp

@@ -59,7 +59,7 @@ class Backup {
         cluster_directory_(std::move(cluster_directory)),
         coordinator_node_(coordinator),
         output_directory_(std::move(output_directory)),
-        coordinator_(connect(coordinator)),
+        coordinator_(connect_to_node(config_, coordinator)),
         manifest_{.data_node_count = config.get_data_node_count(), .settings = config.settings} {
     fetch_primaries(config_, coordinator_);
     const auto tablespaces = coordinator_.execute_statement(
@@ -90,10 +90,6 @@ class Backup {
   }
 
  private:
-  [[nodiscard]] Connection connect(const NodeConfig& node) const {
-    return {node, config_.password, "postgres", {.is_remote = node.host != config_.local_host}};
-  }
-
   void copy_coordinator_files() {
     fmt::print(stderr, "Copying node \"{}\"\n", coordinator_node_.name);
     const fs::path target = output_directory_ / kBackupCoordinatorName;
@@ -120,13 +116,13 @@ class Backup {
     nodes_.clear();
     nodes_.resize(primaries.size());
     run_in_parallel(nodes_.size(), [&](size_t index) {
-      nodes_[index] = connect(*primaries[index]);
+      nodes_[index] = connect_to_node(config_, *primaries[index]);
       nodes_[index]->fetch_value(
           fmt::format("SELECT pg_advisory_lock_shared({})", mpp::kFileRetentionLockKey));
       nodes_[index]->execute_statement(
           "BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK mpp_internal.records IN ACCESS SHARE MODE");
     });
-    Connection pause = connect(coordinator_node_);
+    Connection pause = connect_to_node(config_, coordinator_node_);
     const auto start_time = Clock::now();
     pause.execute_statement(kPauseStatement);
     run_in_parallel(nodes_.size(), [&](size_t index) {
@@ -201,11 +197,11 @@ class Backup {
   void copy_data_node(size_t index, Progress& progress) {
     Connection& connection = *nodes_[index];
     const fs::path directory = get_backup_node_name(index);
-    fs::create_directories(output_directory_ / directory / kSegmentDirectoryName);
+    fs::create_directories(output_directory_ / directory / mpp::kSegmentDirectory);
     const auto segments = connection.execute_statement(
         fmt::format("SELECT name, size FROM pg_ls_dir('{0}') AS name, "
                     "pg_stat_file('{0}/' || name, true) WHERE NOT isdir",
-                    kSegmentDirectoryName)
+                    mpp::kSegmentDirectory)
             .c_str());
     for (const auto& row : segments) progress.expected_bytes += std::stoull(row[1]);
 
@@ -221,7 +217,7 @@ class Backup {
     connection.execute_statement("COMMIT");
 
     for (const auto& row : segments) {
-      const fs::path name = kSegmentDirectoryName / fs::path(row[0]).filename();
+      const fs::path name = mpp::kSegmentDirectory / fs::path(row[0]).filename();
       FileSink sink(output_directory_ / directory / name, progress);
       download_file(connection, name, std::stoull(row[1]), sink);
       add_file(directory / name, sink.finish());

@@ -17,7 +17,6 @@ namespace mppctl {
 
 inline constexpr char kBackupCoordinatorName[] = "coordinator";
 inline constexpr char kBackupPasswordName[] = "password";
-inline constexpr char kSegmentDirectoryName[] = "mpp_segments";
 
 // Returns the backup's subdirectory for the data node with this index.
 std::string get_backup_node_name(size_t data_index);

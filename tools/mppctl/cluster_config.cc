@@ -150,8 +150,8 @@ namespace {
 // Reads the tables [[mirror]], each of which places the mirror of one data node.
 void parse_mirrors(const toml::table& table, ClusterConfig& config) {
   const toml::array* mirrors = table["mirror"].as_array();
-  const bool has_several_hosts = list_data_hosts(config).size() > 1;
-  if (!get_value<bool>(table, "mirrors", has_several_hosts || mirrors != nullptr)) {
+  const bool has_several_data_hosts = list_data_hosts(config).size() > 1;
+  if (!get_value<bool>(table, "mirrors", has_several_data_hosts || mirrors != nullptr)) {
     if (mirrors != nullptr) throw_error("[[mirror]] conflicts with \"mirrors = false\"");
     return;
   }
@@ -165,7 +165,7 @@ void parse_mirrors(const toml::table& table, ClusterConfig& config) {
       throw_error("\"{}\" in [[mirror]] is not a data node, or has two mirrors", name);
     }
     NodeConfig mirror = parse_node(entry, fmt::format("mirror{}", primary->data_index), false);
-    if (has_several_hosts && mirror.host == primary->host) {
+    if (has_several_data_hosts && mirror.host == primary->host) {
       throw_error("the mirror of \"{}\" must not be on its host \"{}\"", name, mirror.host);
     }
     mirror.role = Role::kMirror;
@@ -221,6 +221,10 @@ size_t ClusterConfig::get_data_node_count() const {
 
 bool ClusterConfig::has_mirrors() const {
   return std::ranges::count(nodes, Role::kMirror, &NodeConfig::role) > 0;
+}
+
+bool ClusterConfig::has_several_hosts() const {
+  return std::ranges::count(nodes, nodes[0].host, &NodeConfig::host) < std::ssize(nodes);
 }
 
 const NodeConfig* ClusterConfig::find_partner(const NodeConfig& node) const {

@@ -43,6 +43,7 @@ struct ClusterConfig {
 
   [[nodiscard]] size_t get_data_node_count() const;
   [[nodiscard]] bool has_mirrors() const;
+  [[nodiscard]] bool has_several_hosts() const;
   // Returns the server that `node` replicates from or to, or null.
   [[nodiscard]] const NodeConfig* find_partner(const NodeConfig& node) const;
 };

@@ -15,12 +15,8 @@ ClusterConfig read_stored_config(const fs::path& directory) {
     throw_error("there is no cluster in \"{}\"", directory.string());
   }
   ClusterConfig config = read_config(directory / kConfigFileName);
-  const auto read_line = [&](const char* file_name) {
-    const std::string content = read_file(directory / file_name).value_or("");
-    return content.substr(0, content.find('\n'));
-  };
-  config.secret = read_line("secret");
-  config.password = read_line("password");
+  config.secret = read_first_line(directory / "secret");
+  config.password = read_first_line(directory / "password");
   return config;
 }
 

@@ -97,4 +97,12 @@ std::vector<std::vector<std::string>> Connection::execute_statement(const char* 
   return rows;
 }
 
+Connection connect_to_node(const ClusterConfig& config, const NodeConfig& node,
+                           int timeout_seconds) {
+  return {node,
+          config.password,
+          "postgres",
+          {.is_remote = node.host != config.local_host, .timeout_seconds = timeout_seconds}};
+}
+
 }  // namespace mppctl

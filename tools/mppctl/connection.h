@@ -49,4 +49,8 @@ class Connection {
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
 };
 
+// Opens a session in the database "postgres" of a node on any host.
+Connection connect_to_node(const ClusterConfig& config, const NodeConfig& node,
+                           int timeout_seconds = ConnectOptions().timeout_seconds);
+
 }  // namespace mppctl

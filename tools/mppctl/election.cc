@@ -24,8 +24,7 @@ struct Voter {
 // The vote is a line of postgresql.auto.conf, which a mirror can write too and which needs no WAL.
 std::string request_vote(const ClusterConfig& config, const NodeConfig& node,
                          const std::string& attachment_id, const std::string& candidate_name) {
-  Connection connection(node, config.password, "postgres",
-                        {node.host != config.local_host, kConnectTimeoutSeconds});
+  Connection connection = connect_to_node(config, node, kConnectTimeoutSeconds);
   connection.fetch_value(
       fmt::format("SET lock_timeout = '1s'; SELECT pg_advisory_lock({})", kAdvisoryLockKey));
   const std::string setting = "mppctl.vote_" + attachment_id;

@@ -48,6 +48,11 @@ std::optional<std::string> read_file(const fs::path& path, size_t offset) {
   return std::move(content).str();
 }
 
+std::string read_first_line(const fs::path& path) {
+  const std::string content = read_file(path).value_or("");
+  return content.substr(0, content.find('\n'));
+}
+
 void write_file(const fs::path& path, std::string_view content, mode_t mode,
                 std::optional<Account> owner) {
   if (read_file(path) == content) return;

@@ -47,6 +47,9 @@ void write_all(const FileDescriptor& file, std::string_view content, const fs::p
 // Returns the bytes from `offset` on, or nullopt if the file cannot be opened.
 std::optional<std::string> read_file(const fs::path& path, size_t offset = 0);
 
+// Returns the line without its end, or "" if the file cannot be opened.
+std::string read_first_line(const fs::path& path);
+
 // Replaces the file atomically and durably, unless it already has this content. Does not follow a
 // symbolic link, because root writes into directories that the server's account owns.
 void write_file(const fs::path& path, std::string_view content, mode_t mode = 0600,

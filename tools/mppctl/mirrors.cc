@@ -18,10 +18,6 @@ constexpr std::chrono::seconds kRetryDelay{1};
 constexpr std::chrono::seconds kStallTimeout{5};
 constexpr std::chrono::seconds kSwitchoverTimeout{30};
 
-bool is_replica(const Server& server) {
-  return fs::exists(server.get_data_directory() / kStandbySignalName);
-}
-
 bool was_shut_down_cleanly(const Server& server, const LaunchContext& context) {
   const Command command = context.make_command("pg_controldata", server.get_data_directory(), {});
   return run_command(command).output.find(" shut down\n") != std::string::npos;
@@ -131,9 +127,7 @@ class MirrorRecovery {
 
 std::vector<PairStatus> query_pair_statuses(const ClusterConfig& config,
                                             const NodeConfig& coordinator) {
-  Connection connection(coordinator, config.password, "postgres",
-                        {.is_remote = coordinator.host != config.local_host,
-                         .timeout_seconds = kConnectTimeoutSeconds});
+  Connection connection = connect_to_node(config, coordinator, kConnectTimeoutSeconds);
   std::vector<PairStatus> pairs;
   // Until the dispatcher has loaded the records, and on a standby, the view has no term.
   for (const auto& row : connection.execute_statement(

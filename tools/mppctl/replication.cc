@@ -86,10 +86,8 @@ Settings make_tls_settings() {
 }
 
 bool needs_tls(const ClusterConfig& config, const NodeConfig& node) {
-  const bool has_several_hosts =
-      std::ranges::count(config.nodes, node.host, &NodeConfig::host) < std::ssize(config.nodes);
   return config.find_partner(node) != nullptr ||
-         (has_several_hosts && (config.has_mirrors() || !node.is_coordinator()));
+         (config.has_several_hosts() && (config.has_mirrors() || !node.is_coordinator()));
 }
 
 Settings make_replication_settings(const NodeConfig& node, const NodeConfig& partner) {

@@ -14,6 +14,10 @@ inline constexpr char kStandbySignalName[] = "standby.signal";
 // A server has at most one replica.
 inline constexpr char kSlotName[] = "mpp_replica";
 
+inline bool is_replica(const Server& server) {
+  return fs::exists(server.get_data_directory() / kStandbySignalName);
+}
+
 // Returns the settings with which a server uses the files of write_replication_credentials().
 Settings make_tls_settings();
 // True for the servers of a pair, for a coordinator that other machines ask for their roles, and

@@ -10,9 +10,6 @@
 namespace mppctl {
 namespace {
 
-// Makes the coordinator use the servers that are restored, whichever were the primaries before.
-constexpr char kResetRolesFileName[] = "mpp_reset_mirror_roles";
-
 // Returns `path` relative to the backup's subdirectory `node_name`, or nullopt if it is elsewhere.
 std::optional<fs::path> get_path_in_node(const std::string& path, const std::string& node_name) {
   if (!path.starts_with(node_name + "/")) return std::nullopt;
@@ -66,8 +63,7 @@ class BackupReader {
   std::string read_password(Progress& progress) const {
     check_size(kBackupPasswordName);
     copy_file(kBackupPasswordName, {}, progress);
-    const std::string content = read_file(directory_ / kBackupPasswordName).value();
-    return content.substr(0, content.find('\n'));
+    return read_first_line(directory_ / kBackupPasswordName);
   }
 
  private:
@@ -126,12 +122,13 @@ void install_servers(const ClusterConfig& config, const std::vector<Server>& ser
     const fs::path source = get_staging_directory(server);
     const fs::path target = fs::weakly_canonical(server.get_data_directory());
     if (server.get_node().is_coordinator()) {
-      if (config.has_mirrors()) write_file(source / kResetRolesFileName, "", 0600, context.account);
+      if (config.has_mirrors())
+        write_file(source / mpp::kResetRolesFileName, "", 0600, context.account);
       fs::rename(source, target);
       sync_path(target.parent_path());
       continue;
     }
-    for (const char* name : {kSegmentDirectoryName, mpp::kRestoredRecordsFileName}) {
+    for (const char* name : {mpp::kSegmentDirectory, mpp::kRestoredRecordsFileName}) {
       fs::rename(source / name, target / name);
       sync_path(target);
     }

@@ -24,13 +24,12 @@ constexpr char kAutomaticSettingsFileName[] = "postgresql.auto.conf";
 constexpr int kProbeTimeoutSeconds = 1;
 // An attachment cannot do without the answer.
 constexpr int kAttachProbeTimeoutSeconds = 15;
+constexpr int kConnectTimeoutSeconds = 5;
 constexpr std::chrono::seconds kNodeWaitTimeout{15};
 
 bool has_file(const Server& server, const char* name) {
   return fs::exists(server.get_data_directory() / name);
 }
-
-bool is_replica(const Server& server) { return has_file(server, kStandbySignalName); }
 
 // Returns "" unless the server is an attached standby.
 std::string read_standby_attachment_id(const Server& server) {
@@ -47,10 +46,6 @@ std::string parse_coordinator_attachment_id(std::string_view automatic_settings)
   return "";
 }
 
-Connection connect(const ClusterConfig& config, const NodeConfig& node, int timeout_seconds = 5) {
-  return {node, config.password, "postgres", {node.host != config.local_host, timeout_seconds}};
-}
-
 struct PartnerState {
   bool is_replica = false;
   bool requires_standby = false;
@@ -64,7 +59,7 @@ std::optional<PartnerState> probe_partner(const ClusterConfig& config, const Ser
   const NodeConfig* partner = config.find_partner(server.get_node());
   if (partner == nullptr) return std::nullopt;
   try {
-    Connection connection = connect(config, *partner, timeout_seconds);
+    Connection connection = connect_to_node(config, *partner, timeout_seconds);
     if (connection.fetch_value("SELECT pg_is_in_recovery()") == "t") return PartnerState{true};
     const std::string file_name =
         connection.fetch_value("SELECT pg_walfile_name(pg_current_wal_lsn())");
@@ -234,7 +229,7 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
   std::string last_error;
   const auto is_source_ready = [&] {
     try {
-      connection = connect(config, source);
+      connection = connect_to_node(config, source, kConnectTimeoutSeconds);
       connection->fetch_value(
           fmt::format("SELECT pg_stat_file('{}'), pg_current_wal_lsn()", kExtensionMarkerName));
       return true;
@@ -247,7 +242,7 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
     throw_error("standby \"{}\" could not reach its coordinator within --timeout: {}", name,
                 last_error);
   }
-  // The data nodes vouch that the source is current, before the other copy is given up.
+  // The data nodes must confirm that the source is current before the other copy is removed.
   if ((has_file(server, kAttachedFileName) ||
        (server.has_data_directory() && !is_replica(server))) &&
       connection->fetch_value("SELECT bool_or(state = 'up') AND NOT bool_or(state = 'refused') "
@@ -328,7 +323,7 @@ void promote_standby(const Options& options) {
   if (server.get_status().state != "running") {
     throw_error("standby \"{0}\" is not running; run \"mppctl start --node {0}\" first", name);
   }
-  Connection connection = connect(config, server.get_node());
+  Connection connection = connect_to_node(config, server.get_node(), kConnectTimeoutSeconds);
   win_election(config, read_standby_attachment_id(server), server.get_node(), options.is_forced,
                deadline);
   fence_local_partner(config, directory, server, deadline);
@@ -378,7 +373,7 @@ void detach_standby(const Options& options) {
     }
     if (server.get_status().state == "running") {
       // The shutdown would wait for a standby that does not answer.
-      connect(config, server.get_node())
+      connect_to_node(config, server.get_node(), kConnectTimeoutSeconds)
           .execute_statement("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots");
     }
     server.stop(false, deadline);

@@ -1,13 +1,13 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <openssl/rand.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
 #include <set>
 
+#include "common/file_limit.h"
 #include "mppctl/commands.h"
 #include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
@@ -76,13 +76,9 @@ namespace {
 // Sets `credential` to the stored one or a new one, unless the configuration gives it.
 void resolve_credential(const ClusterConfig& config, const fs::path& path,
                         std::string& credential) {
-  if (credential.empty()) {
-    const std::string content = read_file(path).value_or("");
-    credential = content.substr(0, content.find('\n'));
-  }
+  if (credential.empty()) credential = read_first_line(path);
   if (!credential.empty()) return;
-  if (std::ranges::count(config.nodes, config.local_host, &NodeConfig::host) <
-      std::ssize(config.nodes)) {
+  if (config.has_several_hosts()) {
     throw_error("a cluster on several hosts needs \"{0}_file\" or \"{0}\" in its configuration",
                 path.filename().string());
   }
@@ -145,7 +141,7 @@ void validate_settings(const Server& server, Settings settings, const LaunchCont
 void create_extension(const Server& server, const ClusterConfig& config,
                       const LaunchContext& context) {
   const fs::path marker = server.get_data_directory() / kExtensionMarkerName;
-  if (fs::exists(marker) || fs::exists(server.get_data_directory() / kStandbySignalName)) return;
+  if (fs::exists(marker) || is_replica(server)) return;
   for (const char* database : {"template1", "postgres"}) {
     Connection(server.get_node(), config.password, database)
         .execute_statement("SET synchronous_commit = local; CREATE EXTENSION IF NOT EXISTS pg_mpp");
@@ -191,19 +187,13 @@ void wait_for_data_nodes(const ClusterConfig& config, const fs::path& directory,
   }
 }
 
-// Servers inherit the limit. The dispatcher has a socket per session, an engine a file per segment.
-void raise_file_limit() {
-  rlimit limit;
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 }  // namespace
 
 LaunchContext make_launch_context(const ClusterConfig& config, const fs::path& directory,
                                   const Options& options) {
-  raise_file_limit();
+  // Servers inherit the limit. The dispatcher has a socket per session, an engine a file per
+  // segment.
+  mpp::raise_file_limit();
   const std::optional<Account> account =
       resolve_account(select_servers(config, directory, {}), options.user_name);
   return {prepare_runtime(account, directory), account,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "common/backup_and_standby.h"
 #include "coordinator/cluster/shared_state.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
@@ -28,8 +29,6 @@ constexpr RelFileLocator kLocator = {GLOBALTABLESPACE_OID, InvalidOid, 9876};
 // One block with a PairRecord per node. Only a cluster with mirrors has this file.
 constexpr RelFileLocator kPairLocator = {GLOBALTABLESPACE_OID, InvalidOid, 9877};
 static_assert(kMaxNodeCount * sizeof(PairRecord) <= BLCKSZ - MAXALIGN(SizeOfPageHeaderData));
-// A restore creates this file in the data directory, since it restores only the first servers.
-constexpr char kResetRolesFileName[] = "mpp_reset_mirror_roles";
 constexpr uint32_t kFormatVersion = 2;
 
 // The content of block 0. The following blocks hold arrays of Epoch, which end at pd_lower.

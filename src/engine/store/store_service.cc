@@ -140,12 +140,12 @@ void StoreService::capture_tables(const TransactionContext& transaction,
   try {
     check_is_active();
   } catch (const Error& error) {
-    return done({}, name_node(error.get_info()));
+    return done({}, add_node_name(error.get_info()));
   }
   captures_.capture_tables(
       transaction, std::move(storage_ids),
       [this, done = std::move(done)](TableSnapshots tables, std::optional<ErrorInfo> error) {
-        if (error) error = name_node(std::move(*error));
+        if (error) error = add_node_name(std::move(*error));
         done(std::move(tables), std::move(error));
       });
 }
@@ -167,7 +167,7 @@ void StoreService::buffer_rows(const WriteOperator& write, BufferedRows rows,
                            if (has_conflict(writer.write_rows(request, batch)))
                              encode_batch(batch, request.rows);
                          } catch (...) {
-                           error = name_node(describe_current_exception());
+                           error = add_node_name(describe_current_exception());
                          }
                          done(std::move(request.rows), std::move(error));
                        });
@@ -181,7 +181,7 @@ void StoreService::claim_rows(const ClaimOperator& claim, std::span<RowClaim> cl
     hit_fault_point("write_before_apply");
     mpp::claim_rows(store_, claim.transaction, claim.storage_id, claims);
   } catch (const Error& error) {
-    throw Error(name_node(error.get_info()));
+    throw Error(add_node_name(error.get_info()));
   }
 }
 
@@ -436,7 +436,7 @@ void StoreService::handle(const Requester& requester, const GetRetainedBytes& re
 void StoreService::send_reply(const Requester& requester, ControlBody reply) {
   if (auto* error = std::get_if<ErrorInfo>(&reply)) {
     if (requester.request_id == 0 && is_active_) write_log(error->message);
-    *error = name_node(std::move(*error));
+    *error = add_node_name(std::move(*error));
   }
   // A later connection may reuse the request id.
   if (requester.request_id == 0 || requester.connection_number != connection_number_) return;
@@ -450,7 +450,7 @@ void StoreService::send_reply_after_flush(const Requester& requester, ControlBod
       [this, requester, reply = std::move(reply)] { send_reply(requester, reply); }, is_vote);
 }
 
-ErrorInfo StoreService::name_node(ErrorInfo error) const {
+ErrorInfo StoreService::add_node_name(ErrorInfo error) const {
   error.message = fmt::format("data node \"{}\": {}", node_name_, error.message);
   return error;
 }

@@ -76,7 +76,7 @@ class StoreService {
   TransactionQueues::Cost estimate_single_row_cost(StorageId storage_id);
   void send_reply(const Requester& requester, ControlBody reply);
   void send_reply_after_flush(const Requester& requester, ControlBody reply);
-  [[nodiscard]] ErrorInfo name_node(ErrorInfo error) const;
+  [[nodiscard]] ErrorInfo add_node_name(ErrorInfo error) const;
   void check_is_active() const;
   void discard_ended_buffers();
 
