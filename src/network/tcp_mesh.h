@@ -58,7 +58,7 @@ class TcpMesh : public Mesh {
     std::vector<Message> held_messages;
 
     // The rest belongs to the network thread. Timeouts count ticks instead of reading a clock, so
-    // that a process does not blame its peers after it was paused itself.
+    // that a process does not report its peers as down after it was paused itself.
     asio::steady_timer reconnect_timer;
     std::string last_error = "the node has not connected";
     uint32_t term = 0;
