@@ -69,3 +69,52 @@ def test_generated_arbiter(users, action):
         f" ON CONFLICT (folded) {action} RETURNING *"
     )
     users.assert_same_result("TABLE words")
+
+
+PARTITIONED_SETUP = """
+    CREATE TABLE totals (item text, day int, total int, PRIMARY KEY (item, day))
+        PARTITION BY RANGE (day);
+    CREATE TABLE early PARTITION OF totals FOR VALUES FROM (0) TO (10) PARTITION BY HASH (day);
+    CREATE TABLE early0 PARTITION OF early FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+    CREATE TABLE early1 PARTITION OF early FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+    CREATE TABLE late (total int, day int NOT NULL, item text NOT NULL);
+    ALTER TABLE totals ATTACH PARTITION late FOR VALUES FROM (10) TO (20);
+    INSERT INTO totals SELECT 'item' || n / 20, n % 20, 1 FROM generate_series(1, 9000, 3) n
+"""
+PARTITIONED_UPSERT = (
+    "INSERT INTO totals SELECT 'item' || n % {} / 20, n % {}, n FROM generate_series(1, 9000) n"
+    " ON CONFLICT (item, day) DO {}"
+)
+ADD_TOTAL = "UPDATE SET total = totals.total + excluded.total"
+
+
+@pytest.mark.parametrize(
+    ("key_count", "action"),
+    [(4000, "NOTHING"), (10000, ADD_TOTAL), (10000, f"{ADD_TOTAL} WHERE excluded.total % 2 = 0")],
+)
+def test_rows_are_routed_to_partitions(oracle, key_count, action):
+    oracle.execute(PARTITIONED_SETUP)
+    upsert = PARTITIONED_UPSERT.format(key_count, 20, action)
+    oracle.assert_same_result(f"{upsert} RETURNING old.total, new.*")
+    oracle.assert_same_result("SELECT tableoid::regclass::text, * FROM totals")
+
+
+@pytest.mark.parametrize(
+    ("key_count", "day_count", "sqlstate"), [(4000, 20, "21000"), (10000, 21, "23514")]
+)
+def test_errors_in_partitions(oracle, key_count, day_count, sqlstate):
+    oracle.execute(PARTITIONED_SETUP)
+    upsert = PARTITIONED_UPSERT.format(key_count, day_count, ADD_TOTAL)
+    assert oracle.assert_same_error(upsert) == sqlstate
+    oracle.assert_same_result("TABLE totals")
+
+
+def test_trigger_of_one_partition_sees_only_earlier_rows(oracle):
+    oracle.execute(f"""{PARTITIONED_SETUP};
+        CREATE FUNCTION count_early_rows() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN new.total = (SELECT count(*) FROM early); RETURN new; END';
+        CREATE TRIGGER counter BEFORE INSERT ON late
+            FOR EACH ROW EXECUTE FUNCTION count_early_rows()""")
+    oracle.assert_same_result("""
+        INSERT INTO totals SELECT 'new' || n, n % 11, 0 FROM generate_series(1, 100) n
+        ON CONFLICT DO NOTHING RETURNING *""")

@@ -12,11 +12,14 @@
 #include "coordinator/table/row_wait.h"
 #include "coordinator/table/table_writer.h"
 #include "host/error_boundary.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "access/xact.h"
+#include "executor/execPartition.h"
 #include "executor/executor.h"
 #include "executor/nodeModifyTable.h"
+#include "utils/lsyscache.h"
 }
 
 namespace mpp {
@@ -42,64 +45,61 @@ struct KeyValues {
   }
 };
 
-class UpsertPrefetcher;
-// Set while the host processes a prepared row.
-UpsertPrefetcher* active_prefetcher = nullptr;
-
-class UpsertPrefetcher : public Prefetcher {
+// The rows of a batch that belong to one table or partition.
+class UpsertTarget {
  public:
-  UpsertPrefetcher(ModifyTableState* node, std::optional<RowLockMode> lock_mode)
-      : node_(node),
-        relation_(node->resultRelInfo->ri_RelationDesc),
+  UpsertTarget(ModifyTableState* node, ResultRelInfo* target)
+      : executor_(node->ps.state),
+        target_(target),
+        relation_(target->ri_RelationDesc),
         table_(describe_table(relation_)),
-        command_id_(node->ps.state->es_output_cid),
-        lock_mode_(lock_mode),
+        command_id_(executor_->es_output_cid),
         converter_(table_->schema.columns),
         builder_(converter_.make_builder()) {
+    if (castNode(ModifyTable, node->ps.plan)->onConflictAction == ONCONFLICT_UPDATE) {
+      lock_mode_ = static_cast<RowLockMode>(
+          call_host([&] { return ExecUpdateLockMode(executor_, target); }));
+    }
     const TupleConstr* constraints = RelationGetDescr(relation_)->constr;
     if (constraints == nullptr || !constraints->has_generated_stored) return;
+    const MemoryContextScope scope(executor_->es_query_cxt);
     generated_slot_ = call_host([&] {
-      return ExecInitExtraTupleSlot(node->ps.state, RelationGetDescr(relation_), &TTSOpsVirtual);
+      return ExecInitExtraTupleSlot(executor_, RelationGetDescr(relation_), &TTSOpsVirtual);
     });
   }
-  ~UpsertPrefetcher() override {
-    if (active_prefetcher == this) active_prefetcher = nullptr;
-  }
 
-  void start_batch() override { current_row_.reset(); }
-  void add_row(TupleTableSlot* slot) override {
+  [[nodiscard]] Relation get_relation() const { return relation_; }
+
+  // Returns the index of the row among the target's rows of the batch.
+  uint32_t add_row(TupleTableSlot* slot) {
     if (generated_slot_ != nullptr) {
       call_host([&] {
         slot = ExecCopySlot(generated_slot_, slot);
         slot->tts_tableOid = RelationGetRelid(relation_);
-        ExecComputeStoredGenerated(node_->resultRelInfo, node_->ps.state, slot, CMD_INSERT);
+        ExecComputeStoredGenerated(target_, executor_, slot, CMD_INSERT);
       });
     }
     converter_.append_slot(slot, builder_);
+    return builder_.get_row_count() - 1;
   }
 
-  void prepare_row(size_t row_index) override {
-    if (row_index == 0) prepare_batch(builder_.finish());
-    current_row_ = prepared_rows_[row_index];
-    if (current_row_ && !current_row_->is_inserted) {
-      // An earlier row with the same key may have replaced the holder.
-      const CachedRow* holder = RowCache::get(relation_).find_row(current_row_->locator);
-      if (lock_mode_ && (holder == nullptr || holder->result.status != RowStatus::kOk)) {
-        current_row_.reset();
-      }
-    }
-    active_prefetcher = this;
+  void finish_batch(bool should_prepare) {
+    const Batch rows = builder_.finish();
+    prepared_rows_.assign(rows.row_count, std::nullopt);
+    if (should_prepare && rows.row_count > 0) prepare_batch(rows);
   }
 
-  std::optional<PreparedUpsert> take_row(Relation relation, bool is_insertion) {
-    if (relation != relation_ || !current_row_) return std::nullopt;
-    if (current_row_->is_inserted && !is_insertion) return current_row_;
-    return std::exchange(current_row_, std::nullopt);
+  [[nodiscard]] std::optional<PreparedUpsert> get_prepared_row(uint32_t row_index) const {
+    const std::optional<PreparedUpsert>& row = prepared_rows_[row_index];
+    if (!row || row->is_inserted || !lock_mode_) return row;
+    // An earlier row with the same key may have replaced the holder.
+    const CachedRow* holder = RowCache::get(relation_).find_row(row->locator);
+    return holder != nullptr && holder->result.status == RowStatus::kOk ? row : std::nullopt;
   }
 
  private:
   [[nodiscard]] std::vector<KeyValues> extract_arbiter_keys(const Batch& rows) const {
-    const List* arbiter_oids = castNode(ModifyTable, node_->ps.plan)->arbiterIndexes;
+    const List* arbiter_oids = target_->ri_onConflictArbiterIndexes;
     std::vector<KeyValues> arbiters;
     for (const UniqueKey& key : table_->schema.unique_keys) {
       if (arbiter_oids != NIL && !list_member_oid(arbiter_oids, key.key_id)) continue;
@@ -115,8 +115,6 @@ class UpsertPrefetcher : public Prefetcher {
 
   // Visiting the nodes in order keeps two such statements from deadlocking.
   void prepare_batch(const Batch& rows) {
-    prepared_rows_.assign(rows.row_count, std::nullopt);
-    if (rows.row_count < kMinBatchRowCount) return;
     const std::vector<KeyValues> arbiters = extract_arbiter_keys(rows);
     if (arbiters.empty()) return;
     // One node decides all keys of a row.
@@ -207,7 +205,8 @@ class UpsertPrefetcher : public Prefetcher {
     return remaining_rows;
   }
 
-  ModifyTableState* node_;
+  EState* executor_;
+  ResultRelInfo* target_;
   Relation relation_;
   std::shared_ptr<const TableDescriptor> table_;
   CommandId command_id_;
@@ -218,47 +217,125 @@ class UpsertPrefetcher : public Prefetcher {
   // Null unless the table has stored generated columns.
   TupleTableSlot* generated_slot_ = nullptr;
   std::vector<std::optional<PreparedUpsert>> prepared_rows_;
-  std::optional<PreparedUpsert> current_row_;
 };
 
 // A changed key could be one that a later row of the batch has already taken or found.
-bool may_change_key(const ModifyTableState* node, const UniqueKey& key) {
-  TupleDesc descriptor = RelationGetDescr(node->resultRelInfo->ri_RelationDesc);
-  for (const ColumnNumber column : key.columns) {
-    if (TupleDescAttr(descriptor, column - 1)->attgenerated != '\0') return true;
-  }
+bool may_change_key(const ModifyTableState* node, Relation relation, const UniqueKey& key) {
   const auto* plan = castNode(ModifyTable, node->ps.plan);
-  for (int index = 0; index < list_length(plan->onConflictCols); ++index) {
-    const int column = list_nth_int(plan->onConflictCols, index);
-    const Expr* value = list_nth_node(TargetEntry, plan->onConflictSet, index)->expr;
-    const bool is_unchanged =
-        IsA(value, Var) && reinterpret_cast<const Var*>(value)->varattno == column;
-    if (!is_unchanged && std::ranges::count(key.columns, column) != 0) return true;
+  for (const ColumnNumber number : key.columns) {
+    const FormData_pg_attribute& attribute = *TupleDescAttr(relation->rd_att, number - 1);
+    if (attribute.attgenerated != '\0') return true;
+    // The plan has the attribute numbers of the partitioned table.
+    const AttrNumber column = call_host([&] {
+      return get_attnum(RelationGetRelid(node->resultRelInfo->ri_RelationDesc),
+                        NameStr(attribute.attname));
+    });
+    for (int index = 0; index < list_length(plan->onConflictCols); ++index) {
+      if (list_nth_int(plan->onConflictCols, index) != column) continue;
+      const Expr* value = list_nth_node(TargetEntry, plan->onConflictSet, index)->expr;
+      if (!IsA(value, Var) || reinterpret_cast<const Var*>(value)->varattno != column) return true;
+    }
   }
   return false;
 }
 
+bool has_before_row_trigger(Relation relation) {
+  const TriggerDesc* triggers = relation->trigdesc;
+  return triggers != nullptr &&
+         (triggers->trig_insert_before_row || triggers->trig_update_before_row);
+}
+
+bool can_prepare_rows(const ModifyTableState* node, Relation relation) {
+  if (!is_distributed_table(relation) || has_before_row_trigger(relation)) return false;
+  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
+  return castNode(ModifyTable, node->ps.plan)->onConflictAction == ONCONFLICT_NOTHING ||
+         std::ranges::none_of(table->schema.unique_keys, [&](const UniqueKey& key) {
+           return may_change_key(node, relation, key);
+         });
+}
+
+class UpsertPrefetcher;
+// Set while the host processes a prepared row.
+UpsertPrefetcher* active_prefetcher = nullptr;
+
+class UpsertPrefetcher : public Prefetcher {
+ public:
+  explicit UpsertPrefetcher(ModifyTableState* node) : node_(node) {}
+  ~UpsertPrefetcher() override {
+    if (active_prefetcher == this) active_prefetcher = nullptr;
+  }
+
+  void start_batch() override {
+    current_row_.reset();
+    rows_.clear();
+  }
+
+  void add_row(TupleTableSlot* slot) override {
+    if (is_disabled_) return;
+    ResultRelInfo* target = call_host([&] { return route_row(slot); });
+    const Oid relation_oid = RelationGetRelid(target->ri_RelationDesc);
+    auto entry = targets_.find(relation_oid);
+    if (entry == targets_.end()) {
+      // The trigger of one partition must not see the later rows of another.
+      is_disabled_ = !can_prepare_rows(node_, target->ri_RelationDesc);
+      if (is_disabled_) return;
+      entry = targets_.try_emplace(relation_oid, node_, target).first;
+    }
+    rows_.emplace_back(&entry->second, entry->second.add_row(slot));
+  }
+
+  void prepare_row(size_t row_index) override {
+    if (is_disabled_) return;
+    if (row_index == 0) {
+      for (auto& [relation_oid, target] : targets_) {
+        target.finish_batch(rows_.size() >= kMinBatchRowCount);
+      }
+    }
+    const auto& [target, target_row_index] = rows_[row_index];
+    current_relation_ = target->get_relation();
+    current_row_ = target->get_prepared_row(target_row_index);
+    active_prefetcher = this;
+  }
+
+  std::optional<PreparedUpsert> take_row(Relation relation, bool is_insertion) {
+    if (relation != current_relation_ || !current_row_) return std::nullopt;
+    if (current_row_->is_inserted && !is_insertion) return current_row_;
+    return std::exchange(current_row_, std::nullopt);
+  }
+
+ private:
+  // Returns the table that stores the row, and converts `slot` to its columns. Host code.
+  ResultRelInfo* route_row(TupleTableSlot*& slot) const {
+    PartitionTupleRouting* routing = node_->mt_partition_tuple_routing;
+    if (routing == nullptr) return node_->resultRelInfo;
+    EState* executor = node_->ps.state;
+    ResultRelInfo* partition =
+        ExecFindPartition(node_, node_->resultRelInfo, routing, slot, executor);
+    if (const TupleConversionMap* map = ExecGetRootToChildMap(partition, executor)) {
+      slot = execute_attr_map_slot(map->attrMap, slot, partition->ri_PartitionTupleSlot);
+    }
+    return partition;
+  }
+
+  ModifyTableState* node_;
+  // Statements lock partitions in the order of their OIDs.
+  std::map<Oid, UpsertTarget> targets_;
+  // Each row's target, and its index there.
+  std::vector<std::pair<const UpsertTarget*, uint32_t>> rows_;
+  bool is_disabled_ = false;
+  Relation current_relation_ = nullptr;
+  std::optional<PreparedUpsert> current_row_;
+};
+
 }  // namespace
 
 void install_upsert_prefetch(ModifyTableState* node) {
-  const OnConflictAction action = castNode(ModifyTable, node->ps.plan)->onConflictAction;
+  if (castNode(ModifyTable, node->ps.plan)->onConflictAction == ONCONFLICT_NONE) return;
   Relation relation = node->resultRelInfo->ri_RelationDesc;
-  if (action == ONCONFLICT_NONE || !is_distributed_table(relation)) return;
-  const TriggerDesc* triggers = relation->trigdesc;
-  if (triggers != nullptr &&
-      (triggers->trig_insert_before_row || triggers->trig_update_before_row)) {
-    return;
+  if (node->mt_partition_tuple_routing != nullptr ? !has_before_row_trigger(relation)
+                                                  : can_prepare_rows(node, relation)) {
+    install_read_ahead(outerPlanState(node), std::make_unique<UpsertPrefetcher>(node));
   }
-  std::optional<RowLockMode> lock_mode;
-  if (action == ONCONFLICT_UPDATE) {
-    const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
-    for (const UniqueKey& key : table->schema.unique_keys) {
-      if (may_change_key(node, key)) return;
-    }
-    lock_mode = static_cast<RowLockMode>(
-        call_host([&] { return ExecUpdateLockMode(node->ps.state, node->resultRelInfo); }));
-  }
-  install_read_ahead(outerPlanState(node), std::make_unique<UpsertPrefetcher>(node, lock_mode));
 }
 
 std::optional<PreparedUpsert> take_prepared_upsert(Relation table, bool is_insertion) {
