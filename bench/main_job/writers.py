@@ -168,10 +168,11 @@ def commit_write(session: Session, write: Write, csv_rows: bytes) -> bool:
     """Makes one attempt, and records the write if it has committed."""
     is_commit_sent = False
     try:
-        cursor = session.get_connection().execute("BEGIN")
-        execute_write(cursor, write, csv_rows)
-        ((xid_text,),) = cursor.execute("SELECT pg_current_xact_id()::text").fetchall()
+        # The id is read first, so that the check adds no round trip while rows are locked.
+        cursor = session.get_connection().execute("BEGIN; SELECT pg_current_xact_id()::text")
+        ((xid_text,),) = cursor.set_result(1).fetchall()
         write.xid = int(xid_text)
+        execute_write(cursor, write, csv_rows)
         write.commit_start_time = time.monotonic()
         is_commit_sent = True
         cursor.execute("COMMIT")
