@@ -18,7 +18,8 @@ from history.schema import ACCOUNTS_PER_WRITER, get_weight
 # More than one COPY chunk, so that the data nodes parse it.
 BULK_ROW_COUNT = 20_000
 RETAINED_SEQUENCE_COUNT = 20
-MAX_ACCOUNTS_PER_STATEMENT = 12
+# With more, chains of deadlocks would hide the waits that faults cause.
+MAX_ACCOUNTS_PER_STATEMENT = 4
 UNKNOWN_OUTCOME_SQLSTATES = ("08007", "40003")
 
 
