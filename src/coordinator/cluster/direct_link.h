@@ -30,7 +30,7 @@ class DirectLink {
   void queue_message(std::string_view payload, bool is_request);
   // Writes the queued messages, behind the node's queued outcomes. Interruptible.
   void flush();
-  // As flush(), but gives up after a short time.
+  // As flush(), but has a short timeout.
   void try_flush();
   // Flushes, and then waits for a short time for replies, which it handles.
   void receive_replies();

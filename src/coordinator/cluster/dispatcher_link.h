@@ -32,7 +32,7 @@ class DispatcherLink {
   [[nodiscard]] size_t get_queued_bytes() const { return socket_.get_queued_bytes(); }
   // Writes all queued messages; interruptible.
   void flush();
-  // As flush(), but gives up after a short time, and calls nothing that can raise an error.
+  // As flush(), but has a short timeout, and calls nothing that can raise an error.
   void try_flush() noexcept { socket_.try_flush(); }
   // Flushes, and then waits for at most a second for messages, which it handles.
   void receive_messages();

@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "coordinator/cluster/direct_link.h"
 #include "coordinator/cluster/dispatcher_link.h"
@@ -278,6 +279,12 @@ Session& get_session() {
 }  // namespace
 
 uint32_t get_node_count() { return get_data_nodes().size(); }
+
+std::vector<NodeIndex> list_data_nodes() {
+  std::vector<NodeIndex> node_indexes(get_node_count());
+  std::iota(node_indexes.begin(), node_indexes.end(), 0);
+  return node_indexes;
+}
 
 bool are_all_nodes_up() {
   for (NodeIndex node_index = 0; node_index < get_node_count(); ++node_index) {

@@ -96,7 +96,7 @@ struct SharedState {
   std::atomic<uint64_t> dispatcher_start_count = 0;
   // Increases while the dispatcher runs; see dispatcher_watchdog.h.
   std::atomic<uint64_t> dispatcher_heartbeat = 1;
-  // The value at which a session last gave up waiting for it.
+  // The value at which a session last timed out.
   std::atomic<uint64_t> stalled_heartbeat = 0;
   // When a session last sent a large request, which may replace many row versions.
   std::atomic<std::chrono::steady_clock::time_point> last_bulk_request_time;

@@ -1,7 +1,6 @@
 #include "coordinator/load/copy_plan.h"
 
-#include <algorithm>
-
+#include "coordinator/cluster/node_client.h"
 #include "coordinator/load/copy_defaults.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/write_plan.h"
@@ -9,6 +8,7 @@
 #include "coordinator/query/binder/opaque_types.h"
 #include "execution/runtime/columns.h"
 #include "host/datum_conversion.h"
+#include "planner/plan_tree.h"
 
 extern "C" {
 #include "catalog/pg_type.h"
@@ -38,10 +38,6 @@ constexpr Oid kEvaluatedTypes[] = {
     INT8RANGEOID, NUMRANGEOID, DATERANGEOID, TSRANGEOID,  TSTZRANGEOID};
 constexpr Oid kClockTypes[] = {DATEOID,      TIMEOID,    TIMESTAMPOID, TIMESTAMPTZOID,
                                DATERANGEOID, TSRANGEOID, TSTZRANGEOID};
-
-bool contains_type(std::span<const Oid> type_oids, Oid type_oid) {
-  return std::ranges::count(type_oids, type_oid) > 0;
-}
 
 // The receive functions of the binary format ignore the ENCODING option.
 int get_input_encoding(CopyFromState state) {
@@ -113,8 +109,8 @@ std::optional<CopyField> describe_field(CopyFromState state, const ColumnSchema&
                ? get_element_type(type.host_oid)
                : type.host_oid;
   });
-  if (!is_enum(type) && !contains_type(kNativeTypes, element_oid) &&
-      !contains_type(kEvaluatedTypes, element_oid)) {
+  if (!is_enum(type) && !contains(kNativeTypes, element_oid) &&
+      !contains(kEvaluatedTypes, element_oid)) {
     return std::nullopt;
   }
   const std::optional<FieldForm> form =
@@ -122,10 +118,10 @@ std::optional<CopyField> describe_field(CopyFromState state, const ColumnSchema&
   if (!form) return std::nullopt;
   CopyField field{.type = type,
                   .form = *form,
-                  .is_native = is_enum(type) || contains_type(kNativeTypes, type.host_oid),
+                  .is_native = is_enum(type) || contains(kNativeTypes, type.host_oid),
                   .is_never_null = state->opts.force_notnull_flags[index],
                   .is_quoted_null = state->opts.force_null_flags[index],
-                  .can_read_clock = contains_type(kClockTypes, element_oid)};
+                  .can_read_clock = contains(kClockTypes, element_oid)};
   if (is_enum(type)) {
     field.enum_values = list_enum_values(type);
   } else if (form != FieldForm::kBinary) {
@@ -147,8 +143,8 @@ Value evaluate_default(CopyFromState state, const ColumnSchema& column) {
 }
 
 // Fills the fields of `scan`, and returns the source of each column of the table.
-std::optional<std::vector<ColumnSource>> describe_columns(CopyFromState state, QueryPlan& plan,
-                                                          CopyScanOperator& scan) {
+std::optional<std::vector<ColumnSource>> describe_copy_columns(CopyFromState state, QueryPlan& plan,
+                                                               CopyScanOperator& scan) {
   const std::shared_ptr<const TableDescriptor> table = describe_stored_relation(state->rel);
   const std::vector<ColumnSchema>& columns = table->schema.columns;
   std::vector<ColumnSource> sources(columns.size());
@@ -203,7 +199,7 @@ std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> 
   std::optional<std::vector<ColumnSource>> columns;
   if (can_write_on_nodes(state->rel) && can_check_domains_on_nodes(state->rel) &&
       state->opts.default_print == nullptr && !state->opts.convert_selectively) {
-    columns = describe_columns(state, plan, scan);
+    columns = describe_copy_columns(state, plan, scan);
   }
   if (!columns) {
     if (!reads_on_nodes) return std::nullopt;

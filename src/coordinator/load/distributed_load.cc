@@ -1,4 +1,5 @@
 #include "coordinator/load/distributed_load.h"
+#include "coordinator/load/row_constraints.h"
 
 #include "common/batch_codec.h"
 #include "host/host_objects.h"

@@ -177,14 +177,12 @@ void push_down_target_list(Query* insert) {
   select->canSetTag = true;
   select->hasRecursive = std::exchange(insert->hasRecursive, false);
   select->cteList = std::exchange(insert->cteList, NIL);
-  select->rtable = lappend(NIL, copyObjectImpl(source));
-  RangeTblRef* reference = makeNode(RangeTblRef);
-  reference->rtindex = 1;
-  select->jointree = makeFromExpr(lappend(NIL, reference), nullptr);
+  select->rtable = lappend(NIL, copy_node(source));
+  select->jointree = makeFromExpr(lappend(NIL, make_table_reference(1)), nullptr);
   source->subquery = select;
   source->eref = makeAlias(source->eref->aliasname, NIL);
   foreach_node(TargetEntry, entry, insert->targetList) {
-    auto* expression = static_cast<Expr*>(copyObjectImpl(entry->expr));
+    Expr* expression = copy_node(entry->expr);
     ChangeVarNodes(as_node(expression), kSourceIndex, 1, 0);
     TargetEntry* column =
         makeTargetEntry(expression, list_length(select->targetList) + 1, entry->resname, false);

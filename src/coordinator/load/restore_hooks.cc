@@ -18,7 +18,6 @@ extern "C" {
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_am_d.h"
-#include "commands/defrem.h"
 #include "commands/extension.h"
 #include "commands/seclabel.h"
 #include "executor/spi.h"
@@ -38,7 +37,6 @@ namespace mpp {
 namespace {
 
 constexpr char kAccessMethodSetting[] = "default_table_access_method";
-constexpr char kAccessMethodName[] = "mpp";
 constexpr char kLocalLabel[] = "local";
 // A larger table is not copied to every node without being asked for.
 constexpr int64 kMaxReplicatedBytes = int64{64} << 20;
@@ -62,8 +60,6 @@ struct UtilityCall {
         completion);
   }
 };
-
-bool is_extension_installed() { return OidIsValid(get_table_am_oid(kAccessMethodName, true)); }
 
 bool are_tables_distributed_by_default() {
   return std::string_view(GetConfigOptionResetString(kAccessMethodSetting)) == kAccessMethodName;

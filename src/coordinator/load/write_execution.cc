@@ -3,13 +3,10 @@
 #include "common/serialization.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/transaction.h"
-#include "host/datum_conversion.h"
 #include "host/error_boundary.h"
 
 extern "C" {
 #include "access/xact.h"
-#include "executor/execPartition.h"
-#include "executor/executor.h"
 }
 
 namespace mpp {
@@ -70,46 +67,6 @@ std::vector<Address> get_node_addresses(const std::vector<NodeIndex>& node_index
   std::vector<Address> addresses;
   for (const NodeIndex node_index : node_indexes) addresses.push_back({node_index});
   return addresses;
-}
-
-void check_constraints(Relation relation, const Batch& rows) {
-  const bool has_constraints = RelationGetDescr(relation)->constr != nullptr;
-  const bool is_partitioned = relation->rd_rel->relkind == RELKIND_PARTITIONED_TABLE;
-  if (!has_constraints && !is_partitioned && !relation->rd_rel->relispartition) return;
-  const std::vector<ColumnSchema> columns = describe_columns(RelationGetDescr(relation));
-  std::vector<DatumConverter> converters;
-  for (const ColumnSchema& column : columns) converters.emplace_back(column.type);
-  call_host([&] {
-    EState* executor = CreateExecutorState();
-    MemoryContext caller_context = MemoryContextSwitchTo(executor->es_query_cxt);
-    ResultRelInfo* target = makeNode(ResultRelInfo);
-    InitResultRelInfo(target, relation, 0, nullptr, 0);
-    TupleTableSlot* slot = MakeSingleTupleTableSlot(RelationGetDescr(relation), &TTSOpsVirtual);
-    ModifyTableState* insert = makeNode(ModifyTableState);
-    insert->ps.state = executor;
-    insert->operation = CMD_INSERT;
-    insert->resultRelInfo = insert->rootResultRelInfo = target;
-    PartitionTupleRouting* routing =
-        is_partitioned ? ExecSetupPartitionTupleRouting(executor, relation) : nullptr;
-    MemoryContextSwitchTo(GetPerTupleMemoryContext(executor));
-    for (uint32_t row = 0; row < rows.row_count; ++row) {
-      ResetPerTupleExprContext(executor);
-      ExecStoreAllNullTuple(slot);
-      slot->tts_tableOid = RelationGetRelid(relation);
-      for (size_t index = 0; index < columns.size(); ++index) {
-        const int slot_index = columns[index].column_number - 1;
-        slot->tts_values[slot_index] =
-            converters[index].to_datum(rows.columns[index], row, slot->tts_isnull[slot_index]);
-      }
-      if (is_partitioned) ExecFindPartition(insert, target, routing, slot, executor);
-      if (has_constraints) ExecConstraints(target, slot, executor);
-      if (relation->rd_rel->relispartition) ExecPartitionCheck(target, slot, executor, true);
-    }
-    if (is_partitioned) ExecCleanupTupleRouting(insert, routing);
-    MemoryContextSwitchTo(caller_context);
-    ExecDropSingleTupleTableSlot(slot);
-    FreeExecutorState(executor);
-  });
 }
 
 }  // namespace mpp

@@ -45,8 +45,4 @@ class WriteExecution {
 // The addresses of the engines of these nodes.
 std::vector<Address> get_node_addresses(const std::vector<NodeIndex>& node_indexes);
 
-// Lets the host raise its own error for the first row that violates a constraint, if one does.
-// `rows` has the columns of the table's schema.
-void check_constraints(Relation relation, const Batch& rows);
-
 }  // namespace mpp

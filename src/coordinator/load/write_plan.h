@@ -2,11 +2,10 @@
 
 // Builds the part of a plan that writes rows on the data nodes. Functions throw Error or HostError.
 
-#include <optional>
 #include <span>
-#include <variant>
 #include <vector>
 
+#include "coordinator/load/row_constraints.h"
 #include "coordinator/table/table_descriptor.h"
 #include "execution/plan.h"
 
@@ -14,29 +13,12 @@ namespace mpp {
 
 // Returns the property of the distributed table for which the host must see every new row, or null.
 // The caller has to compute stored generated columns.
-const char* find_write_obstacle(Relation relation);
+const char* find_unsupported_table_property(Relation relation);
 // Returns whether the table has no property that needs the host to see every new row.
 bool can_write_on_nodes(Relation relation);
-// A COPY scan also evaluates the constraints of the columns' domains.
-bool can_check_domains_on_nodes(Relation relation);
 
-std::vector<NodeIndex> list_data_nodes();
-
-// A column of the input, or a constant.
-using ColumnSource = std::variant<Value, ColumnId>;
-
-// Binds `predicate`, whose Vars are the table's columns, to `sources`. Returns nullopt if it is
-// volatile or the nodes cannot evaluate it.
-std::optional<Expression> bind_row_predicate(Relation relation, Node* predicate,
-                                             const std::vector<ColumnSource>& sources);
 bool references_columns(const Expression& expression, std::span<const ColumnId> columns);
 
-// Returns a `constraint IS FALSE` for each enforced CHECK constraint, and for the partition bounds.
-List* list_violations(Relation relation);
-// Returns WriteOperator::violations.
-std::vector<Expression> bind_violations(Relation relation, const TableDescriptor& table,
-                                        const std::vector<ColumnSource>& sources,
-                                        bool checks_domains = false);
 // `columns` are those of the table's schema. The result is empty unless the table is hashed.
 std::vector<ColumnId> select_distribution_key(const TableDescriptor& table,
                                               const std::vector<ColumnId>& columns);

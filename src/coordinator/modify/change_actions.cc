@@ -1,6 +1,6 @@
 #include "coordinator/modify/change_actions.h"
 
-#include "coordinator/load/write_plan.h"
+#include "coordinator/load/row_constraints.h"
 #include "coordinator/modify/query_layers.h"
 #include "coordinator/query/binder/function_placement.h"
 #include "coordinator/query/planning/distributed_subplan.h"
@@ -16,11 +16,6 @@ extern "C" {
 
 namespace mpp {
 namespace {
-
-Node* make_column(int table_index, const FormData_pg_attribute& attribute) {
-  return as_node(makeVar(table_index, attribute.attnum, attribute.atttypid, attribute.atttypmod,
-                         attribute.attcollation, 0));
-}
 
 // Evaluates `expression`, whose Vars are columns of the target, for `row`.
 Node* substitute_row(Node* expression, List* row) {
@@ -96,7 +91,7 @@ class ActionLister {
       } else if (is_assigned) {
         value = as_node(assignment->expr);
       } else if (command == CMD_UPDATE) {
-        value = make_column(statement_.resultRelation, attribute);
+        value = make_attribute_var(statement_.resultRelation, attribute);
       } else {
         value = coerce_null_to_domain(attribute.atttypid, attribute.atttypmod,
                                       attribute.attcollation, attribute.attlen, attribute.attbyval);
@@ -236,15 +231,16 @@ class ActionLister {
     List* inserted_row = NIL;
     for (int number = 1; number <= RelationGetNumberOfAttributes(target_); ++number) {
       const FormData_pg_attribute& attribute = get_attribute(number);
-      Node* value = attribute.attisdropped ? nullptr : make_column(index, attribute);
+      Node* value = attribute.attisdropped ? nullptr : make_attribute_var(index, attribute);
       result_.proposed_row = lappend(result_.proposed_row, value);
       inserted_row = lappend(inserted_row, attribute.attgenerated == '\0' ? value : nullptr);
     }
     Node* is_same_key = nullptr;
     foreach_int(number, arbiter_columns) {
       is_same_key = make_and_qual(
-          is_same_key, make_equality(make_column(statement_.resultRelation, get_attribute(number)),
-                                     make_column(index, get_attribute(number))));
+          is_same_key,
+          make_equality(make_attribute_var(statement_.resultRelation, get_attribute(number)),
+                        make_attribute_var(index, get_attribute(number))));
     }
     join->jointree = makeFromExpr(
         lappend(NIL, make_join(JOIN_LEFT, make_table_reference(index),

@@ -159,9 +159,7 @@ class ChangeQueryBuilder {
       return as_node(
           makeNullConst(attribute.atttypid, attribute.atttypmod, attribute.attcollation));
     }
-    return pass_through(
-        as_node(makeVar(statement_.resultRelation, attribute.attnum, attribute.atttypid,
-                        attribute.atttypmod, attribute.attcollation, 0)));
+    return pass_through(make_attribute_var(statement_.resultRelation, attribute));
   }
 
   Node* test_action(RowAction kind) {

@@ -44,10 +44,10 @@ bool is_candidate(const Query& statement, Relation target) {
                                                 })));
 }
 
-const char* find_obstacle(Query* statement, Relation target, const ModifyTable& plan) {
+const char* find_fallback_reason(Query* statement, Relation target, const ModifyTable& plan) {
   if (statement->commandType != CMD_DELETE || target->trigdesc != nullptr) {
-    if (const char* obstacle = call_cpp([&] { return find_write_obstacle(target); }))
-      return obstacle;
+    if (const char* property = call_cpp([&] { return find_unsupported_table_property(target); }))
+      return property;
   }
   if (statement->withCheckOptions != NIL) return "a row security policy or a view's CHECK OPTION";
   if (statement->hasModifyingCTE) return "a data-modifying CTE";
@@ -125,7 +125,7 @@ const char* add_target_plan(Query* statement, Relation table, Relation target,
     }
     statement = retarget_statement(statement, target);
   }
-  const char* reason = find_obstacle(statement, target, plan);
+  const char* reason = find_fallback_reason(statement, target, plan);
   if (reason != nullptr) return reason;
   List* arbiter_columns = find_arbiter_columns(target, plan);
   if (statement->onConflict != nullptr && arbiter_columns == NIL) return "no unique key";

@@ -5,6 +5,7 @@
 
 #include "common/batch_codec.h"
 #include "common/fault_point.h"
+#include "coordinator/load/row_constraints.h"
 #include "coordinator/load/write_execution.h"
 #include "coordinator/modify/change_plan.h"
 #include "coordinator/table/row_wait.h"

@@ -4,7 +4,6 @@
 #include <utility>
 
 extern "C" {
-#include "access/sysattr.h"
 #include "catalog/pg_type.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/tlist.h"
@@ -114,22 +113,9 @@ Node* replace_values(Node* expression, absl::FunctionRef<Node*(Node*)> replace) 
   return replace_in_node(expression, &replacement);
 }
 
-Node* make_table_reference(int index) {
-  RangeTblRef* reference = makeNode(RangeTblRef);
-  reference->rtindex = index;
-  return as_node(reference);
-}
-
 Node* make_int4(int32 value) {
   return as_node(
       makeConst(INT4OID, -1, InvalidOid, sizeof(int32), Int32GetDatum(value), false, true));
-}
-
-Node* make_null_test(Node* value, NullTestType kind) {
-  NullTest* test = makeNode(NullTest);
-  test->arg = as<Expr>(value);
-  test->nulltesttype = kind;
-  return as_node(test);
 }
 
 CaseExpr* add_case_branch(CaseExpr* expression, Node* condition, Node* result) {
@@ -145,10 +131,6 @@ CaseExpr* add_case_branch(CaseExpr* expression, Node* condition, Node* result) {
   branch->result = as<Expr>(result);
   expression->args = lappend(expression->args, branch);
   return expression;
-}
-
-Node* make_locator(int index) {
-  return as_node(makeVar(index, SelfItemPointerAttributeNumber, INT8OID, -1, InvalidOid, 0));
 }
 
 Node* make_locator_filter(int index, std::span<const int64_t> locators) {

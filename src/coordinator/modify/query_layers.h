@@ -32,13 +32,10 @@ Query* attach_inner_query(Query* inner, Query* outer);
 // merge_action(), is replaced. `replace` receives and returns expressions of that level.
 Node* replace_values(Node* expression, absl::FunctionRef<Node*(Node*)> replace);
 
-Node* make_table_reference(int index);
 Node* make_int4(int32 value);
-Node* make_null_test(Node* value, NullTestType kind);
 // Adds a branch to `expression`, or starts a CASE whose ELSE result is NULL if that is null.
 CaseExpr* add_case_branch(CaseExpr* expression, Node* condition, Node* result);
-// The row locator of range table entry `index`, and whether it is one of `locators`.
-Node* make_locator(int index);
+// Tests whether the row locator of range table entry `index` is one of `locators`.
 Node* make_locator_filter(int index, std::span<const int64_t> locators);
 // Precondition: both operands have one type, which has a default equality operator.
 Node* make_equality(Node* left, Node* right);

@@ -1,7 +1,6 @@
 #include "coordinator/query/distributed_query.h"
 
 #include <algorithm>
-#include <numeric>
 #include <optional>
 
 #include "common/serialization.h"
@@ -219,8 +218,7 @@ std::unique_ptr<DistributedQuery> DistributedQuery::start_table_scan(
   if (table->placement == Placement::kReplicated) {
     gather.senders = {choose_available_node()};
   } else {
-    gather.senders.resize(get_node_count());
-    std::iota(gather.senders.begin(), gather.senders.end(), 0);
+    gather.senders = list_data_nodes();
   }
   const double row_count = std::max<double>(relation->rd_rel->reltuples, 1) * sample_fraction;
   plan->root = {std::move(gather), {}, output_columns, 0, row_count};

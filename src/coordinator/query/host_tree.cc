@@ -2,6 +2,11 @@
 
 #include <exception>
 
+extern "C" {
+#include "access/sysattr.h"
+#include "catalog/pg_type_d.h"
+}
+
 namespace mpp {
 namespace {
 
@@ -124,6 +129,28 @@ bool has_sublink(void* expression) {
   return has_descendant(expression, [](Node* node, Index) { return IsA(node, SubLink); });
 }
 
+Node* make_table_reference(int index) {
+  RangeTblRef* reference = makeNode(RangeTblRef);
+  reference->rtindex = index;
+  return as_node(reference);
+}
+
+Node* make_null_test(Node* value, NullTestType kind) {
+  NullTest* test = makeNode(NullTest);
+  test->arg = as<Expr>(value);
+  test->nulltesttype = kind;
+  return as_node(test);
+}
+
+Node* make_locator(int index) {
+  return as_node(makeVar(index, SelfItemPointerAttributeNumber, INT8OID, -1, InvalidOid, 0));
+}
+
+Node* make_attribute_var(int index, const FormData_pg_attribute& attribute) {
+  return as_node(makeVar(index, attribute.attnum, attribute.atttypid, attribute.atttypmod,
+                         attribute.attcollation, 0));
+}
+
 Query* make_single_entry_query(RangeTblEntry* entry, RTEPermissionInfo* permission, List* targets) {
   Query* query = makeNode(Query);
   query->commandType = CMD_SELECT;
@@ -131,9 +158,7 @@ Query* make_single_entry_query(RangeTblEntry* entry, RTEPermissionInfo* permissi
   query->rtable = lappend(NIL, entry);
   entry->perminfoindex = permission != nullptr ? 1 : 0;
   if (permission != nullptr) query->rteperminfos = lappend(NIL, permission);
-  RangeTblRef* reference = makeNode(RangeTblRef);
-  reference->rtindex = 1;
-  query->jointree = makeFromExpr(lappend(NIL, reference), nullptr);
+  query->jointree = makeFromExpr(lappend(NIL, make_table_reference(1)), nullptr);
   foreach_ptr(Expr, target, targets) {
     const auto number = static_cast<AttrNumber>(foreach_current_index(target) + 1);
     query->targetList = lappend(

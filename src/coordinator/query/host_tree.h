@@ -8,6 +8,7 @@
 #include "host/error_boundary.h"
 
 extern "C" {
+#include "catalog/pg_attribute.h"
 #include "nodes/makefuncs.h"
 #include "nodes/nodeFuncs.h"
 #include "nodes/parsenodes.h"
@@ -46,6 +47,13 @@ bool has_outer_reference(void* node);
 
 bool has_sublink(void* expression);
 bool is_deeper_than(void* node, int level_count);
+
+// Host code. `index` is the number of a range table entry.
+Node* make_table_reference(int index);
+Node* make_attribute_var(int index, const FormData_pg_attribute& attribute);
+// The row locator, which only the binder can evaluate.
+Node* make_locator(int index);
+Node* make_null_test(Node* value, NullTestType kind);
 
 // Returns a SELECT of `targets`, a list of expressions, from one range table entry. `permission`
 // may be null. Host code.

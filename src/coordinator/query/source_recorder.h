@@ -10,7 +10,7 @@ namespace mpp {
 // repeating the host's work or its side effects.
 class SourceRecorder {
  public:
-  // Gives up once the batches exceed `max_byte_count`.
+  // Stops recording once the batches exceed `max_byte_count`.
   SourceRecorder(std::vector<ExternalSource> sources, size_t max_byte_count);
 
   [[nodiscard]] bool can_replay() const { return can_replay_; }

@@ -92,9 +92,10 @@ KeyLookup RowCache::request_key(const UniqueKeyFilter& condition, const RowReque
   const int64_t locator = make_row_locator(node_index, result.row_id);
   store_reply(reply, {&locator, 1}, request);
   // An older snapshot may also see the row whose deletion made the key free for this transaction.
-  const bool may_have_twin =
+  const bool may_see_duplicate_key =
       IsolationUsesXactSnapshot() && result.creator_gxid == GetTopFullTransactionIdIfAny().value;
-  if (may_have_twin || rows_.at(locator).result.status == RowStatus::kSelfModified) return {};
+  if (may_see_duplicate_key || rows_.at(locator).result.status == RowStatus::kSelfModified)
+    return {};
   if (may_be_stale) key_holders_[std::move(key)] = locator;
   return {locator};
 }

@@ -2,6 +2,7 @@
 
 #include "coordinator/cluster/view_rows.h"
 #include "coordinator/table/table_storage.h"
+#include "coordinator/table/utility_hooks.h"
 #include "host/host_objects.h"
 #include "host/settings.h"
 
@@ -10,7 +11,6 @@ extern "C" {
 #include "catalog/pg_authid_d.h"
 #include "catalog/pg_proc_d.h"
 #include "catalog/pg_type_d.h"
-#include "commands/defrem.h"
 #include "nodes/nodeFuncs.h"
 #include "parser/analyze.h"
 #include "utils/acl.h"
@@ -114,7 +114,7 @@ Oid find_replacement(Oid function_oid) {
     return InvalidOid;
   }
   // Without the extension, anyone could own a schema of this name.
-  if (!OidIsValid(get_table_am_oid("mpp", true))) return InvalidOid;
+  if (!is_extension_installed()) return InvalidOid;
   const Oid argument_type = REGCLASSOID;
   return GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid,
                          CStringGetDatum(get_func_name(function_oid)),

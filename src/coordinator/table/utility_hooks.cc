@@ -29,8 +29,6 @@ extern "C" {
 namespace mpp {
 namespace {
 
-constexpr char kAccessMethodName[] = "mpp";
-
 ProcessUtility_hook_type next_utility_hook;
 object_access_hook_type next_object_access_hook;
 
@@ -296,8 +294,10 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
 
 }  // namespace
 
+bool is_extension_installed() { return OidIsValid(get_table_am_oid(kAccessMethodName, true)); }
+
 void ensure_extension_exists() {
-  if (OidIsValid(get_table_am_oid(kAccessMethodName, true))) return;
+  if (is_extension_installed()) return;
   if (!superuser()) {
     ereport(ERROR, errcode(ERRCODE_UNDEFINED_OBJECT),
             errmsg("access method \"mpp\" does not exist in this database"),

@@ -67,12 +67,12 @@ std::optional<Comparison> get_native_comparison(const OpExpr& operation) {
 }
 
 // A comparison with a constant stays a host call, which can include the functions of its operand.
-bool compares_equality_keys(const OpExpr& operation) {
+bool compares_grouping_keys(const OpExpr& operation) {
   if (get_comparison(operation.opno) != Comparison::kEqual) return false;
   Node* left = as_node(linitial(operation.args));
   Node* right = as_node(lsecond(operation.args));
   const Type type = get_type(left);
-  return has_equality_key(type) && type.host_oid == get_type(right).host_oid && !IsA(left, Const) &&
+  return has_grouping_key(type) && type.host_oid == get_type(right).host_oid && !IsA(left, Const) &&
          !IsA(right, Const) && has_bytewise_equality(operation.inputcollid) &&
          !is_collation_indeterminate(exprType(left), operation.inputcollid);
 }
@@ -383,7 +383,7 @@ Expression Binder::bind_operator(OpExpr* operation, Scope& scope) {
     return compare_operands(*comparison, std::move(operands[0]), std::move(operands[1]));
   }
   call_host([&] { set_opfuncid(operation); });
-  if (compares_equality_keys(*operation)) {
+  if (compares_grouping_keys(*operation)) {
     std::vector<Expression> operands = bind_expressions(operation->args, scope);
     return make_comparison(Comparison::kEqual, get_grouping_key(std::move(operands[0])),
                            get_grouping_key(std::move(operands[1])));

@@ -105,12 +105,10 @@ void join_function(Query* query, RangeTblEntry* function, const AttachedFunction
     join_entry->jointype = attached.join_type;
     join_entry->eref = makeAlias("unnamed_join", NIL);
     query->rtable = lappend(lappend(query->rtable, copy), join_entry);
-    RangeTblRef* reference = makeNode(RangeTblRef);
-    reference->rtindex = kFunctionIndex;
     JoinExpr* join = makeNode(JoinExpr);
     join->jointype = attached.join_type;
     join->larg = as_node(linitial(query->jointree->fromlist));
-    join->rarg = as_node(reference);
+    join->rarg = make_table_reference(kFunctionIndex);
     join->rtindex = kJoinIndex;
     query->jointree->fromlist = lappend(NIL, join);
     foreach_ptr(Var, column, columns) {

@@ -51,7 +51,7 @@ void require_native_equality(const SortGroupClause& clause, Oid type_oid, Oid co
 
 void require_grouping_key(const SortGroupClause& clause, Oid type_oid, Oid collation_oid) {
   require_equality(clause, type_oid, collation_oid,
-                   [](Type type) { return has_native_equality(type) || has_equality_key(type); });
+                   [](Type type) { return has_native_equality(type) || has_grouping_key(type); });
 }
 
 std::vector<ColumnId> replace_grouping_keys(QueryPlan& plan, PlanNode& input,
@@ -59,7 +59,7 @@ std::vector<ColumnId> replace_grouping_keys(QueryPlan& plan, PlanNode& input,
   std::vector<ColumnId> values = grouping.keys;
   for (size_t index = 0; index < values.size(); ++index) {
     const Expression value = make_column(plan, values[index]);
-    if (!has_equality_key(value.type)) continue;
+    if (!has_grouping_key(value.type)) continue;
     grouping.keys[index] = project_expression(plan, input, get_grouping_key(value));
     values[index] = plan.add_column(value.type);
     grouping.aggregates.push_back({values[index], AggregateFunction::kAnyValue, value.column_id});

@@ -70,7 +70,7 @@ bool has_native_order(Type type) {
   return type.id != TypeId::kOpaque || type.host_oid == BYTEAOID || is_enum(type);
 }
 
-bool has_equality_key(Type type) {
+bool has_grouping_key(Type type) {
   if (type.id != TypeId::kOpaque) return false;
   const Oid element_oid = call_host([&] { return get_element_type(type.host_oid); });
   return type.host_oid == JSONBOID || contains(kBinaryEqualityElementTypes, element_oid) ||
@@ -78,7 +78,7 @@ bool has_equality_key(Type type) {
 }
 
 Expression get_grouping_key(Expression value) {
-  if (!has_equality_key(value.type)) return value;
+  if (!has_grouping_key(value.type)) return value;
   const Oid element_oid = call_host([&] { return get_element_type(value.type.host_oid); });
   Expression bytes = get_equality_key(std::move(value));
   if (element_oid == InvalidOid) return make_function("jsonb_equality_key", kTextType, {bytes});

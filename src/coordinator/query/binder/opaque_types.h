@@ -21,7 +21,7 @@ Expression get_enum_label(const Expression& value);
 std::vector<std::pair<std::string, std::string>> list_enum_values(Type type);
 
 // Returns whether get_grouping_key() converts values of the type: jsonb and most arrays.
-bool has_equality_key(Type type);
+bool has_grouping_key(Type type);
 // Returns a string that is equal for equal values of such a type, or else `value` itself.
 Expression get_grouping_key(Expression value);
 

@@ -185,9 +185,7 @@ bool try_split(Query* query, SplitPoint point, SplitResult& result) {
   Node* upper_predicate = extract_columns(make_conjunction(upper_filters), &extraction);
   lower->targetList = list_concat(extraction.lower_targets, key_targets);
 
-  RangeTblRef* reference = makeNode(RangeTblRef);
-  reference->rtindex = kLowerIndex;
-  upper->jointree = makeFromExpr(lappend(NIL, reference), upper_predicate);
+  upper->jointree = makeFromExpr(lappend(NIL, make_table_reference(kLowerIndex)), upper_predicate);
   if (group_entry != nullptr) upper->rtable = lappend(NIL, group_entry);
   const bool uses_cte = call_cpp([&] {
     return has_descendant(upper, [](Node* node, Index depth) {

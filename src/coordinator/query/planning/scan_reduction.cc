@@ -71,8 +71,7 @@ FromExpr* make_merge_join(const Query& statement, List*& indexes) {
   if (!has_merge_action(statement, MERGE_WHEN_NOT_MATCHED_BY_SOURCE)) {
     indexes = lappend_int(indexes, statement.mergeTargetRelation);
   }
-  RangeTblRef* target = makeNode(RangeTblRef);
-  target->rtindex = statement.mergeTargetRelation;
+  Node* target = make_table_reference(statement.mergeTargetRelation);
   return makeFromExpr(lappend(list_copy(statement.jointree->fromlist), target),
                       make_and_qual(statement.jointree->quals, statement.mergeJoinCondition));
 }
@@ -93,7 +92,7 @@ Query* make_reduction_query(const Query& statement, FromExpr* join_tree, int ind
   foreach_node(RangeTblEntry, entry, query->rtable) {
     if (entry->rtekind == RTE_RELATION) entry->values_lists = NIL;
   }
-  Var* locator = makeVar(index, SelfItemPointerAttributeNumber, INT8OID, -1, InvalidOid, 0);
+  Node* locator = make_locator(index);
   TargetEntry* target = makeTargetEntry(as<Expr>(locator), 1, nullptr, true);
   target->ressortgroupref = 1;
   query->targetList = lappend(NIL, target);

@@ -1,0 +1,209 @@
+#include "coordinator/load/row_constraints.h"
+
+#include <algorithm>
+
+#include "coordinator/load/partitions.h"
+#include "coordinator/query/binder/bound_query.h"
+#include "execution/runtime/columns.h"
+#include "host/datum_conversion.h"
+
+extern "C" {
+#include "executor/execPartition.h"
+#include "executor/executor.h"
+#include "optimizer/optimizer.h"
+#include "utils/lsyscache.h"
+#include "utils/partcache.h"
+#include "utils/typcache.h"
+}
+
+namespace mpp {
+namespace {
+
+// Host code.
+BooleanTest* make_violation(void* constraint) {
+  BooleanTest* test = makeNode(BooleanTest);
+  test->arg = static_cast<Expr*>(constraint);
+  test->booltesttype = IS_FALSE;
+  return test;
+}
+
+// Host code.
+Node* substitute_domain_value(Node* node, void* column) {
+  if (node == nullptr) return nullptr;
+  if (!IsA(node, CoerceToDomainValue)) {
+    return expression_tree_mutator_impl(node, substitute_domain_value, column);
+  }
+  const auto* value = as<CoerceToDomainValue>(node);
+  return as_node(makeRelabelType(as<Expr>(column), value->typeId, value->typeMod, value->collation,
+                                 COERCE_IMPLICIT_CAST));
+}
+
+// Returns a predicate for each constraint of each column's domain, which is true if it is violated.
+List* list_domain_violations(Relation relation) {
+  return call_host([&] {
+    List* violations = NIL;
+    for (int index = 0; index < RelationGetNumberOfAttributes(relation); ++index) {
+      const Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(relation), index);
+      if (attribute->attisdropped || !DomainHasConstraints(attribute->atttypid)) continue;
+      Node* column = make_attribute_var(1, *attribute);
+      // The memory context's reset callback reads the reference.
+      auto* reference = palloc_object(DomainConstraintRef);
+      InitDomainConstraintRef(attribute->atttypid, reference, CurrentMemoryContext, false);
+      foreach_node(DomainConstraintState, constraint, reference->constraints) {
+        if (constraint->constrainttype == DOM_CONSTRAINT_CHECK) {
+          Node* check = substitute_domain_value(as_node(constraint->check_expr), column);
+          violations = lappend(violations, make_violation(check));
+        } else {
+          violations = lappend(violations, make_null_test(column, IS_NULL));
+        }
+      }
+    }
+    return violations;
+  });
+}
+
+// Host code. Returns null if the table is not a partition, or may hold any row.
+Node* get_partition_constraint(Relation relation) {
+  List* conjuncts = RelationGetPartitionQual(relation);
+  return conjuncts != NIL ? as_node(make_ands_explicit(conjuncts)) : nullptr;
+}
+
+bool can_check_on_nodes(Relation relation, List* violations) {
+  foreach_ptr(Node, violation, violations) {
+    if (call_host([&] { return contain_volatile_functions(violation); }) ||
+        !can_filter_on_nodes(list_stored_relations(relation).at(0), violation)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+Expression make_source_expression(const ColumnSource& source, Type type) {
+  const auto* value = std::get_if<Value>(&source);
+  return value != nullptr ? make_constant(*value, type)
+                          : make_column(std::get<ColumnId>(source), type);
+}
+
+// Binds it as the filter of a scan, whose columns are then replaced.
+Expression bind_predicate(Relation relation, const TableDescriptor& table, Node* predicate,
+                          const std::vector<ColumnSource>& sources) {
+  List* filters = call_host([&] { return lappend(NIL, predicate); });
+  PlanNode node =
+      bind_table_scan(list_stored_relations(relation).at(0), NIL, filters, {}).plan.root;
+  const auto* filter = std::get_if<FilterOperator>(&node.operation);
+  Expression conjunction = make_operation(ExpressionKind::kAnd, {TypeId::kBool},
+                                          {make_constant(int64_t{1}, {TypeId::kBool})});
+  if (filter != nullptr && !filter->filters.empty()) conjunction.arguments = filter->filters;
+  const auto& scan =
+      std::get<ScanOperator>((filter != nullptr ? node.children[0] : node).operation);
+  visit_expression(conjunction, [&](Expression& part) {
+    if (part.kind != ExpressionKind::kColumn) return;
+    const auto column = std::ranges::find(scan.columns, part.column_id, &ScanColumn::column_id);
+    part = make_source_expression(sources[table.get_column_index(column->schema.column_number)],
+                                  part.type);
+  });
+  return conjunction;
+}
+
+}  // namespace
+
+List* list_violations(Relation relation) {
+  const TupleConstr* constraints = RelationGetDescr(relation)->constr;
+  return call_host([&] {
+    List* violations = NIL;
+    for (int index = 0; constraints != nullptr && index < constraints->num_check; ++index) {
+      if (!constraints->check[index].ccenforced) continue;
+      violations =
+          lappend(violations, make_violation(stringToNode(constraints->check[index].ccbin)));
+    }
+    if (Node* constraint = get_partition_constraint(relation)) {
+      violations = lappend(violations, make_violation(constraint));
+    }
+    return violations;
+  });
+}
+
+std::vector<Expression> bind_violations(Relation relation, const TableDescriptor& table,
+                                        const std::vector<ColumnSource>& sources,
+                                        bool checks_domains) {
+  std::vector<Expression> violations;
+  for (size_t index = 0; index < sources.size(); ++index) {
+    const ColumnSchema& column = table.schema.columns[index];
+    if (!TupleDescAttr(RelationGetDescr(relation), column.column_number - 1)->attnotnull) continue;
+    violations.push_back(make_operation(ExpressionKind::kIsNull, {TypeId::kBool},
+                                        {make_source_expression(sources[index], column.type)}));
+  }
+  List* predicates = list_violations(relation);
+  if (checks_domains) {
+    List* domain_predicates = list_domain_violations(relation);
+    predicates = call_host([&] { return list_concat(domain_predicates, predicates); });
+  }
+  foreach_ptr(Node, violation, predicates) {
+    violations.push_back(bind_predicate(relation, table, violation, sources));
+  }
+  return violations;
+}
+
+std::optional<Expression> bind_row_predicate(Relation relation, Node* predicate,
+                                             const std::vector<ColumnSource>& sources) {
+  if (!can_check_on_nodes(relation, call_host([&] { return lappend(NIL, predicate); }))) return {};
+  return bind_predicate(relation, *describe_stored_relation(relation), predicate, sources);
+}
+
+bool can_check_domains_on_nodes(Relation relation) {
+  return can_check_on_nodes(relation, list_domain_violations(relation));
+}
+
+bool can_check_constraints_on_nodes(Relation relation) {
+  return can_check_on_nodes(relation, list_violations(relation));
+}
+
+std::optional<Expression> bind_partition_constraint(Relation partition,
+                                                    const TableDescriptor& table,
+                                                    const std::vector<ColumnSource>& sources) {
+  Node* constraint = call_host([&] { return get_partition_constraint(partition); });
+  if (constraint == nullptr) return std::nullopt;
+  return bind_predicate(partition, table, constraint, sources);
+}
+
+void check_constraints(Relation relation, const Batch& rows) {
+  const bool has_constraints = RelationGetDescr(relation)->constr != nullptr;
+  const bool is_partitioned = relation->rd_rel->relkind == RELKIND_PARTITIONED_TABLE;
+  if (!has_constraints && !is_partitioned && !relation->rd_rel->relispartition) return;
+  const std::vector<ColumnSchema> columns = describe_columns(RelationGetDescr(relation));
+  std::vector<DatumConverter> converters;
+  for (const ColumnSchema& column : columns) converters.emplace_back(column.type);
+  call_host([&] {
+    EState* executor = CreateExecutorState();
+    MemoryContext caller_context = MemoryContextSwitchTo(executor->es_query_cxt);
+    ResultRelInfo* target = makeNode(ResultRelInfo);
+    InitResultRelInfo(target, relation, 0, nullptr, 0);
+    TupleTableSlot* slot = MakeSingleTupleTableSlot(RelationGetDescr(relation), &TTSOpsVirtual);
+    ModifyTableState* insert = makeNode(ModifyTableState);
+    insert->ps.state = executor;
+    insert->operation = CMD_INSERT;
+    insert->resultRelInfo = insert->rootResultRelInfo = target;
+    PartitionTupleRouting* routing =
+        is_partitioned ? ExecSetupPartitionTupleRouting(executor, relation) : nullptr;
+    MemoryContextSwitchTo(GetPerTupleMemoryContext(executor));
+    for (uint32_t row = 0; row < rows.row_count; ++row) {
+      ResetPerTupleExprContext(executor);
+      ExecStoreAllNullTuple(slot);
+      slot->tts_tableOid = RelationGetRelid(relation);
+      for (size_t index = 0; index < columns.size(); ++index) {
+        const int slot_index = columns[index].column_number - 1;
+        slot->tts_values[slot_index] =
+            converters[index].to_datum(rows.columns[index], row, slot->tts_isnull[slot_index]);
+      }
+      if (is_partitioned) ExecFindPartition(insert, target, routing, slot, executor);
+      if (has_constraints) ExecConstraints(target, slot, executor);
+      if (relation->rd_rel->relispartition) ExecPartitionCheck(target, slot, executor, true);
+    }
+    if (is_partitioned) ExecCleanupTupleRouting(insert, routing);
+    MemoryContextSwitchTo(caller_context);
+    ExecDropSingleTupleTableSlot(slot);
+    FreeExecutorState(executor);
+  });
+}
+
+}  // namespace mpp

@@ -1,0 +1,46 @@
+#pragma once
+
+// The constraints of new rows: as expressions for the data nodes, and as the host's errors.
+// Functions throw Error or HostError.
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "common/vector.h"
+#include "coordinator/table/table_descriptor.h"
+#include "execution/plan.h"
+
+namespace mpp {
+
+// A column of the input, or a constant.
+using ColumnSource = std::variant<Value, ColumnId>;
+
+// Returns whether the nodes can evaluate all of list_violations().
+bool can_check_constraints_on_nodes(Relation relation);
+// A COPY scan also evaluates the constraints of the columns' domains.
+bool can_check_domains_on_nodes(Relation relation);
+
+// Binds `predicate`, whose Vars are the table's columns, to `sources`. Returns nullopt if it is
+// volatile or the nodes cannot evaluate it.
+std::optional<Expression> bind_row_predicate(Relation relation, Node* predicate,
+                                             const std::vector<ColumnSource>& sources);
+
+// Returns a `constraint IS FALSE` for each enforced CHECK constraint, and for the partition bounds.
+List* list_violations(Relation relation);
+
+// Returns WriteOperator::violations.
+std::vector<Expression> bind_violations(Relation relation, const TableDescriptor& table,
+                                        const std::vector<ColumnSource>& sources,
+                                        bool checks_domains = false);
+
+// Returns the condition that the partition's rows meet, or nullopt if it may hold any row.
+std::optional<Expression> bind_partition_constraint(Relation partition,
+                                                    const TableDescriptor& table,
+                                                    const std::vector<ColumnSource>& sources);
+
+// Lets the host raise its own error for the first row that violates a constraint, if one does.
+// `rows` has the columns of the table's schema.
+void check_constraints(Relation relation, const Batch& rows);
+
+}  // namespace mpp
