@@ -212,6 +212,38 @@ def test_prepared_statements_functions_and_privileges(oracle):
     assert oracle.assert_same_error("UPDATE t SET kind = 1") == "42501"
 
 
+def test_row_security_and_column_privileges_match_heap(oracle):
+    create_tables(oracle)
+    oracle.execute(
+        """
+        DO $$ BEGIN
+          EXECUTE format('GRANT USAGE ON SCHEMA %I TO pg_monitor', current_schema());
+        END $$;
+        GRANT SELECT (id, kind, amount), UPDATE (kind, amount), DELETE ON t TO pg_monitor;
+        GRANT SELECT ON s TO pg_monitor;
+        ALTER TABLE s ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY visible ON s USING (kind > 3);
+        SET ROLE pg_monitor
+        """
+    )
+    for statement in ["UPDATE t SET label = 'x'", "UPDATE t SET amount = 1 RETURNING label"]:
+        assert oracle.assert_same_error(statement) == "42501"
+    update = "UPDATE t SET amount = 0 FROM s WHERE s.id = t.id"
+    assert explain(oracle.mpp, update)["Custom Plan Provider"] == "MppModify"
+    oracle.assert_same_result(update)
+    oracle.execute(
+        "RESET ROLE; ALTER TABLE t ENABLE ROW LEVEL SECURITY;"
+        " CREATE POLICY visible ON t USING (kind > 2); SET ROLE pg_monitor"
+    )
+    assert oracle.assert_same_error("UPDATE t SET kind = kind - 1") == "42501"
+    # The division would fail for a row that the policy hides.
+    delete = "DELETE FROM t WHERE 10 / kind > 1 RETURNING id"
+    assert explain(oracle.mpp, delete)["Custom Plan Provider"] == "MppModify"
+    oracle.assert_same_result(delete)
+    oracle.execute("RESET ROLE")
+    oracle.assert_same_result("TABLE t")
+
+
 @pytest.mark.parametrize(
     "statement",
     [
@@ -459,3 +491,21 @@ def test_rewrite_keeps_rows_that_violate_an_unvalidated_constraint(oracle):
     oracle.mpp.execute("VACUUM FULL s, no_columns")
     oracle.assert_same_result("TABLE s")
     oracle.assert_same_result("SELECT count(*) FROM no_columns")
+
+
+def test_upsert_compares_keys_in_the_collation_of_the_index(oracle):
+    oracle.execute(
+        f"""
+        CREATE COLLATION ignore_case (
+            provider = icu, locale = 'und-u-ks-level2', deterministic = false
+        );
+        CREATE TABLE t (id int, name text COLLATE ignore_case) WITH ({HASH});
+        CREATE UNIQUE INDEX ON t (id, name COLLATE "C");
+        INSERT INTO t SELECT n, 'a' FROM generate_series(1, 200) n
+        """
+    )
+    oracle.mpp.execute(FORCE_NODES)
+    upsert = "INSERT INTO t SELECT id, chr(65 + id % 2 * 32) FROM t ON CONFLICT DO NOTHING"
+    assert explain(oracle.mpp, upsert)["Custom Plan Provider"] == "MppModify"
+    oracle.assert_same_result(upsert)
+    oracle.assert_same_result("TABLE t")

@@ -4,11 +4,13 @@
 #include <utility>
 
 extern "C" {
+#include "catalog/pg_collation_d.h"
 #include "catalog/pg_type.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/tlist.h"
 #include "rewrite/rewriteManip.h"
 #include "utils/array.h"
+#include "utils/lsyscache.h"
 #include "utils/typcache.h"
 }
 
@@ -148,9 +150,13 @@ Node* make_locator_filter(int index, std::span<const int64_t> locators) {
 }
 
 Node* make_equality(Node* left, Node* right) {
+  Oid collation_oid = exprCollation(left);
+  if (collation_oid != InvalidOid && !get_collation_isdeterministic(collation_oid)) {
+    collation_oid = C_COLLATION_OID;
+  }
   Expr* equality =
       make_opclause(lookup_type_cache(exprType(left), TYPECACHE_EQ_OPR)->eq_opr, BOOLOID, false,
-                    as<Expr>(left), as<Expr>(right), InvalidOid, exprCollation(left));
+                    as<Expr>(left), as<Expr>(right), InvalidOid, collation_oid);
   set_opfuncid(as<OpExpr>(equality));
   return as_node(equality);
 }

@@ -37,6 +37,7 @@ Node* make_int4(int32 value);
 CaseExpr* add_case_branch(CaseExpr* expression, Node* condition, Node* result);
 // Tests whether the row locator of range table entry `index` is one of `locators`.
 Node* make_locator_filter(int index, std::span<const int64_t> locators);
+// Compares strings by their bytes, as every unique key does, whatever the collation of its columns.
 // Precondition: both operands have one type, which has a default equality operator.
 Node* make_equality(Node* left, Node* right);
 
