@@ -16,7 +16,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-struct KeyLookup {
+struct ConflictCheck {
   IndexFetchTableData base;
   bool is_finished;
 };
@@ -80,7 +80,7 @@ bool get_next_index_entry(IndexScanDesc scan, ScanDirection direction) {
   if (scan->heapRelation == nullptr || !is_distributed_table(scan->heapRelation)) {
     return restore_index(scan->indexRelation)->amgettuple(scan, direction);
   }
-  if (std::exchange(reinterpret_cast<KeyLookup*>(scan->xs_heapfetch)->is_finished, true)) {
+  if (std::exchange(reinterpret_cast<ConflictCheck*>(scan->xs_heapfetch)->is_finished, true)) {
     return false;
   }
   const std::optional<int64_t> locator = call_cpp([&] { return find_key_holder(scan); });
@@ -91,7 +91,7 @@ bool get_next_index_entry(IndexScanDesc scan, ScanDirection direction) {
 
 IndexFetchTableData* begin_key_lookup(Relation table) {
   intercept_indexes(table);
-  KeyLookup* lookup = palloc0_object(KeyLookup);
+  ConflictCheck* lookup = palloc0_object(ConflictCheck);
   lookup->base.rel = table;
   return &lookup->base;
 }
@@ -141,7 +141,7 @@ void set_speculative_conflict(std::optional<DuplicateKey> conflict) {
 void set_index_callbacks(TableAmRoutine& routine) {
   routine.index_fetch_begin = begin_key_lookup;
   routine.index_fetch_reset = [](IndexFetchTableData* lookup) {
-    reinterpret_cast<KeyLookup*>(lookup)->is_finished = false;
+    reinterpret_cast<ConflictCheck*>(lookup)->is_finished = false;
   };
   routine.index_fetch_end = [](IndexFetchTableData* lookup) { pfree(lookup); };
   routine.index_fetch_tuple = fetch_key_holder;
