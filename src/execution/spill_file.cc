@@ -30,12 +30,13 @@ class DiskSpillFile final : public SpillFile {
     if (is_created_) unlink(path_.c_str());
   }
 
-  void write_batch(const Batch& batch) override {
+  size_t write_batch(const Batch& batch) override {
     const size_t begin_offset = buffer_.size();
     encode_batch(batch, buffer_);
     const std::string_view bytes = std::string_view(buffer_).substr(begin_offset);
     frames_.push_back({written_byte_count_ + begin_offset, bytes.size(), compute_checksum(bytes)});
     if (buffer_.size() >= kWriteBufferByteCount) flush_buffer();
+    return frames_.back().byte_count;
   }
 
   bool read_batch(Batch& batch) override {
@@ -64,9 +65,6 @@ class DiskSpillFile final : public SpillFile {
   }
 
   void rewind() override { next_frame_index_ = 0; }
-  [[nodiscard]] size_t get_byte_count() const override {
-    return written_byte_count_ + buffer_.size();
-  }
 
  private:
   struct Frame {

@@ -14,13 +14,13 @@ class SpillFile {
   static std::unique_ptr<SpillFile> create(const std::filesystem::path& directory);
   virtual ~SpillFile() = default;
 
-  virtual void write_batch(const Batch& batch) = 0;
+  // Returns the number of bytes added to the file.
+  virtual size_t write_batch(const Batch& batch) = 0;
   // Returns false after the last batch.
   virtual bool read_batch(Batch& batch) = 0;
   // As read_batch(), for any batch. Thread-safe while no other method is called.
   virtual bool read_batch_at(size_t batch_index, Batch& batch) const = 0;
   virtual void rewind() = 0;
-  [[nodiscard]] virtual size_t get_byte_count() const = 0;
 };
 
 }  // namespace mpp

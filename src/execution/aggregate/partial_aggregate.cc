@@ -141,7 +141,7 @@ class PartialAggregate final : public Transform {
 };
 
 // Gives each set of an expansion its own table, in which the keys of the other sets are constants
-// that take no bits, and which gives up or is partitioned on its own.
+// that take no bits, and which is bypassed or partitioned independently.
 class PartialAggregateBySet final : public Transform {
  public:
   PartialAggregateBySet(const OperatorContext& context, std::span<const ColumnId> output_columns,

@@ -1,9 +1,9 @@
 #include "execution/aggregate/result_partitions.h"
 
-#include <array>
 #include <utility>
 
 #include "common/hash.h"
+#include "execution/operators/batch_buffer.h"
 
 namespace mpp {
 
@@ -16,9 +16,7 @@ void ResultPartition::add_batch(Batch batch, bool may_retain) {
   }
   reservation_.resize(retained_byte_count);
   if (!file_) file_ = SpillFile::create(context_.spill_directory);
-  const size_t old_byte_count = file_->get_byte_count();
-  file_->write_batch(batch);
-  context_.counters.spilled_byte_count += file_->get_byte_count() - old_byte_count;
+  context_.counters.spilled_byte_count += file_->write_batch(batch);
 }
 
 bool ResultPartition::read_batch(Batch& batch) {
@@ -42,18 +40,15 @@ PartitionSet::PartitionSet(const OperatorContext& context, uint32_t level)
 void PartitionSet::add_results(PartitionedTable& table, bool may_retain) {
   const uint32_t shift = (level_ - 1) * kBitsPerLevel;
   Batch results;
-  std::vector<uint64_t> hashes;
-  std::array<std::vector<uint32_t>, kPartitionCount> partition_rows;
   while (table.read_results(results, kBatchRowCount * kPartitionCount / 2)) {
-    hashes.resize(results.row_count);
+    std::vector<uint64_t> hashes(results.row_count);
     hash_keys(std::span(results.columns).first(key_count_), hashes);
-    for (uint32_t row = 0; row < results.row_count; ++row) {
-      partition_rows[(hashes[row] >> shift) % kPartitionCount].push_back(row);
-    }
+    const RowPartitions partitions =
+        partition_rows(std::move(hashes), kPartitionCount,
+                       [=](uint64_t hash) { return (hash >> shift) % kPartitionCount; });
     for (uint32_t index = 0; index < kPartitionCount; ++index) {
-      if (partition_rows[index].empty()) continue;
-      partitions_[index]->add_batch(select_rows(results, partition_rows[index]), may_retain);
-      partition_rows[index].clear();
+      const std::span<const uint32_t> rows = partitions.get_rows(index);
+      if (!rows.empty()) partitions_[index]->add_batch(select_rows(results, rows), may_retain);
     }
   }
 }

@@ -84,7 +84,6 @@ class BuildBuffer {
   explicit BuildBuffer(MemoryReservation& reservation) : reservation_(reservation) {}
 
   void add_batch(Batch batch) {
-    batch = detach_small_batch(std::move(batch));
     const size_t byte_count = JoinTable::estimate_byte_count(batch);
     const std::lock_guard lock(mutex_);
     batches_.push_back(std::move(batch));
@@ -119,7 +118,7 @@ class BuildWriter final : public PipelineWriter {
       : buffer_(buffer), spill_writer_(spilled_side), evaluation_(evaluation) {}
 
   void write(Batch batch) override {
-    buffer_.add_batch(std::move(batch));
+    buffer_.add_batch(detacher_.detach_batch(std::move(batch)));
     spill_batches(kSpilledBatchesPerWrite);
   }
   void finish() override {
@@ -139,6 +138,7 @@ class BuildWriter final : public PipelineWriter {
     }
   }
   BuildBuffer& buffer_;
+  BatchDetacher detacher_;
   SpilledSide::Writer spill_writer_;
   const EvaluationContext& evaluation_;
 };

@@ -205,10 +205,8 @@ void SpilledSide::Writer::flush() {
       const std::lock_guard lock(side_.mutexes_[index]);
       auto& [file, row_count] = side_.partitions_[index];
       if (!file) file = SpillFile::create(side_.context_.spill_directory);
-      const size_t old_byte_count = file->get_byte_count();
-      file->write_batch(batch);
       row_count += count;
-      side_.context_.counters.spilled_byte_count += file->get_byte_count() - old_byte_count;
+      side_.context_.counters.spilled_byte_count += file->write_batch(batch);
     }
   }
 }

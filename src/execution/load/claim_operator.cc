@@ -27,7 +27,7 @@ class ClaimTransform final : public Transform {
     if (claimed_batches_.empty()) {
       row_count_ += input.row_count;
       byte_count_ += input.get_byte_count();
-      pending_batches_.push_back(detach_small_batch(input));
+      pending_batches_.push_back(detacher_.detach_batch(input));
       if (row_count_ >= kRequestRowCount || byte_count_ >= kRequestBytes) claim_pending_rows();
     }
     emit_batch(output);
@@ -121,6 +121,7 @@ class ClaimTransform final : public Transform {
       claimed_batches_.push_back(std::move(batch));
     }
     pending_batches_.clear();
+    detacher_ = {};
     row_count_ = byte_count_ = 0;
   }
 
@@ -129,6 +130,7 @@ class ClaimTransform final : public Transform {
   const std::span<const ColumnId> input_columns_;
   const ColumnSelector selector_;
   std::vector<Batch> pending_batches_;
+  BatchDetacher detacher_;
   size_t row_count_ = 0;
   size_t byte_count_ = 0;
   std::deque<Batch> claimed_batches_;

@@ -11,6 +11,7 @@ namespace {
 
 // With more distinct strings, lookups miss the cache; they go on only while most find a duplicate.
 constexpr size_t kMinEntriesForSampling = 8192;
+constexpr size_t kMaxRetainedEntriesPerRow = 8;
 
 Vector concatenate_column(std::span<const Batch> batches, size_t column_index, uint32_t row_count) {
   const Vector& first = batches.front().columns[column_index];
@@ -85,12 +86,28 @@ Vector StringDictionaryBuilder::finish() {
                                 std::move(codes_), row_count_);
 }
 
-Batch detach_small_batch(Batch batch) {
-  if (batch.row_count >= kBatchRowCount / 8) return batch;
+Batch BatchDetacher::detach_batch(Batch batch) {
+  columns_.resize(batch.columns.size());
+  row_count_ += batch.row_count;
   for (size_t index = 0; index < batch.columns.size(); ++index) {
-    batch.columns[index] = concatenate_column(std::span(&batch, 1), index, batch.row_count);
+    if (batch.row_count < kBatchRowCount / 8 ||
+        !try_retain_dictionary(batch.columns[index], columns_[index])) {
+      batch.columns[index] = concatenate_column(std::span(&batch, 1), index, batch.row_count);
+    }
   }
   return batch;
+}
+
+bool BatchDetacher::try_retain_dictionary(const Vector& column, ColumnState& state) const {
+  if (column.layout != Layout::kDictionary ||
+      column.dictionary->row_count <= kMaxRetainedEntriesPerRow * column.row_count ||
+      column.dictionary == state.latest_dictionary.lock()) {
+    return true;
+  }
+  if (state.retained_entry_count > kMaxRetainedEntriesPerRow * row_count_) return false;
+  state.latest_dictionary = column.dictionary;
+  state.retained_entry_count += column.dictionary->row_count;
+  return true;
 }
 
 void BatchBuffer::append_batch(Batch batch) {
@@ -99,7 +116,7 @@ void BatchBuffer::append_batch(Batch batch) {
   byte_count_ += std::max(batch.get_byte_count(), batch.row_count * (batch.columns.size() + 1)) +
                  batch.columns.size() * sizeof(Vector);
   batches_.push_back(std::move(batch));
-  if (batches_.size() > 1) batches_.back() = detach_small_batch(std::move(batches_.back()));
+  if (batches_.size() > 1) batches_.back() = detacher_.detach_batch(std::move(batches_.back()));
 }
 
 void BatchBuffer::append_buffer(BatchBuffer other) {
@@ -120,6 +137,7 @@ Batch BatchBuffer::take_rows() {
     }
   }
   batches_.clear();
+  detacher_ = {};
   row_count_ = byte_count_ = 0;
   return result;
 }

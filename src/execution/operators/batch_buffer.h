@@ -35,6 +35,28 @@ class StringDictionaryBuilder {
   CodeCache codes_by_source_code_{CodeCache::Mode::kComputeReferenced};
 };
 
+// Bounds the memory that buffered batches keep alive beyond their get_byte_count(), by copying the
+// rows that would retain too much. Not thread-safe.
+//
+// A small batch may be a slice or a selection of large arrays, and is always copied. Of the large
+// dictionaries of a column, all but the latest have at most 8 entries per buffered row together.
+class BatchDetacher {
+ public:
+  // All batches must have the same columns.
+  Batch detach_batch(Batch batch);
+
+ private:
+  struct ColumnState {
+    std::weak_ptr<const Vector> latest_dictionary;
+    size_t retained_entry_count = 0;
+  };
+
+  bool try_retain_dictionary(const Vector& column, ColumnState& state) const;
+
+  std::vector<ColumnState> columns_;
+  size_t row_count_ = 0;
+};
+
 // Collects batches and returns them as one. Strings that arrive as dictionaries stay dictionaries.
 class BatchBuffer {
  public:
@@ -47,13 +69,10 @@ class BatchBuffer {
 
  private:
   std::vector<Batch> batches_;
+  BatchDetacher detacher_;
   size_t row_count_ = 0;
   size_t byte_count_ = 0;
 };
-
-// Returns `batch` with its own arrays if it is small. Such a batch may be a slice or a selection
-// that keeps far more memory alive than get_byte_count() reports.
-Batch detach_small_batch(Batch batch);
 
 // Returns hash_keys() of the columns at `key_indexes`.
 std::vector<uint64_t> hash_batch(const Batch& batch, std::span<const size_t> key_indexes);

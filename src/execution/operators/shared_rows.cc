@@ -30,7 +30,7 @@ class SharedRowsSink final : public PipelineWriter {
   explicit SharedRowsSink(SharedRows& rows) : rows_(rows) {}
 
   void write(Batch batch) override {
-    if (batch.row_count >= kBatchRowCount / 2) return rows_.add_batch(std::move(batch));
+    if (batch.row_count >= kBatchRowCount / 2) return store_batch(std::move(batch));
     small_batches_.append_batch(std::move(batch));
     if (small_batches_.get_row_count() >= kBatchRowCount / 2 ||
         small_batches_.get_byte_count() >= kMaxBufferBytes) {
@@ -38,14 +38,17 @@ class SharedRowsSink final : public PipelineWriter {
     }
   }
   void finish() override {
-    if (small_batches_.get_row_count() > 0) rows_.add_batch(small_batches_.take_rows());
+    if (small_batches_.get_row_count() > 0) store_batch(small_batches_.take_rows());
   }
 
  private:
   static constexpr size_t kMaxBufferBytes = size_t{128} << 10;
 
+  void store_batch(Batch batch) { rows_.add_batch(detacher_.detach_batch(std::move(batch))); }
+
   SharedRows& rows_;
   BatchBuffer small_batches_;
+  BatchDetacher detacher_;
 };
 
 class SharedRowsWriter final : public PhysicalOperator {
@@ -119,7 +122,6 @@ void SharedRows::remove_scan() {
 }
 
 void SharedRows::add_batch(Batch batch) {
-  batch = detach_small_batch(std::move(batch));
   const std::lock_guard lock(mutex_);
   if (!has_scans()) return;
   const bool is_within_budget =
@@ -127,9 +129,9 @@ void SharedRows::add_batch(Batch batch) {
   batches_.push_back(std::move(batch));
   if (is_within_budget) return;
   if (!file_) file_ = SpillFile::create(spill_directory_);
-  const size_t old_byte_count = file_->get_byte_count();
-  for (const Batch& rows : std::exchange(batches_, {})) file_->write_batch(rows);
-  counters_.spilled_byte_count += file_->get_byte_count() - old_byte_count;
+  for (const Batch& rows : std::exchange(batches_, {})) {
+    counters_.spilled_byte_count += file_->write_batch(rows);
+  }
   reservation_.resize(0);
 }
 

@@ -93,9 +93,8 @@ class ExternalSorter::Writer final : public SinkWriter {
         if (sorter_.context_.evaluation.is_cancelled) {
           throw_error(sqlstate::kQueryCanceled, "canceling statement during a sort");
         }
-        file->write_batch(batch);
+        sorter_.context_.counters.spilled_byte_count += file->write_batch(batch);
       }
-      sorter_.context_.counters.spilled_byte_count += file->get_byte_count();
       spilled_runs_.push_back(make_spilled_run(std::move(file)));
     }
     memory_runs_.clear();
@@ -151,8 +150,10 @@ std::unique_ptr<SortedRun> ExternalSorter::merge_oldest_runs(size_t run_count) {
 }
 
 void ExternalSorter::advance_intermediate_merge() {
-  if (Batch batch; current_merge_->read_batch(batch)) return intermediate_file_->write_batch(batch);
-  context_.counters.spilled_byte_count += intermediate_file_->get_byte_count();
+  if (Batch batch; current_merge_->read_batch(batch)) {
+    context_.counters.spilled_byte_count += intermediate_file_->write_batch(batch);
+    return;
+  }
   runs_.push_back(make_spilled_run(std::move(intermediate_file_)));
   current_merge_.reset();
 }

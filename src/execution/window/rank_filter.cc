@@ -19,7 +19,7 @@ namespace {
 
 constexpr size_t kMaxHeldBytes = size_t{128} << 20;
 constexpr size_t kMinRetestedRowCount = 1 << 16;
-// If more of the rows remain when the memory is used up, later rows pass untested.
+// If more of the rows remain at the memory limit, later rows pass untested.
 constexpr double kMaxUsefulPassFraction = 0.5;
 // The conversion of a numeric to a double is off by fewer units in the last place.
 constexpr int64_t kNumericKeyTolerance = 8;
@@ -145,7 +145,7 @@ class RankFilter final : public Transform {
     std::vector<int64_t> order_keys;
   };
 
-  // Returns false if the memory is used up.
+  // Returns false if the held batches must be emitted.
   bool add_batch(Batch& input) {
     HeldBatch batch{
         .partitions = partitions_->find_partitions(key_selector_.copy_columns(input)),
@@ -165,7 +165,7 @@ class RankFilter final : public Transform {
     }
     hold_batch(std::move(batch));
     if (held_row_count_ >= next_retest_row_count_) {
-      held_row_count_ = held_byte_count_ = 0;
+      reset_held_counts();
       for (HeldBatch& held : std::exchange(held_batches_, {})) hold_batch(std::move(held));
       next_retest_row_count_ = std::max(3 * held_row_count_, kMinRetestedRowCount);
       // Keys that tie, such as strings with a common prefix, exclude nothing.
@@ -176,9 +176,14 @@ class RankFilter final : public Transform {
     return reservation_.resize(byte_count) && byte_count <= kMaxHeldBytes;
   }
 
+  void reset_held_counts() {
+    held_row_count_ = held_byte_count_ = 0;
+    detacher_ = {};
+  }
+
   void hold_batch(HeldBatch batch) {
     if (!remove_excluded_rows(batch)) return;
-    batch.rows = detach_small_batch(std::move(batch.rows));
+    batch.rows = detacher_.detach_batch(std::move(batch.rows));
     held_row_count_ += batch.rows.row_count;
     held_byte_count_ +=
         batch.rows.get_byte_count() + batch.rows.row_count * (sizeof(uint32_t) + sizeof(int64_t));
@@ -214,7 +219,7 @@ class RankFilter final : public Transform {
     }
     heaps_ = PooledVector<int64_t>();
     reservation_.resize(0);
-    held_row_count_ = held_byte_count_ = 0;
+    reset_held_counts();
     next_retest_row_count_ = kMinRetestedRowCount;
     is_draining_ = false;
   }
@@ -227,11 +232,12 @@ class RankFilter final : public Transform {
   const int64_t tolerance_;
   MemoryReservation reservation_;
 
-  // Unset once the filter has given up.
+  // Unset once the filter passes all rows untested.
   std::optional<PartitionIndex> partitions_;
   // A max-heap of `rank_limit` keys per partition, which starts as INT64_MAX and excludes nothing.
   PooledVector<int64_t> heaps_;
   std::deque<HeldBatch> held_batches_;
+  BatchDetacher detacher_;
   size_t held_row_count_ = 0;
   size_t held_byte_count_ = 0;
   size_t next_retest_row_count_ = kMinRetestedRowCount;

@@ -42,9 +42,9 @@ class SpillingQueue {
     batches_.push_back(std::move(batch));
     if (is_within_budget) return;
     if (!file_) file_ = SpillFile::create(context_.spill_directory);
-    const size_t old_byte_count = file_->get_byte_count();
-    for (; !batches_.empty(); batches_.pop_front()) file_->write_batch(batches_.front());
-    context_.counters.spilled_byte_count += file_->get_byte_count() - old_byte_count;
+    for (; !batches_.empty(); batches_.pop_front()) {
+      context_.counters.spilled_byte_count += file_->write_batch(batches_.front());
+    }
     reservation_.resize(0);
   }
 

@@ -14,14 +14,14 @@ class DictionaryCache {
   void set_limit(size_t byte_count) {
     const std::scoped_lock lock(mutex_);
     limit_bytes_ = byte_count;
-    make_room(0);
+    evict_entries(0);
   }
 
   // The newest dictionary is kept even if it exceeds the limit, because a scan is about to use it.
   void add_dictionary(std::shared_ptr<const Vector> dictionary) {
     const size_t byte_count = dictionary->get_byte_count();
     const std::scoped_lock lock(mutex_);
-    make_room(byte_count);
+    evict_entries(byte_count);
     entries_.push_back({std::move(dictionary), byte_count});
     used_bytes_ += byte_count;
   }
@@ -40,8 +40,8 @@ class DictionaryCache {
 
   // Evicts at random, because evicting the oldest would leave no hit for repeated scans of a table
   // whose dictionaries exceed the limit.
-  void make_room(size_t byte_count) {
-    while (!entries_.empty() && used_bytes_ + byte_count > limit_bytes_) {
+  void evict_entries(size_t needed_bytes) {
+    while (!entries_.empty() && used_bytes_ + needed_bytes > limit_bytes_) {
       remove_entry(entries_[random_() % entries_.size()]);
     }
   }
