@@ -12,6 +12,7 @@
 
 #include "common/file_backed_memory.h"
 #include "common/hash.h"
+#include "common/integer_range.h"
 #include "storage/encoding/encoded_column.h"
 #include "storage/encoding/order_key.h"
 
@@ -170,7 +171,7 @@ class KeyDirectory::HashTable {
   const uint64_t bucket_count_;
   const Entry member_mask_;
   std::vector<SegmentId> segment_ids_;
-  IntegerRange bounds_{INT64_MAX, INT64_MIN};
+  IntegerRange bounds_ = kEmptyRange;
   std::shared_ptr<Entry[]> entries_;
 };
 

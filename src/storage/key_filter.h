@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "common/integer_range.h"
 #include "common/vector.h"
 #include "storage/encoding/integer_predicate.h"
 
@@ -39,7 +40,7 @@ class KeyFilter {
   IntegerPredicate predicate_;
   bool is_hashed_ = false;
   bool is_exact_ = true;
-  IntegerRange order_key_bounds_{INT64_MAX, INT64_MIN};
+  IntegerRange order_key_bounds_ = kEmptyRange;
   std::optional<Vector> lookup_keys_;
 };
 

@@ -41,7 +41,7 @@ class HashAggregate final : public BlockingOperator {
   void partition_table(TablePointer table, bool may_retain) {
     std::call_once(partition_set_flag_, [this] { partition_set_.emplace(context_, 1); });
     is_partitioned_ = true;
-    // Retained results take the table's place in the budget.
+    // Retained results replace the table in the budget.
     if (may_retain) table->reservation.resize(0);
     partition_set_->add_results(table->table, may_retain);
   }

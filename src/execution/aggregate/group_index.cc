@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/error.h"
+#include "common/integer_range.h"
 #include "common/table_lookup.h"
 
 namespace mpp {
@@ -38,9 +39,7 @@ constexpr uint64_t combine_hash(uint64_t hash, uint64_t word) {
   return mix_bits(std::rotl(hash, 32) ^ word);
 }
 
-uint32_t get_bit_count(IntegerRange range) {
-  return std::bit_width(static_cast<uint64_t>(range.max) - static_cast<uint64_t>(range.min));
-}
+uint32_t get_bit_count(IntegerRange range) { return std::bit_width(get_span(range)); }
 
 template <typename Values>
 MPP_VECTORIZED IntegerRange compute_part_range(Values values, size_t row_count) noexcept {
@@ -143,7 +142,7 @@ bool GroupIndex::widen_fields(std::span<const KeyPart> parts, uint32_t row_count
     IntegerRange range = new_values;
     if (!is_first_batch) {
       const IntegerRange old_range = get_stored_range(index);
-      range = {std::min(range.min, old_range.min), std::max(range.max, old_range.max)};
+      range = unite_ranges(range, old_range);
     }
     if (new_fields.empty()) new_fields = fields_;
     new_fields[index].resize(range, new_values);
@@ -199,7 +198,7 @@ GroupIndex::Lookup GroupIndex::choose_lookup() const {
                                                                                  : Lookup::kBitmap;
 }
 
-// Leaves room for `row_count` more groups.
+// Reserves capacity for `row_count` more groups.
 void GroupIndex::rebuild_lookup_table(uint32_t row_count) {
   group_of_key_ = PooledVector<uint32_t>();
   key_bitmap_ = PooledVector<uint64_t>();

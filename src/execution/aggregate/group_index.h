@@ -19,8 +19,6 @@ struct IndirectValues {
   T operator[](size_t row) const { return values[codes[row]]; }
 };
 
-inline constexpr IntegerRange kAnyInteger{INT64_MIN, INT64_MAX};
-
 // One integer component of the keys of a batch.
 struct KeyPart {
   std::variant<RepeatedValue<int64_t>, const int64_t*, const uint32_t*, const uint8_t*,

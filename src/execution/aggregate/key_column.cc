@@ -5,6 +5,7 @@
 
 #include "common/decimal.h"
 #include "common/hash.h"
+#include "common/integer_range.h"
 
 namespace mpp {
 namespace {
@@ -79,7 +80,7 @@ void KeyColumn::encode_words(const Vector& column, std::vector<KeyPart>& parts) 
   parts.push_back(null_mask ? KeyPart{nulls, {0, 1}} : KeyPart{RepeatedValue<int64_t>{0}, {0, 0}});
 
   if (column.physical_type == PhysicalType::kInt64 && !null_mask) {
-    KeyPart& part = parts.emplace_back(KeyPart{.range = column.range.value_or(kAnyInteger)});
+    KeyPart& part = parts.emplace_back(KeyPart{.range = column.range.value_or(kFullRange)});
     if (column.layout == Layout::kDictionary) {
       part.values =
           IndirectValues<int64_t>{column.dictionary->get_values<int64_t>(), column.codes.get()};
@@ -104,7 +105,7 @@ void KeyColumn::encode_words(const Vector& column, std::vector<KeyPart>& parts) 
                    [nulls, filler = *null_filler_, output = words.get_values<int64_t>()](
                        size_t row) { output[row] = nulls[row] != 0 ? filler : output[row]; });
     }
-    const IntegerRange range = flat.range.value_or(kAnyInteger);
+    const IntegerRange range = flat.range.value_or(kFullRange);
     parts.push_back({retain_values(std::move(words)),
                      {std::min(range.min, *null_filler_), std::max(range.max, *null_filler_)}});
   };
@@ -126,7 +127,7 @@ void KeyColumn::encode_numerics(const Vector& column, std::vector<KeyPart>& part
   const int scale = *numeric_scale_;
   if (flat.physical_type == PhysicalType::kInt64 && flat.scale == scale && !flat.nulls) {
     parts.push_back({RepeatedValue<int64_t>{scale}, {scale, scale}});
-    parts.push_back({retain_values(flat), flat.range.value_or(kAnyInteger)});
+    parts.push_back({retain_values(flat), flat.range.value_or(kFullRange)});
     parts.push_back({RepeatedValue<int64_t>{0}, {0, 0}});
     return;
   }
@@ -156,9 +157,9 @@ void KeyColumn::encode_numerics(const Vector& column, std::vector<KeyPart>& part
     // 0 for every value that fits 64 bits, whatever its sign.
     high_words[row] = static_cast<int64_t>((key->unscaled - low_words[row]) >> 64);
   }
-  parts.push_back({retain_array(tags), kAnyInteger});
-  parts.push_back({retain_array(low_words), kAnyInteger});
-  parts.push_back({retain_array(high_words), kAnyInteger});
+  parts.push_back({retain_array(tags), kFullRange});
+  parts.push_back({retain_array(low_words), kFullRange});
+  parts.push_back({retain_array(high_words), kFullRange});
 }
 
 void KeyColumn::encode_keys(const Vector& column, std::vector<KeyPart>& parts) {

@@ -12,7 +12,7 @@ namespace {
 
 // Grouping a row costs about this fraction of sending it to another machine and merging it there.
 constexpr double kMinRepeatFraction = 0.12;
-// A table that is full has had its chance to reduce.
+// The threshold for a table that has reached the memory budget, whose fraction cannot grow.
 constexpr double kMinRepeatFractionWhenFull = 0.2;
 // The repeats are counted at each multiple of kSampleFactor, from the size before these. The second
 // applies if the optimizer expects many repeats, which may be far apart.

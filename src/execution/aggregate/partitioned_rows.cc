@@ -6,6 +6,7 @@
 #include <bit>
 #include <utility>
 
+#include "common/integer_range.h"
 #include "execution/aggregate/group_index.h"
 #include "execution/expression/vector_operations.h"
 
@@ -38,9 +39,7 @@ struct Field {
   uint32_t word_index = 0;
   uint32_t shift = 0;
 
-  [[nodiscard]] uint32_t get_bit_count() const {
-    return std::bit_width(static_cast<uint64_t>(range.max) - static_cast<uint64_t>(range.min));
-  }
+  [[nodiscard]] uint32_t get_bit_count() const { return std::bit_width(get_span(range)); }
   [[nodiscard]] bool covers_range(IntegerRange other) const {
     return range.min <= other.min && other.max <= range.max;
   }
@@ -119,7 +118,7 @@ struct PartitionedRows::Layout {
     return size_t{word_count} * kBlockRowCount * sizeof(uint64_t);
   }
 
-  // Places each field in the first word that has room for it.
+  // Assigns each field to the first word that has enough unused bits.
   void assign_words() {
     std::vector<uint32_t> used_bit_counts{0};
     for (Field& field : fields) {
@@ -219,7 +218,7 @@ void PartitionedRows::add_batch(const Batch& batch, const uint8_t* partition_ind
   for (size_t index = 0; index < values.size(); ++index) {
     Field& field = layout.fields.emplace_back(has_same_formats ? layout_->fields[index] : Field{});
     const std::optional<IntegerRange>& declared = values[index].range;
-    if (has_same_formats && field.covers_range(declared.value_or(kAnyInteger))) continue;
+    if (has_same_formats && field.covers_range(declared.value_or(kFullRange))) continue;
     const IntegerRange bounds = compute_bounds(values[index]);
     is_covered &= field.covers_range(bounds);
     field.range = has_same_formats ? widen_range(field.range, bounds) : bounds;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/hash.h"
+#include "common/integer_range.h"
 #include "execution/operators/batch_buffer.h"
 
 namespace mpp {
@@ -34,10 +35,6 @@ bool is_string(TypeId type_id) { return get_physical_type(type_id) == PhysicalTy
 
 bool is_plain_integer(TypeId type_id) {
   return type_id != TypeId::kNumeric && get_physical_type(type_id) == PhysicalType::kInt64;
-}
-
-uint64_t get_span(IntegerRange range) {
-  return static_cast<uint64_t>(range.max) - static_cast<uint64_t>(range.min);
 }
 
 // Returns whether the rows of `batch` visit few cache lines of a table, because their keys repeat
@@ -119,7 +116,7 @@ void PartitionedTable::create_partitions() {
     partitions_->key_encoders.push_back(single_table_->release_key_encoder(index));
     if (partitions_->key_encoders.back()) key_types[index] = TypeId::kInt64;
   }
-  partitions_->key_ranges.assign(key_types.size(), {INT64_MAX, INT64_MIN});
+  partitions_->key_ranges.assign(key_types.size(), kEmptyRange);
   Batch results;
   single_table_->read_results(results, kMinCheckedGroupCount);
   for (size_t index = 0; index < key_types.size(); ++index) {
@@ -155,7 +152,7 @@ void PartitionedTable::add_results(const Batch& results) {
     IntegerRange& range = partitions_->key_ranges[index];
     if (key.range && range.min <= key.range->min && key.range->max <= range.max) continue;
     const IntegerRange bounds = compute_bounds(decode_dictionary(key));
-    range = {std::min(range.min, bounds.min), std::max(range.max, bounds.max)};
+    range = unite_ranges(range, bounds);
   }
   const Mask indexes = compute_partition_indexes(results);
   if (std::ranges::count(results.columns, PhysicalType::kString, &Vector::physical_type) == 0) {

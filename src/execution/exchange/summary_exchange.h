@@ -13,6 +13,7 @@
 #include <mutex>
 #include <vector>
 
+#include "common/integer_range.h"
 #include "execution/join/join_table_cache.h"
 #include "execution/runtime/pipeline.h"
 
@@ -27,7 +28,7 @@ class SummaryExchange {
     ColumnId column_id = 0;
     // Limits the work of finding the bounds.
     double max_probe_row_count = 0;
-    IntegerRange bounds{INT64_MAX, INT64_MIN};
+    IntegerRange bounds = kEmptyRange;
   };
   struct CachedFilter {
     // `content_id` is a hash of all nodes' content ids, or 0 if one of them has none.

@@ -9,6 +9,7 @@
 
 #include "common/decimal.h"
 #include "common/hash.h"
+#include "common/integer_range.h"
 #include "common/prefetch.h"
 #include "common/simd.h"
 #include "common/string_equality.h"
@@ -166,7 +167,7 @@ void KeyIndex::choose_representation() {
   const bool is_one_integer = keys_.size() == 1 && keys_[0].physical_type == PhysicalType::kInt64;
   const IntegerRange range =
       is_one_integer ? compute_range(keys_[0]).value_or(IntegerRange{}) : IntegerRange{};
-  const uint64_t span = static_cast<uint64_t>(range.max) - range.min;
+  const uint64_t span = get_span(range);
   const bool is_ranked =
       row_count_ <= kMaxRankedRowCount &&
       span >= std::max(kMinRankedRangeSize, kMinRankedRangePerRow * row_count_) &&

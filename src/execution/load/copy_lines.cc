@@ -9,7 +9,7 @@
 namespace mpp {
 namespace {
 
-// Room for a chunk's trailer and the stream's, and for the tokenizer's padding.
+// Bytes for a chunk's trailer and the stream's, and for the tokenizer's padding.
 constexpr size_t kSpareCapacity = 256;
 constexpr std::string_view kEndMarker = "\\.";
 

@@ -131,10 +131,7 @@ std::unique_ptr<Transform> make_unnest_transform(const OperatorContext& context,
                                                  std::span<const ColumnId> input_columns,
                                                  std::span<const ColumnId> output_columns) {
   const auto& unnest = std::get<UnnestOperator>(context.node.operation);
-  std::vector<TypeId> type_ids;
-  for (const ColumnId column_id : unnest.columns) {
-    type_ids.push_back(context.plan.column_types[column_id].id);
-  }
+  std::vector<TypeId> type_ids = get_type_ids(context.plan, unnest.columns);
   type_ids.pop_back();
   return std::make_unique<UnnestTransform>(unnest, std::move(type_ids), input_columns,
                                            output_columns, context.evaluation);

@@ -1,6 +1,7 @@
 #include "execution/runtime/columns.h"
 
 #include "common/error.h"
+#include "execution/plan.h"
 
 namespace mpp {
 
@@ -20,6 +21,12 @@ std::vector<size_t> find_column_indexes(std::span<const ColumnId> columns,
     indexes.push_back(find_column_index(columns, column_id));
   }
   return indexes;
+}
+
+std::vector<TypeId> get_type_ids(const QueryPlan& plan, std::span<const ColumnId> columns) {
+  std::vector<TypeId> type_ids;
+  for (const ColumnId column_id : columns) type_ids.push_back(plan.column_types[column_id].id);
+  return type_ids;
 }
 
 void add_columns(std::vector<ColumnId>& columns, std::span<const ColumnId> column_ids) {

@@ -11,6 +11,8 @@
 
 namespace mpp {
 
+struct QueryPlan;
+
 inline bool contains_column(std::span<const ColumnId> columns, ColumnId column_id) {
   return std::ranges::find(columns, column_id) != columns.end();
 }
@@ -19,6 +21,8 @@ inline bool contains_column(std::span<const ColumnId> columns, ColumnId column_i
 size_t find_column_index(std::span<const ColumnId> columns, ColumnId column_id);
 std::vector<size_t> find_column_indexes(std::span<const ColumnId> columns,
                                         std::span<const ColumnId> column_ids);
+
+std::vector<TypeId> get_type_ids(const QueryPlan& plan, std::span<const ColumnId> columns);
 
 // These append to `columns` the ids that it does not contain yet.
 void add_columns(std::vector<ColumnId>& columns, std::span<const ColumnId> column_ids);

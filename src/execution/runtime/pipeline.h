@@ -13,6 +13,7 @@
 
 #include "execution/operator.h"
 #include "execution/query_execution.h"
+#include "execution/runtime/columns.h"
 
 namespace mpp {
 
@@ -119,9 +120,7 @@ struct QueryContext {
     return plan->column_types[column_id].id;
   }
   [[nodiscard]] std::vector<TypeId> get_type_ids(std::span<const ColumnId> column_ids) const {
-    std::vector<TypeId> type_ids;
-    for (const ColumnId column_id : column_ids) type_ids.push_back(get_type_id(column_id));
-    return type_ids;
+    return mpp::get_type_ids(*plan, column_ids);
   }
 };
 

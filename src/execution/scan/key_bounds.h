@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "common/integer_range.h"
 #include "execution/scan/row_group_selector.h"
 
 namespace mpp {
@@ -33,7 +34,7 @@ class KeyBoundsFinder {
   const size_t column_index_;
   const double max_row_count_;
   double row_count_ = 0;
-  IntegerRange bounds_{INT64_MAX, INT64_MIN};
+  IntegerRange bounds_ = kEmptyRange;
 };
 
 }  // namespace mpp

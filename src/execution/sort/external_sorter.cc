@@ -129,12 +129,6 @@ ExternalSorter::ExternalSorter(const OperatorContext& context, std::span<const S
   }
 }
 
-std::vector<TypeId> get_type_ids(const QueryPlan& plan, std::span<const ColumnId> columns) {
-  std::vector<TypeId> type_ids;
-  for (const ColumnId column_id : columns) type_ids.push_back(plan.column_types[column_id].id);
-  return type_ids;
-}
-
 std::unique_ptr<SinkWriter> ExternalSorter::create_writer() {
   return std::make_unique<Writer>(*this);
 }

@@ -11,8 +11,6 @@
 
 namespace mpp {
 
-std::vector<TypeId> get_type_ids(const QueryPlan& plan, std::span<const ColumnId> columns);
-
 // Sorts the output of the child of a plan node. Each writer produces sorted runs, in memory while
 // the budget allows and otherwise on disk; one reader merges them.
 class ExternalSorter {

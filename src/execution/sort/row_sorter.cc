@@ -11,6 +11,7 @@
 #include <numeric>
 
 #include "common/decimal.h"
+#include "common/integer_range.h"
 #include "execution/sort/row_order.h"
 #include "storage/encoding/compact_bytes.h"
 #include "storage/encoding/order_key.h"
@@ -112,7 +113,7 @@ class RowSorter {
 
   template <typename Function>
   void add_field(const uint8_t* nulls, bool is_descending, Function get_value) {
-    IntegerRange bounds{INT64_MAX, INT64_MIN};
+    IntegerRange bounds = kEmptyRange;
     for (uint32_t row = 0; row < row_count_; ++row) {
       const auto value = static_cast<int64_t>(get_value(row));
       bounds = unite_ranges(bounds, {value, value});

@@ -7,6 +7,7 @@
 
 #include "common/decimal.h"
 #include "common/hash.h"
+#include "common/integer_range.h"
 #include "storage/encoding/column_format.h"
 #include "storage/encoding/integer_stream.h"
 #include "storage/encoding/order_key.h"
@@ -53,7 +54,7 @@ bool has_selective_bounds(const Vector& flat) {
   // The bounds of a few rows are nearly those of their row group.
   constexpr uint32_t kSampledRowCount = 64;
   std::vector<T> buffer;
-  IntegerRange bounds{INT64_MAX, INT64_MIN};
+  IntegerRange bounds = kEmptyRange;
   double weighted_span = 0;
   for (uint32_t row = 0; row + kSampledRowCount <= flat.row_count; row += kRowGroupRowCount) {
     const auto values = get_non_null_values(flat, row, row + kSampledRowCount, buffer);
@@ -126,7 +127,7 @@ bool needs_index(const Vector& flat) {
   if (flat.row_count < kMinIndexedRowCount) return false;
   if (flat.physical_type != PhysicalType::kInt64 || flat.type_id == TypeId::kNumeric) return true;
   std::vector<int64_t> buffer;
-  IntegerRange bounds{INT64_MAX, INT64_MIN};
+  IntegerRange bounds = kEmptyRange;
   double weighted_span = 0;
   for (uint32_t row = 0; row < flat.row_count; row += 64) {
     const auto values = get_non_null_values(flat, row, std::min(row + 64, flat.row_count), buffer);

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "common/error.h"
+#include "common/integer_range.h"
 #include "common/vector.h"
 
 namespace mpp {
@@ -23,11 +24,6 @@ inline void write_signed_varint(int64_t value, std::string& output) {
 
 inline void write_uint32(uint32_t value, std::string& output) {
   output.append(reinterpret_cast<const char*>(&value), sizeof value);
-}
-
-// Returns max - min, which always fits in 64 unsigned bits.
-constexpr uint64_t get_span(IntegerRange range) {
-  return static_cast<uint64_t>(range.max) - static_cast<uint64_t>(range.min);
 }
 
 inline void write_range(IntegerRange range, std::string& output) {

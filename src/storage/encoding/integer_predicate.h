@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "common/integer_range.h"
 #include "common/vector.h"
 
 namespace mpp {
@@ -15,7 +16,7 @@ enum class Match : uint8_t { kNone, kSome, kAll };
 // Inclusive intervals that are ascending, disjoint and not adjacent.
 using IntervalSet = std::vector<IntegerRange>;
 
-// Returns {INT64_MAX, INT64_MIN} if `values` is empty.
+// Returns kEmptyRange if `values` is empty.
 IntegerRange compute_bounds(std::span<const int64_t> values);
 
 // Returns the union of arbitrary non-empty intervals.

@@ -9,11 +9,10 @@
 #include <cstring>
 #include <span>
 
+#include "common/integer_range.h"
 #include "common/vector.h"
 
 namespace mpp {
-
-inline constexpr IntegerRange kFullRange{INT64_MIN, INT64_MAX};
 
 // The keys of a numeric are its unscaled integers, which compare only at equal scales.
 constexpr bool has_order_keys(TypeId type_id, PhysicalType physical_type) {
@@ -43,14 +42,10 @@ inline int64_t get_order_key(TypeId type_id, std::string_view value) {
   return static_cast<int64_t>(__builtin_bswap64(bytes) ^ uint64_t{1} << 63);
 }
 
-constexpr IntegerRange unite_ranges(IntegerRange left, IntegerRange right) {
-  return {std::min(left.min, right.min), std::max(left.max, right.max)};
-}
-
-// Returns {INT64_MAX, INT64_MIN} if `values` is empty.
+// Returns kEmptyRange if `values` is empty.
 template <typename T>
 IntegerRange compute_order_key_bounds(TypeId type_id, std::span<const T> values) {
-  IntegerRange bounds{INT64_MAX, INT64_MIN};
+  IntegerRange bounds = kEmptyRange;
   for (const T value : values) {
     const int64_t key = get_order_key(type_id, value);
     bounds = unite_ranges(bounds, {key, key});

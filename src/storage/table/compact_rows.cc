@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 
+#include "common/integer_range.h"
 #include "common/simd.h"
 #include "common/vector_builder.h"
 
@@ -59,7 +60,7 @@ const T* CompactRows::copy_array(const T* values, size_t count) {
 template <typename T>
 CompactRows::NarrowIntegers CompactRows::narrow_integers(std::span<const T> values,
                                                          IntegerRange range) {
-  const uint64_t span = static_cast<uint64_t>(range.max) - static_cast<uint64_t>(range.min);
+  const uint64_t span = get_span(range);
   if (span == 0) return {.base = range.min};
   const uint32_t width = std::bit_ceil(static_cast<uint32_t>(std::bit_width(span) + 7) / 8);
   void* offsets = allocate(values.size() * width);

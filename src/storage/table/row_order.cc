@@ -1,4 +1,5 @@
 #include "storage/table/row_order.h"
+#include "common/integer_range.h"
 
 #include <hwy/contrib/sort/vqsort.h>
 
@@ -29,8 +30,7 @@ bool try_counting_sort(const Vector& column, std::span<uint32_t> order) {
 // Returns false, with `order` unchanged, if a value and an index do not fit in 64 bits together.
 bool try_packed_sort(const Vector& column, std::span<uint32_t> order) {
   const IntegerRange range = compute_range(column).value_or(IntegerRange());
-  if (static_cast<uint64_t>(range.max) - static_cast<uint64_t>(range.min) > UINT32_MAX)
-    return false;
+  if (get_span(range) > UINT32_MAX) return false;
   std::vector<uint64_t> entries(order.size());
   for (size_t index = 0; index < order.size(); ++index) {
     const uint64_t distance = column.get_values<int64_t>()[order[index]] - range.min;
