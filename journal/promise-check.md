@@ -32,6 +32,8 @@ Python tests are named without `test_`.
 | Settling after a crash of either side or both, during recovery, after a long outage or a late vote | `two_phase_commit`, `history` (unsettled transaction) |
 | A crash at each step of compaction and cleanup | `compaction` |
 | Failover loses nothing | `history`, `mirrors`, `standby` |
+| Only one of a coordinator and its standby goes on alone | `standby` |
+| A backup has all databases as of one moment, and a damaged one is refused | `backup` |
 | Six slices on 64 nodes with a slow node, skew, empty nodes, `LIMIT`, cancel and a minimal window | `query_manager_test.cc` (64 engines in one process), `backpressure` (5 servers) |
 | Bounded exchange memory; 100 stalled clients; spilling at ten times the limit | `stream_test.cc`, `memory_limits`, `admission` |
 | 300 sessions in 4 GiB | Measured below; `memory_limits` and `memory_budget_test.cc` test the mechanisms |
@@ -100,3 +102,35 @@ before the first verification returns an error instead. A page that fails later 
 small tables on the coordinator, so the summary also read only one replicated copy. One reader now
 joins a table of 100,000 rows, and a test asserts its plan. The runs of 280 s and more in
 `docs/guarantees.md` on one machine were made without that reader.
+
+## The check after the short commit paths
+
+The commit protocol changed ([short-transactions.md](short-transactions.md)), and changes began to run
+on the nodes ([bulk-modifications.md](bulk-modifications.md)). The workload had no `MERGE`, upsert or
+moved key, and took whichever path the estimates chose. Each transaction now draws its path, and
+`test_history.py` asserts the plans. The safety arguments were compared with the code:
+
+| Argument | What was checked | Result |
+|---|---|---|
+| An id is never assigned twice | The host skips `rm_cleanup` if no record follows the checkpoint, but then no id of that run was durable. A second crash rounds to the same id | Holds |
+| An unflushed id does not make the coordinator's disk look old | A node raises its stored id only with a vote, which follows the flush | Holds |
+| A lost held-back write fails the commit | Its reply is awaited before the votes count, and its failure outlives a savepoint | Holds |
+| A lost or late outcome is harmless | Locks by key and claims treat a finished transaction without an outcome as undecided | Holds |
+| A transaction's messages stay in order | The host clears the local transaction id before the abort callback, so an abort can take the direct connection and overtake writes in the dispatcher | Harmless: the late writes get no vote that counts, and are aborted again |
+| An attempt on the nodes leaves each key once | 8 sessions ran upserts, `MERGE`, deletes and key changes of 1 to 3,000 overlapping keys on both paths for 40 s | 2,607 commits; no duplicate, and the sum matched |
+| Work that does not need a failed node goes on | 12 keys with 1 of 4 nodes down: a bulk `UPDATE` or `DELETE` of one distribution key succeeds for 9, a bulk upsert for none | A documented limit. Using the host's plan instead would make a large upsert 300 times slower if it started during a failover |
+
+Direct connections do not occur between machines, so only the runs on one machine cover them. The
+history's tables are too small to keep hashed key directories for long, and no counter shows their use.
+The main job's corrections look up keys in a large table, and its totals are checked.
+
+**The first version of the workload deadlocked.** One statement changed up to 12 skewed accounts in the
+order of the nodes, while transfers lock in the order of the keys. Deadlocks on the hottest account
+then came in chains, each costing `deadlock_timeout`: one statement waited 18 s, of which a fault
+explains 8. The limit is now 4 accounts.
+
+**The main job's driver needs TCP keepalives** in its connection string if the coordinator loses power.
+Without them, three sessions waited on half-open connections, and the run did not end.
+
+The changed fault tests were reviewed too. One had become weaker: the test of the order of waiters no
+longer compared errors and the other rows, and does again.
