@@ -118,3 +118,41 @@ def test_trigger_of_one_partition_sees_only_earlier_rows(oracle):
     oracle.assert_same_result("""
         INSERT INTO totals SELECT 'new' || n, n % 11, 0 FROM generate_series(1, 100) n
         ON CONFLICT DO NOTHING RETURNING *""")
+
+
+@pytest.mark.parametrize("bulk_row_count", [-1, 0])
+@pytest.mark.parametrize(
+    "trigger_body",
+    [
+        "new.total = (SELECT count(*) FROM counters)",
+        "new.id = new.id + 1",
+        "DELETE FROM counters WHERE id = new.id + 3",
+        "DELETE FROM counters WHERE id BETWEEN new.id + 1 AND new.id + 4",
+        "UPDATE counters SET id = -id WHERE id = new.id + 3 AND pg_trigger_depth() = 1",
+        "INSERT INTO counters VALUES (new.id + 1, 7)",
+    ],
+)
+def test_update_trigger_affects_later_rows(oracle, trigger_body, bulk_row_count):
+    oracle.mpp.execute(f"SET mpp.bulk_modification_rows = {bulk_row_count}")
+    oracle.execute(f"""
+        CREATE TABLE counters (id int PRIMARY KEY, total int);
+        INSERT INTO counters SELECT n, 0 FROM generate_series(3, 90, 3) n;
+        CREATE FUNCTION change_counters() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN {trigger_body}; RETURN new; END';
+        CREATE TRIGGER changer BEFORE UPDATE ON counters
+            FOR EACH ROW EXECUTE FUNCTION change_counters()""")
+    oracle.assert_same_result("""
+        INSERT INTO counters SELECT n, 1 FROM generate_series(1, 130) n WHERE n % 3 <> 1
+        ON CONFLICT (id) DO UPDATE SET total = counters.total + 1 RETURNING *""")
+    oracle.assert_same_result("TABLE counters")
+
+
+def test_update_frees_the_key_of_a_later_row(oracle):
+    oracle.execute("""
+        CREATE TABLE counters (id int PRIMARY KEY, total int);
+        INSERT INTO counters SELECT n, 0 FROM generate_series(1, 50) n""")
+    oracle.mpp.execute("SET mpp.bulk_modification_rows = -1")
+    oracle.assert_same_result("""
+        INSERT INTO counters SELECT 1 + n % 50, n FROM generate_series(1, 100) n
+        ON CONFLICT (id) DO UPDATE SET id = -counters.id RETURNING *""")
+    oracle.assert_same_result("TABLE counters")

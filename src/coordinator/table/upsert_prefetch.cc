@@ -45,6 +45,13 @@ struct KeyValues {
   }
 };
 
+enum class Preparation : uint8_t {
+  kNone,
+  // An update may take or free the key of a later row, so the host inserts the new rows itself.
+  kLockHolders,
+  kLockAndInsert
+};
+
 // The rows of a batch that belong to one table or partition.
 class UpsertTarget {
  public:
@@ -83,16 +90,16 @@ class UpsertTarget {
     return builder_.get_row_count() - 1;
   }
 
-  void finish_batch(bool should_prepare) {
+  void finish_batch(Preparation preparation) {
     const Batch rows = builder_.finish();
     prepared_rows_.assign(rows.row_count, std::nullopt);
-    if (should_prepare && rows.row_count > 0) prepare_batch(rows);
+    if (preparation != Preparation::kNone && rows.row_count > 0) prepare_batch(rows, preparation);
   }
 
   [[nodiscard]] std::optional<PreparedUpsert> get_prepared_row(uint32_t row_index) const {
     const std::optional<PreparedUpsert>& row = prepared_rows_[row_index];
     if (!row || row->is_inserted || !lock_mode_) return row;
-    // An earlier row with the same key may have replaced the holder.
+    // An earlier row with the same key, or its trigger, may have replaced the holder.
     const CachedRow* holder = RowCache::get(relation_).find_row(row->locator);
     return holder != nullptr && holder->result.status == RowStatus::kOk ? row : std::nullopt;
   }
@@ -114,7 +121,7 @@ class UpsertTarget {
   }
 
   // Visiting the nodes in order keeps two such statements from deadlocking.
-  void prepare_batch(const Batch& rows) {
+  void prepare_batch(const Batch& rows, Preparation preparation) {
     const std::vector<KeyValues> arbiters = extract_arbiter_keys(rows);
     if (arbiters.empty()) return;
     // One node decides all keys of a row.
@@ -133,8 +140,12 @@ class UpsertTarget {
       for (int round = 0; !pending_rows.empty() && (has_one_key || round < kMaxLookupRoundCount);
            ++round) {
         const KeyHolders holders = find_first_holders(arbiters, node_index, pending_rows);
-        if (lock_holders(holders))
-          pending_rows = insert_free_keys(rows, arbiters, pending_rows, holders);
+        if (!lock_holders(holders)) continue;
+        for (size_t index = 0; index < holders.size(); ++index) {
+          if (holders[index]) prepared_rows_[pending_rows[index]] = {.locator = *holders[index]};
+        }
+        if (preparation == Preparation::kLockHolders) break;
+        pending_rows = insert_free_keys(rows, arbiters, pending_rows, holders);
       }
     }
   }
@@ -179,10 +190,7 @@ class UpsertTarget {
     std::vector<uint32_t> remaining_rows;
     for (size_t index = 0; index < pending_rows.size(); ++index) {
       const uint32_t row = pending_rows[index];
-      if (holders[index]) {
-        prepared_rows_[row] = {.locator = *holders[index]};
-        continue;
-      }
+      if (holders[index]) continue;
       bool is_first = true;
       for (const KeyValues& arbiter : arbiters) {
         is_first &= earlier_hashes.emplace(arbiter.key, arbiter.hashes[row]).second;
@@ -239,19 +247,23 @@ bool may_change_key(const ModifyTableState* node, Relation relation, const Uniqu
   return false;
 }
 
-bool has_before_row_trigger(Relation relation) {
-  const TriggerDesc* triggers = relation->trigdesc;
-  return triggers != nullptr &&
-         (triggers->trig_insert_before_row || triggers->trig_update_before_row);
+bool has_before_insert_trigger(Relation relation) {
+  return relation->trigdesc != nullptr && relation->trigdesc->trig_insert_before_row;
 }
 
-bool can_prepare_rows(const ModifyTableState* node, Relation relation) {
-  if (!is_distributed_table(relation) || has_before_row_trigger(relation)) return false;
+Preparation choose_preparation(const ModifyTableState* node, Relation relation) {
+  if (!is_distributed_table(relation) || has_before_insert_trigger(relation))
+    return Preparation::kNone;
+  if (castNode(ModifyTable, node->ps.plan)->onConflictAction == ONCONFLICT_NOTHING) {
+    return Preparation::kLockAndInsert;
+  }
   const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
-  return castNode(ModifyTable, node->ps.plan)->onConflictAction == ONCONFLICT_NOTHING ||
-         std::ranges::none_of(table->schema.unique_keys, [&](const UniqueKey& key) {
-           return may_change_key(node, relation, key);
-         });
+  const bool may_change_keys =
+      (relation->trigdesc != nullptr && relation->trigdesc->trig_update_before_row) ||
+      std::ranges::any_of(table->schema.unique_keys, [&](const UniqueKey& key) {
+        return may_change_key(node, relation, key);
+      });
+  return may_change_keys ? Preparation::kLockHolders : Preparation::kLockAndInsert;
 }
 
 class UpsertPrefetcher;
@@ -271,24 +283,24 @@ class UpsertPrefetcher : public Prefetcher {
   }
 
   void add_row(TupleTableSlot* slot) override {
-    if (is_disabled_) return;
+    if (preparation_ == Preparation::kNone) return;
     ResultRelInfo* target = call_host([&] { return route_row(slot); });
     const Oid relation_oid = RelationGetRelid(target->ri_RelationDesc);
     auto entry = targets_.find(relation_oid);
     if (entry == targets_.end()) {
       // The trigger of one partition must not see the later rows of another.
-      is_disabled_ = !can_prepare_rows(node_, target->ri_RelationDesc);
-      if (is_disabled_) return;
+      preparation_ = std::min(preparation_, choose_preparation(node_, target->ri_RelationDesc));
+      if (preparation_ == Preparation::kNone) return;
       entry = targets_.try_emplace(relation_oid, node_, target).first;
     }
     rows_.emplace_back(&entry->second, entry->second.add_row(slot));
   }
 
   void prepare_row(size_t row_index) override {
-    if (is_disabled_) return;
+    if (preparation_ == Preparation::kNone) return;
     if (row_index == 0) {
       for (auto& [relation_oid, target] : targets_) {
-        target.finish_batch(rows_.size() >= kMinBatchRowCount);
+        target.finish_batch(rows_.size() >= kMinBatchRowCount ? preparation_ : Preparation::kNone);
       }
     }
     const auto& [target, target_row_index] = rows_[row_index];
@@ -322,7 +334,7 @@ class UpsertPrefetcher : public Prefetcher {
   std::map<Oid, UpsertTarget> targets_;
   // Each row's target, and its index there.
   std::vector<std::pair<const UpsertTarget*, uint32_t>> rows_;
-  bool is_disabled_ = false;
+  Preparation preparation_ = Preparation::kLockAndInsert;
   Relation current_relation_ = nullptr;
   std::optional<PreparedUpsert> current_row_;
 };
@@ -332,8 +344,9 @@ class UpsertPrefetcher : public Prefetcher {
 void install_upsert_prefetch(ModifyTableState* node) {
   if (castNode(ModifyTable, node->ps.plan)->onConflictAction == ONCONFLICT_NONE) return;
   Relation relation = node->resultRelInfo->ri_RelationDesc;
-  if (node->mt_partition_tuple_routing != nullptr ? !has_before_row_trigger(relation)
-                                                  : can_prepare_rows(node, relation)) {
+  if (node->mt_partition_tuple_routing != nullptr
+          ? !has_before_insert_trigger(relation)
+          : choose_preparation(node, relation) != Preparation::kNone) {
     install_read_ahead(outerPlanState(node), std::make_unique<UpsertPrefetcher>(node));
   }
 }

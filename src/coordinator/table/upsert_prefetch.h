@@ -14,7 +14,7 @@ extern "C" {
 
 namespace mpp {
 
-// Does nothing if a trigger may change a row, or an update a key. Throws Error or HostError.
+// Does nothing if a trigger may change the proposed rows. Throws Error or HostError.
 void install_upsert_prefetch(ModifyTableState* node);
 
 // What was done for the row that the host is processing.
