@@ -186,6 +186,21 @@ def test_promoted_standby_cannot_be_detached(hosts):
     assert hosts.fetch_balance() == 1
 
 
+def test_winner_of_an_election_replaces_the_votes_for_the_loser(tmp_path):
+    query = "SELECT setting FROM pg_file_settings WHERE name LIKE 'mppctl.vote%'"
+    with Hosts(tmp_path / "hosts") as hosts:
+        hosts.start()
+        first, second = hosts.data_nodes
+        hosts.coordinator.kill()
+        first.kill()
+        assert hosts.run("promote", hosts.standby, "--timeout=1", check=False).returncode != 0
+        assert hosts.execute(query, second) == [("standby",)]
+        hosts.run("start", first)
+        hosts.run("detach-standby", hosts.coordinator)
+        for node in hosts.data_nodes:
+            assert hosts.execute(query, node) == [("coordinator",)]
+
+
 def test_promotion_and_detachment_with_one_data_node_each(tmp_path):
     """Each command reaches only one data node, as in a partition. The first one breaks the tie."""
     with Hosts(tmp_path / "hosts") as hosts:

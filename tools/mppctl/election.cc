@@ -23,15 +23,15 @@ struct Voter {
 
 // The vote is a line of postgresql.auto.conf, which a mirror can write too and which needs no WAL.
 std::string request_vote(const ClusterConfig& config, const NodeConfig& node,
-                         const std::string& attachment_id, const std::string& candidate_name) {
+                         const std::string& attachment_id, const std::string& candidate_name,
+                         bool has_won) {
   Connection connection = connect_to_node(config, node, kConnectTimeoutSeconds);
   connection.fetch_value(
       fmt::format("SET lock_timeout = '1s'; SELECT pg_advisory_lock({})", kAdvisoryLockKey));
   const std::string setting = "mppctl.vote_" + attachment_id;
-  if (auto vote = connection.fetch_bytes(
-          "SELECT max(setting) FROM pg_file_settings WHERE name = $1", {setting})) {
-    return *vote;
-  }
+  const auto vote = connection.fetch_bytes(
+      "SELECT max(setting) FROM pg_file_settings WHERE name = $1", {setting});
+  if (vote && !has_won) return *vote;
   // Node names and attachment ids have been validated, and need no escaping.
   connection.execute_statement(
       fmt::format("ALTER SYSTEM SET {} = '{}'", setting, candidate_name).c_str());
@@ -64,20 +64,25 @@ void win_election(const ClusterConfig& config, const std::string& attachment_id,
     }
     return weight > voters.size();
   };
-  const auto run_round = [&] {
+  const auto request_votes = [&](bool has_won) {
     run_in_parallel(voters.size(), [&](size_t index) {
       Voter& voter = voters[index];
-      if (!voter.vote.empty()) return;
+      if (has_won ? voter.vote.empty() || voter.vote == candidate_name : !voter.vote.empty())
+        return;
       try {
-        voter.vote = request_vote(config, *voter.node, attachment_id, candidate_name);
+        voter.vote = request_vote(config, *voter.node, attachment_id, candidate_name, has_won);
       } catch (const std::runtime_error& error) {
         voter.last_error = error.what();
       }
     });
+  };
+  const auto run_round = [&] {
+    request_votes(false);
     return is_forced || has_majority(true) || has_majority(false);
   };
   wait_until(run_round, std::min(deadline, Clock::now() + kElectionTimeout));
-  if (is_forced || has_majority(true)) return;
+  if (has_majority(true)) return request_votes(true);
+  if (is_forced) return;
   if (has_majority(false)) {
     const auto voter = std::ranges::find_if(voters, [&](const Voter& other) {
       return !other.vote.empty() && other.vote != candidate_name;

@@ -3,8 +3,9 @@
 // Decides which of a coordinator and its standby may commit without the other.
 //
 // Every attachment of a standby has a random id. For each id, every data node and mirror durably
-// votes for the first server that asks, and never changes its vote. Two majorities intersect, so at
-// most one of the two servers wins.
+// votes for the first server that asks. Two majorities intersect, so at most one of the two servers
+// wins. Only the winner changes votes, to itself: a server that is rebuilt from its partner copies
+// the partner's vote, which must not give the loser a majority.
 
 #include <string>
 
