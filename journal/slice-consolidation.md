@@ -55,6 +55,9 @@ Single runs of 40 to 50 s with writes, on one set of machines; identical runs di
 
 The kernels changed in the same builds, so the rates are not this change's alone. The packet counts are.
 
+Partial aggregation now gives up below 20% of repeats instead of 12%. `active_customers` removes 14%;
+its mean executor time per node fell from 28 to 21 ms, and its bytes rose from 870 to 1,010 kB.
+
 ## What failed or was left
 
 - **Huge pages for segment files.** Half of the nodes mapped 650 MB with 2 MB pages. Their executor time
@@ -62,6 +65,8 @@ The kernels changed in the same builds, so the rates are not this change's alone
 - **mimalloc**, preloaded on half of the nodes: 1.06 against 1.10, while the steal time of the halves
   changed as much. malloc and free are 7% of the executor, spread over many callers. Not adopted.
 - **60 instead of 30 admitted queries**: 94,900 against 100,400.
+- **A stream cost of 350 instead of 120 microseconds**, which chooses fewer receivers: 26.3 against 27.0
+  packets per report, within the noise. At 8 receivers a message already takes two packets. Reverted.
 - **The grid** would serve the joins of claims with shipments, whose large side cannot move. The prices
   above give it 2% of a node's time, after the second encoding. Not built.
 - **Reads from mirrors** are the only way to take scans off a slow machine. Not built: a mirror runs no

@@ -11,9 +11,9 @@ namespace mpp {
 namespace {
 
 // Grouping a row costs about this fraction of sending it to another machine and merging it there.
-constexpr double kMinRepeatFraction = 0.12;
+constexpr double kMinRepeatFraction = 0.2;
 // The threshold for a table that has reached the memory budget, whose fraction cannot grow.
-constexpr double kMinRepeatFractionWhenFull = 0.2;
+constexpr double kMinRepeatFraction = 0.2;
 // The repeats are counted at each multiple of kSampleFactor, from the size before these. The second
 // applies if the optimizer expects many repeats, which may be far apart.
 constexpr uint64_t kFirstSampleRowCount = 1 << 15;
@@ -121,7 +121,7 @@ class PartialAggregate final : public Transform {
       drained_group_count_ += output.row_count;
       return TransformResult::kHasMoreOutput;
     }
-    if (make_sample(drained_group_count_).get_repeat_fraction() < kMinRepeatFractionWhenFull) {
+    if (make_sample(drained_group_count_).get_repeat_fraction() < kMinRepeatFraction) {
       start_bypass();
     }
     start_table();
