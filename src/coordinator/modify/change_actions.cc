@@ -120,7 +120,7 @@ class ActionLister {
     marker->jointree->fromlist = NIL;
     Node* column = export_value(marker, make_int4(1));
     Query* join = result_.join;
-    join->rtable = lappend(join->rtable, make_subquery_entry(marker, join));
+    join->rtable = lappend(join->rtable, nest_query(marker, join));
     as<Var>(column)->varno = list_length(join->rtable);
     source = make_join(JOIN_INNER, source, make_table_reference(as<Var>(column)->varno), nullptr);
     return column;
@@ -220,7 +220,7 @@ class ActionLister {
       if (foreach_current_index(entry) + 1 == statement_.resultRelation) continue;
       *entry = {.type = T_RangeTblEntry, .eref = entry->eref, .rtekind = RTE_RESULT};
     }
-    RangeTblEntry* proposals = make_subquery_entry(make_proposal_query(arbiter_columns), join);
+    RangeTblEntry* proposals = nest_query(make_proposal_query(arbiter_columns), join);
     int index = clause.exclRelIndex;
     if (index == 0) {
       join->rtable = lappend(join->rtable, proposals);

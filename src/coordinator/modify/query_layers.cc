@@ -81,18 +81,11 @@ Node* export_value(Query* inner, Node* value) {
   return as_node(makeVarFromTargetEntry(1, target));
 }
 
-RangeTblEntry* make_subquery_entry(Query* inner, Query* outer) {
+RangeTblEntry* nest_query(Query* inner, Query* outer) {
   outer->cteList = list_concat(outer->cteList, std::exchange(inner->cteList, NIL));
   outer->hasRecursive |= std::exchange(inner->hasRecursive, false);
-  RangeTblEntry* entry = makeNode(RangeTblEntry);
-  entry->rtekind = RTE_SUBQUERY;
   // The copy shares no node between expressions, so each reference is changed once.
-  entry->subquery = copy_node(inner);
-  entry->eref = makeAlias("changes", NIL);
-  entry->inFromCl = true;
-  foreach_node(TargetEntry, target, inner->targetList) {
-    entry->eref->colnames = lappend(entry->eref->colnames, makeString(target->resname));
-  }
+  RangeTblEntry* entry = make_subquery_entry(copy_node(inner), "changes");
   call_cpp([&] {
     visit_descendants(entry->subquery, [](Node* node, Index depth) {
       auto* reference = as<RangeTblEntry>(node);
@@ -106,7 +99,7 @@ RangeTblEntry* make_subquery_entry(Query* inner, Query* outer) {
 }
 
 Query* attach_inner_query(Query* inner, Query* outer) {
-  outer->rtable = lappend(NIL, make_subquery_entry(inner, outer));
+  outer->rtable = lappend(NIL, nest_query(inner, outer));
   return outer;
 }
 

@@ -23,7 +23,7 @@ Node* export_value(Query* inner, Node* value);
 
 // Returns the range table entry by which `outer` reads `inner`, and moves the CTEs to `outer`.
 // Precondition: the targets of `inner` are complete.
-RangeTblEntry* make_subquery_entry(Query* inner, Query* outer);
+RangeTblEntry* nest_query(Query* inner, Query* outer);
 
 // Makes `inner` the only FROM item of `outer`, and returns `outer`.
 Query* attach_inner_query(Query* inner, Query* outer);

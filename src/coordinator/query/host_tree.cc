@@ -151,6 +151,18 @@ Node* make_attribute_var(int index, const FormData_pg_attribute& attribute) {
                          attribute.attcollation, 0));
 }
 
+RangeTblEntry* make_subquery_entry(Query* subquery, const char* alias) {
+  RangeTblEntry* entry = makeNode(RangeTblEntry);
+  entry->rtekind = RTE_SUBQUERY;
+  entry->subquery = subquery;
+  entry->eref = makeAlias(alias, NIL);
+  entry->inFromCl = true;
+  foreach_node(TargetEntry, target, subquery->targetList) {
+    entry->eref->colnames = lappend(entry->eref->colnames, makeString(target->resname));
+  }
+  return entry;
+}
+
 Query* make_single_entry_query(RangeTblEntry* entry, RTEPermissionInfo* permission, List* targets) {
   Query* query = makeNode(Query);
   query->commandType = CMD_SELECT;

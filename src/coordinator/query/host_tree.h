@@ -54,6 +54,7 @@ Node* make_attribute_var(int index, const FormData_pg_attribute& attribute);
 // The row locator, which only the binder can evaluate.
 Node* make_locator(int index);
 Node* make_null_test(Node* value, NullTestType kind);
+RangeTblEntry* make_subquery_entry(Query* subquery, const char* alias);
 
 // Returns a SELECT of `targets`, a list of expressions, from one range table entry. `permission`
 // may be null. Host code.

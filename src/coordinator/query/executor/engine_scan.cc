@@ -188,8 +188,8 @@ void EngineScan::fetch_row(TupleTableSlot* slot) {
     } else {
       const auto locator = std::get<int64_t>(values.get_value(row_index));
       // The rows of a replicated table are identified as those of node 0, whichever node is read.
-      constexpr int64_t kRowIdMask = (int64_t{1} << kRowIdBits) - 1;
-      slot->tts_tid = make_item_pointer(is_replicated_table_ ? locator & kRowIdMask : locator);
+      slot->tts_tid =
+          make_item_pointer(is_replicated_table_ ? get_locator_row_id(locator) : locator);
     }
   }
   ExecStoreVirtualTuple(slot);

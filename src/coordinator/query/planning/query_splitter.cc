@@ -139,18 +139,6 @@ List* remove_unsupported_conjuncts(Query* lower, Node** predicate, SplitResult& 
   return unsupported;
 }
 
-RangeTblEntry* make_subquery_entry(Query* subquery) {
-  RangeTblEntry* entry = makeNode(RangeTblEntry);
-  entry->rtekind = RTE_SUBQUERY;
-  entry->subquery = subquery;
-  entry->eref = makeAlias("distributed", NIL);
-  entry->inFromCl = true;
-  foreach_node(TargetEntry, target, subquery->targetList) {
-    entry->eref->colnames = lappend(entry->eref->colnames, makeString(target->resname));
-  }
-  return entry;
-}
-
 bool try_split(Query* query, SplitPoint point, SplitResult& result) {
   Query* lower = make_lower_part(*query, point);
   Query* upper = make_upper_part(*query, point);
@@ -196,7 +184,8 @@ bool try_split(Query* query, SplitPoint point, SplitResult& result) {
   DistributedSubplan* subplan = uses_cte ? nullptr : try_distribute(lower, &result.fallback_reason);
   if (subplan == nullptr) return false;
   result.subplans = lappend(result.subplans, subplan);
-  upper->rtable = lcons(make_subquery_entry(make_placeholder_query(*subplan)), upper->rtable);
+  upper->rtable =
+      lcons(make_subquery_entry(make_placeholder_query(*subplan), "distributed"), upper->rtable);
   *query = *upper;
   return true;
 }
