@@ -12,8 +12,6 @@ namespace {
 
 // Grouping a row costs about this fraction of sending it to another machine and merging it there.
 constexpr double kMinRepeatFraction = 0.2;
-// The threshold for a table that has reached the memory budget, whose fraction cannot grow.
-constexpr double kMinRepeatFraction = 0.2;
 // The repeats are counted at each multiple of kSampleFactor, from the size before these. The second
 // applies if the optimizer expects many repeats, which may be far apart.
 constexpr uint64_t kFirstSampleRowCount = 1 << 15;
