@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kRequestBytes = size_t{1} << 20;
 // Keeps the store busy while the task prepares the next request.
 constexpr size_t kMaxPendingRequestCount = 4;
+// For all partitions of one task.
+constexpr size_t kMaxBufferedBytes = size_t{16} << 20;
 
 // Shared with the store's callbacks, which may outlive the query.
 struct PendingWrites {
@@ -40,8 +42,8 @@ struct RowCollector {
                             ? selector.copy_columns(batch)
                             : selector.gather_rows(batch, row_indexes));
   }
-  [[nodiscard]] bool is_due(bool is_last) const {
-    return is_last ? buffer.get_row_count() > 0 : buffer.get_byte_count() >= kRequestBytes;
+  [[nodiscard]] bool is_due(size_t min_byte_count) const {
+    return buffer.get_row_count() > 0 && buffer.get_byte_count() >= min_byte_count;
   }
   std::string encode_rows() {
     std::string bytes;
@@ -53,9 +55,11 @@ struct RowCollector {
 class TableSink final : public PipelineWriter {
  public:
   TableSink(const SliceContext& slice, const WriteOperator& write,
-            std::span<const ColumnId> input_columns, StreamSender& reports, RowCounters& row_counts)
+            std::span<const ColumnId> input_columns, StreamSender& reports, RowCounters& row_counts,
+            size_t request_bytes)
       : slice_(slice),
         write_(write),
+        request_bytes_(request_bytes),
         reports_(reports),
         row_counts_(row_counts),
         violations_(write.violations, write.columns, slice.query.evaluation),
@@ -128,9 +132,10 @@ class TableSink final : public PipelineWriter {
   }
 
   void send_due_rows(bool is_last) {
-    if (written_.is_due(is_last)) submit_rows();
-    if (deferred_.is_due(is_last)) queue_report({.deferred_rows = deferred_.encode_rows()});
-    if (changed_.is_due(is_last)) queue_report({.changed_rows = changed_.encode_rows()});
+    const size_t min_byte_count = is_last ? 0 : request_bytes_;
+    if (written_.is_due(min_byte_count)) submit_rows();
+    if (deferred_.is_due(min_byte_count)) queue_report({.deferred_rows = deferred_.encode_rows()});
+    if (changed_.is_due(min_byte_count)) queue_report({.changed_rows = changed_.encode_rows()});
   }
 
   void queue_report(WriteReport report) {
@@ -176,6 +181,7 @@ class TableSink final : public PipelineWriter {
 
   const SliceContext& slice_;
   const WriteOperator& write_;
+  const size_t request_bytes_;
   StreamSender& reports_;
   RowCounters& row_counts_;
   ViolationFinder violations_;
@@ -277,7 +283,8 @@ class TableWrite final : public PhysicalOperator {
     const auto create_table_sink = [this](size_t index) {
       return std::make_unique<TableSink>(
           slice_, write_.partitions.empty() ? write_ : write_.partitions[index], input_columns_,
-          *reports_, row_counts_[index]);
+          *reports_, row_counts_[index],
+          std::min(kRequestBytes, kMaxBufferedBytes / row_counts_.size()));
     };
     if (write_.partitions.empty()) return create_table_sink(0);
     return std::make_unique<PartitionSink>(
