@@ -49,7 +49,7 @@ The geometric mean is 13x PostgreSQL over all 30 queries, and 6.7x DuckDB over t
 
 ## What was fixed
 
-No query was more than three times slower than PostgreSQL. The large gaps were statements that the
+No large query took over three times PostgreSQL's time. The large gaps were statements that the
 coordinator runs and that fell out of its batching, at one or more round trips per row. Except in the
 first two rows, the times were taken on overloaded cores, so only their orders of magnitude count.
 
@@ -89,3 +89,6 @@ table's sums equalled those of the 3,264 acknowledged commits. Promoting the sta
 attaching the former coordinator 0.6 s, and restoring the backup 1.2 s. `pg_dump -j4` and `pg_restore -j4`
 kept the checksums of the tables compared. After 544 statements that were cancelled at random times, some
 with open cursors, no query, memory or snapshot remained on the nodes.
+
+All 60 steps also gave PostgreSQL's results for 10 million plays on 3 mirrored nodes with
+`mpp.memory_limit` at 64 MB and `mpp.session_memory_limit` at 4 MB.
