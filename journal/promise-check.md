@@ -116,7 +116,7 @@ moved key, and took whichever path the estimates chose. Each transaction now dra
 | An unflushed id does not make the coordinator's disk look old | A node raises its stored id only with a vote, which follows the flush | Holds |
 | A lost held-back write fails the commit | Its reply is awaited before the votes count, and its failure outlives a savepoint | Holds |
 | A lost or late outcome is harmless | Locks by key and claims treat a finished transaction without an outcome as undecided | Holds |
-| A transaction's messages stay in order | The host clears the local transaction id before the abort callback, so an abort can take the direct connection and overtake writes in the dispatcher | Harmless: the late writes get no vote that counts, and are aborted again |
+| A transaction's messages stay in order | The host clears the local transaction id before the abort callback, so an abort can take the direct connection and overtake writes in the dispatcher | Harmless: the node remembers the outcome, and refuses the late writes |
 | An attempt on the nodes leaves each key once | 8 sessions ran upserts, `MERGE`, deletes and key changes of 1 to 3,000 overlapping keys on both paths for 40 s | 2,607 commits; no duplicate, and the sum matched |
 | Work that does not need a failed node goes on | 12 keys with 1 of 4 nodes down: a bulk `UPDATE` or `DELETE` of one distribution key succeeds for 9, a bulk upsert for none | A documented limit. Using the host's plan instead would make a large upsert 300 times slower if it started during a failover |
 
