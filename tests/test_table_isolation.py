@@ -213,6 +213,30 @@ def test_deadlock_across_nodes_is_detected(compare_interleaving):
     assert outcomes[3][2] == "40P01"
 
 
+@pytest.mark.parametrize(
+    ("concurrent_change", "expected_sqlstate"),
+    [
+        ("SELECT", None),
+        ("DELETE FROM t WHERE id = 5", None),
+        ("UPDATE t SET value = 0 WHERE id = 5", "40001"),
+        ("INSERT INTO t VALUES (70, 0)", "40001"),
+    ],
+)
+def test_batch_of_skipped_rows_is_checked_against_the_snapshot(
+    compare_interleaving, concurrent_change, expected_sqlstate
+):
+    insert = "INSERT INTO t SELECT n % 80, 1 FROM generate_series(1, 90) n ON CONFLICT DO NOTHING"
+    outcomes = compare_interleaving(
+        [
+            ("a", "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t"),
+            ("b", concurrent_change),
+            ("a", insert),
+            ("a", "COMMIT"),
+        ]
+    )
+    assert outcomes[2][2] == expected_sqlstate
+
+
 def test_waiters_for_one_row_are_served_in_order(connect):
     """A heap is no reference here: its waiters race for the row's new version."""
     append_digit = "BEGIN; UPDATE t SET value = value * 10 + {} WHERE id = 1"

@@ -216,7 +216,15 @@ bool fetch_row_version(Relation relation, ItemPointer item_pointer, Snapshot sna
 bool satisfies_snapshot(Relation relation, TupleTableSlot* slot, Snapshot snapshot) {
   return call_cpp([&] {
     RowCache& cache = RowCache::get(relation);
-    return is_row_visible(cache, resolve_item_pointer(cache.get_table(), slot->tts_tid), snapshot);
+    const int64_t locator = resolve_item_pointer(cache.get_table(), slot->tts_tid);
+    // Only ON CONFLICT passes an MVCC snapshot, and it is the transaction's. The row was cached
+    // after that was taken, so it does not see a later deletion.
+    const CachedRow* row = cache.find_row(locator);
+    if (IsMVCCSnapshot(snapshot) && IsolationUsesXactSnapshot() && row != nullptr &&
+        row->result.status == RowStatus::kOk) {
+      return is_creation_visible(row->result, snapshot);
+    }
+    return is_row_visible(cache, locator, snapshot);
   });
 }
 

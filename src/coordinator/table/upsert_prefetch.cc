@@ -166,14 +166,18 @@ class UpsertTarget {
 
   // Returns false if another transaction has changed one of the rows since the lookup.
   bool lock_holders(const KeyHolders& holders) {
-    if (!lock_mode_) return true;
     std::vector<int64_t> locators;
     for (const std::optional<int64_t>& holder : holders) {
       if (holder) locators.push_back(*holder);
     }
+    RowCache& cache = RowCache::get(relation_);
+    if (!lock_mode_) {
+      // At REPEATABLE READ, the host fetches each holder to check that the snapshot sees it.
+      if (IsolationUsesXactSnapshot() && !locators.empty()) cache.request_rows(locators, {});
+      return true;
+    }
     lock_rows_in_order(relation_, locators,
                        {.mode = lock_mode_, .command_id = command_id_, .may_be_removed = true});
-    RowCache& cache = RowCache::get(relation_);
     return std::ranges::all_of(locators, [&](int64_t locator) {
       const CachedRow* row = cache.find_row(locator);
       return row == nullptr || row->result.status == RowStatus::kOk;
