@@ -38,13 +38,42 @@ random, create_table, create_table_like, create_view, typed_table, tsearch, equi
 tidrangescan, tid, bitmapops, join_hash, select_parallel, write_parallel, sequence, vacuum,
 indexing, create_index, create_misc, without_overlaps, xml, temp.
 
+## Second series: modifications on the nodes, shared plans and merged sorts
+
+The suite's tables are too small to reach most of these paths, and most of its function tests have only
+constants, which the host folds. A new libpq runner therefore sent each statement to four clusters: heap,
+three nodes with defaults, and three nodes and one node with `mpp.bulk_modification_rows = 0`. From the
+second run on, it also derived statements from those whose results were equal:
+
+- After each modification, the whole target table was compared.
+- The constants of a SELECT without FROM became the columns of a one-row table, all at once and the first
+  two singly, so that kernels and evaluators get the suite's edge values. This found the JSON fault.
+- Other queries without LIMIT, windows or list aggregates became a CTE with two references and a CREATE
+  TABLE AS. That table's first and last column were grouped, joined, ranked, aggregated to JSON, unnested
+  and updated.
+
+| Run | Variation | Files | Derived statements |
+|---|---|---|---|
+| 1 | None | 96 | 0 |
+| 2 | One cluster spills (`mpp.memory_limit = 64kB`), one writes all rows to segment files; kept for the later runs | 117 | 95,603 |
+| 3 | A build without the thresholds of merged sorts, rank filters and shared plans, kept for the later runs. Tables are distributed by their first column and ordered by their last, where possible. | 117 | 94,997 |
+| 4 | Replicated tables; derived sorts are compared in order | 117 | 108,387 |
+| 5 | Default placement | 117 | 108,134 |
+
+The 117 files have 36,159 statements. No process crashed, and no modification differed other than by the
+classes below. Notices were not compared. From run 3 on, only statements that had not differed before were
+read, at most 8 or 4 per file; the differences of portals, limit and tuplesort in run 1 were read only as
+a summary, and those of portals, tablesample and tuplesort not at all from run 3 on.
+
 ## Faults
 
 | Difference | Result |
 |---|---|
 | Comparing or sorting strings with conflicting implicit collations gave rows in place of 42P22. The binder took "no collation" for a type that has none. | Fixed |
 | `DELETE ... RETURNING xmax` was 0. | Fixed |
-| `variance(numeric)` sums squares as ordinary numerics, while the host's accumulator has no limit. Values with 16,383 decimals gave 13e-1000 for 12e-1000, and values near 9e131071 raised an overflow. | Open, documented. It needs more than 8,191 decimals or 65,535 digits. |
+| `variance(numeric)` summed squares as ordinary numerics, while the host's accumulator has no limit. Values with 16,383 decimals gave 13e-1000 for 12e-1000, and values near 9e131071 raise an overflow. | The rounding is fixed. The overflow is documented; it needs more than 65,535 digits. |
+| With HAVING or empty grouping sets but no aggregate and no key, the host never reads FROM. The engine did, and WHERE divided by zero. | Fixed in the binder, and in the splitter, which would otherwise have given the nodes the join alone |
+| A stable expression in `JSON_VALUE(... DEFAULT x ON EMPTY)` was evaluated in advance, and raised its error although no row needed it. | Fixed: it is a branch, as in CASE |
 
 ## Remaining classes of difference
 
@@ -56,8 +85,8 @@ indexing, create_index, create_misc, without_overlaps, xml, temp.
 | Physical details: `ctid`, `xmin`, TOAST tables, file sizes, relfilenodes, index locks, the rows of a seeded sample | tid, tidscan, tidrangescan, returning, transactions, strings, vacuum, alter_table, create_misc, temp, tablesample |
 | Plans that a function inspects, and `balk`, whose result depends on a parallel plan | join_hash, partition_prune, aggregates |
 | An index is not built, so its expression raises no error; the heap's GiST index misses one point that a scan finds | indexing, create_index, vacuum |
-| Wording of a duplicate key error | matview |
-| A WHERE clause is evaluated, and divides by zero, where the host drops it for a constant HAVING | select_having |
+| Wording of errors for a duplicate key, a NULL JSON key and a missing collation | matview, jsonb, collate |
+| A session's lower `max_stack_depth` does not apply to the evaluators on the nodes | json, jsonb |
 
-Where a file's three-node diff was long, only its start and its one-node diff were read, the latter after
+In the first series, where a file's three-node diff was long, only its start and its one-node diff were read, the latter after
 removing the statements that match these classes by their error or notice.

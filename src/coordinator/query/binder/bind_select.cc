@@ -45,6 +45,11 @@ void require_equality(const SortGroupClause& clause, Oid type_oid, Oid collation
 
 }  // namespace
 
+bool is_degenerate_grouping(const Query& query) {
+  return (query.havingQual != nullptr || query.groupingSets != NIL) && !query.hasAggs &&
+         query.groupClause == NIL;
+}
+
 void require_native_equality(const SortGroupClause& clause, Oid type_oid, Oid collation_oid) {
   require_equality(clause, type_oid, collation_oid, has_native_equality);
 }
@@ -108,6 +113,8 @@ BoundSelect Binder::bind_select(Query* query, Scope* parent) {
       const auto* variable = as<Var>(target->expr);
       scope.columns[{variable->varno, variable->varattno}] = rows.columns[variable->varattno - 1];
     }
+  } else if (is_degenerate_grouping(*query)) {
+    scope.node = make_single_row();
   } else {
     PlanNode rows = bind_from_item(as_node(query->jointree), scope);
     scope.node = std::move(rows);

@@ -221,6 +221,10 @@ SortKey make_sort_key(QueryPlan& plan, PlanNode& node, const SortGroupClause& cl
 // Returns whether `entry` is a function of other FROM items that an UnnestOperator can run.
 bool is_unnested_function(const RangeTblEntry* entry);
 
+// Returns whether `query` is grouped but has neither aggregates nor group keys. The host then does
+// not read the rows of FROM, so FROM and WHERE raise no error.
+bool is_degenerate_grouping(const Query& query);
+
 // Returns a copy of the WHERE conjuncts that restrict only range table entry `index`, as entry 1.
 Node* copy_restrictions(Query* query, int index);
 

@@ -121,7 +121,8 @@ Node* ConstantFolder::fold_stable_parts(Node* node, bool is_conditional) {
     // Neither kernels nor the evaluators of the data nodes know the session's role.
     call_host([&] { check_functions_in_node(node, check_function_privilege, nullptr); });
   }
-  const bool has_branches = IsA(node, CaseExpr) || IsA(node, CoalesceExpr) || is_orclause(node);
+  const bool has_branches = IsA(node, CaseExpr) || IsA(node, CoalesceExpr) ||
+                            IsA(node, JsonBehavior) || is_orclause(node);
   return transform_children(
       node, [&](Node* child) { return fold_stable_parts(child, is_conditional || has_branches); });
 }

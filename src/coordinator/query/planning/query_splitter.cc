@@ -1,5 +1,6 @@
 #include "coordinator/query/planning/query_splitter.h"
 
+#include "coordinator/query/binder/binder.h"
 #include "coordinator/query/planning/scan_reduction.h"
 
 extern "C" {
@@ -140,6 +141,7 @@ List* remove_unsupported_conjuncts(Query* lower, Node** predicate, SplitResult& 
 }
 
 bool try_split(Query* query, SplitPoint point, SplitResult& result) {
+  if (is_degenerate_grouping(*query)) return false;
   Query* lower = make_lower_part(*query, point);
   Query* upper = make_upper_part(*query, point);
   List* upper_filters = NIL;
