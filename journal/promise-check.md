@@ -59,7 +59,7 @@ Python tests are named without `test_`.
 
 ## What the check found
 
-No recorded history had a violation. The faults below came from its logs, or from tests of known gaps.
+No history of the first check had a violation. The faults below came from its logs, or from tests of known gaps.
 
 **A PANIC when the postmaster dies during the wait for the standby.** Both of the first two failover
 runs logged "cannot abort transaction, it was already committed". The wait in the commit callback
@@ -100,8 +100,7 @@ before the first verification returns an error instead. A page that fails later 
 
 **The workload's own join did not always repartition.** `EXPLAIN` showed that the optimizer joins its
 small tables on the coordinator, so the summary also read only one replicated copy. One reader now
-joins a table of 100,000 rows, and a test asserts its plan. The runs of 280 s and more in
-`docs/guarantees.md` on one machine were made without that reader.
+joins a table of 100,000 rows, and a test asserts its plan.
 
 ## The check after the short commit paths
 
@@ -129,8 +128,38 @@ order of the nodes, while transfers lock in the order of the keys. Deadlocks on 
 then came in chains, each costing `deadlock_timeout`: one statement waited 18 s, of which a fault
 explains 8. The limit is now 4 accounts.
 
+**One violation: a statement of 71 s.** `INSERT ... ON CONFLICT DO NOTHING` of about 20,000 existing rows
+ran until a partition ended it. At REPEATABLE READ the host checks that the snapshot sees each
+conflicting row, and on the coordinator's path that took two round trips per row. The history does not
+record the isolation level, but a direct test showed it: 5,000 rows took 35 ms at READ COMMITTED, and
+more than 10 s at REPEATABLE READ. The rows are now read in batches, and the check uses the cached
+status, since the transaction's snapshot cannot see a later deletion. On one machine, 20,000 rows take 50 ms.
+
 **The main job's driver needs TCP keepalives** in its connection string if the coordinator loses power.
 Without them, three sessions waited on half-open connections, and the run did not end.
 
 The changed fault tests were reviewed too. One had become weaker: the test of the order of waiters no
 longer compared errors and the other rows, and does again.
+
+### The runs on separate machines
+
+8 one-core data machines, the recorder at a target of 200 commits a second, and the main job with 16
+million shipments and 300 analysts. The rows of 625be32 are those of `docs/guarantees.md`.
+
+| Commit | Mirrors | Think time | Run | Commits a second | Longest wait | Violations | Main job's checks |
+|---|---|---|---|---|---|---|---|
+| 4e381be | Yes | 20 s | 300 s | 178 | 18.1 s (the deadlocks) | 0 | Did not end (no keepalives) |
+| be08e68 | No | 20 s | 330 s | 200 | 8.5 s | 0 | Passed |
+| c1b38cd | Yes | 20 s | 330 s | 125 | 71.1 s | 1 (above) | Passed |
+| 38835ec | Yes | 20 s | 170 s | 122 | 8.2 s | 0 | Passed |
+| 625be32 | Yes | 40 s | 840 s | 137 | 14.0 s | 0 | Passed |
+
+In the last three runs with mirrors, the writers fell behind between the faults too, and the median
+report took about 1 s instead of the 34 ms without mirrors. The guess that the reports saturated a
+machine was not confirmed: half as many gave only 137 commits a second. The cause is not known. These
+runs differ from the first, which held 200 before its first fault, in their builds, in the load on the
+virtual machines' hosts, and in running `mppctl start` every 10 s on every machine. No
+run of this check had a standby on a separate machine, or destroyed a machine.
+
+The first check's runs, before the short commit paths, had no violation: 371,952 commits in
+1,860 s on 8 machines, and 95,995 in 480 s on 16 mirrored machines with a standby.
