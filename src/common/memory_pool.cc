@@ -88,13 +88,20 @@ class FreeLists {
     byte_count_ += size_class.byte_count;
   }
 
-  // Visits the classes in turn, so that no class that has fallen out of use keeps its blocks.
   void trim_lists(size_t limit_bytes) {
+    evict_blocks(limit_bytes, [](void* block, SizeClass size_class) {
+      destroy_block(block, size_class.byte_count);
+    });
+  }
+
+  // Visits the classes in turn, so that no class that has fallen out of use keeps its blocks.
+  template <typename Consumer>
+  void evict_blocks(size_t limit_bytes, Consumer consume) {
     while (byte_count_ > limit_bytes) {
       victim_index_ = (victim_index_ + 1) % heads_.size();
       if (const Link* link = heads_[victim_index_]) {
         const SizeClass size_class(link->byte_count);
-        destroy_block(pop_block(size_class), size_class.byte_count);
+        consume(pop_block(size_class), size_class);
       }
     }
   }
@@ -155,15 +162,21 @@ void release_block(void* block, size_t byte_count) noexcept {
     return;
   }
   if (!kIsPoolEnabled) return ::operator delete(block, kAlignment);
-  // What a thread's cache has no room for goes to the shared lists, if the process has any.
-  if (byte_count <= kMaxThreadBlockBytes &&
-      (shared_limit_bytes == 0 ||
-       thread_lists.get_byte_count() + 2 * byte_count <= thread_limit_bytes)) {
-    thread_local ThreadCacheCleanup cleanup;
-    return thread_lists.push_block(block, SizeClass(byte_count), thread_limit_bytes);
+  if (byte_count > kMaxThreadBlockBytes) {
+    const std::scoped_lock lock(shared_mutex);
+    return shared_lists.push_block(block, SizeClass(byte_count), shared_limit_bytes);
   }
-  const std::scoped_lock lock(shared_mutex);
-  shared_lists.push_block(block, SizeClass(byte_count), shared_limit_bytes);
+  // A full cache gives up a share of all its classes. Passing on only this block would let unused
+  // classes fill it, and every later allocation would contend for the shared lists.
+  if (thread_lists.get_byte_count() + 2 * byte_count > thread_limit_bytes &&
+      shared_limit_bytes > 0) {
+    const std::scoped_lock lock(shared_mutex);
+    thread_lists.evict_blocks(thread_limit_bytes / 2, [](void* evicted, SizeClass size_class) {
+      shared_lists.push_block(evicted, size_class, shared_limit_bytes);
+    });
+  }
+  thread_local ThreadCacheCleanup cleanup;
+  thread_lists.push_block(block, SizeClass(byte_count), thread_limit_bytes);
 }
 
 std::pmr::memory_resource* get_pool_resource() {

@@ -48,11 +48,17 @@ std::shared_ptr<SegmentLoad> RowGroupSelector::request_segment(bool includes_out
   if (candidate_positions_ || cursor_.get_group_count() < kMinLoadedGroupCount) {
     return nullptr;
   }
-  const std::lock_guard lock(state_.loads_mutex);
+  std::unique_lock lock(state_.loads_mutex);
   const auto [entry, is_new] = state_.loads.try_emplace(morsel_.segment_index);
-  if (is_new) entry->second = plan_load(0, cursor_.get_group_count(), includes_output_columns);
-  if (is_new && entry->second) start_load(entry->second);
-  return entry->second;
+  if (!is_new) return entry->second;
+  // Other readers do not wait for the test; at worst they read this segment through page faults.
+  lock.unlock();
+  std::shared_ptr<SegmentLoad> load =
+      plan_load(0, cursor_.get_group_count(), includes_output_columns);
+  if (!load) return nullptr;
+  lock.lock();
+  start_load(load);
+  return state_.loads[morsel_.segment_index] = load;
 }
 
 void RowGroupSelector::request_next_segments() {

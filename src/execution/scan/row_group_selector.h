@@ -60,7 +60,7 @@ struct ScanState {
   MorselQueue morsels;
 
   std::mutex loads_mutex;
-  // By the index of each segment that was examined; null if its chunks were in memory.
+  // By the index of each segment that was or is being examined; null unless chunks are missing.
   absl::flat_hash_map<size_t, std::shared_ptr<SegmentLoad>> loads;
 };
 
