@@ -6,6 +6,24 @@
 #include "execution/operators/batch_buffer.h"
 
 namespace mpp {
+namespace {
+
+constexpr uint32_t kSplitRowCount = kBatchRowCount * PartitionSet::kPartitionCount / 2;
+constexpr size_t kMaxSplitByteCount = 1 << 20;
+
+// Joins the results of a table's own partitions, which would otherwise be split into tiny batches.
+bool read_joined_results(PartitionedTable& table, Batch& results) {
+  BatchBuffer buffer;
+  while (buffer.get_row_count() < kSplitRowCount && buffer.get_byte_count() < kMaxSplitByteCount &&
+         table.read_results(results, kSplitRowCount)) {
+    buffer.append_batch(std::exchange(results, {}));
+  }
+  if (buffer.get_row_count() == 0) return false;
+  results = buffer.take_rows();
+  return true;
+}
+
+}  // namespace
 
 void ResultPartition::add_batch(Batch batch, bool may_retain) {
   const std::scoped_lock lock(mutex_);
@@ -40,7 +58,7 @@ PartitionSet::PartitionSet(const OperatorContext& context, uint32_t level)
 void PartitionSet::add_results(PartitionedTable& table, bool may_retain) {
   const uint32_t shift = (level_ - 1) * kBitsPerLevel;
   Batch results;
-  while (table.read_results(results, kBatchRowCount * kPartitionCount / 2)) {
+  while (read_joined_results(table, results)) {
     std::vector<uint64_t> hashes(results.row_count);
     hash_keys(std::span(results.columns).first(key_count_), hashes);
     const RowPartitions partitions =
