@@ -153,6 +153,7 @@ million shipments and 300 analysts. The rows of 625be32 are those of `docs/guara
 | c1b38cd | Yes | 20 s | 330 s | 125 | 71.1 s | 1 (above) | Passed |
 | 38835ec | Yes | 20 s | 170 s | 122 | 8.2 s | 0 | Passed |
 | 625be32 | Yes | 40 s | 840 s | 137 | 14.0 s | 0 | Passed |
+| 625be32 | No | 20 s | 210 s | 200 | 5.2 s | 0 | Passed |
 
 In the last three runs with mirrors, the writers fell behind between the faults too, and the median
 report took about 1 s instead of the 34 ms without mirrors. The guess that the reports saturated a
