@@ -144,7 +144,7 @@ longer compared errors and the other rows, and does again.
 ### The runs on separate machines
 
 8 one-core data machines, the recorder at a target of 200 commits a second, and the main job with 16
-million shipments and 300 analysts. The rows of 625be32 are those of `docs/guarantees.md`.
+million shipments and 300 analysts. The last three rows are those of `docs/guarantees.md`.
 
 | Commit | Mirrors | Think time | Run | Commits a second | Longest wait | Violations | Main job's checks |
 |---|---|---|---|---|---|---|---|
@@ -154,12 +154,15 @@ million shipments and 300 analysts. The rows of 625be32 are those of `docs/guara
 | 38835ec | Yes | 20 s | 170 s | 122 | 8.2 s | 0 | Passed |
 | 625be32 | Yes | 40 s | 840 s | 137 | 14.0 s | 0 | Passed |
 | 625be32 | No | 20 s | 210 s | 200 | 5.2 s | 0 | Passed |
+| 117860b | Yes | 40 s | 250 s | 139 | 12.8 s | 0 | Passed |
 
-In the last three runs with mirrors, the writers fell behind between the faults too, and the median
-report took about 1 s instead of the 34 ms without mirrors. The guess that the reports saturated a
-machine was not confirmed: half as many gave only 137 commits a second. The cause is not known. These
-runs differ from the first, which held 200 before its first fault, in their builds, in the load on the
-virtual machines' hosts, and in running `mppctl start` every 10 s on every machine. No
+With mirrors, the writers never made up for the faults, and the median report took about 1 s. In the run
+of 840 s they were behind before the first fault. The guess that the reports saturated a machine was
+not confirmed: half as many gave only 137 commits a second. Without faults, 117860b held 200 for 60 s
+with a median report of 50 ms, but its data machines were already 45% to 80% busy. So there is little
+capacity for a backlog, for copying a mirror, or for two primaries on one core. The slow runs also ran
+`mppctl start` every 10 s on every machine, which takes 0.07 s of CPU on the development machine. The
+causes were not separated. No
 run of this check had a standby on a separate machine, or destroyed a machine.
 
 The first check's runs, before the short commit paths, had no violation: 371,952 commits in
