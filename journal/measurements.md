@@ -8,7 +8,7 @@ p99 12.4 s, commit p99 84 ms. An earlier build had already reached 3.6x DuckDB a
 sessions on one machine. The README and the architecture page came later, as did the run of the 12
 reports on 64 nodes of one machine.
 
-## Which commit gave which figure of docs/performance.md
+## Which commit gave which figure of the first performance page
 
 | Commit | Figures |
 |---|---|
@@ -56,3 +56,30 @@ optimizer 0 times.
 `python -m random_sql --seeds 200 --queries-per-seed 500` on `acb950d`, 3 nodes: 100,000 queries, 50,503
 of them with rows, no difference. An earlier run had found a wrong answer in the optimizer: after a left
 join with two equalities on one right column, both left columns were taken as the hash key.
+
+## The second round of measurements
+
+docs/performance.md names its builds. What the table there does not show:
+
+- Runs of 25 to 45 s on 64 machines gave 90,000 to 103,000 reports an hour, and a think-time p99 of 0.79
+  to 1.03 s. The first long runs of the final build then gave 81,000 to 88,000. The first guess was that
+  short runs count a mix with too few heavy reports. The per-node CPU showed one machine at 61% executor
+  time and 15% steal against a median of 33% and 2%; twenty minutes later the same cluster gave 96,000 to
+  100,000. Three other test clusters ran during the slow period, possibly on the same hosts.
+- On one 8-core machine, alternately, direct connections and the other changes for short transactions
+  gave 1.17x for transfers and 1.03x to 1.05x for lookups over the build before them. The shares of plain
+  PostgreSQL's rate are lower than on the first page (23% and 30% against 25% and 34%) because the machine
+  was another one.
+
+### A regression that only 16 threads showed
+
+All tuning had used one executor thread per node. One node with 16 threads had fallen to 0.45x of the
+earlier build. Reports per hour with 8 sessions, relative to that build, alternately:
+
+| Step, each on top of the previous | Ratio | Cause |
+|---|---|---|
+| Before | 0.46, 0.43 | |
+| A full thread cache evicts half of all size classes | 0.75, 0.68, 0.72 | Partitioned aggregation filled the cache with one class, so every allocation took the shared lock |
+| `try_lock` and a fresh block on contention | 0.73, 0.75, 0.76 | No gain, and more page faults; dropped |
+| No lock during `mincore` | 0.76, 0.72, 0.73 | `brand_history` alone 19 to 12 ms; no gain in throughput |
+| Results are joined before they are split for merging | 1.03, 1.09, 1.17 | 16 writers x 64 x 32 partitions made batches of about 35 rows |
