@@ -41,7 +41,7 @@ find_package(OpenSSL REQUIRED)
 find_package(roaring REQUIRED)
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
-pkg_check_modules(CODECS REQUIRED IMPORTED_TARGET libxxhash liblz4 libzstd)
+pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
 find_path(ASIO_INCLUDE_DIRECTORY asio.hpp REQUIRED)
 find_path(BOOST_INCLUDE_DIRECTORY boost/pfr.hpp REQUIRED)
 
@@ -78,7 +78,7 @@ function(add_layer name type)
 endfunction()
 
 # Layers without PostgreSQL headers.
-add_layer(common STATIC fmt::fmt hwy::hwy hwy::hwy_contrib PkgConfig::CODECS Threads::Threads FastFloat::fast_float
+add_layer(common STATIC fmt::fmt hwy::hwy hwy::hwy_contrib PkgConfig::XXHASH Threads::Threads FastFloat::fast_float
           absl::flat_hash_map absl::flat_hash_set absl::btree absl::inlined_vector absl::strings
           absl::cleanup absl::function_ref absl::any_invocable absl::time)
 target_include_directories(mpp_common PUBLIC src)

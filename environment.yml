@@ -25,12 +25,11 @@ dependencies:
   - libabseil=20260526.0
   - libboost-headers=1.91.0
   - libhwy=1.4.0
-  - lz4-c=1.10.0
   - nlohmann_json=3.12.0
   - openssl=3
+  - re2=2025.11.05
   - tomlplusplus=3.3.0
   - xxhash=0.8.3
-  - zstd=1.5.7
   # Tests and benchmarks
   - python=3.11
   - psycopg=3.3.3
