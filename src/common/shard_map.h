@@ -1,0 +1,85 @@
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "common/hash.h"
+#include "common/shard.h"
+
+namespace mpp {
+
+struct Shard {
+  ShardId id = kInvalidShardId;
+  BucketRange buckets;
+  // Increases whenever another replica becomes the leader.
+  uint32_t leader_epoch = 1;
+  // The replicas that have every acknowledged commit. Never empty; the first is the leader.
+  std::vector<ReplicaLocation> replicas;
+
+  [[nodiscard]] NodeIndex get_leader_node() const { return replicas.front().node_index; }
+  [[nodiscard]] ShardReplica get_leader_replica() const {
+    return {id, replicas.front().replica_id};
+  }
+  [[nodiscard]] std::span<const ReplicaLocation> get_followers() const {
+    return std::span(replicas).subspan(1);
+  }
+  // Returns null if the node has no listed replica.
+  [[nodiscard]] const ReplicaLocation* find_replica(NodeIndex node_index) const;
+  bool operator==(const Shard&) const = default;
+};
+
+// Which nodes hold which rows. The coordinator stores it, and publishes each version once it is
+// durable.
+struct ShardMap {
+  ReplicaId version = kInitialReplicaId;
+  // The shards of the hashed and round-robin tables. Their ranges ascend and cover all buckets.
+  std::vector<Shard> shards;
+  Shard replicated_shard;
+
+  // Also finds kReplicatedShardId. Returns null for a shard that has been split.
+  [[nodiscard]] const Shard* find_shard(ShardId shard_id) const;
+  // For single rows. BucketIndex is faster for batches.
+  [[nodiscard]] const Shard& get_shard_for_hash(uint64_t hash) const;
+  bool operator==(const ShardMap&) const = default;
+};
+
+// Returns a map in which node n leads the `shards_per_node` shards from id n * shards_per_node on,
+// which have no followers. Every node has a replica of the replicated shard.
+ShardMap make_initial_shard_map(size_t node_count, size_t shards_per_node);
+
+// The replica that one statement uses for one shard.
+struct ShardRoute {
+  ShardReplica replica;
+  NodeIndex node_index = 0;
+  uint16_t first_bucket = 0;
+
+  bool operator==(const ShardRoute&) const = default;
+};
+
+// One route for each of ShardMap::shards, in the same order.
+using ShardAssignment = std::vector<ShardRoute>;
+
+ShardAssignment assign_shards_to_leaders(const ShardMap& map);
+
+// Maps a hash to the position of its shard in a ShardAssignment, in constant expected time.
+class BucketIndex {
+ public:
+  explicit BucketIndex(std::span<const ShardRoute> routes);
+
+  [[nodiscard]] uint32_t find_position(uint64_t hash) const {
+    const uint32_t bucket = get_bucket(hash);
+    uint32_t position = first_positions_[bucket / kBucketsPerSlot];
+    while (bucket >= end_buckets_[position]) ++position;
+    return position;
+  }
+
+ private:
+  static constexpr uint32_t kBucketsPerSlot = 64;
+
+  // For each slot of consecutive buckets, the position of the shard that holds the first of them.
+  std::array<uint16_t, kBucketCount / kBucketsPerSlot> first_positions_{};
+  std::vector<uint32_t> end_buckets_;
+};
+
+}  // namespace mpp

@@ -1,0 +1,94 @@
+#pragma once
+
+// The coordinator's orders that create and remove a node's replicas. Each is idempotent. An order
+// is void once the connection that carried it has ended, so that only the coordinator that last
+// activated the node can change its replicas.
+
+#include <vector>
+
+#include "common/shard_map.h"
+#include "storage/schema.h"
+
+namespace mpp {
+
+// A notification of the current map. The node uses it only to send the files of a load to the
+// followers before the commit, so a missing or outdated map affects no result.
+struct AnnounceShardMap {
+  ShardMap map;
+};
+
+struct ListReplicas {};
+
+struct ReplicaStatus {
+  ShardReplica replica;
+  // False after ActivateNode::is_disk_outdated. The files then only serve a later copy.
+  bool is_complete = false;
+  // A segment has failed its checksums since the engine started.
+  bool is_damaged = false;
+  uint64_t byte_count = 0;
+};
+
+struct ListReplicasReply {
+  std::vector<ReplicaStatus> replicas;
+  // Beyond mpp.reserved_disk_space.
+  uint64_t free_disk_bytes = 0;
+};
+
+// To the node that gets a new replica: one round of the copy. The node fetches and verifies those
+// segments of the source that neither an earlier round nor its old replica of the shard has.
+struct CopyReplica {
+  ShardReplica replica;
+  // Any listed replica of the shard.
+  ReplicaLocation source;
+  // Also verifies the files of the old replica, and fetches the damaged ones again.
+  bool verifies_local_files = false;
+  // The last round also waits until the source has settled the shard's prepared transactions, and
+  // then atomically replaces any replica with a lower id. Precondition: the shard's commits are
+  // paused, and stay so until the map lists the new replica.
+  bool is_last_round = false;
+};
+
+struct SplitPart {
+  ShardReplica replica;
+  BucketRange buckets;
+};
+
+// To each node with a replica of the shard: one round of a local rewrite that keeps the row ids.
+// The last round creates the parts, as in CopyReplica. The source remains until it is dropped.
+struct SplitReplica {
+  ShardReplica source;
+  // Ascending ranges that cover the source's.
+  std::vector<SplitPart> parts;
+  bool is_last_round = false;
+};
+
+struct StorageDistribution {
+  StorageId storage_id = 0;
+  bool is_replicated = false;
+  // Empty unless the table is hashed.
+  std::vector<ColumnNumber> distribution_columns;
+};
+
+// Turns the tables of format version 1, which belong to no shard, into two replicas with the id
+// kInitialReplicaId: of the replicated shard, and of the shard whose id is the node's index. Reads
+// and writes no segment. Until then the node refuses both shards.
+struct UpgradeStorages {
+  // Of all databases. A storage that is not listed counts as round-robin.
+  std::vector<StorageDistribution> storages;
+};
+
+// Answers the three requests above, after a flush.
+struct ReplicaBuildReply {
+  // Of the segments that this round has fetched or written.
+  uint64_t byte_count = 0;
+  // A finished replica counts as a vote: record this number durably before the map lists it.
+  uint64_t vote_number = 0;
+};
+
+// Removes the node's replica of the shard, and the files of an unfinished copy or split into it,
+// unless their replica id exceeds replica.replica_id. Answered after a flush.
+struct DropReplica {
+  ShardReplica replica;
+};
+
+}  // namespace mpp
