@@ -34,11 +34,8 @@ Filters extract_node_filters_on(Filters& filters, const ColumnSet& columns) {
 }
 
 Filters merge_filters(Filters inner, Filters outer) {
-  Filters merged;
-  for (Filters* filters : {&inner, &outer}) {
-    for (Expression& filter : *filters) append_conjuncts(std::move(filter), merged);
-  }
-  return merged;
+  std::ranges::move(outer, std::back_inserter(inner));
+  return split_conjuncts(std::move(inner));
 }
 
 bool is_leakproof(const Expression& filter) {
@@ -213,7 +210,7 @@ class FilterPushdown {
       if (fact->kind != ExpressionKind::kOr || reads_only(*fact, columns)) continue;
       if (auto filter = derive_disjunction(*fact, columns)) implied.push_back(std::move(*filter));
     }
-    for (Expression& filter : implied) append_conjuncts(std::move(filter), filters);
+    if (!implied.empty()) filters = merge_filters(std::move(filters), std::move(implied));
   }
 
   PlanNode push_into_join(PlanNode node, Filters filters) {

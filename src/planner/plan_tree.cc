@@ -39,6 +39,7 @@ class ReferenceVisitor {
 };
 
 void collect_available_columns(const PlanNode& node, ColumnSet& columns) {
+  poll_interrupts();
   for (const ColumnId column_id : get_defined_columns(node.operation)) columns.insert(column_id);
   if (const auto* aggregate = std::get_if<AggregateOperator>(&node.operation)) {
     columns.insert(aggregate->keys.begin(), aggregate->keys.end());
@@ -52,6 +53,7 @@ void collect_available_columns(const PlanNode& node, ColumnSet& columns) {
 
 template <typename Predicate>
 bool has_subexpression(const Expression& expression, Predicate predicate) {
+  poll_interrupts();
   return predicate(expression) ||
          std::ranges::any_of(expression.arguments, [&](const Expression& argument) {
            return has_subexpression(argument, predicate);
@@ -77,6 +79,7 @@ bool has_operator_expression(const Operator& operation, bool (*predicate)(const 
 }  // namespace
 
 PlanNode make_node(Operator operation, PlanNode child) {
+  poll_interrupts();
   PlanNode node{.operation = std::move(operation),
                 .estimated_row_count = child.estimated_row_count};
   node.children.push_back(std::move(child));
@@ -101,6 +104,7 @@ PlanNode add_projection(PlanNode child, std::vector<NamedExpression> expressions
 
 ColumnId define_column(QueryPlan& plan, Expression expression,
                        std::vector<NamedExpression>& projection) {
+  poll_interrupts();
   if (expression.kind == ExpressionKind::kColumn) return expression.column_id;
   const auto existing = std::ranges::find(projection, expression, &NamedExpression::expression);
   if (existing != projection.end() && !is_volatile(expression)) return existing->column_id;
@@ -114,6 +118,7 @@ Expression make_column(const QueryPlan& plan, ColumnId column_id) {
 }
 
 void visit_column_definitions(Operator& operation, absl::FunctionRef<void(ColumnId&)> visit) {
+  poll_interrupts();
   const auto visit_named = [&](auto& elements) {
     for (auto& element : elements) visit(element.column_id);
   };
@@ -144,6 +149,7 @@ void visit_column_definitions(Operator& operation, absl::FunctionRef<void(Column
 }
 
 void visit_plan(PlanNode& node, absl::FunctionRef<void(PlanNode&)> visit) {
+  poll_interrupts();
   for (PlanNode& child : node.children) visit_plan(child, visit);
   visit(node);
 }
@@ -164,6 +170,7 @@ bool has_expression(PlanNode& node, bool (*predicate)(const Expression&)) {
 }
 
 void visit_column_references(Operator& operation, absl::FunctionRef<void(ColumnId&)> visit) {
+  poll_interrupts();
   ReferenceVisitor visitor(visit);
   std::visit(absl::Overload{
                  [&](ScanOperator& scan) { visitor.visit_all(scan.filters); },
@@ -194,6 +201,7 @@ void visit_column_references(Operator& operation, absl::FunctionRef<void(ColumnI
 
 void visit_column_references(const Expression& expression,
                              absl::FunctionRef<void(ColumnId)> visit) {
+  poll_interrupts();
   visit_expression(expression, [&](const Expression& node) {
     if (node.kind == ExpressionKind::kColumn) visit(node.column_id);
   });
@@ -240,6 +248,7 @@ bool is_coordinator_only(const Expression& expression) {
 }
 
 void substitute_columns(Expression& expression, const ColumnDefinitions& definitions) {
+  poll_interrupts();
   if (expression.kind != ExpressionKind::kColumn) {
     for (Expression& argument : expression.arguments) substitute_columns(argument, definitions);
   } else if (const auto entry = definitions.find(expression.column_id);

@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "common/interrupts.h"
 #include "execution/plan.h"
 
 namespace mpp {
@@ -21,6 +22,7 @@ inline constexpr Type kBoolType{TypeId::kBool};
 
 template <typename Range, typename Element>
 bool contains(const Range& range, const Element& element) {
+  poll_interrupts();
   return std::ranges::find(range, element) != std::ranges::end(range);
 }
 

@@ -1,5 +1,6 @@
 #include "planner/predicates.h"
 
+#include <absl/hash/hash.h>
 #include "execution/expression_evaluator.h"
 #include "planner/year_ranges.h"
 
@@ -13,27 +14,63 @@ Expression combine_operands(ExpressionKind kind, std::vector<Expression> operand
   return make_operation(kind, kBoolType, std::move(operands));
 }
 
+// Hashes and compares the expressions that pointers refer to.
+struct PointeeHash {
+  size_t operator()(const Expression* root) const {
+    size_t hash = 0;
+    visit_expression(*root, [&](const Expression& node) {
+      hash = absl::HashOf(hash, node.kind, node.column_id, node.comparison, node.text, node.value);
+    });
+    return hash;
+  }
+};
+struct PointeeEquality {
+  bool operator()(const Expression* left, const Expression* right) const { return *left == *right; }
+};
+using ExpressionSet = absl::flat_hash_set<const Expression*, PointeeHash, PointeeEquality>;
+
+ExpressionSet make_expression_set(const std::vector<Expression>& expressions) {
+  ExpressionSet set;
+  for (const Expression& expression : expressions) set.insert(&expression);
+  return set;
+}
+
+// Keeps the first of equal expressions, and all volatile ones.
+std::vector<Expression> remove_duplicates(std::vector<Expression> expressions) {
+  if (expressions.size() < 2) return expressions;
+  std::vector<Expression> distinct;
+  distinct.reserve(expressions.size());
+  ExpressionSet seen;
+  for (Expression& expression : expressions) {
+    distinct.push_back(std::move(expression));
+    if (!is_volatile(distinct.back()) && !seen.insert(&distinct.back()).second) distinct.pop_back();
+  }
+  return distinct;
+}
+
 std::vector<Expression> get_conjuncts(Expression filter) {
-  std::vector<Expression> conjuncts;
-  append_conjuncts(std::move(filter), conjuncts);
-  return conjuncts;
+  std::vector<Expression> filters;
+  filters.push_back(std::move(filter));
+  return split_conjuncts(std::move(filters));
 }
 
 void append_factored_disjunction(Expression filter, std::vector<Expression>& conjuncts) {
   std::vector<std::vector<Expression>> branches;
   for (Expression& branch : filter.arguments) branches.push_back(get_conjuncts(std::move(branch)));
-  for (const Expression& conjunct : std::vector(branches[0])) {
-    const auto has_conjunct = [&](const auto& branch) { return contains(branch, conjunct); };
-    if (!std::ranges::all_of(branches, has_conjunct)) continue;
-    for (auto& branch : branches) std::erase(branch, conjunct);
-    append_unique(conjuncts, conjunct);
+  std::vector<Expression> common = branches[0];
+  for (size_t index = 1; index < branches.size() && !common.empty(); ++index) {
+    const ExpressionSet branch = make_expression_set(branches[index]);
+    std::erase_if(common, [&](const Expression& conjunct) { return !branch.contains(&conjunct); });
   }
+  conjuncts.insert(conjuncts.end(), common.begin(), common.end());
+  const ExpressionSet factors = make_expression_set(common);
   std::vector<Expression> remainders;
   for (auto& branch : branches) {
+    std::erase_if(branch, [&](const Expression& conjunct) { return factors.contains(&conjunct); });
     if (branch.empty()) return;
     remainders.push_back(combine_operands(kAnd, std::move(branch)));
   }
-  append_unique(conjuncts, combine_operands(kOr, std::move(remainders)));
+  conjuncts.push_back(combine_operands(kOr, std::move(remainders)));
 }
 
 // The host functions with these name prefixes are all strict.
@@ -75,12 +112,6 @@ void fold_comparison(Expression& filter) {
   filter = make_constant(result.get_value(0), kBoolType);
 }
 
-}  // namespace
-
-bool is_never_true(const Expression& filter) {
-  return filter.kind == kConstant && filter.value != Value(int64_t{1});
-}
-
 void append_conjuncts(Expression filter, std::vector<Expression>& conjuncts) {
   fold_comparison(filter);
   if (filter.kind == kAnd) {
@@ -96,8 +127,20 @@ void append_conjuncts(Expression filter, std::vector<Expression>& conjuncts) {
     }
     std::vector<Expression> parts = convert_year_comparison(filter);
     if (parts.empty()) parts.push_back(std::move(filter));
-    for (Expression& part : parts) append_unique(conjuncts, std::move(part));
+    std::ranges::move(parts, std::back_inserter(conjuncts));
   }
+}
+
+}  // namespace
+
+std::vector<Expression> split_conjuncts(std::vector<Expression> filters) {
+  std::vector<Expression> conjuncts;
+  for (Expression& filter : filters) append_conjuncts(std::move(filter), conjuncts);
+  return remove_duplicates(std::move(conjuncts));
+}
+
+bool is_never_true(const Expression& filter) {
+  return filter.kind == kConstant && filter.value != Value(int64_t{1});
 }
 
 bool is_constant_comparison(const Expression& filter) {
@@ -141,9 +184,9 @@ std::optional<Expression> derive_disjunction(const Expression& filter, const Col
       }
     }
     if (implied.empty()) return std::nullopt;
-    append_unique(branches, combine_operands(kAnd, std::move(implied)));
+    branches.push_back(combine_operands(kAnd, std::move(implied)));
   }
-  return combine_operands(kOr, std::move(branches));
+  return combine_operands(kOr, remove_duplicates(std::move(branches)));
 }
 
 std::vector<Expression> derive_constant_comparisons(std::span<const Expression* const> facts) {

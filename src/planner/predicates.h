@@ -9,9 +9,9 @@
 
 namespace mpp {
 
-// Appends the conjuncts of `filter` that `conjuncts` lacks. Conjuncts common to all branches of an
-// OR are factored out, and a constant operand of a comparison is moved to the right.
-void append_conjuncts(Expression filter, std::vector<Expression>& conjuncts);
+// Returns the distinct conjuncts of `filters`, in order. Conjuncts common to all branches of an OR
+// are factored out, and a constant operand of a comparison is moved to the right.
+std::vector<Expression> split_conjuncts(std::vector<Expression> filters);
 
 bool is_never_true(const Expression& filter);
 // Returns whether `filter` compares its first argument, a column, with constants.

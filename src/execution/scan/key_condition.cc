@@ -97,21 +97,20 @@ class ConditionDeriver {
 
   [[nodiscard]] std::optional<KeyCondition> derive_junction(std::span<const Expression> arguments,
                                                             bool is_disjunction) const {
-    KeyCondition result{is_disjunction ? IntervalSet() : IntervalSet{kFullRange}, !is_disjunction};
+    // A conjunction is the complement of the union of the complements, which takes one sort.
+    KeyCondition result{{}, !is_disjunction};
     for (const Expression& argument : arguments) {
       const std::optional<KeyCondition> part = derive(argument);
       if (!part) return std::nullopt;
-      if (is_disjunction) {
-        result.intervals.insert(result.intervals.end(), part->intervals.begin(),
-                                part->intervals.end());
-      } else {
-        result.intervals = intersect_intervals(result.intervals, part->intervals);
-      }
+      const IntervalSet intervals =
+          is_disjunction ? part->intervals : complement_intervals(part->intervals);
+      result.intervals.insert(result.intervals.end(), intervals.begin(), intervals.end());
       if (result.null_result != is_disjunction && part->null_result != !is_disjunction) {
         result.null_result = part->null_result;
       }
     }
     result.intervals = merge_intervals(std::move(result.intervals));
+    if (!is_disjunction) result.intervals = complement_intervals(result.intervals);
     return result;
   }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "execution/expression/calendar.h"
+
 namespace mpp {
 namespace {
 
@@ -56,8 +58,12 @@ class BoundFinder {
     if (order_key_->nulls && order_key_->nulls[row] != 0) {
       return order.are_nulls_first ? -kNullKey : kNullKey;
     }
-    Int128 key = order_key_->get_values<int64_t>()[row];
-    if (order_key_->type_id == TypeId::kDate && (key == INT32_MIN || key == INT32_MAX)) {
+    const int64_t value = order_key_->get_values<int64_t>()[row];
+    Int128 key = value;
+    const TypeId type_id = order_key_->type_id;
+    const bool is_timestamp = type_id == TypeId::kTimestamp || type_id == TypeId::kTimestampTz;
+    if ((type_id == TypeId::kDate && !is_finite_date(value)) ||
+        (is_timestamp && !is_finite_timestamp(value))) {
       key = key < 0 ? -kInfiniteKey : kInfiniteKey;
     }
     return order.is_descending ? -key : key;

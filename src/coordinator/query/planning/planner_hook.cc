@@ -1,3 +1,4 @@
+#include "common/interrupts.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/query/planning/query_splitter.h"
 #include "coordinator/query/planning/scan_paths.h"
@@ -71,6 +72,7 @@ void set_relation_paths(PlannerInfo* root, RelOptInfo* relation, Index index,
 void initialize_queries() {
   define_query_settings();
   initialize_session_memory();
+  set_interrupt_handler(check_for_interrupts);
   RegisterCustomScanMethods(&kQueryScanMethods);
   RegisterCustomScanMethods(&kTableScanMethods);
   previous_planner_hook = std::exchange(planner_hook, plan_statement);
