@@ -1,5 +1,8 @@
 """Every kind of snapshot keeps its row versions while cleanup removes the later ones."""
 
+from functools import partial
+
+import psycopg
 import pytest
 
 from harness import wait_until
@@ -135,3 +138,72 @@ def test_more_cursors_than_fit_in_shared_memory(cluster):
         wait_until(lambda: cluster.execute("VACUUM accounts"), timeout=3)
     for index, expected_balance in [(0, 0), (350, 4), (799, 8)]:
         assert holder.execute(f"FETCH c{index}").fetchone() == (expected_balance,)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE accounts SET balance = 100 WHERE id = 1",
+        "INSERT INTO accounts VALUES (1, 100) ON CONFLICT (id) DO UPDATE SET balance = 100",
+    ],
+)
+def test_snapshot_after_a_failed_transaction_block(cluster, statement):
+    session = cluster.connect()
+    with pytest.raises(psycopg.errors.DivisionByZero), session.transaction():
+        session.execute("SELECT 1 / 0")
+    session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    assert session.execute(BALANCE).fetchone() == (0,)
+    update_and_clean(cluster, 1)
+    assert session.execute(BALANCE).fetchone() == (0,)
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        session.execute(statement)
+
+
+def test_session_in_a_failed_savepoint_does_not_delay_cleanup(cluster):
+    session, _ = open_transaction(cluster, "SAVEPOINT s", "REPEATABLE READ")
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        session.execute("TABLE misspelled")
+    update_and_clean(cluster, 1)
+    session.execute("ROLLBACK TO s")
+    assert session.execute(BALANCE).fetchone() == (0,)
+
+
+def test_snapshot_of_an_expression_below_a_volatile_query_is_kept(cluster):
+    """No statement starts with the snapshot of the RETURN expression until the lock is granted."""
+    cluster.execute(
+        """
+        CREATE FUNCTION wait_for_lock(key integer) RETURNS integer VOLATILE LANGUAGE plpgsql
+            AS $$ BEGIN PERFORM pg_advisory_lock(key); RETURN 0; END $$;
+        CREATE FUNCTION wait_twice() RETURNS integer VOLATILE LANGUAGE plpgsql
+            AS $$ BEGIN PERFORM wait_for_lock(2); RETURN wait_for_lock(3); END $$;
+        CREATE FUNCTION read_after_waits() RETURNS bigint VOLATILE LANGUAGE plpgsql
+            AS $$ BEGIN PERFORM wait_for_lock(1); RETURN wait_twice() + read_balance(); END $$
+        """
+    )
+    holder, _ = open_transaction(cluster, "SELECT pg_advisory_lock(generate_series(1, 3))")
+    statement = run_in_background(cluster.execute, "SELECT read_after_waits()")
+    for key in [1, 2, 3]:
+        query = f"SELECT 1 FROM pg_locks WHERE objid = {key} AND NOT granted"
+        wait_until(partial(cluster.execute, query))
+        update_and_clean(cluster, 3) if key == 3 else cluster.execute(DEPOSIT)
+        holder.execute("SELECT pg_advisory_unlock(%s)", [key])
+    assert statement.result() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT count(*) FROM (SELECT generate_series(1, 1e15::bigint))",
+        "DO $$ BEGIN LOOP END LOOP; END $$",
+    ],
+)
+def test_statement_that_never_waits_does_not_delay_cleanup(cluster, statement):
+    session = cluster.connect()
+    result = run_in_background(session.execute, statement)
+    query = f"SELECT backend_xmin FROM pg_stat_activity WHERE pid = {session.info.backend_pid}"
+    wait_until(lambda: cluster.fetch_value(query))
+    try:
+        update_and_clean(cluster, 1)
+    finally:
+        session.cancel_safe()
+    assert isinstance(result.exception(), psycopg.errors.QueryCanceled)

@@ -49,13 +49,7 @@ bool flush_gxid(LoggedGxid logged, bool (*replicate)(uint64_t position)) {
 std::vector<TransactionId> list_snapshot_ids(Snapshot snapshot) {
   std::vector<TransactionId> ids;
   ids.reserve(snapshot->xcnt + 2);
-  ids.push_back(snapshot->xmax);
-  ids.insert(ids.end(), snapshot->xip, snapshot->xip + snapshot->xcnt);
-  // The host leaves out the own id, which would make the transaction look finished.
-  const TransactionId own_xid = GetTopTransactionIdIfAny();
-  if (TransactionIdIsValid(own_xid) && TransactionIdPrecedes(own_xid, snapshot->xmax)) {
-    ids.push_back(own_xid);
-  }
+  visit_snapshot_ids(snapshot, [&](TransactionId xid) { ids.push_back(xid); });
   return ids;
 }
 

@@ -9,12 +9,24 @@
 #include "transaction/snapshot.h"
 
 extern "C" {
+#include "access/xact.h"
 #include "utils/snapshot.h"
 }
 
 namespace mpp {
 
-// Returns xmax followed by the running ids, which include the current transaction's own.
+// Calls `visit` with xmax and then with each running id. Does not allocate or throw.
+template <typename Visit>
+void visit_snapshot_ids(Snapshot snapshot, const Visit& visit) {
+  visit(snapshot->xmax);
+  for (const TransactionId xid : std::span(snapshot->xip, snapshot->xcnt)) visit(xid);
+  // PostgreSQL leaves out the own id, which would make the transaction look finished.
+  const TransactionId own_xid = GetTopTransactionIdIfAny();
+  if (TransactionIdIsValid(own_xid) && TransactionIdPrecedes(own_xid, snapshot->xmax)) {
+    visit(own_xid);
+  }
+}
+// Returns the ids that visit_snapshot_ids() visits.
 std::vector<TransactionId> list_snapshot_ids(Snapshot snapshot);
 // Converts the result of list_snapshot_ids().
 DistributedSnapshot widen_snapshot_ids(std::span<const TransactionId> snapshot_ids);

@@ -12,47 +12,37 @@ extern "C" {
 #include "access/xact.h"
 #include "storage/proc.h"
 #include "utils/snapmgr.h"
-#include "utils/wait_event.h"
 }
 
 namespace mpp {
 namespace {
 
-// The floor is this many rounds old, which covers a nested statement's snapshot until a hook
-// registers it. A snapshot also stays listed for this many rounds, which covers its passing from
-// one holder to the next.
+// The floor is at least this many rounds old. A snapshot also stays listed for this many rounds,
+// which covers its passing from an exporting session to an importing one.
 constexpr size_t kDelayRoundCount = 2;
-// A session that has registered snapshots, and runs or waits briefly, may be about to register
-// another one. It holds the floor for at most this many rounds.
-constexpr uint64_t kMaxRunningHoldRoundCount = 20;
 
 DistributedSnapshot take_snapshot() {
   return widen_snapshot_ids(list_snapshot_ids(call_host([] { return GetTransactionSnapshot(); })));
 }
 
-// Returns whether the session may be between taking a snapshot and registering it.
-bool may_have_unregistered_snapshot(int process_number, const SessionSnapshots& session,
-                                    uint64_t held_round_count) {
+// Returns whether the process holds any snapshot with which it may read a distributed table.
+bool holds_snapshots(int process_number, const SessionSnapshots& session) {
   const volatile PGPROC* process = GetPGProcByNumber(process_number);
-  // Maintenance processes hold snapshots too, but read no distributed table with them.
-  if (!process->isRegularBackend || !TransactionIdIsValid(process->xmin)) return false;
-  if (!session.snapshots.empty()) {
-    // No hook sees the snapshot of a PL/pgSQL expression, or of a statement that is being planned.
-    const uint32 wait_event = process->wait_event_info;
-    const uint32 wait_class = get_wait_class(wait_event);
-    if (wait_class == PG_WAIT_LOCK || wait_event == WAIT_EVENT_PG_SLEEP) return true;
-    return (wait_event == 0 || wait_class == PG_WAIT_LWLOCK || wait_class == PG_WAIT_IO) &&
-           held_round_count < kMaxRunningHoldRoundCount;
-  }
-  // The portal of a finished statement may keep xmin set while the transaction is idle.
-  return !session.has_registered || process->wait_event_info != WAIT_EVENT_CLIENT_READ;
+  if (!TransactionIdIsValid(process->xmin)) return false;
+  if (session.has_used_nodes) return true;
+  // A parallel worker reads with its leader's snapshots. The others do not run users' queries.
+  const PGPROC* leader = process->lockGroupLeader;
+  return (leader == nullptr || leader == process) &&
+         process->procgloballist != &ProcGlobal->walsenderFreeProcs &&
+         (process->statusFlags & (PROC_IS_AUTOVACUUM | PROC_IN_VACUUM)) == 0;
 }
 
 }  // namespace
 
 // The first floor is the empty snapshot, which every other one is after.
 SnapshotPublisher::SnapshotPublisher()
-    : floors_{std::make_shared<Floor>()}, sessions_(MaxBackends, {.floor = floors_.front()}) {}
+    : floors_{std::make_shared<Floor>()},
+      sessions_(MaxBackends, {.floor = floors_.front(), .next_floor = floors_.front()}) {}
 
 // Nodes treat the ids below a floor as finished, so those must never be assigned again. The new id
 // also advances the epoch's position after any commit, which exposes an old copy of this disk. An
@@ -84,14 +74,21 @@ void SnapshotPublisher::update_session(int process_number) {
   if (!current) return;
   session.snapshots.clear();
   for (const auto& ids : current->snapshots) session.snapshots.push_back(widen_snapshot_ids(ids));
-  // A session with an unregistered snapshot holds the floor. If its version has changed, it took
-  // that snapshot after the previous round.
-  const bool has_changed = std::exchange(session.version, current->version) != current->version;
-  const bool is_holding =
-      may_have_unregistered_snapshot(process_number, *current, round_ - session.floor->round);
-  if (!current->is_truncated && (has_changed || !is_holding)) session.floor = floors_.front();
-  // This changes the version of a blocked session, however long its wait lasts.
-  if (is_holding) request_snapshot_registration(process_number);
+  const bool is_renewed = std::exchange(session.version, current->version) != current->version;
+  if (!holds_snapshots(process_number, *current)) {
+    session.floor = floors_.front();
+    session.next_floor = floors_.back();
+    if (!is_renewed && !session.snapshots.empty()) request_snapshot_registration(process_number);
+  } else if (is_renewed && !current->is_truncated) {
+    // The list was complete after the previous round, except for a snapshot that was taken but not
+    // yet pushed. However long the session was paused there, it took that one after its previous
+    // renewal.
+    session.floor = std::ranges::min(floors_.front(), session.next_floor, {}, &Floor::round);
+    session.next_floor = floors_.back();
+  } else {
+    // The session holds the floor back until it renews its list.
+    request_snapshot_registration(process_number);
+  }
 }
 
 std::optional<LiveSnapshots> SnapshotPublisher::collect_live_snapshots() {

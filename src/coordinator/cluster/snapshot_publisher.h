@@ -29,6 +29,9 @@ class SnapshotPublisher {
     uint64_t version = 0;
     // Every snapshot of the session that is not listed is at or after this one.
     std::shared_ptr<const Floor> floor;
+    // Of the round that last found a new version. The session's floor may advance up to this one
+    // with its next version.
+    std::shared_ptr<const Floor> next_floor;
     // Of the last successful read.
     std::vector<DistributedSnapshot> snapshots;
   };

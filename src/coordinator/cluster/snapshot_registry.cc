@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <utility>
 
 #include "coordinator/cluster/gxid.h"
+#include "coordinator/cluster/held_snapshots.h"
 #include "coordinator/cluster/shared_state.h"
-#include "host/error_boundary.h"
 
 extern "C" {
-#include "access/parallel.h"
 #include "access/xact.h"
 #include "executor/executor.h"
 #include "libpq/auth.h"
@@ -29,16 +29,9 @@ namespace {
 struct Slot {
   // Odd during a change.
   std::atomic<uint64_t> version;
-  std::atomic<bool> has_registered;
+  std::atomic<bool> has_used_nodes;
   std::atomic<bool> is_truncated;
   std::atomic<uint32_t> word_count;
-};
-
-struct Registration {
-  uint64_t id = 0;
-  // It ends at the latest when this subtransaction is rolled back.
-  SubTransactionId subtransaction_id = InvalidSubTransactionId;
-  std::vector<TransactionId> snapshot_ids;
 };
 
 // The host ignores this signal in a session's backend.
@@ -47,13 +40,15 @@ constexpr int kRegistrationSignal = SIGUSR2;
 char* slots;
 ClientAuthentication_hook_type previous_client_authentication;
 ExecutorStart_hook_type previous_executor_start;
+ExecutorRun_hook_type previous_executor_run;
 ProcessUtility_hook_type previous_process_utility;
 
-std::vector<Registration> registrations;
-uint64_t next_registration_id = 1;
-uint64_t unhooked_registration_id = 0;
-uint64_t blocked_registration_id = 0;
-bool has_registered_in_transaction = false;
+// See ensure_snapshot_is_registered().
+std::vector<TransactionId> last_sent_snapshot_ids;
+// The active snapshot at the start of the innermost running statement, or null. It is listed with
+// all entries below it, and cannot be freed, so no other snapshot has this address.
+std::atomic<Snapshot> statement_snapshot;
+std::atomic<bool> is_writing_slot;
 
 // Room for a few snapshots during which every backend had a transaction id, or for many small ones.
 size_t get_word_capacity() { return 2 * static_cast<size_t>(MaxBackends) + 1024; }
@@ -67,92 +62,56 @@ std::atomic<uint32_t>* get_words(Slot& slot) {
   return reinterpret_cast<std::atomic<uint32_t>*>(&slot + 1);
 }
 
-void write_slot() {
+// May run in a signal handler, so it does not allocate.
+void publish_held_snapshots() {
+  if (MyProcNumber < 0 || MyProcNumber >= MaxBackends) return;
   constexpr auto kOrder = std::memory_order_release;
+  is_writing_slot = true;
   Slot& slot = get_slot(MyProcNumber);
   std::atomic<uint32_t>* words = get_words(slot);
   const uint64_t version = slot.version.load(std::memory_order_relaxed);
   slot.version.store(version + 1, kOrder);
+  const size_t word_capacity = get_word_capacity();
   uint32_t word_count = 0;
   bool is_truncated = false;
-  const std::vector<TransactionId>* previous_ids = nullptr;
-  for (const Registration& registration : registrations) {
-    const std::vector<TransactionId>& ids = registration.snapshot_ids;
-    if (previous_ids != nullptr && *previous_ids == ids) continue;
-    previous_ids = &ids;
-    is_truncated = word_count + 1 + ids.size() > get_word_capacity();
-    if (is_truncated) break;
-    words[word_count++].store(ids.size(), kOrder);
-    for (const TransactionId id : ids) words[word_count++].store(id, kOrder);
+  const auto append_snapshot = [&](const auto& visit_ids) {
+    uint32_t end = word_count + 1;
+    visit_ids([&](TransactionId id) {
+      if (end < word_capacity) words[end].store(id, kOrder);
+      ++end;
+    });
+    is_truncated |= end > word_capacity;
+    if (is_truncated) return;
+    words[word_count].store(end - word_count - 1, kOrder);
+    word_count = end;
+  };
+  visit_held_snapshots([&](Snapshot snapshot) {
+    append_snapshot([&](const auto& append_id) { visit_snapshot_ids(snapshot, append_id); });
+  });
+  if (!last_sent_snapshot_ids.empty()) {
+    append_snapshot([](const auto& append_id) {
+      for (const TransactionId id : last_sent_snapshot_ids) append_id(id);
+    });
   }
   slot.word_count.store(word_count, kOrder);
   slot.is_truncated.store(is_truncated, kOrder);
-  slot.has_registered.store(has_registered_in_transaction, kOrder);
   slot.version.store(version + 2, kOrder);
+  is_writing_slot = false;
 }
 
-// The transaction snapshot is the first registration of a REPEATABLE READ transaction.
-void register_transaction_snapshot() {
-  if (has_registered_in_transaction || !FirstSnapshotSet || !IsolationUsesXactSnapshot()) return;
-  Snapshot snapshot = call_host([] { return GetTransactionSnapshot(); });
-  registrations.push_back(
-      {.id = next_registration_id++, .snapshot_ids = list_snapshot_ids(snapshot)});
-  has_registered_in_transaction = true;
-  write_slot();
-}
-
-uint64_t add_registration(std::vector<TransactionId> snapshot_ids) {
-  register_transaction_snapshot();
-  registrations.push_back(
-      {next_registration_id++, GetCurrentSubTransactionId(), std::move(snapshot_ids)});
-  has_registered_in_transaction = true;
-  write_slot();
-  return registrations.back().id;
-}
-
-// Returns 0 for a snapshot that needs no registration.
-uint64_t register_snapshot(Snapshot snapshot) {
-  if (snapshot == nullptr || snapshot->snapshot_type != SNAPSHOT_MVCC || IsParallelWorker())
-    return 0;
-  return call_cpp([&] { return add_registration(list_snapshot_ids(snapshot)); });
-}
-
-void remove_registration(uint64_t id) {
-  // An exported snapshot may be imported until the transaction ends. The host does not say which
-  // one was exported, so from then on all are kept.
-  if (XactHasExportedSnapshots()) return;
-  if (std::erase_if(registrations, [&](const auto& entry) { return entry.id == id; }) > 0) {
-    write_slot();
-  }
-}
-
-// Keeps the snapshot until the next call with the same `registration_id`.
-void replace_registration(uint64_t& registration_id,
-                          const std::vector<TransactionId>& snapshot_ids) {
-  remove_registration(std::exchange(registration_id, add_registration(snapshot_ids)));
-}
-
-bool is_blocking_wait(uint32 wait_event) {
-  return get_wait_class(wait_event) == PG_WAIT_LOCK || wait_event == WAIT_EVENT_PG_SLEEP ||
-         wait_event == WAIT_EVENT_CLIENT_READ;
-}
-
-// The host has no hook between taking a snapshot and waiting for a lock, a timer or the client.
-// It reports those wait events only around WaitEventSetWait()'s system call, so the handler
-// interrupts neither the allocator, nor the snapshot manager, nor the code of this file.
 void handle_registration_signal(SIGNAL_ARGS) {
-  if (MyProc == nullptr || !is_blocking_wait(MyProc->wait_event_info) || !IsTransactionState()) {
-    return;
+  if (MyProc == nullptr || is_writing_slot) return;
+  // PostgreSQL reports a wait event only around a system call, so the handler has not interrupted a
+  // change of the snapshot manager's lists.
+  if (const uint32 wait_event = MyProc->wait_event_info; wait_event != 0) {
+    if (wait_event == WAIT_EVENT_CLIENT_READ) last_sent_snapshot_ids.clear();
+    return publish_held_snapshots();
   }
-  try {
-    register_transaction_snapshot();
-    if (ActiveSnapshotSet() && GetActiveSnapshot()->snapshot_type == SNAPSHOT_MVCC) {
-      replace_registration(blocked_registration_id, list_snapshot_ids(GetActiveSnapshot()));
-    }
-    write_slot();
-  } catch (const std::bad_alloc&) {
-    // The version is unchanged, so the session still holds the floor.
-    return;
+  // The session is computing. Its list is still complete if no snapshot has been pushed since the
+  // statement started: a new cursor would have passed through start_executor().
+  if (statement_snapshot != nullptr && ActiveSnapshotSet() &&
+      GetActiveSnapshot() == statement_snapshot) {
+    get_slot(MyProcNumber).version += 2;
   }
 }
 
@@ -161,77 +120,88 @@ void authenticate_client(Port* port, int status) {
   if (!am_walsender) pqsignal(kRegistrationSignal, handle_registration_signal);
 }
 
+// Runs a statement that may compute for a long time without a wait.
+template <typename Function>
+void run_with_statement_snapshot(const Function& run) {
+  publish_held_snapshots();
+  Snapshot snapshot = ActiveSnapshotSet() ? GetActiveSnapshot() : nullptr;
+  Snapshot outer_snapshot = statement_snapshot.exchange(snapshot);
+  const LocalTransactionId transaction_id = MyProc->vxid.lxid;
+  PG_TRY();
+  {
+    run();
+  }
+  PG_FINALLY();
+  {
+    statement_snapshot = MyProc->vxid.lxid == transaction_id ? outer_snapshot : nullptr;
+  }
+  PG_END_TRY();
+}
+
 void start_executor(QueryDesc* query, int flags) {
-  const uint64_t id = register_snapshot(query->snapshot);
+  publish_held_snapshots();
   (previous_executor_start != nullptr ? previous_executor_start : standard_ExecutorStart)(query,
                                                                                           flags);
-  if (id == 0) return;
-  MemoryContext context = query->estate->es_query_cxt;
-  auto* callback = static_cast<MemoryContextCallback*>(
-      MemoryContextAlloc(context, sizeof(MemoryContextCallback)));
-  callback->func = [](void* argument) {
-    remove_registration(reinterpret_cast<uintptr_t>(argument));
-  };
-  callback->arg = reinterpret_cast<void*>(static_cast<uintptr_t>(id));
-  MemoryContextRegisterResetCallback(context, callback);
+}
+
+void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count) {
+  run_with_statement_snapshot([&] {
+    (previous_executor_run != nullptr ? previous_executor_run : standard_ExecutorRun)(
+        query, direction, row_count);
+  });
 }
 
 void process_utility(PlannedStmt* statement, const char* text, bool is_read_only_tree,
                      ProcessUtilityContext context, ParamListInfo parameters,
                      QueryEnvironment* environment, DestReceiver* destination,
                      QueryCompletion* completion) {
-  const uint64_t id = register_snapshot(ActiveSnapshotSet() ? GetActiveSnapshot() : nullptr);
-  (previous_process_utility != nullptr ? previous_process_utility : standard_ProcessUtility)(
-      statement, text, is_read_only_tree, context, parameters, environment, destination,
-      completion);
-  remove_registration(id);
-  // For SET TRANSACTION SNAPSHOT.
-  if (IsTransactionState() && !IsParallelWorker()) call_cpp(register_transaction_snapshot);
+  run_with_statement_snapshot([&] {
+    (previous_process_utility != nullptr ? previous_process_utility : standard_ProcessUtility)(
+        statement, text, is_read_only_tree, context, parameters, environment, destination,
+        completion);
+  });
+  // SET TRANSACTION SNAPSHOT installs a snapshot that may be older than the floor.
+  publish_held_snapshots();
 }
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
-  if (event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT && event != XACT_EVENT_PREPARE)
+  if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PARALLEL_PRE_COMMIT ||
+      event == XACT_EVENT_PRE_PREPARE || MyProcNumber < 0 || MyProcNumber >= MaxBackends) {
     return;
-  registrations.clear();
-  has_registered_in_transaction = false;
-  if (MyProcNumber >= 0 && MyProcNumber < MaxBackends) write_slot();
-}
-
-void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransaction_id,
-                                 SubTransactionId /*parent_id*/, void* /*argument*/) {
-  if (event != SUBXACT_EVENT_ABORT_SUB) return;
-  if (std::erase_if(registrations, [&](const Registration& registration) {
-        return registration.subtransaction_id >= subtransaction_id;
-      }) > 0) {
-    write_slot();
   }
+  // A procedure or VACUUM ends transactions in the middle of a statement, which frees its snapshot.
+  statement_snapshot = nullptr;
+  last_sent_snapshot_ids.clear();
+  get_slot(MyProcNumber).has_used_nodes = false;
+  publish_held_snapshots();
 }
 
 }  // namespace
 
 std::optional<SessionSnapshots> read_session_snapshots(int process_number) {
   Slot& slot = get_slot(process_number);
-  SessionSnapshots result{slot.version, slot.has_registered, slot.is_truncated};
+  SessionSnapshots result{slot.version, slot.has_used_nodes, slot.is_truncated};
   const std::vector<uint32_t> words(get_words(slot), get_words(slot) + slot.word_count);
   if (result.version % 2 != 0 || result.version != slot.version) return std::nullopt;
   for (auto word = words.begin(); word != words.end(); word += 1 + *word) {
     result.snapshots.emplace_back(word + 1, word + 1 + *word);
   }
+  std::ranges::sort(result.snapshots);
+  result.snapshots.erase(std::ranges::unique(result.snapshots).begin(), result.snapshots.end());
   return result;
 }
 
 void ensure_snapshot_is_registered(const std::vector<TransactionId>& snapshot_ids) {
-  if (std::ranges::find(registrations, snapshot_ids, &Registration::snapshot_ids) !=
-      registrations.end()) {
-    return;
-  }
-  replace_registration(unhooked_registration_id, snapshot_ids);
+  get_slot(MyProcNumber).has_used_nodes = true;
+  if (last_sent_snapshot_ids == snapshot_ids) return;
+  last_sent_snapshot_ids = snapshot_ids;
+  publish_held_snapshots();
 }
 
 void request_snapshot_registration(int process_number) {
   const volatile PGPROC* process = GetPGProcByNumber(process_number);
   const int pid = process->pid;
-  if (pid != 0 && process->isRegularBackend && is_blocking_wait(process->wait_event_info)) {
+  if (pid != 0 && process->isRegularBackend) {
     kill(pid, kRegistrationSignal);
   }
 }
@@ -240,11 +210,12 @@ void initialize_snapshot_registry() {
   add_shared_memory(
       "mpp live snapshots", [] { return MaxBackends * get_slot_bytes(); },
       [](void* memory) { slots = static_cast<char*>(memory); });
+  initialize_held_snapshots();
   previous_client_authentication = std::exchange(ClientAuthentication_hook, authenticate_client);
   previous_executor_start = std::exchange(ExecutorStart_hook, start_executor);
+  previous_executor_run = std::exchange(ExecutorRun_hook, run_executor);
   previous_process_utility = std::exchange(ProcessUtility_hook, process_utility);
   RegisterXactCallback(handle_transaction_event, nullptr);
-  RegisterSubXactCallback(handle_subtransaction_event, nullptr);
 }
 
 }  // namespace mpp

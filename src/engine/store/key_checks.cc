@@ -113,6 +113,8 @@ FindKeysReply find_keys(NodeStore& store, const FindKeys& request) {
       result.gxid = holder.gxid;
     }
   }
+  // The session compares each holder's creator with its snapshot, and cleanup freezes creators.
+  store.check_coverage(request.transaction.snapshot);
   for (const auto& [row, first_row] : key_set.get_duplicates()) {
     reply.results[row] = reply.results[first_row];
   }

@@ -32,6 +32,7 @@ class RowClaimer {
         [&](const ProbeTarget& target) {
           return read_identities(*target.stored, row_ids.find_by_row_id(*target.stored));
         });
+    store.check_coverage(transaction_.snapshot);
     Table& table = store.open_table(transaction_, storage_id);
     RowLocks& locks = table.get_locks();
     for (const bool is_exclusive : {false, true}) {

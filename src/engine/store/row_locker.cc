@@ -66,6 +66,7 @@ class RowLocker {
       } else {
         return {.is_key_absent = key.is_absent};
       }
+      store_.check_coverage(request_.transaction.snapshot);
       const StorageId storage_id = request_.schema.storage_id;
       table_ = request_.mode ? &store_.open_table(request_.transaction, storage_id)
                              : store_.find_table(storage_id);

@@ -130,6 +130,19 @@ TEST_F(RowLockerTest, LockByKeySelectsOnlyAVersionThatTheSnapshotSees) {
   EXPECT_EQ(get_sqlstate([&] { lock_by_key(old_transaction); }), sqlstate::kSnapshotTooOld);
 }
 
+TEST_F(RowLockerTest, RequestsThatReportCreatorsRefuseAnUncoveredSnapshot) {
+  const TransactionContext old_transaction = begin();
+  update_all_and_commit();
+  synchronize();
+  const std::string keys = encode_columns({make_constant_vector(TypeId::kInt64, int64_t{1}, 1)});
+  EXPECT_EQ(get_sqlstate([&] { call<FindKeysReply>(FindKeys{old_transaction, schema, 7, keys}); }),
+            sqlstate::kSnapshotTooOld);
+  for (const std::optional<RowLockMode> mode : {std::optional(kShare), {}}) {
+    EXPECT_EQ(get_sqlstate([&] { lock_row(old_transaction, get_current_row_id(), mode); }),
+              sqlstate::kSnapshotTooOld);
+  }
+}
+
 TEST_F(RowLockerTest, UnknownRowCanBeReadButNotLocked) {
   EXPECT_EQ(lock_row({}, 99, std::nullopt).status, RowStatus::kDeleted);
   EXPECT_EQ(get_sqlstate([&] { lock_row(begin(), 99, kShare); }), sqlstate::kSnapshotTooOld);

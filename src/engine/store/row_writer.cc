@@ -72,6 +72,7 @@ Gxid delete_rows(WriteEnvironment& environment, const WriteRows& request,
     marks.emplace_back(result.segment_id, std::move(positions));
   }
   if (found_count < row_ids.get_size()) {
+    environment.store.check_coverage(request.transaction.snapshot);
     throw_error(sqlstate::kDataCorrupted, "storage {} has only {} of the {} rows to delete",
                 storage_id, found_count, row_ids.get_size());
   }
