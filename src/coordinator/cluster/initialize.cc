@@ -3,6 +3,7 @@
 #include "coordinator/cluster/gxid_block.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/outcome_queue.h"
+#include "coordinator/cluster/shard_locks.h"
 #include "coordinator/cluster/shared_state.h"
 #include "coordinator/cluster/snapshot_registry.h"
 #include "coordinator/cluster/transaction.h"
@@ -14,6 +15,7 @@ namespace mpp {
 
 void initialize_cluster() {
   initialize_shared_state();
+  initialize_shard_locks();
   initialize_outcome_queues();
   initialize_node_client();
   initialize_admission();
