@@ -220,3 +220,15 @@ def test_secrets_are_in_no_log_command_line_or_setting(cluster):
         path = cluster.directory / name
         assert path.stat().st_mode & 0o077 == 0
         assert not any(path.read_text().strip() in text for text in texts)
+
+
+@pytest.mark.parametrize("table", ["by_row", "by_view"])
+@pytest.mark.parametrize("output_format", ["TEXT", "YAML"])
+def test_explain_has_no_counters_of_hidden_rows(cluster, analyst, table, output_format):
+    statement = f"EXPLAIN (ANALYZE, FORMAT {output_format}) TABLE {table}"
+    assert "Row Groups Scanned" in str(cluster.execute(statement))
+    plan = str(analyst.execute(statement).fetchall()).lower()
+    assert "gather" in plan
+    assert plan.count("actual time=") + plan.count("actual rows") == 1
+    assert "row groups" not in plan
+    assert "sent bytes" not in plan

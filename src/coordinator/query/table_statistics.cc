@@ -15,8 +15,11 @@ extern "C" {
 #include "access/htup_details.h"
 #include "catalog/pg_statistic.h"
 #include "catalog/pg_type.h"
+#include "miscadmin.h"
 #include "optimizer/plancat.h"
+#include "utils/acl.h"
 #include "utils/lsyscache.h"
+#include "utils/rls.h"
 #include "utils/selfuncs.h"
 #include "utils/syscache.h"
 #include "utils/typcache.h"
@@ -24,6 +27,15 @@ extern "C" {
 
 namespace mpp {
 namespace {
+
+// Host code. A user without the SELECT privilege on `relation` may be reading it through a view,
+// under the policies that apply to the view's owner.
+bool has_hidden_rows(Relation relation, bool has_security_barrier_view) {
+  if (!relation->rd_rel->relrowsecurity && !has_security_barrier_view) return false;
+  const Oid relation_oid = RelationGetRelid(relation);
+  return check_enable_rls(relation_oid, InvalidOid, true) == RLS_ENABLED ||
+         pg_class_aclcheck(relation_oid, GetUserId(), ACL_SELECT) != ACLCHECK_OK;
+}
 
 // Host code.
 HeapTuple search_statistics(Oid relation_oid, ColumnNumber column) {
@@ -143,7 +155,8 @@ class HostSelectivityEstimator final : public SelectivityEstimator {
                              const Expression& value) override {
     if (!infos_[table_index].column_statistics.contains(column)) return -1;
     const Oid relation_oid = tables_[table_index].relation_oid;
-    VariableStatData variable{.acl_ok = true};
+    // Without acl_ok, PostgreSQL applies only leakproof operators to the values in pg_statistic.
+    VariableStatData variable{.acl_ok = !tables_[table_index].has_hidden_rows};
     Oid collation_oid = InvalidOid;
     const TypeCacheEntry* type = call_host([&] {
       get_atttypetypmodcoll(relation_oid, column, &variable.atttype, &variable.atttypmod,
@@ -204,8 +217,10 @@ void optimize_bound_query(BoundQuery& bound, Snapshot snapshot) {
       is_joined |= std::holds_alternative<JoinOperator>(node.operation);
     });
   });
-  for (const BoundTable& table : bound.tables) {
+  for (BoundTable& table : bound.tables) {
     const OpenRelation relation(table.relation_oid);
+    table.has_hidden_rows =
+        call_host([&] { return has_hidden_rows(relation.get(), bound.has_security_barrier_view); });
     check_storage_is_visible(relation.get(), snapshot);
     input.tables.push_back(describe_scanned_table(relation.get(), table, is_joined));
   }

@@ -173,6 +173,7 @@ PlanNode Binder::bind_range_entry(int index, Scope& scope) {
     scope.columns[{index, position + 1}] = select.columns[position];
   }
   if (!entry->security_barrier) return std::move(select.node);
+  bound_.has_security_barrier_view = true;
   return make_node(FilterOperator{.is_barrier = true}, std::move(select.node));
 }
 

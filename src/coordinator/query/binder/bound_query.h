@@ -50,6 +50,9 @@ struct BoundTable {
   Oid relation_oid = InvalidOid;
   std::string alias;
   std::vector<ColumnNumber> columns;
+  // Whether row security or a security_barrier view may hide rows of the table from the current
+  // user. Set by optimize_bound_query().
+  bool has_hidden_rows = false;
 };
 
 struct BoundQuery {
@@ -61,6 +64,7 @@ struct BoundQuery {
   std::vector<size_t> host_source_indexes;
   // Indexed by ColumnId; empty for a computed column. Set only if names were requested.
   std::vector<std::string> column_names;
+  bool has_security_barrier_view = false;
 };
 
 struct ExecutionBinding {

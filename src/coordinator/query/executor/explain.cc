@@ -34,7 +34,10 @@ class PlanPrinter {
       : scan_(scan),
         explain_(explain),
         describer_(make_describer(scan)),
-        is_text_(explain->format == EXPLAIN_FORMAT_TEXT) {}
+        is_text_(explain->format == EXPLAIN_FORMAT_TEXT),
+        are_counters_printed_(explain->analyze &&
+                              std::ranges::none_of(scan.get_explained_query().tables,
+                                                   &BoundTable::has_hidden_rows)) {}
 
   void print_plan() {
     if (explain_->analyze && explain_->summary) {
@@ -87,7 +90,7 @@ class PlanPrinter {
                           describe_location(exchange->receivers));
     }
     if (explain_->costs) line += fmt::format("  (rows={:.0f})", node.estimated_row_count);
-    if (explain_->analyze) {
+    if (are_counters_printed_) {
       const std::string time = fmt::format("time={:.3f} ", total.nanoseconds / 1e6);
       line += fmt::format(" (actual {}rows={})", explain_->timing ? time : "", total.row_count);
     }
@@ -114,11 +117,11 @@ class PlanPrinter {
       if (explain_->costs) {
         ExplainPropertyFloat("Plan Rows", nullptr, node.estimated_row_count, 0, explain_);
       }
-      if (explain_->analyze && explain_->timing) {
+      if (are_counters_printed_ && explain_->timing) {
         ExplainPropertyFloat("Actual Time", "ms", total.nanoseconds / 1e6, 3, explain_);
       }
     });
-    if (explain_->analyze) print_count("Actual Rows", total.row_count);
+    if (are_counters_printed_) print_count("Actual Rows", total.row_count);
   }
 
   void print_counters(const PlanNode& node, const OperatorStatistics& total) {
@@ -164,7 +167,7 @@ class PlanPrinter {
       print_structured_heading(node, description, slice, total);
     }
     for (const auto& [detail_label, text] : description.details) print_text(detail_label, text);
-    if (explain_->analyze) print_counters(node, total);
+    if (are_counters_printed_) print_counters(node, total);
     if (const auto* scan = std::get_if<ExternalScanOperator>(&node.operation)) {
       print_host_plan(scan_.get_host_query(scan->source_index));
     }
@@ -189,6 +192,9 @@ class PlanPrinter {
   ExplainState* explain_;
   const PlanDescriber describer_;
   const bool is_text_;
+  // Scans apply the user's filters and join keys to hidden rows too, if they cannot raise an error.
+  // An operator's counters would reveal how many of those rows match.
+  const bool are_counters_printed_;
   int slice_count_ = 0;
   std::set<uint32_t> printed_shared_plans_;
 };
@@ -211,7 +217,12 @@ void explain_engine_scan(CustomScanState* state, EngineScan& scan, List* ancesto
       explain->generic || has_descendant(plan->custom_exprs, [](Node* node, Index) {
         return IsA(node, Param) && as<Param>(node)->paramkind == PARAM_EXEC;
       });
-  if (scan.has_plan() || !has_unknown_parameter) PlanPrinter(scan, explain).print_plan();
+  // Binding evaluates stable functions. A statement that is executed must call only those that it
+  // needs, and auto_explain prints its plan when no snapshot is active.
+  const bool is_executed = (state->ss.ps.state->es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) == 0;
+  if (scan.has_plan() || (!is_executed && !has_unknown_parameter)) {
+    PlanPrinter(scan, explain).print_plan();
+  }
 }
 
 }  // namespace mpp
