@@ -97,7 +97,8 @@ def test_cancel_does_not_end_the_wait_for_the_standby(hosts):
     connection.cancel_safe()
     with pytest.raises(psycopg.OperationalError, match="standby coordinator did not confirm"):
         hosts.execute("INSERT INTO accounts VALUES (0, 0)")
-    assert hosts.execute(BALANCE) == [(0,)]
+    assert hosts.execute(SYNC_WAITERS)
+    assert hosts.count_prepared() == 2
     assert not commit.done()
     hosts.run("start", hosts.standby)
     commit.result(timeout=60)
@@ -263,9 +264,13 @@ def test_promotion_after_a_failover_that_the_standby_has_missed(tmp_path):
         create_accounts(hosts)
         hosts.execute(DEPOSIT)
         hosts.standby.kill()
+        hosts.coordinator.arm_fault("pair_record_after_flush", "pause")
         with hosts.data_nodes[0].pause():
-            wait_until(lambda: "has failed over" in hosts.coordinator.read_log())
-            assert hosts.fetch_balance() == 1
+            hosts.coordinator.wait_for_fault("pair_record_after_flush")
+            hosts.coordinator.disarm_fault("pair_record_after_flush")
+            with pytest.raises(psycopg.OperationalError):
+                hosts.execute(BALANCE)
+            assert "has failed over" not in hosts.coordinator.read_log()
             hosts.coordinator.kill()
         hosts.run("start", hosts.standby)
         hosts.promote()

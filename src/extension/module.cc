@@ -1,5 +1,7 @@
 #include "coordinator/coordinator.h"
+#include "coordinator/succession/result_gate.h"
 #include "datanode/datanode.h"
+#include "host/copy_fence.h"
 #include "host/locale_data.h"
 #include "host/settings.h"
 
@@ -16,6 +18,7 @@ void _PG_init() {
             errmsg("pg_mpp must be loaded by shared_preload_libraries"));
   }
   mpp::define_cluster_settings();
+  mpp::refuse_copied_data_directory();
   mpp::share_locale_data();
   if (mpp::get_node_role() == mpp::NodeRole::kData) {
     mpp::initialize_data_node();
@@ -25,6 +28,7 @@ void _PG_init() {
     mpp::initialize_queries();
     mpp::initialize_loads();
     mpp::initialize_modifications();
+    mpp::install_result_gate();
     // Only the coordinator defines every setting, and all servers share one configuration.
     MarkGUCPrefixReserved("mpp");
   }

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "common/server_location.h"
 #include "mppctl/replication.h"
 #include "mppctl/server_settings.h"
 
@@ -66,9 +67,9 @@ void set_owner(const fs::path& path, std::optional<Account> account) {
 void configure_server(const ClusterConfig& config, const Server& server,
                       const LaunchContext& context) {
   const fs::path& directory = server.get_data_directory();
-  write_file(directory / kSettingsFileName,
-             format_settings(compute_settings(config, server.get_node(), context.runtime)), 0600,
-             context.account);
+  Settings settings = compute_settings(config, server.get_node(), context.runtime);
+  settings[mpp::kServerLocationSetting] = mpp::describe_server_location(directory);
+  write_file(directory / kSettingsFileName, format_settings(settings), 0600, context.account);
   write_file(directory / "mpp_secret", config.secret + "\n", 0600, context.account);
   if (needs_tls(config, server.get_node())) {
     write_replication_credentials(directory, config.secret, context.account);

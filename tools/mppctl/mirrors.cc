@@ -51,9 +51,19 @@ class MirrorRecovery {
   }
 
  private:
+  // The query reads a table, so a coordinator whose standby has been promoted does not answer it.
   [[nodiscard]] bool is_partner_in_use() const {
-    const std::optional<PairStatus> pair = fetch_pair_status(config_, partner_);
-    return pair && pair->primary_name == partner_.name && pair->state == "up";
+    return std::ranges::any_of(config_.nodes, [&](const NodeConfig& node) {
+      try {
+        return node.is_coordinator() && connect_to_node(config_, node, kConnectTimeoutSeconds)
+                                            .fetch_bytes(
+                                                "SELECT max(name) FROM mpp.nodes, pg_extension "
+                                                "WHERE primary_name = $1 AND state = 'up'",
+                                                {partner_.name});
+      } catch (const std::runtime_error&) {
+        return false;
+      }
+    });
   }
 
   // The server can be promoted for as long as it runs, and would then have the only current data.
@@ -80,7 +90,7 @@ class MirrorRecovery {
     if (!server_.has_data_directory()) return false;
     if (server_.get_status().pid) return is_replica(server_);
     if (!is_replica(server_)) {
-      if (!was_shut_down_cleanly(server_, context_)) return false;
+      if (!was_shut_down_cleanly(server_, context_) || !is_partner_in_use()) return false;
       // Its own slot would retain WAL for ever.
       for (const auto& slot :
            fs::directory_iterator(server_.get_data_directory() / "pg_replslot")) {
@@ -130,10 +140,11 @@ std::vector<PairStatus> query_pair_statuses(const ClusterConfig& config,
   Connection connection = connect_to_node(config, coordinator, kConnectTimeoutSeconds);
   std::vector<PairStatus> pairs;
   // Until the dispatcher has loaded the records, and on a standby, the view has no term.
-  for (const auto& row : connection.execute_statement(
-           "SELECT primary_name, state, last_error, mirror_state FROM mpp.nodes "
-           "WHERE term IS NOT NULL ORDER BY node_index")) {
-    pairs.push_back({row[0], row[1], row[2], row[3] == "synchronized"});
+  for (const auto& row :
+       connection.execute_statement("SELECT primary_name, state, last_error, mirror_state, "
+                                    "left(pg_walfile_name(pg_current_wal_lsn()), 8) FROM mpp.nodes "
+                                    "WHERE term IS NOT NULL ORDER BY node_index")) {
+    pairs.push_back({row[0], row[1], row[2], row[3] == "synchronized", row[4]});
   }
   return pairs;
 }
@@ -151,13 +162,14 @@ std::vector<PairStatus> fetch_pair_statuses(const ClusterConfig& config) {
   for (const NodeConfig& node : config.nodes) {
     if (!node.is_coordinator()) continue;
     try {
-      if (auto answer = query_pair_statuses(config, node); !answer.empty())
+      // A coordinator that its standby has replaced may still answer.
+      auto answer = query_pair_statuses(config, node);
+      if (!answer.empty() && (pairs.empty() || answer[0].timeline > pairs[0].timeline)) {
         pairs = std::move(answer);
+      }
     } catch (const std::runtime_error&) {
       continue;
     }
-    // A coordinator that its standby has replaced may still answer, but uses no node.
-    if (std::ranges::count(pairs, "up", &PairStatus::state) > 0) break;
   }
   return pairs;
 }

@@ -17,6 +17,8 @@ struct PairStatus {
   std::string state;
   std::string last_error;
   bool is_synchronized = false;
+  // Of the coordinator that answered, as 8 hexadecimal digits.
+  std::string timeline;
 };
 
 // By data node index. Empty if the cluster has no mirrors or the coordinator does not answer.

@@ -26,7 +26,7 @@ namespace {
 // the host provides its WAL, checksums and backups. The host reserves the numbers from 8000 to 9999
 // for its own development, and releases use none of them.
 constexpr RelFileLocator kLocator = {GLOBALTABLESPACE_OID, InvalidOid, 9876};
-// One block with a PairRecord per node. Only a cluster with mirrors has this file.
+// One block with a PairRecord per node.
 constexpr RelFileLocator kPairLocator = {GLOBALTABLESPACE_OID, InvalidOid, 9877};
 static_assert(kMaxNodeCount * sizeof(PairRecord) <= BLCKSZ - MAXALIGN(SizeOfPageHeaderData));
 constexpr uint32_t kFormatVersion = 2;
@@ -129,7 +129,7 @@ Gxid get_previous_epoch_next_gxid() {
 // Calls `update` with the records of all pairs, and flushes them.
 template <typename Update>
 void update_pair_records(Update update) {
-  const size_t pair_count = get_mirrors().size();
+  const size_t pair_count = get_data_nodes().size();
   update_block(
       0, true,
       [&](Page page) {
@@ -188,15 +188,16 @@ bool is_superseded(const ClusterHistory& history, const GetNodeStateReply& node_
 }
 
 void load_pair_records() {
-  if (get_mirrors().empty()) return;
-  const bool is_reset = std::filesystem::exists(kResetRolesFileName);
+  const bool is_restored = std::filesystem::exists(kResetRolesFileName);
+  // A cluster that was restored without mirrors has the records of the original.
+  const bool is_reset = is_restored || get_mirrors().empty();
   update_pair_records([&](std::span<PairRecord> records) {
     for (NodeIndex index = 0; index < records.size(); ++index) {
-      if (is_reset) records[index] = {(records[index].term | 1U) + 1, false};
+      if (is_reset) records[index] = {(records[index].term + 1U) & ~1U, false};
       get_node_status(index).pair_record = records[index];
     }
   });
-  if (is_reset) call_host([] { durable_unlink(kResetRolesFileName, ERROR); });
+  if (is_restored) call_host([] { durable_unlink(kResetRolesFileName, ERROR); });
 }
 
 void flush_pair_records(std::span<const std::pair<NodeIndex, PairRecord>> records) {

@@ -7,11 +7,13 @@
 
 #include "common/fault_point.h"
 #include "common/log.h"
+#include "coordinator/cluster/standby.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
 
 extern "C" {
 #include "access/xact.h"
+#include "access/xlog.h"
 }
 
 namespace mpp {
@@ -78,6 +80,9 @@ std::optional<GetNodeState> FailoverController::handle_connect(NodeIndex node_in
     if (pair.tick_limit == kConnectTickCount) pair.set_remaining_ticks(delay_tick_count_);
     return GetNodeState{};
   }
+  // The record may never take effect, and the server may be the mirror of a promoted standby by
+  // now.
+  if (pair.next_record) return std::nullopt;
   // If the mirror was unreachable too, the coordinator itself may have been cut off until now.
   if (!std::exchange(pair.has_reached_mirror, true) && pair.tick_count > kConnectTickCount) {
     pair.set_remaining_ticks(0);
@@ -160,13 +165,17 @@ void FailoverController::write_records() {
   std::unique_lock lock(mutex_);
   const auto records = std::exchange(unwritten_records_, {});
   lock.unlock();
-  if (records.empty()) return;
-  hit_fault_point("pair_record_before_flush");
-  call_host([] { StartTransactionCommand(); });
-  flush_pair_records(records);
-  call_host([] { CommitTransactionCommand(); });
-  hit_fault_point("pair_record_after_flush");
-  for (const auto& [node_index, record] : records) {
+  if (!records.empty()) {
+    hit_fault_point("pair_record_before_flush");
+    call_host([] { StartTransactionCommand(); });
+    flush_pair_records(records);
+    unreplicated_position_ = XactLastRecEnd;
+    call_host([] { CommitTransactionCommand(); });
+    hit_fault_point("pair_record_after_flush");
+    for (const auto& [node_index, record] : records) unreplicated_nodes_.push_back(node_index);
+  }
+  if (unreplicated_nodes_.empty() || !try_replicate_in_dispatcher(unreplicated_position_)) return;
+  for (const NodeIndex node_index : std::exchange(unreplicated_nodes_, {})) {
     asio::post(mesh_.get_io_context(), [this, node_index] { apply_record(node_index); });
   }
 }

@@ -43,8 +43,8 @@ class FailoverController {
     return pairs_[node_index].is_trying_mirror;
   }
 
-  // For the main thread, outside a transaction. Makes the decisions durable; only then do they
-  // take effect.
+  // For the main thread, outside a transaction. Makes the decisions durable, also on the
+  // standby; only then do they take effect.
   void write_records();
 
  private:
@@ -81,6 +81,10 @@ class FailoverController {
   asio::steady_timer timer_;
   std::mutex mutex_;
   std::vector<std::pair<NodeIndex, PairRecord>> unwritten_records_;
+  // For the main thread: the pairs whose records the standby may lack, and the end of those
+  // records.
+  std::vector<NodeIndex> unreplicated_nodes_;
+  uint64_t unreplicated_position_ = 0;
 };
 
 }  // namespace mpp

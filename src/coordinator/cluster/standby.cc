@@ -136,12 +136,13 @@ bool is_commit_known_replicated(uint64_t gxid) {
   return has_ended && wait_for_standby(get_shared_state().early_visible_commit_position, 0ms);
 }
 
+bool will_commit_wait_for_standby() {
+  return is_standby_required() && synchronous_commit >= SYNCHRONOUS_COMMIT_REMOTE_FLUSH &&
+         XactLastRecEnd != InvalidXLogRecPtr && TransactionIdIsValid(GetTopTransactionIdIfAny());
+}
+
 void begin_commit_replication() {
-  // The conditions under which the host waits.
-  if (!is_standby_required() || synchronous_commit < SYNCHRONOUS_COMMIT_REMOTE_FLUSH ||
-      XactLastRecEnd == InvalidXLogRecPtr || !TransactionIdIsValid(GetTopTransactionIdIfAny())) {
-    return;
-  }
+  if (!will_commit_wait_for_standby()) return;
   is_commit_replicating = true;
   set_cancel_signal_mask(SIG_BLOCK);
   check_for_interrupts();

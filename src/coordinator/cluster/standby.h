@@ -26,6 +26,8 @@ void require_replicated(uint64_t position);
 // For a transaction that pg_xact shows as committed. Does not wait, and needs no transaction.
 [[nodiscard]] bool is_commit_known_replicated(uint64_t gxid);
 
+// Returns whether the host would wait for the standby if the current transaction committed now.
+[[nodiscard]] bool will_commit_wait_for_standby();
 // The last step before a commit record. Until finish_commit_replication(), a cancel request cannot
 // end the host's wait for the standby.
 void begin_commit_replication();
