@@ -7,19 +7,18 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 
-from bench.database import are_results_equal, get_percentile, is_duckdb, open_connection
+from bench.database import are_results_equal, is_duckdb, open_connection
 from bench.main_job import checks
+from bench.main_job.figures import MAX_PRINTED_LINE_COUNT, print_figures, print_intervals
 from bench.main_job.history import TOTALS_QUERY, History, JobOptions
 from bench.main_job.readers import Analysts, run_auditor
 from bench.main_job.session import Session
 from bench.main_job.writers import WriteFactory
-from bench.workload import read_reports
 
 # Receives its session, and the start and end time of the run.
 Client = Callable[[Session, float, float], None]
 
 CONNECT_TIMEOUT = 300
-MAX_PRINTED_LINE_COUNT = 20
 
 
 def run_clients(options: JobOptions, clients: list[Client], barrier: threading.Barrier) -> History:
@@ -98,34 +97,6 @@ def record_history(options: JobOptions) -> tuple[History, float]:
     return history, start_time
 
 
-def print_latencies(name: str, latencies: list[float]) -> None:
-    p50, p99 = (1000 * get_percentile(latencies, percent) for percent in (50, 99))
-    print(f"{name:26} {len(latencies):8} {p50:10.1f} {p99:10.1f}")
-
-
-def print_figures(options: JobOptions, history: History, start_time: float) -> None:
-    window_start = start_time + options.warmup
-    window_end = window_start + options.duration
-    runs = [run for run in history.report_runs if run.end_time >= window_start]
-    print(f"{'':26} {'count':>8} {'p50 ms':>10} {'p99 ms':>10}")
-    for report in read_reports(options.excluded_reports):
-        latencies = [run.end_time - run.start_time for run in runs if run.name == report.name]
-        print_latencies(report.name, latencies)
-    print_latencies("all reports", [run.end_time - run.start_time for run in runs])
-    # A write is timed from its scheduled start, so waits for a session and retries count.
-    writes = [write for write in history.writes if write.acknowledged_time >= window_start]
-    for kind in history.scheduled_counts:
-        latencies = [w.acknowledged_time - w.scheduled_time for w in writes if w.kind == kind]
-        print_latencies(kind, latencies)
-    print_latencies("COMMIT alone", [w.acknowledged_time - w.commit_start_time for w in writes])
-    for message, count in history.error_counts.most_common(MAX_PRINTED_LINE_COUNT):
-        print(f"{count} errors in {message}")
-    rate = 3600 * sum(run.end_time <= window_end for run in runs) / options.duration
-    commit_p99 = get_percentile([w.acknowledged_time - w.scheduled_time for w in writes], 99)
-    print(f"{rate:.0f} reports/hour, commit p99 {1000 * commit_p99:.1f} ms")
-    print(f"{len(history.writes)} of {history.scheduled_counts.total()} scheduled commits")
-
-
 def find_violations(options: JobOptions, history: History) -> list[str]:
     violations = [
         *checks.check_commit_counts(history),
@@ -146,6 +117,7 @@ def find_violations(options: JobOptions, history: History) -> list[str]:
 def run_main_job(options: JobOptions) -> bool:
     """Runs reports beside loads and corrections. Returns whether every check passes."""
     history, start_time = record_history(options)
+    print_intervals(options, history, start_time)
     print_figures(options, history, start_time)
     violations = find_violations(options, history)
     for violation in violations[:MAX_PRINTED_LINE_COUNT]:

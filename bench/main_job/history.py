@@ -25,6 +25,7 @@ class JobOptions:
     seed: int = 1
     duration: float = 300
     warmup: float = 10
+    interval: float = 15
     analyst_count: int = 300
     think_time: float = 0
     process_count: int = 4
@@ -72,6 +73,10 @@ class Write:
     commit_start_time: float = 0
     acknowledged_time: float = 0
 
+    def get_latency(self) -> float:
+        """Counts from the scheduled start, so it includes retries and waits for a session."""
+        return self.acknowledged_time - self.scheduled_time
+
 
 @dataclass(frozen=True)
 class Observation:
@@ -90,6 +95,16 @@ class ReportRun:
     start_time: float
     end_time: float
 
+    def get_latency(self) -> float:
+        return self.end_time - self.start_time
+
+
+@dataclass(frozen=True)
+class ClientError:
+    activity: str
+    message: str
+    time: float
+
 
 @dataclass
 class History:
@@ -98,9 +113,9 @@ class History:
     audits: list[Observation] = field(default_factory=list)
     # Committed transactions only.
     writes: list[Write] = field(default_factory=list)
-    # Counts by kind of write, and by error message.
+    # By kind of write.
     scheduled_counts: Counter[str] = field(default_factory=Counter)
-    error_counts: Counter[str] = field(default_factory=Counter)
+    errors: list[ClientError] = field(default_factory=list)
 
     def merge_history(self, other: "History") -> None:
         self.report_runs += other.report_runs
@@ -108,4 +123,4 @@ class History:
         self.audits += other.audits
         self.writes += other.writes
         self.scheduled_counts += other.scheduled_counts
-        self.error_counts += other.error_counts
+        self.errors += other.errors

@@ -6,7 +6,7 @@ from typing import Any
 import psycopg
 
 from bench.database import connect_server
-from bench.main_job.history import History, Observation, Snapshot
+from bench.main_job.history import ClientError, History, Observation, Snapshot
 
 RETRY_DELAY = 0.1
 
@@ -30,7 +30,7 @@ class Session:
 
     def record_error(self, activity: str, error: psycopg.Error) -> None:
         message = str(error).partition("\n")[0]
-        self.history.error_counts[f"{activity}: {message}"] += 1
+        self.history.errors.append(ClientError(activity, message, time.monotonic()))
         time.sleep(RETRY_DELAY)
 
     def observe_query(self, name: str, query: str) -> Observation:

@@ -25,6 +25,8 @@ from bench.workload import (
 CENT = Decimal("0.01")
 FREIGHT_FIELD_INDEX = 20
 SURCHARGE_FIELD_INDEX = 21
+# The sizes of consecutive batches, as multiples of their mean.
+LOAD_FACTORS = (1, 0.05, 0.5, 4, 0.2, 0.25, 2, 0.01, 0.99)
 # Seconds for which a commit with a lost reply may stay unresolved.
 OUTCOME_TIMEOUT = 300
 
@@ -52,8 +54,10 @@ class WriteFactory:
     first_free_id: int
 
     def create_load(self, index: int, _: random.Random) -> Write:
-        first_id = self.first_free_id + index * self.options.load_row_count
-        return Write("load", loaded_ids=(first_id, first_id + self.options.load_row_count - 1))
+        sizes = [max(1, round(factor * self.options.load_row_count)) for factor in LOAD_FACTORS]
+        cycle_count, position = divmod(index, len(sizes))
+        first_id = self.first_free_id + cycle_count * sum(sizes) + sum(sizes[:position])
+        return Write("load", loaded_ids=(first_id, first_id + sizes[position] - 1))
 
     def create_correction(self, _: int, generator: random.Random) -> Write:
         shipment_ids: set[int] = set()

@@ -1,0 +1,61 @@
+"""Prints the rates, latencies and errors of a run."""
+
+import math
+from collections import Counter
+
+from bench.database import get_percentile
+from bench.main_job.history import History, JobOptions
+from bench.workload import read_reports
+
+MAX_PRINTED_LINE_COUNT = 20
+
+
+def print_intervals(options: JobOptions, history: History, start_time: float) -> None:
+    """Prints a line for each interval after the warmup, with the events that end in it."""
+    print(
+        f"{'from s':>6} {'reports/h':>10} {'p50 ms':>8} {'p99 ms':>8} {'failed':>7}"
+        f" {'commits':>8} {'p99 ms':>8} {'other errors':>13}"
+    )
+    for index in range(math.ceil(options.duration / options.interval)):
+        offset = index * options.interval
+        length = min(options.interval, options.duration - offset)
+        begin = start_time + options.warmup + offset
+        end = begin + length
+        reports = [run.get_latency() for run in history.report_runs if begin <= run.end_time < end]
+        commits = [w.get_latency() for w in history.writes if begin <= w.acknowledged_time < end]
+        errors = [error for error in history.errors if begin <= error.time < end]
+        failed_count = sum(error.activity == "report" for error in errors)
+        p50, p99 = (1000 * get_percentile(reports, percent) for percent in (50, 99))
+        print(
+            f"{offset:6.0f} {3600 * len(reports) / length:10.0f} {p50:8.0f} {p99:8.0f}"
+            f" {failed_count:7} {len(commits):8} {1000 * get_percentile(commits, 99):8.0f}"
+            f" {len(errors) - failed_count:13}"
+        )
+
+
+def print_latencies(name: str, latencies: list[float]) -> None:
+    p50, p99 = (1000 * get_percentile(latencies, percent) for percent in (50, 99))
+    print(f"{name:26} {len(latencies):8} {p50:10.1f} {p99:10.1f}")
+
+
+def print_figures(options: JobOptions, history: History, start_time: float) -> None:
+    window_start = start_time + options.warmup
+    window_end = window_start + options.duration
+    runs = [run for run in history.report_runs if run.end_time >= window_start]
+    print(f"{'':26} {'count':>8} {'p50 ms':>10} {'p99 ms':>10}")
+    for report in read_reports(options.excluded_reports):
+        latencies = [run.get_latency() for run in runs if run.name == report.name]
+        print_latencies(report.name, latencies)
+    print_latencies("all reports", [run.get_latency() for run in runs])
+    writes = [write for write in history.writes if write.acknowledged_time >= window_start]
+    for kind in history.scheduled_counts:
+        latencies = [w.get_latency() for w in writes if w.kind == kind]
+        print_latencies(kind, latencies)
+    print_latencies("COMMIT alone", [w.acknowledged_time - w.commit_start_time for w in writes])
+    error_counts = Counter(f"{error.activity}: {error.message}" for error in history.errors)
+    for message, count in error_counts.most_common(MAX_PRINTED_LINE_COUNT):
+        print(f"{count} errors in {message}")
+    rate = 3600 * sum(run.end_time <= window_end for run in runs) / options.duration
+    commit_p99 = get_percentile([w.get_latency() for w in writes], 99)
+    print(f"{rate:.0f} reports/hour, commit p99 {1000 * commit_p99:.1f} ms")
+    print(f"{len(history.writes)} of {history.scheduled_counts.total()} scheduled commits")
