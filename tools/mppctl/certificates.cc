@@ -1,6 +1,7 @@
 #include "mppctl/certificates.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 #include <openssl/hmac.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
@@ -19,7 +20,7 @@ using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
 constexpr char kAuthorityName[] = "pg_mpp cluster";
 
 void check_result(bool is_success) {
-  if (!is_success) throw_error("OpenSSL could not create the certificates for replication");
+  if (!is_success) throw_error("OpenSSL could not create the TLS certificates");
 }
 
 const unsigned char* as_bytes(std::string_view text) {
@@ -46,23 +47,38 @@ bool set_common_name(X509_NAME* name, const char* text) {
   return X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, as_bytes(text), -1, -1, 0) == 1;
 }
 
-Certificate sign_certificate(const char* common_name, const Key& key, const Key& authority_key) {
+bool add_extension(X509* certificate, int identifier, const std::string& value) {
+  const std::unique_ptr<X509_EXTENSION, decltype(&X509_EXTENSION_free)> extension(
+      X509V3_EXT_conf_nid(nullptr, nullptr, identifier, value.c_str()), X509_EXTENSION_free);
+  return extension && X509_add_ext(certificate, extension.get(), -1) == 1;
+}
+
+std::string format_alternative_names(const std::vector<std::string>& host_names) {
+  return absl::StrJoin(host_names, ",", [](std::string* text, const std::string& name) {
+    const std::unique_ptr<ASN1_OCTET_STRING, decltype(&ASN1_OCTET_STRING_free)> address(
+        a2i_IPADDRESS(name.c_str()), ASN1_OCTET_STRING_free);
+    *text += (address ? "IP:" : "DNS:") + name;
+  });
+}
+
+Certificate sign_certificate(const char* common_name, const Key& key, const Key& authority_key,
+                             const std::vector<std::string>& host_names = {}) {
   Certificate certificate(X509_new(), X509_free);
-  const std::unique_ptr<X509_EXTENSION, decltype(&X509_EXTENSION_free)> constraints(
-      X509V3_EXT_conf_nid(nullptr, nullptr, NID_basic_constraints,
-                          key == authority_key ? "critical,CA:TRUE" : "critical,CA:FALSE"),
-      X509_EXTENSION_free);
+  const bool is_authority = key == authority_key;
   X509* fields = certificate.get();
   // The validity does not depend on the machines' clocks.
-  check_result(certificate && constraints && key && authority_key &&
+  check_result(certificate && key && authority_key &&
                X509_set_version(fields, X509_VERSION_3) == 1 &&
-               ASN1_INTEGER_set(X509_get_serialNumber(fields), key == authority_key ? 1 : 2) == 1 &&
+               ASN1_INTEGER_set(X509_get_serialNumber(fields), is_authority ? 1 : 2) == 1 &&
                ASN1_TIME_set_string_X509(X509_getm_notBefore(fields), "19700101000000Z") == 1 &&
                ASN1_TIME_set_string_X509(X509_getm_notAfter(fields), "99991231235959Z") == 1 &&
                set_common_name(X509_get_subject_name(fields), common_name) &&
                set_common_name(X509_get_issuer_name(fields), kAuthorityName) &&
                X509_set_pubkey(fields, key.get()) == 1 &&
-               X509_add_ext(fields, constraints.get(), -1) == 1 &&
+               add_extension(fields, NID_basic_constraints,
+                             is_authority ? "critical,CA:TRUE" : "critical,CA:FALSE") &&
+               (host_names.empty() || add_extension(fields, NID_subject_alt_name,
+                                                    format_alternative_names(host_names))) &&
                X509_sign(fields, authority_key.get(), EVP_sha256()) > 0);
   return certificate;
 }
@@ -82,11 +98,12 @@ std::string format_certificate(const Certificate& certificate) {
 
 }  // namespace
 
-Certificates issue_certificates(const std::string& secret) {
+Certificates issue_certificates(const std::string& secret,
+                                const std::vector<std::string>& host_names) {
   const Key authority_key = derive_authority_key(secret);
   const Key key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
   return {format_certificate(sign_certificate(kAuthorityName, authority_key, authority_key)),
-          format_certificate(sign_certificate("postgres", key, authority_key)),
+          format_certificate(sign_certificate("postgres", key, authority_key, host_names)),
           capture_output([&](BIO* output) {
             return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr,
                                             nullptr);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 namespace mppctl {
 
@@ -11,8 +12,10 @@ struct Certificates {
   std::string private_key;
 };
 
-// Issues a certificate for the superuser with a new key. The authority's key is derived from
-// `secret`, so machines that share the secret trust each other without exchanging files.
-Certificates issue_certificates(const std::string& secret);
+// Issues a certificate with a new key, which identifies the superuser as a client and `host_names`
+// (names or addresses) as a server. The authority's key is derived from `secret`, so machines that
+// share the secret trust each other without exchanging files.
+Certificates issue_certificates(const std::string& secret,
+                                const std::vector<std::string>& host_names);
 
 }  // namespace mppctl

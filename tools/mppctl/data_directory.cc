@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "common/server_location.h"
+#include "mppctl/client_access.h"
 #include "mppctl/replication.h"
 #include "mppctl/server_settings.h"
 
@@ -31,8 +32,7 @@ void run_initdb(const fs::path& directory, const LaunchContext& context,
     write_file(path, fmt::format("{}{}\n", read_file(path).value(), line), 0600, context.account);
   };
   append_line("postgresql.conf", fmt::format("include '{}'", kSettingsFileName));
-  // listen_addresses decides who can reach the server.
-  append_line("pg_hba.conf", "host all all all scram-sha-256");
+  append_line("pg_hba.conf", kClientRules);
   append_line("pg_hba.conf", "host replication postgres samehost scram-sha-256");
 }
 
@@ -71,8 +71,10 @@ void configure_server(const ClusterConfig& config, const Server& server,
   settings[mpp::kServerLocationSetting] = mpp::describe_server_location(directory);
   write_file(directory / kSettingsFileName, format_settings(settings), 0600, context.account);
   write_file(directory / "mpp_secret", config.secret + "\n", 0600, context.account);
+  upgrade_client_rules(directory, context.account);
   if (needs_tls(config, server.get_node())) {
-    write_replication_credentials(directory, config.secret, context.account);
+    write_replication_credentials(directory, config.secret, context.account,
+                                  list_host_names(config, server.get_node()));
   }
 }
 

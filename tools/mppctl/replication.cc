@@ -85,11 +85,6 @@ Settings make_tls_settings() {
           {"ssl_key_file", kKeyFileName}};
 }
 
-bool needs_tls(const ClusterConfig& config, const NodeConfig& node) {
-  return config.find_partner(node) != nullptr ||
-         (config.has_several_hosts() && (config.has_mirrors() || !node.is_coordinator()));
-}
-
 Settings make_replication_settings(const NodeConfig& node, const NodeConfig& partner) {
   return {{"wal_level", "replica"},
           {"max_wal_senders", "8"},
@@ -103,8 +98,9 @@ Settings make_replication_settings(const NodeConfig& node, const NodeConfig& par
 }
 
 void write_replication_credentials(const fs::path& directory, const std::string& secret,
-                                   std::optional<Account> account) {
-  const Certificates certificates = issue_certificates(secret);
+                                   std::optional<Account> account,
+                                   const std::vector<std::string>& host_names) {
+  const Certificates certificates = issue_certificates(secret, host_names);
   write_file(directory / kAuthorityFileName, certificates.authority, 0600, account);
   write_file(directory / kCertificateFileName, certificates.certificate, 0600, account);
   write_file(directory / kKeyFileName, certificates.private_key, 0600, account);

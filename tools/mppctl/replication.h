@@ -20,18 +20,16 @@ inline bool is_replica(const Server& server) {
 
 // Returns the settings with which a server uses the files of write_replication_credentials().
 Settings make_tls_settings();
-// True for the servers of a pair, for a coordinator that other machines ask for their roles, and
-// for data nodes that a backup reads from another machine.
-bool needs_tls(const ClusterConfig& config, const NodeConfig& node);
 
 // Returns the settings with which a server accepts replication connections and, while it is a
 // replica, follows `partner`. Its application_name there is `node.name`.
 Settings make_replication_settings(const NodeConfig& node, const NodeConfig& partner);
 
-// Writes a new certificate into `directory`. If that is a data directory, also lets the holders of
-// such certificates replicate from its server.
+// Writes a new certificate for `host_names` into `directory`. If that is a data directory, also
+// lets the holders of such certificates replicate from its server.
 void write_replication_credentials(const fs::path& directory, const std::string& secret,
-                                   std::optional<Account> account);
+                                   std::optional<Account> account,
+                                   const std::vector<std::string>& host_names = {});
 void remove_replication_credentials(const fs::path& directory);
 
 // Returns a libpq connection string for `source`. It holds no secret. The credentials are in

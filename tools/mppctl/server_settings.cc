@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "mppctl/client_access.h"
 #include "mppctl/replication.h"
 
 namespace mppctl {

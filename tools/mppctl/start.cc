@@ -8,6 +8,8 @@
 #include <set>
 
 #include "common/file_limit.h"
+#include "mppctl/certificates.h"
+#include "mppctl/client_access.h"
 #include "mppctl/commands.h"
 #include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
@@ -100,6 +102,8 @@ void store_config(const ClusterConfig& config, const fs::path& directory) {
   write_file(directory / "pgpass", entries);
   write_file(directory / "password", config.password + "\n");
   write_file(directory / "secret", config.secret + "\n");
+  write_file(directory / kRootCertificateName, issue_certificates(config.secret, {}).authority,
+             0644);
   write_file(directory / kConfigFileName, serialize_config(config));
 }
 
