@@ -1,4 +1,4 @@
-"""The short paths of small transactions: direct connections, queued outcomes, held-back updates."""
+"""The short paths of small transactions: queued outcomes and held-back updates."""
 
 import psycopg
 import pytest
@@ -6,16 +6,13 @@ import pytest
 from harness import wait_until
 from harness.accounts import ACCOUNT_COUNT, create_accounts, run_in_background
 
-DISPATCHER = "pg_mpp dispatcher"
 ENGINE = "pg_mpp engine"
 IDS = range(1, ACCOUNT_COUNT + 1)
-# The limit of engine/direct_server.cc.
-MAX_DIRECT_SESSION_COUNT = 128
 
 
 @pytest.fixture(scope="module")
 def module_cluster(start_module_cluster):
-    return start_module_cluster(2, {"max_connections": "150", "mpp.peer_timeout": "60s"})
+    return start_module_cluster(2, {"mpp.peer_timeout": "60s"})
 
 
 @pytest.fixture
@@ -29,10 +26,9 @@ def cluster(module_cluster):
     module_cluster.close_connections()
 
 
-@pytest.fixture(params=["on", "off"], ids=["direct", "dispatcher"])
-def connect(request, cluster):
-    options = f"-c mpp.enable_direct_connections={request.param}"
-    return lambda **parameters: cluster.connect(options=options, **parameters)
+@pytest.fixture
+def connect(cluster):
+    return cluster.connect
 
 
 def read_balance(connection, account_id):
@@ -60,24 +56,6 @@ def wait_until_blocked(cluster, connection):
     wait_until(lambda: cluster.fetch_value(query))
 
 
-def test_short_transactions_do_not_need_the_dispatcher(cluster):
-    connection = cluster.connect()
-    deposit_to_all(connection)
-    # At this point, the dispatcher holds none of the host's locks.
-    cluster.coordinator.arm_fault("resolver_before_round", "pause")
-    cluster.coordinator.wait_for_fault("resolver_before_round")
-    with cluster.coordinator.pause(DISPATCHER):
-        deposit(connection, 1)
-        assert read_balance(connection, 1) == 2
-
-
-def test_sessions_beyond_the_limit_use_the_dispatcher(cluster):
-    connections = [cluster.connect() for _ in range(MAX_DIRECT_SESSION_COUNT + 3)]
-    for connection in connections:
-        deposit(connection, 1)
-    assert {read_balance(connection, 1) for connection in connections} == {len(connections)}
-
-
 def test_session_reconnects_after_a_restart_of_the_node(cluster, connect):
     connection = connect()
     deposit_to_all(connection)
@@ -86,24 +64,6 @@ def test_session_reconnects_after_a_restart_of_the_node(cluster, connect):
     cluster.wait_until_available()
     deposit_to_all(connection)
     assert fetch_total(cluster) == 2 * ACCOUNT_COUNT
-
-
-def test_vote_from_an_earlier_connection_is_not_counted(cluster):
-    connection = cluster.connect(autocommit=False)
-    deposit(connection, 1)
-    cluster.coordinator.arm_fault("direct_vote_before_count", "pause")
-    commit = run_in_background(connection.commit)
-    cluster.coordinator.wait_for_fault("direct_vote_before_count")
-    # These handshakes cannot compare the disks with the vote.
-    for node in cluster.data_nodes:
-        node.kill()
-    cluster.start()
-    cluster.wait_until_available()
-    cluster.coordinator.disarm_fault("direct_vote_before_count")
-    with pytest.raises(psycopg.OperationalError, match="was disconnected"):
-        commit.result()
-    wait_until(lambda: not cluster.execute("SELECT * FROM mpp.prepared_transactions"))
-    assert fetch_total(cluster) == 0
 
 
 def test_wait_for_a_paused_node_can_be_cancelled(cluster, connect):

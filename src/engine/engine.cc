@@ -3,7 +3,6 @@
 #include <mutex>
 
 #include "common/log.h"
-#include "engine/direct_server.h"
 #include "engine/protocol.h"
 #include "engine/store/store_service.h"
 #include "network/tcp_mesh.h"
@@ -21,9 +20,7 @@ class NodeEngine final : public Engine {
             MeshCallbacks{.on_message = std::bind_front(&NodeEngine::handle_message, this),
                           .on_connect = [](NodeIndex) {},
                           .on_disconnect = std::bind_front(&NodeEngine::handle_disconnect, this)})),
-        direct_server_(mesh_->get_io_context(), *mesh_,
-                       std::bind_front(&NodeEngine::handle_message, this)),
-        store_(options, durable_store, direct_server_),
+        store_(options, durable_store, *mesh_),
         queries_(QueryManager::create(options.mesh, *mesh_, options.queries, host_evaluator,
                                       std::bind_front(&StoreService::capture_tables, &store_),
                                       std::bind_front(&StoreService::buffer_rows, &store_),
@@ -75,16 +72,11 @@ class NodeEngine final : public Engine {
       return queries_->cancel_query(cancel->query_id);
     }
     if (std::holds_alternative<GetQueryProgress>(control.body)) {
-      return direct_server_.send(encode_control_message(
+      return mesh_->send(encode_control_message(
           source, {control.request_id, GetQueryProgressReply{queries_->list_progress()}}));
     }
     if (std::holds_alternative<GetNodeState>(control.body)) {
       queries_->handle_disconnect(kCoordinatorIndex, "the coordinator has reconnected");
-      direct_server_.close_socket();
-    }
-    if (const auto* activation = std::get_if<ActivateNode>(&control.body);
-        activation != nullptr && activation->direct_socket_id != 0) {
-      direct_server_.open_socket(activation->direct_socket_id);
     }
     if (const auto* configuration = std::get_if<ConfigureReplication>(&control.body)) {
       mesh_->set_terms(configuration->terms);
@@ -97,7 +89,6 @@ class NodeEngine final : public Engine {
     if (is_stopped_) return;
     queries_->handle_disconnect(node_index, reason);
     if (node_index != kCoordinatorIndex) return;
-    direct_server_.close_socket();
     store_.handle_coordinator_disconnect();
   }
 
@@ -105,7 +96,6 @@ class NodeEngine final : public Engine {
   std::recursive_mutex callback_mutex_;
   bool is_stopped_ = false;
   std::unique_ptr<TcpMesh> mesh_;
-  DirectServer direct_server_;
   StoreService store_;
   std::unique_ptr<QueryManager> queries_;
 };

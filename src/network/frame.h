@@ -23,8 +23,6 @@ enum class FrameKind : uint8_t {
   kHeartbeat,
   // Session to dispatcher: the destinations of the next frame.
   kRoute,
-  // Session to node: the number of the following requests whose replies are written together.
-  kReplyGroup,
 };
 
 struct FrameHeader {

@@ -6,7 +6,6 @@ import random
 PATH_SETTINGS = [
     ("mpp.bulk_modification_rows = 0", 0.2),
     ("mpp.bulk_modification_rows = -1", 0.1),
-    ("mpp.enable_direct_connections = off", 0.2),
     ("mpp.consolidated_node_count = 1", 0.1),
     ("mpp.consolidated_node_count = 2", 0.2),
 ]

@@ -140,8 +140,7 @@ void DispatcherLink::receive_available_messages() {
   };
   if (!socket_.is_open()) return;
   try {
-    if (socket_.read_frames(false, handle_frame) == SessionSocket::ReadResult::kClosed)
-      disconnect();
+    if (!socket_.read_frames(handle_frame)) disconnect();
   } catch (...) {
     disconnect();
     throw;

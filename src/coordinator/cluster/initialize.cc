@@ -1,7 +1,6 @@
 #include "coordinator/cluster/admission.h"
 #include "coordinator/cluster/dispatcher.h"
 #include "coordinator/cluster/gxid_block.h"
-#include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/outcome_queue.h"
 #include "coordinator/cluster/shard_locks.h"
 #include "coordinator/cluster/shared_state.h"
@@ -17,7 +16,6 @@ void initialize_cluster() {
   initialize_shared_state();
   initialize_shard_locks();
   initialize_outcome_queues();
-  initialize_node_client();
   initialize_admission();
   initialize_snapshot_registry();
   initialize_transactions();

@@ -1,8 +1,7 @@
 #pragma once
 
-// A session's connection to the data nodes, through the dispatcher or, for short requests to a node
-// on the same machine, directly. All functions throw Error or HostError. Waits are interruptible,
-// and fail with an error that names the node if it goes down.
+// A session's connection to the data nodes, through the dispatcher. All functions throw Error or
+// HostError. Waits are interruptible, and fail with an error that names the node if it goes down.
 
 #include <functional>
 #include <span>
@@ -43,9 +42,6 @@ void count_written_bytes(size_t byte_count);
 
 // Small requests are otherwise sent by the next wait.
 void send_queued_requests();
-// Lets the requests that are queued now wait for the next message to their nodes, or for the wait
-// for their own replies.
-void defer_queued_requests();
 
 // Sends one notification to each of the nodes. Throws if one of them is down.
 void notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notification);
@@ -78,8 +74,5 @@ StreamManager& get_session_streams();
 // Sends queued messages, then waits until a message or node event has been handled, or for a
 // second.
 void wait_for_messages();
-
-// Called from _PG_init.
-void initialize_node_client();
 
 }  // namespace mpp

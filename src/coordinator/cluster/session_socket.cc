@@ -19,19 +19,8 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Bounds the delay of an interrupt that arrives just before a blocking read.
-constexpr int kBlockingReadMilliseconds = 20;
 constexpr int kTryFlushMilliseconds = 100;
 constexpr size_t kMaxIdleOutputBytes = size_t{1} << 20;
-
-// A blocking recv() would also be woken when the peer reads the request.
-bool wait_until_readable(int descriptor) {
-  pollfd request{.fd = descriptor, .events = POLLIN};
-  pgstat_report_wait_start(get_node_wait_event());
-  const int ready_count = poll(&request, 1, kBlockingReadMilliseconds);
-  pgstat_report_wait_end();
-  return ready_count > 0;
-}
 
 }  // namespace
 
@@ -100,20 +89,13 @@ void SessionSocket::try_flush() noexcept {
   }
 }
 
-SessionSocket::ReadResult SessionSocket::read_frames(bool may_block,
-                                                     FrameDecoder::FrameHandler handle_frame) {
-  for (ReadResult status = ReadResult::kEmpty;;) {
+bool SessionSocket::read_frames(FrameDecoder::FrameHandler handle_frame) {
+  while (true) {
     const std::span<char> buffer = decoder_.get_read_buffer();
     const ssize_t result = recv(descriptor_, buffer.data(), buffer.size(), 0);
-    if (result < 0 && errno == EAGAIN) {
-      if (std::exchange(may_block, false) && wait_until_readable(descriptor_)) continue;
-      return status;
-    }
-    if (result <= 0) return ReadResult::kClosed;
+    if (result <= 0) return result < 0 && errno == EAGAIN;
     decoder_.decode(result, handle_frame);
-    if (static_cast<size_t>(result) < buffer.size()) return ReadResult::kReceived;
-    status = ReadResult::kReceived;
-    may_block = false;
+    if (static_cast<size_t>(result) < buffer.size()) return true;
   }
 }
 

@@ -37,11 +37,9 @@ class SessionSocket {
   // Repeats write_available() for a short time.
   void try_flush() noexcept;
 
-  enum class ReadResult { kReceived, kEmpty, kClosed };
-  // Handles the frames that have arrived. With `may_block` and none there, waits for a few
-  // milliseconds or until a signal arrives, which needs no WaitEventSet per socket. The caller must
-  // close the socket after kClosed or an exception.
-  ReadResult read_frames(bool may_block, FrameDecoder::FrameHandler handle_frame);
+  // Handles the frames that have arrived, without waiting. Returns false if the connection has
+  // ended. The caller must close the socket then, and after an exception.
+  bool read_frames(FrameDecoder::FrameHandler handle_frame);
 
  private:
   int descriptor_ = -1;

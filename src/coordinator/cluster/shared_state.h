@@ -57,8 +57,7 @@ class NodeStatus {
   std::atomic<uint64_t> incarnation = 0;
   // See ActivateNode.
   std::atomic<uint64_t> direct_socket_id = 0;
-  // The highest that the node has reported, also in votes that no session has counted. Sessions
-  // raise it for the votes on their direct connections.
+  // The highest that the node has reported, also in votes that no session has counted.
   std::atomic<uint64_t> vote_number = 0;
   // The highest that is in WAL. Written by the holder of the lock on the vote number page.
   std::atomic<uint64_t> logged_vote_number = 0;

@@ -251,7 +251,6 @@ void send_final_writes() {
 
 void complete_statement_writes(CommandId command_id) {
   bool has_urgent_writes = false;
-  bool has_deferrable_writes = false;
   for (auto entry = buffers.begin(); entry != buffers.end();) {
     auto& [storage_id, buffer] = *entry++;
     if (buffer.get_command_id() < command_id) continue;
@@ -259,14 +258,10 @@ void complete_statement_writes(CommandId command_id) {
       flush_storage(storage_id);
     } else {
       buffer.send_changes(false);
-      (buffer.has_only_announced_updates() ? has_deferrable_writes : has_urgent_writes) = true;
+      has_urgent_writes |= !buffer.has_only_announced_updates();
     }
   }
-  if (has_urgent_writes) {
-    send_queued_requests();
-  } else if (has_deferrable_writes) {
-    defer_queued_requests();
-  }
+  if (has_urgent_writes) send_queued_requests();
 }
 
 void discard_writes(SubTransactionId subtransaction_id) {
