@@ -1,0 +1,27 @@
+#include "engine/control/cluster_layout.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "common/serialization.h"
+
+namespace mpp {
+
+uint64_t hash_node_list(std::vector<ClusterNode> nodes) {
+  for (ClusterNode& node : nodes) node.is_drained = false;
+  const std::string bytes = serialize(nodes);
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+void apply_configured_nodes(const std::vector<ClusterNode>& nodes, ClusterLayout& layout) {
+  if (layout.nodes.empty()) layout.nodes = nodes;
+  if (std::ranges::count(layout.replaced_node_list_hashes, hash_node_list(nodes)) > 0) return;
+  for (size_t index = 0; index < std::min(nodes.size(), layout.nodes.size()); ++index) {
+    const bool is_drained = layout.nodes[index].is_drained;
+    layout.nodes[index] = nodes[index];
+    layout.nodes[index].is_drained = is_drained;
+  }
+}
+
+}  // namespace mpp

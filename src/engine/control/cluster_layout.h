@@ -1,0 +1,52 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/shard_map.h"
+
+namespace mpp {
+
+struct ClusterNode {
+  std::string name;
+  // The address of the node's engine.
+  std::string host;
+  uint16_t port = 0;
+  // No two replicas of a shard are placed in the same zone. If empty, the node is its own zone.
+  std::string zone;
+  // The node's replicas are moved to the other nodes.
+  bool is_drained = false;
+
+  bool operator==(const ClusterNode&) const = default;
+};
+
+// What the coordinator stores about the nodes and shards. Its serialization is part of the on-disk
+// format.
+struct ClusterLayout {
+  ShardMap map;
+  // For each of map.shards, the nodes that should hold it; the first should be its leader. A node
+  // stays a target during a short outage, so that it later needs only the changes that it missed.
+  std::vector<std::vector<NodeIndex>> targets;
+  // By shard id, for all ids that were ever allocated, including those of unfinished splits.
+  std::vector<BucketRange> bucket_ranges;
+  // By node index.
+  std::vector<ClusterNode> nodes;
+  // The hashes of the node lists that a resize has replaced. The configuration of a standby
+  // coordinator may still have one of them.
+  std::vector<uint64_t> replaced_node_list_hashes;
+  // Every node that the current dispatcher has activated counts its votes from above this number.
+  uint64_t first_vote_number = 0;
+  // True until all nodes have assigned their tables of format version 1 to shards.
+  bool is_upgrade_pending = false;
+
+  bool operator==(const ClusterLayout&) const = default;
+};
+
+// Depends on the names, addresses and zones. Part of the on-disk format.
+uint64_t hash_node_list(std::vector<ClusterNode> nodes);
+
+// Applies a coordinator's configuration to the stored node list. The configuration changes names,
+// addresses and zones, as after a restore. Only a resize adds, drains or removes nodes.
+void apply_configured_nodes(const std::vector<ClusterNode>& nodes, ClusterLayout& layout);
+
+}  // namespace mpp

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <variant>
+
+#include "common/error.h"
+#include "engine/control/cluster_layout.h"
+#include "engine/control/shard_lock_kind.h"
+#include "engine/replica_protocol.h"
+
+namespace mpp {
+
+// Durations, and times since the start of the controller.
+using ControlTime = std::chrono::milliseconds;
+
+using ReplicaRequest = std::variant<ListReplicas, CopyReplica, SplitReplica, DropReplica>;
+// std::monostate answers DropReplica.
+using ReplicaReply = std::variant<std::monostate, ErrorInfo, ListReplicasReply, ReplicaBuildReply>;
+
+// What the coordinator's connection to a node shows.
+struct NodeConnection {
+  // The node is activated, so its disk has passed the check or its replicas are invalidated.
+  bool is_up = false;
+  // Changes whenever messages may have been lost.
+  uint32_t generation = 0;
+  // The last connection was closed because the node was silent for the network's timeout.
+  bool has_timed_out = false;
+  // The node is connected, but its disk is empty, old or foreign.
+  bool has_invalid_disk = false;
+  // An operator is about to stop the node.
+  bool is_stopping = false;
+};
+
+struct ControlOptions {
+  std::vector<ClusterNode> nodes;
+  // The number of replicas of each shard, including the leader.
+  size_t copy_count = 1;
+  // A node's replicas are removed from the map when it has been down for this long.
+  ControlTime removal_delay{2000};
+  // Its shards are copied to other nodes when it has been down for this long.
+  ControlTime repair_delay{60000};
+
+  bool operator==(const ControlOptions&) const = default;
+};
+
+// Everything through which the ShardController acts. No method may block or call the controller.
+class ControlEnvironment {
+ public:
+  virtual ~ControlEnvironment() = default;
+
+  virtual NodeConnection get_connection(NodeIndex node_index) = 0;
+  // Returns the request's id, for ShardController::handle_reply(). The request is dropped unless
+  // the node's connection has `generation`.
+  virtual uint64_t send_request(NodeIndex node_index, uint32_t generation,
+                                ReplicaRequest request) = 0;
+
+  // Starts to make the layout durable, after the vote numbers of all replies so far. It is not
+  // called again before try_publish_layout() has returned true.
+  virtual void write_layout(const ClusterLayout& layout) = 0;
+  // If the written layout is durable, also on the standby coordinator, makes its map the one that
+  // sessions use and returns true.
+  virtual bool try_publish_layout(const ClusterLayout& layout) = 0;
+
+  // Returns whether the lock is now held in exclusive mode. After a failed attempt, new
+  // transactions wait until release_lock().
+  virtual bool try_acquire_lock(ShardLockKind kind, ShardId shard_id) = 0;
+  virtual void release_lock(ShardLockKind kind, ShardId shard_id) = 0;
+
+  virtual void log_event(const std::string& message) = 0;
+};
+
+}  // namespace mpp

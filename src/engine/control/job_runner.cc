@@ -1,0 +1,257 @@
+#include "engine/control/job_runner.h"
+
+#include <algorithm>
+
+namespace mpp {
+namespace {
+
+// The last round starts after a round of at most this size, or after kMaxRoundCount rounds.
+constexpr uint64_t kMaxFinalByteCount = uint64_t{1} << 20;
+constexpr int kMaxRoundCount = 10;
+// New transactions wait while the controller waits for a lock, so the first attempts are brief. The
+// timeout doubles with each failure, and the delay before the next attempt is a multiple of it.
+constexpr ControlTime kMinLockTimeout{125};
+constexpr int kMaxDoublingCount = 5;
+constexpr int kRetryDelayFactor = 3;
+// The time for the last round is this plus twice the lock timeout.
+constexpr ControlTime kLastRoundTimeout{2000};
+
+ShardLockKind get_lock_kind(const ShardJob& job) {
+  return job.kind == JobKind::kCopy ? ShardLockKind::kCommit : ShardLockKind::kWrite;
+}
+
+bool involves_node(const ShardJob& job, NodeIndex node_index) {
+  return job.node_index == node_index ||
+         std::ranges::count(job.sources, node_index, &ReplicaLocation::node_index) > 0;
+}
+
+}  // namespace
+
+std::string describe_shard(ShardId shard_id) {
+  return shard_id == kReplicatedShardId ? "the replicated shard"
+                                        : fmt::format("shard {}", shard_id);
+}
+
+std::string JobRunner::describe_job(const ShardJob& job) const {
+  const std::string shard = describe_shard(job.shard_id);
+  if (job.kind == JobKind::kSplit) return "the split of " + shard;
+  return fmt::format("the {} of {} to data node \"{}\"",
+                     job.kind == JobKind::kCopy ? "copy" : "leadership transfer", shard,
+                     options_.nodes.at(job.node_index).name);
+}
+
+bool JobRunner::may_start(JobKind kind, ShardId shard_id, NodeIndex node_index) const {
+  const auto failure = failures_.find({kind, shard_id, node_index});
+  return failure == failures_.end() || now_ >= failure->second.retry_time;
+}
+
+void JobRunner::start_job(ShardJob job) {
+  RunningJob& running = jobs_.emplace_back(RunningJob{std::move(job)});
+  if (running.kind != JobKind::kLeaderChange)
+    running.replica_id = editor_.edit_layout().map.version;
+}
+
+ControlTime JobRunner::get_lock_timeout(const ShardJob& job) const {
+  const auto failure = failures_.find({job.kind, job.shard_id, job.node_index});
+  return kMinLockTimeout *
+         (1 << std::min(failure == failures_.end() ? 0 : failure->second.count, kMaxDoublingCount));
+}
+
+void JobRunner::record_failure(const ShardJob& job, const std::string& reason) {
+  const ControlTime delay = kRetryDelayFactor * get_lock_timeout(job);
+  Failure& failure = failures_[{job.kind, job.shard_id, job.node_index}];
+  if (failure.count++ == 0) failure.first_time = now_;
+  failure.retry_time = now_ + delay;
+  const std::string message = fmt::format("{} will be retried: {}", describe_job(job), reason);
+  if (std::exchange(failure.message, message) != message) environment_.log_event(message);
+}
+
+void JobRunner::clear_failures() { failures_.clear(); }
+
+void JobRunner::advance_jobs(ControlTime now, std::span<const NodeIndex> disconnected_nodes) {
+  now_ = now;
+  std::erase_if(failures_, [&](const auto& entry) {
+    return now > entry.second.retry_time + options_.repair_delay;
+  });
+  for (auto job = jobs_.begin(); job != jobs_.end();) {
+    // Once the result is in the layout, only a later change of the map can undo it.
+    if (job->error.empty() && job->phase != Phase::kPublishing)
+      job->error = find_obstacle(*job, disconnected_nodes);
+    while (job->error.empty() && advance_phase(*job)) {
+    }
+    if (job->error.empty() && job->phase != Phase::kDone) {
+      ++job;
+      continue;
+    }
+    if (!job->error.empty()) abandon_job(*job);
+    if (job->phase >= Phase::kLocking) release_lock(*job);
+    job = jobs_.erase(job);
+  }
+}
+
+std::string JobRunner::find_obstacle(const RunningJob& job,
+                                     std::span<const NodeIndex> disconnected_nodes) const {
+  for (const NodeIndex node_index : disconnected_nodes) {
+    if (involves_node(job, node_index)) {
+      return fmt::format("data node \"{}\" was disconnected", options_.nodes.at(node_index).name);
+    }
+  }
+  const Shard* shard = editor_.get_next().map.find_shard(job.shard_id);
+  const auto is_listed = [&](ReplicaLocation source) {
+    return std::ranges::count(shard->replicas, source) > 0;
+  };
+  if (shard == nullptr || !std::ranges::all_of(job.sources, is_listed))
+    return "its replicas have changed";
+  return {};
+}
+
+bool JobRunner::advance_phase(RunningJob& job) {
+  const ReplicaId published_version = editor_.get_published().map.version;
+  switch (job.phase) {
+    case Phase::kStarting:
+      if (published_version < job.replica_id) return false;
+      start_round(job, false);
+      job.phase = Phase::kBuilding;
+      return true;
+    case Phase::kBuilding:
+      if (!job.unanswered_request_ids.empty()) return false;
+      if (job.round_byte_count > kMaxFinalByteCount && job.round_count < kMaxRoundCount) {
+        start_round(job, false);
+        return false;
+      }
+      job.deadline = now_ + get_lock_timeout(job);
+      job.phase = Phase::kLocking;
+      return true;
+    case Phase::kLocking:
+      if (!environment_.try_acquire_lock(get_lock_kind(job), job.shard_id)) {
+        if (now_ > job.deadline)
+          job.error = "a transaction that has written the shard is still open";
+        return false;
+      }
+      start_round(job, true);
+      job.deadline = now_ + kLastRoundTimeout + 2 * get_lock_timeout(job);
+      job.phase = Phase::kLastRound;
+      return true;
+    case Phase::kLastRound:
+      if (!job.unanswered_request_ids.empty()) {
+        if (now_ > job.deadline) job.error = "its last round has timed out";
+        return false;
+      }
+      apply_result(job);
+      job.final_version = editor_.get_next().map.version;
+      job.phase = Phase::kPublishing;
+      return true;
+    case Phase::kPublishing:
+      if (published_version < job.final_version) return false;
+      environment_.log_event(
+          fmt::format("{} is complete, after {} bytes", describe_job(job), job.total_byte_count));
+      failures_.erase({job.kind, job.shard_id, job.node_index});
+      monitor_.expire_report(job.node_index);
+      job.phase = Phase::kDone;
+      return true;
+    case Phase::kDone:
+      break;
+  }
+  return false;
+}
+
+void JobRunner::start_round(RunningJob& job, bool is_last_round) {
+  ++job.round_count;
+  job.round_byte_count = 0;
+  const auto send_request = [&](NodeIndex node_index, ReplicaRequest request) {
+    job.unanswered_request_ids.insert(environment_.send_request(
+        node_index, monitor_.get_node(node_index).connection.generation, std::move(request)));
+  };
+  for (const ReplicaLocation source : job.sources) {
+    if (job.kind == JobKind::kCopy) {
+      send_request(job.node_index, CopyReplica{.replica = {job.shard_id, job.replica_id},
+                                               .source = source,
+                                               .verifies_local_files = job.verifies_local_files,
+                                               .is_last_round = is_last_round});
+    } else if (job.kind == JobKind::kSplit) {
+      send_request(source.node_index,
+                   SplitReplica{{job.shard_id, source.replica_id}, job.parts, is_last_round});
+    }
+  }
+}
+
+bool JobRunner::handle_reply(uint64_t request_id, const ReplicaReply& reply) {
+  for (RunningJob& job : jobs_) {
+    if (job.unanswered_request_ids.erase(request_id) == 0) continue;
+    if (const auto* result = std::get_if<ReplicaBuildReply>(&reply)) {
+      job.round_byte_count += result->byte_count;
+      job.total_byte_count += result->byte_count;
+    } else {
+      job.error = std::get<ErrorInfo>(reply).message;
+    }
+    return true;
+  }
+  return false;
+}
+
+void JobRunner::apply_result(const RunningJob& job) {
+  switch (job.kind) {
+    case JobKind::kCopy:
+      return editor_.add_replica(job.shard_id, {job.node_index, job.replica_id});
+    case JobKind::kSplit:
+      return editor_.split_shard(job.shard_id, job.parts);
+    case JobKind::kLeaderChange:
+      return editor_.change_leader(job.shard_id, job.node_index);
+  }
+}
+
+// Several copies of one shard can be in their last round at once.
+void JobRunner::release_lock(const RunningJob& job) {
+  const bool is_needed = std::ranges::any_of(jobs_, [&](const RunningJob& other) {
+    return &other != &job && other.phase >= Phase::kLocking && other.shard_id == job.shard_id &&
+           get_lock_kind(other) == get_lock_kind(job);
+  });
+  if (!is_needed) environment_.release_lock(get_lock_kind(job), job.shard_id);
+}
+
+void JobRunner::abandon_job(const RunningJob& job) {
+  record_failure(job, job.error);
+  if (job.kind == JobKind::kCopy)
+    abandoned_replicas_.push_back({job.node_index, {job.shard_id, job.replica_id}});
+  for (const SplitPart& part : job.parts) {
+    for (const ReplicaLocation source : job.sources)
+      abandoned_replicas_.emplace_back(source.node_index, part.replica);
+  }
+}
+
+bool JobRunner::has_job(JobKind kind, ShardId shard_id, std::optional<NodeIndex> node_index) const {
+  return std::ranges::any_of(jobs_, [&](const ShardJob& job) {
+    const bool concerns_shard =
+        job.shard_id == shard_id || std::ranges::any_of(job.parts, [&](const SplitPart& part) {
+          return part.replica.shard_id == shard_id;
+        });
+    return job.kind == kind && concerns_shard &&
+           node_index.value_or(job.node_index) == job.node_index;
+  });
+}
+
+size_t JobRunner::count_transfers(NodeIndex node_index) const {
+  return std::ranges::count_if(jobs_, [&](const ShardJob& job) {
+    return job.kind != JobKind::kLeaderChange && involves_node(job, node_index);
+  });
+}
+
+std::set<NodeIndex> JobRunner::list_failing_nodes() const {
+  std::set<NodeIndex> node_indexes;
+  for (const auto& [key, failure] : failures_) {
+    const auto& [kind, shard_id, node_index] = key;
+    if (kind == JobKind::kCopy && failure.count > kMaxDoublingCount &&
+        failure.retry_time - failure.first_time > options_.repair_delay) {
+      node_indexes.insert(node_index);
+    }
+  }
+  return node_indexes;
+}
+
+std::string JobRunner::get_last_error() const {
+  const auto last = std::ranges::max_element(
+      failures_, {}, [](const auto& entry) { return entry.second.retry_time; });
+  return last == failures_.end() ? "" : last->second.message;
+}
+
+}  // namespace mpp

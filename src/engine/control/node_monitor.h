@@ -1,0 +1,66 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "engine/control/control_environment.h"
+
+namespace mpp {
+
+// Tracks which nodes answer, for how long the others have been down, and which replicas each holds.
+class NodeMonitor {
+ public:
+  struct Node {
+    NodeConnection connection;
+    // The node's latest answer to ListReplicas. It is kept while the node is down.
+    ListReplicasReply report;
+    // When the request for `report` was sent. Not set if that was on an earlier connection.
+    std::optional<ControlTime> report_time;
+    // The published map version at that time.
+    ReplicaId report_map_version = 0;
+    // When the node was first seen to be down.
+    ControlTime down_time{};
+    // The duration of the current outage, less the time in which most nodes were down.
+    ControlTime repair_timer{};
+
+    [[nodiscard]] bool is_answering() const { return report_time.has_value(); }
+    // Returns null if `report` has no replica of the shard.
+    [[nodiscard]] const ReplicaStatus* find_replica(ShardId shard_id) const;
+  };
+
+  explicit NodeMonitor(ControlEnvironment& environment) : environment_(environment) {}
+
+  // Reads the connections, advances the timers and requests reports. Returns the nodes whose
+  // connection has ended since the last call.
+  std::vector<NodeIndex> update_nodes(const ControlOptions& options, ControlTime now,
+                                      ReplicaId map_version);
+  // Returns false if the reply does not answer a request of this object.
+  bool handle_reply(NodeIndex node_index, uint64_t request_id, const ReplicaReply& reply);
+  // Makes the next update_nodes() request a report.
+  void expire_report(NodeIndex node_index) { polls_[node_index].next_time = {}; }
+
+  [[nodiscard]] const Node& get_node(NodeIndex node_index) const { return nodes_[node_index]; }
+  // Returns whether the node has been down for long enough that its replicas should be removed.
+  [[nodiscard]] bool should_remove_replicas(NodeIndex node_index,
+                                            const ControlOptions& options) const;
+
+ private:
+  struct Poll {
+    // 0 unless a request is unanswered.
+    uint64_t request_id = 0;
+    ControlTime request_time{};
+    ReplicaId map_version = 0;
+    ControlTime next_time{};
+  };
+
+  [[nodiscard]] bool has_half_answered_since(ControlTime time, const ControlOptions& options) const;
+
+  ControlEnvironment& environment_;
+  std::vector<Node> nodes_;
+  std::vector<Poll> polls_;
+  ControlTime now_{};
+  // The last time at which fewer than half of the nodes were answering.
+  ControlTime minority_time_{};
+};
+
+}  // namespace mpp

@@ -1,0 +1,417 @@
+#include "engine/control/shard_controller.h"
+
+#include <algorithm>
+
+namespace mpp {
+namespace {
+
+// The copies and splits that read or write on one node at a time.
+constexpr size_t kMaxTransferCount = 2;
+constexpr ControlTime kDropDelay{3000};
+
+// The replicated shard comes first, because a node takes part in few queries without it.
+std::vector<const Shard*> list_shards(const ShardMap& map) {
+  std::vector<const Shard*> shards = {&map.replicated_shard};
+  for (const Shard& shard : map.shards) shards.push_back(&shard);
+  return shards;
+}
+
+bool contains_node(std::span<const NodeIndex> node_indexes, NodeIndex node_index) {
+  return std::ranges::find(node_indexes, node_index) != node_indexes.end();
+}
+
+}  // namespace
+
+ShardController::ShardController(ControlEnvironment& environment, const ClusterLayout& layout,
+                                 ControlOptions options)
+    : environment_(environment),
+      monitor_(environment),
+      editor_(environment, layout),
+      jobs_(environment, options_, monitor_, editor_) {
+  try_set_options(std::move(options));
+}
+
+bool ShardController::try_set_options(ControlOptions options) {
+  if (options == options_) return true;
+  const size_t node_count = options.nodes.size();
+  for (size_t index = node_count; index < options_.nodes.size(); ++index) {
+    if (is_node_in_use(index)) return false;
+  }
+  std::erase_if(unlisted_replicas_,
+                [&](const auto& entry) { return entry.first.first >= node_count; });
+  options_ = std::move(options);
+  if (options_.nodes != editor_.get_next().nodes) {
+    ClusterLayout& layout = editor_.edit_layout();
+    layout.replaced_node_list_hashes.push_back(
+        hash_node_list(std::exchange(layout.nodes, options_.nodes)));
+    std::erase(layout.replaced_node_list_hashes, hash_node_list(layout.nodes));
+  }
+  active_nodes_.clear();
+  for (NodeIndex index = 0; index < node_count; ++index) {
+    if (!options_.nodes[index].is_drained) active_nodes_.push_back(index);
+  }
+  planned_availabilities_.clear();
+  run_step(now_);
+  return true;
+}
+
+void ShardController::run_step(ControlTime now) {
+  now_ = now;
+  const std::vector<NodeIndex> disconnected_nodes =
+      monitor_.update_nodes(options_, now, editor_.get_published().map.version);
+  jobs_.advance_jobs(now, disconnected_nodes);
+  if (!is_upgrade_pending()) {
+    // A session that still waits repeats its report.
+    std::erase_if(missing_votes_,
+                  [&](const auto& entry) { return now > entry.second + options_.removal_delay; });
+    update_targets();
+    std::vector<const Shard*> shards = list_shards(editor_.get_next().map);
+    for (const Shard* shard : shards) remove_failed_replicas(*shard);
+    // The shards with the fewest replicas get the limited transfers first.
+    std::ranges::stable_sort(shards.begin() + 1, shards.end(), {},
+                             [](const Shard* shard) { return shard->replicas.size(); });
+    for (const Shard* shard : shards) {
+      start_split(*shard);
+      start_copies(*shard);
+      start_leader_change(*shard);
+      remove_surplus_replicas(*shard);
+    }
+  }
+  editor_.publish_changes();
+  jobs_.advance_jobs(now, {});
+  if (!is_upgrade_pending()) drop_replaced_replicas();
+}
+
+bool ShardController::handle_reply(NodeIndex node_index, uint64_t request_id,
+                                   const ReplicaReply& reply) {
+  if (!monitor_.handle_reply(node_index, request_id, reply))
+    return jobs_.handle_reply(request_id, reply);
+  for (const ReplicaStatus& status : monitor_.get_node(node_index).report.replicas) {
+    track_unlisted_replica(node_index, status.replica);
+  }
+  return true;
+}
+
+void ShardController::report_missing_vote(ShardId shard_id, ReplicaLocation replica) {
+  const Shard* shard = editor_.get_next().map.find_shard(shard_id);
+  if (shard != nullptr &&
+      missing_votes_.try_emplace({replica.node_index, {shard_id, replica.replica_id}}, now_)
+          .second) {
+    monitor_.expire_report(shard->get_leader_node());
+  }
+}
+
+bool ShardController::is_node_in_use(NodeIndex node_index) const {
+  return editor_.has_unpublished_changes() || jobs_.count_transfers(node_index) > 0 ||
+         std::ranges::any_of(list_shards(editor_.get_published().map), [&](const Shard* shard) {
+           return shard->find_replica(node_index) != nullptr;
+         });
+}
+
+void ShardController::finish_upgrade() {
+  if (editor_.get_next().is_upgrade_pending) editor_.edit_layout().is_upgrade_pending = false;
+}
+
+// A replica also counts as damaged if its node lacks it, although the node was asked under the
+// current map. The check of vote numbers should make that impossible.
+bool ShardController::is_damaged(ShardId shard_id, ReplicaLocation replica) const {
+  const NodeMonitor::Node& node = monitor_.get_node(replica.node_index);
+  const ReplicaStatus* status = node.find_replica(shard_id);
+  if (status != nullptr && status->replica.replica_id == replica.replica_id) {
+    return status->is_damaged || !status->is_complete;
+  }
+  return node.report_map_version == editor_.get_next().map.version && !is_upgrade_pending();
+}
+
+bool ShardController::is_node_usable(NodeIndex node_index) const {
+  const NodeMonitor::Node& node = monitor_.get_node(node_index);
+  return node.is_answering() && !node.connection.is_stopping;
+}
+
+bool ShardController::is_healthy(ShardId shard_id, ReplicaLocation replica) const {
+  return is_node_usable(replica.node_index) && !is_damaged(shard_id, replica);
+}
+
+std::vector<NodeIndex> ShardController::get_targets(const ClusterLayout& layout,
+                                                    const Shard& shard) const {
+  if (shard.id != kReplicatedShardId) return layout.targets[&shard - layout.map.shards.data()];
+  std::vector<NodeIndex> targets = active_nodes_;
+  std::erase_if(targets, [&](NodeIndex index) {
+    return monitor_.get_node(index).repair_timer >= options_.repair_delay;
+  });
+  // Any target may lead, so the current leader is preferred.
+  const auto leader = std::ranges::find(targets, shard.get_leader_node());
+  if (leader != targets.end()) std::iter_swap(targets.begin(), leader);
+  return targets;
+}
+
+std::vector<BucketRange> ShardController::get_split_ranges(const Shard& shard) const {
+  std::vector<BucketRange> ranges = plan_split(shard.buckets, active_nodes_.size());
+  if (editor_.get_next().bucket_ranges.size() + ranges.size() > kReplicatedShardId) return {};
+  return ranges;
+}
+
+bool ShardController::is_fully_replicated(const ClusterLayout& layout, const Shard& shard) const {
+  const size_t healthy_count =
+      std::ranges::count_if(get_targets(layout, shard), [&](NodeIndex node_index) {
+        const ReplicaLocation* replica = shard.find_replica(node_index);
+        return replica != nullptr && is_healthy(shard.id, *replica);
+      });
+  return healthy_count >= copy_count_;
+}
+
+void ShardController::remove_failed_replicas(const Shard& shard) {
+  const auto has_answered_since = [&](NodeIndex node_index, ControlTime time) {
+    return monitor_.get_node(node_index).report_time >= time;
+  };
+  for (const ReplicaLocation replica : std::vector(shard.replicas)) {
+    const NodeMonitor::Node& node = monitor_.get_node(replica.node_index);
+    const auto remove_if_other = [&](std::string_view reason, const auto& can_take_over) {
+      const auto other = std::ranges::find_if(shard.replicas, can_take_over);
+      if (other == shard.replicas.end()) return;
+      if (replica == shard.replicas[0]) editor_.change_leader(shard.id, other->node_index);
+      remove_replica(shard, replica.node_index, reason);
+    };
+    if (monitor_.should_remove_replicas(replica.node_index, options_)) {
+      // A damaged replica may take over, because it can still vote and serve its other files. The
+      // removed replica keeps its files until the shard is fully replicated again.
+      remove_if_other("the node is down", [&](ReplicaLocation other) {
+        const ReplicaStatus* status = monitor_.get_node(other.node_index).find_replica(shard.id);
+        return has_answered_since(other.node_index, node.down_time) && status != nullptr &&
+               status->is_complete && status->replica.replica_id == other.replica_id;
+      });
+    } else if (node.is_answering() && is_damaged(shard.id, replica)) {
+      remove_if_other("it is damaged",
+                      [&](ReplicaLocation other) { return is_healthy(shard.id, other); });
+    } else if (const auto vote =
+                   missing_votes_.find({replica.node_index, {shard.id, replica.replica_id}});
+               vote != missing_votes_.end() && node.is_answering() &&
+               replica != shard.replicas[0] &&
+               has_answered_since(shard.get_leader_node(), vote->second)) {
+      // Without the leader's answer, the cause may be the loss of the leader.
+      remove_replica(shard, replica.node_index, "it did not vote");
+    }
+  }
+}
+
+void ShardController::remove_replica(const Shard& shard, NodeIndex node_index,
+                                     std::string_view reason) {
+  environment_.log_event(fmt::format("removing the replica of {} on data node \"{}\", because {}",
+                                     describe_shard(shard.id), options_.nodes[node_index].name,
+                                     reason));
+  editor_.remove_replica(shard.id, node_index);
+  monitor_.expire_report(node_index);
+}
+
+void ShardController::update_targets() {
+  const std::set<NodeIndex> failing_nodes = jobs_.list_failing_nodes();
+  std::vector<NodeAvailability> availabilities;
+  for (NodeIndex index = 0; index < options_.nodes.size(); ++index) {
+    const bool is_lost = monitor_.get_node(index).repair_timer >= options_.repair_delay ||
+                         failing_nodes.contains(index);
+    availabilities.push_back(options_.nodes[index].is_drained ? NodeAvailability::kDrained
+                             : is_lost                        ? NodeAvailability::kLost
+                             : is_node_usable(index)          ? NodeAvailability::kAvailable
+                                                              : NodeAvailability::kAbsent);
+  }
+  const size_t shard_count = editor_.get_next().map.shards.size();
+  if (availabilities == planned_availabilities_ && shard_count == planned_shard_count_) return;
+  planned_availabilities_ = availabilities;
+  planned_shard_count_ = shard_count;
+
+  std::vector<PlacementNode> nodes;
+  for (NodeIndex index = 0; index < options_.nodes.size(); ++index) {
+    nodes.push_back({options_.nodes[index].zone, availabilities[index]});
+    for (const ReplicaStatus& status : monitor_.get_node(index).report.replicas) {
+      nodes.back().stored_shard_ids.insert(status.replica.shard_id);
+    }
+  }
+  copy_count_ = limit_copy_count(nodes, options_.copy_count);
+  ClusterLayout layout = editor_.get_next();
+  // Counting shards is no measure of load while they differ in size.
+  const bool is_balancing = std::ranges::all_of(
+      layout.map.shards, [&](const Shard& shard) { return get_split_ranges(shard).empty(); });
+  plan_targets(nodes, copy_count_, is_balancing, layout);
+  if (layout.targets != editor_.get_next().targets)
+    editor_.edit_layout().targets = std::move(layout.targets);
+}
+
+void ShardController::start_split(const Shard& shard) {
+  const std::vector<BucketRange> ranges = get_split_ranges(shard);
+  ShardJob job{JobKind::kSplit, shard.id, shard.get_leader_node()};
+  if (ranges.empty() || !jobs_.may_start(job.kind, shard.id, job.node_index)) return;
+  for (const JobKind kind : {JobKind::kCopy, JobKind::kSplit, JobKind::kLeaderChange}) {
+    if (jobs_.has_job(kind, shard.id)) return;
+  }
+  for (const ReplicaLocation replica : shard.replicas) {
+    if (!is_healthy(shard.id, replica) ||
+        jobs_.count_transfers(replica.node_index) >= kMaxTransferCount)
+      return;
+  }
+  job.sources = shard.replicas;
+  job.parts = editor_.allocate_parts(ranges);
+  jobs_.start_job(std::move(job));
+}
+
+void ShardController::start_copies(const Shard& shard) {
+  for (const NodeIndex target : get_targets(editor_.get_next(), shard)) {
+    if (shard.find_replica(target) != nullptr || !is_node_usable(target) ||
+        !jobs_.may_start(JobKind::kCopy, shard.id, target) ||
+        jobs_.count_transfers(target) >= kMaxTransferCount ||
+        jobs_.has_job(JobKind::kCopy, shard.id, target) ||
+        jobs_.has_job(JobKind::kSplit, shard.id)) {
+      continue;
+    }
+    // A damaged source suffices if the target has an intact copy of the damaged file.
+    const ReplicaLocation source =
+        std::ranges::min(shard.replicas, {}, [&](ReplicaLocation replica) {
+          return std::tuple(!monitor_.get_node(replica.node_index).is_answering(),
+                            !is_healthy(shard.id, replica),
+                            jobs_.count_transfers(replica.node_index));
+        });
+    const NodeMonitor::Node& source_node = monitor_.get_node(source.node_index);
+    if (!source_node.is_answering() ||
+        jobs_.count_transfers(source.node_index) >= kMaxTransferCount)
+      return;
+    const NodeMonitor::Node& target_node = monitor_.get_node(target);
+    const auto get_status = [&](const NodeMonitor::Node& node) {
+      const ReplicaStatus* status = node.find_replica(shard.id);
+      return status == nullptr ? ReplicaStatus{} : *status;
+    };
+    const ReplicaStatus old_replica = get_status(target_node);
+    ShardJob job{JobKind::kCopy,
+                 shard.id,
+                 target,
+                 {source},
+                 old_replica.is_damaged || !old_replica.is_complete};
+    const uint64_t free_bytes = target_node.report.free_disk_bytes;
+    if (free_bytes == 0 ||
+        free_bytes + old_replica.byte_count < get_status(source_node).byte_count) {
+      jobs_.record_failure(job, "the node has too little free disk space");
+    } else {
+      jobs_.start_job(std::move(job));
+    }
+  }
+}
+
+void ShardController::start_leader_change(const Shard& shard) {
+  std::vector<NodeIndex> candidates = get_targets(editor_.get_next(), shard);
+  for (const ReplicaLocation replica : shard.replicas) candidates.push_back(replica.node_index);
+  const auto leader = std::ranges::find_if(candidates, [&](NodeIndex node_index) {
+    const ReplicaLocation* replica = shard.find_replica(node_index);
+    return replica != nullptr && is_healthy(shard.id, *replica);
+  });
+  // A leader that does not answer is replaced by its removal, after the delay for that.
+  if (leader == candidates.end() || *leader == shard.get_leader_node() ||
+      !monitor_.get_node(shard.get_leader_node()).is_answering() ||
+      !jobs_.may_start(JobKind::kLeaderChange, shard.id, *leader) ||
+      jobs_.has_job(JobKind::kLeaderChange, shard.id) || jobs_.has_job(JobKind::kSplit, shard.id)) {
+    return;
+  }
+  jobs_.start_job({JobKind::kLeaderChange, shard.id, *leader, {*shard.find_replica(*leader)}});
+}
+
+void ShardController::remove_surplus_replicas(const Shard& shard) {
+  if (!is_healthy(shard.id, shard.replicas[0])) return;
+  const std::vector<NodeIndex> targets = get_targets(editor_.get_next(), shard);
+  for (size_t index = shard.replicas.size() - 1; index > 0; --index) {
+    const NodeIndex node_index = shard.replicas[index].node_index;
+    if (monitor_.get_node(node_index).connection.is_stopping) {
+      remove_replica(shard, node_index, "the node is being stopped");
+    } else if (!contains_node(targets, node_index) &&
+               is_fully_replicated(editor_.get_next(), shard)) {
+      remove_replica(shard, node_index, "the shard has moved");
+    }
+  }
+}
+
+void ShardController::track_unlisted_replica(NodeIndex node_index, ShardReplica replica) {
+  const Shard* shard = editor_.get_published().map.find_shard(replica.shard_id);
+  if (shard != nullptr && shard->find_replica(node_index) != nullptr) return;
+  UnlistedReplica& unlisted = unlisted_replicas_[{node_index, replica.shard_id}];
+  if (unlisted.replica_id < replica.replica_id) unlisted = {replica.replica_id, now_ + kDropDelay};
+}
+
+// Returns whether verified replicas hold all rows that the node's replica of the shard has.
+bool ShardController::is_replaced(NodeIndex node_index, ShardId shard_id) const {
+  const ClusterLayout& layout = editor_.get_published();
+  if (const Shard* shard = layout.map.find_shard(shard_id)) {
+    return !contains_node(get_targets(layout, *shard), node_index) &&
+           is_fully_replicated(layout, *shard);
+  }
+  if (shard_id >= layout.bucket_ranges.size()) return false;
+  const BucketRange buckets = layout.bucket_ranges[shard_id];
+  return std::ranges::all_of(layout.map.shards, [&](const Shard& shard) {
+    if (shard.buckets.end <= buckets.begin || buckets.end <= shard.buckets.begin) return true;
+    const ReplicaLocation* local = shard.find_replica(node_index);
+    return (local != nullptr && is_healthy(shard.id, *local)) || is_fully_replicated(layout, shard);
+  });
+}
+
+void ShardController::drop_replaced_replicas() {
+  for (const auto& [node_index, replica] : jobs_.take_abandoned_replicas())
+    track_unlisted_replica(node_index, replica);
+  if (editor_.has_unpublished_changes()) return;
+  std::erase_if(unlisted_replicas_, [&](const auto& entry) {
+    const auto [node_index, shard_id] = entry.first;
+    const Shard* shard = editor_.get_published().map.find_shard(shard_id);
+    if (shard != nullptr && shard->find_replica(node_index) != nullptr) return true;
+    const NodeMonitor::Node& node = monitor_.get_node(node_index);
+    if (now_ < entry.second.drop_time || !node.is_answering() ||
+        jobs_.has_job(JobKind::kCopy, shard_id, node_index) ||
+        jobs_.has_job(JobKind::kSplit, shard_id) || !is_replaced(node_index, shard_id)) {
+      return false;
+    }
+    // If the request is lost, the node's next report shows the replica again.
+    environment_.send_request(node_index, node.connection.generation,
+                              DropReplica{{shard_id, entry.second.replica_id}});
+    monitor_.expire_report(node_index);
+    return true;
+  });
+}
+
+ControlSummary ShardController::make_summary() const {
+  const ClusterLayout& layout = editor_.get_published();
+  ControlSummary summary{.last_error = jobs_.get_last_error()};
+  std::map<std::pair<ShardId, NodeIndex>, ReplicaSummary> replicas;
+  const auto add_replica = [&](ShardId shard_id, NodeIndex node_index, bool is_leader,
+                               ReplicaState state) {
+    const ReplicaStatus* status = monitor_.get_node(node_index).find_replica(shard_id);
+    replicas.try_emplace({shard_id, node_index},
+                         ReplicaSummary{shard_id, node_index, is_leader, state,
+                                        status == nullptr ? 0 : status->byte_count});
+  };
+  for (const Shard* shard : list_shards(layout.map)) {
+    const std::vector<NodeIndex> targets = get_targets(layout, *shard);
+    bool is_balanced = targets.size() == shard->replicas.size() &&
+                       targets[0] == shard->get_leader_node() &&
+                       is_fully_replicated(layout, *shard) && get_split_ranges(*shard).empty();
+    for (const ReplicaLocation replica : shard->replicas) {
+      add_replica(
+          shard->id, replica.node_index, replica == shard->replicas[0],
+          is_damaged(shard->id, replica) ? ReplicaState::kDamaged : ReplicaState::kSynchronized);
+    }
+    for (const NodeIndex target : targets) {
+      if (shard->find_replica(target) != nullptr || target >= options_.nodes.size()) continue;
+      is_balanced = false;
+      add_replica(shard->id, target, false,
+                  jobs_.has_job(JobKind::kCopy, shard->id, target) ? ReplicaState::kCopying
+                                                                   : ReplicaState::kStale);
+    }
+    summary.unbalanced_shard_count += is_balanced ? 0 : 1;
+  }
+  if (editor_.has_unpublished_changes())
+    summary.unbalanced_shard_count = std::max(summary.unbalanced_shard_count, 1U);
+  for (NodeIndex index = 0; index < options_.nodes.size(); ++index) {
+    const NodeMonitor::Node& node = monitor_.get_node(index);
+    summary.free_disk_bytes.push_back(node.report.free_disk_bytes);
+    if (!node.is_answering()) continue;
+    for (const ReplicaStatus& status : node.report.replicas) {
+      add_replica(status.replica.shard_id, index, false, ReplicaState::kObsolete);
+    }
+  }
+  for (const auto& [key, replica] : replicas) summary.replicas.push_back(replica);
+  return summary;
+}
+
+}  // namespace mpp

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <map>
+
+#include "engine/control/job_runner.h"
+#include "engine/control/placement.h"
+
+namespace mpp {
+
+enum class ReplicaState : uint8_t {
+  // The map lists the replica, so it has every acknowledged commit.
+  kSynchronized,
+  // The map lists the replica, but one of its files has failed its checksums.
+  kDamaged,
+  // The node should have a replica, and its copy is running.
+  kCopying,
+  // The node should have a replica, but its copy has not started.
+  kStale,
+  // The node no longer needs the replica, and has not dropped it yet.
+  kObsolete,
+};
+
+struct ReplicaSummary {
+  ShardId shard_id = kInvalidShardId;
+  NodeIndex node_index = 0;
+  bool is_leader = false;
+  ReplicaState state = ReplicaState::kSynchronized;
+  uint64_t byte_count = 0;
+};
+
+struct ControlSummary {
+  std::vector<ReplicaSummary> replicas;
+  // By node index, as last reported.
+  std::vector<uint64_t> free_disk_bytes;
+  // The shards whose size, replicas or leader still differ from the plan.
+  uint32_t unbalanced_shard_count = 0;
+  std::string last_error;
+};
+
+// Moves a cluster towards its planned placement, and removes the replicas that fail. README.md has
+// the rules. It reads no clock and starts no thread, so a test can drive it deterministically.
+class ShardController {
+ public:
+  // Precondition: `layout` is published, and `options` has all nodes that its map lists.
+  ShardController(ControlEnvironment& environment, const ClusterLayout& layout,
+                  ControlOptions options);
+
+  // Returns false, and changes nothing, if `options` omits a node for which is_node_in_use() is
+  // true.
+  bool try_set_options(ControlOptions options);
+  // Makes all decisions that are due. `now` never decreases, and excludes the time in which the
+  // caller was paused, since no answer could be received then.
+  void run_step(ControlTime now);
+  // Returns false if no current request has this id.
+  bool handle_reply(NodeIndex node_index, uint64_t request_id, const ReplicaReply& reply);
+  // A follower has not voted, and a commit waits for its removal.
+  void report_missing_vote(ShardId shard_id, ReplicaLocation replica);
+  // Repeats the failed jobs without further delay.
+  void retry_jobs() { jobs_.clear_failures(); }
+
+  // Returns false only if no map that is or may become published lists a replica on the node.
+  [[nodiscard]] bool is_node_in_use(NodeIndex node_index) const;
+  [[nodiscard]] bool is_upgrade_pending() const {
+    return editor_.get_published().is_upgrade_pending;
+  }
+  // Precondition: all nodes have answered UpgradeStorages. Until this call, nothing is decided.
+  void finish_upgrade();
+  // Describes the published layout.
+  [[nodiscard]] ControlSummary make_summary() const;
+
+ private:
+  // An unlisted replica whose files a node may still have.
+  struct UnlistedReplica {
+    ReplicaId replica_id = 0;
+    // Until then, it is kept for the statements that read an earlier map.
+    ControlTime drop_time{};
+  };
+
+  [[nodiscard]] bool is_damaged(ShardId shard_id, ReplicaLocation replica) const;
+  [[nodiscard]] bool is_node_usable(NodeIndex node_index) const;
+  [[nodiscard]] bool is_healthy(ShardId shard_id, ReplicaLocation replica) const;
+  [[nodiscard]] std::vector<NodeIndex> get_targets(const ClusterLayout& layout,
+                                                   const Shard& shard) const;
+  [[nodiscard]] std::vector<BucketRange> get_split_ranges(const Shard& shard) const;
+  // Returns whether at least copy_count_ targets have a healthy replica.
+  [[nodiscard]] bool is_fully_replicated(const ClusterLayout& layout, const Shard& shard) const;
+
+  void remove_failed_replicas(const Shard& shard);
+  void remove_replica(const Shard& shard, NodeIndex node_index, std::string_view reason);
+  void update_targets();
+  void start_copies(const Shard& shard);
+  void start_split(const Shard& shard);
+  void start_leader_change(const Shard& shard);
+  void remove_surplus_replicas(const Shard& shard);
+  void track_unlisted_replica(NodeIndex node_index, ShardReplica replica);
+  [[nodiscard]] bool is_replaced(NodeIndex node_index, ShardId shard_id) const;
+  void drop_replaced_replicas();
+
+  ControlEnvironment& environment_;
+  ControlOptions options_;
+  NodeMonitor monitor_;
+  LayoutEditor editor_;
+  JobRunner jobs_;
+  ControlTime now_{};
+  // The nodes that are not drained.
+  std::vector<NodeIndex> active_nodes_;
+  // ControlOptions::copy_count, limited to the number of zones.
+  size_t copy_count_ = 1;
+  // The inputs of the last plan_targets().
+  std::vector<NodeAvailability> planned_availabilities_;
+  size_t planned_shard_count_ = 0;
+  // When each missing vote was first reported.
+  std::map<std::pair<NodeIndex, ShardReplica>, ControlTime> missing_votes_;
+  std::map<std::pair<NodeIndex, ShardId>, UnlistedReplica> unlisted_replicas_;
+};
+
+}  // namespace mpp

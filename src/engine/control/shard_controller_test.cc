@@ -1,0 +1,363 @@
+#include "engine/control/shard_controller.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+namespace mpp {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A model of nodes, commits and a slow network around the real controller. A replica's content is
+// the number of the last commit that it has. Every step checks that each listed replica is current.
+class ModelCluster final : public ControlEnvironment {
+ public:
+  struct Replica {
+    ReplicaStatus status;
+    int last_commit = 0;
+  };
+
+  struct Node {
+    NodeConnection connection{.is_up = true};
+    // The node answers nothing, although its connection has not timed out yet.
+    bool is_silent = false;
+    std::map<ShardId, Replica> replicas;
+  };
+
+  ModelCluster(size_t node_count, size_t copy_count, uint32_t seed = 1)
+      : layout(make_initial_layout(std::vector<PlacementNode>(node_count), copy_count)),
+        nodes(node_count),
+        options{.nodes = std::vector<ClusterNode>(node_count), .copy_count = copy_count},
+        generator(seed) {
+    for (const Shard& shard : list_shards()) {
+      for (const ReplicaLocation replica : shard.replicas)
+        install_replica(replica.node_index, shard.get_leader_replica(), 0);
+    }
+    controller.emplace(*this, layout, options);
+    run_for(1s);
+  }
+
+  [[nodiscard]] std::vector<Shard> list_shards() const {
+    std::vector<Shard> shards = layout.map.shards;
+    shards.push_back(layout.map.replicated_shard);
+    return shards;
+  }
+
+  [[nodiscard]] size_t count_replicas(NodeIndex node_index) const {
+    return std::ranges::count_if(layout.map.shards, [&](const Shard& shard) {
+      return shard.find_replica(node_index) != nullptr;
+    });
+  }
+
+  void stop_node(NodeIndex node_index, bool has_timed_out = false) {
+    Node& node = nodes[node_index];
+    node.connection = {.generation = node.connection.generation + 1,
+                       .has_timed_out = has_timed_out,
+                       .has_invalid_disk = node.connection.has_invalid_disk};
+    node.is_silent = false;
+  }
+
+  void start_node(NodeIndex node_index) {
+    NodeConnection& connection = nodes[node_index].connection;
+    connection.is_up = !connection.has_invalid_disk;
+  }
+
+  void start_with_empty_disk(NodeIndex node_index) {
+    stop_node(node_index);
+    nodes[node_index].replicas.clear();
+    nodes[node_index].connection.has_invalid_disk = true;
+  }
+
+  void run_for(ControlTime duration) {
+    for (const ControlTime end = now_ + duration; now_ < end && !testing::Test::HasFailure();
+         now_ += 100ms) {
+      for (Request& request : std::exchange(requests_, {})) deliver_request(std::move(request));
+      controller->run_step(now_);
+      for (NodeIndex index = 0; index < options.nodes.size(); ++index) {
+        NodeConnection& connection = nodes[index].connection;
+        if (connection.has_invalid_disk && !controller->is_node_in_use(index)) {
+          connection = {.is_up = true, .generation = connection.generation};
+        }
+      }
+      for (const Shard& shard : list_shards()) check_and_commit(shard);
+    }
+  }
+
+  void expect_balanced() {
+    const ControlSummary summary = controller->make_summary();
+    EXPECT_EQ(summary.unbalanced_shard_count, 0) << summary.last_error;
+    for (const ReplicaSummary& replica : summary.replicas) {
+      EXPECT_EQ(replica.state, ReplicaState::kSynchronized);
+      EXPECT_FALSE(options.nodes[replica.node_index].is_drained);
+    }
+    for (const Shard& shard : layout.map.shards)
+      EXPECT_EQ(shard.replicas.size(), options.copy_count);
+  }
+
+  NodeConnection get_connection(NodeIndex node_index) override {
+    return nodes[node_index].connection;
+  }
+
+  uint64_t send_request(NodeIndex node_index, uint32_t generation,
+                        ReplicaRequest request) override {
+    if (const auto* copy = std::get_if<CopyReplica>(&request)) {
+      EXPECT_LE(copy->replica.replica_id, layout.map.version);
+      EXPECT_EQ(layout.map.find_shard(copy->replica.shard_id)->find_replica(node_index), nullptr);
+    }
+    requests_.push_back({node_index, generation, ++last_request_id_, std::move(request)});
+    return last_request_id_;
+  }
+
+  void write_layout(const ClusterLayout& next) override {
+    EXPECT_GT(next.map.version, layout.map.version);
+  }
+
+  bool try_publish_layout(const ClusterLayout& next) override {
+    if (is_standby_stalled || generator() % 2 == 0) return false;
+    layout = next;
+    return true;
+  }
+
+  bool try_acquire_lock(ShardLockKind kind, ShardId shard_id) override {
+    if (generator() % 4 != 0) locks.emplace(kind, shard_id);
+    return locks.contains({kind, shard_id});
+  }
+
+  void release_lock(ShardLockKind kind, ShardId shard_id) override {
+    locks.erase({kind, shard_id});
+  }
+  void log_event(const std::string& /*message*/) override {}
+
+  ClusterLayout layout;
+  std::vector<Node> nodes;
+  ControlOptions options;
+  std::mt19937 generator;
+  std::set<std::pair<ShardLockKind, ShardId>> locks;
+  bool is_standby_stalled = false;
+  // The copies to a node that had no files of the shard.
+  int full_copy_count = 0;
+  std::optional<ShardController> controller;
+
+ private:
+  struct Request {
+    NodeIndex node_index;
+    uint32_t generation;
+    uint64_t id;
+    ReplicaRequest body;
+  };
+
+  void install_replica(NodeIndex node_index, ShardReplica replica, int last_commit) {
+    Replica& stored = nodes[node_index].replicas[replica.shard_id];
+    if (stored.status.replica.replica_id < replica.replica_id)
+      stored = {{replica, true}, last_commit};
+  }
+
+  Replica* find_replica(NodeIndex node_index, ShardReplica replica) {
+    const auto stored = nodes[node_index].replicas.find(replica.shard_id);
+    const bool is_found =
+        stored != nodes[node_index].replicas.end() && stored->second.status.replica == replica;
+    return is_found ? &stored->second : nullptr;
+  }
+
+  ReplicaReply execute_request(NodeIndex node_index, const ReplicaRequest& request) {
+    Node& node = nodes[node_index];
+    if (const auto* copy = std::get_if<CopyReplica>(&request)) {
+      const Replica* source =
+          find_replica(copy->source.node_index, {copy->replica.shard_id, copy->source.replica_id});
+      if (source == nullptr || source->status.is_damaged)
+        return ErrorInfo{.message = "the source is unusable"};
+      if (!copy->is_last_round) return ReplicaBuildReply{.byte_count = generator() % 2'000'000};
+      full_copy_count += node.replicas.contains(copy->replica.shard_id) ? 0 : 1;
+      install_replica(node_index, copy->replica, source->last_commit);
+      return ReplicaBuildReply{};
+    }
+    if (const auto* split = std::get_if<SplitReplica>(&request)) {
+      const Replica* source = find_replica(node_index, split->source);
+      if (source == nullptr || source->status.is_damaged)
+        return ErrorInfo{.message = "the source is unusable"};
+      for (const SplitPart& part : split->parts) {
+        if (split->is_last_round) install_replica(node_index, part.replica, source->last_commit);
+      }
+      return ReplicaBuildReply{};
+    }
+    if (const auto* drop = std::get_if<DropReplica>(&request)) {
+      std::erase_if(node.replicas, [&](const auto& entry) {
+        return entry.first == drop->replica.shard_id &&
+               entry.second.status.replica <= drop->replica;
+      });
+      return {};
+    }
+    ListReplicasReply report{.free_disk_bytes = 1};
+    for (const auto& [shard_id, replica] : node.replicas) report.replicas.push_back(replica.status);
+    return report;
+  }
+
+  void deliver_request(Request request) {
+    const Node& node = nodes[request.node_index];
+    if (!node.connection.is_up || node.connection.generation != request.generation) return;
+    if (node.is_silent || generator() % 3 == 0) return requests_.push_back(std::move(request));
+    controller->handle_reply(request.node_index, request.id,
+                             execute_request(request.node_index, request.body));
+  }
+
+  void check_and_commit(const Shard& shard) {
+    // The parts of a split inherit the entry of the shard that had their first bucket.
+    const uint32_t key = shard.id == kReplicatedShardId ? kBucketCount : shard.buckets.begin;
+    for (const uint32_t bucket : {key, shard.buckets.end}) {
+      last_commits_.emplace(bucket, std::prev(last_commits_.upper_bound(bucket))->second);
+    }
+    std::vector<Replica*> voters;
+    for (const ReplicaLocation location : shard.replicas) {
+      if (!nodes[location.node_index].connection.is_up) continue;
+      voters.push_back(find_replica(location.node_index, {shard.id, location.replica_id}));
+      ASSERT_NE(voters.back(), nullptr) << "shard " << shard.id;
+      ASSERT_EQ(voters.back()->last_commit, last_commits_[key]) << "shard " << shard.id;
+    }
+    if (voters.size() < shard.replicas.size() ||
+        locks.contains({ShardLockKind::kWrite, shard.id}) ||
+        locks.contains({ShardLockKind::kCommit, shard.id})) {
+      return;
+    }
+    ++last_commits_[key];
+    for (Replica* voter : voters) ++voter->last_commit;
+  }
+
+  ControlTime now_{};
+  std::vector<Request> requests_;
+  uint64_t last_request_id_ = 0;
+  // By first bucket; kBucketCount stands for the replicated shard.
+  std::map<uint32_t, int> last_commits_ = {{0, 0}, {kBucketCount, 0}};
+};
+
+TEST(ShardControllerTest, LostNodeIsRemovedAndLaterReplaced) {
+  ModelCluster cluster(8, 2);
+  cluster.stop_node(3);
+  cluster.run_for(1500ms);
+  EXPECT_EQ(cluster.count_replicas(3), 8);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.count_replicas(3), 0);
+  cluster.run_for(50s);
+  EXPECT_EQ(cluster.full_copy_count, 0);
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.full_copy_count, 8);
+  cluster.expect_balanced();
+
+  cluster.start_node(3);
+  cluster.run_for(40s);
+  EXPECT_EQ(cluster.count_replicas(3), 8);
+  cluster.expect_balanced();
+}
+
+TEST(ShardControllerTest, CutOffCoordinatorRemovesNothing) {
+  ModelCluster cluster(8, 2);
+  const ShardMap map = cluster.layout.map;
+  for (ModelCluster::Node& node : cluster.nodes) node.is_silent = true;
+  for (NodeIndex index = 0; index < 8; ++index) {
+    cluster.stop_node(index, true);
+    cluster.run_for(200ms);
+  }
+  cluster.run_for(10s);
+  for (NodeIndex index = 0; index < 8; ++index) {
+    cluster.start_node(index);
+    cluster.run_for(1500ms);
+  }
+  EXPECT_EQ(cluster.layout.map, map);
+}
+
+TEST(ShardControllerTest, MinorityEventuallyContinuesButKeepsLastReplicas) {
+  ModelCluster cluster(5, 2);
+  for (const NodeIndex index : {0, 1, 2}) cluster.stop_node(index);
+  cluster.run_for(40s);
+  for (const Shard& shard : cluster.layout.map.shards) {
+    const bool has_survivor = shard.find_replica(3) != nullptr || shard.find_replica(4) != nullptr;
+    const auto lost_count = std::ranges::count_if(
+        shard.replicas, [](ReplicaLocation replica) { return replica.node_index < 3; });
+    EXPECT_EQ(lost_count, has_survivor ? 0 : 2);
+  }
+}
+
+TEST(ShardControllerTest, FollowerOfSilentLeaderIsNotRemovedForItsMissingVote) {
+  ModelCluster cluster(3, 2);
+  const Shard shard = cluster.layout.map.shards[0];
+  cluster.nodes[shard.get_leader_node()].is_silent = true;
+  cluster.controller->report_missing_vote(shard.id, shard.replicas[1]);
+  cluster.run_for(1s);
+  cluster.stop_node(shard.get_leader_node(), true);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.layout.map.shards[0].replicas, std::vector{shard.replicas[1]});
+  EXPECT_GT(cluster.layout.map.shards[0].leader_epoch, shard.leader_epoch);
+}
+
+TEST(ShardControllerTest, NothingIsDroppedOrCopiedBeforeTheStandbyHasTheMap) {
+  ModelCluster cluster(3, 2);
+  cluster.is_standby_stalled = true;
+  cluster.options.nodes[0].is_drained = true;
+  cluster.controller->try_set_options(cluster.options);
+  cluster.run_for(100s);
+  EXPECT_EQ(cluster.nodes[0].replicas.size(), 9);
+  EXPECT_EQ(cluster.full_copy_count, 0);
+  cluster.is_standby_stalled = false;
+  cluster.run_for(40s);
+  EXPECT_TRUE(cluster.nodes[0].replicas.empty());
+}
+
+TEST(ShardControllerTest, RandomFaultsAndResizesEndBalanced) {
+  for (uint32_t seed = 0; seed < 30 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    ModelCluster cluster(4, 2 + seed % 2, seed);
+    for (int step = 0; step < 40; ++step) {
+      const NodeIndex index = cluster.generator() % cluster.nodes.size();
+      ModelCluster::Node& node = cluster.nodes[index];
+      // Only node 0 loses data, and only data that another listed replica has.
+      const bool is_redundant =
+          std::ranges::all_of(cluster.list_shards(),
+                              [](const Shard& shard) { return shard.replicas.size() > 1; }) &&
+          cluster.controller->make_summary().unbalanced_shard_count == 0;
+      switch (cluster.generator() % 12) {
+        case 0:
+        case 1:
+          cluster.stop_node(index, cluster.generator() % 2 == 0);
+          break;
+        case 2:
+          if (is_redundant) cluster.start_with_empty_disk(0);
+          break;
+        case 3:
+          if (!is_redundant || cluster.nodes[0].replicas.empty()) break;
+          cluster.nodes[0].replicas.begin()->second.status.is_damaged = true;
+          cluster.run_for(3s);
+          break;
+        case 4:
+          node.connection.is_stopping = node.connection.is_up;
+          break;
+        case 5:
+          cluster.nodes.emplace_back();
+          cluster.options.nodes.emplace_back();
+          break;
+        case 6:
+          cluster.options.nodes[index].is_drained =
+              index > 2 && !cluster.options.nodes[index].is_drained;
+          break;
+        case 7:
+          for (ModelCluster::Node& other : cluster.nodes) ++other.connection.generation;
+          cluster.locks.clear();
+          cluster.controller.emplace(cluster, cluster.layout, cluster.options);
+          break;
+        default:
+          cluster.start_node(index);
+      }
+      cluster.controller->try_set_options(cluster.options);
+      cluster.run_for(100ms * (1 << cluster.generator() % 9));
+    }
+    for (NodeIndex index = 0; index < cluster.nodes.size(); ++index) {
+      cluster.stop_node(index);
+      cluster.start_node(index);
+    }
+    cluster.run_for(200s);
+    cluster.expect_balanced();
+  }
+}
+
+}  // namespace
+}  // namespace mpp
