@@ -25,7 +25,7 @@ extern "C" {
 #include "storage/ipc.h"
 #include "storage/latch.h"
 }
-#include "storage/encoding/dictionary_cache.h"
+#include "storage/io/segment_cache.h"
 
 namespace mpp {
 namespace {
@@ -59,6 +59,7 @@ EngineOptions make_engine_options() {
           .segment_file_min_rows = get_segment_file_min_rows(),
           .write_buffer_bytes = get_write_buffer_bytes(),
           .reserved_disk_bytes = get_reserved_disk_bytes(),
+          .scrub = {.bytes_per_second = get_scrub_bytes_per_second(), .pause = get_scrub_pause()},
           .mirror_timeout = get_failover_delay(),
           .wake_main_thread = [latch = MyLatch] { SetLatch(latch); }};
 }
@@ -67,7 +68,6 @@ EngineOptions make_engine_options() {
 void retain_freed_memory() {
   constexpr size_t kMaxMmapThreshold = 32 << 20;
   set_block_cache_limit(std::min(get_memory_limit_bytes() / 4, kMaxBlockCacheBytes));
-  set_dictionary_cache_limit(get_memory_limit_bytes() / 8);
   const auto heap_bytes =
       static_cast<int>(std::min(get_memory_limit_bytes() / 16, kMaxMmapThreshold));
   mallopt(M_MMAP_THRESHOLD, heap_bytes);
@@ -81,7 +81,9 @@ void release_excess_memory() {
   size_t resident_page_count = 0;
   size_t file_page_count = 0;
   std::ifstream("/proc/self/statm") >> page_count >> resident_page_count >> file_page_count;
-  if ((resident_page_count - file_page_count) * getpagesize() > get_memory_limit_bytes()) {
+  if ((resident_page_count - file_page_count) * getpagesize() >
+      std::max(get_memory_limit_bytes(),
+               get_segment_cache_usage() + get_memory_limit_bytes() / 2)) {
     malloc_trim(0);
   }
 }

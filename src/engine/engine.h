@@ -10,6 +10,7 @@
 #include "engine/query_manager.h"
 #include "network/mesh.h"
 #include "storage/durable_store.h"
+#include "storage/table/scrubber.h"
 
 namespace mpp {
 
@@ -25,6 +26,7 @@ struct EngineOptions {
   uint64_t write_buffer_bytes = uint64_t{128} << 20;
   // Inserts fail with kDiskFull when they would leave less than this free.
   uint64_t reserved_disk_bytes = uint64_t{256} << 20;
+  ScrubOptions scrub;
   // A synchronous mirror that makes no progress for this long is reported as lost.
   std::chrono::milliseconds mirror_timeout{2000};
   // Makes the main thread call run_main_thread_work() soon. Called from any thread.

@@ -14,6 +14,7 @@
 #include "execution/runtime/query_runtime.h"
 #include "execution/scan/segment_loader.h"
 #include "storage/encoding/row_selection.h"
+#include "storage/io/segment_cache.h"
 
 namespace mpp {
 namespace {
@@ -67,7 +68,9 @@ class NodeQueryManager final : public QueryManager {
         memory_budget_(options_.memory_limit_bytes),
         join_table_cache_(options_.memory_limit_bytes / 4),
         streams_(StreamManager::create(mesh, options_.streams)),
-        pool_(std::make_shared<ExecutorPool>(options_.thread_count)) {}
+        pool_(std::make_shared<ExecutorPool>(options_.thread_count)) {
+    resize_segment_cache();
+  }
   ~NodeQueryManager() override;
 
   void start_query(StartQuery request) override;
@@ -91,6 +94,11 @@ class NodeQueryManager final : public QueryManager {
                                                   QueryId last = {UINT64_MAX, UINT64_MAX});
   void finish_query(QueryFinished result, std::vector<bool> is_peer);
   void send_result(QueryFinished result);
+  // Gives the segment cache the part of the memory limit that the operators do not use.
+  void resize_segment_cache() const {
+    const size_t limit = options_.memory_limit_bytes;
+    set_segment_cache_capacity(limit - std::min(memory_budget_.get_used_bytes(), limit / 8 * 7));
+  }
   [[nodiscard]] Error make_disconnect_error(NodeIndex peer, const std::string& reason) const {
     return {sqlstate::kConnectionFailure,
             fmt::format("data node \"{}\" has no connection to {}", data_nodes_[node_index_].name,
@@ -112,7 +120,7 @@ class NodeQueryManager final : public QueryManager {
   const ClaimRows claim_rows_;
   MemoryBudget memory_budget_;
   JoinTableCache join_table_cache_;
-  SegmentLoader segment_loader_{2 + options_.thread_count / 4};
+  SegmentLoader segment_loader_{2 + options_.thread_count};
   const std::unique_ptr<StreamManager> streams_;
   // Shared with the queries, because a capture may complete after this object is destroyed.
   const std::shared_ptr<ExecutorPool> pool_;
@@ -146,7 +154,9 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
     }
     if (state_ != State::kRunning) return false;
     lock.unlock();
-    return runtime_->run_tasks(deadline);
+    const bool is_ready = runtime_->run_tasks(deadline);
+    manager_.resize_segment_cache();
+    return is_ready;
   }
 
   void cancel(const Error& error) {

@@ -42,6 +42,8 @@ int executor_thread_count;
 int segment_file_min_rows;
 int write_buffer_kb;
 int reserved_disk_kb;
+int scrub_rate_kb;
+int scrub_pause_ms;
 std::vector<Endpoint> data_nodes;
 std::vector<Endpoint> mirrors;
 
@@ -142,6 +144,11 @@ void define_cluster_settings() {
                  &write_buffer_kb, 128 << 10, 64, GUC_UNIT_KB);
   define_integer("mpp.reserved_disk_space", "Free disk space below which writes are refused.",
                  &reserved_disk_kb, 256 << 10, 0, GUC_UNIT_KB);
+  define_integer("mpp.scrub_rate",
+                 "Segment bytes that a data node verifies per second; 0 for none.", &scrub_rate_kb,
+                 4 << 10, 0, GUC_UNIT_KB);
+  define_integer("mpp.scrub_pause", "Pause before each verification of all segment files.",
+                 &scrub_pause_ms, 60'000, 1, GUC_UNIT_MS);
   call_cpp([] {
     data_nodes = parse_endpoints("mpp.data_nodes", data_node_list);
     if (*mirror_list != '\0' || is_mirror) mirrors = parse_endpoints("mpp.mirrors", mirror_list);
@@ -188,6 +195,10 @@ StreamOptions get_stream_options() {
 }
 
 size_t get_memory_limit_bytes() { return static_cast<size_t>(memory_limit_kb) << 10; }
+
+size_t get_scrub_bytes_per_second() { return static_cast<size_t>(scrub_rate_kb) << 10; }
+
+std::chrono::milliseconds get_scrub_pause() { return std::chrono::milliseconds(scrub_pause_ms); }
 
 size_t get_executor_thread_count() { return executor_thread_count; }
 

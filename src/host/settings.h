@@ -34,5 +34,8 @@ uint32_t get_segment_file_min_rows();
 // mpp.write_buffer and mpp.reserved_disk_space: see EngineOptions.
 size_t get_write_buffer_bytes();
 size_t get_reserved_disk_bytes();
+// mpp.scrub_rate and mpp.scrub_pause: see ScrubOptions.
+size_t get_scrub_bytes_per_second();
+std::chrono::milliseconds get_scrub_pause();
 
 }  // namespace mpp

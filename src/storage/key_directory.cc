@@ -37,7 +37,7 @@ bool has_comparable_bounds(TypeId type_id) {
 }
 
 IntegerRange read_bounds(const Segment& segment, const ColumnSchema& schema) {
-  const EncodedColumn* column = segment.find_column(schema);
+  const auto column = segment.find_column(schema);
   return column == nullptr || column->has_dictionary() || !has_comparable_bounds(schema.type.id)
              ? kFullRange
              : column->get_bounds();

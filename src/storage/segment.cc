@@ -16,19 +16,23 @@ constexpr uint8_t kFormatVersion = 1;
 constexpr uint32_t kMaxSmallRowCount = 1024;
 constexpr uint32_t kMaxColumnCount = 1 << 15;
 
-// The verified header, and the columns that have been opened.
-class SegmentContent {
+// Enough for the header of a segment with several hundred columns.
+constexpr uint64_t kHeaderReadBytes = 4096;
+
+// The verified header, with a cache slot for each column.
+class SegmentHeader : public CachedObject {
  public:
   struct ColumnEntry {
     ColumnNumber column_number = 0;
     TypeId type_id = TypeId::kInt64;
-    std::string_view bytes;
-    LazyPointer<EncodedColumn> column;
+    ByteRange range;
+    CacheSlot<EncodedColumn> column;
   };
 
-  explicit SegmentContent(std::shared_ptr<const SegmentBytes> source) : source_(std::move(source)) {
-    source_->load_section(source_->get_bytes().substr(0, 1));
-    CompactReader file(source_->get_bytes(), source_->get_name());
+  explicit SegmentHeader(std::shared_ptr<const SegmentSource> source) : source_(std::move(source)) {
+    const uint64_t byte_count = source_->measure_size();
+    const SharedBytes prefix = source_->read_range({0, std::min(byte_count, kHeaderReadBytes)});
+    CompactReader file(prefix.get_view(), source_->get_name());
     file.require(file.read_bytes(kMagic.size()) == kMagic, "it has no segment header");
     if (const uint8_t version = file.read_byte(); version != kFormatVersion) {
       throw_corruption(source_->get_name(), fmt::format("format version {} is not the supported "
@@ -36,19 +40,30 @@ class SegmentContent {
                                                         version, kFormatVersion));
     }
     const uint32_t checksum = file.read_uint32();
-    const uint64_t covered_byte_count = file.read_varint();
-    CompactReader header = file;
-    file.require(covered_byte_count <= file.get_remaining_bytes().size(), "it is truncated");
-    source_->load_section(file.get_remaining_bytes().substr(0, covered_byte_count));
-    file.require(compute_checksum(file.read_bytes(covered_byte_count)) == checksum,
-                 "checksum mismatch in the header");
-    read_header(header);
+    ByteRange covered{.byte_count = file.read_varint()};
+    covered.offset = prefix.byte_count - file.get_remaining_bytes().size();
+    file.require(covered.byte_count <= byte_count - covered.offset, "it is truncated");
+    // The columns of a small segment have no checksums, so they must not be read again.
+    if (covered.offset + covered.byte_count == byte_count) hold_whole_segment(byte_count);
+    const SharedBytes bytes = source_->read_range(covered);
+    CompactReader header(bytes.get_view(), source_->get_name());
+    header.require(compute_checksum(bytes.get_view()) == checksum,
+                   "checksum mismatch in the header");
+    read_column_table(header, covered.offset + covered.byte_count, byte_count);
+    charge_bytes(sizeof *this + entries_.size() * sizeof(ColumnEntry));
   }
 
   [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
   [[nodiscard]] std::span<const ColumnEntry> get_entries() const { return entries_; }
 
-  [[nodiscard]] const EncodedColumn* find_column(const ColumnSchema& schema) const {
+  [[nodiscard]] std::shared_ptr<const EncodedColumn> open_column(const ColumnEntry& entry) const {
+    return source_->run_verification([&] {
+      return std::make_shared<const EncodedColumn>(source_, entry.range, entry.type_id, row_count_,
+                                                   row_count_ > kMaxSmallRowCount);
+    });
+  }
+
+  [[nodiscard]] std::shared_ptr<const EncodedColumn> find_column(const ColumnSchema& schema) const {
     const auto entry =
         std::ranges::find(entries_, schema.column_number, &ColumnEntry::column_number);
     if (entry == entries_.end()) return nullptr;
@@ -58,23 +73,27 @@ class SegmentContent {
           fmt::format("column {} has type {} instead of {}", schema.column_number,
                       fmt::underlying(entry->type_id), fmt::underlying(schema.type.id)));
     }
-    return &entry->column.get_or_create([&] {
-      return std::make_unique<EncodedColumn>(source_, entry->bytes, entry->type_id, row_count_,
-                                             row_count_ > kMaxSmallRowCount);
-    });
+    return entry->column.get_or_create([&] { return open_column(*entry); });
   }
 
  private:
-  void read_header(CompactReader& header) {
+  void hold_whole_segment(uint64_t byte_count) {
+    if (source_->is_in_memory()) return;
+    source_ = source_->read_window({0, byte_count});
+    charge_bytes(byte_count + kSourcePaddingBytes);
+  }
+
+  void read_column_table(CompactReader& header, uint64_t covered_end, uint64_t segment_end) {
     row_count_ = header.read_count(kMaxSegmentRowCount);
     header.require(row_count_ > 0, "it has no rows");
     entries_ = std::vector<ColumnEntry>(header.read_count(kMaxColumnCount));
     CompactReader table(header.read_bytes(header.read_varint()), source_->get_name());
-    const uint64_t data_byte_count = table.read_varint();
-    if (data_byte_count != header.get_remaining_bytes().size()) {
+    ByteRange data{.offset = covered_end - header.get_remaining_bytes().size(),
+                   .byte_count = table.read_varint()};
+    if (data.byte_count != segment_end - data.offset) {
       throw_corruption(source_->get_name(),
                        fmt::format("its columns take {} bytes instead of {}; it may be truncated",
-                                   header.get_remaining_bytes().size(), data_byte_count));
+                                   segment_end - data.offset, data.byte_count));
     }
     for (size_t index = 0; index < entries_.size(); ++index) {
       ColumnEntry& entry = entries_[index];
@@ -83,50 +102,73 @@ class SegmentContent {
       const int64_t byte_count = table.read_signed_varint();
       // A negative size refers to an earlier column with the same bytes.
       table.require(byte_count >= -static_cast<int64_t>(index), "a column reference is invalid");
-      entry.bytes =
-          byte_count < 0 ? entries_[index + byte_count].bytes : header.read_bytes(byte_count);
+      entry.range =
+          byte_count < 0 ? entries_[index + byte_count].range : table.split_range(data, byte_count);
     }
   }
 
-  std::shared_ptr<const SegmentBytes> source_;
+  std::shared_ptr<const SegmentSource> source_;
   uint32_t row_count_ = 0;
   std::vector<ColumnEntry> entries_;
 };
 
-class StoredSegment final : public Segment {
+class LazySegment final : public Segment {
  public:
-  explicit StoredSegment(std::filesystem::path path) : path_(std::move(path)) {}
-  explicit StoredSegment(std::string bytes)
-      : bytes_(std::make_shared<SegmentBytes>(std::move(bytes))) {}
+  explicit LazySegment(std::shared_ptr<const SegmentSource> source) : source_(std::move(source)) {}
 
-  [[nodiscard]] uint32_t get_row_count() const override { return get_content().get_row_count(); }
+  [[nodiscard]] uint32_t get_row_count() const override {
+    if (row_count_ == 0) row_count_ = get_header()->get_row_count();
+    return row_count_;
+  }
 
   [[nodiscard]] std::vector<ColumnSchema> get_columns() const override {
     std::vector<ColumnSchema> columns;
-    for (const SegmentContent::ColumnEntry& entry : get_content().get_entries()) {
+    const std::shared_ptr<const SegmentHeader> header = get_header();
+    for (const SegmentHeader::ColumnEntry& entry : header->get_entries()) {
       columns.push_back({entry.column_number, {entry.type_id}});
     }
     return columns;
   }
 
-  [[nodiscard]] const EncodedColumn* find_column(const ColumnSchema& column) const override {
-    return get_content().find_column(column);
+  [[nodiscard]] std::shared_ptr<const EncodedColumn> find_column(
+      const ColumnSchema& column) const override {
+    return get_header()->find_column(column);
   }
 
  private:
-  [[nodiscard]] const SegmentContent& get_content() const {
-    return content_.get_or_create([this] {
-      return std::make_unique<SegmentContent>(bytes_ ? bytes_
-                                                     : std::make_shared<SegmentBytes>(path_));
+  [[nodiscard]] std::shared_ptr<const SegmentHeader> get_header() const {
+    return header_.get_or_create([this] {
+      return source_->run_verification(
+          [this] { return std::make_shared<const SegmentHeader>(source_); });
     });
   }
 
-  std::filesystem::path path_;
-  std::shared_ptr<const SegmentBytes> bytes_;
-  LazyPointer<SegmentContent> content_;
+  const std::shared_ptr<const SegmentSource> source_;
+  CacheSlot<SegmentHeader> header_;
+  // 0 until the header is first read.
+  mutable std::atomic<uint32_t> row_count_ = 0;
 };
 
+void verify_segment(const std::shared_ptr<const SegmentSource>& source) {
+  source->run_verification([&] {
+    const SegmentHeader header(source);
+    for (const SegmentHeader::ColumnEntry& entry : header.get_entries()) {
+      header.open_column(entry)->load_all_chunks();
+    }
+  });
+}
+
 }  // namespace
+
+void verify_segment_file(const std::filesystem::path& path, DamageHandler report_damage) {
+  verify_segment(std::make_shared<SegmentSource>(
+      path, SegmentSource::FileOptions{.bypasses_page_cache = true,
+                                       .report_damage = std::move(report_damage)}));
+}
+
+void verify_segment_bytes(std::string_view bytes, std::string name) {
+  verify_segment(std::make_shared<SegmentSource>(bytes, std::move(name)));
+}
 
 std::string encode_segment(std::span<const ColumnNumber> column_numbers, const Batch& rows,
                            std::span<const ColumnNumber> lookup_columns) {
@@ -179,16 +221,18 @@ std::string encode_segment(std::span<const ColumnNumber> column_numbers, uint32_
   return is_small ? std::move(segment) : std::move(data.insert(0, segment));
 }
 
-std::shared_ptr<const Segment> Segment::open_file(std::filesystem::path path) {
-  return std::make_shared<StoredSegment>(std::move(path));
+std::shared_ptr<const Segment> Segment::open_file(const std::filesystem::path& path,
+                                                  DamageHandler report_damage) {
+  return std::make_shared<LazySegment>(std::make_shared<SegmentSource>(
+      path, SegmentSource::FileOptions{.report_damage = std::move(report_damage)}));
 }
 
-std::shared_ptr<const Segment> Segment::from_bytes(std::string bytes) {
-  return std::make_shared<StoredSegment>(std::move(bytes));
+std::shared_ptr<const Segment> Segment::from_bytes(std::string_view bytes) {
+  return std::make_shared<LazySegment>(std::make_shared<SegmentSource>(bytes));
 }
 
 Vector Segment::read_rows(const ColumnSchema& column, std::span<const uint32_t> positions) const {
-  const EncodedColumn* encoded = find_column(column);
+  const auto encoded = find_column(column);
   if (encoded == nullptr) {
     return make_constant_vector(column.type.id, column.missing_value, positions.size());
   }
@@ -196,7 +240,7 @@ Vector Segment::read_rows(const ColumnSchema& column, std::span<const uint32_t> 
 }
 
 Vector Segment::read_column(const ColumnSchema& column) const {
-  const EncodedColumn* encoded = find_column(column);
+  const auto encoded = find_column(column);
   if (encoded == nullptr) {
     return make_constant_vector(column.type.id, column.missing_value, get_row_count());
   }
@@ -204,7 +248,7 @@ Vector Segment::read_column(const ColumnSchema& column) const {
 }
 
 std::vector<uint32_t> Segment::find_rows(const ColumnSchema& column, const Vector& keys) const {
-  if (const EncodedColumn* encoded = find_column(column)) return find_positions(*encoded, keys);
+  if (const auto encoded = find_column(column)) return find_positions(*encoded, keys);
   std::vector<uint32_t> positions;
   const Vector missing_value = make_constant_vector(column.type.id, column.missing_value, 1);
   if (!select_equal_rows(missing_value, keys).empty()) positions.resize(get_row_count());

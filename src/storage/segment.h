@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -14,6 +15,7 @@
 namespace mpp {
 
 class EncodedColumn;
+class Error;
 
 inline constexpr uint32_t kMaxSegmentRowCount = 1 << 20;
 
@@ -28,21 +30,34 @@ std::string encode_segment(std::span<const ColumnNumber> column_numbers, uint32_
                            absl::FunctionRef<Vector(size_t index)> get_column,
                            std::span<const ColumnNumber> lookup_columns);
 
+// Called with each error that shows a segment's file to be damaged, missing or unreadable.
+using DamageHandler = std::function<void(const Error&)>;
+
+// These two verify every byte of a segment, and throw Error(kDataCorrupted) or Error(kIoError). The
+// first reads the disk rather than the page cache, and holds one column in memory at a time.
+void verify_segment_file(const std::filesystem::path& path, DamageHandler report_damage = {});
+// `name` describes the segment in error messages.
+void verify_segment_bytes(std::string_view bytes, std::string name);
+
 // An immutable, checksummed set of encoded columns. Thread-safe. A position is a row's index in the
-// segment. Corruption is reported as Error(kDataCorrupted) by the first read of the affected part.
+// segment. Bytes are verified whenever they enter the segment cache, and a read that needs damaged
+// ones throws Error(kDataCorrupted).
 class Segment {
  public:
   // Reads nothing before the first access. Holds no file descriptor. The file must exist for as
   // long as the segment does.
-  static std::shared_ptr<const Segment> open_file(std::filesystem::path path);
-  static std::shared_ptr<const Segment> from_bytes(std::string bytes);
+  static std::shared_ptr<const Segment> open_file(const std::filesystem::path& path,
+                                                  DamageHandler report_damage = {});
+  static std::shared_ptr<const Segment> from_bytes(std::string_view bytes);
   virtual ~Segment() = default;
 
   [[nodiscard]] virtual uint32_t get_row_count() const = 0;
   // The stored columns, including hidden ones. Only their numbers and TypeIds are set.
   [[nodiscard]] virtual std::vector<ColumnSchema> get_columns() const = 0;
-  // Returns null if the segment lacks the column, whose rows are then its missing_value.
-  [[nodiscard]] virtual const EncodedColumn* find_column(const ColumnSchema& column) const = 0;
+  // Returns null if the segment lacks the column, whose rows are then its missing_value. The
+  // column is not evicted while the pointer exists.
+  [[nodiscard]] virtual std::shared_ptr<const EncodedColumn> find_column(
+      const ColumnSchema& column) const = 0;
 
   // Precondition: `positions` is ascending. The result may keep the segment's bytes alive.
   [[nodiscard]] Vector read_rows(const ColumnSchema& column,

@@ -1,5 +1,6 @@
 #include "storage/segment.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
@@ -7,7 +8,6 @@
 #include <fstream>
 #include <functional>
 #include <set>
-#include <thread>
 
 #include "common/error.h"
 #include "common/hash.h"
@@ -21,6 +21,7 @@
 namespace mpp {
 namespace {
 
+constexpr size_t kCacheBytes = 256 << 20;
 constexpr ColumnNumber kColumnNumbers[] = {1};
 
 std::string encode_one_column(const Vector& column, bool is_lookup_column = false) {
@@ -178,48 +179,63 @@ TEST(SegmentTest, DamagedFileGivesAnErrorThatNamesIt) {
               testing::ThrowsMessage<Error>(testing::HasSubstr(path)));
 }
 
-TEST(SegmentTest, DetectsDamageAndRepairOfAFileInUse) {
-  const std::string path = fmt::format("{}mapped_segment_{}", testing::TempDir(), getpid());
-  std::mt19937_64 random(1);
-  const Vector column = make_integers(50000, [&](uint32_t) { return random(); });
-  const std::string bytes = encode_one_column(column);
-  const auto write_file = [&](std::string_view content) {
-    // Both the modification time and the interval between checks have the resolution of a tick.
-    const auto wait_for_tick = [] { std::this_thread::sleep_for(std::chrono::milliseconds(25)); };
-    wait_for_tick();
-    std::ofstream(path) << content;
-    wait_for_tick();
-  };
-  write_file(bytes);
-  const auto segment = Segment::open_file(path);
-  std::string flipped = bytes;
-  flipped[bytes.size() / 2] ^= 1;
-  for (const std::string& damaged : {flipped, bytes.substr(0, 100)}) {
-    expect_identical_rows(segment->read_column({1}), column);
-    write_file(damaged);
-    EXPECT_THAT([&] { return segment->read_column({1}); },
+// Neither the size nor the modification time shows the damage, as after a fault of the medium.
+TEST(SegmentTest, DamageOfAFileInUseNeverChangesItsRows) {
+  const std::string path = fmt::format("{}used_segment_{}", testing::TempDir(), getpid());
+  const absl::Cleanup restore_capacity = [] { set_segment_cache_capacity(kCacheBytes); };
+  for (int seed = 0; seed < 120; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const Vector column =
+        make_shaped_column(random, seed % kColumnShapeCount, draw_row_count(random));
+    const ColumnSchema schema{1, {column.type_id}};
+    const std::string bytes = encode_one_column(column);
+    std::ofstream(path) << bytes;
+    int report_count = 0;
+    const auto segment = Segment::open_file(path, [&](const Error&) { ++report_count; });
+    set_segment_cache_capacity(kCacheBytes);
+    expect_identical_rows(segment->read_column(schema), column);
+
+    std::string damaged = bytes;
+    const size_t offset = random() % bytes.size();
+    seed % 4 == 0 ? damaged.resize(offset) : void(damaged[offset] ^= 1 << random() % 8);
+    const auto modification_time = std::filesystem::last_write_time(path);
+    std::ofstream(path) << damaged;
+    std::filesystem::last_write_time(path, modification_time);
+    expect_identical_rows(segment->read_column(schema), column);
+    EXPECT_EQ(report_count, 0);
+
+    set_segment_cache_capacity(0);
+    EXPECT_EQ(get_segment_cache_usage(), 0);
+    EXPECT_THAT([&] { return segment->read_column(schema); },
                 testing::ThrowsMessage<Error>(testing::HasSubstr(path)));
-    write_file(bytes);
+    EXPECT_GT(report_count, 0);
+    std::ofstream(path) << bytes;
+    expect_identical_rows(segment->read_column(schema), column);
   }
   std::filesystem::remove(path);
 }
 
-// The size check does not find a renamed file, so its missing pages behave as unreadable sectors.
-TEST(SegmentTest, UnreadablePageGivesAnError) {
-  const std::string path = fmt::format("{}unreadable_segment_{}", testing::TempDir(), getpid());
-  std::mt19937_64 random(1);
-  const std::string bytes =
-      encode_one_column(make_integers(50000, [&](uint32_t) { return random(); }));
-  for (const size_t readable_byte_count : {size_t{0}, size_t{4096}, bytes.size() / 2}) {
+TEST(SegmentTest, VerificationCoversEveryByte) {
+  const std::string path = fmt::format("{}verified_segment_{}", testing::TempDir(), getpid());
+  for (int seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const std::string bytes = encode_one_column(
+        make_shaped_column(random, seed % kColumnShapeCount, draw_row_count(random)), true);
     std::ofstream(path) << bytes;
-    const auto segment = Segment::open_file(path);
-    ASSERT_EQ(segment->get_row_count(), 50000);
-    std::filesystem::rename(path, path + ".renamed");
-    std::filesystem::resize_file(path + ".renamed", readable_byte_count);
-    EXPECT_THAT([&] { return segment->read_column({1}); },
-                testing::ThrowsMessage<Error>(testing::HasSubstr("the disk returned an error")));
+    verify_segment_file(path);
+    std::string damaged;
+    for (int iteration = 0; iteration < 50; ++iteration) {
+      damaged = bytes;
+      damaged[random() % std::min<size_t>(bytes.size(), 16 << random() % 16)] ^= 1 << random() % 8;
+      ASSERT_THROW(verify_segment_bytes(damaged, "a copy"), Error);
+    }
+    std::ofstream(path) << damaged;
+    EXPECT_THROW(verify_segment_file(path), Error);
+    EXPECT_THROW(verify_segment_bytes(bytes + '\0', "a copy"), Error);
   }
-  std::filesystem::remove(path + ".renamed");
+  std::filesystem::remove(path);
 }
 
 // Without checksums the mutations reach the decoders, which must stay within their buffers.
@@ -236,9 +252,9 @@ TEST(SegmentTest, DecodersRejectOrSurviveMutatedColumns) {
       for (uint64_t count = 1 + random() % 3; count > 0; --count) {
         bytes[random() % std::min<size_t>(bytes.size(), 16 << random() % 12)] = random();
       }
-      const auto source = std::make_shared<SegmentBytes>(std::move(bytes));
+      const auto source = std::make_shared<SegmentSource>(bytes);
       try {
-        const EncodedColumn encoded(source, source->get_bytes(), column.type_id, column.row_count,
+        const EncodedColumn encoded(source, {0, bytes.size()}, column.type_id, column.row_count,
                                     false);
         const Vector rows = flatten_vector(encoded.read_all_rows());
         EXPECT_EQ(rows.row_count, column.row_count);
@@ -267,9 +283,9 @@ TEST(Segment, ReadsLargeDictionariesWholeOrByEntry) {
   const auto open_column = [&](const Vector& values, ColumnOptions options) {
     std::string bytes;
     encode_column(values, options, bytes);
-    const auto source = std::make_shared<const SegmentBytes>(std::move(bytes));
-    return std::make_unique<EncodedColumn>(source, source->get_bytes(), TypeId::kInt64, kRowCount,
-                                           true);
+    const auto source = std::make_shared<const SegmentSource>(bytes);
+    return std::make_unique<EncodedColumn>(source, ByteRange{0, bytes.size()}, TypeId::kInt64,
+                                           kRowCount, true);
   };
   EXPECT_FALSE(open_column(column, {.is_lookup_column = true})->has_dictionary());
   const Vector sorted = make_integers(kRowCount, [](uint32_t row) {
@@ -284,12 +300,6 @@ TEST(Segment, ReadsLargeDictionariesWholeOrByEntry) {
   const Vector few_rows = encoded->read_rows(positions);
   EXPECT_EQ(few_rows.layout, Layout::kFlat);
   expect_identical_rows(few_rows, select_rows(column, positions));
-  expect_identical_rows(encoded->read_all_rows(), column);
-
-  const std::weak_ptr<const Vector> dictionary = encoded->get_dictionary();
-  EXPECT_FALSE(dictionary.expired());
-  set_dictionary_cache_limit(0);
-  EXPECT_TRUE(dictionary.expired());
   expect_identical_rows(encoded->read_all_rows(), column);
 }
 

@@ -20,7 +20,8 @@ class ObservedSegment final : public Segment {
   [[nodiscard]] std::vector<ColumnSchema> get_columns() const override {
     return segment_->get_columns();
   }
-  [[nodiscard]] const EncodedColumn* find_column(const ColumnSchema& column) const override {
+  [[nodiscard]] std::shared_ptr<const EncodedColumn> find_column(
+      const ColumnSchema& column) const override {
     on_read_();
     return segment_->find_column(column);
   }

@@ -49,6 +49,13 @@ std::shared_ptr<SegmentLoad> RowGroupSelector::request_segment(bool includes_out
     return nullptr;
   }
   std::unique_lock lock(state_.loads_mutex);
+  // A load keeps its columns in the cache, so those of earlier segments are released.
+  if (state_.loads.size() > 2 * kReadAheadSegmentCount) {
+    absl::erase_if(state_.loads, [&](const auto& each) {
+      return each.first - morsel_.segment_index + kReadAheadSegmentCount >
+             2 * kReadAheadSegmentCount;
+    });
+  }
   const auto [entry, is_new] = state_.loads.try_emplace(morsel_.segment_index);
   if (!is_new) return entry->second;
   // Other readers do not wait for the test; at worst they read this segment through page faults.
@@ -93,18 +100,11 @@ std::shared_ptr<SegmentLoad> RowGroupSelector::plan_load(uint32_t first_group, u
 
   std::shared_ptr<SegmentLoad> load;
   std::vector<bool> is_examined(state_.scan.columns.size());
-  const EncodedColumn* examined_column = nullptr;
   const auto add_column = [&](size_t index, bool is_needed) {
-    const EncodedColumn* column = cursor_.find_encoded_column(index);
+    const std::shared_ptr<const EncodedColumn>& column = cursor_.pin_column(index);
     if (is_examined[index] || column == nullptr) return;
     is_examined[index] = true;
-    examined_column = column;
-    // The test takes time per page, so one chunk stands for a column that may not be read.
-    const uint32_t middle_group = (first_group + end_group) / 2;
-    if (is_needed ? column->are_groups_in_memory(first_group, end_group)
-                  : column->are_groups_in_memory(middle_group, middle_group + 1)) {
-      return;
-    }
+    if (column->count_missing_bytes(first_group, end_group) == 0) return;
     if (!load) load = std::make_shared<SegmentLoad>();
     load->omits_output_columns |= !is_needed;
     for (uint32_t begin = first_group, end = begin; is_needed && begin < end_group; begin = ++end) {
@@ -118,9 +118,6 @@ std::shared_ptr<SegmentLoad> RowGroupSelector::plan_load(uint32_t first_group, u
   }
   for (const size_t index : state_.output_column_indexes)
     add_column(index, includes_output_columns);
-  if (examined_column != nullptr && (load || !has_found_missing_chunks_)) {
-    examined_column->get_source().set_random_access(load != nullptr);
-  }
   if (load) load->segment = state_.table->segments[morsel_.segment_index].segment;
   return load;
 }

@@ -10,8 +10,8 @@ void SegmentCursor::set_segment(const Segment& segment) {
   std::ranges::fill(encoded_columns_, std::nullopt);
 }
 
-const EncodedColumn* SegmentCursor::find_encoded_column(size_t column_index) {
-  std::optional<const EncodedColumn*>& column = encoded_columns_[column_index];
+const std::shared_ptr<const EncodedColumn>& SegmentCursor::pin_column(size_t column_index) {
+  auto& column = encoded_columns_[column_index];
   if (!column) column = segment_->find_column(columns_[column_index].schema);
   return *column;
 }
@@ -31,7 +31,7 @@ void SegmentCursor::read_group(size_t column_index, uint32_t group_index,
 
 void SegmentCursor::read_row_locators(uint32_t group_index, const RowSelection& selection,
                                       ColumnCollector& collector) const {
-  const EncodedColumn* row_id_column = segment_->find_column({kRowIdColumn});
+  const auto row_id_column = segment_->find_column({kRowIdColumn});
   if (row_id_column == nullptr) {
     throw_error(sqlstate::kDataCorrupted, "a segment has no row id column");
   }

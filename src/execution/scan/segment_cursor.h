@@ -24,7 +24,11 @@ class SegmentCursor {
     return columns_[column_index];
   }
   // Returns null if the segment does not store the column's values.
-  const EncodedColumn* find_encoded_column(size_t column_index);
+  const EncodedColumn* find_encoded_column(size_t column_index) {
+    return pin_column(column_index).get();
+  }
+  // As above; the pointer keeps the column in the cache.
+  const std::shared_ptr<const EncodedColumn>& pin_column(size_t column_index);
   // Precondition: `selection` is not empty.
   void read_group(size_t column_index, uint32_t group_index, const RowSelection& selection,
                   ColumnCollector& collector);
@@ -37,7 +41,7 @@ class SegmentCursor {
   NodeIndex node_index_;
   const Segment* segment_ = nullptr;
   uint32_t row_count_ = 0;
-  std::vector<std::optional<const EncodedColumn*>> encoded_columns_;
+  std::vector<std::optional<std::shared_ptr<const EncodedColumn>>> encoded_columns_;
 };
 
 }  // namespace mpp

@@ -23,9 +23,13 @@ void SegmentLoader::submit_load(std::weak_ptr<SegmentLoad> load, std::function<v
     const absl::Cleanup count_load = [this] { --unfinished_load_count_; };
     const std::shared_ptr<SegmentLoad> load = weak_load.lock();
     if (!load) return;
-    load->prefetch_ranges();
-    for (const auto& [column, begin_group, end_group] : load->ranges) {
-      column->wait_for_groups(begin_group, end_group);
+    try {
+      load->prefetch_ranges();
+      for (const auto& [column, begin_group, end_group] : load->ranges) {
+        column->load_groups(begin_group, end_group);
+      }
+    } catch (const std::exception&) {
+      // The scan repeats the read, and reports the error, if it needs the chunk.
     }
     load->is_finished = true;
     wake();

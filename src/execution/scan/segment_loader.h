@@ -17,14 +17,14 @@ namespace mpp {
 
 // The chunks of one column in row groups [begin_group, end_group).
 struct ChunkRange {
-  const EncodedColumn* column = nullptr;
+  std::shared_ptr<const EncodedColumn> column;
   uint32_t begin_group = 0;
   uint32_t end_group = 0;
 };
 
 // What one scan needs from disk before it reads one segment.
 struct SegmentLoad {
-  // Keeps the columns of `ranges` alive.
+  // Keeps the file alive.
   std::shared_ptr<const Segment> segment;
   std::vector<ChunkRange> ranges;
   // Whether output columns are on disk and not in `ranges`, because few row groups have matched.

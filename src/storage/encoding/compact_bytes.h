@@ -10,6 +10,7 @@
 #include "common/error.h"
 #include "common/integer_range.h"
 #include "common/vector.h"
+#include "storage/io/segment_source.h"
 
 namespace mpp {
 
@@ -29,10 +30,6 @@ inline void write_uint32(uint32_t value, std::string& output) {
 inline void write_range(IntegerRange range, std::string& output) {
   write_signed_varint(range.min, output);
   write_varint(get_span(range), output);
-}
-
-[[noreturn]] inline void throw_corruption(std::string_view source_name, std::string_view problem) {
-  throw_error(sqlstate::kDataCorrupted, "{} is corrupt: {}", source_name, problem);
 }
 
 // Throws Error(kDataCorrupted), which names `source_name`, on malformed input.
@@ -55,6 +52,13 @@ class CompactReader {
     const std::string_view bytes(input_.data(), byte_count);
     input_.remove_prefix(byte_count);
     return bytes;
+  }
+
+  // Removes the first `byte_count` bytes from `range`, and returns them.
+  ByteRange split_range(ByteRange& range, uint64_t byte_count) const {
+    require(byte_count <= range.byte_count, "a field extends past the end of its section");
+    range = {range.offset + byte_count, range.byte_count - byte_count};
+    return {range.offset - byte_count, byte_count};
   }
 
   uint8_t read_byte() { return static_cast<uint8_t>(read_bytes(1)[0]); }

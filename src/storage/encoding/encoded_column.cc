@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <tuple>
 
 #include "common/decimal.h"
 #include "common/vector_builder.h"
@@ -14,10 +13,16 @@
 namespace mpp {
 namespace {
 
-// An estimate for prefetching: a full segment has 128 entries of up to 32 bytes.
-constexpr size_t kMaxDirectoryBytes = 4200;
-// A dictionary of up to this many entries stays decoded while its segment is open.
-constexpr uint32_t kMaxResidentEntryCount = 4096;
+static_assert(kSourcePaddingBytes >= kPackedPaddingBytes);
+
+// An estimate for the first request: a full segment has 128 entries of up to 32 bytes.
+constexpr uint64_t kDirectoryReadBytes = 4200;
+// A smaller column is read together with its directory.
+constexpr uint64_t kMaxWholeColumnBytes = 12 << 10;
+// Bounds one request and its buffer, unless a single chunk is larger.
+constexpr uint64_t kMaxExtentBytes = 512 << 10;
+// A dictionary of up to this many entries is always decoded whole.
+constexpr uint32_t kMaxEagerEntryCount = 4096;
 // The entries of a few rows are read one by one, until that has cost as much as decoding all.
 constexpr uint32_t kMaxDirectRowCount = 512;
 constexpr uint32_t kEntriesPerDirectRow = 16;
@@ -38,26 +43,13 @@ void spread_values(T* values, uint32_t value_count, std::span<const uint8_t> nul
   std::fill_n(values, row, null_value);
 }
 
-// A nested column has neither a dictionary nor an index, which bounds the recursion.
-std::string_view read_nested_column(CompactReader& directory, CompactReader& data,
-                                    const SegmentBytes& source, bool has_checksums) {
-  const std::string_view bytes = data.read_bytes(directory.read_varint());
-  source.load_section(bytes.substr(0, 1));
-  CompactReader nested(bytes, data.get_source_name());
-  nested.read_varint();
-  if (has_checksums) nested.read_uint32();
-  nested.require((nested.read_byte() & (kHasDictionaryFlag | kHasIndexFlag)) == 0,
-                 "a nested column has nested columns");
-  return bytes;
-}
-
 }  // namespace
 
-// Verifies a chunk and reads the parts that precede its values.
+// Loads a chunk and reads the parts that precede its values.
 class EncodedColumn::ChunkReader {
  public:
   ChunkReader(const EncodedColumn& column, uint32_t group_index, const RowSelection& selection)
-      : ChunkReader(column, column.chunks_[group_index], group_index, selection) {}
+      : ChunkReader(column, load_chunk(column, group_index), group_index, selection) {}
 
   // Of the selected non-NULL rows.
   [[nodiscard]] const RowSelection& get_values(const RowSelection& selection) const {
@@ -65,6 +57,7 @@ class EncodedColumn::ChunkReader {
   }
 
   const Summary& summary;
+  const std::shared_ptr<const char>& data;
   CompactReader reader;
   std::optional<IntegerStream> display_scales;
   // These two are set only if the chunk has NULLs.
@@ -72,21 +65,20 @@ class EncodedColumn::ChunkReader {
   RowSelection values;
 
  private:
+  static const Chunk& load_chunk(const EncodedColumn& column, uint32_t group_index) {
+    const Chunk& chunk = column.chunks_[group_index];
+    if (!chunk.is_loaded.load(std::memory_order_acquire)) [[unlikely]] {
+      column.load_groups(group_index, group_index + 1);
+    }
+    return chunk;
+  }
+
   ChunkReader(const EncodedColumn& column, const Chunk& chunk, uint32_t group_index,
               const RowSelection& selection)
-      : summary(chunk.summary), reader(chunk.bytes, column.source_->get_name()) {
+      : summary(chunk.summary),
+        data(chunk.data),
+        reader({chunk.data.get(), chunk.range.byte_count}, column.source_->get_name()) {
     column.prefetch_chunk_header(group_index + 1);
-    const uint32_t generation = column.source_->check_generation();
-    if (column.has_checksums_ && summary.value_count > 0 &&
-        chunk.verified_generation.load(std::memory_order_relaxed) != generation) {
-      column.source_->load_section(chunk.bytes);
-      if (compute_checksum(chunk.bytes) != chunk.checksum) {
-        throw_corruption(reader.get_source_name(),
-                         fmt::format("checksum mismatch in row group {} at offset {}", group_index,
-                                     chunk.bytes.data() - column.source_->get_bytes().data()));
-      }
-      chunk.verified_generation.store(generation, std::memory_order_relaxed);
-    }
     const uint32_t row_count = summary.value_count + summary.null_count;
     if (summary.null_count > 0) {
       read_validity(row_count);
@@ -113,50 +105,72 @@ class EncodedColumn::ChunkReader {
   }
 };
 
-EncodedColumn::EncodedColumn(std::shared_ptr<const SegmentBytes> source, std::string_view bytes,
-                             TypeId type_id, uint32_t row_count, bool has_checksums)
+EncodedColumn::EncodedColumn(std::shared_ptr<const SegmentSource> source, ByteRange range,
+                             TypeId type_id, uint32_t row_count, bool has_checksums,
+                             const CachedObject* parent)
     : source_(std::move(source)),
-      bytes_(bytes),
+      charged_object_(parent != nullptr ? *parent : *this),
+      byte_count_(range.byte_count),
       type_id_(type_id),
       has_checksums_(has_checksums),
       row_count_(row_count) {
-  std::ignore = source_->check_generation();
-  source_->load_section(bytes.substr(0, kMaxDirectoryBytes));
-  CompactReader data(bytes, source_->get_name());
-  const uint64_t directory_byte_count = data.read_varint();
-  const uint32_t checksum = has_checksums ? data.read_uint32() : 0;
-  CompactReader directory(data.read_bytes(directory_byte_count), source_->get_name());
-  data.require(!has_checksums || compute_checksum(directory.get_remaining_bytes()) == checksum,
-               "checksum mismatch in the directory of a column");
+  charged_object_.charge_bytes(sizeof *this + get_row_group_count(row_count) * sizeof(Chunk));
+  const bool is_read_whole = !source_->is_in_memory() && range.byte_count <= kMaxWholeColumnBytes;
+  if (is_read_whole) {
+    source_ = source_->read_window(range);
+    charged_object_.charge_bytes(sizeof(SegmentSource) + range.byte_count + kSourcePaddingBytes);
+  }
+  const SharedBytes directory_bytes = read_directory(range);
+  CompactReader directory(directory_bytes.get_view(), source_->get_name());
 
   const uint8_t flags = directory.read_byte();
   physical_type_ = static_cast<PhysicalType>(flags & kPhysicalTypeMask);
   has_display_scales_ = (flags & kHasDisplayScalesFlag) != 0;
   if (type_id == TypeId::kNumeric) scale_ = directory.read_count(kMaxDecimalDigits);
-  data.require(type_id == TypeId::kNumeric
-                   ? physical_type_ != PhysicalType::kDouble && (flags & kHasDictionaryFlag) == 0
-                   : physical_type_ == mpp::get_physical_type(type_id) && !has_display_scales_,
-               "the flags of a column contradict its type");
+  directory.require(
+      type_id == TypeId::kNumeric
+          ? physical_type_ != PhysicalType::kDouble && (flags & kHasDictionaryFlag) == 0
+          : physical_type_ == mpp::get_physical_type(type_id) && !has_display_scales_,
+      "the flags of a column contradict its type");
+  directory.require(parent == nullptr || (flags & (kHasDictionaryFlag | kHasIndexFlag)) == 0,
+                    "a nested column has nested columns");
+  const auto open_nested_column = [&](TypeId nested_type_id, uint32_t nested_row_count) {
+    return std::make_unique<EncodedColumn>(source_,
+                                           directory.split_range(range, directory.read_varint()),
+                                           nested_type_id, nested_row_count, has_checksums, this);
+  };
   if ((flags & kHasDictionaryFlag) != 0) {
     const uint32_t entry_count = directory.read_count(row_count);
-    data.require(entry_count > 0, "a dictionary is empty");
-    dictionary_column_ = std::make_unique<EncodedColumn>(
-        source_, read_nested_column(directory, data, *source_, has_checksums), type_id, entry_count,
-        has_checksums);
+    directory.require(entry_count > 0, "a dictionary is empty");
+    dictionary_column_ = open_nested_column(type_id, entry_count);
   }
-  if ((flags & kHasIndexFlag) != 0) {
-    index_column_ = std::make_unique<EncodedColumn>(
-        source_, read_nested_column(directory, data, *source_, has_checksums), TypeId::kInt64,
-        row_count, has_checksums);
-  }
-  read_chunk_entries(directory, data, (flags & kHasBoundsFlag) != 0);
-  data.require(!has_dictionary() || (summary_.bounds.min >= 0 &&
-                                     summary_.bounds.max < dictionary_column_->row_count_),
-               "a dictionary code is out of range");
+  if ((flags & kHasIndexFlag) != 0) index_column_ = open_nested_column(TypeId::kInt64, row_count);
+  read_chunk_entries(directory, range, (flags & kHasBoundsFlag) != 0);
+  directory.require(!has_dictionary() || (summary_.bounds.min >= 0 &&
+                                          summary_.bounds.max < dictionary_column_->row_count_),
+                    "a dictionary code is out of range");
+  // Damaged bytes must not stay in the cache, where they would outlast a repair of the file.
+  if (is_read_whole) load_all_chunks();
 }
 
-void EncodedColumn::read_chunk_entries(CompactReader& directory, CompactReader& data,
-                                       bool has_bounds) {
+SharedBytes EncodedColumn::read_directory(ByteRange& data) const {
+  const SharedBytes prefix =
+      source_->read_range({data.offset, std::min(data.byte_count, kDirectoryReadBytes)});
+  CompactReader reader(prefix.get_view(), source_->get_name());
+  const uint64_t byte_count = reader.read_varint();
+  const uint32_t checksum = has_checksums_ ? reader.read_uint32() : 0;
+  const std::string_view remainder = reader.get_remaining_bytes();
+  reader.split_range(data, prefix.byte_count - remainder.size());
+  const ByteRange range = reader.split_range(data, byte_count);
+  SharedBytes directory = byte_count <= remainder.size()
+                              ? SharedBytes{{prefix.data, remainder.data()}, byte_count}
+                              : source_->read_range(range);
+  reader.require(!has_checksums_ || compute_checksum(directory.get_view()) == checksum,
+                 "checksum mismatch in the directory of a column");
+  return directory;
+}
+
+void EncodedColumn::read_chunk_entries(CompactReader& directory, ByteRange data, bool has_bounds) {
   chunks_ = std::make_unique<Chunk[]>(get_row_group_count(row_count_));
   for (uint32_t group_index = 0; group_index < get_row_group_count(row_count_); ++group_index) {
     Chunk& chunk = chunks_[group_index];
@@ -165,11 +179,12 @@ void EncodedColumn::read_chunk_entries(CompactReader& directory, CompactReader& 
     summary.value_count = get_group_row_count(group_index) - summary.null_count;
     summary_.null_count += summary.null_count;
     if (summary.value_count == 0) {
-      chunk.bytes = data.read_bytes(0);
+      chunk.range = directory.split_range(data, 0);
+      chunk.is_loaded = true;
       continue;
     }
     summary.bounds = has_bounds ? directory.read_range() : kFullRange;
-    chunk.bytes = data.read_bytes(directory.read_varint());
+    chunk.range = directory.split_range(data, directory.read_varint());
     if (has_checksums_) chunk.checksum = directory.read_uint32();
     summary_.bounds =
         summary_.value_count > 0 ? unite_ranges(summary_.bounds, summary.bounds) : summary.bounds;
@@ -177,7 +192,6 @@ void EncodedColumn::read_chunk_entries(CompactReader& directory, CompactReader& 
   }
 }
 
-// The copy keeps the strings valid if the file is damaged later.
 Vector EncodedColumn::copy_entries(const Vector& entries) const {
   VectorBuilder builder(type_id_);
   builder.reserve_rows(entries.row_count + 1);
@@ -186,18 +200,15 @@ Vector EncodedColumn::copy_entries(const Vector& entries) const {
   return builder.finish();
 }
 
-std::shared_ptr<const Vector> EncodedColumn::get_dictionary() const {
-  const auto decode_entries = [this] {
-    direct_row_count_ = 0;
-    return copy_entries(dictionary_column_->read_all_rows());
-  };
-  if (get_entry_count() > kMaxResidentEntryCount) {
-    return large_dictionary_.get_or_create(decode_entries);
+const std::shared_ptr<const Vector>& EncodedColumn::get_dictionary() const {
+  if (is_dictionary_decoded_.load(std::memory_order_acquire)) return dictionary_;
+  const std::scoped_lock lock(load_mutex_);
+  if (!dictionary_) {
+    dictionary_ = std::make_shared<Vector>(copy_entries(dictionary_column_->read_all_rows()));
+    charge_bytes(dictionary_->get_byte_count());
+    is_dictionary_decoded_.store(true, std::memory_order_release);
   }
-  return small_dictionary_.get_or_create([&] {
-    return std::make_unique<std::shared_ptr<const Vector>>(
-        std::make_shared<Vector>(decode_entries()));
-  });
+  return dictionary_;
 }
 
 Vector EncodedColumn::read_entries(std::span<uint32_t> codes) const {
@@ -213,7 +224,8 @@ Vector EncodedColumn::read_entries(std::span<uint32_t> codes) const {
 inline void EncodedColumn::prefetch_chunk_header(uint32_t group_index) const {
   if (group_index * kRowGroupRowCount >= row_count_) return;
   __builtin_prefetch(chunks_.get() + group_index + 1);
-  __builtin_prefetch(chunks_[group_index].bytes.data());
+  const Chunk& chunk = chunks_[group_index];
+  if (chunk.is_loaded.load(std::memory_order_acquire)) __builtin_prefetch(chunk.data.get());
 }
 
 Match EncodedColumn::Summary::match(const IntegerPredicate& predicate, bool accepts_null) const {
@@ -267,8 +279,8 @@ void EncodedColumn::read_codes(ChunkReader& chunk, const RowSelection& selection
     spread_values(codes, values.get_row_count(), {nulls, row_count},
                   dictionary_column_->row_count_);
   }
-  if (get_entry_count() > kMaxResidentEntryCount && row_count <= kMaxDirectRowCount &&
-      !large_dictionary_.find() &&
+  if (get_entry_count() > kMaxEagerEntryCount && row_count <= kMaxDirectRowCount &&
+      !is_dictionary_decoded_ &&
       (direct_row_count_ += row_count) < get_entry_count() / kEntriesPerDirectRow) {
     return collector.append_vector(read_entries({codes, row_count}));
   }
@@ -292,7 +304,7 @@ void EncodedColumn::read_values(ChunkReader& chunk, const RowSelection& selectio
     }
   } else if constexpr (std::is_same_v<T, std::string_view>) {
     null_value = type_id_ == TypeId::kNumeric ? "0" : "";
-    StringArena& arena = collector.retain_strings(source_);
+    StringArena& arena = collector.retain_strings(chunk.data);
     if (!values.is_empty()) decode_values(chunk.reader, value_count, values, output, arena);
   } else if (!values.is_empty()) {
     decode_values(chunk.reader, value_count, values, output);
@@ -342,7 +354,7 @@ Vector EncodedColumn::read_rows(std::span<const uint32_t> positions) const {
 }
 
 Vector EncodedColumn::read_all_rows() const {
-  prefetch_groups(0, get_row_group_count(row_count_));
+  load_groups(0, get_row_group_count(row_count_));
   ColumnCollector collector(type_id_, row_count_);
   RowSelection selection;
   for (uint32_t group_index = 0; group_index < get_row_group_count(row_count_); ++group_index) {
@@ -352,9 +364,66 @@ Vector EncodedColumn::read_all_rows() const {
   return collector.finish();
 }
 
-std::string_view EncodedColumn::get_group_bytes(uint32_t begin_group, uint32_t end_group) const {
-  const std::string_view last_bytes = chunks_[end_group - 1].bytes;
-  return {chunks_[begin_group].bytes.data(), last_bytes.data() + last_bytes.size()};
+ByteRange EncodedColumn::get_group_range(uint32_t begin_group, uint32_t end_group) const {
+  const uint64_t offset = chunks_[begin_group].range.offset;
+  const ByteRange last_range = chunks_[end_group - 1].range;
+  return {offset, last_range.offset + last_range.byte_count - offset};
+}
+
+uint64_t EncodedColumn::count_missing_bytes(uint32_t begin_group, uint32_t end_group) const {
+  if (source_->is_in_memory()) return 0;
+  uint64_t byte_count = 0;
+  for (uint32_t group = begin_group; group < end_group; ++group) {
+    if (!chunks_[group].is_loaded) byte_count += chunks_[group].range.byte_count;
+  }
+  return byte_count;
+}
+
+void EncodedColumn::prefetch_groups(uint32_t begin_group, uint32_t end_group) const {
+  for (uint32_t begin = begin_group, end = begin; begin < end_group; begin = ++end) {
+    while (end < end_group && !chunks_[end].is_loaded) ++end;
+    if (end > begin) source_->prefetch_range(get_group_range(begin, end));
+  }
+}
+
+void EncodedColumn::load_groups(uint32_t begin_group, uint32_t end_group) const {
+  for (uint32_t group = begin_group; group < end_group; ++group) {
+    if (chunks_[group].is_loaded) continue;
+    source_->run_verification([&] { load_extent(group, end_group); });
+    trim_segment_cache();
+  }
+}
+
+void EncodedColumn::load_extent(uint32_t begin_group, uint32_t end_group) const {
+  const std::scoped_lock lock(load_mutex_);
+  if (chunks_[begin_group].is_loaded) return;
+  uint32_t end = begin_group + 1;
+  while (end < end_group && !chunks_[end].is_loaded &&
+         get_group_range(begin_group, end + 1).byte_count <= kMaxExtentBytes) {
+    ++end;
+  }
+  const ByteRange range = get_group_range(begin_group, end);
+  const SharedBytes extent = source_->read_range(range);
+  for (uint32_t group = begin_group; group < end; ++group) {
+    const Chunk& chunk = chunks_[group];
+    const char* data = extent.data.get() + (chunk.range.offset - range.offset);
+    if (has_checksums_ && compute_checksum({data, chunk.range.byte_count}) != chunk.checksum) {
+      throw_corruption(
+          source_->get_name(),
+          fmt::format("checksum mismatch in row group {} at offset {}", group, chunk.range.offset));
+    }
+    if (group == begin_group && !source_->is_in_memory()) {
+      charged_object_.charge_bytes(range.byte_count + kSourcePaddingBytes);
+    }
+    chunk.data = {extent.data, data};
+    chunk.is_loaded.store(true, std::memory_order_release);
+  }
+}
+
+void EncodedColumn::load_all_chunks() const {
+  if (dictionary_column_) dictionary_column_->load_all_chunks();
+  if (index_column_) index_column_->load_all_chunks();
+  load_groups(0, get_row_group_count(row_count_));
 }
 
 }  // namespace mpp

@@ -2,29 +2,30 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
 #include "common/vector.h"
 #include "storage/encoding/column_collector.h"
 #include "storage/encoding/compact_bytes.h"
-#include "storage/encoding/dictionary_cache.h"
 #include "storage/encoding/integer_stream.h"
-#include "storage/encoding/lazy_pointer.h"
 #include "storage/encoding/row_selection.h"
-#include "storage/encoding/segment_bytes.h"
+#include "storage/io/segment_cache.h"
+#include "storage/io/segment_source.h"
 
 namespace mpp {
 
 // One column of a segment, with one chunk per row group. Thread-safe. The constructor verifies the
-// directory; each chunk is verified when it is first read.
+// directory; a chunk is verified when it is loaded, and then stays in memory as long as the column.
 //
 // The stored keys of a column are its dictionary codes if it has a dictionary, else its integers if
 // it is kInt64, else the order keys of its values.
-class EncodedColumn {
+class EncodedColumn : public CachedObject {
  public:
-  EncodedColumn(std::shared_ptr<const SegmentBytes> source, std::string_view bytes, TypeId type_id,
-                uint32_t row_count, bool has_checksums);
+  // The memory of a nested column is charged to its `parent`.
+  EncodedColumn(std::shared_ptr<const SegmentSource> source, ByteRange range, TypeId type_id,
+                uint32_t row_count, bool has_checksums, const CachedObject* parent = nullptr);
 
   [[nodiscard]] TypeId get_type_id() const { return type_id_; }
   [[nodiscard]] PhysicalType get_physical_type() const { return physical_type_; }
@@ -33,14 +34,14 @@ class EncodedColumn {
   [[nodiscard]] uint32_t get_group_row_count(uint32_t group_index) const {
     return std::min(kRowGroupRowCount, row_count_ - group_index * kRowGroupRowCount);
   }
-  [[nodiscard]] size_t get_byte_count() const { return bytes_.size(); }
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
   // Of the stored keys.
   [[nodiscard]] IntegerRange get_bounds() const { return summary_.bounds; }
   [[nodiscard]] bool has_dictionary() const { return dictionary_column_ != nullptr; }
   // Precondition for these two: has_dictionary().
   [[nodiscard]] uint32_t get_entry_count() const { return dictionary_column_->row_count_; }
   // Ends with a NULL entry if the column has NULLs.
-  [[nodiscard]] std::shared_ptr<const Vector> get_dictionary() const;
+  [[nodiscard]] const std::shared_ptr<const Vector>& get_dictionary() const;
   // Returns null if the column has no key index; see KeyIndexLayout.
   [[nodiscard]] const EncodedColumn* get_index() const { return index_column_.get(); }
 
@@ -64,17 +65,15 @@ class EncodedColumn {
   // Precondition: `positions` is ascending.
   [[nodiscard]] Vector read_rows(std::span<const uint32_t> positions) const;
   [[nodiscard]] Vector read_all_rows() const;
-  [[nodiscard]] const SegmentBytes& get_source() const { return *source_; }
-  // These apply SegmentBytes' methods to the chunks of row groups [begin_group, end_group).
-  void prefetch_groups(uint32_t begin_group, uint32_t end_group) const {
-    source_->prefetch(get_group_bytes(begin_group, end_group));
-  }
-  void wait_for_groups(uint32_t begin_group, uint32_t end_group) const {
-    source_->try_populate(get_group_bytes(begin_group, end_group));
-  }
-  [[nodiscard]] bool are_groups_in_memory(uint32_t begin_group, uint32_t end_group) const {
-    return source_->is_in_memory(get_group_bytes(begin_group, end_group));
-  }
+
+  // Reading a chunk loads it, with one request. These three apply to the missing chunks of row
+  // groups [begin_group, end_group), with few requests.
+  [[nodiscard]] uint64_t count_missing_bytes(uint32_t begin_group, uint32_t end_group) const;
+  // Makes the kernel start reading them.
+  void prefetch_groups(uint32_t begin_group, uint32_t end_group) const;
+  void load_groups(uint32_t begin_group, uint32_t end_group) const;
+  // Includes the chunks of the dictionary and the key index.
+  void load_all_chunks() const;
 
  private:
   struct Summary {
@@ -86,19 +85,24 @@ class EncodedColumn {
   };
   struct Chunk {
     Summary summary;
-    std::string_view bytes;
+    ByteRange range;
     uint32_t checksum = 0;
-    // The generation of the source in which the checksum last matched.
-    mutable std::atomic<uint32_t> verified_generation = 0;
+    // Once this is set, `data` has the verified bytes and does not change.
+    mutable std::atomic<bool> is_loaded = false;
+    mutable std::shared_ptr<const char> data;
   };
   class ChunkReader;
 
-  void read_chunk_entries(CompactReader& directory, CompactReader& data, bool has_bounds);
+  // Returns the verified directory, and removes it from `data`.
+  [[nodiscard]] SharedBytes read_directory(ByteRange& data) const;
+  void read_chunk_entries(CompactReader& directory, ByteRange data, bool has_bounds);
+  // Loads consecutive missing chunks from `begin_group` on with one request.
+  void load_extent(uint32_t begin_group, uint32_t end_group) const;
   // Returns a flat vector that owns its strings, with a NULL appended if the column has NULLs.
   [[nodiscard]] Vector copy_entries(const Vector& entries) const;
   // Returns the entries at `codes` without decoding the others, and modifies `codes`.
   [[nodiscard]] Vector read_entries(std::span<uint32_t> codes) const;
-  [[nodiscard]] std::string_view get_group_bytes(uint32_t begin_group, uint32_t end_group) const;
+  [[nodiscard]] ByteRange get_group_range(uint32_t begin_group, uint32_t end_group) const;
   void prefetch_chunk_header(uint32_t group_index) const;
   void read_codes(ChunkReader& chunk, const RowSelection& selection,
                   ColumnCollector& collector) const;
@@ -106,8 +110,9 @@ class EncodedColumn {
   void read_values(ChunkReader& chunk, const RowSelection& selection,
                    ColumnCollector& collector) const;
 
-  std::shared_ptr<const SegmentBytes> source_;
-  std::string_view bytes_;
+  std::shared_ptr<const SegmentSource> source_;
+  const CachedObject& charged_object_;
+  uint64_t byte_count_;
   TypeId type_id_;
   PhysicalType physical_type_ = PhysicalType::kInt64;
   uint8_t scale_ = 0;
@@ -116,11 +121,14 @@ class EncodedColumn {
   uint32_t row_count_;
   Summary summary_;
   std::unique_ptr<Chunk[]> chunks_;
+  // Held while chunks are loaded, so that concurrent readers load each once.
+  mutable std::mutex load_mutex_;
   std::unique_ptr<EncodedColumn> dictionary_column_;
   std::unique_ptr<EncodedColumn> index_column_;
-  LazyPointer<std::shared_ptr<const Vector>> small_dictionary_;
-  CachedDictionary large_dictionary_;
-  // The rows that read_entries() has served since `large_dictionary_` was last decoded.
+  // Once this is set, under `load_mutex_`, `dictionary_` does not change.
+  mutable std::atomic<bool> is_dictionary_decoded_ = false;
+  mutable std::shared_ptr<const Vector> dictionary_;
+  // The rows that read_entries() has served.
   mutable std::atomic<uint32_t> direct_row_count_ = 0;
 };
 

@@ -10,6 +10,7 @@
 #include "common/error.h"
 #include "common/fault_point.h"
 #include "common/log.h"
+#include "storage/io/segment_source.h"
 
 namespace mpp {
 namespace {
@@ -46,10 +47,12 @@ std::shared_ptr<const Segment> SegmentFiles::create_file(const std::string& file
                                                          std::string_view bytes) {
   // The bytes are written twice: to the file and to the log.
   check_free_space(2 * bytes.size());
-  // Opened first, so that a failure below releases the partial file.
-  std::shared_ptr<const Segment> segment = open_file(file_name);
+  absl::Cleanup remove_partial_file = [&] { remove_file(file_name); };
   write_and_sync(options_.directory / file_name, O_WRONLY | O_CREAT | O_EXCL, bytes);
   write_and_sync(options_.directory, O_RDONLY | O_DIRECTORY, {});
+  // From here on, a failure releases the file.
+  std::shared_ptr<const Segment> segment = open_file(file_name);
+  std::move(remove_partial_file).Cancel();
   hit_fault_point("segment_file_written");
   options_.log_file(file_name, bytes);
   hit_fault_point("segment_file_logged");
@@ -57,12 +60,40 @@ std::shared_ptr<const Segment> SegmentFiles::create_file(const std::string& file
 }
 
 std::shared_ptr<const Segment> SegmentFiles::open_file(const std::string& file_name) const {
-  std::shared_ptr<const Segment> segment = Segment::open_file(options_.directory / file_name);
+  std::shared_ptr<const Segment> segment =
+      Segment::open_file(options_.directory / file_name, [this, file_name](const Error& error) {
+        damage_report_.mark_damaged(file_name, error.what());
+      });
+  damage_report_.add_file(file_name);
   const Segment* pointer = segment.get();
   return {pointer, [this, file_name, segment = std::move(segment)](const Segment*) mutable {
             segment.reset();
+            damage_report_.remove_file(file_name);
             options_.release_file(file_name);
           }};
+}
+
+std::string SegmentFiles::read_verified_file(const std::string& file_name) const {
+  const SegmentSource source(options_.directory / file_name,
+                             {.report_damage = [&](const Error& error) {
+                               damage_report_.mark_damaged(file_name, error.what());
+                             }});
+  return source.run_verification([&] {
+    std::string bytes(source.read_range({0, source.measure_size()}).get_view());
+    verify_segment_bytes(bytes, std::string(source.get_name()));
+    return bytes;
+  });
+}
+
+void SegmentFiles::replace_file(const std::string& file_name, std::string_view bytes) {
+  verify_segment_bytes(bytes, fmt::format("the replacement of segment file \"{}\"", file_name));
+  // No record has this name, so the next start removes the file if a crash leaves it behind.
+  const std::string temporary_name = make_file_name(0);
+  const absl::Cleanup remove_temporary_file = [&] { remove_file(temporary_name); };
+  write_and_sync(options_.directory / temporary_name, O_WRONLY | O_CREAT | O_EXCL, bytes);
+  std::filesystem::rename(options_.directory / temporary_name, options_.directory / file_name);
+  write_and_sync(options_.directory, O_RDONLY | O_DIRECTORY, {});
+  damage_report_.mark_intact(file_name);
 }
 
 std::vector<std::string> SegmentFiles::list_other_files(

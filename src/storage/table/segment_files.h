@@ -10,7 +10,9 @@
 #include <string_view>
 #include <vector>
 
+#include "storage/io/damage_report.h"
 #include "storage/segment.h"
+#include "storage/table/scrubber.h"
 
 namespace mpp {
 
@@ -25,12 +27,15 @@ struct SegmentFileOptions {
   // Called, on any thread, when the last reference to a file's segment is gone. The file may be
   // removed once the current record changes are flushed.
   std::function<void(std::string file_name)> release_file;
+  ScrubOptions scrub;
 };
 
 // The segment directory. Thread-safe. It must outlive the segments that it returns.
 class SegmentFiles {
  public:
-  explicit SegmentFiles(SegmentFileOptions options) : options_(std::move(options)) {}
+  explicit SegmentFiles(SegmentFileOptions options)
+      : options_(std::move(options)),
+        scrubber_(options_.directory, damage_report_, options_.scrub) {}
 
   std::string make_file_name(StorageId storage_id);
   // Writes, syncs and logs the file. Throws Error, with kDiskFull if space is short.
@@ -43,8 +48,19 @@ class SegmentFiles {
   // Throws Error(kDiskFull) unless `byte_count` more bytes leave the reserve free.
   void check_free_space(uint64_t byte_count) const;
 
+  // Returns the files in use in which a read or the scrubber has found damage.
+  [[nodiscard]] std::vector<DamagedFile> list_damaged_files() const {
+    return damage_report_.list_damaged_files();
+  }
+  // Returns the bytes of an intact file. Otherwise reports the damage and throws Error.
+  [[nodiscard]] std::string read_verified_file(const std::string& file_name) const;
+  // Verifies `bytes`, another copy of the file, and then replaces the file atomically and durably.
+  void replace_file(const std::string& file_name, std::string_view bytes);
+
  private:
   SegmentFileOptions options_;
+  mutable DamageReport damage_report_;
+  Scrubber scrubber_;
   std::atomic<uint64_t> next_file_number_ = 0;
   // Until then, small writes rely on the last measurement of the free space.
   mutable std::atomic<std::chrono::steady_clock::time_point> ample_space_deadline_;

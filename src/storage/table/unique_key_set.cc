@@ -118,7 +118,7 @@ std::vector<uint32_t> UniqueKeySet::find_candidates(const StoredSegment& stored,
     std::iota(positions.begin(), positions.end(), 0);
     return positions;
   }
-  const EncodedColumn* column = stored.segment->find_column(column_schemas_[index]);
+  const auto column = stored.segment->find_column(column_schemas_[index]);
   return column != nullptr && column->get_index() != nullptr
              ? find_candidate_positions(*column, values)
              : stored.segment->find_rows(column_schemas_[index], values);

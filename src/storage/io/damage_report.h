@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+namespace mpp {
+
+struct DamagedFile {
+  std::string file_name;
+  std::string message;
+};
+
+// The complete segment files that a node uses, and which of them are damaged. Thread-safe.
+class DamageReport {
+ public:
+  void add_file(const std::string& file_name);
+  void remove_file(const std::string& file_name);
+  // Logs `message` unless the damage is known. Both methods ignore a file that is not in use.
+  void mark_damaged(const std::string& file_name, std::string message);
+  void mark_intact(const std::string& file_name);
+
+  [[nodiscard]] std::vector<std::string> list_files() const;
+  [[nodiscard]] std::vector<DamagedFile> list_damaged_files() const;
+
+ private:
+  mutable std::mutex mutex_;
+  absl::btree_multiset<std::string> file_names_;
+  std::map<std::string, std::string> messages_by_file_name_;
+};
+
+}  // namespace mpp

@@ -1,0 +1,142 @@
+#include "storage/io/segment_cache.h"
+
+#include <absl/base/no_destructor.h>
+
+#include <algorithm>
+#include <chrono>
+#include <random>
+#include <vector>
+
+namespace mpp {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// Access counts are halved once per period, but only while the cache evicts.
+constexpr auto kAgingPeriod = std::chrono::seconds(30);
+constexpr uint16_t kMaxAccessCount = 1023;
+// One read request costs as much as transferring this many bytes.
+constexpr double kRequestCostBytes = 64 << 10;
+constexpr int kEvictionSampleCount = 24;
+
+constinit std::atomic<size_t> capacity_bytes = size_t{256} << 20;
+constinit std::atomic<size_t> used_bytes = 0;
+constinit std::atomic<uint16_t> current_period = 0;
+
+}  // namespace
+
+// Evicts the object with the lowest recent reading cost per byte among a random sample. A scan of a
+// large table accesses each column once, so it does not displace those that many queries read.
+class SegmentCache {
+ public:
+  static SegmentCache& get_instance() {
+    static absl::NoDestructor<SegmentCache> cache;
+    return *cache;
+  }
+
+  // Requires the slot's mutex.
+  static void age_access_count(UntypedCacheSlot& slot) {
+    const uint16_t period = current_period.load(std::memory_order_relaxed);
+    slot.access_count_ >>= std::min<uint16_t>(period - slot.access_period_, 15);
+    slot.access_period_ = period;
+  }
+
+  void add_slot(UntypedCacheSlot& slot) {
+    const std::scoped_lock lock(mutex_);
+    slots_.push_back(&slot);
+    slot.list_index_ = slots_.size() - 1;
+  }
+
+  void remove_slot(UntypedCacheSlot& slot) {
+    const std::scoped_lock lock(mutex_);
+    if (slot.list_index_ != UntypedCacheSlot::kUnlistedIndex) unlist_slot(slot);
+  }
+
+  // Returns null if all sampled objects are in use. The caller destroys the object, because its
+  // destructor may remove slots of its own.
+  UntypedCacheSlot::Pointer evict_object() {
+    const std::scoped_lock lock(mutex_);
+    if (const Clock::time_point now = Clock::now(); now >= next_aging_time_) {
+      ++current_period;
+      next_aging_time_ = now + kAgingPeriod;
+    }
+    UntypedCacheSlot* victim = nullptr;
+    std::unique_lock<std::mutex> victim_lock;
+    double min_priority = 0;
+    const size_t sample_count = std::min<size_t>(kEvictionSampleCount, slots_.size());
+    for (size_t index = 0; index < sample_count; ++index) {
+      UntypedCacheSlot& slot =
+          *slots_[sample_count == slots_.size() ? index : random_() % slots_.size()];
+      if (&slot == victim) continue;
+      // A thread that holds a slot's mutex may be waiting for `mutex_`.
+      std::unique_lock slot_lock(slot.mutex_, std::try_to_lock);
+      if (!slot_lock || slot.object_.use_count() > 1) continue;
+      age_access_count(slot);
+      const auto byte_count = static_cast<double>(slot.object_->get_charged_bytes() + 1);
+      const double priority = (slot.access_count_ + 0.25) * (1 + kRequestCostBytes / byte_count);
+      if (victim != nullptr && priority >= min_priority) continue;
+      victim = &slot;
+      victim_lock = std::move(slot_lock);
+      min_priority = priority;
+    }
+    if (victim == nullptr) return nullptr;
+    unlist_slot(*victim);
+    return std::move(victim->object_);
+  }
+
+ private:
+  void unlist_slot(UntypedCacheSlot& slot) {
+    slots_[slot.list_index_] = slots_.back();
+    slots_.back()->list_index_ = slot.list_index_;
+    slots_.pop_back();
+    slot.list_index_ = UntypedCacheSlot::kUnlistedIndex;
+  }
+
+  std::mutex mutex_;
+  std::vector<UntypedCacheSlot*> slots_;
+  std::minstd_rand random_;
+  Clock::time_point next_aging_time_;
+};
+
+void set_segment_cache_capacity(size_t byte_count) {
+  if (capacity_bytes.load(std::memory_order_relaxed) != byte_count) capacity_bytes = byte_count;
+  trim_segment_cache();
+}
+
+size_t get_segment_cache_usage() { return used_bytes; }
+
+void trim_segment_cache() {
+  while (used_bytes > capacity_bytes && SegmentCache::get_instance().evict_object()) {
+  }
+}
+
+CachedObject::~CachedObject() { used_bytes -= charged_bytes_; }
+
+void CachedObject::charge_bytes(size_t byte_count) const {
+  charged_bytes_ += byte_count;
+  used_bytes += byte_count;
+}
+
+UntypedCacheSlot::~UntypedCacheSlot() {
+  if (find()) SegmentCache::get_instance().remove_slot(*this);
+}
+
+UntypedCacheSlot::Pointer UntypedCacheSlot::find() {
+  const std::scoped_lock lock(mutex_);
+  return object_;
+}
+
+UntypedCacheSlot::Pointer UntypedCacheSlot::get_or_create(absl::FunctionRef<Pointer()> create) {
+  std::unique_lock lock(mutex_);
+  SegmentCache::age_access_count(*this);
+  if (access_count_ < kMaxAccessCount) ++access_count_;
+  if (object_) return object_;
+  Pointer object = create();
+  SegmentCache::get_instance().add_slot(*this);
+  object_ = object;
+  lock.unlock();
+  trim_segment_cache();
+  return object;
+}
+
+}  // namespace mpp

@@ -1,0 +1,85 @@
+#pragma once
+
+// The one cache of a process for everything that is read or derived from segments: headers,
+// columns with their verified chunks, decoded dictionaries and key directory partitions.
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+
+namespace mpp {
+
+// Sets the number of bytes above which unused objects are evicted, and evicts them.
+void set_segment_cache_capacity(size_t byte_count);
+// Returns the bytes of all CachedObjects, including those that are in use and so not evictable.
+size_t get_segment_cache_usage();
+// Evicts unused objects until the usage fits the capacity.
+void trim_segment_cache();
+
+// An object whose memory counts toward the cache's usage until it is destroyed. Thread-safe.
+class CachedObject {
+ public:
+  CachedObject() = default;
+  CachedObject(const CachedObject&) = delete;
+  CachedObject& operator=(const CachedObject&) = delete;
+  ~CachedObject();
+
+  // Records that the object has grown. The caller should then call trim_segment_cache().
+  void charge_bytes(size_t byte_count) const;
+  [[nodiscard]] size_t get_charged_bytes() const { return charged_bytes_; }
+
+ private:
+  mutable std::atomic<size_t> charged_bytes_ = 0;
+};
+
+// The type-independent part of CacheSlot.
+class UntypedCacheSlot {
+ public:
+  using Pointer = std::shared_ptr<const CachedObject>;
+
+  UntypedCacheSlot() = default;
+  UntypedCacheSlot(const UntypedCacheSlot&) = delete;
+  UntypedCacheSlot& operator=(const UntypedCacheSlot&) = delete;
+  ~UntypedCacheSlot();
+
+  Pointer find();
+  Pointer get_or_create(absl::FunctionRef<Pointer()> create);
+
+ private:
+  friend class SegmentCache;
+  static constexpr uint32_t kUnlistedIndex = UINT32_MAX;
+
+  std::mutex mutex_;
+  // These three are guarded by `mutex_`. The access count survives an eviction, so that an object
+  // that is read again and again comes to displace others.
+  Pointer object_;
+  uint16_t access_count_ = 0;
+  uint16_t access_period_ = 0;
+  // The index in the cache's list of occupied slots, guarded by the cache's mutex.
+  uint32_t list_index_ = kUnlistedIndex;
+};
+
+// Holds a T, a subclass of CachedObject, that is created on demand. The cache may evict it while no
+// pointer to it exists. Thread-safe.
+template <typename T>
+class CacheSlot {
+ public:
+  // Returns null if the slot is empty. Does not count as an access.
+  [[nodiscard]] std::shared_ptr<const T> find() const {
+    return std::static_pointer_cast<const T>(slot_.find());
+  }
+
+  // Concurrent callers wait for one call of `create`. If it throws, the next caller tries again.
+  template <typename Factory>
+  std::shared_ptr<const T> get_or_create(const Factory& create) const {
+    return std::static_pointer_cast<const T>(slot_.get_or_create(create));
+  }
+
+ private:
+  mutable UntypedCacheSlot slot_;
+};
+
+}  // namespace mpp

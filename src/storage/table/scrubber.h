@@ -1,0 +1,44 @@
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <filesystem>
+#include <mutex>
+#include <thread>
+
+#include "storage/io/damage_report.h"
+
+namespace mpp {
+
+struct ScrubOptions {
+  // 0 disables scrubbing.
+  uint64_t bytes_per_second = 0;
+  // The pause before each pass over the files.
+  std::chrono::milliseconds pause{0};
+};
+
+// A thread that verifies all files of a DamageReport on the disk, over and over, so that damage is
+// found while another copy is still intact, even in files that no query reads.
+class Scrubber {
+ public:
+  Scrubber(std::filesystem::path directory, DamageReport& report, ScrubOptions options);
+  // Waits until the current file is verified.
+  ~Scrubber();
+
+ private:
+  void run_passes();
+  // Returns the number of bytes that count toward the rate.
+  uint64_t verify_file(const std::string& file_name);
+  // Returns false as soon as the scrubber is stopped.
+  bool wait_for_duration(std::chrono::duration<double> duration);
+
+  const std::filesystem::path directory_;
+  DamageReport& report_;
+  const ScrubOptions options_;
+  std::mutex mutex_;
+  std::condition_variable stop_requested_;
+  bool is_stopped_ = false;
+  std::thread thread_;
+};
+
+}  // namespace mpp
