@@ -278,3 +278,68 @@ def test_only_the_owner_changes_the_placement(connection):
         ]:
             with pytest.raises(psycopg.errors.InsufficientPrivilege), connection.transaction():
                 connection.execute(statement)
+
+
+@pytest.mark.parametrize(
+    ("old_type", "new_type", "value"),
+    [
+        ("timestamp", "timestamptz", "2024-01-01 12:00"),
+        ("timestamptz", "timestamp", "2024-01-01 12:00+00"),
+        ("int", "oid", "7"),
+        ("text", "bpchar", "a  "),
+        ("int", "bigint", "7"),
+    ],
+)
+def test_attribute_type_change_keeps_typed_tables_readable(oracle, old_type, new_type, value):
+    oracle.execute(
+        f"""SET TimeZone = 'UTC'; CREATE TYPE pair AS (id int, unused int, v {old_type});
+        CREATE TABLE plain OF pair (PRIMARY KEY (id)); CREATE TABLE child () INHERITS (plain);
+        CREATE TABLE parted OF pair PARTITION BY LIST (id);
+        CREATE TABLE leaf PARTITION OF parted DEFAULT; CREATE TABLE local OF pair USING heap"""
+    )
+    tables = ["plain", "child", "parted", "local"]
+    for table in tables:
+        oracle.execute(f"INSERT INTO {table} VALUES (1, 0, '{value}'), (2, 0, NULL)")
+    oracle.assert_same_error(f"ALTER TYPE pair ALTER ATTRIBUTE v TYPE {new_type}")
+    oracle.execute(
+        f"""ALTER TYPE pair DROP ATTRIBUTE unused CASCADE, ADD ATTRIBUTE note text CASCADE,
+        ALTER ATTRIBUTE v TYPE {new_type} CASCADE"""
+    )
+    for table in tables:
+        oracle.assert_same_result(f"SELECT *, v = '{value}' FROM {table}")
+    oracle.assert_same_result("SELECT relname FROM pg_class WHERE reloftype = 'pair'::regtype")
+
+
+@pytest.mark.parametrize(
+    "change", ["SET (mpp.replicated)", "SET (mpp.order_by = 'id')", "RESET (mpp.distributed_by)"]
+)
+def test_placement_change_needs_ownership_of_each_partition(connection, change):
+    (schema,) = connection.execute("SELECT current_schema()").fetchone()
+    with connection.transaction(force_rollback=True):
+        connection.execute(
+            f"""CREATE ROLE parent_owner; GRANT USAGE ON SCHEMA {schema} TO parent_owner;
+            CREATE TABLE events (id int) PARTITION BY RANGE (id) WITH (mpp.distributed_by = 'id');
+            CREATE TABLE middle PARTITION OF events DEFAULT PARTITION BY RANGE (id);
+            CREATE TABLE leaf PARTITION OF middle DEFAULT;
+            ALTER TABLE events OWNER TO parent_owner; ALTER TABLE middle OWNER TO parent_owner;
+            SET LOCAL ROLE parent_owner"""
+        )
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="owner of table leaf"):
+            connection.execute(f"ALTER TABLE events {change}")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ALTER TABLE events SET (mpp.replicated)",
+        "SECURITY LABEL FOR mpp ON TABLE leaf IS 'replicated'",
+    ],
+)
+def test_placement_change_is_refused_while_a_cursor_reads_the_table(connection, statement):
+    with connection.transaction(force_rollback=True):
+        connection.execute(
+            """CREATE TABLE events (id int) PARTITION BY RANGE (id);
+            CREATE TABLE leaf PARTITION OF events DEFAULT; DECLARE c CURSOR FOR TABLE leaf"""
+        )
+        with pytest.raises(psycopg.errors.ObjectInUse):
+            connection.execute(statement)

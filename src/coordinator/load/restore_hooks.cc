@@ -9,6 +9,7 @@
 
 #include "coordinator/load/hooks.h"
 #include "coordinator/table/placement_labels.h"
+#include "coordinator/table/table_descriptor.h"
 #include "coordinator/table/utility_hooks.h"
 
 extern "C" {

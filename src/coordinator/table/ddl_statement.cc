@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/table/column_type_change.h"
+#include "coordinator/table/logical_decoding.h"
 #include "coordinator/table/placement_rules.h"
 #include "coordinator/table/storage_file.h"
 #include "coordinator/table/table_storage.h"
@@ -11,8 +13,13 @@ extern "C" {
 #include "catalog/index.h"
 #include "catalog/pg_database_d.h"
 #include "catalog/pg_inherits.h"
+#include "catalog/pg_publication_d.h"
+#include "catalog/pg_publication_namespace_d.h"
+#include "catalog/pg_publication_rel_d.h"
 #include "commands/seclabel.h"
+#include "commands/tablecmds.h"
 #include "mb/pg_wchar.h"
+#include "utils/acl.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
 }
@@ -44,6 +51,19 @@ void require_distributed_table(Relation table) {
   throw Error(kWrongObjectType,
               fmt::format("\"{}\" is not a distributed table", RelationGetRelationName(table)), "",
               "The mpp options apply only to tables with USING mpp.");
+}
+
+// The checks that ALTER TABLE makes for each table and partition that it may rewrite. The caller
+// must have opened the table once.
+void check_placement_may_change(Relation table, const char* command_name) {
+  call_host([&] {
+    if (!object_ownercheck(RelationRelationId, RelationGetRelid(table), GetUserId())) {
+      aclcheck_error(ACLCHECK_NOT_OWNER, get_relkind_objtype(table->rd_rel->relkind),
+                     RelationGetRelationName(table));
+    }
+    CheckTableNotInUse(table, command_name);
+  });
+  require_distributed_table(table);
 }
 
 bool has_only_keys(Relation table, const std::vector<UniqueKey>& known_keys) {
@@ -84,7 +104,7 @@ void DdlStatement::expect_table(std::string name, PlacementOptions options, Oid 
 void DdlStatement::change_placement(Oid table_oid, bool includes_partitions,
                                     const PlacementOptions& options) {
   const OpenRelation table(table_oid, AccessExclusiveLock);
-  require_distributed_table(table.get());
+  check_placement_may_change(table.get(), "ALTER TABLE");
   table_changes_[table_oid].options = options;
   if (!includes_partitions || !is_partitioned(table.get())) return;
   List* partitions =
@@ -92,6 +112,12 @@ void DdlStatement::change_placement(Oid table_oid, bool includes_partitions,
   for (int index = 0; index < list_length(partitions); ++index) {
     change_placement(list_nth_oid(partitions, index), true, options);
   }
+}
+
+void DdlStatement::note_catalog_change(Oid catalog_oid) {
+  constexpr Oid kCatalogOids[] = {RelationRelationId, InheritsRelationId, PublicationRelationId,
+                                  PublicationRelRelationId, PublicationNamespaceRelationId};
+  may_publish_table_ |= std::ranges::count(kCatalogOids, catalog_oid) != 0;
 }
 
 // The relation is in the relcache, but not yet visible in the catalog.
@@ -135,7 +161,11 @@ void DdlStatement::note_altered_column(Oid relation_oid) {
   if (!can_have_placement(get_relation_kind(relation_oid))) return;
   const OpenRelation table(relation_oid, NoLock);
   const auto [entry, is_first_change] = table_changes_.try_emplace(relation_oid);
-  if (is_first_change && new_index_oids_.empty() && is_distributed_table(table.get())) {
+  if (!is_distributed_table(table.get())) return;
+  if (entry->second.old_columns.empty()) {
+    entry->second.old_columns = describe_columns(RelationGetDescr(table.get()));
+  }
+  if (is_first_change && new_index_oids_.empty()) {
     entry->second.old_keys = describe_table(table.get())->schema.unique_keys;
   }
 }
@@ -164,6 +194,7 @@ void DdlStatement::apply_change(Relation table, const TableChange& change) {
     if (change.was_distributed) write_placement_labels(table, {});
     return;
   }
+  if (!change.is_rewritten) check_stored_types(table, change.old_columns);
   const PlacementLabels old_labels = read_labels(table);
   PlacementLabels labels = old_labels;
   apply_placement_options(table, change.options, labels);
@@ -188,8 +219,9 @@ void DdlStatement::apply_change(Relation table, const TableChange& change) {
 }
 
 void DdlStatement::finish() {
-  if (new_index_oids_.empty() && table_changes_.empty()) return;
+  if (!may_publish_table_ && table_changes_.empty()) return;
   increment_command_counter();
+  check_publications();
   for (const Oid index_oid : std::exchange(new_index_oids_, {})) inspect_new_index(index_oid);
   for (const auto& [table_oid, change] : std::exchange(table_changes_, {})) {
     if (!can_have_placement(get_relation_kind(table_oid))) continue;
@@ -216,19 +248,20 @@ void apply_security_label(const ObjectAddress& object, const char* label) {
   if (object.classId != RelationRelationId || object.objectSubId < 0) {
     throw Error(kWrongObjectType, "mpp labels apply only to distributed tables and their columns");
   }
-  const OpenRelation table(object.objectId, AccessExclusiveLock);
-  require_distributed_table(table.get());
+  // The SECURITY LABEL statement keeps the table open, and a second reference would count as a use.
+  Relation table = OpenRelation(object.objectId, AccessExclusiveLock).get();
+  check_placement_may_change(table, "SECURITY LABEL");
   if (label != nullptr) check_label_syntax(object.objectSubId, label);
   const auto set_label = [&] {
     call_host([&] {
       SetSecurityLabel(&object, kLabelProvider, label);
-      CacheInvalidateRelcache(table.get());
+      CacheInvalidateRelcache(table);
       CommandCounterIncrement();
     });
-    check_placement(table.get(), read_labels(table.get()));
+    check_placement(table, read_labels(table));
   };
-  if (is_partitioned(table.get())) return set_label();
-  rewrite_storage(table.get(), set_label);
+  if (is_partitioned(table)) return set_label();
+  rewrite_storage(table, set_label);
 }
 
 }  // namespace mpp

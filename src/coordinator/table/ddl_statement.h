@@ -23,6 +23,8 @@ class DdlStatement {
   void expect_table(std::string name, PlacementOptions options, Oid source_oid);
   void change_placement(Oid table_oid, bool includes_partitions, const PlacementOptions& options);
 
+  // `catalog_oid` is the system catalog in which an object was created or altered.
+  void note_catalog_change(Oid catalog_oid);
   void note_created_relation(Oid relation_oid);
   void note_altered_column(Oid relation_oid);
   void finish();
@@ -44,6 +46,8 @@ class DdlStatement {
     bool was_distributed = false;
     // ALTER COLUMN TYPE creates these keys anew, although the rows already satisfy them.
     std::vector<UniqueKey> old_keys;
+    // The columns before the statement first altered one of them.
+    std::vector<ColumnSchema> old_columns;
   };
 
   void note_created_table(Relation table);
@@ -53,6 +57,7 @@ class DdlStatement {
   std::optional<ExpectedTable> expected_table_;
   std::vector<Oid> new_index_oids_;
   std::map<Oid, TableChange> table_changes_;
+  bool may_publish_table_ = false;
 };
 
 // Releases what depends on a relation, column or database that the host is about to drop.

@@ -2,24 +2,30 @@
 
 #include <algorithm>
 
-#include "coordinator/table/key_lookup.h"
+#include "coordinator/table/index_search.h"
 #include "coordinator/table/table_writer.h"
 #include "coordinator/table/upsert_prefetch.h"
-#include "host/datum_conversion.h"
 #include "host/error_boundary.h"
 
 extern "C" {
 #include "access/amapi.h"
 #include "access/genam.h"
+#include "utils/memutils.h"
 }
 
 namespace mpp {
 namespace {
 
-struct ConflictCheck {
+struct IndexFetch {
   IndexFetchTableData base;
-  bool is_finished;
+  // Null until the scan has searched the data nodes.
+  ItemPointerData* matches;
+  size_t remaining_count;
 };
+
+IndexFetch& as_index_fetch(IndexFetchTableData* base) {
+  return *reinterpret_cast<IndexFetch*>(base);
+}
 
 std::optional<DuplicateKey> speculative_conflict;
 
@@ -49,72 +55,75 @@ bool insert_index_entry(Relation index, Datum* values, bool* nulls, ItemPointer 
   return false;
 }
 
-// Returns the locator of the live row with the scan's key, after waiting for undecided writers.
-std::optional<int64_t> find_key_holder(IndexScanDesc scan) {
-  if (const auto prepared = take_prepared_upsert(scan->heapRelation, false)) {
-    return prepared->is_inserted ? std::nullopt : std::optional(prepared->locator);
-  }
-  const std::shared_ptr<const TableDescriptor> table = describe_table(scan->heapRelation);
-  const auto key = std::ranges::find(table->schema.unique_keys,
-                                     RelationGetRelid(scan->indexRelation), &UniqueKey::key_id);
-  if (scan->xs_snapshot->snapshot_type != SNAPSHOT_DIRTY ||
-      key == table->schema.unique_keys.end()) {
-    throw_error(sqlstate::kFeatureNotSupported,
-                "index \"{}\" of a distributed table cannot be read",
-                RelationGetRelationName(scan->indexRelation));
-  }
-  Batch keys{.row_count = 1};
-  for (const ScanKeyData& scan_key : std::span(scan->keyData, scan->numberOfKeys)) {
-    const ColumnNumber column = key->columns.at(scan_key.sk_attno - 1);
-    const Type type = table->schema.columns[table->get_column_index(column)].type;
-    VectorBuilder builder(type.id);
-    DatumConverter(type).append_datum(builder, scan_key.sk_argument,
-                                      (scan_key.sk_flags & SK_ISNULL) != 0);
-    keys.columns.push_back(builder.finish());
-  }
-  return find_key_holders(*table, *key, locate_keys(*table, *key, keys).front(), keys).front();
+std::vector<ItemPointerData> find_matches(IndexScanDesc scan) {
+  const std::optional<PreparedUpsert> prepared = take_prepared_upsert(scan->heapRelation, false);
+  if (!prepared) return search_index(scan);
+  if (prepared->is_inserted) return {};
+  return {make_item_pointer(prepared->locator)};
 }
 
-// Only the conflict check of INSERT ... ON CONFLICT scans an index.
 bool get_next_index_entry(IndexScanDesc scan, ScanDirection direction) {
   if (scan->heapRelation == nullptr || !is_distributed_table(scan->heapRelation)) {
     return restore_index(scan->indexRelation)->amgettuple(scan, direction);
   }
-  if (std::exchange(reinterpret_cast<ConflictCheck*>(scan->xs_heapfetch)->is_finished, true)) {
-    return false;
+  IndexFetch& fetch = as_index_fetch(scan->xs_heapfetch);
+  if (fetch.matches == nullptr) {
+    call_cpp([&] {
+      const std::vector<ItemPointerData> matches = find_matches(scan);
+      fetch.matches = static_cast<ItemPointerData*>(call_host([&] {
+        return MemoryContextAlloc(GetMemoryChunkContext(&fetch), std::span(matches).size_bytes());
+      }));
+      std::ranges::copy(matches, fetch.matches);
+      fetch.remaining_count = matches.size();
+    });
   }
-  const std::optional<int64_t> locator = call_cpp([&] { return find_key_holder(scan); });
-  if (locator) scan->xs_heaptid = make_item_pointer(*locator);
+  if (fetch.remaining_count == 0) return false;
+  scan->xs_heaptid = fetch.matches[--fetch.remaining_count];
   scan->xs_recheck = false;
-  return locator.has_value();
+  return true;
 }
 
-IndexFetchTableData* begin_key_lookup(Relation table) {
+IndexFetchTableData* begin_index_fetch(Relation table) {
   intercept_indexes(table);
-  ConflictCheck* lookup = palloc0_object(ConflictCheck);
-  lookup->base.rel = table;
-  return &lookup->base;
+  IndexFetch* fetch = palloc0_object(IndexFetch);
+  fetch->base.rel = table;
+  return &fetch->base;
 }
 
-// The conflict check needs only the ctid, so the row is not read.
-bool fetch_key_holder(IndexFetchTableData* lookup, ItemPointer item_pointer, Snapshot snapshot,
-                      TupleTableSlot* slot, bool* has_more_versions, bool* is_dead) {
+void reset_index_fetch(IndexFetchTableData* base) {
+  if (ItemPointerData* matches = std::exchange(as_index_fetch(base).matches, nullptr))
+    pfree(matches);
+}
+
+bool fetch_matching_row(IndexFetchTableData* fetch, ItemPointer item_pointer, Snapshot snapshot,
+                        TupleTableSlot* slot, bool* has_more_versions, bool* is_dead) {
   *has_more_versions = false;
   if (is_dead != nullptr) *is_dead = false;
   snapshot->xmin = snapshot->xmax = InvalidTransactionId;
   snapshot->speculativeToken = 0;
+  // A replication worker compares the row with the publisher's. In a client's session only the
+  // conflict check of an upsert gets here, and it needs nothing but the ctid.
+  if (!AmRegularBackendProcess()) {
+    return table_tuple_fetch_row_version(fetch->rel, item_pointer, SnapshotAny, slot);
+  }
   ExecStoreAllNullTuple(slot);
-  slot->tts_tableOid = RelationGetRelid(lookup->rel);
+  slot->tts_tableOid = RelationGetRelid(fetch->rel);
   slot->tts_tid = *item_pointer;
   return true;
 }
 
 // Returns the known row count, which the host stores as the table's statistic.
-double build_empty_index(Relation table, Relation /*index*/, IndexInfo* /*index_info*/,
+double build_empty_index(Relation table, Relation index, IndexInfo* /*index_info*/,
                          bool /*allow_sync*/, bool /*any_visible*/, bool /*progress*/,
                          BlockNumber /*first_block*/, BlockNumber /*block_count*/,
                          IndexBuildCallback /*callback*/, void* /*callback_state*/,
-                         TableScanDesc /*scan*/) {
+                         TableScanDesc scan) {
+  // A caller with its own scan, such as amcheck, compares the index with the table's rows.
+  if (scan != nullptr) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("index \"%s\" of a distributed table has no entries to compare with its rows",
+                   RelationGetRelationName(index)));
+  }
   return table->rd_rel->reltuples;
 }
 
@@ -128,7 +137,7 @@ void intercept_indexes(Relation table) {
     Relation index = RelationIdGetRelation(list_nth_oid(index_oids, position));
     if (index == nullptr) continue;
     index->rd_indam->aminsert = insert_index_entry;
-    if (index->rd_index->indisunique) index->rd_indam->amgettuple = get_next_index_entry;
+    if (index->rd_indam->amgettuple != nullptr) index->rd_indam->amgettuple = get_next_index_entry;
     RelationClose(index);
   }
   list_free(index_oids);
@@ -139,12 +148,13 @@ void set_speculative_conflict(std::optional<DuplicateKey> conflict) {
 }
 
 void set_index_callbacks(TableAmRoutine& routine) {
-  routine.index_fetch_begin = begin_key_lookup;
-  routine.index_fetch_reset = [](IndexFetchTableData* lookup) {
-    reinterpret_cast<ConflictCheck*>(lookup)->is_finished = false;
+  routine.index_fetch_begin = begin_index_fetch;
+  routine.index_fetch_reset = reset_index_fetch;
+  routine.index_fetch_end = [](IndexFetchTableData* fetch) {
+    reset_index_fetch(fetch);
+    pfree(fetch);
   };
-  routine.index_fetch_end = [](IndexFetchTableData* lookup) { pfree(lookup); };
-  routine.index_fetch_tuple = fetch_key_holder;
+  routine.index_fetch_tuple = fetch_matching_row;
   routine.index_delete_tuples = [](Relation, TM_IndexDeleteOp* deletion) {
     deletion->ndeltids = 0;
     return InvalidTransactionId;

@@ -1,6 +1,7 @@
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/table/index_interception.h"
+#include "coordinator/table/logical_decoding.h"
 #include "coordinator/table/planner_hooks.h"
 #include "coordinator/table/row_cache.h"
 #include "coordinator/table/row_prefetch.h"
@@ -49,6 +50,7 @@ void forget_writes(SubTransactionId subtransaction_id) {
 }
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
+  if (event == XACT_EVENT_PRE_COMMIT) call_cpp(log_undecodable_changes);
   if (event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT && event != XACT_EVENT_PREPARE)
     return;
   forget_writes(TopSubTransactionId);
@@ -70,6 +72,7 @@ void initialize_tables() {
   next_finish_hook = std::exchange(ExecutorFinish_hook, finish_executor);
   RegisterXactCallback(handle_transaction_event, nullptr);
   RegisterSubXactCallback(handle_subtransaction_event, nullptr);
+  register_decoding_resource_manager();
   set_write_callbacks(flush_writes, send_final_writes);
 }
 

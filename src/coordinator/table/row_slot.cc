@@ -29,6 +29,8 @@ void clear_slot(TupleTableSlot* slot) {
 void copy_slot(TupleTableSlot* destination, TupleTableSlot* source) {
   as_row_slot(destination)->xmin = InvalidTransactionId;
   TTSOpsVirtual.copyslot(destination, source);
+  // As with heap slots, a subscription locks a row by the ctid of a copy of the scan's slot.
+  if (source->tts_ops == destination->tts_ops) destination->tts_tid = source->tts_tid;
 }
 
 Datum get_system_column(TupleTableSlot* slot, int column_number, bool* is_null) {

@@ -13,7 +13,10 @@ extern "C" {
 #include "access/htup_details.h"
 #include "access/transam.h"
 #include "access/xact.h"
+#include "catalog/pg_inherits.h"
+#include "commands/defrem.h"
 #include "utils/inval.h"
+#include "utils/lsyscache.h"
 #include "utils/syscache.h"
 }
 
@@ -83,6 +86,15 @@ size_t TableDescriptor::get_column_index(ColumnNumber column_number) const {
 }
 
 bool is_distributed_table(Relation relation) { return relation->rd_tableam == get_access_method(); }
+
+bool may_be_distributed(Oid table_oid, bool includes_children) {
+  return table_oid != InvalidOid && call_host([&] {
+           const Oid access_method_oid = get_table_am_oid(kAccessMethodName, true);
+           return access_method_oid != InvalidOid &&
+                  (get_rel_relam(table_oid) == access_method_oid ||
+                   (includes_children && has_subclass(table_oid)));
+         });
+}
 
 std::shared_ptr<const TableDescriptor> describe_table(Relation relation) {
   if (const auto found = descriptors.find(relation->rd_id); found != descriptors.end()) {

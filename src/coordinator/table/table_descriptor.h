@@ -17,6 +17,8 @@ extern "C" {
 
 namespace mpp {
 
+inline constexpr char kAccessMethodName[] = "mpp";
+
 struct TableDescriptor {
   TableSchema schema;
   Placement placement = Placement::kRoundRobin;
@@ -33,6 +35,10 @@ const TableAmRoutine* get_access_method();
 
 // Returns whether the relation uses the mpp access method. Does not throw.
 bool is_distributed_table(Relation relation);
+
+// Returns whether the table or, for all that is known without a lock, one of its children is
+// distributed. `table_oid` may be invalid. Throws HostError.
+bool may_be_distributed(Oid table_oid, bool includes_children);
 
 // Cached until the relation's relcache entry is invalidated. Throws Error or HostError.
 std::shared_ptr<const TableDescriptor> describe_table(Relation relation);

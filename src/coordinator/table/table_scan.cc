@@ -26,13 +26,16 @@ constexpr double kSampleSurplus = 1.2;
 struct ScanHandle {
   TableScanDescData base;
   MemoryContext context;
+  // Null, or registered until the scan ends.
+  Snapshot owned_snapshot;
   class TableScan* scan;
 };
 
 class TableScan {
  public:
   explicit TableScan(ScanHandle& handle)
-      : relation_(handle.base.rs_rd),
+      : handle_(handle),
+        relation_(handle.base.rs_rd),
         snapshot_(handle.base.rs_snapshot),
         row_context_(make_memory_context(handle.context)) {}
 
@@ -96,17 +99,31 @@ class TableScan {
   }
 
  private:
+  // end_scan() releases the snapshot. After an error its resource owner does, before this object
+  // is destroyed.
+  Snapshot replace_owned_snapshot() {
+    UnregisterSnapshot(std::exchange(handle_.owned_snapshot, nullptr));
+    return handle_.owned_snapshot = call_host([] { return RegisterSnapshot(GetLatestSnapshot()); });
+  }
+
   // During ALTER COLUMN TYPE only the slot has the types of the stored rows.
   void start_query(TupleDesc tuple_descriptor) {
     std::vector<ColumnSchema> columns = describe_columns(tuple_descriptor);
     converter_.emplace(columns);
     is_replicated_ = describe_table(relation_)->placement == Placement::kReplicated;
     columns.push_back({.column_number = kRowLocatorColumn});
-    check_storage_is_visible(relation_, snapshot_);
-    query_ = DistributedQuery::start_table_scan(relation_, snapshot_, std::move(columns),
+    Snapshot snapshot = snapshot_;
+    // A subscription searches for a row with a dirty snapshot, locks it, and repeats the scan if it
+    // has changed. It need not wait for an undecided insertion, which may as well come later.
+    if (snapshot->snapshot_type == SNAPSHOT_DIRTY) {
+      snapshot->xmin = snapshot->xmax = InvalidTransactionId;
+      snapshot = replace_owned_snapshot();
+    }
+    query_ = DistributedQuery::start_table_scan(relation_, snapshot, std::move(columns),
                                                 sample_fraction_);
   }
 
+  ScanHandle& handle_;
   Relation relation_;
   Snapshot snapshot_;
   MemoryContext row_context_;
@@ -137,7 +154,8 @@ TableScanDesc begin_scan(Relation relation, Snapshot snapshot, int key_count, Sc
     snapshot = RegisterSnapshot(GetLatestSnapshot());
     flags |= SO_TEMP_SNAPSHOT;
   }
-  if (key_count != 0 || parallel_scan != nullptr || !IsMVCCSnapshot(snapshot)) {
+  if (key_count != 0 || parallel_scan != nullptr ||
+      !(IsMVCCSnapshot(snapshot) || snapshot->snapshot_type == SNAPSHOT_DIRTY)) {
     refuse_scan(relation, "this kind of scan", "Create the table with USING heap.");
   }
   if ((flags & SO_TYPE_SEQSCAN) != 0) pgstat_count_heap_scan(relation);
@@ -148,14 +166,15 @@ TableScanDesc begin_scan(Relation relation, Snapshot snapshot, int key_count, Sc
   handle->base.rs_snapshot = snapshot;
   handle->base.rs_flags = flags;
   handle->context = context;
+  if ((flags & SO_TEMP_SNAPSHOT) != 0) handle->owned_snapshot = snapshot;
   handle->scan = call_cpp([&] { return make_in_context<TableScan>(context, *handle); });
   return &handle->base;
 }
 
 void end_scan(TableScanDesc descriptor) {
-  Snapshot owned_snapshot =
-      (descriptor->rs_flags & SO_TEMP_SNAPSHOT) != 0 ? descriptor->rs_snapshot : nullptr;
-  MemoryContextDelete(reinterpret_cast<ScanHandle*>(descriptor)->context);
+  const auto* handle = reinterpret_cast<ScanHandle*>(descriptor);
+  Snapshot owned_snapshot = handle->owned_snapshot;
+  MemoryContextDelete(handle->context);
   UnregisterSnapshot(owned_snapshot);
 }
 

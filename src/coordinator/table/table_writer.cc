@@ -6,6 +6,7 @@
 #include "common/hash.h"
 #include "coordinator/cluster/node_choice.h"
 #include "coordinator/cluster/transaction.h"
+#include "coordinator/table/logical_decoding.h"
 #include "coordinator/table/row_wait.h"
 #include "host/datum_conversion.h"
 #include "host/host_objects.h"
@@ -24,6 +25,8 @@ TableWriter::TableWriter(std::shared_ptr<const TableDescriptor> table, CommandId
       subtransaction_id_(GetCurrentSubTransactionId()),
       duplicate_key_action_(duplicate_key_action),
       last_writes_(get_node_count()) {
+  if (duplicate_key_action != DuplicateKeyAction::kReportIndexBuild)
+    note_table_change(table_->relation_oid);
   // Waiters use the subtransaction's xid.
   call_host([] { GetCurrentTransactionId(); });
 }

@@ -2,26 +2,21 @@
 
 #include <list>
 
+#include "coordinator/table/column_type_change.h"
 #include "coordinator/table/ddl_statement.h"
 #include "coordinator/table/storage_file.h"
 #include "coordinator/table/table_descriptor.h"
-#include "host/datum_conversion.h"
 #include "host/host_objects.h"
 
 extern "C" {
 #include "access/tableam.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
-#include "catalog/pg_inherits.h"
-#include "catalog/pg_type_d.h"
 #include "commands/dbcommands.h"
 #include "commands/defrem.h"
 #include "commands/extension.h"
 #include "commands/seclabel.h"
 #include "commands/tablecmds.h"
-#include "nodes/makefuncs.h"
-#include "parser/parse_coerce.h"
-#include "parser/parse_type.h"
 #include "tcop/utility.h"
 #include "utils/lsyscache.h"
 }
@@ -91,65 +86,6 @@ void prepare_table_creation(RangeVar* name, List*& definitions, char*& access_me
   }
 }
 
-bool may_keep_bytes(Oid old_type, Oid new_type) {
-  const auto is_timestamp = [](Oid type) {
-    return getBaseType(type) == TIMESTAMPOID || getBaseType(type) == TIMESTAMPTZOID;
-  };
-  Oid function_oid = InvalidOid;
-  return (is_timestamp(old_type) && is_timestamp(new_type)) ||
-         find_coercion_pathway(new_type, old_type, COERCION_ASSIGNMENT, &function_oid) ==
-             COERCION_PATH_RELABELTYPE;
-}
-
-// The host keeps the stored rows if a cast does not change a datum's bytes, but the nodes store
-// such types differently (integer and oid, for example). COALESCE(value) makes it rewrite them.
-void force_type_rewrite(Oid table_oid, AlterTableCmd* command) {
-  auto* column = castNode(ColumnDef, command->def);
-  const Oid old_type =
-      call_host([&] { return get_atttype(table_oid, get_attnum(table_oid, command->name)); });
-  const Oid new_type =
-      call_host([&] { return LookupTypeNameOid(nullptr, column->typeName, true); });
-  if (old_type == InvalidOid || new_type == InvalidOid ||
-      get_engine_type(old_type, -1).id == get_engine_type(new_type, -1).id) {
-    return;
-  }
-  call_host([&] {
-    if (column->raw_default == nullptr) {
-      if (!may_keep_bytes(old_type, new_type)) return;
-      const char generation = get_attgenerated(table_oid, get_attnum(table_oid, command->name));
-      if (generation == ATTRIBUTE_GENERATED_VIRTUAL) return;
-      if (generation == ATTRIBUTE_GENERATED_STORED) {
-        ereport(
-            ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("generated column \"%s\" of a distributed table cannot be changed to this type",
-                   command->name),
-            errhint("Drop the column and add it again."));
-      }
-      ColumnRef* reference = makeNode(ColumnRef);
-      reference->fields = lappend(NIL, makeString(command->name));
-      reference->location = -1;
-      column->raw_default = reinterpret_cast<Node*>(reference);
-    } else if (IsA(column->raw_default, A_Const)) {
-      return;
-    }
-    CoalesceExpr* coalesce = makeNode(CoalesceExpr);
-    coalesce->args = lappend(NIL, column->raw_default);
-    coalesce->location = -1;
-    column->raw_default = reinterpret_cast<Node*>(coalesce);
-  });
-}
-
-// Returns whether the table or, for all that is known without a lock, one of its children is
-// distributed.
-bool may_be_distributed(Oid table_oid, bool includes_children) {
-  return table_oid != InvalidOid && call_host([&] {
-           const Oid access_method_oid = get_table_am_oid(kAccessMethodName, true);
-           return access_method_oid != InvalidOid &&
-                  (get_rel_relam(table_oid) == access_method_oid ||
-                   (includes_children && has_subclass(table_oid)));
-         });
-}
-
 void prepare_alter_table(AlterTableStmt* statement, PlacementOptions& options) {
   for (int index = 0; index < list_length(statement->cmds); ++index) {
     auto* command = list_nth_node(AlterTableCmd, statement->cmds, index);
@@ -157,11 +93,9 @@ void prepare_alter_table(AlterTableStmt* statement, PlacementOptions& options) {
       auto* definitions = castNode(List, command->def);
       extract_placement_options(definitions, command->subtype == AT_ResetRelOptions, options);
       command->def = reinterpret_cast<Node*>(definitions);
-    } else if (command->subtype == AT_AlterColumnType) {
-      const Oid table_oid = find_relation(statement->relation);
-      if (may_be_distributed(table_oid, true)) force_type_rewrite(table_oid, command);
     }
   }
+  force_type_rewrites(statement);
 }
 
 // A new key needs a rewrite. Upgrading the host's ShareLock for it could deadlock with the
@@ -239,8 +173,19 @@ void run_statement(PlannedStmt* plan, const char* query_text, bool is_read_only_
     if (result.is_empty()) return nullptr;
     return make_in_context<PlacementOptions>(CurrentMemoryContext, std::move(result));
   });
-  (next_utility_hook != nullptr ? next_utility_hook : standard_ProcessUtility)(
-      plan, query_text, false, context, parameters, environment, receiver, completion);
+  const auto run_next_hook = [&] {
+    (next_utility_hook != nullptr ? next_utility_hook : standard_ProcessUtility)(
+        plan, query_text, false, context, parameters, environment, receiver, completion);
+  };
+  if (IsA(statement, AlterTableStmt) &&
+      castNode(AlterTableStmt, statement)->objtype == OBJECT_TYPE) {
+    call_cpp([&] {
+      alter_type_and_typed_tables(castNode(AlterTableStmt, statement), query_text,
+                                  [&] { call_host(run_next_hook); });
+    });
+  } else {
+    run_next_hook();
+  }
   DdlStatement* current = get_current_statement();
   if (current == nullptr) return;
   call_cpp([&] {
@@ -284,7 +229,10 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
     call_cpp([&] { prepare_object_drop({class_oid, object_oid, column_number}); });
   }
   DdlStatement* statement = get_current_statement();
-  if (class_oid != RelationRelationId || statement == nullptr) return;
+  if (statement == nullptr) return;
+  if (access == OAT_POST_CREATE || access == OAT_POST_ALTER)
+    statement->note_catalog_change(class_oid);
+  if (class_oid != RelationRelationId) return;
   if (access == OAT_POST_CREATE && column_number == 0) {
     call_cpp([&] { statement->note_created_relation(object_oid); });
   } else if (access == OAT_POST_ALTER && column_number != 0) {

@@ -2,8 +2,6 @@
 
 namespace mpp {
 
-inline constexpr char kAccessMethodName[] = "mpp";
-
 // Installs the hooks for DDL on distributed tables. Reports errors with ereport.
 void install_utility_hooks();
 
