@@ -13,10 +13,11 @@ CPP_FILES = $(shell find src tools bench -name '*.cc' -o -name '*.h')
 CONFIGURE = cmake -S . -B $(@D) -G Ninja -DCMAKE_BUILD_TYPE=Release \
   -DCMAKE_PREFIX_PATH=$(ENVIRONMENT) -DCMAKE_CXX_COMPILER_LAUNCHER=$(ENVIRONMENT)/bin/ccache \
   -DCMAKE_CXX_COMPILER=$$(echo $(ENVIRONMENT)/bin/*-conda-linux-gnu-g++)
+PYTEST = pytest -n $(PYTEST_JOBS) --dist worksteal --durations 20
 CTEST = ctest --output-on-failure --no-tests=error --timeout 900 -j $(CORE_COUNT) --test-dir
 
 .PHONY: build configure environment test unit-test integration-test sanitize sanitize-address \
-  sanitize-thread lint format demo package clean
+  sanitize-thread sanitize-integration lint format demo package clean
 .NOTPARALLEL:
 
 build: configure
@@ -40,7 +41,7 @@ unit-test: build
 	$(CTEST) build
 
 integration-test: build
-	pytest -n $(PYTEST_JOBS) --dist worksteal --durations 20 $(PYTEST_ARGUMENTS)
+	$(PYTEST) $(PYTEST_ARGUMENTS)
 
 build-asan/build.ninja: | environment
 	$(CONFIGURE) -DMPP_SANITIZE=address,undefined
@@ -56,6 +57,10 @@ sanitize-thread: CTEST_ARGUMENTS = --exclude-regex '^(Simulation|Stream)Test[.]'
 sanitize-address sanitize-thread:
 	ninja -C $(<D) unit_tests
 	$(CTEST) $(<D) $(CTEST_ARGUMENTS)
+
+sanitize-integration: build-asan/build.ninja
+	ninja -C $(<D)
+	MPP_BIN_DIRECTORY=$(CURDIR)/$(<D)/bin $(PYTEST) -m 'not measures_memory' $(PYTEST_ARGUMENTS)
 
 lint: configure
 	@echo clang-format; clang-format --dry-run --Werror $(CPP_FILES)

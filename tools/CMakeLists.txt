@@ -21,4 +21,11 @@ target_compile_definitions(mppctl PRIVATE MPP_VERSION="${PROJECT_VERSION}"
 target_link_libraries(mppctl PRIVATE absl::cleanup absl::strings CLI11::CLI11 fmt::fmt
                       nlohmann_json::nlohmann_json OpenSSL::Crypto PkgConfig::LIBPQ
                       Threads::Threads tomlplusplus::tomlplusplus)
+if(MPP_SANITIZE MATCHES address)
+  execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libasan.so
+                  OUTPUT_VARIABLE sanitizer_runtime OUTPUT_STRIP_TRAILING_WHITESPACE)
+  target_sources(mppctl PRIVATE sanitized_servers.cc)
+  set_source_files_properties(sanitized_servers.cc PROPERTIES
+                              COMPILE_DEFINITIONS MPP_SANITIZER_RUNTIME="${sanitizer_runtime}")
+endif()
 install(TARGETS mppctl DESTINATION ${PG_BINDIR})
