@@ -1,5 +1,7 @@
 """A backup taken under load restores to one consistent state; a damaged one restores nothing."""
 
+import hashlib
+import json
 import random
 import shutil
 import threading
@@ -172,6 +174,48 @@ def test_damaged_backups_and_occupied_targets_are_refused(cluster, tmp_path):
         with pytest.raises(RuntimeError, match=message), restore(backup, tmp_path / "restored"):
             pass
         path.write_bytes(content)
+
+
+def flip_middle_bit(content):
+    index = len(content) // 2
+    return content[:index] + bytes([content[index] ^ 1]) + content[index + 1 :]
+
+
+def find_largest_segment(node_directory):
+    return max(node_directory.glob("mpp_segments/*.segment"), key=lambda path: path.stat().st_size)
+
+
+def test_damaged_or_missing_source_file_fails_the_backup(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE TABLE amounts AS SELECT hashint4(generate_series(1, 100000))")
+    path = find_largest_segment(cluster.data_nodes[0].data_directory)
+    path.write_bytes(flip_middle_bit(path.read_bytes()))
+    assert "checksum" in back_up(cluster, tmp_path / "damaged", check=False).stderr
+    path.unlink()
+    assert "is missing" in back_up(cluster, tmp_path / "missing", check=False).stderr
+    assert not list(tmp_path.glob("*/manifest.json"))
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_damage_that_the_manifest_confirms_is_refused(cluster, tmp_path, is_missing):
+    backup = tmp_path / "backup"
+    back_up(cluster, backup)
+    path = find_largest_segment(backup / "data0")
+    manifest = json.loads((backup / "manifest.json").read_text())
+    files, name = manifest["content"]["files"], str(path.relative_to(backup))
+    if is_missing:
+        path.unlink()
+        del files[name]
+    else:
+        path.write_bytes(flip_middle_bit(path.read_bytes()))
+        files[name]["sha256"] = hashlib.sha256(path.read_bytes()).hexdigest()
+    content = json.dumps(manifest["content"], separators=(",", ":"), sort_keys=True)
+    manifest["sha256"] = hashlib.sha256(content.encode()).hexdigest()
+    (backup / "manifest.json").write_text(json.dumps(manifest))
+
+    assert path.name in run_mppctl("verify-backup", "--from", backup, check=False).stderr
+    with pytest.raises(RuntimeError, match=path.name), restore(backup, tmp_path / "restored"):
+        pass
 
 
 def test_stalled_backup_does_not_block_commits(cluster):

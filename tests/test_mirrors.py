@@ -173,6 +173,21 @@ def test_mirror_whose_wal_is_gone_is_copied(start_cluster):
     assert cluster.fetch_value(make_balance_query()) == 0
 
 
+def test_damaged_copy_does_not_replace_an_intact_one(cluster):
+    primary, mirror = cluster.data_nodes[0], cluster.mirrors[0]
+    cluster.execute(f"CREATE TABLE bulk AS SELECT hashint4(generate_series(1, {BULK_ROW_COUNT}))")
+    path = next(primary.data_directory.glob("mpp_segments/*.segment"))
+    content = path.read_bytes()
+    mirror_path = mirror.data_directory / "mpp_segments" / path.name
+    wait_until(lambda: mirror_path.read_bytes() == content, ignored_errors=(OSError,))
+    mirror_path.write_bytes(content[:1000] + bytes([content[1000] ^ 1]) + content[1001:])
+    primary.kill()
+    wait_for_pair(cluster, 0, mirror.name, "stale")
+    arguments = ("--dir", cluster.directory, "--node", primary.name, "--timeout", 3)
+    assert run_mppctl("start", *arguments, check=False).returncode != 0
+    assert path.read_bytes() == content
+
+
 def test_coordinator_pause_causes_no_failover(cluster, workload):
     with cluster.coordinator.pause():
         # The nodes close their connections after mpp.peer_timeout.

@@ -8,6 +8,7 @@
 #include "mppctl/commands.h"
 #include "mppctl/connection.h"
 #include "mppctl/replication.h"
+#include "mppctl/segment_verification.h"
 #include "mppctl/standby.h"
 
 namespace mppctl {
@@ -193,18 +194,10 @@ class Backup {
         "SELECT pg_drop_replication_slot('mpp_backup_' || pg_backend_pid())");
   }
 
-  // Files that no record names may be partial or vanish. The restored node removes them.
   void copy_data_node(size_t index, Progress& progress) {
     Connection& connection = *nodes_[index];
     const fs::path directory = get_backup_node_name(index);
     fs::create_directories(output_directory_ / directory / mpp::kSegmentDirectory);
-    const auto segments = connection.execute_statement(
-        fmt::format("SELECT name, size FROM pg_ls_dir('{0}') AS name, "
-                    "pg_stat_file('{0}/' || name, true) WHERE NOT isdir",
-                    mpp::kSegmentDirectory)
-            .c_str());
-    for (const auto& row : segments) progress.expected_bytes += std::stoull(row[1]);
-
     const fs::path records_path = directory / mpp::kRestoredRecordsFileName;
     FileSink records(output_directory_ / records_path, progress);
     connection.copy_out("COPY mpp_internal.records TO STDOUT (FORMAT binary)",
@@ -216,13 +209,24 @@ class Backup {
     // An open snapshot would keep the record table from being vacuumed.
     connection.execute_statement("COMMIT");
 
-    for (const auto& row : segments) {
-      const fs::path name = mpp::kSegmentDirectory / fs::path(row[0]).filename();
-      FileSink sink(output_directory_ / directory / name, progress);
-      download_file(connection, name, std::stoull(row[1]), sink);
-      add_file(directory / name, sink.finish());
+    try {
+      const SegmentFileSizes files =
+          list_segment_files(read_file(output_directory_ / records_path).value());
+      for (const auto& [file_name, byte_count] : files) progress.expected_bytes += byte_count;
+      for (const auto& [file_name, byte_count] : files) {
+        const fs::path path = fs::path(mpp::kSegmentDirectory) / file_name;
+        FileSink sink(output_directory_ / directory / path, progress);
+        if (download_file(connection, path, byte_count, sink) != byte_count) {
+          throw_error("segment file \"{}\" is missing or truncated", file_name);
+        }
+        add_file(directory / path, sink.finish());
+      }
+      nodes_[index].reset();
+      verify_segment_files(output_directory_ / directory, files);
+    } catch (const std::exception& error) {
+      throw_error("could not back up node \"{}\": {}", config_.nodes.at(index + 1).name,
+                  error.what());
     }
-    nodes_[index].reset();
   }
 
   void summarize_other_files(Progress& progress) {

@@ -6,6 +6,7 @@
 #include "mppctl/backup_files.h"
 #include "mppctl/commands.h"
 #include "mppctl/data_directory.h"
+#include "mppctl/segment_verification.h"
 
 namespace mppctl {
 namespace {
@@ -52,6 +53,11 @@ class BackupReader {
       if (!relative_path) continue;
       copy_file(path, target.empty() ? target : target / *relative_path, progress);
       if (!target.empty()) set_owner(target / *relative_path, account);
+    }
+    if (node_name != kBackupCoordinatorName) {
+      const fs::path node_directory = target.empty() ? directory_ / node_name : target;
+      const std::string records = read_file(node_directory / mpp::kRestoredRecordsFileName).value();
+      verify_segment_files(node_directory, list_segment_files(records));
     }
     // Children first, so that the account cannot interfere with root's copy.
     for (auto path = directories.rbegin(); path != directories.rend(); ++path) {
