@@ -8,6 +8,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "storage/io/buffer_arena.h"
+
 namespace mpp {
 namespace {
 
@@ -78,8 +80,7 @@ SharedBytes SegmentSource::read_range(ByteRange range) const {
   const uint64_t skipped_count = range.offset % alignment;
   const uint64_t needed_count = skipped_count + range.byte_count;
   const uint64_t requested_count = (needed_count + alignment - 1) / alignment * alignment;
-  const auto buffer =
-      std::make_shared_for_overwrite<char[]>(requested_count + alignment + kSourcePaddingBytes);
+  const auto buffer = allocate_segment_buffer(requested_count + alignment + kSourcePaddingBytes);
   char* const start = buffer.get() + -reinterpret_cast<uintptr_t>(buffer.get()) % alignment;
   for (uint64_t read_count = 0; read_count < needed_count;) {
     const ssize_t count = pread(file.descriptor, start + read_count, requested_count - read_count,

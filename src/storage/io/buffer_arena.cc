@@ -1,0 +1,129 @@
+#include "storage/io/buffer_arena.h"
+
+#include <absl/base/no_destructor.h>
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <sanitizer/asan_interface.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <mutex>
+#include <span>
+
+#include "common/memory_pool.h"
+
+namespace mpp {
+namespace {
+
+// Address space is reserved in regions of this size, so a terabyte takes 1,024 mappings.
+constexpr size_t kRegionBytes = size_t{1} << 30;
+// Released memory is kept for reuse up to this size, plus an eighth of the allocated memory.
+constexpr size_t kMinRetainedBytes = size_t{8} << 20;
+
+size_t round_up(size_t value, size_t unit) { return (value + unit - 1) / unit * unit; }
+
+// Disjoint address ranges. Adjacent ones are coalesced.
+class FreeRanges {
+ public:
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+
+  void add_range(std::span<char> range) {
+    if (const auto next = sizes_.find(range.data() + range.size()); next != sizes_.end()) {
+      range = {range.data(), range.size() + remove_range(next->first).size()};
+    }
+    if (const auto next = sizes_.lower_bound(range.data()); next != sizes_.begin()) {
+      if (const auto [start, size] = *std::prev(next); start + size == range.data()) {
+        range = {start, remove_range(start).size() + range.size()};
+      }
+    }
+    sizes_.emplace(range.data(), range.size());
+    ranges_by_size_.emplace(range.size(), range.data());
+    byte_count_ += range.size();
+  }
+
+  // Takes `byte_count` bytes from the smallest range that has them. Returns null if there is none.
+  char* take_bytes(size_t byte_count) {
+    const auto entry = ranges_by_size_.lower_bound({byte_count, nullptr});
+    if (entry == ranges_by_size_.end()) return nullptr;
+    const std::span<char> range = remove_range(entry->second);
+    if (range.size() > byte_count) add_range(range.subspan(byte_count));
+    return range.data();
+  }
+
+  std::span<char> take_largest_range() { return remove_range(ranges_by_size_.rbegin()->second); }
+
+ private:
+  std::span<char> remove_range(char* start) {
+    const size_t size = sizes_.extract(start).mapped();
+    ranges_by_size_.erase({size, start});
+    byte_count_ -= size;
+    return {start, size};
+  }
+
+  absl::btree_map<char*, size_t> sizes_;
+  absl::btree_set<std::pair<size_t, char*>> ranges_by_size_;
+  size_t byte_count_ = 0;
+};
+
+class BufferArena {
+ public:
+  char* allocate_bytes(size_t byte_count) {
+    const std::scoped_lock lock(mutex_);
+    char* start = resident_ranges_.take_bytes(byte_count);
+    if (start == nullptr) start = unbacked_ranges_.take_bytes(byte_count);
+    if (start == nullptr) {
+      reserve_region(round_up(byte_count, kRegionBytes));
+      start = unbacked_ranges_.take_bytes(byte_count);
+    }
+    allocated_bytes_ += byte_count;
+    ASAN_UNPOISON_MEMORY_REGION(start, byte_count);
+    return start;
+  }
+
+  void release_bytes(std::span<char> range) {
+    ASAN_POISON_MEMORY_REGION(range.data(), range.size());
+    const std::scoped_lock lock(mutex_);
+    allocated_bytes_ -= range.size();
+    resident_ranges_.add_range(range);
+    while (resident_ranges_.get_byte_count() > kMinRetainedBytes + allocated_bytes_ / 8) {
+      return_pages(resident_ranges_.take_largest_range());
+    }
+  }
+
+ private:
+  void reserve_region(size_t byte_count) {
+    void* region = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE,
+                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (region == MAP_FAILED) throw std::bad_alloc();
+    madvise(region, byte_count, MADV_HUGEPAGE);
+    unbacked_ranges_.add_range({static_cast<char*>(region), byte_count});
+  }
+
+  void return_pages(std::span<char> range) {
+    const size_t page_bytes = getpagesize();
+    const size_t offset = -reinterpret_cast<uintptr_t>(range.data()) % page_bytes;
+    if (range.size() >= offset + page_bytes) {
+      madvise(&range[offset], (range.size() - offset) / page_bytes * page_bytes, MADV_DONTNEED);
+    }
+    unbacked_ranges_.add_range(range);
+  }
+
+  std::mutex mutex_;
+  // Free ranges that still have their pages, and those whose pages the kernel has taken back.
+  FreeRanges resident_ranges_;
+  FreeRanges unbacked_ranges_;
+  size_t allocated_bytes_ = 0;
+};
+
+}  // namespace
+
+std::shared_ptr<char> allocate_segment_buffer(size_t byte_count) {
+  static absl::NoDestructor<BufferArena> arena;
+  byte_count = round_up(byte_count, kCacheLineBytes);
+  return {arena->allocate_bytes(byte_count),
+          [byte_count](char* start) { arena->release_bytes({start, byte_count}); }};
+}
+
+}  // namespace mpp
