@@ -242,6 +242,8 @@ SET_OPERATIONS = """
 """
 
 SUBQUERIES = """
+    WITH sorted AS (WITH few AS (SELECT id FROM orders WHERE id < 4 LIMIT 5)
+        SELECT a.id FROM few a, few b ORDER BY 1 LIMIT 4) SELECT * FROM sorted a, sorted b, regions;
     SELECT id FROM customers c WHERE EXISTS (SELECT 1 / 0 FROM orders
         WHERE customer = c.id LIMIT 1);
     SELECT id FROM customers c WHERE NOT EXISTS (SELECT FROM orders WHERE customer > c.id);
@@ -302,8 +304,6 @@ MIXED_QUERIES = """
         WHERE EXISTS (SELECT FROM orders WHERE id = 1);
     SELECT code, quantity, array_agg(id ORDER BY id) FROM orders GROUP BY CUBE (code, quantity);
     SELECT array_agg(id) FROM (SELECT id FROM orders ORDER BY price, id) s;
-    WITH sorted AS (WITH few AS (SELECT id FROM orders WHERE id < 4 LIMIT 5)
-        SELECT a.id FROM few a, few b ORDER BY 1 LIMIT 4) SELECT * FROM sorted a, sorted b, regions;
     SELECT ARRAY[price], count(*) FROM orders GROUP BY 1;
     SELECT tags, count(*) FROM orders GROUP BY ROLLUP (tags);
     SELECT unnest(tags), generate_series(1, quantity) FROM orders;

@@ -7,4 +7,5 @@ from random_sql.comparison import compare_random_queries
 def test_random_queries_equal_postgresql(connection, seed):
     outcome = compare_random_queries(connection, seed, query_count=150)
     assert outcome.differences == []
-    assert outcome.nonempty_count > 10
+    assert outcome.nonempty_count >= 60
+    assert outcome.distributed_count >= 100

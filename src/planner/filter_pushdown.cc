@@ -5,6 +5,7 @@
 #include "execution/expression_evaluator.h"
 #include "planner/plan_tree.h"
 #include "planner/predicates.h"
+#include "planner/value_identity.h"
 #include "planner/window_rewrites.h"
 
 namespace mpp {
@@ -38,12 +39,12 @@ Filters merge_filters(Filters inner, Filters outer) {
   return split_conjuncts(std::move(inner));
 }
 
-bool is_leakproof(const Expression& filter) {
+bool can_pass_barrier(const Expression& filter) {
   bool has_host_call = false;
   visit_expression(filter, [&](const Expression& part) {
     has_host_call = has_host_call || part.kind == ExpressionKind::kHostCall;
   });
-  return !has_host_call && !can_raise_error(filter);
+  return !has_host_call && !can_raise_error(filter) && !distinguishes_equal_values(filter);
 }
 
 PlanNode make_empty_node(const PlanNode& replaced) {
@@ -81,7 +82,7 @@ class FilterPushdown {
       // The empty barrier stays, so that join reordering does not cross it either.
       node.children[0] = push_filters(
           std::move(node.children[0]),
-          merge_filters(std::move(own_filters), extract_filters(filters, is_leakproof)));
+          merge_filters(std::move(own_filters), extract_filters(filters, can_pass_barrier)));
       return add_filter(std::move(node), std::move(filters));
     }
     if (get_operator<JoinOperator>(node) != nullptr) {

@@ -309,7 +309,9 @@ class PhysicalPlanner {
 
   Subplan plan_operator(SortOperator& sort, PlanNode& node, Requirement requirement) {
     Subplan subplan = plan_node(std::move(node.children[0]));
-    if (!requirement.is_order_preserved && !sort.row_limit) return subplan;
+    const bool is_sorted =
+        subplan.distribution.is_on_coordinator() && is_sorted_by_window(subplan.node, sort.keys);
+    if ((is_sorted || !requirement.is_order_preserved) && !sort.row_limit) return subplan;
     const std::optional<int64_t> own_limit = sort.row_limit;
     if (!sort.row_limit) sort.row_limit = requirement.row_limit;
     if (!own_limit && gather_sorted_rows(subplan, sort)) return subplan;

@@ -51,15 +51,6 @@ void collect_available_columns(const PlanNode& node, ColumnSet& columns) {
   }
 }
 
-template <typename Predicate>
-bool has_subexpression(const Expression& expression, Predicate predicate) {
-  poll_interrupts();
-  return predicate(expression) ||
-         std::ranges::any_of(expression.arguments, [&](const Expression& argument) {
-           return has_subexpression(argument, predicate);
-         });
-}
-
 bool has_operator_expression(const Operator& operation, bool (*predicate)(const Expression&)) {
   return std::visit(
       absl::Overload{

@@ -72,6 +72,15 @@ bool passes_child_columns(const Operator& operation, size_t child_index);
 // Returns every column that `node` can emit.
 ColumnSet get_available_columns(const PlanNode& node);
 
+template <typename Predicate>
+bool has_subexpression(const Expression& expression, Predicate predicate) {
+  poll_interrupts();
+  return predicate(expression) ||
+         std::ranges::any_of(expression.arguments, [&](const Expression& argument) {
+           return has_subexpression(argument, predicate);
+         });
+}
+
 bool reads_any(const Expression& expression, const ColumnSet& columns);
 bool reads_only(const Expression& expression, const ColumnSet& columns);
 bool is_volatile(const Expression& expression);

@@ -64,9 +64,15 @@ PlanNode join_window_totals(QueryPlan& plan, const WindowOperator& window,
 }
 
 bool is_sorted_by_window(PlanNode& node, const std::vector<SortKey>& keys) {
-  if (get_operator<ProjectOperator>(node)) return is_sorted_by_window(node.children[0], keys);
+  if (get_operator<ProjectOperator>(node) || get_operator<FilterOperator>(node))
+    return is_sorted_by_window(node.children[0], keys);
   const auto* window = get_operator<WindowOperator>(node);
-  return window != nullptr && window->partition_keys.empty() && window->order_keys == keys;
+  if (window == nullptr || !window->partition_keys.empty()) return false;
+  return window->order_keys == keys ||
+         std::ranges::any_of(window->functions, [&](const WindowFunction& function) {
+           return function.kind == WindowFunctionKind::kRowNumber &&
+                  keys == std::vector<SortKey>{{function.column_id}};
+         });
 }
 
 }  // namespace mpp

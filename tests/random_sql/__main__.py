@@ -30,7 +30,7 @@ def main():
     parser.add_argument("--queries-per-seed", type=int, default=500)
     parser.add_argument("--jobs", type=int, default=4)
     args = parser.parse_args()
-    compared_count = nonempty_count = difference_count = 0
+    compared_count = nonempty_count = distributed_count = difference_count = 0
     with ProcessPoolExecutor(args.jobs) as pool:
         futures = [
             pool.submit(run_seed, args.connection_string, seed, args.queries_per_seed)
@@ -40,10 +40,14 @@ def main():
             outcome = future.result()
             compared_count += outcome.compared_count
             nonempty_count += outcome.nonempty_count
+            distributed_count += outcome.distributed_count
             difference_count += len(outcome.differences)
             for difference in outcome.differences:
                 print(difference, flush=True)
-    print(f"{compared_count} queries, {nonempty_count} with rows, {difference_count} differences")
+    print(
+        f"{compared_count} queries, {nonempty_count} with rows,"
+        f" {distributed_count} run by the engine, {difference_count} differences"
+    )
     return int(difference_count > 0)
 
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import psycopg
 
-from random_sql.queries import QueryGenerator
+from random_sql.hazards import HazardGenerator
 from random_sql.schemas import DISTRIBUTED_SCHEMA, REFERENCE_SCHEMA, create_tables
 
 
@@ -13,6 +13,8 @@ from random_sql.schemas import DISTRIBUTED_SCHEMA, REFERENCE_SCHEMA, create_tabl
 class Outcome:
     compared_count: int = 0
     nonempty_count: int = 0
+    # The queries that the engine runs as a whole.
+    distributed_count: int = 0
     differences: list = field(default_factory=list)
 
 
@@ -29,11 +31,13 @@ def compare_random_queries(connection, seed, query_count):
     rng = random.Random(seed)
     connection.prepare_threshold = None
     connection.execute("SET jit = off")
+    # A parallel plan would change the order of the reference rows.
+    connection.execute("SET max_parallel_workers_per_gather = 0")
     connection.execute(f"SET mpp.consolidated_node_count = {seed % 3}")
     tables = create_tables(rng, connection)
     outcome = Outcome()
     while outcome.compared_count < query_count:
-        query = QueryGenerator(rng, tables).draw_query(depth=2)
+        query = HazardGenerator(rng, tables).draw_query(depth=2)
         try:
             connection.execute("SET statement_timeout = '2s'")
             expected = fetch_result(connection, REFERENCE_SCHEMA, query)
@@ -55,6 +59,8 @@ def compare_random_queries(connection, seed, query_count):
             if connection.closed:
                 break
             continue
+        top_node = connection.execute(f"EXPLAIN {query.sql}").fetchone()[0]
+        outcome.distributed_count += top_node.startswith("Custom Scan (MppQuery)")
         if actual != expected:
             missing = [row for row in expected[1] if row not in actual[1]]
             extra = [row for row in actual[1] if row not in expected[1]]

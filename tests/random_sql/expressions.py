@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from random_sql.schemas import COLUMN_TYPES, draw_literal
 
 TYPE_CLASSES = ["int"] * 4 + ["numeric"] * 2 + ["text"] * 2
-TYPE_CLASSES += ["float", "char", "date", "timestamp", "bool", "uuid"]
+TYPE_CLASSES += ["float", "char", "date", "timestamp", "bool", "uuid", "interval"]
 COMPARISONS = ["=", "=", "<>", "<", "<=", ">", ">="]
 
 # Per result class; {name} stands for an operand of that class.
@@ -21,6 +21,11 @@ TEMPLATES = {
         "extract(month FROM {date})::integer",
         "strpos({text}, 'a')",
         "{bool}::integer",
+        # These distinguish equal values.
+        "scale({numeric})",
+        "length({numeric}::text)",
+        "length({float}::text)",
+        "extract(day FROM {interval})::integer",
     ],
     "numeric": [
         "({numeric} + {numeric})",
@@ -50,6 +55,7 @@ TEMPLATES = {
         "{date}::timestamp",
         "date_trunc('month', {timestamp})",
         "({timestamp} + interval '1 month 2 hours')",
+        "({date} + {interval})",
     ],
     "bool": [
         "({bool} AND {bool})",
@@ -64,6 +70,22 @@ TEMPLATES = {
         "({date} < {timestamp})",
     ],
     "uuid": ["{uuid}"],
+    "interval": ["({interval} + {interval})", "({interval} * 2)"],
+}
+
+# Per operand class: an integer expression that distinguishes equal values.
+IDENTITY_TEMPLATES = {
+    "numeric": "scale({})",
+    "float": "length({}::text)",
+    "interval": "extract(day FROM {})::integer",
+}
+
+# Per operand class: a guard, and an integer expression that raises an error only if that is false.
+PARTIAL_TEMPLATES = {
+    "int": ("({0} <> 0)", "(100 / {0})"),
+    "numeric": ("({0} <> 0)", "length((1 / {0})::text)"),
+    "float": ("({0} >= 0)", "length(floor(sqrt({0}))::text)"),
+    "text": ("pg_input_is_valid(replace({0}, 'a', '1'), 'int')", "replace({0}, 'a', '1')::int"),
 }
 
 
@@ -76,6 +98,7 @@ class Operand:
 def canonicalize(operand):
     """Give equal values one spelling, since a group may show any of its members."""
     template = {"numeric": "round({}, 2)", "float": "({} + 0)", "char": "{}::char(4)"}
+    template["interval"] = "justify_interval({})"
     return Operand(template.get(operand.type_class, "{}").format(operand.sql), operand.type_class)
 
 
@@ -91,6 +114,23 @@ class ExpressionGenerator:
     def draw_operand(self, depth=1):
         type_class = self.rng.choice(self.columns).type_class
         return Operand(self.draw_expression(type_class, depth), type_class)
+
+    def draw_partial_operand(self):
+        """Return a guard, and an operand that may be evaluated only where the guard holds."""
+        candidates = [column for column in self.columns if column.type_class in PARTIAL_TEMPLATES]
+        if not candidates:
+            return "true", self.draw_operand()
+        column = self.rng.choice(candidates)
+        guard, value = (sql.format(column.sql) for sql in PARTIAL_TEMPLATES[column.type_class])
+        return guard, Operand(value, "int")
+
+    def draw_identity_operand(self):
+        """Return an operand that distinguishes the equal values of a column, if one has them."""
+        candidates = [column for column in self.columns if column.type_class in IDENTITY_TEMPLATES]
+        if not candidates:
+            return Operand(self.draw_expression("int", 1), "int")
+        column = self.rng.choice(candidates)
+        return Operand(IDENTITY_TEMPLATES[column.type_class].format(column.sql), "int")
 
     def draw_predicate(self, depth):
         rng = self.rng

@@ -158,6 +158,8 @@ class QueryGenerator:
         if type_class in ("int", "numeric", "float"):
             result_class = "float" if type_class == "float" else "numeric"
             results |= {"sum": result_class, "avg": result_class}
+        if type_class == "interval":
+            results["avg"] = "interval"
         if type_class == "bool":
             results |= {"bool_and": "bool", "bool_or": "bool"}
         elif type_class != "uuid":

@@ -201,6 +201,13 @@ void explain_node(PlanState* node, List* ancestors, const char* relationship, co
   }
 }
 
+ExecutorRun_hook_type next_run_hook;
+
+void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
+  if (row_limit != 0) apply_row_limit(query->planstate);
+  (next_run_hook != nullptr ? next_run_hook : standard_ExecutorRun)(query, direction, row_limit);
+}
+
 void invalidate_cached_plans(int new_value, void* /*extra*/) {
   if (new_value != min_row_count) ResetPlanCache();
 }
@@ -215,6 +222,7 @@ void initialize_modifications() {
       GUC_EXPLAIN, nullptr, invalidate_cached_plans, nullptr);
   RegisterCustomScanMethods(&kModifyScanMethods);
   next_planner_hook = std::exchange(planner_hook, plan_statement);
+  next_run_hook = std::exchange(ExecutorRun_hook, run_executor);
   next_explain_hook = std::exchange(explain_per_node_hook, explain_node);
 }
 

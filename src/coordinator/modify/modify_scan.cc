@@ -45,6 +45,11 @@ class ModifiedTable final : public RowDestination {
     return std::move(result.statistics);
   }
 
+  bool take_over_after_error() override {
+    result.rollback_reason = "an error for a row that the statement may not need";
+    return true;
+  }
+
   PlanState* change_scan = nullptr;
   Index range_table_index = 0;
   AttemptInput input;
@@ -77,6 +82,10 @@ class Modification {
     if (!std::exchange(has_started_, true)) apply_on_nodes();
     if (returned_rows_ && returned_rows_->get_row_count() > 0) return returned_rows_->fetch_row();
     return needs_host() ? ExecProcNode(&host_node_->ps) : nullptr;
+  }
+
+  void leave_to_host() {
+    if (!std::exchange(has_started_, true)) rollback_reason_ = "the caller limits the row count";
   }
 
   void release() {
@@ -278,5 +287,11 @@ Node* create_scan_state(CustomScan* /*plan*/) {
 }  // namespace
 
 const CustomScanMethods kModifyScanMethods{"MppModify", create_scan_state};
+
+void apply_row_limit(PlanState* root) {
+  if (IsA(root, CustomScanState) && as<CustomScanState>(root)->methods == &kExecutorMethods) {
+    get_modification(as<CustomScanState>(root)).leave_to_host();
+  }
+}
 
 }  // namespace mpp

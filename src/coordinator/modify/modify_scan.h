@@ -10,4 +10,8 @@ namespace mpp {
 
 extern const CustomScanMethods kModifyScanMethods;
 
+// Called before the executor runs `root` with a row limit, as SPI can. The host stops a
+// modification after that many RETURNING rows, whereas the data nodes would change all rows.
+void apply_row_limit(PlanState* root);
+
 }  // namespace mpp

@@ -12,6 +12,7 @@
 #include "coordinator/table/table_writer.h"
 #include "coordinator/table/write_buffer.h"
 #include "host/host_objects.h"
+#include "host/subtransaction.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -212,25 +213,6 @@ class NodeAttempt {
   std::map<std::pair<NodeIndex, RowAction>, std::vector<int64_t>> deferred_rows_;
   size_t deferred_row_count_ = 0;
 };
-
-// Rolls the subtransaction back if `function` throws. Memory and resources stay the caller's, since
-// the statement's host plans outlive the subtransaction.
-void run_in_subtransaction(absl::FunctionRef<void()> function) {
-  const auto call_in_caller_context = [context = CurrentMemoryContext,
-                                       owner = CurrentResourceOwner](void (*step)()) {
-    call_host(step);
-    MemoryContextSwitchTo(context);
-    CurrentResourceOwner = owner;
-  };
-  call_in_caller_context([] { BeginInternalSubTransaction(nullptr); });
-  try {
-    function();
-  } catch (...) {
-    call_in_caller_context(RollbackAndReleaseCurrentSubTransaction);
-    throw;
-  }
-  call_in_caller_context(ReleaseCurrentSubTransaction);
-}
 
 }  // namespace
 

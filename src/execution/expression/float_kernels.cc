@@ -69,6 +69,21 @@ void add_operators(KernelRegistry& registry, const std::string& prefix) {
       [](double left, double right) { return divide_floats<Float>(left, right); }, are_nonzero);
 }
 
+// The host's statistical aggregates let their products and quotients underflow to zero.
+void add_statistics_operators(KernelRegistry& registry) {
+  const auto add = [&](std::string_view name, auto operation, double (*checked)(double, double)) {
+    add_operator<double>(
+        registry, name, operation,
+        [=](double left, double right) {
+          const double result = operation(left, right);
+          return result == 0 ? result : checked(left, right);
+        },
+        [](double, double) { return false; });
+  };
+  add("multiply_moments", std::multiplies{}, multiply_floats<double>);
+  add("divide_moments", std::divides{}, divide_floats<double>);
+}
+
 Vector round_to_integers(TypeId type_id, Arguments arguments) {
   return map_rows(type_id, arguments, [=](double value) {
     constexpr double kBeyondInt64 = 0x1p64;
@@ -153,6 +168,7 @@ void throw_float_underflow() {
 void register_float_kernels(KernelRegistry& registry) {
   add_operators<float>(registry, "float4");
   for (const char* prefix : {"float8", "float48", "float84"}) {
+    add_statistics_operators(registry);
     add_operators<double>(registry, prefix);
   }
   register_functions(registry);

@@ -77,6 +77,12 @@ class AggregateExpander {
   [[nodiscard]] Expression apply(Oid function_oid, Expression left, Expression right) const {
     return calls_.make_call(function_oid, {std::move(left), std::move(right)});
   }
+  static Expression multiply(Expression left, Expression right) {
+    return make_function("multiply_moments", kFloat64Type, {std::move(left), std::move(right)});
+  }
+  static Expression divide(Expression left, Expression right) {
+    return make_function("divide_moments", kFloat64Type, {std::move(left), std::move(right)});
+  }
   static Expression require_count(const Expression& count, bool is_sample, Expression result) {
     return make_conditional(make_comparison(Comparison::kGreater, count, make_int64(is_sample)),
                             std::move(result));
@@ -85,8 +91,8 @@ class AggregateExpander {
   // The sum of no rows is NULL, so the division never sees a count of 0.
   Expression expand_average(const Expression& value) {
     if (is_float(value.type.id)) {
-      return apply(F_FLOAT8DIV, add_float_sum(calls_.cast_to_float64(value)),
-                   calls_.cast_to_float64(add_count(value)));
+      return divide(add_float_sum(calls_.cast_to_float64(value)),
+                    calls_.cast_to_float64(add_count(value)));
     }
     return apply(F_NUMERIC_DIV, add_numeric_sum(value), calls_.cast_to_numeric(add_count(value)));
   }
@@ -109,19 +115,17 @@ class AggregateExpander {
   // so `x` and `y` are already near their means, and the rest is corrected for.
   Expression add_comoment(const Expression& x, const Expression& y, const Expression& count) {
     const Expression correction =
-        apply(F_FLOAT8DIV, apply(F_FLOAT8MUL, add_float_sum(x), add_float_sum(y)),
-              calls_.cast_to_float64(count));
-    Expression moment = apply(F_FLOAT8MI, add_float_sum(apply(F_FLOAT8MUL, x, y)), correction);
+        divide(multiply(add_float_sum(x), add_float_sum(y)), calls_.cast_to_float64(count));
+    Expression moment = apply(F_FLOAT8MI, add_float_sum(multiply(x, y)), correction);
     if (x != y) return moment;
     return make_conditional(make_comparison(Comparison::kLess, moment, make_float64(0)),
                             make_float64(0), moment);
   }
 
   Expression divide_by_count(Expression moment, const Expression& count, bool is_sample) {
-    return require_count(
-        count, is_sample,
-        apply(F_FLOAT8DIV, std::move(moment),
-              apply(F_FLOAT8MI, calls_.cast_to_float64(count), make_float64(is_sample))));
+    return require_count(count, is_sample,
+                         divide(std::move(moment), apply(F_FLOAT8MI, calls_.cast_to_float64(count),
+                                                         make_float64(is_sample))));
   }
 
   Expression expand_float_variance(const Expression& value, bool is_sample, bool is_root) {
@@ -156,18 +160,15 @@ class AggregateExpander {
     const auto is_nonzero = [](const Expression& moment) {
       return make_comparison(Comparison::kNotEqual, moment, make_float64(0));
     };
-    const Expression product = apply(F_FLOAT8MUL, sxx, syy);
-    Expression result = apply(F_FLOAT8DIV, sxy, sxx);
+    const Expression product = multiply(sxx, syy);
+    Expression result = divide(sxy, sxx);
     if (name == "corr") {
-      result = make_conditional(is_nonzero(syy),
-                                apply(F_FLOAT8DIV, sxy, calls_.make_call(F_DSQRT, {product})));
+      result = make_conditional(is_nonzero(syy), divide(sxy, calls_.make_call(F_DSQRT, {product})));
     } else if (name == "regr_r2") {
-      result = make_conditional(is_nonzero(syy),
-                                apply(F_FLOAT8DIV, apply(F_FLOAT8MUL, sxy, sxy), product),
-                                make_float64(1));
+      result =
+          make_conditional(is_nonzero(syy), divide(multiply(sxy, sxy), product), make_float64(1));
     } else if (name == "regr_intercept") {
-      const Expression slope_term =
-          apply(F_FLOAT8DIV, apply(F_FLOAT8MUL, add_float_sum(x), sxy), sxx);
+      const Expression slope_term = divide(multiply(add_float_sum(x), sxy), sxx);
       result = divide_by_count(apply(F_FLOAT8MI, add_float_sum(y), slope_term), count, false);
     }
     return make_conditional(is_nonzero(sxx), std::move(result));

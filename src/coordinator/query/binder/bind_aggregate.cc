@@ -2,11 +2,13 @@
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/list_aggregates.h"
 #include "coordinator/query/binder/opaque_types.h"
+#include "coordinator/query/binder/plan_copy.h"
 #include "host/datum_conversion.h"
 
 extern "C" {
 #include "catalog/pg_aggregate.h"
 #include "optimizer/optimizer.h"
+#include "optimizer/tlist.h"
 #include "parser/parse_agg.h"
 #include "utils/fmgroids.h"
 }
@@ -99,11 +101,8 @@ class GroupPrimitiveBuilder final : public PrimitiveBuilder {
   }
 
   void join_pivots() {
-    if (!is_repeatable(plan_, input_)) {
-      throw UnsupportedQuery("a float variance of rows that cannot be computed twice");
-    }
     ColumnMap copied_columns;
-    PlanNode copy = clone_plan(plan_, input_, copied_columns);
+    PlanNode copy = copy_rows(plan_, input_, copied_columns);
     AggregateOperator means;
     JoinOperator join;
     for (const ColumnId key : grouping_.keys) {
@@ -164,6 +163,27 @@ Expression make_grouping_mask(const GroupingFunc& function, List* sets,
   return result;
 }
 
+// Returns whether the result of `call`, which is no list aggregate, depends on the order of its
+// input. The engine's aggregation has no order.
+bool depends_on_order(const HostAggregateCall& call) {
+  if (call.arguments.empty() || is_list_aggregate(call.function_oid)) return false;
+  const std::string_view name = get_builtin_name(call.function_oid);
+  if (name == "min" || name == "max") return call.result_type.id == TypeId::kInterval;
+  return name == "any_value" || is_float(call.result_type.id);
+}
+
+// Returns whether `query` reads only a subquery whose ORDER BY serves no LIMIT or DISTINCT ON, and
+// so can only be meant for the aggregates.
+bool has_sorted_input(const Query& query) {
+  List* items = query.jointree->fromlist;
+  if (list_length(items) != 1 || !IsA(linitial(items), RangeTblRef)) return false;
+  const auto* entry =
+      list_nth_node(RangeTblEntry, query.rtable, linitial_node(RangeTblRef, items)->rtindex - 1);
+  return entry->rtekind == RTE_SUBQUERY && !OidIsValid(entry->relid) &&
+         entry->subquery->sortClause != NIL && entry->subquery->limitCount == nullptr &&
+         !entry->subquery->hasDistinctOn;
+}
+
 // Returns the range table index of the grouping expressions, or 0.
 int find_group_entry(const Query& query) {
   foreach_node(RangeTblEntry, entry, query.rtable) {
@@ -173,6 +193,19 @@ int find_group_entry(const Query& query) {
 }
 
 }  // namespace
+
+std::optional<Expression> Binder::bind_call_arguments(const List* arguments, Expr* filter_clause,
+                                                      std::vector<Expression>& values,
+                                                      Scope& scope) {
+  std::optional<Expression> filter;
+  if (filter_clause != nullptr) {
+    filter = bind_single_evaluation(as_node(filter_clause), scope);
+    scope.guards.push_back(make_coalesce(*filter, make_boolean(false)));
+  }
+  foreach_ptr(Node, argument, arguments) values.push_back(bind_single_evaluation(argument, scope));
+  if (filter) scope.guards.pop_back();
+  return filter;
+}
 
 void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
   const Query& query = *scope.query;
@@ -246,16 +279,14 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
       (call.function_oid == F_COUNT_ANY ? require_grouping_key : require_native_equality)(
           *clause, exprType(argument), exprCollation(argument));
     }
-    foreach_node(TargetEntry, argument, aggregate->args) {
-      if (argument->resjunk) continue;
-      call.arguments.push_back(bind_single_evaluation(as_node(argument->expr), scope));
+    const List* arguments = call_host([&] { return get_tlist_exprs(aggregate->args, false); });
+    std::optional<Expression> filter =
+        bind_call_arguments(arguments, aggregate->aggfilter, call.arguments, scope);
+    if ((aggregate->aggorder != NIL || has_sorted_input(query)) && depends_on_order(call)) {
+      throw UnsupportedQuery("an aggregate whose result depends on the order of its input");
     }
     if (call.is_distinct && call.function_oid == F_COUNT_ANY) {
       call.arguments[0] = get_grouping_key(std::move(call.arguments[0]));
-    }
-    std::optional<Expression> filter;
-    if (aggregate->aggfilter != nullptr) {
-      filter = bind_single_evaluation(as_node(aggregate->aggfilter), scope);
     }
     if (is_list_aggregate(call.function_oid)) {
       if (is_input_ordered && aggregate->aggorder == NIL && !call.is_distinct) {

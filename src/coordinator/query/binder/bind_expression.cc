@@ -216,6 +216,10 @@ Expression Binder::bind_node(Node* node, Scope& scope) {
     case T_Aggref:
     case T_GroupingFunc:
     case T_WindowFunc:
+      // Equal calls have different values if they are volatile, so the call itself is preferred.
+      for (const auto& [computed, value] : scope.computed_values) {
+        if (computed == node) return value;
+      }
       for (const auto& [computed, value] : scope.computed_values) {
         if (call_host([&] { return equal(computed, node); })) return value;
       }
@@ -437,7 +441,8 @@ Expression Binder::bind_array_operator(ScalarArrayOpExpr* operation, Scope& scop
 
 Expression Binder::bind_case(CaseExpr* expression, Scope& scope) {
   Node* operand = as_node(expression->arg);
-  if (operand != nullptr && has_volatile_function(operand)) {
+  // Each WHEN gets a copy of the operand, and two copies of these could have different values.
+  if (operand != nullptr && (has_volatile_function(operand) || has_sublink(operand))) {
     return bind_host_call(as_node(expression), scope);
   }
   const bool needs_guards = has_sublink(expression);

@@ -1,5 +1,9 @@
+#include <set>
+
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/decorrelation.h"
+#include "coordinator/query/binder/plan_copy.h"
+#include "coordinator/query/binder/row_order.h"
 #include "host/datum_conversion.h"
 
 extern "C" {
@@ -55,12 +59,27 @@ Node* get_subquery_context(Node* conjunct) {
   return has_guard ? conjunct : as_node(sublinks);
 }
 
-bool reads_column_before(PlanNode& node, ColumnId first_column_id) {
-  bool is_found = false;
-  visit_plan(node, [&](PlanNode& part) {
-    visit_column_references(part.operation, [&](ColumnId id) { is_found |= id < first_column_id; });
+// Returns the orders of FROM that the rest of `query` could lose, and that its result shows.
+std::optional<OrderLevel> get_visible_order_level(const Query& query) {
+  if (query.hasAggs || query.groupClause != NIL ||
+      (query.sortClause != NIL && !query.hasWindowFuncs)) {
+    return std::nullopt;
+  }
+  foreach_node(RangeTblEntry, entry, query.rtable) {
+    if (entry->lateral && entry->rtekind != RTE_FUNCTION) return OrderLevel::kJoins;
+  }
+  return query.hasSubLinks ? OrderLevel::kSources : OrderLevel::kSorts;
+}
+
+// The engine reads a host source to its end, whereas the host evaluates a recursive CTE only as far
+// as `reader` needs. Returns whether a query could rely on that.
+bool may_be_unbounded(const CommonTableExpr& cte, const Scope& reader) {
+  for (const Scope* scope = &reader; scope != nullptr; scope = scope->parent) {
+    if (can_stop_early(*scope->query)) return true;
+  }
+  return !has_descendant(cte.ctequery, [](Node* node, Index) {
+    return IsA(node, JoinExpr) || (IsA(node, FromExpr) && as<FromExpr>(node)->quals != nullptr);
   });
-  return is_found;
 }
 
 }  // namespace
@@ -82,6 +101,9 @@ PlanNode Binder::bind_from_item(Node* item, Scope& scope) {
                : join_from_items(std::move(node), std::move(right), {}, child, scope);
   }
   scope.node = std::move(node);
+  if (const std::optional<OrderLevel> level = get_visible_order_level(*scope.query)) {
+    scope.row_order = define_row_order(plan_, scope.node, *level);
+  }
   bind_filter(folder_.fold_predicate(from->quals), scope);
   return std::move(scope.node);
 }
@@ -91,8 +113,24 @@ PlanNode Binder::join_from_items(PlanNode left, PlanNode right, JoinOperator joi
   if (join.kind == JoinKind::kFull || !has_lateral_entry(right_item, scope)) {
     return make_node(std::move(join), std::move(left), std::move(right));
   }
+  // The join may copy `left`, and the optimizer would not move WHERE into that copy.
+  if (!get_operator<UnnestOperator>(right) && !is_self_contained(right)) {
+    apply_restrictions(left, scope);
+  }
   join_dependent_plan(plan_, left, std::move(right), std::move(join));
   return left;
+}
+
+void Binder::apply_restrictions(PlanNode& node, Scope& scope) {
+  const ColumnSet columns = get_available_columns(node);
+  std::set<int> indexes;
+  for (const auto& [variable, column_id] : scope.columns) {
+    if (columns.contains(column_id)) indexes.insert(variable.first);
+  }
+  for (const int index : indexes) {
+    List* conjuncts = as<List>(folder_.fold_expression(list_restrictions(scope.query, index)));
+    node = add_filter(std::move(node), bind_expressions(conjuncts, scope));
+  }
 }
 
 PlanNode Binder::bind_join(JoinExpr* join, Scope& scope) {
@@ -172,9 +210,11 @@ PlanNode Binder::bind_range_entry(int index, Scope& scope) {
     if (select.columns[position] == kUnboundColumn) continue;
     scope.columns[{index, position + 1}] = select.columns[position];
   }
-  if (!entry->security_barrier) return std::move(select.node);
-  bound_.has_security_barrier_view = true;
-  return make_node(FilterOperator{.is_barrier = true}, std::move(select.node));
+  if (entry->security_barrier) {
+    bound_.has_security_barrier_view = true;
+    add_barrier(select.node);
+  }
+  return std::move(select.node);
 }
 
 BoundSelect Binder::bind_values(RangeTblEntry* entry, Scope& scope) {
@@ -186,48 +226,42 @@ BoundSelect Binder::bind_values(RangeTblEntry* entry, Scope& scope) {
         add_column(get_engine_type(type_oid, list_nth_int(entry->coltypmods, position)),
                    entry->eref->aliasname, strVal(list_nth(entry->eref->colnames, position))));
   }
-  ValuesOperator values{select.columns};
+  // Each run of constant rows is one branch, and so is each computed row.
   AppendOperator append{select.columns};
-  std::vector<PlanNode> computed_rows;
+  std::vector<PlanNode> branches;
+  const auto add_branch_columns = [&] {
+    std::vector<ColumnId>& columns = append.child_columns.emplace_back();
+    for (const ColumnId column_id : select.columns) {
+      columns.push_back(plan_.add_column(plan_.column_types[column_id]));
+    }
+    return columns;
+  };
   foreach_ptr(List, row, entry->values_lists) {
     std::vector<Expression> fields =
         bind_expressions(as<List>(folder_.fold_expression(row)), scope);
     if (std::ranges::all_of(fields, [](const Expression& field) {
           return field.kind == ExpressionKind::kConstant;
         })) {
-      std::vector<Value>& constants = values.rows.emplace_back();
+      if (branches.empty() || !get_operator<ValuesOperator>(branches.back())) {
+        branches.push_back({ValuesOperator{add_branch_columns()}});
+      }
+      auto& constants = get_operator<ValuesOperator>(branches.back())->rows.emplace_back();
       for (Expression& field : fields) constants.push_back(std::move(field.value));
       continue;
     }
     std::vector<NamedExpression> projection;
-    std::vector<ColumnId>& row_columns = append.child_columns.emplace_back();
-    for (Expression& field : fields) {
-      row_columns.push_back(plan_.add_column(field.type));
-      projection.push_back({row_columns.back(), std::move(field)});
+    for (const ColumnId column_id : add_branch_columns()) {
+      projection.push_back({column_id, std::move(fields[projection.size()])});
     }
-    computed_rows.push_back(add_projection(make_single_row(), std::move(projection)));
+    branches.push_back(add_projection(make_single_row(), std::move(projection)));
   }
-  if (computed_rows.empty()) {
-    select.node = {std::move(values)};
-    return select;
+  if (auto* values = get_operator<ValuesOperator>(branches[0]);
+      values != nullptr && branches.size() == 1) {
+    select.node = {ValuesOperator{select.columns, std::move(values->rows)}};
+  } else {
+    select.node = {std::move(append), std::move(branches)};
   }
-  if (!values.rows.empty()) {
-    for (ColumnId& column_id : values.columns) {
-      column_id = plan_.add_column(plan_.column_types[column_id]);
-    }
-    append.child_columns.push_back(values.columns);
-    computed_rows.push_back({std::move(values)});
-  }
-  select.node = {std::move(append), std::move(computed_rows)};
   return select;
-}
-
-BoundSelect Binder::bind_shared_scan(uint32_t plan_index) {
-  SharedScanOperator scan{plan_index, {}, plan_.shared_plans[plan_index].root.output_columns};
-  for (const ColumnId column_id : scan.source_columns) {
-    scan.columns.push_back(plan_.add_column(plan_.column_types[column_id]));
-  }
-  return {{scan}, scan.columns};
 }
 
 // Each reference has its own copy of the CTE, so that it can take its own filters; the optimizer
@@ -240,34 +274,35 @@ BoundSelect Binder::bind_cte(RangeTblEntry* entry, Scope& scope) {
   foreach_node(CommonTableExpr, candidate, owner->query->cteList) {
     if (std::string_view(candidate->ctename) == entry->ctename) cte = candidate;
   }
+  if (is_analyzing() && cte->cterecursive && may_be_unbounded(*cte, scope)) {
+    throw UnsupportedQuery("a recursive CTE that may be read only in part");
+  }
   if (const std::optional<size_t> source_index = find_host_source(cte)) {
     return bind_host_source(*source_index, entry);
   }
-  if (const auto shared = shared_plan_indexes_.find(cte); shared != shared_plan_indexes_.end()) {
-    return bind_shared_scan(shared->second);
+  if (const auto shared = shared_ctes_.find(cte); shared != shared_ctes_.end()) {
+    ColumnMap copied_columns;
+    BoundSelect select{copy_rows(plan_, shared->second.node, copied_columns),
+                       shared->second.columns};
+    for (ColumnId& column_id : select.columns) column_id = copied_columns.at(column_id);
+    return select;
   }
   try {
     if (cte->cterecursive) throw UnsupportedQuery("a recursive CTE");
-    const auto first_column_id = static_cast<ColumnId>(plan_.column_types.size());
     BoundSelect select = bind_select(as<Query>(cte->ctequery), owner);
     // A single reference inside another CTE is evaluated as often as that one, which is checked
     // too.
     if (cte->cterefcount > 1 && !is_repeatable(plan_, select.node)) {
-      // Users rely on the order of a sorted CTE, which only a host source keeps.
-      if (is_analyzing() &&
-          (has_volatile_expression(select.node) || !get_output_order(select.node).empty() ||
-           reads_column_before(select.node, first_column_id))) {
+      const bool is_shareable = is_self_contained(select.node);
+      if (is_analyzing() && (!is_shareable || has_volatile_expression(select.node))) {
         throw UnsupportedQuery("a CTE with several references that cannot be computed twice");
       }
-      if (!reads_column_before(select.node, first_column_id)) {
-        select.node.output_columns = std::move(select.columns);
-        plan_.shared_plans.push_back({std::move(select.node)});
-        return bind_shared_scan(shared_plan_indexes_[cte] = plan_.shared_plans.size() - 1);
+      if (is_shareable) {
+        share_rows(plan_, select.node);
+        return shared_ctes_[cte] = select;
       }
     }
-    if (cte->ctematerialized == CTEMaterializeAlways) {
-      select.node = make_node(FilterOperator{.is_barrier = true}, std::move(select.node));
-    }
+    if (cte->ctematerialized == CTEMaterializeAlways) add_barrier(select.node);
     return select;
   } catch (const UnsupportedQuery&) {
     const std::optional<size_t> source_index =

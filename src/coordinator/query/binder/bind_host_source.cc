@@ -59,9 +59,10 @@ Query* make_entry_query(Query* parent, int index) {
   auto* copy = linitial_node(RangeTblEntry, query->rtable);
   if (entry->rtekind == RTE_RELATION) {
     call_host([&] { ChangeVarNodes(as_node(copy->securityQuals), index, 1, 0); });
-    // They let the host use its indexes; the engine applies them again.
-    query->jointree->quals = copy_restrictions(parent, index);
   }
+  // They let the host use its indexes, and may guard an expression of the entry or a function that
+  // is attached to it. The engine applies them again.
+  query->jointree->quals = copy_restrictions(parent, index);
   return query;
 }
 
@@ -124,8 +125,8 @@ void join_function(Query* query, RangeTblEntry* function, const AttachedFunction
 
 }  // namespace
 
-Node* copy_restrictions(Query* query, int index) {
-  if (!is_preserved(as_node(query->jointree), index)) return nullptr;
+List* list_restrictions(Query* query, int index) {
+  if (!is_preserved(as_node(query->jointree), index)) return NIL;
   List* restrictions = NIL;
   List* conjuncts = call_host([&] { return make_ands_implicit(as<Expr>(query->jointree->quals)); });
   foreach_ptr(Node, conjunct, conjuncts) {
@@ -136,14 +137,20 @@ Node* copy_restrictions(Query* query, int index) {
       continue;
     }
     call_host([&] {
-      if (contain_volatile_functions(conjunct)) return;
-      Node* copy = copy_node(conjunct);
-      ChangeVarNodes(copy, index, 1, 0);
-      restrictions = lappend(restrictions, copy);
+      if (!contain_volatile_functions(conjunct)) restrictions = lappend(restrictions, conjunct);
     });
   }
+  return restrictions;
+}
+
+Node* copy_restrictions(Query* query, int index) {
+  List* restrictions = list_restrictions(query, index);
   if (restrictions == NIL) return nullptr;
-  return as_node(call_host([&] { return make_ands_explicit(restrictions); }));
+  return call_host([&] {
+    Node* copy = as_node(make_ands_explicit(copy_node(restrictions)));
+    ChangeVarNodes(copy, index, 1, 0);
+    return copy;
+  });
 }
 
 // A plan holds a copy of the Query, so a position identifies a node where a pointer would not.
@@ -230,8 +237,6 @@ PlanNode Binder::bind_attached_function(AttachedFunction attached, Scope& scope)
   std::optional<size_t> source_index = find_host_source(function);
   if (!source_index) {
     Query* query = make_entry_query(scope.query, attached.input_index);
-    // These filters may protect the function from an invalid argument.
-    query->jointree->quals = copy_restrictions(scope.query, attached.input_index);
     join_function(query, function, attached);
     source_index = add_host_source(function, query);
   }
@@ -268,6 +273,7 @@ BoundSelect Binder::bind_host_source(size_t source_index, RangeTblEntry* entry,
     select.columns[attribute_number - 1] = scan.columns.back();
   }
   select.node = {std::move(scan)};
+  if (!is_analyzing()) select.node.estimated_row_count = source_row_counts_[source_index];
   return select;
 }
 

@@ -33,9 +33,7 @@ bool is_partition_pruned(Relation partition, Relation parent, List* restrictions
 // Sets `columns`, by attribute number minus one.
 PlanNode Binder::bind_stored_table(Relation relation, const char* alias,
                                    std::vector<ColumnId>& columns) {
-  if (plan_.column_types.size() > kMaxPlanColumnCount) {
-    throw UnsupportedQuery(fmt::format("a plan with more than {} columns", kMaxPlanColumnCount));
-  }
+  check_plan_size(plan_);
   const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
   ScanOperator scan{table->schema.storage_id, static_cast<uint32_t>(bound_.tables.size())};
   bound_.tables.push_back({RelationGetRelid(relation), alias});

@@ -1,6 +1,7 @@
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_placement.h"
 #include "coordinator/query/binder/opaque_types.h"
+#include "coordinator/query/binder/row_order.h"
 #include "host/datum_conversion.h"
 
 extern "C" {
@@ -48,6 +49,27 @@ void require_equality(const SortGroupClause& clause, Oid type_oid, Oid collation
 bool is_degenerate_grouping(const Query& query) {
   return (query.havingQual != nullptr || query.groupingSets != NIL) && !query.hasAggs &&
          query.groupClause == NIL;
+}
+
+bool can_stop_early(const Query& query) {
+  return query.limitCount != nullptr && query.sortClause == NIL && !query.hasAggs &&
+         query.groupClause == NIL;
+}
+
+List* resolve_grouping_targets(const Query& query) {
+  if (query.groupingSets == NIL) return query.targetList;
+  return call_host([&] {
+    List* targets = list_copy(query.targetList);
+    foreach_node(TargetEntry, target, query.targetList) {
+      foreach_node(SortGroupClause, clause, query.groupClause) {
+        if (clause->tleSortGroupRef != target->ressortgroupref || !IsA(target->expr, Var)) continue;
+        TargetEntry* key = copy_node(target);
+        as<Var>(key->expr)->varattno = static_cast<AttrNumber>(foreach_current_index(clause) + 1);
+        lfirst(list_nth_cell(targets, foreach_current_index(target))) = key;
+      }
+    }
+    return targets;
+  });
 }
 
 void require_native_equality(const SortGroupClause& clause, Oid type_oid, Oid collation_oid) {
@@ -100,14 +122,13 @@ BoundSelect Binder::bind_select(Query* query, Scope* parent) {
   }
   if (query->rowMarks != NIL) throw UnsupportedQuery("a locking clause");
   if (query->hasTargetSRFs) check_target_set_functions(query);
-  if (plan_.column_types.size() > kMaxPlanColumnCount) {
-    throw UnsupportedQuery(fmt::format("a plan with more than {} columns", kMaxPlanColumnCount));
-  }
+  check_plan_size(plan_);
   Scope scope{query, parent, static_cast<ColumnId>(plan_.column_types.size())};
-  List* targets = as<List>(folder_.fold_expression(query->targetList));
+  List* targets = folder_.fold_targets(resolve_grouping_targets(*query));
   if (query->setOperations != nullptr) {
     BoundSelect rows = bind_set_operation(query->setOperations, scope);
     scope.node = std::move(rows.node);
+    if (query->sortClause == NIL) define_branch_order(scope);
     // The targets are the columns of the result, written as Vars of the leftmost operand.
     foreach_node(TargetEntry, target, targets) {
       const auto* variable = as<Var>(target->expr);
@@ -123,10 +144,30 @@ BoundSelect Binder::bind_select(Query* query, Scope* parent) {
       query->havingQual != nullptr) {
     List* having = folder_.fold_predicate(query->havingQual);
     bind_aggregation(targets, having, scope);
+    scope.row_order.clear();
     bind_filter(having, scope);
   }
   if (query->hasWindowFuncs) bind_windows(targets, scope);
   return bind_output(targets, scope);
+}
+
+void Binder::define_branch_order(Scope& scope) {
+  const bool is_limited_union =
+      get_operator<AppendOperator>(scope.node) && scope.query->limitCount != nullptr;
+  if (is_limited_union) {
+    // Without a limit of its own, each branch would be read to its end for the sort.
+    const std::optional<int64_t> count = bind_row_count(scope.query->limitCount, "LIMIT");
+    const int64_t offset = bind_row_count(scope.query->limitOffset, "OFFSET").value_or(0);
+    LimitOperator limit;
+    if (count >= 0 && offset <= INT64_MAX - *count) limit.row_limit = *count + offset;
+    for (PlanNode& branch : scope.node.children) {
+      if (!is_self_contained(branch)) continue;
+      restore_order(branch, define_row_order(plan_, branch, OrderLevel::kSorts));
+      branch = make_node(limit, std::move(branch));
+    }
+  }
+  scope.row_order =
+      define_row_order(plan_, scope.node, is_limited_union ? OrderLevel::kAll : OrderLevel::kSorts);
 }
 
 std::optional<int64_t> Binder::bind_row_count(Node* expression, const char* clause_name) {
@@ -188,7 +229,7 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
   }
   if (query.hasDistinctOn) {
     // Without ORDER BY, the host keeps the first rows of a sorted subquery.
-    std::vector<SortKey> row_order = order.empty() ? get_output_order(node) : order;
+    std::vector<SortKey> row_order = order.empty() ? scope.row_order : order;
     std::erase_if(row_order,
                   [&](const SortKey& key) { return contains(distinct_keys, key.column_id); });
     for (ColumnId& key : distinct_keys) {
@@ -207,7 +248,11 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
                    {*limit.row_limit + std::min(limit.offset, INT64_MAX - *limit.row_limit)});
     limit.row_limit.reset();
   }
-  if (!order.empty()) node = make_node(SortOperator{std::move(order)}, std::move(node));
+  if (!order.empty()) {
+    node = make_node(SortOperator{std::move(order)}, std::move(node));
+  } else if (distinct_keys.empty()) {
+    restore_order(node, scope.row_order);
+  }
   if (has_limit) {
     // OFFSET 0 is the customary way to keep filters out of a subquery.
     node = limit.row_limit || limit.offset != 0 || is_analyzing()

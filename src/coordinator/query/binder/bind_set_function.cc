@@ -117,6 +117,7 @@ Expression Binder::bind_target_set_function(FuncExpr* function, Scope& scope) {
   if (!scope.set_function_value) {
     UnnestOperator unnest = bind_set_function(function, scope);
     scope.set_function_value = make_column(plan_, unnest.columns[0]);
+    if (!scope.row_order.empty()) scope.row_order.push_back({unnest.columns.back()});
     scope.node = make_node(std::move(unnest), std::move(scope.node));
   }
   return *scope.set_function_value;

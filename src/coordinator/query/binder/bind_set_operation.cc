@@ -1,5 +1,6 @@
 #include "coordinator/query/binder/binder.h"
 #include "host/datum_conversion.h"
+#include "planner/value_identity.h"
 
 extern "C" {
 #include "parser/parse_coerce.h"
@@ -122,9 +123,23 @@ BoundSelect Binder::bind_set_operation(Node* node, Scope& scope) {
     filters.push_back(make_comparison(Comparison::kEqual, make_column(plan_, column_id),
                                       make_int64(expected_side)));
   };
-  if (operation->op == SETOP_INTERSECT) require_side(AggregateFunction::kMin, 0);
+  if (operation->op == SETOP_INTERSECT) {
+    require_side(AggregateFunction::kMin, 0);
+    // Of two equal values, the result has that of the left operand.
+    const ColumnId is_left = project_expression(
+        plan_, select.node,
+        make_comparison(Comparison::kEqual, make_column(plan_, side), make_int64(0)));
+    for (ColumnId& column_id : select.columns) {
+      const Type type = plan_.column_types[column_id];
+      if (!has_distinguishable_equals(type)) continue;
+      column_id = add_unique_aggregate(plan_, grouping,
+                                       {0, AggregateFunction::kAnyValue, column_id, is_left}, type);
+    }
+  }
   if (!is_union) require_side(AggregateFunction::kMax, operation->op == SETOP_INTERSECT ? 1 : 0);
   select.node = add_filter(make_node(std::move(grouping), std::move(select.node)), filters);
+  // A filter must not see the rows that EXCEPT removes, nor drop a row that removes an equal one.
+  if (operation->op == SETOP_EXCEPT) add_barrier(select.node);
   return select;
 }
 

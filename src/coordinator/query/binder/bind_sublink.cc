@@ -1,7 +1,12 @@
+#include <map>
+#include <ranges>
+
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/decorrelation.h"
+#include "coordinator/query/binder/plan_copy.h"
 
 extern "C" {
+#include "optimizer/cost.h"
 #include "optimizer/optimizer.h"
 #include "utils/lsyscache.h"
 }
@@ -41,6 +46,18 @@ Expression combine_guards(const std::vector<Expression>& guards) {
     guard = make_conditional(guards[index], std::move(guard));
   }
   return guard;
+}
+
+// The host evaluates the cheaper conjuncts first, so those can guard the others.
+std::vector<Node*> sort_by_cost(List* conjuncts) {
+  std::multimap<Cost, Node*> conjuncts_by_cost;
+  foreach_ptr(Node, conjunct, conjuncts) {
+    QualCost cost{};
+    if (!has_sublink(conjunct)) call_host([&] { cost_qual_eval_node(&cost, conjunct, nullptr); });
+    conjuncts_by_cost.emplace(cost.per_tuple, conjunct);
+  }
+  const auto sorted = conjuncts_by_cost | std::views::values;
+  return {sorted.begin(), sorted.end()};
 }
 
 }  // namespace
@@ -105,17 +122,19 @@ Expression Binder::bind_quantified_sublink(SubLink* sublink, Scope& scope) {
       !reads_any(test.arguments[0], {subquery.columns.begin(), subquery.columns.end()}) &&
       reads_only(test.arguments[1], {subquery.columns.begin(), subquery.columns.end()})) {
     std::vector<NamedExpression> projection;
-    const ColumnId left = define_local_column(scope, std::move(test.arguments[0]), projection);
+    Expression operand = std::move(test.arguments[0]);
+    if (!scope.guards.empty() && can_raise_error(operand) &&
+        std::ranges::none_of(scope.guards, is_volatile)) {
+      operand = make_conditional(combine_guards(scope.guards), std::move(operand));
+    }
+    const ColumnId left = define_local_column(scope, std::move(operand), projection);
     scope.node = add_projection(std::move(scope.node), std::move(projection));
     const ColumnId right = project_expression(plan_, subquery.node, std::move(test.arguments[1]));
     result = add_mark(std::move(subquery.node), {.in_columns = {{left, right}}});
   } else {
-    if (!is_repeatable(plan_, subquery.node)) {
-      throw UnsupportedQuery("ANY or ALL of a subquery that cannot be computed twice");
-    }
     if (is_all) test = make_not(std::move(test));
     ColumnMap copied_columns;
-    PlanNode copy = clone_plan(plan_, subquery.node, copied_columns);
+    PlanNode copy = copy_rows(plan_, subquery.node, copied_columns);
     Expression unknown_test = make_is_null(test);
     rename_columns(unknown_test, copied_columns);
     Expression is_true = add_mark(std::move(subquery.node), {.conditions = {std::move(test)}});
@@ -155,7 +174,7 @@ bool Binder::bind_as_semi_join(Node* conjunct, Scope& scope) {
 void Binder::bind_filter(List* conjuncts, Scope& scope) {
   std::vector<Expression> filters;
   std::vector<Node*> subquery_conjuncts;
-  foreach_ptr(Node, conjunct, conjuncts) {
+  for (Node* conjunct : sort_by_cost(conjuncts)) {
     if (scope.query->hasSubLinks && has_sublink(conjunct)) {
       subquery_conjuncts.push_back(conjunct);
     } else {

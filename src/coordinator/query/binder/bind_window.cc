@@ -3,6 +3,7 @@
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/opaque_types.h"
+#include "coordinator/query/binder/plan_copy.h"
 #include "host/datum_conversion.h"
 
 extern "C" {
@@ -146,6 +147,24 @@ void inherit_order(WindowOperator& window, std::vector<SortKey> input_order) {
   window.order_keys = std::move(input_order);
 }
 
+// Returns the order in which the host emits the rows of `window`. Merging the partitions of all
+// nodes is worth its cost only if the query `has_limit`, whose rows then depend on it.
+std::vector<SortKey> define_window_order(QueryPlan& plan, WindowOperator& window, bool has_limit) {
+  std::vector<SortKey> order;
+  for (const ColumnId key : window.partition_keys) {
+    if (!has_limit || plan.column_types[key].id == TypeId::kOpaque) return {};
+    order.push_back({key});
+  }
+  if (window.order_keys.empty() || is_window_repeatable(plan, window)) {
+    order.insert(order.end(), window.order_keys.begin(), window.order_keys.end());
+  } else {
+    // The functions' results show how the window has ordered its peers.
+    window.functions.push_back({plan.add_column(kInt64Type), WindowFunctionKind::kRowNumber});
+    order.push_back({window.functions.back().column_id});
+  }
+  return order;
+}
+
 }  // namespace
 
 FrameBound Binder::bind_frame_bound(const WindowClause& clause, bool is_start, Type order_type) {
@@ -185,7 +204,9 @@ void Binder::bind_windows(List* targets, Scope& scope) {
   visit_descendants(targets, [&](Node* node, Index depth) {
     if (depth == 0 && IsA(node, WindowFunc)) functions.push_back(as<WindowFunc>(node));
   });
-  const std::vector<SortKey> input_order = get_output_order(scope.node);
+  const std::vector<SortKey> input_order = scope.row_order;
+  std::vector<ColumnId> partition_keys;
+  int window_count = 0;
   foreach_node(WindowClause, clause, scope.query->windowClause) {
     if (!contains(functions | std::views::transform(&WindowFunc::winref), clause->winref)) continue;
     const std::vector<FramePart> parts = list_frame_parts(*clause);
@@ -217,14 +238,9 @@ void Binder::bind_windows(List* targets, Scope& scope) {
       if (function->winref != clause->winref) continue;
       HostAggregateCall call{function->winfnoid, function->inputcollid,
                              get_engine_type(function->wintype, -1)};
-      foreach_ptr(Node, argument, function->args) {
-        call.arguments.push_back(bind_single_evaluation(argument, scope));
-      }
+      std::optional<Expression> filter =
+          bind_call_arguments(function->args, function->aggfilter, call.arguments, scope);
       if (function->winagg) {
-        std::optional<Expression> filter;
-        if (function->aggfilter != nullptr) {
-          filter = bind_single_evaluation(as_node(function->aggfilter), scope);
-        }
         WindowPrimitiveBuilder primitives(plan_, calls_, window, parts, std::move(filter), define);
         scope.computed_values.emplace_back(as_node(function),
                                            expand_aggregate(call, calls_, primitives));
@@ -245,9 +261,15 @@ void Binder::bind_windows(List* targets, Scope& scope) {
       throw UnsupportedQuery("a frame with EXCLUDE that takes its order from a subquery");
     }
     inherit_order(window, input_order);
+    ++window_count;
+    partition_keys.insert(partition_keys.end(), window.partition_keys.begin(),
+                          window.partition_keys.end());
+    scope.row_order = define_window_order(plan_, window, scope.query->limitCount != nullptr);
     scope.node =
         make_node(std::move(window), add_projection(std::move(scope.node), std::move(projection)));
   }
+  // The host moves a filter below the windows only if it reads keys that all of them have.
+  if (window_count > 1) protect_partitions(plan_, scope.node, partition_keys);
 }
 
 Expression Binder::bind_window_key(Node* expression, Scope& scope) {

@@ -135,7 +135,6 @@ BoundQuery Binder::finish_query(BoundSelect select) {
         table.columns.push_back(column.schema.column_number);
       }
     } else if (auto* external = get_operator<ExternalScanOperator>(node)) {
-      node.estimated_row_count = source_row_counts_[external->source_index];
       bound_.host_source_indexes.push_back(external->source_index);
       external->source_index = bound_.host_source_indexes.size() - 1;
     }
@@ -149,14 +148,16 @@ QueryAnalysis analyze_query(Query* query) {
   return binder.finish_analysis(binder.bind_select(query, nullptr));
 }
 
-bool can_filter_on_nodes(Oid relation_oid, Node* filter) {
+bool can_filter_on_nodes(Oid relation_oid, Node* filter, bool is_error_allowed) {
   Binder binder(nullptr, std::nullopt);
   try {
     check_tree_depth(filter);
     BoundSelect scan =
         binder.bind_table_scan(relation_oid, NIL, call_host([&] { return lappend(NIL, filter); }));
     const auto* bound = get_operator<FilterOperator>(scan.node);
-    return bound == nullptr || std::ranges::none_of(bound->filters, is_coordinator_only);
+    return bound == nullptr ||
+           std::ranges::none_of(bound->filters,
+                                is_error_allowed ? is_coordinator_only : can_raise_error);
   } catch (const UnsupportedQuery&) {
     return false;
   }

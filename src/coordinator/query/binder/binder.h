@@ -58,7 +58,10 @@ struct Scope {
   std::vector<std::pair<Node*, Expression>> computed_values;
   // The rows that expressions are evaluated on. Binding a SubLink joins the subquery to it.
   PlanNode node;
-  // The enclosing CASE and COALESCE conditions under which the current expression is evaluated.
+  // The order in which the host would have those rows; see row_order.h.
+  std::vector<SortKey> row_order;
+  // The enclosing CASE, COALESCE and FILTER conditions under which the current expression is
+  // evaluated.
   std::vector<Expression> guards;
   // A scalar subquery in a filter is evaluated even if no row needs it, in return for join
   // ordering.
@@ -130,12 +133,11 @@ class Binder {
   PlanNode bind_join(JoinExpr* join, Scope& scope);
   PlanNode join_from_items(PlanNode left, PlanNode right, JoinOperator join, Node* right_item,
                            Scope& scope);
+  // Applies the WHERE conjuncts that restrict one of the FROM items in `node`.
+  void apply_restrictions(PlanNode& node, Scope& scope);
   PlanNode bind_range_entry(int index, Scope& scope);
   BoundSelect bind_values(RangeTblEntry* entry, Scope& scope);
   BoundSelect bind_cte(RangeTblEntry* entry, Scope& scope);
-
-  // Returns a scan of shared plan `plan_index`, with new columns.
-  BoundSelect bind_shared_scan(uint32_t plan_index);
 
   // bind_set_function.cc.
   UnnestOperator bind_set_function(FuncExpr* function, Scope& scope);
@@ -169,6 +171,9 @@ class Binder {
   BoundSelect bind_set_operation(Node* operation, Scope& scope);
 
   // bind_aggregate.cc.
+  // Appends the arguments of an aggregate or window function to `values`, and returns its FILTER.
+  std::optional<Expression> bind_call_arguments(const List* arguments, Expr* filter_clause,
+                                                std::vector<Expression>& values, Scope& scope);
   void bind_aggregation(List* targets, List* having, Scope& scope);
   // Returns the sort position of a row in a string_agg or array_agg. For DISTINCT, extends
   // `filter`.
@@ -186,6 +191,8 @@ class Binder {
   FrameBound bind_frame_bound(const WindowClause& clause, bool is_start, Type order_type);
 
   // bind_select.cc.
+  // Sets scope.row_order for the set operation in scope.node.
+  void define_branch_order(Scope& scope);
   std::optional<int64_t> bind_row_count(Node* expression, const char* clause_name);
   BoundSelect bind_output(List* targets, Scope& scope);
 
@@ -198,7 +205,8 @@ class Binder {
   std::vector<HostSource> host_sources_;
   std::vector<double> source_row_counts_;
   absl::flat_hash_map<void*, int> node_numbers_;
-  absl::flat_hash_map<CommonTableExpr*, uint32_t> shared_plan_indexes_;
+  // The first scan of each CTE that has become a shared plan.
+  absl::flat_hash_map<CommonTableExpr*, BoundSelect> shared_ctes_;
   // The columns that a Var refers to, even if no operator reads them in the end.
   ColumnSet referenced_columns_;
   List* relation_oids_ = NIL;
@@ -225,8 +233,17 @@ bool is_unnested_function(const RangeTblEntry* entry);
 // not read the rows of FROM, so FROM and WHERE raise no error.
 bool is_degenerate_grouping(const Query& query);
 
-// Returns a copy of the WHERE conjuncts that restrict only range table entry `index`, as entry 1.
+// Returns the WHERE conjuncts that restrict only range table entry `index`.
+List* list_restrictions(Query* query, int index);
+// Returns a copy of their conjunction, in which that entry is entry 1, or null.
 Node* copy_restrictions(Query* query, int index);
+
+// Returns the target list of `query`, in which each grouping key refers to its own grouping
+// expression. The parser makes equal keys all refer to the first.
+List* resolve_grouping_targets(const Query& query);
+
+// Returns whether `query` has a LIMIT that the host can reach without reading all its input.
+bool can_stop_early(const Query& query);
 
 // Returns the expression of the entry of `targets` that `clause` refers to.
 Node* get_clause_expression(const SortGroupClause& clause, List* targets);

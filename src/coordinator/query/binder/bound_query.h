@@ -43,8 +43,9 @@ struct QueryAnalysis {
 // Throws UnsupportedQuery if the engine cannot run `query`, or if it would scan no table.
 QueryAnalysis analyze_query(Query* query);
 
-// Returns whether the data nodes can evaluate `filter`, whose Vars belong to one table.
-bool can_filter_on_nodes(Oid relation_oid, Node* filter);
+// Returns whether the data nodes can evaluate `filter`, whose Vars belong to one table. Unless
+// `is_error_allowed`, it must also be unable to raise an error.
+bool can_filter_on_nodes(Oid relation_oid, Node* filter, bool is_error_allowed = true);
 
 struct BoundTable {
   Oid relation_oid = InvalidOid;

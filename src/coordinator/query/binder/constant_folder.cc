@@ -1,14 +1,15 @@
 #include "coordinator/query/binder/constant_folder.h"
 
+#include "coordinator/query/evaluation_error.h"
+#include "host/subtransaction.h"
+
 extern "C" {
-#include "access/xact.h"
 #include "catalog/pg_proc.h"
 #include "executor/executor.h"
 #include "optimizer/optimizer.h"
 #include "utils/acl.h"
 #include "utils/datum.h"
 #include "utils/lsyscache.h"
-#include "utils/resowner.h"
 }
 
 namespace mpp {
@@ -90,6 +91,11 @@ Node* ConstantFolder::fold_expression(void* expression) {
   return fold_stable_parts(simplify(node), false);
 }
 
+List* ConstantFolder::fold_targets(List* targets) {
+  if (targets == NIL) return NIL;
+  return as<List>(fold_stable_parts(simplify(as_node(targets)), true));
+}
+
 List* ConstantFolder::fold_predicate(Node* predicate) {
   if (predicate == nullptr) return NIL;
   Node* simplified = simplify(predicate);
@@ -155,25 +161,12 @@ Node* ConstantFolder::replace_parameters(Node* node) {
 Node* ConstantFolder::evaluate_in_subtransaction(Node* expression) {
   // A parameter may run an initplan, whose resources must not belong to the subtransaction.
   expression = replace_parameters(expression);
-  MemoryContext context = CurrentMemoryContext;
-  ResourceOwner owner = CurrentResourceOwner;
-  const auto leave = [&](void (*finish_subtransaction)()) {
-    call_host(finish_subtransaction);
-    MemoryContextSwitchTo(context);
-    CurrentResourceOwner = owner;
-  };
-  call_host([] { BeginInternalSubTransaction(nullptr); });
-  MemoryContextSwitchTo(context);
-  Node* constant = nullptr;
   try {
-    constant = evaluate(expression);
+    run_in_subtransaction([&] { expression = evaluate(expression); });
   } catch (const HostError& error) {
-    leave(RollbackAndReleaseCurrentSubTransaction);
-    if (error.get_info().sqlstate == sqlstate::kQueryCanceled) throw;
-    return expression;
+    if (!is_evaluation_error(error)) throw;
   }
-  leave(ReleaseCurrentSubTransaction);
-  return constant;
+  return expression;
 }
 
 }  // namespace mpp

@@ -1,6 +1,11 @@
 #include "coordinator/query/binder/decorrelation.h"
 
+#include <absl/strings/match.h>
+
 #include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/binder/plan_copy.h"
+#include "coordinator/query/binder/row_order.h"
+#include "planner/value_identity.h"
 
 namespace mpp {
 namespace {
@@ -16,37 +21,23 @@ void append_all(std::vector<Expression>& target, std::vector<Expression> source)
   std::ranges::move(source, std::back_inserter(target));
 }
 
-bool is_single_row(PlanNode& node) {
-  const auto* values = get_operator<ValuesOperator>(node);
-  return values != nullptr && values->columns.empty() && values->rows.size() == 1;
+// Returns whether `part` is undefined for ordinary data, such as a zero divisor or a text that is
+// no number.
+bool is_partial_operation(const Expression& part) {
+  constexpr std::string_view kPartialFunctions[] = {"dsqrt", "dlog1", "dlog10"};
+  if (part.kind == ExpressionKind::kHostCall) return absl::StrContains(part.text, "{COERCEVIAIO");
+  return part.kind == ExpressionKind::kFunction &&
+         (part.text.ends_with("div") || part.text.ends_with("mod") ||
+          contains(kPartialFunctions, part.text)) &&
+         part.arguments.back().kind != ExpressionKind::kConstant;
 }
 
-// Returns whether `node` emits one row for each outer row, apart from filters above that row.
-bool has_single_row_source(PlanNode& node) {
-  if (auto* grouping = get_operator<AggregateOperator>(node)) {
-    return grouping->keys.empty() && grouping->grouping_sets.empty();
-  }
-  if (is_single_row(node)) return true;
-  return (get_operator<ProjectOperator>(node) || get_operator<FilterOperator>(node)) &&
-         has_single_row_source(node.children[0]);
-}
-
-// Returns whether ordinary data, such as a zero divisor or an invalid cast, can cause an error.
+// Such an expression is kept from the rows that the host would not evaluate. The result is right
+// without that, but only after the host has repeated the query; see has_speculative_errors().
 bool may_reject_input(const Expression& expression) {
-  bool result = false;
-  visit_expression(expression, [&](const Expression& part) {
-    result |= part.kind == ExpressionKind::kHostCall ||
-              (part.kind == ExpressionKind::kFunction &&
-               (part.text.ends_with("div") || part.text.ends_with("mod")) &&
-               part.arguments.back().kind != ExpressionKind::kConstant);
+  return has_subexpression(expression, [](const Expression& part) {
+    return part.kind == ExpressionKind::kHostCall || is_partial_operation(part);
   });
-  return result;
-}
-
-// Returns whether equal values of the type can be told apart, like 1.0 and 1.00.
-bool has_distinguishable_equals(Type type) {
-  return is_float(type.id) || type.id == TypeId::kInterval ||
-         ((type.id == TypeId::kNumeric || type.id == TypeId::kBpchar) && type.modifier < 0);
 }
 
 class Decorrelator {
@@ -195,7 +186,9 @@ class Decorrelator {
     if (get_operator<AggregateOperator>(node) && has_single_row_source(node)) {
       return unnest_scalar_aggregate(std::move(node));
     }
-    const std::vector<SortKey> order = get_output_order(node);
+    std::vector<SortKey> order;
+    if (get_operator<LimitOperator>(node)) order = define_row_order(plan_, node, OrderLevel::kAll);
+    std::vector<ColumnId> partition_keys;
     UnnestedPlan input = unnest(std::move(node.children[0]));
     if (auto* filter = get_operator<FilterOperator>(node)) {
       pull_correlated(filter->filters, input.conditions);
@@ -212,18 +205,21 @@ class Decorrelator {
       }
       for (const ColumnId key : extract_keys(input)) append_unique(grouping->keys, key);
     } else if (auto* window = get_operator<WindowOperator>(node)) {
-      for (const ColumnId key : extract_keys(input)) append_unique(window->partition_keys, key);
+      partition_keys = extract_keys(input);
+      for (const ColumnId key : partition_keys) append_unique(window->partition_keys, key);
     } else if (auto* limit = get_operator<LimitOperator>(node)) {
-      std::vector<ColumnId> keys = extract_keys(input);
+      partition_keys = extract_keys(input);
       const Expression rank =
-          add_ranking(plan_, input.node, WindowFunctionKind::kRowNumber, std::move(keys), order);
+          add_ranking(plan_, input.node, WindowFunctionKind::kRowNumber, partition_keys, order);
       filter_by_rank(input.node, rank, *limit);
+      protect_partitions(plan_, input.node, partition_keys);
       return input;
     } else {
       // A sort matters only to a limit above it, which has taken its keys.
       return input;
     }
     input.node = make_node(std::move(node.operation), std::move(input.node));
+    protect_partitions(plan_, input.node, partition_keys);
     return input;
   }
 
@@ -232,21 +228,18 @@ class Decorrelator {
     for (Expression& conjunct : conjuncts) {
       (reads_any(conjunct, outer_columns_) ? conditions : remaining).push_back(std::move(conjunct));
     }
-    conjuncts = std::move(remaining);
+    conjuncts.clear();
+    for (Expression& conjunct : remaining) {
+      const bool is_guarded =
+          !conditions.empty() && has_subexpression(conjunct, is_partial_operation);
+      (is_guarded ? conditions : conjuncts).push_back(std::move(conjunct));
+    }
   }
 
   void prepare_expressions(const std::vector<Expression*>& expressions, UnnestedPlan& input) {
     bool needs_domain = false;
     for (const Expression* expression : expressions) {
-      visit_column_references(*expression, [&](ColumnId column_id) {
-        if (!outer_columns_.contains(column_id)) return;
-        needs_domain = true;
-        if (has_distinguishable_equals(plan_.column_types[column_id])) {
-          throw UnsupportedQuery(
-              "a float, interval or unconstrained numeric outer column in a "
-              "select list or aggregate of a correlated subquery");
-        }
-      });
+      needs_domain |= reads_any(*expression, outer_columns_);
       // Rows that match no outer row must not raise an error.
       needs_domain |= !input.conditions.empty() && may_reject_input(*expression);
     }
@@ -341,17 +334,17 @@ class Decorrelator {
     return nullptr;
   }
 
-  // Returns the distinct values of the correlated columns, computed from a copy of the outer plan.
+  // Returns one row for each combination of identical values of the correlated columns, computed
+  // from a copy of the outer plan.
   PlanNode make_domain(ColumnMap& domain_columns) {
-    if (!is_repeatable(plan_, outer_)) {
-      throw UnsupportedQuery("a non-equality correlation with rows that cannot be computed twice");
-    }
     ColumnMap copied_columns;
-    PlanNode copy = clone_plan(plan_, outer_, copied_columns);
+    PlanNode copy = copy_rows(plan_, outer_, copied_columns);
     AggregateOperator distinct;
     for (const ColumnId column_id : correlated_columns_) {
-      distinct.keys.push_back(copied_columns.at(column_id));
-      domain_columns[column_id] = distinct.keys.back();
+      const ColumnId value = domain_columns[column_id] = copied_columns.at(column_id);
+      distinct.keys.push_back(value);
+      append_unique(distinct.keys,
+                    project_expression(plan_, copy, get_identity_key(make_column(plan_, value))));
     }
     return make_node(std::move(distinct), std::move(copy));
   }
@@ -360,9 +353,9 @@ class Decorrelator {
       const ColumnMap& domain_columns) const {
     std::vector<Expression> conditions;
     for (const ColumnId column_id : correlated_columns_) {
-      append_all(conditions,
-                 make_null_safe_equalities(make_column(plan_, domain_columns.at(column_id)),
-                                           make_column(plan_, column_id)));
+      append_all(conditions, make_null_safe_equalities(
+                                 get_identity_key(make_column(plan_, domain_columns.at(column_id))),
+                                 get_identity_key(make_column(plan_, column_id))));
     }
     return conditions;
   }
@@ -389,15 +382,15 @@ class Decorrelator {
 
 // Makes each largest subtree of `node` that cannot reject its input empty, unless a copy of
 // `demand` has a row. Barriers keep the other expressions above these subtrees.
-void gate_inputs(QueryPlan& plan, PlanNode& node, const PlanNode& demand) {
+void gate_inputs(QueryPlan& plan, PlanNode& node, PlanNode& demand) {
   if (has_expression(node, may_reject_input) || !get_output_order(node).empty()) {
     for (PlanNode& child : node.children) gate_inputs(plan, child, demand);
     return;
   }
   ColumnMap copied_columns;
   node = make_node(JoinOperator{.kind = JoinKind::kSemi}, std::move(node),
-                   clone_plan(plan, demand, copied_columns));
-  node = make_node(FilterOperator{.is_barrier = true}, std::move(node));
+                   copy_rows(plan, demand, copied_columns));
+  add_barrier(node);
 }
 
 // The host runs an uncorrelated subquery only when a row first needs it.
@@ -413,15 +406,13 @@ void guard_uncorrelated_plan(QueryPlan& plan, PlanNode& outer, PlanNode& inner,
   }
   if (!has_expression(*rows, may_reject_input) || !is_repeatable(plan, outer)) return;
   PlanNode demand = add_filter(outer, {guard});
-  const ColumnSet columns = collect_defined_columns(demand);
-  bool is_self_contained = true;
-  visit_plan(demand, [&](PlanNode& part) {
-    visit_column_references(part.operation,
-                            [&](ColumnId id) { is_self_contained &= columns.contains(id); });
-  });
-  if (!is_self_contained || columns.size() > kMaxCopiedColumnCount) return;
+  if (!is_self_contained(demand) ||
+      collect_defined_columns(demand).size() > kMaxCopiedColumnCount) {
+    return;
+  }
   const ColumnId marker = project_expression(plan, demand, make_boolean(true));
-  gate_inputs(plan, *rows, make_node(AggregateOperator{{marker}}, std::move(demand)));
+  demand = make_node(AggregateOperator{{marker}}, std::move(demand));
+  gate_inputs(plan, *rows, demand);
 }
 
 }  // namespace

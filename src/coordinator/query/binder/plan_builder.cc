@@ -1,50 +1,36 @@
 #include "coordinator/query/binder/plan_builder.h"
 
-#include <absl/functional/overload.h>
-
 #include "coordinator/query/binder/bound_query.h"
+#include "planner/value_identity.h"
 
 namespace mpp {
 namespace {
-
-bool is_float_sum(const QueryPlan& plan, AggregateFunction function, ColumnId result_column) {
-  return function == AggregateFunction::kSum && is_float(plan.column_types[result_column].id);
-}
-
-bool is_window_repeatable(const QueryPlan& plan, const WindowOperator& window) {
-  const bool is_frame_positional = window.frame_unit == FrameUnit::kRows &&
-                                   (window.frame_start.kind != FrameBoundKind::kUnbounded ||
-                                    window.frame_end.kind != FrameBoundKind::kUnbounded);
-  return std::ranges::all_of(window.functions, [&](const WindowFunction& function) {
-    using enum WindowFunctionKind;
-    if (function.kind != kAggregate) {
-      return contains(std::array{kRank, kDenseRank, kPercentRank, kCumeDist}, function.kind);
-    }
-    return !is_frame_positional &&
-           !is_float_sum(plan, function.aggregate_function, function.column_id);
-  });
-}
-
-bool is_operator_repeatable(const QueryPlan& plan, const Operator& operation) {
-  return std::visit(
-      absl::Overload{
-          [](const LimitOperator&) { return false; },
-          [&](const AggregateOperator& grouping) {
-            return std::ranges::none_of(grouping.aggregates, [&](const Aggregate& aggregate) {
-              return aggregate.function == AggregateFunction::kConcatenate ||
-                     is_float_sum(plan, aggregate.function, aggregate.column_id);
-            });
-          },
-          [&](const WindowOperator& window) { return is_window_repeatable(plan, window); },
-          [](const auto&) { return true; }},
-      operation);
-}
 
 void rename_column(ColumnId& column_id, const ColumnMap& columns) {
   if (const auto entry = columns.find(column_id); entry != columns.end()) column_id = entry->second;
 }
 
 }  // namespace
+
+void check_plan_size(const QueryPlan& plan) {
+  if (plan.column_types.size() > kMaxPlanColumnCount) {
+    throw UnsupportedQuery(fmt::format("a plan with more than {} columns", kMaxPlanColumnCount));
+  }
+}
+
+bool is_single_row(PlanNode& node) {
+  const auto* values = get_operator<ValuesOperator>(node);
+  return values != nullptr && values->columns.empty() && values->rows.size() == 1;
+}
+
+bool has_single_row_source(PlanNode& node) {
+  if (auto* grouping = get_operator<AggregateOperator>(node)) {
+    return grouping->keys.empty() && grouping->grouping_sets.empty();
+  }
+  if (is_single_row(node)) return true;
+  return (get_operator<ProjectOperator>(node) || get_operator<FilterOperator>(node)) &&
+         has_single_row_source(node.children[0]);
+}
 
 ColumnSet collect_defined_columns(PlanNode& node) {
   ColumnSet columns;
@@ -63,6 +49,15 @@ bool reads_any(PlanNode& node, const ColumnSet& columns) {
   return is_found;
 }
 
+bool is_self_contained(PlanNode& node) {
+  const ColumnSet columns = collect_defined_columns(node);
+  bool result = true;
+  visit_plan(node, [&](PlanNode& part) {
+    visit_column_references(part.operation, [&](ColumnId id) { result &= columns.contains(id); });
+  });
+  return result;
+}
+
 void rename_columns(PlanNode& node, const ColumnMap& columns) {
   const auto rename = [&](ColumnId& column_id) { rename_column(column_id, columns); };
   visit_plan(node, [&](PlanNode& part) {
@@ -78,26 +73,6 @@ void rename_columns(Expression& expression, const ColumnMap& columns) {
   visit_expression(expression, [&](Expression& part) {
     if (part.kind == ExpressionKind::kColumn) rename_column(part.column_id, columns);
   });
-}
-
-PlanNode clone_plan(QueryPlan& plan, const PlanNode& node, ColumnMap& columns) {
-  if (plan.column_types.size() > kMaxPlanColumnCount) {
-    throw UnsupportedQuery(fmt::format("a plan with more than {} columns", kMaxPlanColumnCount));
-  }
-  PlanNode copy = node;
-  visit_plan(copy, [&](PlanNode& part) {
-    visit_column_definitions(part.operation, [&](ColumnId& id) {
-      columns[id] = plan.add_column(plan.column_types[id]);
-    });
-  });
-  rename_columns(copy, columns);
-  return copy;
-}
-
-bool is_repeatable(const QueryPlan& plan, PlanNode& node) {
-  bool result = true;
-  visit_plan(node, [&](PlanNode& part) { result &= is_operator_repeatable(plan, part.operation); });
-  return result && !has_volatile_expression(node);
 }
 
 ColumnId project_expression(QueryPlan& plan, PlanNode& node, Expression expression) {
@@ -142,12 +117,15 @@ void filter_by_rank(PlanNode& node, const Expression& rank, const LimitOperator&
   node = add_filter(std::move(node), std::move(filters));
 }
 
-std::vector<SortKey> get_output_order(const PlanNode& node) {
-  if (const auto* sort = std::get_if<SortOperator>(&node.operation)) return sort->keys;
-  const bool is_order_preserved = std::holds_alternative<FilterOperator>(node.operation) ||
-                                  std::holds_alternative<ProjectOperator>(node.operation) ||
-                                  std::holds_alternative<LimitOperator>(node.operation);
-  return is_order_preserved ? get_output_order(node.children[0]) : std::vector<SortKey>();
+void add_barrier(PlanNode& node) {
+  node = make_node(FilterOperator{.is_barrier = true}, std::move(node));
+}
+
+void protect_partitions(const QueryPlan& plan, PlanNode& node, std::span<const ColumnId> keys) {
+  if (std::ranges::any_of(
+          keys, [&](ColumnId key) { return has_distinguishable_equals(plan.column_types[key]); })) {
+    add_barrier(node);
+  }
 }
 
 }  // namespace mpp

@@ -14,21 +14,22 @@ using ColumnMap = absl::flat_hash_map<ColumnId, ColumnId>;
 // Bounds the time and memory of a query whose CTEs or correlated subqueries multiply its plan.
 inline constexpr size_t kMaxPlanColumnCount = 100'000;
 
+// Throws UnsupportedQuery if `plan` has more than kMaxPlanColumnCount columns.
+void check_plan_size(const QueryPlan& plan);
+
 inline PlanNode make_single_row() { return {ValuesOperator{{}, {{}}}}; }
+bool is_single_row(PlanNode& node);
+// Returns whether `node` emits one row for each outer row, apart from filters above that row.
+bool has_single_row_source(PlanNode& node);
 
 ColumnSet collect_defined_columns(PlanNode& node);
 bool reads_any(PlanNode& node, const ColumnSet& columns);
+// Returns whether `node` reads no column of an enclosing query.
+bool is_self_contained(PlanNode& node);
 
 // Replaces the definitions of the mapped columns and the references to them.
 void rename_columns(PlanNode& node, const ColumnMap& columns);
 void rename_columns(Expression& expression, const ColumnMap& columns);
-
-// Returns a copy of `node` that defines new columns, and adds them to `columns`.
-PlanNode clone_plan(QueryPlan& plan, const PlanNode& node, ColumnMap& columns);
-
-// Returns whether two evaluations of `node` on one snapshot have the same rows. A LIMIT, a row
-// number or the rounding of a float sum depends on the order in which rows arrive.
-bool is_repeatable(const QueryPlan& plan, PlanNode& node);
 
 // Returns the column that holds `expression`, after adding a projection to `node` if needed.
 ColumnId project_expression(QueryPlan& plan, PlanNode& node, Expression expression);
@@ -44,7 +45,10 @@ Expression add_ranking(QueryPlan& plan, PlanNode& node, WindowFunctionKind kind,
 // Keeps the rows of `node` whose `rank` is in the range that `limit` selects.
 void filter_by_rank(PlanNode& node, const Expression& rank, const LimitOperator& limit);
 
-// Returns the keys of the sort whose order `node` emits its rows in, if there is one.
-std::vector<SortKey> get_output_order(const PlanNode& node);
+// See FilterOperator::is_barrier.
+void add_barrier(PlanNode& node);
+// For a `node` that partitions its rows by `keys` where the host's plan does not. Keeps out the
+// filters that could remove only part of a partition, because they distinguish equal keys.
+void protect_partitions(const QueryPlan& plan, PlanNode& node, std::span<const ColumnId> keys);
 
 }  // namespace mpp

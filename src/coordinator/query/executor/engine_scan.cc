@@ -1,13 +1,21 @@
 #include "coordinator/query/executor/engine_scan.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <chrono>
 
+#include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/key_read.h"
+#include "coordinator/query/planning/scan_paths.h"
+#include "coordinator/query/query_settings.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/table_statistics.h"
 #include "coordinator/table/table_descriptor.h"
+#include "coordinator/table/write_buffer.h"
 #include "host/host_objects.h"
+#include "host/subtransaction.h"
 #include "planner/plan_tree.h"
+#include "planner/speculation.h"
 
 extern "C" {
 #include "access/sysattr.h"
@@ -16,6 +24,12 @@ extern "C" {
 }
 
 namespace mpp {
+namespace {
+
+// An error that arrives after this much of the result is reported without a repetition.
+constexpr size_t kMaxHeldBytes = size_t{64} << 20;
+
+}  // namespace
 
 EngineScan::EngineScan(CustomScanState* state)
     : state_(state),
@@ -95,6 +109,7 @@ void EngineScan::prepare_plan() {
   bound_ = bind_plan();
   add_locator_filter();
   optimize_bound_query(bound_, state_->ss.ps.state->es_snapshot);
+  has_speculative_errors_ = has_speculative_errors(bound_.plan);
   if (destination_ && !destination_->redirect_plan(bound_.plan)) destination_.reset();
   plan_ = std::make_shared<const QueryPlan>(std::move(bound_.plan));
   optimization_milliseconds_ +=
@@ -107,7 +122,7 @@ void EngineScan::start_host_statements() {
   if (query_fields_ == NIL) return;
   foreach_ptr(List, source, get_field<List>(query_fields_, kHostSourcesField)) {
     host_statements_.push_back(std::make_unique<HostStatement>(
-        get_field<PlannedStmt>(source, kStatementField), state_->ss.ps.state));
+        get_field<PlannedStmt>(source, kStatementField), state_->ss.ps.state, resource_owner_));
   }
 }
 
@@ -120,6 +135,56 @@ void EngineScan::finish_host_statements() {
 void EngineScan::start_query() {
   prepare_plan();
   start_host_statements();
+  // The filters of a plain table scan run in the host's order.
+  if (query_fields_ == NIL || !has_speculative_errors_) return start_engine_query();
+  // The writes of an enclosing statement must not be rolled back.
+  flush_writes();
+  try {
+    run_in_subtransaction([&] {
+      absl::Cleanup cancel_query = [&] { query_.reset(); };
+      start_engine_query();
+      if (query_) hold_back_batches();
+      std::move(cancel_query).Cancel();
+    });
+  } catch (const Error& error) {
+    if (!is_evaluation_error(error)) throw;
+    repeat_in_host(error);
+  }
+}
+
+void EngineScan::hold_back_batches() {
+  Batch batch;
+  for (size_t byte_count = 0; byte_count < kMaxHeldBytes && query_->fetch_batch(batch);) {
+    byte_count += batch.get_byte_count() + batch.row_count;
+    held_batches_.push_back(std::exchange(batch, {}));
+  }
+}
+
+void EngineScan::repeat_in_host(const Error& error) {
+  call_host([&] {
+    ereport(LOG, errmsg("repeating a query on the coordinator after error: %s", error.what()));
+  });
+  held_batches_.clear();
+  for (const std::unique_ptr<HostStatement>& statement : std::exchange(host_statements_, {})) {
+    statement->abandon();
+  }
+  if (is_table_scan()) {
+    // The host's own join does not need the reduction.
+    query_fields_ = NIL;
+    plan_.reset();
+    return start_query();
+  }
+  // EXPLAIN shows their plans.
+  start_host_statements();
+  if (destination_ && destination_->take_over_after_error()) return;
+  destination_.reset();
+  const MemoryContextScope scope(memory_);
+  PlannedStmt* statement = plan_without_speculation(get_field<Query>(query_fields_, kQueryField));
+  repetition_ = std::make_unique<HostStatement>(statement, state_->ss.ps.state, resource_owner_);
+  read_repetition_ = repetition_->create_reader();
+}
+
+void EngineScan::start_engine_query() {
   std::vector<ExternalSource> sources;
   for (const size_t index : bound_.host_source_indexes) {
     sources.push_back(host_statements_[index]->create_reader());
@@ -138,6 +203,8 @@ void EngineScan::stop_query() {
     std::ranges::move(query_->collect_statistics(), std::back_inserter(statistics_));
   }
   query_.reset();
+  held_batches_.clear();
+  if (repetition_) std::exchange(repetition_, nullptr)->finish();
 }
 
 // The rows become the complete `cached_batches_`, and no query starts.
@@ -150,6 +217,15 @@ bool EngineScan::try_key_read() {
   return true;
 }
 
+bool EngineScan::fetch_new_batch() {
+  if (!query_ && !repetition_) start_query();
+  if (repetition_) return read_repetition_(batch_);
+  if (held_batches_.empty()) return !destination_ && query_->fetch_batch(batch_);
+  batch_ = std::move(held_batches_.front());
+  held_batches_.pop_front();
+  return true;
+}
+
 bool EngineScan::fetch_batch() {
   next_row_index_ = 0;
   if (!plan_ && !is_key_read_) is_key_read_ = try_key_read();
@@ -157,8 +233,7 @@ bool EngineScan::fetch_batch() {
     batch_ = (*cached_batches_)[next_cached_index_++];
     return true;
   }
-  if (!query_ && !is_key_read_) start_query();
-  if (is_key_read_ || destination_ || !query_->fetch_batch(batch_)) {
+  if (is_key_read_ || !fetch_new_batch()) {
     batch_ = {};
     return false;
   }
@@ -201,7 +276,7 @@ void EngineScan::restart(bool have_parameters_changed) {
   next_cached_index_ = 0;
   have_parameters_changed &= query_fields_ == NIL;
   if (cached_batches_ && !have_parameters_changed) return;
-  const bool has_run = query_ != nullptr;
+  const bool has_run = query_ || repetition_;
   stop_query();
   cached_batches_.reset();
   cached_byte_count_ = 0;
@@ -214,6 +289,7 @@ void EngineScan::restart(bool have_parameters_changed) {
 
 void EngineScan::finish() {
   query_.reset();
+  stop_query();
   finish_host_statements();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -21,10 +22,18 @@ class RowDestination {
   virtual std::vector<OperatorStatistics> run_plan(QueryPlan plan,
                                                    std::vector<ExternalSource> external_sources,
                                                    bool is_analyzed) = 0;
+  // Called after run_plan() was rolled back because of an error that may be speculative. Returns
+  // whether the destination repeats the work with a host plan of its own. If not, the scan returns
+  // the rows of its query to the session.
+  virtual bool take_over_after_error() { return false; }
 };
 
 // The C++ state of either CustomScan. It binds and optimizes when the first row is requested, and
 // again after a parameter has changed. Methods throw Error or HostError; the destructor does not.
+//
+// The engine's errors are not final if has_speculative_errors() holds for the plan. The scan then
+// holds back its rows, and after an evaluation error it repeats the query with the host's executor,
+// which either returns the rows or raises the error itself.
 class EngineScan {
  public:
   explicit EngineScan(CustomScanState* state);
@@ -64,12 +73,17 @@ class EngineScan {
   void start_host_statements();
   void finish_host_statements();
   void start_query();
+  void start_engine_query();
+  void hold_back_batches();
+  void repeat_in_host(const Error& error);
+  bool fetch_new_batch();
   void stop_query();
   bool try_key_read();
   bool fetch_batch();
 
   CustomScanState* state_;
   CustomScan* node_;
+  ResourceOwner resource_owner_ = CurrentResourceOwner;
   // The fields of the Query that is run, or NIL for a plain table scan.
   List* query_fields_;
   // For binding; a child of the executor's context.
@@ -84,11 +98,16 @@ class EngineScan {
   // Its plan is moved to `plan_`.
   BoundQuery bound_;
   std::shared_ptr<const QueryPlan> plan_;
+  bool has_speculative_errors_ = false;
   // Reset if it does not redirect the plan.
   std::unique_ptr<RowDestination> destination_;
   double optimization_milliseconds_ = 0;
   std::vector<std::unique_ptr<HostStatement>> host_statements_;
   std::unique_ptr<DistributedQuery> query_;
+  std::deque<Batch> held_batches_;
+  // Set instead of `query_` while the host repeats the query.
+  std::unique_ptr<HostStatement> repetition_;
+  ExternalSource read_repetition_;
   std::vector<OperatorStatistics> statistics_;
   Batch batch_;
   uint32_t next_row_index_ = 0;

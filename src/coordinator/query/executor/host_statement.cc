@@ -1,5 +1,7 @@
 #include "coordinator/query/executor/host_statement.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "host/datum_conversion.h"
 
 extern "C" {
@@ -14,8 +16,9 @@ constexpr size_t kMaxBatchBytes = size_t{1} << 20;
 
 }  // namespace
 
-HostStatement::HostStatement(PlannedStmt* statement, EState* parent) {
-  call_host([&] {
+HostStatement::HostStatement(PlannedStmt* statement, EState* parent, ResourceOwner parent_owner)
+    : owner_(call_host([&] { return ResourceOwnerCreate(parent_owner, "mpp host statement"); })) {
+  call_with_own_resources([&] {
     MemoryContext caller_context = MemoryContextSwitchTo(parent->es_query_cxt);
     query_ = CreateQueryDesc(
         statement, parent->es_sourceText, parent->es_snapshot, parent->es_crosscheck_snapshot,
@@ -37,7 +40,7 @@ ExternalSource HostStatement::create_reader() {
   return [this, type_ids, converters, reader_index = reader_count_++,
           is_finished = false](Batch& batch) mutable {
     BatchBuilder builder(type_ids);
-    call_host([&] {
+    call_with_own_resources([&] {
       MemoryContext caller_context = CurrentMemoryContext;
       while (!is_finished && builder.get_row_count() < kBatchRowCount &&
              builder.get_byte_count() < kMaxBatchBytes) {
@@ -85,11 +88,35 @@ void HostStatement::materialize_rows() {
 }
 
 void HostStatement::finish() {
-  call_host([&] {
+  call_with_own_resources([&] {
     if (rows_ != nullptr) tuplestore_end(rows_);
     if ((query_->estate->es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) == 0) ExecutorFinish(query_);
     ExecutorEnd(query_);
     FreeQueryDesc(query_);
+  });
+  release_resources(true);
+}
+
+void HostStatement::abandon() {
+  release_resources(false);
+  // This also stops the engine queries of the plan's own scans.
+  MemoryContextDelete(query_->estate->es_query_cxt);
+}
+
+void HostStatement::call_with_own_resources(absl::FunctionRef<void()> host_code) {
+  const absl::Cleanup restore_owner = [owner = std::exchange(CurrentResourceOwner, owner_)] {
+    CurrentResourceOwner = owner;
+  };
+  call_host(host_code);
+}
+
+void HostStatement::release_resources(bool is_commit) {
+  call_host([&] {
+    for (const ResourceReleasePhase phase :
+         {RESOURCE_RELEASE_BEFORE_LOCKS, RESOURCE_RELEASE_LOCKS, RESOURCE_RELEASE_AFTER_LOCKS}) {
+      ResourceOwnerRelease(owner_, phase, is_commit, false);
+    }
+    ResourceOwnerDelete(owner_);
   });
 }
 

@@ -5,28 +5,35 @@
 
 extern "C" {
 #include "executor/execdesc.h"
+#include "utils/resowner.h"
 #include "utils/tuplestore.h"
 }
 
 namespace mpp {
 
 // A host plan whose rows the engine reads, running with the snapshot and parameters of `parent`.
-// Methods throw Error or HostError. Its host resources belong to the parent's memory context and
-// resource owner, so finish() need not be called after an error.
+// Methods throw Error or HostError. It has its own resource owner below `parent_owner`, so it can
+// outlive a subtransaction in which it runs. After an error that aborts the parent, neither
+// finish() nor abandon() need be called.
 class HostStatement {
  public:
-  HostStatement(PlannedStmt* statement, EState* parent);
+  HostStatement(PlannedStmt* statement, EState* parent, ResourceOwner parent_owner);
 
   // The plan runs once, however many readers it has. All are created before the first one reads.
   ExternalSource create_reader();
   [[nodiscard]] QueryDesc* get_query_descriptor() const { return query_; }
   void finish();
+  // Releases the resources of a plan that may have failed, without running it further.
+  void abandon();
 
  private:
   // Host code. Returns null after the last row.
   TupleTableSlot* fetch_row(int reader_index);
   void materialize_rows();
+  void call_with_own_resources(absl::FunctionRef<void()> host_code);
+  void release_resources(bool is_commit);
 
+  ResourceOwner owner_ = nullptr;
   QueryDesc* query_ = nullptr;
   int reader_count_ = 0;
   // Set if there are several readers; reader N uses read pointer N.

@@ -4,8 +4,10 @@
 #include "coordinator/query/planning/scan_reduction.h"
 
 extern "C" {
+#include "optimizer/clauses.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/tlist.h"
+#include "parser/parse_relation.h"
 #include "rewrite/rewriteManip.h"
 }
 
@@ -70,7 +72,7 @@ Node* extract_columns(Node* node, void* context) {
   const auto depth = static_cast<int>(extraction.depth);
   if (depth > 0) IncrementVarSublevelsUp(value, -depth, depth);
   TargetEntry* target = tlist_member(as<Expr>(value), extraction.lower_targets);
-  if (target == nullptr) {
+  if (target == nullptr || contain_volatile_functions(value)) {
     const auto number = static_cast<AttrNumber>(list_length(extraction.lower_targets) + 1);
     target = makeTargetEntry(as<Expr>(value), number, psprintf("column%d", number), false);
     extraction.lower_targets = lappend(extraction.lower_targets, target);
@@ -141,7 +143,9 @@ List* remove_unsupported_conjuncts(Query* lower, Node** predicate, SplitResult& 
 }
 
 bool try_split(Query* query, SplitPoint point, SplitResult& result) {
-  if (is_degenerate_grouping(*query)) return false;
+  if (is_degenerate_grouping(*query) || (query->hasRecursive && can_stop_early(*query))) {
+    return false;
+  }
   Query* lower = make_lower_part(*query, point);
   Query* upper = make_upper_part(*query, point);
   List* upper_filters = NIL;
@@ -161,8 +165,11 @@ bool try_split(Query* query, SplitPoint point, SplitResult& result) {
   }
   upper->targetList = NIL;
   List* key_targets = NIL;
-  foreach_node(TargetEntry, target, query->targetList) {
-    if (point == SplitPoint::kLimit && target->ressortgroupref != 0) {
+  List* targets = call_cpp([&] { return resolve_grouping_targets(*query); });
+  foreach_node(TargetEntry, target, targets) {
+    if (target->ressortgroupref != 0 &&
+        (point == SplitPoint::kLimit ||
+         get_sortgroupref_clause_noerr(target->ressortgroupref, lower->groupClause) != nullptr)) {
       // The upper part evaluates the expression again, which a volatile one would show.
       if (contain_volatile_functions(as_node(target))) return false;
       key_targets = lappend(key_targets, flatCopyTargetEntry(target));
@@ -174,6 +181,9 @@ bool try_split(Query* query, SplitPoint point, SplitResult& result) {
   upper->havingQual = extract_columns(upper->havingQual, &extraction);
   Node* upper_predicate = extract_columns(make_conjunction(upper_filters), &extraction);
   lower->targetList = list_concat(extraction.lower_targets, key_targets);
+  foreach_node(TargetEntry, target, lower->targetList) {
+    target->resno = static_cast<AttrNumber>(foreach_current_index(target) + 1);
+  }
 
   upper->jointree = makeFromExpr(lappend(NIL, make_table_reference(kLowerIndex)), upper_predicate);
   if (group_entry != nullptr) upper->rtable = lappend(NIL, group_entry);
@@ -244,6 +254,34 @@ void inline_ctes(Query* query) {
   }
 }
 
+// The host moves nothing into a placeholder. So that the subquery at range table entry `index`
+// evaluates no more than it would in a host plan, its select list stays above the placeholder if
+// the host would merge it into `parent`. Otherwise it gets a copy of the filters of `parent`.
+void prepare_from_subquery(Query* parent, int index, SplitResult& result) {
+  auto* entry = list_nth_node(RangeTblEntry, parent->rtable, index - 1);
+  Query* query = entry->subquery;
+  if (entry->rtekind != RTE_SUBQUERY || query == result.insert_source || is_plain_scan(*query) ||
+      query->rowMarks != NIL || parent->setOperations != nullptr ||
+      !reads_distributed_table(query) || call_cpp([&] { return has_outer_reference(query); })) {
+    return;
+  }
+  if (!is_aggregated(*query) && !query->hasWindowFuncs && query->setOperations == nullptr &&
+      query->distinctClause == NIL && query->sortClause == NIL && query->limitCount == nullptr) {
+    if (contain_leaked_vars(as_node(get_tlist_exprs(query->targetList, false)))) {
+      try_split(query, SplitPoint::kJoin, result);
+    }
+    return;
+  }
+  // Such a parent is split at its own join, together with its filters.
+  if (list_length(parent->rtable) == 1) return;
+  if (Node* filter = call_cpp([&] { return copy_restrictions(parent, index); })) {
+    List* columns = NIL;
+    expandRTE(entry, 1, 0, VAR_RETURNING_DEFAULT, -1, true, nullptr, &columns);
+    entry->subquery = make_single_entry_query(copy_node(entry), nullptr, columns);
+    entry->subquery->jointree->quals = filter;
+  }
+}
+
 void split_query(Query* query, bool is_self_contained, SplitResult& result);
 
 bool split_subqueries(Node* node, void* context) {
@@ -279,6 +317,9 @@ void split_query(Query* query, bool is_self_contained, SplitResult& result) {
     if (!is_split) try_split(query, SplitPoint::kJoin, result);
   }
   inline_ctes(query);
+  for (int index = 1; index <= list_length(query->rtable); ++index) {
+    prepare_from_subquery(query, index, result);
+  }
   query_tree_walker_impl(query, split_subqueries, &result, QTW_IGNORE_JOINALIASES);
 }
 

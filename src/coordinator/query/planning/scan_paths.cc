@@ -1,5 +1,7 @@
 #include "coordinator/query/planning/scan_paths.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/planning/scan_reduction.h"
@@ -12,6 +14,7 @@ extern "C" {
 #include "optimizer/cost.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/pathnode.h"
+#include "optimizer/planner.h"
 #include "optimizer/restrictinfo.h"
 #include "parser/parsetree.h"
 }
@@ -24,6 +27,9 @@ constexpr Cost kDispatchCost = 100;
 // Up to this size, filtering a cached copy of a table is faster than a round trip per outer row.
 constexpr double kMaxCachedRowCount = 5000;
 
+// Set while plan_without_speculation() runs.
+bool are_failing_filters_local = false;
+
 bool has_outer_parameter(PlannerInfo* root, Node* clause) {
   return root->query_level > 1 && call_cpp([&] {
            return has_descendant(clause, [](Node* node, Index) {
@@ -33,14 +39,14 @@ bool has_outer_parameter(PlannerInfo* root, Node* clause) {
 }
 
 bool can_push_down(PlannerInfo* root, RelOptInfo* relation, RestrictInfo* restriction,
-                   Index min_local_security_level) {
+                   Index min_local_security_level, bool is_error_allowed) {
   Node* clause = as_node(restriction->clause);
   if ((restriction->security_level > min_local_security_level && !restriction->leakproof) ||
       (relation->tuples <= kMaxCachedRowCount && has_outer_parameter(root, clause))) {
     return false;
   }
   const Oid relation_oid = planner_rt_fetch(relation->relid, root)->relid;
-  return call_cpp([&] { return can_filter_on_nodes(relation_oid, clause); });
+  return call_cpp([&] { return can_filter_on_nodes(relation_oid, clause, is_error_allowed); });
 }
 
 // Returns the columns that `expressions` read, with SelfItemPointerAttributeNumber for ctid.
@@ -66,6 +72,25 @@ List* collect_attribute_numbers(List* expressions, Index index, Oid relation_oid
   return numbers;
 }
 
+// Within each security level, puts the filters that cannot fail first. They may guard the others,
+// as they would in an index scan of a heap table.
+List* sort_restrictions(List* restrictions, Oid relation_oid, Relids relids) {
+  List* sorted = NIL;
+  int position = 0;
+  foreach_node(RestrictInfo, restriction, restrictions) {
+    if (sorted != NIL &&
+        llast_node(RestrictInfo, sorted)->security_level != restriction->security_level) {
+      position = list_length(sorted);
+    }
+    const bool cannot_fail =
+        list_length(restrictions) > 1 && bms_is_subset(restriction->clause_relids, relids) &&
+        call_cpp(
+            [&] { return can_filter_on_nodes(relation_oid, as_node(restriction->clause), false); });
+    sorted = list_insert_nth(sorted, cannot_fail ? position++ : list_length(sorted), restriction);
+  }
+  return sorted;
+}
+
 // `restrictions` are in the order of their security levels.
 Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path, List* targets,
                       List* restrictions, List* /*child_plans*/) {
@@ -74,12 +99,16 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
   scan->flags = path->flags;
   scan->scan.scanrelid = relation->relid;
   scan->scan.plan.targetlist = targets;
+  const RangeTblEntry* entry = planner_rt_fetch(relation->relid, root);
+  restrictions = sort_restrictions(restrictions, entry->relid, relation->relids);
   // A filter must not run on the nodes before a filter of a lower level that runs here.
   Index min_local_security_level = UINT_MAX;
   foreach_node(RestrictInfo, restriction, restrictions) {
     if (restriction->pseudoconstant) continue;
+    // An earlier filter that runs here may be the guard of this one.
+    const bool is_error_allowed = scan->scan.plan.qual == NIL && !are_failing_filters_local;
     if (bms_is_subset(restriction->clause_relids, relation->relids) &&
-        can_push_down(root, relation, restriction, min_local_security_level)) {
+        can_push_down(root, relation, restriction, min_local_security_level, is_error_allowed)) {
       scan->custom_exprs = lappend(scan->custom_exprs, restriction->clause);
     } else {
       scan->scan.plan.qual = lappend(scan->scan.plan.qual, restriction->clause);
@@ -88,7 +117,6 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
   }
   // The host may still replace the target list by any expressions over the relation's columns.
   List* expressions = list_concat_copy(relation->reltarget->exprs, scan->scan.plan.qual);
-  const RangeTblEntry* entry = planner_rt_fetch(relation->relid, root);
   List* attribute_numbers = collect_attribute_numbers(expressions, relation->relid, entry->relid);
   scan->custom_private = make_list({linitial(path->custom_private), attribute_numbers,
                                     make_reduction_fields(*entry, attribute_numbers)});
@@ -150,6 +178,13 @@ void set_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* ent
   relation->pathlist = relation->partial_pathlist = NIL;
   relation->consider_parallel = false;
   add_path(relation, &path->path);
+}
+
+PlannedStmt* plan_without_speculation(const Query* query) {
+  const absl::Cleanup restore_flag = [previous = std::exchange(are_failing_filters_local, true)] {
+    are_failing_filters_local = previous;
+  };
+  return call_host([&] { return standard_planner(copy_node(query), "", 0, nullptr); });
 }
 
 }  // namespace mpp

@@ -4,6 +4,7 @@
 
 extern "C" {
 #include "nodes/pathnodes.h"
+#include "nodes/plannodes.h"
 }
 
 namespace mpp {
@@ -12,5 +13,9 @@ namespace mpp {
 // the engine. `fallback_reason` is for EXPLAIN. Host code.
 void set_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* entry,
                      const char* fallback_reason);
+
+// Returns a host plan of the SELECT `query` in which the data nodes only scan, and apply the
+// filters that cannot raise an error. Throws HostError.
+PlannedStmt* plan_without_speculation(const Query* query);
 
 }  // namespace mpp

@@ -1,0 +1,30 @@
+#include "host/subtransaction.h"
+
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "utils/resowner.h"
+}
+
+namespace mpp {
+
+void run_in_subtransaction(absl::FunctionRef<void()> function) {
+  MemoryContext caller_context = CurrentMemoryContext;
+  const auto finish_subtransaction = [&, caller_owner = CurrentResourceOwner](void (*finish)()) {
+    call_host(finish);
+    MemoryContextSwitchTo(caller_context);
+    CurrentResourceOwner = caller_owner;
+  };
+  call_host([] { BeginInternalSubTransaction(nullptr); });
+  MemoryContextSwitchTo(caller_context);
+  try {
+    function();
+  } catch (...) {
+    finish_subtransaction(RollbackAndReleaseCurrentSubTransaction);
+    throw;
+  }
+  finish_subtransaction(ReleaseCurrentSubTransaction);
+}
+
+}  // namespace mpp

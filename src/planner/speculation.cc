@@ -1,0 +1,164 @@
+#include "planner/speculation.h"
+
+#include "execution/expression_evaluator.h"
+#include "planner/plan_tree.h"
+
+namespace mpp {
+namespace {
+
+// The rows of an operator that the query certainly needs.
+enum class RowDemand : uint8_t {
+  kAll,
+  // A limit reads only the first rows. An operator that consumes its whole input still needs it.
+  kPrefix,
+  kUnknown,
+};
+
+// Follows a plan from its root to one leaf. Each check_operator() returns whether the operator
+// itself is speculative, and leaves the demand on its children.
+class DemandAnalysis {
+ public:
+  DemandAnalysis(RowDemand rows, const std::vector<ColumnId>& columns)
+      : rows_(rows), columns_(columns.begin(), columns.end()) {}
+
+  bool is_speculative(const PlanNode& node) {
+    if (std::visit([&](const auto& operation) { return check_operator(operation, node); },
+                   node.operation)) {
+      return true;
+    }
+    const auto* append = std::get_if<AppendOperator>(&node.operation);
+    if (append == nullptr && node.children.size() == 1) return is_speculative(node.children[0]);
+    for (size_t child_index = 0; child_index < node.children.size(); ++child_index) {
+      std::vector<ColumnId> columns;
+      for (size_t index = 0; append != nullptr && index < append->columns.size(); ++index) {
+        if (is_demanded(append->columns[index])) {
+          columns.push_back(append->child_columns[child_index][index]);
+        }
+      }
+      if (DemandAnalysis(rows_, columns).is_speculative(node.children[child_index])) return true;
+    }
+    return false;
+  }
+
+ private:
+  [[nodiscard]] bool is_demanded(ColumnId column_id) const {
+    return rows_ == RowDemand::kAll && columns_.contains(column_id);
+  }
+
+  // Adds the columns that every evaluation of `expression` reads.
+  void demand_operands(const Expression& expression) {
+    using enum ExpressionKind;
+    if (expression.kind == kColumn) columns_.insert(expression.column_id);
+    if (expression.kind == kHostCall && has_host_branches(expression)) return;
+    for (const Expression& argument : expression.arguments) {
+      demand_operands(argument);
+      if (contains(std::array{kAnd, kOr, kCase, kCoalesce}, expression.kind)) break;
+    }
+  }
+
+  // The engine computes all arguments of a host call, also those of branches that are not taken.
+  static bool has_host_branches(const Expression& call) {
+    constexpr std::string_view kNodeNames[] = {"{BOOLEXPR", "{CASEEXPR", "{COALESCEEXPR"};
+    return std::ranges::any_of(
+        kNodeNames, [&](std::string_view name) { return call.text.find(name) != name.npos; });
+  }
+
+  void demand_whole_input() {
+    if (rows_ != RowDemand::kPrefix) return;
+    rows_ = RowDemand::kAll;
+    columns_.clear();
+  }
+
+  bool check_operator(const ScanOperator& scan, const PlanNode& /*node*/) const {
+    // Of two filters that can fail, either may be the guard of the other.
+    return std::ranges::count_if(scan.filters, can_raise_error) > (rows_ == RowDemand::kAll);
+  }
+
+  bool check_operator(const ExternalScanOperator& scan, const PlanNode& /*node*/) const {
+    return !std::ranges::all_of(scan.columns, [&](ColumnId id) { return is_demanded(id); });
+  }
+
+  bool check_operator(const FilterOperator& filter, const PlanNode& node) {
+    const std::span conjuncts(filter.filters);
+    const bool result = std::ranges::any_of(
+        conjuncts.first(conjuncts.size() - (rows_ == RowDemand::kAll)), can_raise_error);
+    // HAVING needs the aggregates of all groups.
+    const auto* grouping = std::get_if<AggregateOperator>(&node.children[0].operation);
+    if (grouping == nullptr || std::ranges::any_of(conjuncts, [&](const Expression& conjunct) {
+          return reads_only(conjunct, {grouping->keys.begin(), grouping->keys.end()});
+        })) {
+      rows_ = RowDemand::kUnknown;
+    }
+    return result;
+  }
+
+  bool check_operator(const ProjectOperator& project, const PlanNode& /*node*/) {
+    bool result = false;
+    for (const auto& [column_id, expression] : project.expressions) {
+      if (is_demanded(column_id)) {
+        demand_operands(expression);
+      } else {
+        result |= can_raise_error(expression);
+      }
+    }
+    return result;
+  }
+
+  bool check_operator(const UnnestOperator& unnest, const PlanNode& /*node*/) {
+    columns_.clear();
+    demand_operands(unnest.call);
+    return rows_ != RowDemand::kAll;
+  }
+
+  bool check_operator(const JoinOperator& join, const PlanNode& /*node*/) {
+    rows_ = RowDemand::kUnknown;
+    return join.kind == JoinKind::kSingle || std::ranges::any_of(join.conditions, can_raise_error);
+  }
+
+  bool check_operator(const AggregateOperator& grouping, const PlanNode& /*node*/) {
+    demand_whole_input();
+    columns_ = {grouping.keys.begin(), grouping.keys.end()};
+    for (const Aggregate& aggregate : grouping.aggregates) {
+      if (const auto input = aggregate.filter ? aggregate.filter : aggregate.argument) {
+        columns_.insert(*input);
+      }
+    }
+    return false;
+  }
+
+  bool check_operator(const SortOperator& sort, const PlanNode& /*node*/) {
+    demand_whole_input();
+    for (const SortKey& key : sort.keys) columns_.insert(key.column_id);
+    return false;
+  }
+
+  bool check_operator(const WindowOperator& window, const PlanNode& node) {
+    check_operator(SortOperator{window.order_keys}, node);
+    columns_.insert(window.partition_keys.begin(), window.partition_keys.end());
+    for (const WindowFunction& function : window.functions) {
+      const bool reads_every_row = function.kind == WindowFunctionKind::kAggregate &&
+                                   !function.filter && function.frame_part == FramePart::kAll &&
+                                   window.frame_start.kind != FrameBoundKind::kFollowing &&
+                                   window.frame_end.kind != FrameBoundKind::kPreceding;
+      if (reads_every_row) columns_.insert(function.arguments.begin(), function.arguments.end());
+    }
+    return false;
+  }
+
+  static bool check_operator(const auto& /*operation*/, const PlanNode& /*node*/) { return false; }
+
+  RowDemand rows_;
+  // The columns whose values the query needs in each of those rows.
+  ColumnSet columns_;
+};
+
+}  // namespace
+
+bool has_speculative_errors(const QueryPlan& plan) {
+  return DemandAnalysis(RowDemand::kAll, plan.root.output_columns).is_speculative(plan.root) ||
+         std::ranges::any_of(plan.shared_plans, [](const SharedPlan& shared) {
+           return DemandAnalysis(RowDemand::kUnknown, {}).is_speculative(shared.root);
+         });
+}
+
+}  // namespace mpp

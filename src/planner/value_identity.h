@@ -1,0 +1,20 @@
+#pragma once
+
+// Values of some types are equal without being identical: 1.0 and 1.00, 0 and -0, '1 month' and
+// '30 days', 'a' and 'a '. A rewrite may let one such value stand for another only in a comparison.
+
+#include "execution/expression.h"
+
+namespace mpp {
+
+// Returns whether an expression can distinguish two equal values of `type`.
+bool has_distinguishable_equals(Type type);
+
+// Returns whether the result of `expression` can change if a column has another, equal value.
+bool distinguishes_equal_values(const Expression& expression);
+
+// Returns an expression whose results are equal only for identical values of `value`. It is `value`
+// itself unless has_distinguishable_equals() holds for its type.
+Expression get_identity_key(Expression value);
+
+}  // namespace mpp
