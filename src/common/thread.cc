@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -43,6 +44,12 @@ void request_short_time_slice() {
   attributes.flags = kResetOnForkFlag;
   attributes.runtime_nanoseconds = kSliceNanoseconds;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+void lower_thread_priority() {
+  constexpr int kBackgroundNiceValue = 10;
+  // On Linux, this affects only the calling thread.
+  setpriority(PRIO_PROCESS, 0, kBackgroundNiceValue);
 }
 
 }  // namespace mpp

@@ -15,4 +15,7 @@ std::thread start_thread(std::string name, std::function<void()> function);
 // starts.
 void request_short_time_slice();
 
+// Gives the calling thread about a tenth of the CPU share of the others, for the rest of its life.
+void lower_thread_priority();
+
 }  // namespace mpp

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "common/error.h"
+#include "common/shard.h"
 #include "transaction/epoch.h"
 #include "transaction/snapshot.h"
 
@@ -28,21 +30,48 @@ struct GetNodeStateReply {
   EpochPosition epoch;
 };
 
-// Sent if the state shows that neither side has an old disk. The node stores `epoch` durably.
+// Sent once the coordinator has checked the node's state. The node stores all fields in one flush.
 struct ActivateNode {
   EpochPosition epoch;
-  // Random. Names the socket of direct_protocol.h until this connection ends; 0 for no socket.
-  uint64_t direct_socket_id = 0;
+  // The node's later vote numbers are at least this high.
+  uint64_t min_vote_number = 0;
+  // The node lacks votes that it has reported. It marks all its replicas as incomplete.
+  bool is_disk_outdated = false;
+  // A node that has never been activated creates an empty replica of each of these shards, with
+  // kInitialReplicaId.
+  std::vector<ShardId> initial_shard_ids;
 };
 
-// Phase one. Sent after every write of the transaction to this node has been acknowledged. Makes
-// them durable. An error reply is a no vote.
+struct LedShard {
+  ShardReplica replica;
+  uint32_t leader_epoch = 0;
+  std::vector<ReplicaLocation> followers;
+};
+
+struct FollowedShard {
+  ShardReplica replica;
+  NodeIndex leader_node = 0;
+};
+
+// Phase one, to each node with a replica of a shard that the transaction has written. The node
+// sends the write sets of `led_shards` to their followers, awaits those of `followed_shards`, and
+// makes all of them durable with one flush. An error reply is a no vote.
 struct PrepareTransaction {
   TransactionContext transaction;
+  std::vector<LedShard> led_shards;
+  std::vector<FollowedShard> followed_shards;
+};
+
+struct ReplicaFailure {
+  ShardId shard_id = kInvalidShardId;
+  ErrorInfo error;
 };
 
 struct PrepareTransactionReply {
   uint64_t vote_number = 0;
+  // The followed shards that the vote does not cover. The transaction may commit only after the map
+  // has lost this node's replicas of them.
+  std::vector<ReplicaFailure> failed_replicas;
 };
 
 struct TransactionOutcome {

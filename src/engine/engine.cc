@@ -88,7 +88,7 @@ class NodeEngine final : public Engine {
     const std::lock_guard lock(callback_mutex_);
     if (is_stopped_) return;
     queries_->handle_disconnect(node_index, reason);
-    if (node_index != kCoordinatorIndex) return;
+    if (node_index != kCoordinatorIndex) return store_.handle_peer_disconnect(node_index, reason);
     store_.handle_coordinator_disconnect();
   }
 

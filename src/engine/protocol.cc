@@ -12,4 +12,12 @@ ControlMessage decode_control_message(const Message& message) {
   return deserialize<ControlMessage>(message.payload);
 }
 
+bool is_vote(const Message& message) {
+  if (message.channel != Channel::kControl) return false;
+  static const size_t vote_index = ControlBody(PrepareTransactionReply{}).index();
+  ByteReader reader(message.payload);
+  reader.read<decltype(ControlMessage::request_id)>();
+  return reader.read<uint8_t>() == vote_index;
+}
+
 }  // namespace mpp

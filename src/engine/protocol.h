@@ -5,7 +5,9 @@
 #include "common/error.h"
 #include "engine/commit_protocol.h"
 #include "engine/monitoring_protocol.h"
+#include "engine/peer_protocol.h"
 #include "engine/query_protocol.h"
+#include "engine/replica_protocol.h"
 #include "engine/replication_protocol.h"
 #include "engine/write_protocol.h"
 #include "network/message.h"
@@ -18,13 +20,20 @@ struct EmptyReply {};
 // Request X is answered by XReply, EmptyReply or ErrorInfo.
 using ControlBody =
     std::variant<EmptyReply, ErrorInfo, StartQuery, CancelQuery, QueryFinished, WriteRows,
-                 WriteRowsReply, AcquireRowLocks, AcquireRowLocksReply, FindKeys, FindKeysReply,
+                 AppendBufferedRows, FlushBufferedRows, WriteRowsReply, AcquireRowLocks,
+                 LockRowByKey, ReadRowVersions, RowVersionsReply, FindKeys, FindKeysReply,
                  ReadByKey, ReadByKeyReply, CompactStorage, GetStorageSizes, GetStorageSizesReply,
                  DropStorages, GetNodeState, GetNodeStateReply, ActivateNode, PrepareTransaction,
                  PrepareTransactionReply, SettleTransactions, RollbackSubtransactions,
                  RequestOutcomes, SynchronizeNode, SynchronizeNodeReply, ConfigureReplication,
                  MirrorReport, ListUndecidedTransactions, GetQueryProgress, GetQueryProgressReply,
-                 GetStorageUsage, GetStorageUsageReply, GetRetainedBytes, GetRetainedBytesReply>;
+                 GetStorageUsage, GetStorageUsageReply, GetRetainedBytes, GetRetainedBytesReply,
+                 // replica_protocol.h
+                 AnnounceShardMap, ListReplicas, ListReplicasReply, CopyReplica, SplitReplica,
+                 UpgradeStorages, ReplicaBuildReply, DropReplica,
+                 // peer_protocol.h
+                 ShardWriteSet, OfferSegment, ProbeWriteSets, WriteSetsSent, ReadSegmentBytes,
+                 ReadSegmentBytesReply, GetReplicaManifest, ReplicaManifest>;
 
 // The payload of every Channel::kControl message. A node applies the requests of one transaction in
 // the order of their arrival.
@@ -37,5 +46,7 @@ struct ControlMessage {
 // These are the only instantiations of the serialization templates for ControlMessage.
 Message encode_control_message(Address destination, const ControlMessage& control);
 ControlMessage decode_control_message(const Message& message);
+// Returns whether the message is a PrepareTransactionReply, without decoding its body.
+bool is_vote(const Message& message);
 
 }  // namespace mpp

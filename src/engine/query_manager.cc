@@ -21,7 +21,7 @@ namespace {
 
 // What the slices of one node depend on.
 struct QueryDependencies {
-  std::vector<StorageId> storage_ids;
+  std::vector<TableRead> reads;
   // One entry per scan.
   std::vector<StorageId> scanned_storage_ids;
   // Indexed by data node: whether this node exchanges rows with it.
@@ -43,8 +43,8 @@ void collect_dependencies(const PlanNode& node, NodeIndex node_index, bool is_lo
   const auto* scan = std::get_if<ScanOperator>(&node.operation);
   if (is_local && scan != nullptr) dependencies.scanned_storage_ids.push_back(scan->storage_id);
   if (is_local && scan != nullptr &&
-      std::ranges::count(dependencies.storage_ids, scan->storage_id) == 0) {
-    dependencies.storage_ids.push_back(scan->storage_id);
+      std::ranges::count(dependencies.reads, scan->storage_id, &TableRead::storage_id) == 0) {
+    dependencies.reads.push_back({scan->storage_id});
   }
   for (const PlanNode& child : node.children) {
     collect_dependencies(child, node_index, is_local, dependencies);
@@ -230,7 +230,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
       }
     }
     manager_.capture_tables_(
-        request_.transaction, std::move(dependencies.storage_ids),
+        request_.transaction, std::move(dependencies.reads),
         [weak_query = weak_from_this()](TableSnapshots tables, std::optional<ErrorInfo> error) {
           if (const auto query = weak_query.lock()) {
             query->complete_capture(std::move(tables), std::move(error));

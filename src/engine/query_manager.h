@@ -17,7 +17,7 @@ using TableSnapshots = std::map<StorageId, std::shared_ptr<const TableSnapshot>>
 // Captures the tables for a statement, first asking the coordinator for unknown outcomes. Does not
 // block. Calls `done` once, on any thread and possibly before it returns.
 using CaptureTables =
-    std::function<void(const TransactionContext& transaction, std::vector<StorageId> storage_ids,
+    std::function<void(const TransactionContext& transaction, std::vector<TableRead> reads,
                        std::function<void(TableSnapshots, std::optional<ErrorInfo>)> done)>;
 
 struct QueryManagerOptions {

@@ -95,7 +95,7 @@ class QueryManagerTest : public testing::Test {
       managers_.push_back(QueryManager::create(
           mesh_options, meshes_.emplace_back(*this, Address{index}),
           {thread_count, memory_limit_bytes, testing::TempDir(), kSmallestWindow}, host_evaluator_,
-          [tables](const TransactionContext&, const std::vector<StorageId>&, const auto& done) {
+          [tables](const TransactionContext&, const std::vector<TableRead>&, const auto& done) {
             done(tables, std::nullopt);
           }));
     }

@@ -1,12 +1,14 @@
 #pragma once
 
 // Requests that read or change rows by identity. Rows are encode_batch() bytes with the columns of
-// the TableSchema. After an error the caller must roll the subtransaction back.
+// the TableSchema. After an error the caller must roll the subtransaction back. A request that
+// names a replica goes to the leader of its shard, unless it only reads.
 
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "storage/replica_refusal.h"
 #include "storage/schema.h"
 #include "transaction/row_lock_mode.h"
 #include "transaction/snapshot.h"
@@ -16,10 +18,11 @@ namespace mpp {
 // Deletes row versions, then inserts rows. A storage comes into existence with its first write.
 struct WriteRows {
   TransactionContext transaction;
+  ShardReplica replica;
   TableSchema schema;
-  // The transaction has locked these rows with AcquireRowLocks (on node 0, for a replicated table).
+  // The transaction has locked these rows.
   std::vector<RowId> deleted_row_ids;
-  // As deleted_row_ids, for rows whose new version is on another node or in another table.
+  // As deleted_row_ids, for rows whose new version is in another shard or table.
   std::vector<RowId> moved_row_ids;
   std::string rows;
   // Empty, or per row the origin of the version that it replaces (kInvalidRowId for a new row).
@@ -28,13 +31,22 @@ struct WriteRows {
   // then sent its first_row_id, and check nothing.
   bool is_replicated = false;
   RowId first_row_id = kInvalidRowId;
-  // More rows of this statement follow, so the node may buffer them to build large segments. The
-  // last request to that node, which may have no rows, clears it. Key conflicts among buffered rows
-  // may be reported by a later request; the rows then stay buffered.
-  bool has_more_rows = false;
-  // Every buffered row of this command has the unique keys of a version that the command has
-  // deleted. That version blocks other transactions, so the keys need no check.
-  bool are_keys_unchanged = false;
+};
+
+// Adds new rows to the command's buffer for the shard, from which the node builds large segments.
+// Answered by WriteRowsReply. A conflict in the reply concerns earlier rows, which stay buffered.
+struct AppendBufferedRows {
+  TransactionContext transaction;
+  ShardReplica replica;
+  TableSchema schema;
+  std::string rows;
+};
+
+// Inserts the rows that the command has buffered for the storage, in all shards of the node. It
+// must precede the vote. Answered by WriteRowsReply; after a conflict, some rows stay buffered.
+struct FlushBufferedRows {
+  TransactionContext transaction;
+  StorageId storage_id = 0;
 };
 
 struct DuplicateKey {
@@ -48,32 +60,53 @@ struct WriteRowsReply {
   Gxid blocking_gxid = kInvalidGxid;
   // The request's rows were not inserted.
   std::optional<DuplicateKey> duplicate_key;
-  // Unless has_more_rows is set, the request's rows are numbered in order from here.
+  // The rows of a WriteRows request are numbered in order from here.
   RowId first_row_id = kInvalidRowId;
 };
 
-// Locks each row that has no conflict, until the transaction or subtransaction ends. Never waits.
-struct AcquireRowLocks {
-  TransactionContext transaction;
-  TableSchema schema;
-  std::vector<RowId> row_ids;
-  // nullopt only reads the rows.
-  std::optional<RowLockMode> mode;
+struct RowLockOptions {
+  RowLockMode mode = RowLockMode::kExclusive;
   // If a committed transaction updated the row, act on its newest version instead.
   bool is_newest_version_requested = false;
-  // The rows after the first kBlocked one are only read, and repeat its status and gxid. Callers
-  // that lock in row id order then cannot deadlock on this node.
-  bool stops_at_conflict = false;
-  // In place of `row_ids`: encode_batch() of one value of key `key_id`. Selects the version that
-  // the transaction's snapshot sees. The reply has no result if there is none, or if only a scan
-  // can tell.
-  uint32_t key_id = 0;
-  std::string keys;
-  // The row ids come from FindKeys, so no snapshot protects them. A removed row is kDeleted.
-  bool may_be_removed = false;
   // The transaction is about to update the rows that it locks. Their keys then count as undecided
   // for other transactions, so the session may hold back a write that keeps those keys.
-  bool announces_update = false;
+  bool has_update_intent = false;
+};
+
+// Locks each row that has no conflict, until the transaction or subtransaction ends. Never waits.
+// This request and the next two are answered by RowVersionsReply.
+struct AcquireRowLocks {
+  TransactionContext transaction;
+  ShardReplica replica;
+  TableSchema schema;
+  std::vector<RowId> row_ids;
+  RowLockOptions options;
+  // The rows after the first kBlocked one are only read, and repeat its status and gxid. Callers
+  // that lock in row id order then cannot deadlock in this shard.
+  bool stops_at_conflict = false;
+  // The row ids come from FindKeys, so no snapshot protects them. A removed row is kDeleted.
+  bool may_be_removed = false;
+};
+
+// Locks the version with the key that the transaction's snapshot sees. The reply has no result if
+// there is none, or if only a scan can tell.
+struct LockRowByKey {
+  TransactionContext transaction;
+  ShardReplica replica;
+  TableSchema schema;
+  uint32_t key_id = 0;
+  // encode_batch() of one value of the key.
+  std::string key;
+  RowLockOptions options;
+};
+
+// Returns the values and the status of row versions, and takes no lock.
+struct ReadRowVersions {
+  TransactionContext transaction;
+  ShardReplica replica;
+  TableSchema schema;
+  std::vector<RowId> row_ids;
+  bool is_newest_version_requested = false;
 };
 
 enum class RowStatus : uint8_t {
@@ -98,7 +131,7 @@ struct RowResult {
   uint32_t creator_command_id = 0;
 };
 
-struct AcquireRowLocksReply {
+struct RowVersionsReply {
   // Both have one entry per requested row, in order, whatever its status.
   std::vector<RowResult> results;
   std::string rows;
@@ -109,6 +142,7 @@ struct AcquireRowLocksReply {
 // Finds the current holder of each key, regardless of the snapshot (for ON CONFLICT).
 struct FindKeys {
   TransactionContext transaction;
+  ShardReplica replica;
   TableSchema schema;
   uint32_t key_id = 0;
   // encode_batch() of the key columns.
@@ -123,6 +157,7 @@ struct FindKeysReply {
 // Reads the rows that the transaction's snapshot sees with one value in a column. Takes no locks.
 struct ReadByKey {
   TransactionContext transaction;
+  ShardReplica replica;
   StorageId storage_id = 0;
   ColumnSchema key_column;
   // encode_batch() of the value.
@@ -143,6 +178,8 @@ struct CompactStorage {
 struct GetStorageSizes {
   // Empty for all storages.
   std::vector<StorageId> storage_ids;
+  // The shards whose sizes are added up. Empty for all complete replicas of the node.
+  std::vector<ShardId> shard_ids;
 };
 
 struct StorageSize {
@@ -163,6 +200,7 @@ struct GetStorageSizesReply {
 // The transaction must hold a table lock that excludes all readers.
 struct DropStorages {
   TransactionContext transaction;
+  std::vector<ShardReplica> replicas;
   std::vector<StorageId> storage_ids;
 };
 

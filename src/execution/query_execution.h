@@ -36,6 +36,7 @@ using ExternalSource = std::function<bool(Batch&)>;
 using BufferRowsCallback =
     std::function<void(std::string unwritten_rows, std::optional<ErrorInfo>)>;
 struct BufferedRows {
+  ShardReplica replica;
   Batch rows;
   // See WriteRows.
   std::vector<RowId> origins;
@@ -43,7 +44,8 @@ struct BufferedRows {
 using BufferRows =
     std::function<void(const WriteOperator& write, BufferedRows rows, BufferRowsCallback done)>;
 // Sets the outcomes and origins. Waits only for the store's lock and for segment reads.
-using ClaimRows = std::function<void(const ClaimOperator& claim, std::span<RowClaim> claims)>;
+using ClaimRows = std::function<void(const ClaimOperator& claim, ShardReplica replica,
+                                     std::span<RowClaim> claims)>;
 
 class JoinTableCache;
 class SegmentLoader;

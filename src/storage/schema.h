@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "common/shard.h"
 #include "common/types.h"
 #include "common/value.h"
 
@@ -11,24 +12,33 @@ namespace mpp {
 // Identifies one physical incarnation of a table. TRUNCATE and rewrites assign a new id.
 using StorageId = uint64_t;
 
+// Identifies the rows of one storage in one replica of a shard.
+struct TableId {
+  ShardReplica replica;
+  StorageId storage_id = 0;
+
+  auto operator<=>(const TableId&) const = default;
+};
+
 // The host's attribute number, or one of the hidden kInt64 columns below.
 using ColumnNumber = int16_t;
-// Identifies a row version within a storage on one node, for ever. Equal on all replicas.
+// Identifies a row version within a storage and shard, for ever. Equal on all replicas.
 inline constexpr ColumnNumber kRowIdColumn = -1;
-// The row id of the row's first version on this node; it survives UPDATE.
+// The row id of the row's first version in this shard; it survives UPDATE.
 inline constexpr ColumnNumber kOriginColumn = -2;
-// Not stored: scans return make_row_locator(node index, row id).
+// Not stored: scans return make_row_locator(shard id, row id).
 inline constexpr ColumnNumber kRowLocatorColumn = -3;
 
 using RowId = int64_t;
 inline constexpr int kRowIdBits = 37;
 inline constexpr RowId kInvalidRowId = 0;
 
-constexpr int64_t make_row_locator(NodeIndex node_index, RowId row_id) {
-  return (int64_t{node_index} << kRowIdBits) | row_id;
+constexpr int64_t make_row_locator(ShardId shard_id, RowId row_id) {
+  return (int64_t{shard_id} << kRowIdBits) | row_id;
 }
 
 constexpr NodeIndex get_locator_node(int64_t row_locator) { return row_locator >> kRowIdBits; }
+constexpr ShardId get_locator_shard(int64_t row_locator) { return row_locator >> kRowIdBits; }
 constexpr RowId get_locator_row_id(int64_t row_locator) {
   return row_locator & ((int64_t{1} << kRowIdBits) - 1);
 }
@@ -54,6 +64,8 @@ struct TableSchema {
   std::vector<ColumnSchema> columns;
   std::vector<ColumnNumber> order_by;
   std::vector<UniqueKey> unique_keys;
+  // The columns whose hash selects a row's shard. Empty for a round-robin or replicated table.
+  std::vector<ColumnNumber> distribution_columns;
 };
 
 }  // namespace mpp

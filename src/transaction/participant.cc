@@ -56,7 +56,7 @@ Participant::Entry& Participant::open_transaction(const TransactionContext& tran
   if (gxid == kInvalidGxid) {
     throw_error(sqlstate::kProtocolViolation, "a write request has no transaction id");
   }
-  if (floor.is_finished(gxid) || settled_gxids_.contains(gxid)) {
+  if (has_ended(gxid, floor)) {
     throw_error(sqlstate::kTransactionRollback, "transaction {} has already ended", gxid);
   }
   const auto [entry, is_new] = entries_.try_emplace(gxid);

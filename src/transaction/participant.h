@@ -43,7 +43,9 @@ class Participant {
   Participant(NodeIndex node_index, uint64_t incarnation)
       : node_index_(node_index), incarnation_(incarnation) {}
 
-  void restore_vote_number(uint64_t vote_number) { vote_number_ = vote_number; }
+  void raise_vote_number(uint64_t min_vote_number) {
+    vote_number_ = std::max(vote_number_, min_vote_number);
+  }
   void restore_prepared(Gxid gxid, int64_t prepared_at) {
     entries_[gxid].prepared_at = prepared_at;
   }
@@ -70,6 +72,9 @@ class Participant {
   void synchronize(const DistributedSnapshot& floor);
 
   [[nodiscard]] bool is_prepared(Gxid gxid) const;
+  [[nodiscard]] bool has_ended(Gxid gxid, const DistributedSnapshot& floor) const {
+    return floor.is_finished(gxid) || settled_gxids_.contains(gxid);
+  }
   [[nodiscard]] const absl::btree_map<Gxid, Entry>& get_entries() const { return entries_; }
   [[nodiscard]] uint64_t get_incarnation() const { return incarnation_; }
   [[nodiscard]] uint64_t get_vote_number() const { return vote_number_; }

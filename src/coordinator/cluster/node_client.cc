@@ -59,7 +59,10 @@ class Session : public Transport {
   Dependency queue_request(NodeIndex node_index, const ControlMessage& control) {
     Dependency dependency = make_dependency({&node_index, 1});
     const std::string payload = encode_control_message({}, control).payload;
-    if (std::holds_alternative<WriteRows>(control.body)) count_written_bytes(payload.size());
+    if (std::holds_alternative<WriteRows>(control.body) ||
+        std::holds_alternative<AppendBufferedRows>(control.body)) {
+      count_written_bytes(payload.size());
+    }
     link.queue_message(dependency.routes, Channel::kControl, payload);
     if (link.get_queued_bytes() >= kFlushBytes) link.flush();
     return dependency;

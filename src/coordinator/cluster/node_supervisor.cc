@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "common/log.h"
+#include "coordinator/cluster/current_shard_map.h"
 #include "coordinator/cluster/dispatcher_watchdog.h"
 #include "host/settings.h"
 
@@ -21,11 +22,12 @@ void record_vote_number(NodeStatus& status, const ControlBody& body) {
   }
 }
 
-// Avoids decoding the other messages that are only forwarded.
-bool may_be_vote(const Message& message) {
-  static const size_t vote_bytes =
-      encode_control_message({}, {.body = PrepareTransactionReply{}}).payload.size();
-  return message.channel == Channel::kControl && message.payload.size() == vote_bytes;
+std::vector<ShardId> list_initial_shards(NodeIndex node_index) {
+  std::vector<ShardId> shard_ids = {kReplicatedShardId};
+  for (const Shard& shard : get_shard_map()->shards) {
+    if (shard.find_replica(node_index) != nullptr) shard_ids.push_back(shard.id);
+  }
+  return shard_ids;
 }
 
 }  // namespace
@@ -153,9 +155,9 @@ void NodeSupervisor::continue_handshake(NodeIndex node_index, const ControlBody&
     }
     if (failover_ && !failover_->accept_server(node_index)) return;
     get_node_status(node_index).incarnation = state->incarnation;
-    // Request ids start at a random value.
-    const uint64_t socket_id = get_node_status(node_index).direct_socket_id = allocate_request_id();
-    send_handshake_request(node_index, ActivateNode{get_epoch_position(node_index), socket_id});
+    send_handshake_request(node_index,
+                           ActivateNode{.epoch = get_epoch_position(node_index),
+                                        .initial_shard_ids = list_initial_shards(node_index)});
   } else {
     if (failover_) failover_->handle_activation(node_index);
     set_node_state(node_index, NodeState::kUp);
@@ -170,7 +172,7 @@ void NodeSupervisor::handle_message(Message message) {
   const bool is_up = status.get_state() == NodeState::kUp;
   if (message.destination.session_id != 0) {
     if (!is_up) return;
-    if (may_be_vote(message)) record_vote_number(status, decode_control_message(message).body);
+    if (is_vote(message)) record_vote_number(status, decode_control_message(message).body);
     return router_.forward_to_session(std::move(message));
   }
   ControlMessage control = decode_control_message(message);

@@ -55,8 +55,6 @@ class NodeStatus {
   [[nodiscard]] std::string get_last_error() const;
 
   std::atomic<uint64_t> incarnation = 0;
-  // See ActivateNode.
-  std::atomic<uint64_t> direct_socket_id = 0;
   // The highest that the node has reported, also in votes that no session has counted.
   std::atomic<uint64_t> vote_number = 0;
   // The highest that is in WAL. Written by the holder of the lock on the vote number page.

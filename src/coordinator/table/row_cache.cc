@@ -58,19 +58,22 @@ AcquireRowLocks RowCache::make_message(NodeIndex node_index, const RowRequest& r
                                                            GetCurrentSubTransactionId())
                                       : make_lookup_context(),
           .schema = table_->schema,
-          .mode = request.mode,
-          .is_newest_version_requested = request.is_newest_version_requested,
+          .options = {request.mode.value_or(RowLockMode{}), request.is_newest_version_requested,
+                      request.announces_update},
           .stops_at_conflict = request.stops_at_conflict && request.mode,
-          .may_be_removed = request.may_be_removed,
-          .announces_update = request.announces_update};
+          .may_be_removed = request.may_be_removed};
 }
 
 size_t RowCache::request_rows(std::span<const int64_t> locators, const RowRequest& request) {
   const NodeIndex node_index = get_locator_node(locators.front());
   AcquireRowLocks message = make_message(node_index, request);
   for (const int64_t locator : locators) message.row_ids.push_back(get_locator_row_id(locator));
-  return store_reply(PendingReply(node_index, std::move(message)).await<AcquireRowLocksReply>(),
-                     locators, request);
+  ControlBody body = request.mode
+                         ? ControlBody(std::move(message))
+                         : ReadRowVersions{message.transaction, message.replica, message.schema,
+                                           message.row_ids, request.is_newest_version_requested};
+  return store_reply(PendingReply(node_index, std::move(body)).await<RowVersionsReply>(), locators,
+                     request);
 }
 
 KeyLookup RowCache::request_key(const UniqueKeyFilter& condition, const RowRequest& request,
@@ -84,9 +87,12 @@ KeyLookup RowCache::request_key(const UniqueKeyFilter& condition, const RowReque
   }
   const NodeIndex node_index = locate_keys(*table_, condition.key, condition.values).front();
   AcquireRowLocks message = make_message(node_index, request);
-  message.is_newest_version_requested = false;
-  std::tie(message.key_id, message.keys) = key;
-  const auto reply = PendingReply(node_index, std::move(message)).await<AcquireRowLocksReply>();
+  message.options.is_newest_version_requested = false;
+  const auto reply =
+      PendingReply(node_index,
+                   LockRowByKey{std::move(message.transaction), message.replica,
+                                std::move(message.schema), key.first, key.second, message.options})
+          .await<RowVersionsReply>();
   if (reply.results.empty()) return {.is_absent = reply.is_key_absent};
   const RowResult& result = reply.results.front();
   const int64_t locator = make_row_locator(node_index, result.row_id);
@@ -100,7 +106,7 @@ KeyLookup RowCache::request_key(const UniqueKeyFilter& condition, const RowReque
   return {locator};
 }
 
-size_t RowCache::store_reply(const AcquireRowLocksReply& reply, std::span<const int64_t> locators,
+size_t RowCache::store_reply(const RowVersionsReply& reply, std::span<const int64_t> locators,
                              const RowRequest& request) {
   const NodeIndex node_index = get_locator_node(locators.front());
   const auto batch = std::make_shared<const Batch>(decode_batch(reply.rows));

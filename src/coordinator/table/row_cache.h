@@ -76,7 +76,7 @@ class RowCache {
 
  private:
   AcquireRowLocks make_message(NodeIndex node_index, const RowRequest& request);
-  size_t store_reply(const AcquireRowLocksReply& reply, std::span<const int64_t> locators,
+  size_t store_reply(const RowVersionsReply& reply, std::span<const int64_t> locators,
                      const RowRequest& request);
 
   std::shared_ptr<const TableDescriptor> table_;

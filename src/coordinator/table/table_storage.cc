@@ -198,6 +198,7 @@ void drop_storages(std::vector<StorageId> storage_ids) {
   const CommandId command_id = call_host([] { return GetCurrentCommandId(true); });
   request_from_all_nodes<EmptyReply>(
       DropStorages{make_write_context(list_data_nodes(), command_id, GetCurrentSubTransactionId()),
+                   {},
                    std::move(storage_ids)});
 }
 

@@ -93,7 +93,7 @@ void TableWriter::write(RowChanges changes) {
     } else if (!write.row_indexes.empty()) {
       encode_batch(select_rows(changes.rows, write.row_indexes), request.rows);
     }
-    request.has_more_rows = changes.has_more_rows && !is_replicated && !changes.new_locators;
+    write.has_more_rows = changes.has_more_rows && !is_replicated && !changes.new_locators;
     write.new_locators = changes.new_locators;
     send_write(node_index, std::move(write));
     if (is_replicated) copy_to_replicas();
@@ -102,7 +102,7 @@ void TableWriter::write(RowChanges changes) {
 
 void TableWriter::finish() {
   for (NodeIndex node_index = 0; node_index < last_writes_.size(); ++node_index) {
-    if (last_writes_[node_index].request.has_more_rows) send_write(node_index, {});
+    if (last_writes_[node_index].has_more_rows) send_write(node_index, {.is_flush = true});
   }
   for (NodeIndex node_index = 0; node_index < last_writes_.size(); ++node_index) {
     await_reply(node_index);
@@ -111,7 +111,7 @@ void TableWriter::finish() {
 
 bool TableWriter::has_announced_more_rows() const {
   return std::ranges::any_of(last_writes_,
-                             [](const NodeWrite& write) { return write.request.has_more_rows; });
+                             [](const NodeWrite& write) { return write.has_more_rows; });
 }
 
 // Node 0 decides conflicts and row ids for all copies.
@@ -126,6 +126,9 @@ void TableWriter::copy_to_replicas() {
 }
 
 void TableWriter::send_write(NodeIndex node_index, NodeWrite write) {
+  if (last_writes_[node_index].has_more_rows && !write.has_more_rows && !write.is_flush) {
+    send_write(node_index, {.is_flush = true});
+  }
   await_reply(node_index);
   write.request.schema = table_->schema;
   write.request.is_replicated = table_->placement == Placement::kReplicated;
@@ -136,7 +139,16 @@ void TableWriter::send_write(NodeIndex node_index, NodeWrite write) {
 void TableWriter::send_request(NodeIndex node_index) {
   NodeWrite& write = last_writes_[node_index];
   write.request.transaction = make_write_context({&node_index, 1}, command_id_, subtransaction_id_);
-  write.reply.emplace(node_index, write.request);
+  const WriteRows& request = write.request;
+  if (write.is_flush) {
+    write.reply.emplace(node_index,
+                        FlushBufferedRows{request.transaction, request.schema.storage_id});
+  } else if (write.has_more_rows) {
+    write.reply.emplace(node_index, AppendBufferedRows{request.transaction, request.replica,
+                                                       request.schema, request.rows});
+  } else {
+    write.reply.emplace(node_index, request);
+  }
 }
 
 std::optional<RowId> TableWriter::await_reply(NodeIndex node_index) {

@@ -58,7 +58,7 @@ class TableWriter {
   // Returns whether finish() has a request to send.
   [[nodiscard]] bool has_announced_more_rows() const;
   // Makes finish() also flush the rows that the command's WriteOperator has buffered on the node.
-  void adopt_buffer(NodeIndex node_index) { last_writes_[node_index].request.has_more_rows = true; }
+  void adopt_buffer(NodeIndex node_index) { last_writes_[node_index].has_more_rows = true; }
 
   [[nodiscard]] const std::optional<DuplicateKey>& get_duplicate_key() const {
     return duplicate_key_;
@@ -67,6 +67,10 @@ class TableWriter {
  private:
   struct NodeWrite {
     WriteRows request;
+    // Sends the rows as AppendBufferedRows.
+    bool has_more_rows = false;
+    // Sends FlushBufferedRows.
+    bool is_flush = false;
     // The request's rows within RowChanges::rows.
     std::vector<uint32_t> row_indexes;
     std::shared_ptr<std::vector<int64_t>> new_locators;

@@ -62,15 +62,15 @@ class StoreBenchmark : public testing::TestWithParam<std::tuple<TypeId, int64_t>
 
   void load_table() {
     const TransactionContext transaction = begin();
-    std::vector<WriteRows> requests;
+    std::vector<AppendBufferedRows> requests;
     for (int64_t id = 0; id < table_row_count; id += kLoadBatchRowCount) {
-      requests.push_back({transaction, schema, {}, {}, encode_rows(id, kLoadBatchRowCount)});
-      requests.back().has_more_rows = id + kLoadBatchRowCount < table_row_count;
+      requests.push_back({transaction, replica, schema, encode_rows(id, kLoadBatchRowCount)});
     }
     const double seconds = measure_cpu_seconds([&] {
-      for (WriteRows& request : requests) {
+      for (AppendBufferedRows& request : requests) {
         ASSERT_FALSE(call<WriteRowsReply>(std::move(request)).duplicate_key);
       }
+      ASSERT_FALSE(flush_rows(transaction).duplicate_key);
       commit(transaction);
     });
     fmt::print("load: {:.2f} million rows per CPU second\n", table_row_count / seconds / 1e6);
@@ -88,18 +88,19 @@ class StoreBenchmark : public testing::TestWithParam<std::tuple<TypeId, int64_t>
     const Vector key = make_constant_vector(key_type_id, make_key(id), 1);
     RowId row_id = kInvalidRowId;
     const auto table = capture(transaction);
-    for (const auto& [segment, deleted_positions] : table->segments) {
+    for (const auto& [segment, deleted_positions, shard_id] : table->segments) {
       for (const uint32_t position : segment->find_rows(schema.columns[0], key)) {
         if (deleted_positions && deleted_positions->contains(position)) continue;
         row_id =
             get_integer(segment->read_rows(get_hidden_column(kRowIdColumn), {&position, 1}), 0);
       }
     }
-    const auto locks = call<AcquireRowLocksReply>(
-        AcquireRowLocks{transaction, schema, {row_id}, RowLockMode::kNoKeyExclusive});
+    const auto locks = call<RowVersionsReply>(
+        AcquireRowLocks{transaction, replica, schema, {row_id}, {RowLockMode::kNoKeyExclusive}});
     ASSERT_FALSE(
         call<WriteRowsReply>(
-            WriteRows{transaction, schema, {row_id}, {}, locks.rows, {locks.results[0].origin}})
+            WriteRows{
+                transaction, replica, schema, {row_id}, {}, locks.rows, {locks.results[0].origin}})
             .duplicate_key);
     commit(transaction);
   }
@@ -125,8 +126,9 @@ class StoreBenchmark : public testing::TestWithParam<std::tuple<TypeId, int64_t>
     const double seconds = measure_cpu_seconds([&] {
       for (std::string& rows : batches) {
         const TransactionContext transaction = begin();
-        ASSERT_FALSE(call<WriteRowsReply>(WriteRows{transaction, schema, {}, {}, std::move(rows)})
-                         .duplicate_key);
+        ASSERT_FALSE(
+            call<WriteRowsReply>(WriteRows{transaction, replica, schema, {}, {}, std::move(rows)})
+                .duplicate_key);
         commit(transaction);
         advance_floor();
       }

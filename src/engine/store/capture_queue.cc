@@ -10,10 +10,9 @@ constexpr auto kRequestInterval = std::chrono::milliseconds(200);
 }  // namespace
 
 void CaptureQueue::capture_tables(const TransactionContext& transaction,
-                                  std::vector<StorageId> storage_ids, Callback done) {
+                                  std::vector<TableRead> reads, Callback done) {
   std::vector<Capture> captures;
-  captures.push_back(
-      {transaction, std::move(storage_ids), std::move(done), Clock::now() + timeout_});
+  captures.push_back({transaction, std::move(reads), std::move(done), Clock::now() + timeout_});
   run_captures(std::unique_lock(mutex_), std::move(captures));
 }
 
@@ -32,10 +31,10 @@ void CaptureQueue::fail_captures(const ErrorInfo& error) {
 
 bool CaptureQueue::try_capture(Capture& capture, std::set<Gxid>& requested) try {
   const NodeStore::Lock lock = store_.acquire_lock();
-  std::set<Gxid> gxids = store_.find_unknown_outcomes(capture.transaction, capture.storage_ids);
+  std::set<Gxid> gxids = store_.find_unknown_outcomes(capture.transaction, capture.reads);
   if (gxids.empty()) {
-    for (const StorageId storage_id : capture.storage_ids) {
-      capture.tables[storage_id] = store_.capture_table(capture.transaction, storage_id);
+    for (const TableRead& read : capture.reads) {
+      capture.tables[read.storage_id] = store_.capture_table(capture.transaction, read);
     }
     return true;
   }

@@ -23,7 +23,7 @@ class CaptureQueue {
       : store_(store), timeout_(timeout), request_outcomes_(std::move(request_outcomes)) {}
 
   // See CaptureTables.
-  void capture_tables(const TransactionContext& transaction, std::vector<StorageId> storage_ids,
+  void capture_tables(const TransactionContext& transaction, std::vector<TableRead> reads,
                       Callback done);
   // Call after transactions were settled, and periodically. Completes the captures that can be,
   // fails those that have timed out, and repeats old requests for outcomes.
@@ -35,7 +35,7 @@ class CaptureQueue {
 
   struct Capture {
     TransactionContext transaction;
-    std::vector<StorageId> storage_ids;
+    std::vector<TableRead> reads;
     Callback done;
     Clock::time_point deadline;
     Clock::time_point next_request_time;

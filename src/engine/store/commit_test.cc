@@ -104,8 +104,9 @@ TEST_F(CommitTest, NodeServesNothingBeforeActivation) {
 }
 
 TEST_F(CommitTest, ReplyDoesNotOutliveItsConnection) {
+  const uint64_t vote_number = synchronize().vote_number;
   const uint64_t request_id = send_request(PrepareTransaction{begin()});
-  EXPECT_EQ(call<GetNodeStateReply>(GetNodeState{}).vote_number, 1);
+  EXPECT_EQ(call<GetNodeStateReply>(GetNodeState{}).vote_number, vote_number + 1);
   EXPECT_FALSE(has_reply(request_id));
 }
 
@@ -132,13 +133,13 @@ TEST_F(CommitTest, DropIsTransactionalAndSurvivesCrash) {
   insert_and_commit(make_accounts(0, 500));
   TransactionContext transaction = begin();
   transaction.subtransaction_id = 2;
-  call(DropStorages{transaction, {schema.storage_id}});
+  call(DropStorages{transaction, {replica}, {schema.storage_id}});
   transaction.aborted_subtransactions = {{2, 2}};
   commit(transaction);
   EXPECT_EQ(get_size().row_count, 500);
 
   transaction = begin();
-  call(DropStorages{transaction, {schema.storage_id}});
+  call(DropStorages{transaction, {replica}, {schema.storage_id}});
   prepare(transaction);
   restart();
   auto table = capture();
@@ -147,7 +148,7 @@ TEST_F(CommitTest, DropIsTransactionalAndSurvivesCrash) {
   EXPECT_EQ(list_accounts(*table).size(), 500);
   table.reset();
   wait_until([&] { return count_files() == 0; });
-  EXPECT_EQ(disk.get_records().size(), 2);
+  EXPECT_EQ(disk.get_records().size(), 3);
 }
 
 TEST_F(CommitTest, StorageOfAbortedTransactionVanishes) {
@@ -157,7 +158,7 @@ TEST_F(CommitTest, StorageOfAbortedTransactionVanishes) {
   settle(transaction, false);
   wait_until([&] { return count_files() == 0; });
   EXPECT_TRUE(call<GetStorageSizesReply>(GetStorageSizes{}).storages.empty());
-  EXPECT_EQ(disk.get_records().size(), 1);
+  EXPECT_EQ(disk.get_records().size(), 3);
 }
 
 TEST_F(CommitTest, FullDiskRefusesInsertsButNotDrops) {
@@ -167,7 +168,7 @@ TEST_F(CommitTest, FullDiskRefusesInsertsButNotDrops) {
   restart();
   const TransactionContext transaction = begin();
   EXPECT_EQ(get_sqlstate([&] { insert(transaction, {{2, 0}}); }), sqlstate::kDiskFull);
-  call(DropStorages{transaction, {schema.storage_id}});
+  call(DropStorages{transaction, {replica}, {schema.storage_id}});
   commit(transaction);
   EXPECT_EQ(get_size().row_count, 0);
 }

@@ -27,9 +27,9 @@ void Compactor::note_change() {
   small_merge_thread_.submit([this] {
     is_small_merge_queued_ = false;
     NodeStore::Lock lock = store_.acquire_lock();
-    std::vector<StorageId> storage_ids = store_.take_written_storage_ids();
+    std::vector<TableId> table_ids = store_.take_written_table_ids();
     lock.unlock();
-    merge_tables(std::move(storage_ids), {MergeSize::kSmall, kBusyMinInputCount, max_merge_bytes_});
+    merge_tables(std::move(table_ids), {MergeSize::kSmall, kBusyMinInputCount, max_merge_bytes_});
   });
 }
 
@@ -42,12 +42,11 @@ void Compactor::start_maintenance() {
     } catch (...) {
       log_failure("cleanup");
     }
-    merge_tables(list_storages(), {MergeSize::kSmall, kPeriodicMinInputCount, max_merge_bytes_});
+    merge_tables(list_tables(), {MergeSize::kSmall, kPeriodicMinInputCount, max_merge_bytes_});
     if (is_large_merge_queued_.exchange(true)) return;
     large_merge_thread_.submit([this] {
       if (const auto start_time = Clock::now(); start_time >= next_large_merge_time_) {
-        merge_tables(list_storages(),
-                     {MergeSize::kLarge, kPeriodicMinInputCount, max_merge_bytes_});
+        merge_tables(list_tables(), {MergeSize::kLarge, kPeriodicMinInputCount, max_merge_bytes_});
         next_large_merge_time_ =
             Clock::now() + (Clock::now() - start_time) * kLargeMergePauseFactor;
       }
@@ -63,12 +62,8 @@ void Compactor::vacuum_storage(const TableSchema& schema,
       [this, storage_id = schema.storage_id, policy, done = std::move(done)] {
         try {
           clean_up();
-          // Concurrent writes must not keep this going for ever.
-          size_t max_merge_count = 0;
-          if (const NodeStore::Lock lock = store_.acquire_lock(); store_.find_table(storage_id)) {
-            max_merge_count = 2 * store_.find_table(storage_id)->get_segments().size();
-          }
-          while (max_merge_count > 0 && merge_once(storage_id, policy)) --max_merge_count;
+          for (const TableId table_id : list_tables({&storage_id, 1}))
+            vacuum_table(table_id, policy);
         } catch (...) {
           return done(describe_current_exception());
         }
@@ -82,11 +77,18 @@ void Compactor::stop() {
   large_merge_thread_.stop();
 }
 
-std::vector<StorageId> Compactor::list_storages() {
-  std::vector<StorageId> storage_ids;
+void Compactor::vacuum_table(TableId table_id, const MergePolicy& policy) {
+  // Concurrent writes must not keep this going for ever.
+  size_t max_merge_count = 0;
+  if (const NodeStore::Lock lock = store_.acquire_lock(); store_.find_table(table_id)) {
+    max_merge_count = 2 * store_.find_table(table_id)->get_segments().size();
+  }
+  while (max_merge_count > 0 && merge_once(table_id, policy)) --max_merge_count;
+}
+
+std::vector<TableId> Compactor::list_tables(std::span<const StorageId> storage_ids) {
   const NodeStore::Lock lock = store_.acquire_lock();
-  for (const auto& [storage_id, table] : store_.get_tables()) storage_ids.push_back(storage_id);
-  return storage_ids;
+  return store_.list_table_ids(storage_ids);
 }
 
 void Compactor::clean_up() {
@@ -98,9 +100,9 @@ void Compactor::clean_up() {
   hit_fault_point("cleanup_after_removal");
 }
 
-bool Compactor::merge_once(StorageId storage_id, const MergePolicy& policy) {
+bool Compactor::merge_once(TableId table_id, const MergePolicy& policy) {
   NodeStore::Lock lock = store_.acquire_lock();
-  Table* table = store_.find_table(storage_id);
+  Table* table = store_.find_table(table_id);
   if (table == nullptr || is_stopped_) return false;
   const std::optional<MergePlan> plan = plan_merge(*table, policy);
   lock.unlock();
@@ -123,20 +125,20 @@ bool Compactor::merge_once(StorageId storage_id, const MergePolicy& policy) {
   return true;
 }
 
-void Compactor::merge_tables(std::vector<StorageId> storage_ids, const MergePolicy& policy) {
+void Compactor::merge_tables(std::vector<TableId> table_ids, const MergePolicy& policy) {
   // Bounds the time until cleanup, or the pause of large merges, gets its turn.
   constexpr auto kMaxDuration = std::chrono::milliseconds(500);
   const auto deadline = Clock::now() + kMaxDuration;
   do {
-    std::erase_if(storage_ids, [&](StorageId storage_id) {
+    std::erase_if(table_ids, [&](TableId table_id) {
       try {
-        return !merge_once(storage_id, policy);
+        return !merge_once(table_id, policy);
       } catch (...) {
-        if (!is_stopped_) log_failure(fmt::format("compaction of storage {}", storage_id));
+        if (!is_stopped_) log_failure(fmt::format("compaction of storage {}", table_id.storage_id));
         return true;
       }
     });
-  } while (!storage_ids.empty() && Clock::now() < deadline);
+  } while (!table_ids.empty() && Clock::now() < deadline);
 }
 
 }  // namespace mpp

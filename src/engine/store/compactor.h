@@ -30,9 +30,10 @@ class Compactor {
   using Clock = std::chrono::steady_clock;
 
   // Returns false if there was nothing to merge. Throws if the merge fails.
-  bool merge_once(StorageId storage_id, const MergePolicy& policy);
-  void merge_tables(std::vector<StorageId> storage_ids, const MergePolicy& policy);
-  std::vector<StorageId> list_storages();
+  bool merge_once(TableId table_id, const MergePolicy& policy);
+  void merge_tables(std::vector<TableId> table_ids, const MergePolicy& policy);
+  std::vector<TableId> list_tables(std::span<const StorageId> storage_ids = {});
+  void vacuum_table(TableId table_id, const MergePolicy& policy);
   void clean_up();
 
   NodeStore& store_;

@@ -85,6 +85,7 @@ TEST_F(CompactorTest, MergeKeepsColumnsThatOnlySomeSegmentsHave) {
   const TransactionContext transaction = begin();
   call<WriteRowsReply>(
       WriteRows{transaction,
+                replica,
                 schema,
                 {},
                 {},
@@ -102,7 +103,7 @@ TEST_F(CompactorTest, MergeKeepsColumnsThatOnlySomeSegmentsHave) {
 TEST_F(CompactorTest, RowIdsOfRemovedRowsAreNotReused) {
   const RowId row_id = insert_and_commit({{1, 0}});
   const TransactionContext transaction = begin();
-  call<WriteRowsReply>(WriteRows{transaction, schema, {row_id}});
+  call<WriteRowsReply>(WriteRows{transaction, replica, schema, {row_id}});
   commit(transaction);
   synchronize();
   call(CompactStorage{schema});
@@ -115,7 +116,7 @@ TEST_F(CompactorTest, DeletionRecordsOfOneSegmentAreConsolidated) {
   const RowId first_row_id = insert_and_commit(make_accounts(0, 5000));
   for (RowId offset = 0; offset < 300; ++offset) {
     const TransactionContext transaction = begin();
-    call<WriteRowsReply>(WriteRows{transaction, schema, {first_row_id + offset}});
+    call<WriteRowsReply>(WriteRows{transaction, replica, schema, {first_row_id + offset}});
     commit(transaction);
     synchronize();
   }

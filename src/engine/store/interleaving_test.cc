@@ -38,10 +38,11 @@ class Scenario {
   static constexpr Gxid kRequester = 20;
 
   Scenario() {
+    node.store.install_replica(kTestReplica, {});
     for (const Gxid gxid : {Gxid{10}, Gxid{11}, kUpdater}) {
       std::vector<RowId> replaced_row_ids;
       if (gxid > 10) replaced_row_ids = {static_cast<RowId>(gxid - 10)};
-      write({{gxid}, schema, replaced_row_ids, {}, encode_accounts({{1, 0}}), {1}});
+      write({{gxid}, kTestReplica, schema, replaced_row_ids, {}, encode_accounts({{1, 0}}), {1}});
       node.store.prepare({gxid}, 1);
       if (gxid != kUpdater) node.store.settle(gxid, true);
     }
@@ -53,7 +54,7 @@ class Scenario {
 
   // Runs `action`, and then optionally a merge, at the segment read with that index.
   void interleave(int read_index, bool is_merged, const std::function<void()>& action) {
-    Table& table = *node.store.find_table(schema.storage_id);
+    Table& table = *node.store.find_table({kTestReplica, schema.storage_id});
     const auto on_read = [=, this, &table] {
       if (is_interleaving_ || read_count_++ != read_index) return;
       is_interleaving_ = true;
@@ -101,8 +102,11 @@ TEST(InterleavingTest, LockerFindsTheVersionOfAnUpdateThatCommitsMeanwhile) {
   run_interleavings(
       [](Scenario& scenario) { scenario.node.store.settle(Scenario::kUpdater, true); },
       [](Scenario& scenario) {
-        const AcquireRowLocks request{
-            {Scenario::kRequester}, scenario.schema, {1}, RowLockMode::kExclusive, true};
+        const AcquireRowLocks request{{Scenario::kRequester},
+                                      kTestReplica,
+                                      scenario.schema,
+                                      {1},
+                                      {RowLockMode::kExclusive, true}};
         const RowResult result = acquire_row_locks(scenario.node.store, request).results.at(0);
         EXPECT_EQ(result.status, result.row_id == 3 ? RowStatus::kOk : RowStatus::kBlocked);
       });
@@ -110,7 +114,8 @@ TEST(InterleavingTest, LockerFindsTheVersionOfAnUpdateThatCommitsMeanwhile) {
 
 TEST(InterleavingTest, InsertSeesAKeyThatIsInsertedMeanwhile) {
   const auto insert = [](Scenario& scenario, Gxid gxid) {
-    return scenario.write({{gxid}, scenario.schema, {}, {}, encode_accounts({{2, 0}})});
+    return scenario.write(
+        {{gxid}, kTestReplica, scenario.schema, {}, {}, encode_accounts({{2, 0}})});
   };
   run_interleavings(
       [&](Scenario& scenario) { EXPECT_EQ(insert(scenario, 30).blocking_gxid, kInvalidGxid); },
@@ -124,11 +129,14 @@ TEST(InterleavingTest, InsertSeesAKeyWhoseUpdateIsSettledMeanwhile) {
     run_interleavings(
         [&](Scenario& scenario) { scenario.node.store.settle(Scenario::kUpdater, is_committed); },
         [](Scenario& scenario) {
-          EXPECT_TRUE(
-              scenario
-                  .write(
-                      {{Scenario::kRequester}, scenario.schema, {}, {}, encode_accounts({{1, 0}})})
-                  .duplicate_key);
+          EXPECT_TRUE(scenario
+                          .write({{Scenario::kRequester},
+                                  kTestReplica,
+                                  scenario.schema,
+                                  {},
+                                  {},
+                                  encode_accounts({{1, 0}})})
+                          .duplicate_key);
         });
   }
 }

@@ -41,10 +41,10 @@ void apply_announced_update(const RowLocks& locks, RowId origin, Gxid gxid, RowR
 }  // namespace
 
 std::optional<WriteRowsReply> find_key_conflict(NodeStore& store, NodeStore::Lock& lock,
-                                                StorageId storage_id, Gxid gxid,
+                                                TableId table_id, Gxid gxid,
                                                 std::span<const UniqueKeySet> key_sets) {
   if (key_sets.empty()) return std::nullopt;
-  KeyProbe key_probe(store, lock, storage_id, key_sets);
+  KeyProbe key_probe(store, lock, table_id, key_sets);
   const auto probe = [&](const ProbeTarget& target) {
     std::vector<std::pair<const UniqueKeySet*, UniqueKeySet::Match>> matches;
     for (size_t index = 0; index < key_sets.size(); ++index) {
@@ -58,7 +58,7 @@ std::optional<WriteRowsReply> find_key_conflict(NodeStore& store, NodeStore::Loc
   for (const auto& result : key_probe.probe_table(probe)) {
     for (const auto& [key_set, match] : result.matches) {
       RowResult holder = get_key_status(result.segment->versions, match.position, gxid);
-      if (const RowLocks& locks = store.find_table(storage_id)->get_locks();
+      if (const RowLocks& locks = store.find_table(table_id)->get_locks();
           holder.status == RowStatus::kOk && locks.has_announced_updates()) {
         const RowId origin =
             read_identities(*result.segment->stored, {&match.position, 1})[0].origin;
@@ -86,9 +86,10 @@ UniqueKeySet decode_key_set(const TableSchema& schema, uint32_t key_id, std::str
 FindKeysReply find_keys(NodeStore& store, const FindKeys& request) {
   const TableSchema& schema = request.schema;
   const UniqueKeySet key_set = decode_key_set(schema, request.key_id, request.keys);
+  const TableId table_id{request.replica, schema.storage_id};
   NodeStore::Lock lock = store.acquire_lock();
   store.observe_transaction(request.transaction);
-  KeyProbe key_probe(store, lock, schema.storage_id, {&key_set, 1});
+  KeyProbe key_probe(store, lock, table_id, {&key_set, 1});
   const auto probe = [&](const ProbeTarget& target) {
     auto matches = key_probe.find_matches(0, target);
     std::vector<uint32_t> positions;
@@ -105,8 +106,8 @@ FindKeysReply find_keys(NodeStore& store, const FindKeys& request) {
          describe_versions(*probed.segment, probed.matches.identities, gxid)) {
       RowResult& result = reply.results[match++->row_index];
       RowResult holder = get_key_status(probed.segment->versions, version.identity.position, gxid);
-      apply_announced_update(store.find_table(schema.storage_id)->get_locks(),
-                             version.identity.origin, gxid, holder);
+      apply_announced_update(store.find_table(table_id)->get_locks(), version.identity.origin, gxid,
+                             holder);
       if (holder.status == RowStatus::kDeleted || result.status == RowStatus::kOk) continue;
       result = version.make_result();
       result.status = holder.status;

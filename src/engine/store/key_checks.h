@@ -13,7 +13,7 @@ namespace mpp {
 // insert rows with these keys. Releases `lock` while it reads segments; the answer holds until the
 // caller releases it.
 std::optional<WriteRowsReply> find_key_conflict(NodeStore& store, NodeStore::Lock& lock,
-                                                StorageId storage_id, Gxid gxid,
+                                                TableId table_id, Gxid gxid,
                                                 std::span<const UniqueKeySet> key_sets);
 
 // Serves the request. Takes the store's lock, and may read segments. Throws Error.

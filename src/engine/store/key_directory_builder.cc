@@ -8,19 +8,19 @@ KeyDirectoryBuilder::KeyDirectoryBuilder(NodeStore& store,
                                          std::filesystem::path temporary_directory)
     : store_(store), temporary_directory_(std::move(temporary_directory)) {
   const NodeStore::Lock lock = store.acquire_lock();
-  store.set_key_directory_handler([this](StorageId storage_id, std::vector<ColumnSchema> columns) {
+  store.set_key_directory_handler([this](TableId table_id, std::vector<ColumnSchema> columns) {
     thread_.submit(
-        [this, storage_id, columns = std::move(columns)] { build_directory(storage_id, columns); });
+        [this, table_id, columns = std::move(columns)] { build_directory(table_id, columns); });
   });
 }
 
-void KeyDirectoryBuilder::build_directory(StorageId storage_id,
+void KeyDirectoryBuilder::build_directory(TableId table_id,
                                           const std::vector<ColumnSchema>& columns) {
   std::vector<KeyDirectory::Input> inputs;
   // Declared before the lock, so that its memory is released after it.
   std::shared_ptr<const KeyDirectory> previous;
   NodeStore::Lock lock = store_.acquire_lock();
-  const Table* old_table = store_.find_table(storage_id);
+  const Table* old_table = store_.find_table(table_id);
   if (old_table == nullptr) return;
   for (const auto& [segment_id, segment] : old_table->get_segments()) {
     inputs.push_back({segment_id, segment.stored->segment});
@@ -37,11 +37,11 @@ void KeyDirectoryBuilder::build_directory(StorageId storage_id,
     }
   } catch (...) {
     // Lookups go on without it, and ask again later.
-    write_log(fmt::format("building a key directory of storage {} failed: {}", storage_id,
+    write_log(fmt::format("building a key directory of storage {} failed: {}", table_id.storage_id,
                           describe_current_exception().message));
   }
   lock.lock();
-  if (Table* table = store_.find_table(storage_id)) {
+  if (Table* table = store_.find_table(table_id)) {
     table->set_key_directory(columns, std::move(directory));
   }
 }

@@ -17,7 +17,7 @@ class KeyDirectoryBuilder {
   void stop() { thread_.stop(); }
 
  private:
-  void build_directory(StorageId storage_id, const std::vector<ColumnSchema>& columns);
+  void build_directory(TableId table_id, const std::vector<ColumnSchema>& columns);
 
   NodeStore& store_;
   const std::filesystem::path temporary_directory_;

@@ -54,7 +54,7 @@ class KeyTable : public TestNode {
   bool try_insert(std::string rows, bool is_committed = true) {
     const TransactionContext transaction = begin();
     const bool is_inserted =
-        !call<WriteRowsReply>(WriteRows{transaction, schema, {}, {}, std::move(rows)})
+        !call<WriteRowsReply>(WriteRows{transaction, replica, schema, {}, {}, std::move(rows)})
              .duplicate_key;
     if (is_inserted && is_committed) prepare(transaction);
     settle(transaction, is_inserted && is_committed);
@@ -63,6 +63,7 @@ class KeyTable : public TestNode {
 
   size_t count_rows_by_key(int64_t id, DistributedSnapshot snapshot) {
     return call<ReadByKeyReply>(ReadByKey{{.snapshot = std::move(snapshot)},
+                                          replica,
                                           schema.storage_id,
                                           schema.columns[0],
                                           encode_rows(id, 1, 1),
@@ -73,8 +74,8 @@ class KeyTable : public TestNode {
   std::vector<RowResult> find_keys(const TransactionContext& transaction, int64_t first_id,
                                    int64_t key_count) {
     const size_t column_count = schema.unique_keys[0].columns.size();
-    return call<FindKeysReply>(
-               FindKeys{transaction, schema, 1, encode_rows(first_id, key_count, column_count)})
+    return call<FindKeysReply>(FindKeys{transaction, replica, schema, 1,
+                                        encode_rows(first_id, key_count, column_count)})
         .results;
   }
 
@@ -107,7 +108,7 @@ TEST_P(KeyLookupTest, FindsEveryKeyWhileSegmentsChange) {
     const bool was_live = is_live[deleted_id];
     if (was_live) {
       lock_row(transaction, holders[deleted_id].row_id, RowLockMode::kExclusive);
-      call<WriteRowsReply>(WriteRows{transaction, schema, {holders[deleted_id].row_id}});
+      call<WriteRowsReply>(WriteRows{transaction, replica, schema, {holders[deleted_id].row_id}});
       is_live[deleted_id] = false;
     }
     was_live ? commit(transaction) : settle(transaction, false);
@@ -155,10 +156,10 @@ TEST_P(KeyLookupBenchmark, DISABLED_LoadAndLookUp) {
     return encode_rows(std::exchange(next_id, next_id + count), count);
   };
   measure("loading 10,000 rows", static_cast<int>(row_count / kRequestRowCount), [&] {
-    WriteRows request{load, schema, {}, {}, take_rows(kRequestRowCount)};
-    request.has_more_rows = next_id < row_count;
+    AppendBufferedRows request{load, replica, schema, take_rows(kRequestRowCount)};
     ASSERT_FALSE(call<WriteRowsReply>(std::move(request)).duplicate_key);
   });
+  ASSERT_FALSE(flush_rows(load).duplicate_key);
   commit(load);
   std::mt19937_64 random(1);
   const auto choose_id = [&] { return static_cast<int64_t>(random() % row_count); };

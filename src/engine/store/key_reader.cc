@@ -18,7 +18,7 @@ ReadByKeyReply read_rows_by_key(const TableSnapshot& table, const ReadByKey& req
   if (key.physical_type == PhysicalType::kInt64) key.range = compute_range(key);
   ReadByKeyReply reply;
   const auto read_segment = [&](const VisibleSegment& visible) {
-    const auto& [segment, deleted_positions] = visible;
+    const auto& [segment, deleted_positions, shard_id] = visible;
     std::vector<uint32_t> positions = segment->find_rows(request.key_column, key);
     if (deleted_positions) {
       std::erase_if(positions,
@@ -55,7 +55,7 @@ ReadByKeyReply read_rows_by_key(const TableSnapshot& table, const ReadByKey& req
   }
   if (searches.search_count > 0) {
     const NodeStore::Lock lock = store.acquire_lock();
-    store.note_key_searches(request.storage_id, columns, searches);
+    store.note_key_searches({request.replica, request.storage_id}, columns, searches);
   }
   return reply;
 }

@@ -27,9 +27,10 @@ Visibility get_visibility(const StoredVersion& version, const TransactionContext
   return may_be_deleted ? Visibility::kUnknown : Visibility::kVisible;
 }
 
-KeyVersion search_versions(NodeStore& store, NodeStore::Lock& lock, const AcquireRowLocks& request,
+KeyVersion search_versions(NodeStore& store, NodeStore::Lock& lock, const LockRowByKey& request,
                            const UniqueKeySet& key_set, KeyProbe::Versions probed_versions) {
-  KeyProbe key_probe(store, lock, request.schema.storage_id, {&key_set, 1}, probed_versions);
+  KeyProbe key_probe(store, lock, {request.replica, request.schema.storage_id}, {&key_set, 1},
+                     probed_versions);
   const auto results = key_probe.probe_table([&](const ProbeTarget& target) {
     std::vector<uint32_t> positions;
     for (const auto& match : key_probe.find_matches(0, target)) positions.push_back(match.position);
@@ -50,9 +51,8 @@ KeyVersion search_versions(NodeStore& store, NodeStore::Lock& lock, const Acquir
 
 }  // namespace
 
-KeyVersion find_key_version(NodeStore& store, NodeStore::Lock& lock,
-                            const AcquireRowLocks& request) {
-  const UniqueKeySet key_set = decode_key_set(request.schema, request.key_id, request.keys);
+KeyVersion find_key_version(NodeStore& store, NodeStore::Lock& lock, const LockRowByKey& request) {
+  const UniqueKeySet key_set = decode_key_set(request.schema, request.key_id, request.key);
   if (key_set.get_row_count() != 1) {
     throw_error(sqlstate::kProtocolViolation, "a lock request has {} keys instead of 1",
                 key_set.get_row_count());

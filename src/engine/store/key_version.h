@@ -15,10 +15,9 @@ struct KeyVersion {
   bool is_absent = false;
 };
 
-// Finds the version with the one key in request.keys that the transaction's snapshot sees. Gives no
+// Finds the version with request.key that the transaction's snapshot sees. Gives no
 // answer if that depends on an outcome that has not arrived, or on the transaction's own deletions.
 // Releases `lock` meanwhile. Throws if the snapshot is not covered.
-KeyVersion find_key_version(NodeStore& store, NodeStore::Lock& lock,
-                            const AcquireRowLocks& request);
+KeyVersion find_key_version(NodeStore& store, NodeStore::Lock& lock, const LockRowByKey& request);
 
 }  // namespace mpp

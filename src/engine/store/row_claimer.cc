@@ -21,25 +21,23 @@ class RowClaimer {
     for (const uint32_t index : order_) row_ids_.push_back(claims[index].row_id);
   }
 
-  void run(NodeStore& store, StorageId storage_id) {
+  void run(NodeStore& store, TableId table_id) {
     const RowIdSet row_ids(row_ids_);
     NodeStore::Lock lock = store.acquire_lock();
     // A rollback that is recorded later could remove a probed segment.
     store.observe_transaction(transaction_);
-    const auto results = probe_segments(
-        store, lock, storage_id,
-        [&](const TableSegment& segment) { return row_ids.overlaps(segment.stored->metadata); },
-        [&](const ProbeTarget& target) {
-          return read_identities(*target.stored, row_ids.find_by_row_id(*target.stored));
-        });
+    const auto results = probe_row_ids(store, lock, table_id, row_ids, read_identities);
     store.check_coverage(transaction_.snapshot);
-    Table& table = store.open_table(transaction_, storage_id);
+    Table& table = store.open_table(transaction_, table_id);
     RowLocks& locks = table.get_locks();
     for (const bool is_exclusive : {false, true}) {
       locked_origins_[is_exclusive] =
           locks.collect_conflicts(transaction_.gxid, get_lock_mode(is_exclusive));
     }
     for (const auto& result : results) {
+      // A new leader may still hold the rows of an aborted transaction, whose ids were reused.
+      const Gxid owner = result.segment->versions.get_owner();
+      if (owner != kInvalidGxid && owner != transaction_.gxid) continue;
       claim_in_segment(table, result.segment_id, result.segment->versions, result.matches);
     }
     for (const bool is_exclusive : {false, true}) {
@@ -55,12 +53,12 @@ class RowClaimer {
 
   void claim_in_segment(Table& table, SegmentId segment_id, const RowVersions& versions,
                         std::span<const RowIdentity> identities) {
-    PositionSet changed_positions;
-    PositionSet own_positions;
-    if (versions.get_deleted_positions()) changed_positions = *versions.get_deleted_positions();
-    for (const auto& [deleter, intents] : versions.get_deletion_intents()) {
-      (deleter == transaction_.gxid ? own_positions : changed_positions) |= intents.get_positions();
-    }
+    PositionSet positions;
+    roaring::BulkContext context;
+    for (const RowIdentity& identity : identities) positions.addBulk(context, identity.position);
+    const PositionSet changed_positions =
+        versions.find_delete_conflicts(transaction_.gxid, positions);
+    const PositionSet& own_positions = versions.get_own_deletions(transaction_.gxid);
     // Indexed by RowClaim::is_moved.
     std::array<std::vector<uint32_t>, 2> marks;
     roaring::BulkContext changed_context;
@@ -113,9 +111,9 @@ class RowClaimer {
 
 }  // namespace
 
-void claim_rows(NodeStore& store, const TransactionContext& transaction, StorageId storage_id,
+void claim_rows(NodeStore& store, const TransactionContext& transaction, TableId table_id,
                 std::span<RowClaim> claims) {
-  RowClaimer(transaction, claims).run(store, storage_id);
+  RowClaimer(transaction, claims).run(store, table_id);
 }
 
 }  // namespace mpp

@@ -47,35 +47,44 @@ std::vector<RowIdentity> select_newest(const TableSegment& segment,
 
 class RowLocker {
  public:
-  RowLocker(NodeStore& store, const AcquireRowLocks& request)
-      : store_(store),
-        request_(request),
-        gxid_(request.transaction.gxid),
-        row_ids_(request.row_ids) {}
+  struct Options {
+    // nullopt only reads the rows.
+    std::optional<RowLockMode> mode;
+    bool is_newest_version_requested = false;
+    bool has_update_intent = false;
+    bool stops_at_conflict = false;
+    bool may_be_removed = false;
+  };
 
-  AcquireRowLocksReply run() {
-    AcquireRowLocksReply reply;
-    std::vector<RowAddress> addresses;
-    {
-      NodeStore::Lock lock = store_.acquire_lock();
-      store_.observe_transaction(request_.transaction);
-      if (request_.keys.empty()) {
-        find_all_versions(lock);
-      } else if (const KeyVersion key = find_key_version(store_, lock, request_); key.version) {
-        select_version(lock, *key.version);
-      } else {
-        return {.is_key_absent = key.is_absent};
-      }
-      store_.check_coverage(request_.transaction.snapshot);
-      const StorageId storage_id = request_.schema.storage_id;
-      table_ = request_.mode ? &store_.open_table(request_.transaction, storage_id)
-                             : store_.find_table(storage_id);
-      for (const RowId row_id : row_ids_) {
-        reply.results.push_back(resolve_row(row_id, addresses.emplace_back()));
-      }
+  template <typename Request>
+  RowLocker(NodeStore& store, const Request& request, Options options)
+      : store_(store),
+        transaction_(request.transaction),
+        schema_(request.schema),
+        table_id_{request.replica, request.schema.storage_id},
+        options_(options),
+        gxid_(request.transaction.gxid) {
+    if (options.mode && static_cast<int>(*options.mode) >= kRowLockModeCount) {
+      throw_error(sqlstate::kProtocolViolation, "row lock mode {} is out of range",
+                  static_cast<int>(*options.mode));
     }
-    encode_batch(read_rows(addresses), reply.rows);
-    return reply;
+  }
+
+  RowVersionsReply serve_row_ids(std::vector<RowId> row_ids) {
+    row_ids_ = std::move(row_ids);
+    NodeStore::Lock lock = store_.acquire_lock();
+    store_.observe_transaction(transaction_);
+    find_all_versions(lock);
+    return resolve_rows(std::move(lock));
+  }
+
+  RowVersionsReply serve_key(const LockRowByKey& request) {
+    NodeStore::Lock lock = store_.acquire_lock();
+    store_.observe_transaction(transaction_);
+    const KeyVersion key = find_key_version(store_, lock, request);
+    if (!key.version) return {.is_key_absent = key.is_absent};
+    select_version(lock, *key.version);
+    return resolve_rows(std::move(lock));
   }
 
  private:
@@ -98,7 +107,7 @@ class RowLocker {
     };
     versions_ = {};
     for (const auto& [segment_id, segment, matches] :
-         probe_segments(store_, lock, request_.schema.storage_id, is_relevant, probe)) {
+         probe_segments(store_, lock, table_id_, is_relevant, probe)) {
       const Gxid owner = segment->versions.get_owner();
       for (const StoredVersion& version : describe_versions(*segment, matches.by_row_id, gxid_)) {
         // A replica may still hold an aborted transaction's row with the same id.
@@ -140,14 +149,28 @@ class RowLocker {
     versions_.by_row_id.emplace(version.identity.row_id, version);
   }
 
+  RowVersionsReply resolve_rows(NodeStore::Lock lock) {
+    store_.check_coverage(transaction_.snapshot);
+    table_ =
+        options_.mode ? &store_.open_table(transaction_, table_id_) : store_.find_table(table_id_);
+    RowVersionsReply reply;
+    std::vector<RowAddress> addresses;
+    for (const RowId row_id : row_ids_) {
+      reply.results.push_back(resolve_row(row_id, addresses.emplace_back()));
+    }
+    lock.unlock();
+    encode_batch(read_rows(addresses), reply.rows);
+    return reply;
+  }
+
   RowResult resolve_row(RowId row_id, RowAddress& address) {
     const auto entry = versions_.by_row_id.find(row_id);
     const bool is_found = entry != versions_.by_row_id.end();
-    if (request_.mode && !request_.may_be_removed &&
+    if (options_.mode && !options_.may_be_removed &&
         (!is_found || entry->second.deleter == kFrozenGxid)) {
       throw Error(sqlstate::kSnapshotTooOld, "snapshot too old",
                   fmt::format("Row {} of storage {} does not exist or was removed by cleanup.",
-                              row_id, request_.schema.storage_id));
+                              row_id, schema_.storage_id));
     }
     if (!is_found) return {.status = RowStatus::kDeleted, .row_id = row_id};
 
@@ -158,7 +181,7 @@ class RowLocker {
         later->second.identity.row_id > row_id) {
       newest = &later->second;
     }
-    if (request_.is_newest_version_requested) version = newest;
+    if (options_.is_newest_version_requested) version = newest;
     address = {version->segment->stored, version->identity.position};
 
     RowResult result = version->make_result();
@@ -171,7 +194,7 @@ class RowLocker {
     } else {
       lock_live_version(*version, result);
     }
-    if (result.status == RowStatus::kBlocked && request_.stops_at_conflict) {
+    if (result.status == RowStatus::kBlocked && options_.stops_at_conflict) {
       blocking_gxid_ = result.gxid;
     }
     return result;
@@ -194,21 +217,20 @@ class RowLocker {
       result.command_id = version.own_deleter_command_id;
       return;
     }
-    if (!request_.mode) {
+    if (!options_.mode) {
       result.gxid = deleter;
     } else {
       RowLocks& locks = table_->get_locks();
-      result.gxid = locks.find_conflict(gxid_, result.origin, *request_.mode);
+      result.gxid = locks.find_conflict(gxid_, result.origin, *options_.mode);
       // Only an update that keeps the key, which holds kNoKeyExclusive, admits other lockers.
       if (result.gxid == kInvalidGxid && deleter != kInvalidGxid &&
           !locks.is_held(deleter, result.origin, RowLockMode::kNoKeyExclusive)) {
         result.gxid = deleter;
       }
       if (result.gxid == kInvalidGxid) {
-        locks.add_lock(gxid_, request_.transaction.subtransaction_id, result.origin,
-                       *request_.mode);
-        if (request_.announces_update) {
-          locks.announce_update(gxid_, request_.transaction.subtransaction_id, result.origin);
+        locks.add_lock(gxid_, transaction_.subtransaction_id, result.origin, *options_.mode);
+        if (options_.has_update_intent) {
+          locks.announce_update(gxid_, transaction_.subtransaction_id, result.origin);
         }
       }
     }
@@ -232,7 +254,7 @@ class RowLocker {
       rows.first_row = std::exchange(row_count, row_count + rows.positions.size());
     }
     Batch batch{.row_count = row_count};
-    for (const ColumnSchema& column : request_.schema.columns) {
+    for (const ColumnSchema& column : schema_.columns) {
       const auto read_column = [&](const auto& entry) {
         return entry.first == nullptr
                    ? make_constant_vector(column.type.id, {}, 1)
@@ -257,7 +279,10 @@ class RowLocker {
   }
 
   NodeStore& store_;
-  const AcquireRowLocks& request_;
+  const TransactionContext& transaction_;
+  const TableSchema& schema_;
+  const TableId table_id_;
+  const Options options_;
   const Gxid gxid_;
   std::vector<RowId> row_ids_;
   Table* table_ = nullptr;
@@ -268,12 +293,24 @@ class RowLocker {
 
 }  // namespace
 
-AcquireRowLocksReply acquire_row_locks(NodeStore& store, const AcquireRowLocks& request) {
-  if (request.mode && static_cast<int>(*request.mode) >= kRowLockModeCount) {
-    throw_error(sqlstate::kProtocolViolation, "row lock mode {} is out of range",
-                static_cast<int>(*request.mode));
-  }
-  return RowLocker(store, request).run();
+RowVersionsReply acquire_row_locks(NodeStore& store, const AcquireRowLocks& request) {
+  const auto [mode, is_newest_version_requested, has_update_intent] = request.options;
+  return RowLocker(store, request,
+                   {mode, is_newest_version_requested, has_update_intent, request.stops_at_conflict,
+                    request.may_be_removed})
+      .serve_row_ids(request.row_ids);
+}
+
+RowVersionsReply lock_row_by_key(NodeStore& store, const LockRowByKey& request) {
+  const auto [mode, is_newest_version_requested, has_update_intent] = request.options;
+  return RowLocker(store, request, {mode, is_newest_version_requested, has_update_intent})
+      .serve_key(request);
+}
+
+RowVersionsReply read_row_versions(NodeStore& store, const ReadRowVersions& request) {
+  return RowLocker(store, request,
+                   {.is_newest_version_requested = request.is_newest_version_requested})
+      .serve_row_ids(request.row_ids);
 }
 
 }  // namespace mpp

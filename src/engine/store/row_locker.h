@@ -5,7 +5,10 @@
 
 namespace mpp {
 
-// Serves the request. Takes the store's lock, and may read segments. Throws Error.
-AcquireRowLocksReply acquire_row_locks(NodeStore& store, const AcquireRowLocks& request);
+// These functions serve the requests. They take the store's lock, may read segments, and throw
+// Error.
+RowVersionsReply acquire_row_locks(NodeStore& store, const AcquireRowLocks& request);
+RowVersionsReply lock_row_by_key(NodeStore& store, const LockRowByKey& request);
+RowVersionsReply read_row_versions(NodeStore& store, const ReadRowVersions& request);
 
 }  // namespace mpp

@@ -8,7 +8,7 @@ using enum RowLockMode;
 class RowLockerTest : public testing::Test, public TestNode {
  protected:
   void delete_row(RowId deleted_row_id, bool is_moved) {
-    WriteRows request{begin(), schema};
+    WriteRows request{begin(), replica, schema};
     (is_moved ? request.moved_row_ids : request.deleted_row_ids) = {deleted_row_id};
     call<WriteRowsReply>(request);
     commit(request.transaction);
@@ -101,8 +101,8 @@ TEST_F(RowLockerTest, MoveIsReportedBeforeAndAfterCleanupOfTheMovedVersion) {
 TEST_F(RowLockerTest, BatchStopsAtConflictAndReturnsRowsInRequestOrder) {
   const RowId first = insert_and_commit({{2, 9}, {3, 8}, {4, 7}});
   lock_row(begin(), row_id, kExclusive);
-  const auto reply = call<AcquireRowLocksReply>(AcquireRowLocks{
-      begin(), schema, {first + 2, row_id, first, first + 2}, kExclusive, true, true});
+  const auto reply = call<RowVersionsReply>(AcquireRowLocks{
+      begin(), replica, schema, {first + 2, row_id, first, first + 2}, {kExclusive, true}, true});
   const Batch rows = decode_batch(reply.rows);
   const int64_t expected_ids[] = {4, 1, 2, 4};
   for (uint32_t row = 0; row < 4; ++row) {
@@ -114,10 +114,14 @@ TEST_F(RowLockerTest, BatchStopsAtConflictAndReturnsRowsInRequestOrder) {
 
 TEST_F(RowLockerTest, LockByKeySelectsOnlyAVersionThatTheSnapshotSees) {
   const auto lock_by_key = [&](const TransactionContext& transaction) {
-    AcquireRowLocks request{transaction, schema, {}, kShare};
-    request.key_id = 7;
-    request.keys = encode_columns({make_constant_vector(TypeId::kInt64, int64_t{1}, 1)});
-    return call<AcquireRowLocksReply>(request).results;
+    const LockRowByKey request{
+        transaction,
+        replica,
+        schema,
+        7,
+        encode_columns({make_constant_vector(TypeId::kInt64, int64_t{1}, 1)}),
+        {kShare}};
+    return call<RowVersionsReply>(request).results;
   };
   const TransactionContext old_transaction = begin();
   update_all_and_commit();
@@ -135,7 +139,8 @@ TEST_F(RowLockerTest, RequestsThatReportCreatorsRefuseAnUncoveredSnapshot) {
   update_all_and_commit();
   synchronize();
   const std::string keys = encode_columns({make_constant_vector(TypeId::kInt64, int64_t{1}, 1)});
-  EXPECT_EQ(get_sqlstate([&] { call<FindKeysReply>(FindKeys{old_transaction, schema, 7, keys}); }),
+  EXPECT_EQ(get_sqlstate(
+                [&] { call<FindKeysReply>(FindKeys{old_transaction, replica, schema, 7, keys}); }),
             sqlstate::kSnapshotTooOld);
   for (const std::optional<RowLockMode> mode : {std::optional(kShare), {}}) {
     EXPECT_EQ(get_sqlstate([&] { lock_row(old_transaction, get_current_row_id(), mode); }),

@@ -27,6 +27,19 @@ class RowIdSet {
   std::vector<RowId> row_ids_;
 };
 
+// Calls `describe(const StoredSegment&, std::vector<uint32_t> positions)` for the rows of each
+// segment that have one of `row_ids`, and returns its results as probe_segments() does.
+template <typename Describe>
+auto probe_row_ids(NodeStore& store, NodeStore::Lock& lock, TableId table_id,
+                   const RowIdSet& row_ids, Describe describe) {
+  return probe_segments(
+      store, lock, table_id,
+      [&](const TableSegment& segment) { return row_ids.overlaps(segment.stored->metadata); },
+      [&](const ProbeTarget& target) {
+        return describe(*target.stored, row_ids.find_by_row_id(*target.stored));
+      });
+}
+
 struct RowIdentity {
   uint32_t position;
   RowId row_id;

@@ -27,7 +27,7 @@ TEST_F(RowWriterTest, KeyDependsOnUndecidedInsertAndDelete) {
   EXPECT_EQ(duplicate.key_values, std::vector<Value>{int64_t{1}});
 
   const TransactionContext deleter = begin();
-  call<WriteRowsReply>(WriteRows{deleter, schema, {row_id}});
+  call<WriteRowsReply>(WriteRows{deleter, replica, schema, {row_id}});
   EXPECT_EQ(insert(waiter, {{2, 0}, {1, 0}}).blocking_gxid, deleter.gxid);
   commit(deleter);
   EXPECT_NE(insert(waiter, {{2, 0}, {1, 0}}).first_row_id, kInvalidRowId);
@@ -40,7 +40,7 @@ TEST_F(RowWriterTest, UpdateInheritsOnlyTheKeysOfRowsThatItDeletes) {
   const TransactionContext transaction = begin();
   const auto has_duplicate = [&](std::vector<RowId> row_ids, const std::vector<Account>& accounts) {
     return call<WriteRowsReply>(
-               WriteRows{transaction, schema, row_ids, {}, encode_accounts(accounts)})
+               WriteRows{transaction, replica, schema, row_ids, {}, encode_accounts(accounts)})
         .duplicate_key.has_value();
   };
   EXPECT_FALSE(has_duplicate({row_id}, {{1, 1}}));
@@ -84,8 +84,8 @@ TEST_F(RowWriterTest, KeysOfAllTypesMatchTheModel) {
         });
         rows.push_back(key);
       }
-      const auto reply =
-          call<WriteRowsReply>(WriteRows{transaction, schema, {}, {}, encode_columns(columns)});
+      const auto reply = call<WriteRowsReply>(
+          WriteRows{transaction, replica, schema, {}, {}, encode_columns(columns)});
       ASSERT_EQ(reply.duplicate_key.has_value(), has_duplicate) << "round " << round;
       if (!has_duplicate) model = rows;
     }
@@ -120,10 +120,10 @@ TEST_F(RowWriterTest, RandomKeysAreFoundBeforeAndAfterTheFilterIsBuilt) {
       return encode_columns(std::move(columns));
     };
     const TransactionContext transaction = begin();
-    call<WriteRowsReply>(WriteRows{transaction, schema, {}, {}, encode_keys(0, 5000)});
+    call<WriteRowsReply>(WriteRows{transaction, replica, schema, {}, {}, encode_keys(0, 5000)});
     for (const int64_t count : {20, 2000, 20}) {
       const auto reply = call<FindKeysReply>(
-          FindKeys{transaction, schema, 7, encode_keys(5000 - count / 2, count)});
+          FindKeys{transaction, replica, schema, 7, encode_keys(5000 - count / 2, count)});
       for (int64_t row = 0; row < count; ++row) {
         ASSERT_EQ(reply.results[row].status,
                   row < count / 2 ? RowStatus::kOk : RowStatus::kDeleted);
@@ -141,8 +141,8 @@ TEST_F(RowWriterTest, FindKeysReportsEachHolder) {
   insert(transaction, {{3, 0}});
   const std::vector<Value> keys = {int64_t{1}, int64_t{2}, int64_t{3}, int64_t{4}, int64_t{1}, {}};
   const auto results =
-      call<FindKeysReply>(
-          FindKeys{transaction, schema, 7, encode_columns({make_vector(TypeId::kInt64, keys)})})
+      call<FindKeysReply>(FindKeys{transaction, replica, schema, 7,
+                                   encode_columns({make_vector(TypeId::kInt64, keys)})})
           .results;
   EXPECT_EQ(results[0].row_id, row_id);
   EXPECT_EQ(results[1].gxid, other.gxid);
@@ -214,36 +214,6 @@ TEST_F(RowWriterTest, RollbackDropsBufferedRowsAndRunningBuild) {
   commit(transaction);
   EXPECT_EQ(list_accounts(*capture()), make_accounts(-1, 1));
   wait_until([&] { return count_files() == 0; });
-}
-
-TEST_F(RowWriterTest, ReplicaAcceptsOutcomesInAnyOrder) {
-  options.mesh.node_index = 1;
-  restart();
-  const auto write_version = [&](std::vector<RowId> deleted_row_ids, RowId row_id) {
-    const TransactionContext transaction = begin();
-    const auto reply = call<WriteRowsReply>(WriteRows{transaction,
-                                                      schema,
-                                                      deleted_row_ids,
-                                                      {},
-                                                      encode_accounts({{1, row_id}}),
-                                                      {50},
-                                                      true,
-                                                      row_id});
-    EXPECT_EQ(reply.first_row_id, row_id);
-    prepare(transaction);
-    finish(transaction);
-    return transaction;
-  };
-  const TransactionContext first = write_version({}, 50);
-  const TransactionContext aborted = write_version({50}, 51);
-  const TransactionContext second = write_version({50}, 52);
-  settle(second, true);
-  synchronize();
-  call(CompactStorage{schema});
-  restart();
-  settle(first, true);
-  settle(aborted, false);
-  EXPECT_EQ(list_accounts(*capture()), make_accounts(1, 1, 52));
 }
 
 TEST_F(RowWriterTest, RowsThatDoNotMatchTheSchemaAreRefused) {

@@ -20,7 +20,7 @@ namespace {
 
 constexpr NodeIndex kNodeCount = 2;
 constexpr int64_t kAccountCount = 16;
-constexpr StorageId kStorageIds[] = {1};
+const TableRead kTableRead{1, {kTestReplica}};
 constexpr Gxid kFirstGxid = (Gxid{1} << 32) - 100;
 
 using Action = std::function<void()>;
@@ -59,11 +59,12 @@ class Simulation {
   explicit Simulation(uint64_t seed) : random_(seed) {
     for (NodeIndex index = 0; index < kNodeCount; ++index) {
       restart_node(index);
+      get_store(index).install_replica(kTestReplica, {});
       std::vector<Account> accounts;
       for (int64_t id = index; id < kAccountCount; id += kNodeCount) accounts.push_back({id, 0});
       const TransactionContext context{.gxid = kFirstGxid - 1};
       RowWriter(nodes_[index].process->environment)
-          .write_rows({context, schema_, {}, {}, encode_accounts(accounts)});
+          .write_rows({context, kTestReplica, schema_, {}, {}, encode_accounts(accounts)});
       get_store(index).prepare(context, 1);
       flush_node(index);
     }
@@ -112,8 +113,8 @@ class Simulation {
       EXPECT_EQ(list_accounts(*table), get_expected_accounts(index, take_snapshot()));
       ASSERT_EQ(table->segments.size(), 1);
       EXPECT_EQ(table->segments[0].segment->get_row_count(), kAccountCount / kNodeCount);
-      // The node, coverage, table and segment records.
-      EXPECT_LE(nodes_[index].disk.get_records().size(), 4);
+      // The node, coverage, replica, table and segment records.
+      EXPECT_LE(nodes_[index].disk.get_records().size(), 5);
     }
   }
 
@@ -173,9 +174,9 @@ class Simulation {
 
   // Returns null if the node has to ask for outcomes first.
   std::shared_ptr<const TableSnapshot> capture(NodeIndex index, const TransactionContext& context) {
-    const std::set<Gxid> gxids = get_store(index).find_unknown_outcomes(context, kStorageIds);
+    const std::set<Gxid> gxids = get_store(index).find_unknown_outcomes(context, {&kTableRead, 1});
     for (const Gxid gxid : gxids) send_outcome(index, gxid);
-    return gxids.empty() ? get_store(index).capture_table(context, kStorageIds[0]) : nullptr;
+    return gxids.empty() ? get_store(index).capture_table(context, kTableRead) : nullptr;
   }
 
   void change_readers() {
@@ -252,7 +253,7 @@ class Simulation {
     NodeProcess& process = *nodes_[node_index].process;
     MergePolicy policy{.min_input_count = 2};
     if (is_forced) policy.forced_design = get_segment_design(schema_);
-    if (auto plan = plan_merge(*process.store.find_table(kStorageIds[0]), policy)) {
+    if (auto plan = plan_merge(*process.store.find_table({kTestReplica, 1}), policy)) {
       process.merges.emplace_back(*plan, execute_merge(*plan, process.builder));
     }
   }
@@ -329,12 +330,12 @@ class Simulation {
     }
     // After its own update of a newer version, the session also sees the snapshot's version.
     ASSERT_FALSE(row_ids.empty());
-    const AcquireRowLocksReply reply =
+    const RowVersionsReply reply =
         acquire_row_locks(get_store(node_index), {session->context,
+                                                  kTestReplica,
                                                   schema_,
                                                   {std::ranges::max(row_ids)},
-                                                  RowLockMode::kNoKeyExclusive,
-                                                  true});
+                                                  {RowLockMode::kNoKeyExclusive, true}});
     const RowResult result = reply.results.at(0);
     if (result.status == RowStatus::kBlocked) {
       if (draw(8) == 0) return end_session(session, false);
@@ -347,6 +348,7 @@ class Simulation {
                            .balance);
     write_row(session, node_index,
               {session->context,
+               kTestReplica,
                schema_,
                {result.row_id},
                {},

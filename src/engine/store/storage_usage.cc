@@ -36,26 +36,45 @@ uint64_t count_retained_rows(const RowVersions& versions, const DistributedSnaps
   return retained.cardinality();
 }
 
+void add_table_size(const Table& table, StorageSize& size) {
+  size.storage_id = table.get_id().storage_id;
+  for (const auto& [segment_id, segment] : table.get_segments()) {
+    const SegmentMetadata& metadata = segment.stored->metadata;
+    ++size.segment_count;
+    size.byte_count += metadata.byte_count;
+    if (segment.versions.get_owner() != kInvalidGxid) continue;
+    size.row_count += metadata.row_count - segment.versions.get_deleted_count();
+    size.dead_row_count += segment.versions.get_deleted_count();
+  }
+}
+
 }  // namespace
+
+GetStorageSizesReply measure_storage_sizes(NodeStore& store, const GetStorageSizes& request) {
+  std::map<StorageId, StorageSize> sizes;
+  for (const TableId table_id : store.list_table_ids(request.storage_ids)) {
+    if (request.shard_ids.empty() ||
+        std::ranges::count(request.shard_ids, table_id.replica.shard_id) > 0) {
+      add_table_size(*store.find_table(table_id), sizes[table_id.storage_id]);
+    }
+  }
+  const auto values = std::views::values(sizes);
+  return {{values.begin(), values.end()}};
+}
 
 GetStorageUsageReply measure_storage_usage(NodeStore& store, const GetStorageUsage& request,
                                            uint64_t max_merge_bytes) {
-  std::vector<StorageId> storage_ids = request.storage_ids;
-  if (storage_ids.empty()) {
-    for (const auto& [storage_id, table] : store.get_tables()) storage_ids.push_back(storage_id);
-  }
   GetStorageUsageReply usage;
-  for (const StorageId storage_id : storage_ids) {
-    if (Table* table = store.find_table(storage_id))
-      add_table_usage(*table, max_merge_bytes, usage);
+  for (const TableId table_id : store.list_table_ids(request.storage_ids)) {
+    add_table_usage(*store.find_table(table_id), max_merge_bytes, usage);
   }
   return usage;
 }
 
 uint64_t measure_retained_bytes(NodeStore& store, const DistributedSnapshot& snapshot) {
   uint64_t byte_count = 0;
-  for (const auto& [storage_id, table] : store.get_tables()) {
-    for (const auto& [segment_id, segment] : table.get_segments()) {
+  for (const TableId table_id : store.list_table_ids()) {
+    for (const auto& [segment_id, segment] : store.find_table(table_id)->get_segments()) {
       byte_count += estimate_bytes(segment, count_retained_rows(segment.versions, snapshot));
     }
   }

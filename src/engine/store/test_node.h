@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <future>
 
+#include "engine/store/segment_insertion.h"
 #include "engine/store/store_service.h"
 #include "engine/store/test_support.h"
 
@@ -15,9 +16,11 @@ namespace mpp {
 // and a coordinator.
 class TestNode : private Transport {
  public:
-  TestNode() {
-    options.mesh = {.node_index = 0, .data_nodes = {{"data0"}, {"data1"}}};
-    options.segment_directory = fmt::format("{}mpp_store_test_{}", testing::TempDir(), getpid());
+  explicit TestNode(NodeIndex node_index = 0, std::vector<ShardId> initial_shard_ids = {0})
+      : initial_shard_ids_(std::move(initial_shard_ids)) {
+    options.mesh = {.node_index = node_index, .data_nodes = {{"data0"}, {"data1"}, {"data2"}}};
+    options.segment_directory =
+        fmt::format("{}mpp_store_test_{}_{}", testing::TempDir(), getpid(), node_index);
     options.segment_file_min_rows = 100;
     options.reserved_disk_bytes = 0;
     options.wake_main_thread = [this] { wake(); };
@@ -29,13 +32,15 @@ class TestNode : private Transport {
     std::filesystem::remove_all(options.segment_directory);
   }
 
+  void stop() { service_.reset(); }
   // Crashes the node, and starts it with the current `options`.
   void restart(bool is_activated = true) {
     service_.reset();
     disk.crash();
     service_ = std::make_unique<StoreService>(options, disk, static_cast<Transport&>(*this));
     state = call<GetNodeStateReply>(GetNodeState{});
-    if (is_activated) call(ActivateNode{{.epoch_id = 1}});
+    if (is_activated)
+      call(ActivateNode{.epoch = {.epoch_id = 1}, .initial_shard_ids = initial_shard_ids_});
   }
 
   template <typename Condition>
@@ -43,7 +48,8 @@ class TestNode : private Transport {
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(60);
     while (!condition()) {
       if (std::chrono::steady_clock::now() > deadline) throw std::runtime_error("timed out");
-      const auto timeout = std::min(service_->run_main_thread_work(), std::chrono::milliseconds(1));
+      for (TestNode* peer : peers) peer->run_pending_work();
+      const auto timeout = std::min(run_pending_work(), std::chrono::milliseconds(1));
       std::unique_lock lock(mutex_);
       wake_condition_.wait_for(lock, timeout, [this] { return std::exchange(is_woken_, false); });
     }
@@ -85,7 +91,7 @@ class TestNode : private Transport {
             .snapshot = take_snapshot()};
   }
   uint64_t prepare(const TransactionContext& transaction) {
-    return call<PrepareTransactionReply>(PrepareTransaction{transaction}).vote_number;
+    return call<PrepareTransactionReply>(PrepareTransaction{transaction, {{replica}}}).vote_number;
   }
   // Ends the transaction on the coordinator only.
   void finish(const TransactionContext& transaction) { running_gxids_.erase(transaction.gxid); }
@@ -107,7 +113,7 @@ class TestNode : private Transport {
     const auto result = std::make_shared<std::promise<std::shared_ptr<const TableSnapshot>>>();
     auto future = result->get_future();
     service_->capture_tables(
-        context, {schema.storage_id}, [result](TableSnapshots tables, auto error) {
+        context, {{schema.storage_id, {replica}}}, [result](TableSnapshots tables, auto error) {
           if (error) return result->set_exception(std::make_exception_ptr(Error(*error)));
           result->set_value(tables.begin()->second);
         });
@@ -123,10 +129,16 @@ class TestNode : private Transport {
 
   WriteRowsReply insert(const TransactionContext& transaction, const std::vector<Account>& accounts,
                         bool has_more_rows = false) {
-    return call<WriteRowsReply>(WriteRows{.transaction = transaction,
-                                          .schema = schema,
-                                          .rows = encode_accounts(accounts),
-                                          .has_more_rows = has_more_rows});
+    if (has_more_rows) {
+      return call<WriteRowsReply>(
+          AppendBufferedRows{transaction, replica, schema, encode_accounts(accounts)});
+    }
+    if (const WriteRowsReply reply = flush_rows(transaction); has_conflict(reply)) return reply;
+    return call<WriteRowsReply>(
+        WriteRows{transaction, replica, schema, {}, {}, encode_accounts(accounts)});
+  }
+  WriteRowsReply flush_rows(const TransactionContext& transaction) {
+    return call<WriteRowsReply>(FlushBufferedRows{transaction, schema.storage_id});
   }
   // Returns the first row id.
   RowId insert_and_commit(const std::vector<Account>& accounts) {
@@ -137,20 +149,24 @@ class TestNode : private Transport {
   }
   RowResult lock_row(const TransactionContext& transaction, RowId row_id,
                      std::optional<RowLockMode> mode, bool is_newest_version_requested = false) {
-    return call<AcquireRowLocksReply>(
-               AcquireRowLocks{transaction, schema, {row_id}, mode, is_newest_version_requested})
-        .results.at(0);
+    ControlBody request =
+        ReadRowVersions{transaction, replica, schema, {row_id}, is_newest_version_requested};
+    if (mode) {
+      request = AcquireRowLocks{
+          transaction, replica, schema, {row_id}, {*mode, is_newest_version_requested}};
+    }
+    return call<RowVersionsReply>(std::move(request)).results.at(0);
   }
   // Adds 1 to every balance that the transaction sees.
   void update_all(const TransactionContext& transaction) {
-    WriteRows request{transaction, schema};
+    WriteRows request{transaction, replica, schema};
     std::vector<Account> accounts;
     for (const auto& [account, row_id] : scan_accounts(*capture(transaction))) {
       request.deleted_row_ids.push_back(row_id);
       accounts.push_back({account.id, account.balance + 1});
     }
-    const auto locks = call<AcquireRowLocksReply>(AcquireRowLocks{
-        transaction, schema, request.deleted_row_ids, RowLockMode::kNoKeyExclusive});
+    const auto locks = call<RowVersionsReply>(AcquireRowLocks{
+        transaction, replica, schema, request.deleted_row_ids, {RowLockMode::kNoKeyExclusive}});
     for (const RowResult& result : locks.results) request.origins.push_back(result.origin);
     request.rows = encode_accounts(accounts);
     EXPECT_NE(call<WriteRowsReply>(std::move(request)).first_row_id, kInvalidRowId);
@@ -173,9 +189,37 @@ class TestNode : private Transport {
   LossyDurableStore disk;
   GetNodeStateReply state;
   TableSchema schema = make_account_schema();
+  // The replica that the methods above use.
+  ShardReplica replica = kTestReplica;
+  // By node index. wait_until() also runs their main threads and delivers their messages.
+  std::vector<TestNode*> peers;
+  // While set, the messages from the peers stay in the inbox.
+  bool is_delaying_messages = false;
+
+  std::vector<Message> take_inbox() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(inbox_, {});
+  }
+  void deliver_messages(const std::vector<Message>& messages) {
+    for (const Message& message : messages)
+      service_->handle_request(message.source, decode_control_message(message));
+  }
+  void disconnect_peer(NodeIndex node_index) {
+    service_->handle_peer_disconnect(node_index, "reset");
+  }
 
  private:
+  std::chrono::milliseconds run_pending_work() {
+    if (!is_delaying_messages) deliver_messages(take_inbox());
+    return service_->run_main_thread_work();
+  }
   void send(Message message) override {
+    if (message.destination.node_index != kCoordinatorIndex) {
+      TestNode& peer = *peers.at(message.destination.node_index);
+      message.source = {options.mesh.node_index};
+      const std::lock_guard lock(peer.mutex_);
+      return peer.inbox_.push_back(std::move(message));
+    }
     ControlMessage control = decode_control_message(message);
     {
       const std::lock_guard lock(mutex_);
@@ -191,7 +235,9 @@ class TestNode : private Transport {
     wake_condition_.notify_one();
   }
 
+  const std::vector<ShardId> initial_shard_ids_;
   std::mutex mutex_;
+  std::vector<Message> inbox_;
   std::condition_variable wake_condition_;
   bool is_woken_ = false;
   std::map<uint64_t, ControlBody> replies_;

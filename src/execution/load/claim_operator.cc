@@ -99,7 +99,7 @@ class ClaimTransform final : public Transform {
       actions.push_back(flatten_vector(get_column(batch, claim_.action_column)));
       append_claims(batch, actions.back().get_values<int64_t>(), claims);
     }
-    if (!claims.empty()) environment_.claim_rows(claim_, claims);
+    if (!claims.empty()) environment_.claim_rows(claim_, {}, claims);
     auto claim = claims.begin();
     for (size_t index = 0; index < pending_batches_.size(); ++index) {
       Batch& batch = pending_batches_[index];

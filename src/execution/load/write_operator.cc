@@ -163,7 +163,7 @@ class TableSink final : public PipelineWriter {
       ++pending_->request_count;
     }
     slice_.query.environment.buffer_rows(
-        write_, {std::move(rows), std::move(origins)},
+        write_, {{}, std::move(rows), std::move(origins)},
         [pending = pending_, wake = slice_.wake, relation_oid = write_.relation_oid](
             std::string unwritten_rows, std::optional<ErrorInfo> error) {
           {

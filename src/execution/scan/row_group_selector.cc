@@ -71,8 +71,7 @@ ScanState::ScanState(const OperatorContext& context,
       background_reads(std::move(background_reads)),
       morsels(*table, choose_first_segment(scan, *table, this->background_reads.loader)) {}
 
-RowGroupSelector::RowGroupSelector(ScanState& state)
-    : state_(state), cursor_(state.scan.columns, state.node_index) {
+RowGroupSelector::RowGroupSelector(ScanState& state) : state_(state), cursor_(state.scan.columns) {
   for (const FilterDefinition& definition : state.filters) {
     filters_.push_back(std::make_unique<ScanFilter>(definition, state.evaluation));
   }
@@ -135,7 +134,7 @@ void RowGroupSelector::apply_filters(RowSelection& selection) {
 }
 
 bool RowGroupSelector::begin_segment() {
-  cursor_.set_segment(*state_.table->segments[morsel_.segment_index].segment);
+  cursor_.set_segment(state_.table->segments[morsel_.segment_index]);
   // Evaluating a dictionary is wasted if the bounds of another column exclude the segment.
   for (const bool is_dictionary_pass : {false, true}) {
     for (const std::unique_ptr<ScanFilter>& filter : filters_) {

@@ -9,6 +9,8 @@
 namespace mpp {
 namespace {
 
+constexpr ShardId kShardId = 5;
+
 constexpr Type kBoolean{TypeId::kBool};
 
 Vector make_sequence(int64_t first_value, uint32_t row_count) {
@@ -38,9 +40,11 @@ class ScanFixture : public OperatorFixture {
   }
 
   void add_segment(uint32_t first_row, uint32_t row_count, bool has_indexes = false) {
-    table.segments.push_back({Segment::from_bytes(encode_segment(
-        stored_columns_, slice_rows(rows, first_row, row_count),
-        std::span(stored_columns_).first(has_indexes ? stored_columns_.size() : 0)))});
+    table.segments.push_back(
+        {Segment::from_bytes(encode_segment(
+             stored_columns_, slice_rows(rows, first_row, row_count),
+             std::span(stored_columns_).first(has_indexes ? stored_columns_.size() : 0))),
+         nullptr, kShardId});
   }
 
   std::vector<Batch> run(std::vector<ColumnId> output_columns,
@@ -202,7 +206,7 @@ TEST(ScanTest, FillsAddedColumnsAndRowLocators) {
   const ColumnId added = fixture.add_column({9, {TypeId::kNumeric}, "1.50"});
   const ColumnId locator = fixture.add_column({kRowLocatorColumn});
   const Batch expected{{make_constant_vector(TypeId::kNumeric, "1.50", 2),
-                        make_sequence(make_row_locator(ScanFixture::kNodeIndex, 1), 2)},
+                        make_sequence(make_row_locator(kShardId, 1), 2)},
                        2};
   EXPECT_EQ(serialize_rows(fixture.run({added, locator})), serialize_rows({&expected, 1}));
   fixture.scan.filters = {

@@ -4,7 +4,9 @@
 
 namespace mpp {
 
-void SegmentCursor::set_segment(const Segment& segment) {
+void SegmentCursor::set_segment(const VisibleSegment& visible) {
+  const Segment& segment = *visible.segment;
+  shard_id_ = visible.shard_id;
   segment_ = &segment;
   row_count_ = segment.get_row_count();
   std::ranges::fill(encoded_columns_, std::nullopt);
@@ -41,7 +43,7 @@ void SegmentCursor::read_row_locators(uint32_t group_index, const RowSelection& 
   auto* locators =
       static_cast<int64_t*>(collector.append_rows(PhysicalType::kInt64, 0, row_ids.row_count));
   for (uint32_t row = 0; row < row_ids.row_count; ++row) {
-    locators[row] = make_row_locator(node_index_, row_ids.get_values<int64_t>()[row]);
+    locators[row] = make_row_locator(shard_id_, row_ids.get_values<int64_t>()[row]);
   }
   collector.add_range(compute_bounds({locators, row_ids.row_count}));
 }

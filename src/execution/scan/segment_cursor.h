@@ -6,7 +6,7 @@
 
 #include "execution/plan.h"
 #include "storage/encoding/encoded_column.h"
-#include "storage/segment.h"
+#include "storage/table_snapshot.h"
 
 namespace mpp {
 
@@ -14,10 +14,10 @@ namespace mpp {
 // index in ScanOperator::columns, and are opened on first use.
 class SegmentCursor {
  public:
-  SegmentCursor(std::span<const ScanColumn> columns, NodeIndex node_index)
-      : columns_(columns), node_index_(node_index), encoded_columns_(columns.size()) {}
+  explicit SegmentCursor(std::span<const ScanColumn> columns)
+      : columns_(columns), encoded_columns_(columns.size()) {}
 
-  void set_segment(const Segment& segment);
+  void set_segment(const VisibleSegment& visible);
   [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
   [[nodiscard]] uint32_t get_group_count() const { return get_row_group_count(row_count_); }
   [[nodiscard]] const ScanColumn& get_column(size_t column_index) const {
@@ -38,7 +38,7 @@ class SegmentCursor {
                          ColumnCollector& collector) const;
 
   std::span<const ScanColumn> columns_;
-  NodeIndex node_index_;
+  ShardId shard_id_ = kInvalidShardId;
   const Segment* segment_ = nullptr;
   uint32_t row_count_ = 0;
   std::vector<std::optional<std::shared_ptr<const EncodedColumn>>> encoded_columns_;

@@ -90,7 +90,7 @@ std::span<const Candidate> choose_run(std::span<const Candidate> candidates,
 
 MergePlan reserve_inputs(const Table& table, std::span<const Candidate> candidates,
                          const MergePolicy& policy) {
-  MergePlan plan{.storage_id = table.get_storage_id()};
+  MergePlan plan{.table_id = table.get_id()};
   for (const Candidate& candidate : candidates) {
     candidate.segment->is_being_merged = true;
     plan.inputs.push_back({candidate.segment_id, candidate.segment->stored,
@@ -188,7 +188,8 @@ MergedSegment execute_merge(const MergePlan& plan, const SegmentBuilder& builder
   for (uint32_t position = 0; position < order.size(); ++position) {
     sorted_positions[order[position]] = position;
   }
-  MergedSegment merged{.stored = builder.build_segment(plan.storage_id, rows, plan.design)};
+  MergedSegment merged{.stored =
+                           builder.build_segment(plan.table_id.storage_id, rows, plan.design)};
   auto sorted_position = sorted_positions.begin();
   for (size_t index = 0; index < plan.inputs.size(); ++index) {
     const MergePlan::Input& input = plan.inputs[index];
@@ -202,7 +203,7 @@ MergedSegment execute_merge(const MergePlan& plan, const SegmentBuilder& builder
 }
 
 void finish_merge(NodeStore& store, const MergePlan& plan, const MergedSegment* merged) {
-  Table* table = store.find_table(plan.storage_id);
+  Table* table = store.find_table(plan.table_id);
   if (table == nullptr || (merged != nullptr && table->install_merged_segment(*merged))) return;
   for (const MergePlan::Input& input : plan.inputs) {
     const auto entry = table->get_segments().find(input.segment_id);

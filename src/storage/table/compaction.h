@@ -29,7 +29,7 @@ struct MergePlan {
     PositionSet dead_positions;
   };
 
-  StorageId storage_id = 0;
+  TableId table_id;
   SegmentDesign design;
   std::vector<Input> inputs;
 };

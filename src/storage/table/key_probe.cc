@@ -4,11 +4,11 @@
 
 namespace mpp {
 
-KeyProbe::KeyProbe(NodeStore& store, NodeStore::Lock& lock, StorageId storage_id,
+KeyProbe::KeyProbe(NodeStore& store, NodeStore::Lock& lock, TableId table_id,
                    std::span<const UniqueKeySet> key_sets, Versions versions)
-    : store_(store), lock_(lock), storage_id_(storage_id), versions_(versions) {
+    : store_(store), lock_(lock), table_id_(table_id), versions_(versions) {
   for (const UniqueKeySet& key_set : key_sets) searches_.push_back({&key_set});
-  const Table* table = store.find_table(storage_id);
+  const Table* table = store.find_table(table_id);
   if (table == nullptr || !table->get_key_directories()) return;
   const std::shared_ptr<const KeyDirectories> directories = table->get_key_directories();
   lock.unlock();

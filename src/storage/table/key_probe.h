@@ -14,7 +14,7 @@ class KeyProbe {
   enum class Versions { kUndeleted, kAll };
 
   // Releases `lock` meanwhile. `key_sets` must outlive this object.
-  KeyProbe(NodeStore& store, NodeStore::Lock& lock, StorageId storage_id,
+  KeyProbe(NodeStore& store, NodeStore::Lock& lock, TableId table_id,
            std::span<const UniqueKeySet> key_sets, Versions versions = Versions::kUndeleted);
 
   // As probe_segments(), for a `probe` that calls find_matches(). Requires the lock.
@@ -24,9 +24,9 @@ class KeyProbe {
       return versions_ == Versions::kAll ||
              segment.versions.get_deleted_count() < segment.stored->metadata.row_count;
     };
-    auto results = probe_segments(store_, lock_, storage_id_, is_relevant, probe, selection_);
+    auto results = probe_segments(store_, lock_, table_id_, is_relevant, probe, selection_);
     for (const Search& search : searches_) {
-      store_.note_key_searches(storage_id_, search.key_set->get_columns(), search.uncovered);
+      store_.note_key_searches(table_id_, search.key_set->get_columns(), search.uncovered);
     }
     return results;
   }
@@ -44,7 +44,7 @@ class KeyProbe {
 
   NodeStore& store_;
   NodeStore::Lock& lock_;
-  const StorageId storage_id_;
+  const TableId table_id_;
   const Versions versions_;
   std::vector<Search> searches_;
   SegmentSelection selection_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "storage/table/version1_records.h"
 #include "transaction/coverage.h"
 
 namespace mpp {
@@ -11,7 +12,9 @@ NodeStore::NodeStore(NodeIndex node_index, uint64_t incarnation, DurableStore& s
                      SegmentFiles& files)
     : participant_(node_index, incarnation) {
   std::vector<std::pair<RecordId, Record>> records;
+  bool is_version1_disk = false;
   store.load_records([&](uint64_t record_id, std::string_view value) {
+    is_version1_disk |= record_id == kNodeRecordId && is_version1_record(value);
     records.emplace_back(record_id, decode_record(record_id, value));
     log_.reserve_id(record_id);
   });
@@ -25,10 +28,14 @@ NodeStore::NodeStore(NodeIndex node_index, uint64_t incarnation, DurableStore& s
     }
     restore_record(record_id, record, files);
   }
-  for (auto& [storage_id, table] : tables_) {
+  for (auto& [table_id, table] : tables_) {
     for (const Gxid gxid : table.find_finished_writers({.xmax = UINT64_MAX})) {
-      write_sets_.at(gxid).storage_ids.insert(storage_id);
+      writers_.at(gxid).table_ids.insert(table_id);
     }
+  }
+  if (is_version1_disk) {
+    add_replica(kVersion1Replica);
+    write_node_record();
   }
   orphan_file_names_ = files.list_other_files(used_file_names);
 }
@@ -36,92 +43,127 @@ NodeStore::NodeStore(NodeIndex node_index, uint64_t incarnation, DurableStore& s
 void NodeStore::restore_record(RecordId record_id, Record& record, SegmentFiles& files) {
   if (const auto* node = std::get_if<NodeRecord>(&record)) {
     node_record_ = *node;
-    participant_.restore_vote_number(node->vote_number);
+    participant_.raise_vote_number(node->vote_number);
   } else if (const auto* coverage = std::get_if<CoverageRecord>(&record)) {
     coverage_ = coverage->coverage;
   } else if (const auto* prepared = std::get_if<PreparedRecord>(&record)) {
     participant_.restore_prepared(prepared->gxid, prepared->prepared_at);
-    WriteSet& write_set = write_sets_[prepared->gxid];
-    write_set.record_id = record_id;
-    for (const StorageId id : prepared->dropped_storage_ids) write_set.drops.emplace_back(id, 0);
-    for (const PreparedRecord::TableLocks& locks : prepared->locks) {
-      Table& table = get_or_create_table(locks.storage_id);
+    Writer& writer = writers_[prepared->gxid];
+    writer.record_id = record_id;
+    const auto restore_writer = [&](TableId table_id) -> Table& {
+      writer.table_ids.insert(table_id);
+      Table& table = get_or_create_table(table_id);
       table.add_writer(prepared->gxid);
-      table.get_locks().restore_locks(prepared->gxid, locks.origins_by_mode);
-      write_set.storage_ids.insert(locks.storage_id);
+      return table;
+    };
+    for (const TableId table_id : prepared->dropped_table_ids) {
+      restore_writer(table_id);
+      writer.drops.emplace(table_id, 0);
+    }
+    for (const PreparedRecord::TableLocks& locks : prepared->locks) {
+      restore_writer(locks.table_id)
+          .get_locks()
+          .restore_locks(prepared->gxid, locks.origins_by_mode);
     }
   } else if (const auto* table = std::get_if<TableRecord>(&record)) {
-    get_or_create_table(table->storage_id).restore_table(record_id, *table);
+    get_or_create_table(table->table_id).restore_table(record_id, *table);
   } else if (auto* segment = std::get_if<SegmentRecord>(&record)) {
     auto stored = std::make_shared<StoredSegment>(std::move(segment->metadata));
     stored->segment = stored->metadata.file_name.empty()
-                          ? Segment::from_bytes(std::move(segment->bytes))
+                          ? Segment::from_bytes(segment->bytes)
                           : files.open_file(stored->metadata.file_name);
-    get_or_create_table(segment->storage_id)
+    stored->record_bytes = std::move(segment->bytes);
+    get_or_create_table(segment->table_id)
         .restore_segment(record_id, std::move(stored), segment->insertions, participant_);
+  } else if (const auto* deletions = std::get_if<DeletionRecord>(&record)) {
+    get_or_create_table(deletions->table_id).restore_deletions(record_id, *deletions, participant_);
   } else {
-    const auto& deletions = std::get<DeletionRecord>(record);
-    get_or_create_table(deletions.storage_id).restore_deletions(record_id, deletions, participant_);
+    const auto& replica = std::get<ReplicaRecord>(record);
+    replicas_[replica.replica.shard_id] = {replica, record_id};
   }
 }
 
-Table* NodeStore::find_table(StorageId storage_id) {
-  const auto entry = tables_.find(storage_id);
+Table* NodeStore::find_table(TableId table_id) {
+  const auto entry = tables_.find(table_id);
   return entry == tables_.end() ? nullptr : &entry->second;
 }
 
-Table& NodeStore::get_or_create_table(StorageId storage_id) {
-  return tables_.try_emplace(storage_id, storage_id, log_).first->second;
+Table& NodeStore::get_or_create_table(TableId table_id) {
+  return tables_.try_emplace(table_id, table_id, log_).first->second;
+}
+
+void NodeStore::erase_table(TableId table_id) {
+  if (const auto table = tables_.extract(table_id)) table.mapped().erase_all_records();
+  combined_contents_.erase(table_id.storage_id);
 }
 
 void NodeStore::observe_transaction(const TransactionContext& transaction) {
   participant_.check_incarnation(transaction);
   const AbortedSubtransactions* aborted = participant_.record_rollbacks(transaction);
   if (aborted == nullptr) return;
-  WriteSet& write_set = write_sets_[transaction.gxid];
-  std::erase_if(write_set.drops, [&](const auto& drop) { return aborted->contains(drop.second); });
-  for (const StorageId storage_id : write_set.storage_ids) {
-    if (Table* table = find_table(storage_id)) table->roll_back(transaction.gxid, *aborted);
+  Writer& writer = writers_[transaction.gxid];
+  std::erase_if(writer.drops, [&](const auto& drop) { return aborted->contains(drop.second); });
+  for (const TableId table_id : writer.table_ids) {
+    if (Table* table = find_table(table_id)) table->roll_back(transaction.gxid, *aborted);
   }
 }
 
-NodeStore::WriteSet& NodeStore::admit_write(const TransactionContext& transaction) {
+Table& NodeStore::open_table(const TransactionContext& transaction, TableId table_id) {
   observe_transaction(transaction);
+  check_replica(table_id.replica);
   participant_.admit_write(transaction, coverage_.floor);
-  return write_sets_[transaction.gxid];
-}
-
-Table& NodeStore::open_table(const TransactionContext& transaction, StorageId storage_id) {
-  admit_write(transaction).storage_ids.insert(storage_id);
-  Table& table = get_or_create_table(storage_id);
+  writers_[transaction.gxid].table_ids.insert(table_id);
+  Table& table = get_or_create_table(table_id);
   table.add_writer(transaction.gxid);
-  written_storage_ids_.insert(storage_id);
+  written_table_ids_.insert(table_id);
   return table;
 }
 
-void NodeStore::drop_storages(const TransactionContext& transaction,
-                              std::span<const StorageId> storage_ids) {
-  WriteSet& write_set = admit_write(transaction);
-  for (const StorageId storage_id : storage_ids) {
-    write_set.drops.emplace_back(storage_id, transaction.subtransaction_id);
+void NodeStore::drop_table(const TransactionContext& transaction, TableId table_id) {
+  open_table(transaction, table_id);
+  writers_[transaction.gxid].drops.emplace(table_id, transaction.subtransaction_id);
+}
+
+std::set<ShardReplica> NodeStore::list_written_replicas(Gxid gxid) const {
+  const auto writer = writers_.find(gxid);
+  if (writer == writers_.end()) return {};
+  const auto replicas = std::views::transform(writer->second.table_ids, &TableId::replica);
+  return {replicas.begin(), replicas.end()};
+}
+
+std::vector<TableWrites> NodeStore::export_writes(Gxid gxid, ShardReplica replica) {
+  check_replica(replica);
+  std::vector<TableWrites> tables;
+  const auto entry = writers_.find(gxid);
+  if (entry == writers_.end()) return tables;
+  Writer& writer = entry->second;
+  for (const TableId table_id : writer.table_ids) {
+    Table* table = table_id.replica == replica ? find_table(table_id) : nullptr;
+    if (table == nullptr) continue;
+    TableWrites& writes = tables.emplace_back(table->export_writes(gxid));
+    writes.is_dropped = writer.drops.contains(table_id);
+    for (const SegmentRows& inserted : writes.inserted_segments) {
+      writer.exported_segments.push_back(inserted.stored);
+    }
   }
+  return tables;
 }
 
 void NodeStore::prepare(const TransactionContext& transaction, int64_t prepared_at) {
   observe_transaction(transaction);
   if (!participant_.prepare(transaction, coverage_.floor, prepared_at)) return;
-  WriteSet& write_set = write_sets_[transaction.gxid];
+  Writer& writer = writers_[transaction.gxid];
   PreparedRecord record{.gxid = transaction.gxid, .prepared_at = prepared_at};
-  for (const StorageId storage_id : write_set.storage_ids) {
-    Table* table = find_table(storage_id);
+  for (const TableId table_id : writer.table_ids) {
+    Table* table = find_table(table_id);
     if (table == nullptr) continue;
     table->prepare(transaction.gxid);
     if (auto locks = table->get_locks().encode_locks(transaction.gxid); !locks.empty()) {
-      record.locks.push_back({storage_id, std::move(locks)});
+      record.locks.push_back({table_id, std::move(locks)});
     }
+    if (writer.drops.contains(table_id)) record.dropped_table_ids.push_back(table_id);
   }
-  for (const auto& drop : write_set.drops) record.dropped_storage_ids.push_back(drop.first);
-  write_set.record_id = log_.insert_record(record);
+  writer.record_id = log_.insert_record(record);
   node_record_.epoch.position = std::max(node_record_.epoch.position, transaction.gxid + 1);
   write_node_record();
 }
@@ -129,26 +171,22 @@ void NodeStore::prepare(const TransactionContext& transaction, int64_t prepared_
 void NodeStore::settle(Gxid gxid, bool is_committed) {
   const bool is_commit =
       participant_.settle(gxid, is_committed) == Participant::SettleAction::kCommit;
-  const auto entry = write_sets_.extract(gxid);
+  const auto entry = writers_.extract(gxid);
   if (!entry) return;
-  const WriteSet& write_set = entry.mapped();
-  for (const StorageId storage_id : write_set.storage_ids) {
-    Table* table = find_table(storage_id);
+  const Writer& writer = entry.mapped();
+  for (const TableId table_id : writer.table_ids) {
+    Table* table = find_table(table_id);
     if (table == nullptr) continue;
     if (is_commit) {
       table->commit(gxid);
-      written_storage_ids_.insert(storage_id);
+      written_table_ids_.insert(table_id);
     } else {
       table->abort(gxid);
     }
-    if (table->is_unused()) tables_.erase(storage_id);
+    // A dropping transaction held an exclusive table lock, so no statement names the table again.
+    if (table->is_unused() || (is_commit && writer.drops.contains(table_id))) erase_table(table_id);
   }
-  if (write_set.record_id != kInvalidRecordId) log_.erase_record(write_set.record_id);
-  if (!is_commit) return;
-  // The dropping transaction held an exclusive table lock, so no statement can name them again.
-  for (const auto& drop : write_set.drops) {
-    if (const auto table = tables_.extract(drop.first)) table.mapped().erase_all_records();
-  }
+  if (writer.record_id != kInvalidRecordId) log_.erase_record(writer.record_id);
 }
 
 void NodeStore::set_epoch(EpochPosition epoch) {
@@ -161,13 +199,17 @@ void NodeStore::set_epoch(EpochPosition epoch) {
 }
 
 void NodeStore::raise_vote_number(uint64_t min_vote_number) {
-  participant_.restore_vote_number(std::max(participant_.get_vote_number(), min_vote_number));
+  participant_.raise_vote_number(min_vote_number);
   write_node_record();
 }
 
-void NodeStore::synchronize(const LiveSnapshots& live_snapshots) {
+void NodeStore::shrink_coverage(const LiveSnapshots& live_snapshots) {
   coverage_ = intersect_coverage(coverage_, live_snapshots);
   log_.replace_record(kCoverageRecordId, CoverageRecord{coverage_});
+}
+
+void NodeStore::synchronize(const LiveSnapshots& live_snapshots) {
+  shrink_coverage(live_snapshots);
   for (const Gxid gxid : participant_.find_abandoned(coverage_.floor)) settle(gxid, false);
   participant_.synchronize(coverage_.floor);
   write_node_record();
@@ -175,21 +217,41 @@ void NodeStore::synchronize(const LiveSnapshots& live_snapshots) {
 
 void NodeStore::clean_up() {
   VisibilityClassifier classifier(coverage_);
-  for (auto& [storage_id, table] : tables_) table.clean_up(classifier);
-}
-
-void NodeStore::note_key_searches(StorageId storage_id, std::span<const ColumnSchema> columns,
-                                  UncoveredSearches searches) {
-  if (searches.search_count == 0 || !key_directory_handler_) return;
-  Table* table = find_table(storage_id);
-  if (table != nullptr && table->note_key_searches(columns, searches)) {
-    key_directory_handler_(storage_id, {columns.begin(), columns.end()});
+  for (auto& [table_id, table] : tables_) {
+    if (has_replica(table_id.replica)) table.clean_up(classifier);
   }
 }
 
-std::vector<StorageId> NodeStore::take_written_storage_ids() {
-  const std::set<StorageId> storage_ids = std::exchange(written_storage_ids_, {});
-  return {storage_ids.begin(), storage_ids.end()};
+void NodeStore::note_key_searches(TableId table_id, std::span<const ColumnSchema> columns,
+                                  UncoveredSearches searches) {
+  if (searches.search_count == 0 || !key_directory_handler_) return;
+  Table* table = find_table(table_id);
+  if (table != nullptr && table->note_key_searches(columns, searches)) {
+    key_directory_handler_(table_id, {columns.begin(), columns.end()});
+  }
+}
+
+std::vector<TableId> NodeStore::take_written_table_ids() {
+  std::vector<TableId> table_ids;
+  for (const TableId table_id : std::exchange(written_table_ids_, {})) {
+    if (has_replica(table_id.replica)) table_ids.push_back(table_id);
+  }
+  return table_ids;
+}
+
+std::vector<TableId> NodeStore::list_table_ids(std::span<const StorageId> storage_ids) const {
+  std::vector<TableId> table_ids;
+  if (storage_ids.empty()) {
+    for (const auto& [table_id, table] : tables_) table_ids.push_back(table_id);
+  }
+  for (const StorageId storage_id : storage_ids) {
+    for (const auto& [shard_id, held] : replicas_) {
+      const TableId table_id{held.record.replica, storage_id};
+      if (tables_.contains(table_id)) table_ids.push_back(table_id);
+    }
+  }
+  std::erase_if(table_ids, [this](TableId table_id) { return !has_replica(table_id.replica); });
+  return table_ids;
 }
 
 void NodeStore::check_coverage(const DistributedSnapshot& snapshot) const {
@@ -202,26 +264,41 @@ void NodeStore::check_coverage(const DistributedSnapshot& snapshot) const {
 }
 
 std::set<Gxid> NodeStore::find_unknown_outcomes(const TransactionContext& transaction,
-                                                std::span<const StorageId> storage_ids) {
+                                                std::span<const TableRead> reads) {
   observe_transaction(transaction);
   std::set<Gxid> gxids;
-  if (storage_ids.empty()) return gxids;
+  if (reads.empty()) return gxids;
   check_coverage(transaction.snapshot);
-  for (const StorageId storage_id : storage_ids) {
-    const Table* table = find_table(storage_id);
-    if (table == nullptr) continue;
-    for (const Gxid gxid : table->find_finished_writers(transaction.snapshot)) {
-      // A finished transaction for which this node has not voted is aborted.
-      if (participant_.is_prepared(gxid)) gxids.insert(gxid);
+  for (const TableRead& read : reads) {
+    for (const ShardReplica replica : read.replicas) {
+      check_replica(replica);
+      const Table* table = find_table({replica, read.storage_id});
+      if (table == nullptr) continue;
+      for (const Gxid gxid : table->find_finished_writers(transaction.snapshot)) {
+        // A finished transaction for which a listed replica has not voted is aborted.
+        if (participant_.is_prepared(gxid)) gxids.insert(gxid);
+      }
     }
   }
   return gxids;
 }
 
 std::shared_ptr<const TableSnapshot> NodeStore::capture_table(const TransactionContext& transaction,
-                                                              StorageId storage_id) {
-  Table* table = find_table(storage_id);
-  return table == nullptr ? std::make_shared<TableSnapshot>() : table->capture(transaction);
+                                                              const TableRead& read) {
+  std::vector<std::shared_ptr<const TableSnapshot>> parts;
+  std::vector<uint64_t> content_ids;
+  for (const ShardReplica replica : read.replicas) {
+    if (Table* table = find_table({replica, read.storage_id})) {
+      content_ids.push_back(parts.emplace_back(table->capture(transaction))->content_id);
+    }
+  }
+  if (parts.size() == 1) return parts.front();
+  if (parts.empty() || std::ranges::count(content_ids, 0) > 0) {
+    return combine_table_snapshots(parts, 0);
+  }
+  CombinedContent& combined = combined_contents_[read.storage_id];
+  if (combined.part_content_ids != content_ids) combined = {content_ids, allocate_content_id()};
+  return combine_table_snapshots(parts, combined.content_id);
 }
 
 void NodeStore::write_node_record() {

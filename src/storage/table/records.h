@@ -3,8 +3,6 @@
 // The records that a node keeps in its DurableStore. A value is kRecordFormatVersion, as one byte,
 // followed by serialize(Record).
 
-#include <absl/container/btree_map.h>
-
 #include <cstdint>
 #include <optional>
 #include <stdexcept>
@@ -14,7 +12,7 @@
 #include <vector>
 
 #include "common/error.h"
-#include "storage/durable_store.h"
+#include "storage/column_bounds.h"
 #include "storage/schema.h"
 #include "transaction/epoch.h"
 #include "transaction/row_lock_mode.h"
@@ -22,7 +20,7 @@
 
 namespace mpp {
 
-inline constexpr uint8_t kRecordFormatVersion = 1;
+inline constexpr uint8_t kRecordFormatVersion = 2;
 
 using RecordId = uint64_t;
 inline constexpr RecordId kInvalidRecordId = 0;
@@ -42,19 +40,19 @@ struct CoverageRecord {
 // unless it has one of these.
 struct PreparedRecord {
   struct TableLocks {
-    StorageId storage_id = 0;
+    TableId table_id;
     std::vector<std::pair<RowLockMode, std::string>> origins_by_mode;
   };
 
   Gxid gxid = kInvalidGxid;
   int64_t prepared_at = 0;
   std::vector<TableLocks> locks;
-  std::vector<StorageId> dropped_storage_ids;
+  std::vector<TableId> dropped_table_ids;
 };
 
 // What must be remembered about the removed rows of a table.
 struct TableRecord {
-  StorageId storage_id = 0;
+  TableId table_id;
   RowId next_row_id = 1;
   Gxid removed_move_horizon = kInvalidGxid;
 };
@@ -63,6 +61,8 @@ struct TableRecord {
 struct SegmentDesign {
   std::vector<ColumnNumber> order_by;
   std::vector<std::vector<ColumnNumber>> unique_keys;
+  // A split hashes these columns to find the new shard of each row.
+  std::vector<ColumnNumber> distribution_columns;
 
   bool operator==(const SegmentDesign&) const = default;
 };
@@ -84,13 +84,15 @@ struct SegmentMetadata {
   std::vector<ColumnNumber> lookup_columns;
   // Empty if the segment is held in its record.
   std::string file_name;
+  // Empty if unknown.
+  std::vector<ColumnBounds> column_bounds;
 };
 
 using EncodedStamps = std::vector<std::pair<Gxid, std::string>>;
 
 // Never updated. Its record id identifies the segment.
 struct SegmentRecord {
-  StorageId storage_id = 0;
+  TableId table_id;
   SegmentMetadata metadata;
   EncodedStamps insertions;
   std::string bytes;
@@ -98,17 +100,29 @@ struct SegmentRecord {
 
 // Never updated. Holds either one transaction's delete marks, or many committed ones.
 struct DeletionRecord {
-  StorageId storage_id = 0;
+  TableId table_id;
   RecordId segment_id = kInvalidRecordId;
   EncodedStamps deletions;
   // Empty if there are none.
   std::string moved_positions;
 };
 
-using Record = std::variant<NodeRecord, CoverageRecord, PreparedRecord, TableRecord, SegmentRecord,
-                            DeletionRecord>;
+// The tables of format version 1 belong to this replica until UpgradeStorages assigns their shards.
+inline constexpr ShardReplica kVersion1Replica = {kInvalidShardId, kInitialReplicaId};
 
-// Throws Error(kDataCorrupted) on malformed input or an unknown format version.
+// Exists for each replica that the node holds.
+struct ReplicaRecord {
+  ShardReplica replica;
+  // False once the node has been found to have an old disk.
+  bool is_complete = true;
+};
+
+using Record = std::variant<NodeRecord, CoverageRecord, PreparedRecord, TableRecord, SegmentRecord,
+                            DeletionRecord, ReplicaRecord>;
+
+std::string encode_record(const Record& record);
+// Also reads format version 1. Throws Error(kDataCorrupted) on malformed input or an unknown format
+// version.
 Record decode_record(RecordId record_id, std::string_view value);
 
 // Roaring's portable format.
@@ -128,31 +142,5 @@ Set decode_set(std::string_view bytes) {
     throw_error(sqlstate::kDataCorrupted, "a stored row set is malformed: {}", error.what());
   }
 }
-
-// The changes that memory has and the DurableStore does not. They are applied as one atomic unit,
-// so the durable state is always a state that memory once had. Not thread-safe.
-class RecordLog {
- public:
-  // Makes allocate_id() return higher ids.
-  void reserve_id(RecordId record_id) { next_id_ = std::max(next_id_, record_id + 1); }
-  RecordId allocate_id() { return next_id_++; }
-
-  // Precondition: the record does not exist.
-  void insert_record(RecordId record_id, const Record& record);
-  RecordId insert_record(const Record& record);
-  void replace_record(RecordId record_id, const Record& record);
-  void erase_record(RecordId record_id);
-  std::vector<RecordChange> take_changes();
-
- private:
-  struct PendingChange {
-    std::optional<std::string> value;
-    // The DurableStore has no record with this id.
-    bool is_new = false;
-  };
-
-  RecordId next_id_ = 16;
-  absl::btree_map<RecordId, PendingChange> changes_;
-};
 
 }  // namespace mpp

@@ -29,7 +29,7 @@ class RowLocks {
   [[nodiscard]] OriginSet collect_conflicts(Gxid gxid, RowLockMode mode) const;
   void add_locks(Gxid gxid, uint32_t subtransaction_id, std::span<const uint64_t> origins,
                  RowLockMode mode);
-  // See AcquireRowLocks::announces_update. Not durable, since the write precedes the vote.
+  // See RowLockOptions::has_update_intent. Not durable, since the write precedes the vote.
   void announce_update(Gxid gxid, uint32_t subtransaction_id, RowId origin) {
     announced_updates_.try_emplace(origin, gxid, subtransaction_id);
   }

@@ -263,6 +263,12 @@ void RowVersions::absorb(const RowVersions& source, std::span<const uint32_t> ne
   }
 }
 
+RowVersions RowVersions::copy_committed() const {
+  RowVersions copy = *this;
+  copy.deletion_intents_.clear();
+  return copy;
+}
+
 RowVersions::HiddenRows RowVersions::get_hidden_rows(const TransactionContext& transaction) const {
   if (owner_ != kInvalidGxid && owner_ != transaction.gxid) return {.is_whole_segment = true};
   std::shared_ptr<PositionSet> hidden;
@@ -307,6 +313,20 @@ Gxid RowVersions::find_undecided_deleter(uint32_t position, Gxid preferred_gxid)
     deleter = gxid;
   }
   return deleter;
+}
+
+const PositionSet& RowVersions::get_own_deletions(Gxid gxid) const {
+  static const PositionSet kEmpty;
+  const auto own = deletion_intents_.find(gxid);
+  return own == deletion_intents_.end() ? kEmpty : own->second.get_positions();
+}
+
+PositionSet RowVersions::find_delete_conflicts(Gxid gxid, const PositionSet& positions) const {
+  PositionSet conflicts = deleted_ ? *deleted_ & positions : PositionSet();
+  for (const auto& [deleter, intents] : deletion_intents_) {
+    if (deleter != gxid) conflicts |= intents.get_positions() & positions;
+  }
+  return conflicts;
 }
 
 const PositionSet& RowVersions::get_dead_positions() const {

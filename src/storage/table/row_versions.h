@@ -86,6 +86,10 @@ class RowVersions {
   // the same owner.
   void absorb(const RowVersions& source, std::span<const uint32_t> new_positions);
 
+  // Returns a copy without the deletions of undecided transactions. Precondition: there is no
+  // owner.
+  [[nodiscard]] RowVersions copy_committed() const;
+
   // Precondition: no prepared transaction that changed the segment is finished in the snapshot.
   [[nodiscard]] HiddenRows get_hidden_rows(const TransactionContext& transaction) const;
   // These two return one gxid per position; kInvalidGxid for a row without a committed deletion.
@@ -93,6 +97,11 @@ class RowVersions {
   [[nodiscard]] std::vector<Gxid> find_deleters(std::span<const uint32_t> positions) const;
   // Returns kInvalidGxid if there is none. Prefers `preferred_gxid` if there are several.
   [[nodiscard]] Gxid find_undecided_deleter(uint32_t position, Gxid preferred_gxid) const;
+  // Returns the positions that `gxid` has deleted.
+  [[nodiscard]] const PositionSet& get_own_deletions(Gxid gxid) const;
+  // Returns the positions that `gxid` cannot delete, because another transaction has deleted them
+  // and is committed or undecided.
+  [[nodiscard]] PositionSet find_delete_conflicts(Gxid gxid, const PositionSet& positions) const;
 
   [[nodiscard]] bool is_deleted(uint32_t position) const {
     return deleted_ && deleted_->contains(position);
@@ -125,7 +134,7 @@ class RowVersions {
   StampedPositions insertions_;
   StampedPositions deletions_;
   std::shared_ptr<const PositionSet> deleted_;
-  // The deleted rows whose next version is on another node or in another table.
+  // The deleted rows whose next version is in another shard or in another table.
   PositionSet moved_;
   std::map<Gxid, IntentRows> deletion_intents_;
 };

@@ -1,6 +1,7 @@
 #include "storage/table/segment_builder.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <numeric>
@@ -69,6 +70,17 @@ SegmentMetadata describe_rows(const NumberedRows& rows, SegmentDesign design) {
 
 }  // namespace
 
+std::string get_content_key(const StoredSegment& stored) {
+  const std::string& file_name = stored.metadata.file_name;
+  if (!file_name.empty()) return file_name.substr(0, file_name.find('.'));
+  return hash_to_content_key(stored.record_bytes);
+}
+
+std::string hash_to_content_key(std::string_view bytes) {
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
 const Vector* NumberedRows::find_column(ColumnNumber column_number) const {
   const auto entry = std::ranges::find(column_numbers, column_number);
   return entry == column_numbers.end() ? nullptr : &batch.columns[entry - column_numbers.begin()];
@@ -90,7 +102,8 @@ ColumnSchema get_hidden_column(ColumnNumber column_number) {
 }
 
 SegmentDesign get_segment_design(const TableSchema& schema) {
-  SegmentDesign design{.order_by = schema.order_by};
+  SegmentDesign design{.order_by = schema.order_by,
+                       .distribution_columns = schema.distribution_columns};
   for (const UniqueKey& key : schema.unique_keys) design.unique_keys.push_back(key.columns);
   return design;
 }
@@ -140,12 +153,10 @@ void assign_row_ids(NumberedRows& rows, RowId first_row_id) {
   rows.add_column(kOriginColumn, std::move(origins));
 }
 
-std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(StorageId storage_id,
-                                                                   const NumberedRows& rows,
-                                                                   SegmentDesign design) const {
-  auto stored = std::make_shared<StoredSegment>();
-  SegmentMetadata& metadata = stored->metadata;
-  metadata = describe_rows(rows, std::move(design));
+std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(
+    StorageId storage_id, const NumberedRows& rows, SegmentDesign design,
+    std::string_view content_key) const {
+  SegmentMetadata metadata = describe_rows(rows, std::move(design));
   std::vector<ColumnNumber> indexed_columns = metadata.lookup_columns;
   indexed_columns.push_back(kRowIdColumn);
   const auto load_column = [&](size_t index) {
@@ -157,12 +168,35 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(StorageId sto
       encode_segment(rows.column_numbers, metadata.row_count, load_column, indexed_columns);
   metadata.byte_count = bytes.size();
   if (metadata.row_count >= file_min_rows_ || bytes.size() > kMaxRecordSegmentBytes) {
-    metadata.file_name = files_.make_file_name(storage_id);
-    stored->segment = files_.create_file(metadata.file_name, bytes);
-  } else {
+    metadata.file_name = make_file_name(storage_id, content_key);
+  }
+  return store_segment(std::move(metadata), std::move(bytes));
+}
+
+std::shared_ptr<const StoredSegment> SegmentBuilder::import_segment(SegmentMetadata metadata,
+                                                                    std::string bytes) const {
+  verify_segment_bytes(bytes, fmt::format("the received segment \"{}\"", metadata.file_name));
+  if (!metadata.file_name.empty())
+    metadata.file_name = make_file_name(0, get_content_key({metadata}));
+  return store_segment(std::move(metadata), std::move(bytes));
+}
+
+// A copy does not reuse the name, because an earlier copy may still be waiting to be unlinked.
+std::string SegmentBuilder::make_file_name(StorageId storage_id,
+                                           std::string_view content_key) const {
+  const std::string unique_name = files_.make_file_name(storage_id);
+  return content_key.empty() ? unique_name : fmt::format("{}.{}", content_key, unique_name);
+}
+
+std::shared_ptr<const StoredSegment> SegmentBuilder::store_segment(SegmentMetadata metadata,
+                                                                   std::string bytes) const {
+  auto stored = std::make_shared<StoredSegment>(std::move(metadata));
+  if (stored->metadata.file_name.empty()) {
     stored->segment = Segment::from_bytes(bytes);
     bytes.shrink_to_fit();
     stored->record_bytes = std::move(bytes);
+  } else {
+    stored->segment = files_.create_file(stored->metadata.file_name, bytes);
   }
   return stored;
 }

@@ -16,9 +16,14 @@ namespace mpp {
 struct StoredSegment {
   SegmentMetadata metadata;
   std::shared_ptr<const Segment> segment;
-  // Set for a new segment without a file.
+  // Set for a segment without a file.
   std::string record_bytes;
 };
+
+// Returns a name that the segment's copies on all nodes share. Segments with equal keys have the
+// same rows at the same positions. For a file, it is the name up to the first period.
+std::string get_content_key(const StoredSegment& stored);
+std::string hash_to_content_key(std::string_view bytes);
 
 // Flat columns, each with its number.
 struct NumberedRows {
@@ -55,11 +60,20 @@ class SegmentBuilder {
   [[nodiscard]] uint32_t get_file_min_rows() const { return file_min_rows_; }
 
   // Precondition: `rows` has row ids and origins, and between 1 and kMaxSegmentRowCount rows.
-  [[nodiscard]] std::shared_ptr<const StoredSegment> build_segment(StorageId storage_id,
-                                                                   const NumberedRows& rows,
-                                                                   SegmentDesign design) const;
+  // A file gets `content_key`, or a new one if that is empty.
+  [[nodiscard]] std::shared_ptr<const StoredSegment> build_segment(
+      StorageId storage_id, const NumberedRows& rows, SegmentDesign design,
+      std::string_view content_key = {}) const;
+  // Stores a segment that another node has built. Throws Error(kDataCorrupted) if it is damaged.
+  [[nodiscard]] std::shared_ptr<const StoredSegment> import_segment(SegmentMetadata metadata,
+                                                                    std::string bytes) const;
 
  private:
+  [[nodiscard]] std::string make_file_name(StorageId storage_id,
+                                           std::string_view content_key) const;
+  [[nodiscard]] std::shared_ptr<const StoredSegment> store_segment(SegmentMetadata metadata,
+                                                                   std::string bytes) const;
+
   SegmentFiles& files_;
   uint32_t file_min_rows_;
 };

@@ -32,7 +32,7 @@ struct ProbeResult {
   Matches matches;
 };
 
-// Calls `probe(const ProbeTarget&)` for each selected segment of the storage for which
+// Calls `probe(const ProbeTarget&)` for each selected segment of the table for which
 // `is_relevant(const TableSegment&)` holds, and returns the results that are not empty().
 //
 // The probes read segments, so `lock` is released while they run. Segments that writes and merges
@@ -40,14 +40,15 @@ struct ProbeResult {
 // therefore complete for the table as it is when the function returns. Each segment is tested only
 // once, so `is_relevant` must hold for every segment for which it may come to hold.
 template <typename IsRelevant, typename Probe>
-auto probe_segments(NodeStore& store, NodeStore::Lock& lock, StorageId storage_id,
+auto probe_segments(NodeStore& store, NodeStore::Lock& lock, TableId table_id,
                     IsRelevant is_relevant, Probe probe, const SegmentSelection& selection = {}) {
   constexpr int kMaxUnlockedRounds = 8;
   constexpr uint64_t kMaxLockedRowCount = 1024;
   std::vector<ProbeResult<std::invoke_result_t<Probe, const ProbeTarget&>>> results;
   SegmentId last_probed_id = selection.last_id;
   for (int round = 0;; ++round) {
-    const Table* table = store.find_table(storage_id);
+    store.check_replica(table_id.replica);
+    const Table* table = store.find_table(table_id);
     if (table == nullptr) return decltype(results)();
     const auto& segments = table->get_segments();
     std::vector<ProbeTarget> targets;

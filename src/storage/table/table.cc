@@ -4,6 +4,8 @@
 #include <atomic>
 #include <set>
 
+#include "storage/table/stamp_codec.h"
+
 namespace mpp {
 namespace {
 
@@ -12,35 +14,41 @@ namespace {
 constexpr size_t kMinDeletionRecordCount = 32;
 constexpr size_t kDeletedRowsPerRecord = 512;
 
+}  // namespace
+
 uint64_t allocate_content_id() {
   static std::atomic<uint64_t> last_content_id = 0;
   return ++last_content_id;
 }
 
-EncodedStamps encode_stamps(const StampedPositions& stamps) {
-  EncodedStamps encoded;
-  for (const auto& [gxid, positions] : stamps) encoded.emplace_back(gxid, encode_set(positions));
-  return encoded;
-}
+Table::Table(TableId id, RecordLog& log)
+    : log_(log), record_{.table_id = id}, content_id_(allocate_content_id()) {}
 
-std::string encode_moved_positions(const PositionSet& positions) {
-  return positions.isEmpty() ? std::string() : encode_set(positions);
-}
-
-PositionSet decode_positions(std::string_view bytes, const TableSegment& segment) {
-  if (bytes.empty()) return {};
-  auto positions = decode_set<PositionSet>(bytes);
-  if (positions.maximum() >= segment.stored->metadata.row_count) {
-    throw_error(sqlstate::kDataCorrupted, "a record names position {} of a segment with {} rows",
-                positions.maximum(), segment.stored->metadata.row_count);
+void Table::install_image(TableImage image) {
+  restore_table(kInvalidRecordId, image.record);
+  for (SegmentImage& source : image.segments) {
+    TableSegment segment(std::move(source.stored));
+    segment.versions = std::move(source.versions);
+    for (const StampedPositions* stamps :
+         {&segment.versions.get_insertions(), &segment.versions.get_deletions()}) {
+      if (stamps->empty()) continue;
+      max_committed_gxid_ = std::max(max_committed_gxid_, stamps->rbegin()->first);
+    }
+    const SegmentId segment_id = log_.allocate_id();
+    write_segment_record(segment_id, add_segment(segment_id, std::move(segment)));
   }
-  return positions;
+  write_table_record();
 }
 
-}  // namespace
-
-Table::Table(StorageId storage_id, RecordLog& log)
-    : log_(log), record_{.storage_id = storage_id}, content_id_(allocate_content_id()) {}
+std::optional<TableImage> Table::export_image() const {
+  TableImage image{.record = record_};
+  for (const auto& [segment_id, segment] : segments_) {
+    if (segment.versions.get_owner() != kInvalidGxid) continue;
+    image.segments.push_back({segment.stored, segment.versions.copy_committed()});
+  }
+  if (image.segments.empty() && record_id_ == kInvalidRecordId) return std::nullopt;
+  return image;
+}
 
 void Table::restore_table(RecordId record_id, const TableRecord& record) {
   record_id_ = record_id;
@@ -56,7 +64,8 @@ void Table::restore_segment(SegmentId segment_id, std::shared_ptr<const StoredSe
     if (participant.is_prepared(gxid)) {
       segment.versions.set_owner(gxid, 0, 0);
     } else {
-      segment.versions.add_insertions(gxid, decode_positions(bytes, segment));
+      segment.versions.add_insertions(gxid,
+                                      decode_positions(bytes, segment.stored->metadata.row_count));
       max_committed_gxid_ = std::max(max_committed_gxid_, gxid);
     }
   }
@@ -71,10 +80,11 @@ void Table::restore_deletions(RecordId record_id, const DeletionRecord& record,
                 record_id, record.segment_id);
   }
   TableSegment& segment = entry->second;
-  const PositionSet moved = decode_positions(record.moved_positions, segment);
+  const uint32_t row_count = segment.stored->metadata.row_count;
+  const PositionSet moved = decode_positions(record.moved_positions, row_count);
   StampedPositions deletions;
   for (const auto& [gxid, bytes] : record.deletions) {
-    PositionSet positions = decode_positions(bytes, segment);
+    PositionSet positions = decode_positions(bytes, row_count);
     if (participant.is_prepared(gxid)) {
       IntentRows& intents = segment.versions.open_deletion_intents(gxid);
       intents.add_positions(0, 0, true, moved);
@@ -92,16 +102,21 @@ void Table::restore_deletions(RecordId record_id, const DeletionRecord& record,
 
 RowId Table::allocate_row_ids(uint32_t row_count) {
   if (record_.next_row_id + row_count > RowId{1} << kRowIdBits) {
-    throw Error(sqlstate::kProgramLimitExceeded,
-                fmt::format("storage {} has used all 2^{} row ids", get_storage_id(), kRowIdBits),
-                {}, "Copy the rows to a new table.");
+    throw Error(
+        sqlstate::kProgramLimitExceeded,
+        fmt::format("storage {} has used all 2^{} row ids", get_id().storage_id, kRowIdBits), {},
+        "Copy the rows to a new table.");
   }
   return std::exchange(record_.next_row_id, record_.next_row_id + row_count);
 }
 
 void Table::insert_segment(const TransactionContext& transaction,
-                           std::shared_ptr<const StoredSegment> stored) {
+                           std::shared_ptr<const StoredSegment> stored,
+                           PositionSet dead_positions) {
   TableSegment segment(std::move(stored));
+  if (!dead_positions.isEmpty()) {
+    segment.versions.add_deletions({{kFrozenGxid, std::move(dead_positions)}}, {});
+  }
   segment.versions.set_owner(transaction.gxid, transaction.command_id,
                              transaction.subtransaction_id);
   add_segment(log_.allocate_id(), std::move(segment));
@@ -129,6 +144,22 @@ void Table::visit_written_segments(Gxid gxid, Visit visit) {
       segment_id = writer->second.erase(segment_id);
     }
   }
+}
+
+TableWrites Table::export_writes(Gxid gxid) {
+  TableWrites writes{.storage_id = get_id().storage_id, .locks = locks_.encode_locks(gxid)};
+  visit_written_segments(gxid, [&](SegmentId /*segment_id*/, const TableSegment& segment) {
+    const RowVersions& versions = segment.versions;
+    if (versions.get_owner() == gxid) {
+      writes.inserted_segments.push_back({segment.stored, versions.get_dead_positions()});
+    }
+    const auto intents = versions.get_deletion_intents().find(gxid);
+    if (intents == versions.get_deletion_intents().end()) return;
+    PositionSet moved = intents->second.get_moved_positions();
+    writes.deleted_rows.push_back({segment.stored, intents->second.get_positions() - moved});
+    if (!moved.isEmpty()) writes.moved_rows.push_back({segment.stored, std::move(moved)});
+  });
+  return writes;
 }
 
 void Table::roll_back(Gxid gxid, const AbortedSubtransactions& aborted) {
@@ -255,7 +286,8 @@ std::shared_ptr<const TableSnapshot> Table::capture(const TransactionContext& tr
     RowVersions::HiddenRows hidden = segment.versions.get_hidden_rows(transaction);
     is_latest &= hidden.is_latest;
     if (!hidden.is_whole_segment) {
-      result->segments.push_back({segment.stored->segment, std::move(hidden.positions)});
+      result->segments.push_back(
+          {segment.stored->segment, std::move(hidden.positions), get_id().replica.shard_id});
       if (key_directories_) result->segment_ids.push_back(segment_id);
     }
   }
@@ -330,7 +362,7 @@ void Table::write_segment_record(SegmentId segment_id, TableSegment& segment) {
   if (const Gxid owner = segment.versions.get_owner(); owner != kInvalidGxid) {
     insertions.emplace_back(owner, encode_set(make_position_range(metadata.row_count)));
   }
-  log_.insert_record(segment_id, SegmentRecord{get_storage_id(), metadata, std::move(insertions),
+  log_.insert_record(segment_id, SegmentRecord{get_id(), metadata, std::move(insertions),
                                                segment.stored->record_bytes});
   segment.has_record = true;
   rewrite_deletion_records(segment_id, segment);
@@ -339,19 +371,19 @@ void Table::write_segment_record(SegmentId segment_id, TableSegment& segment) {
 void Table::write_intent_record(SegmentId segment_id, TableSegment& segment, Gxid gxid) {
   const auto intents = segment.versions.get_deletion_intents().find(gxid);
   if (intents == segment.versions.get_deletion_intents().end()) return;
-  segment.intent_record_ids[gxid] = log_.insert_record(
-      DeletionRecord{get_storage_id(),
-                     segment_id,
-                     {{gxid, encode_set(intents->second.get_positions())}},
-                     encode_moved_positions(intents->second.get_moved_positions())});
+  segment.intent_record_ids[gxid] =
+      log_.insert_record(DeletionRecord{get_id(),
+                                        segment_id,
+                                        {{gxid, encode_set(intents->second.get_positions())}},
+                                        encode_positions(intents->second.get_moved_positions())});
 }
 
 void Table::rewrite_deletion_records(SegmentId segment_id, TableSegment& segment) {
   if (segment.versions.get_deletions().empty()) return;
   for (const RecordId record_id : segment.deletion_record_ids) log_.erase_record(record_id);
   segment.deletion_record_ids = {log_.insert_record(
-      DeletionRecord{get_storage_id(), segment_id, encode_stamps(segment.versions.get_deletions()),
-                     encode_moved_positions(segment.versions.get_moved_positions())})};
+      DeletionRecord{get_id(), segment_id, encode_stamps(segment.versions.get_deletions()),
+                     encode_positions(segment.versions.get_moved_positions())})};
 }
 
 }  // namespace mpp

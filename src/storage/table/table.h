@@ -4,13 +4,12 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
-#include "storage/table/records.h"
-#include "storage/table/row_locks.h"
-#include "storage/table/row_versions.h"
-#include "storage/table/segment_builder.h"
+#include "storage/table/record_log.h"
+#include "storage/table/table_image.h"
 #include "storage/table_snapshot.h"
 
 namespace mpp {
@@ -42,11 +41,20 @@ struct MergedSegment {
   std::vector<Input> inputs;
 };
 
-// The segments, row versions and locks of one storage on this node. Every change that must survive
+// Returns a TableSnapshot::content_id that is higher than all earlier ones.
+uint64_t allocate_content_id();
+
+// The segments, row versions and locks of one storage in one shard. Every change that must survive
 // a restart goes to the RecordLog in the same call. Does no I/O. Not thread-safe.
 class Table {
  public:
-  Table(StorageId storage_id, RecordLog& log);
+  Table(TableId id, RecordLog& log);
+
+  // Fills a new table with the image of another, and writes its records.
+  void install_image(TableImage image);
+  // Returns nullopt if the table never held a committed row.
+  [[nodiscard]] std::optional<TableImage> export_image() const;
+  [[nodiscard]] TableWrites export_writes(Gxid gxid);
 
   void restore_table(RecordId record_id, const TableRecord& record);
   void restore_segment(SegmentId segment_id, std::shared_ptr<const StoredSegment> stored,
@@ -58,8 +66,9 @@ class Table {
   void add_writer(Gxid gxid) { writers_.try_emplace(gxid); }
   // Returns the first of `row_count` unused row ids.
   RowId allocate_row_ids(uint32_t row_count);
+  // No snapshot will see the rows at `dead_positions`.
   void insert_segment(const TransactionContext& transaction,
-                      std::shared_ptr<const StoredSegment> stored);
+                      std::shared_ptr<const StoredSegment> stored, PositionSet dead_positions = {});
   void delete_rows(const TransactionContext& transaction, SegmentId segment_id,
                    PositionSet positions, bool is_moved);
   RowLocks& get_locks() { return locks_; }
@@ -82,7 +91,7 @@ class Table {
   // Precondition: none of find_finished_writers() is prepared.
   std::shared_ptr<const TableSnapshot> capture(const TransactionContext& transaction);
 
-  [[nodiscard]] StorageId get_storage_id() const { return record_.storage_id; }
+  [[nodiscard]] TableId get_id() const { return record_.table_id; }
   std::map<SegmentId, TableSegment>& get_segments() { return segments_; }
   [[nodiscard]] const std::map<SegmentId, TableSegment>& get_segments() const { return segments_; }
   // Null if there are none.
@@ -95,7 +104,7 @@ class Table {
   void set_key_directory(std::span<const ColumnSchema> columns,
                          std::shared_ptr<const KeyDirectory> directory);
   // Returns whether a row that `deleter` replaced may have had a later version that was moved to
-  // another node and then removed by cleanup.
+  // another shard and then removed by cleanup.
   [[nodiscard]] bool may_have_removed_move(Gxid deleter) const {
     return deleter < record_.removed_move_horizon;
   }

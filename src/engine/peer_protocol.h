@@ -1,0 +1,100 @@
+#pragma once
+
+// Messages between data nodes, which carry write sets and copies of replicas.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storage/table/records.h"
+
+namespace mpp {
+
+struct SegmentReference {
+  SegmentMetadata metadata;
+  // Empty if the receiver must fetch them with ReadSegmentBytes.
+  std::string bytes;
+  // Set if `bytes` is empty. Segments with equal keys have the same rows at the same positions.
+  std::string content_key;
+};
+
+struct InsertedSegment {
+  SegmentReference segment;
+  // encode_positions() of the rows of aborted subtransactions.
+  std::string dead_positions;
+};
+
+// Replicas merge their segments independently, so deleted rows are named by their row ids.
+struct TableWriteSet {
+  StorageId storage_id = 0;
+  std::vector<InsertedSegment> inserted_segments;
+  // Each is empty, or encode_set() of a Roaring64Map.
+  std::string deleted_row_ids;
+  std::string moved_row_ids;
+  std::vector<std::pair<RowLockMode, std::string>> locks;
+  bool is_dropped = false;
+};
+
+// Leader to follower, as a notification, during phase one. It is sent at most once.
+struct ShardWriteSet {
+  Gxid gxid = kInvalidGxid;
+  // The follower's.
+  ShardReplica replica;
+  uint32_t leader_epoch = 0;
+  // The number of deleted and moved rows in all tables.
+  uint64_t deleted_row_count = 0;
+  std::vector<TableWriteSet> tables;
+};
+
+// Leader to follower, as a notification: the transaction's write set will probably name this file.
+struct OfferSegment {
+  Gxid gxid = kInvalidGxid;
+  SegmentReference segment;
+};
+
+// Follower to leader, as a notification, while a write set is late. A leader that has sent its
+// write sets answers with WriteSetsSent. That cannot overtake them, so it proves their loss.
+struct ProbeWriteSets {
+  Gxid gxid = kInvalidGxid;
+};
+
+struct WriteSetsSent {
+  Gxid gxid = kInvalidGxid;
+};
+
+struct ReadSegmentBytes {
+  std::string content_key;
+  uint64_t offset = 0;
+  uint32_t byte_count = 0;
+};
+
+struct ReadSegmentBytesReply {
+  // nullopt if a merge, cleanup or an abort has removed the segment.
+  std::optional<std::string> bytes;
+};
+
+struct GetReplicaManifest {
+  ShardReplica replica;
+  // The source first settles the replica's prepared transactions, and includes the stamps.
+  bool is_last_round = false;
+};
+
+struct SegmentManifest {
+  SegmentReference segment;
+  EncodedStamps insertions;
+  EncodedStamps deletions;
+  std::string moved_positions;
+};
+
+struct TableManifest {
+  TableRecord record;
+  std::vector<SegmentManifest> segments;
+};
+
+// Answers GetReplicaManifest with the committed state of the replica.
+struct ReplicaManifest {
+  LiveSnapshots coverage;
+  std::vector<TableManifest> tables;
+};
+
+}  // namespace mpp

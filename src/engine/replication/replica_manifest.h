@@ -1,0 +1,16 @@
+#pragma once
+
+#include "engine/replication/segment_exporter.h"
+#include "storage/table/table_image.h"
+
+namespace mpp {
+
+// Only the manifest of the last round of a copy has stamps, and the bytes of small segments.
+ReplicaManifest encode_manifest(const ReplicaImage& image, bool is_last_round,
+                                SegmentExporter& exporter);
+
+// Calls `import_segment` for every segment. Returns nullopt if that has returned null for one.
+std::optional<ReplicaImage> decode_manifest(const ReplicaManifest& manifest,
+                                            ImportSegment import_segment);
+
+}  // namespace mpp

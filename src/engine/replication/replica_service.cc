@@ -1,0 +1,263 @@
+#include "engine/replication/replica_service.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "common/fault_point.h"
+#include "common/thread.h"
+#include "engine/replication/replica_manifest.h"
+
+namespace mpp {
+namespace {
+
+constexpr auto kOutcomePollInterval = std::chrono::milliseconds(2);
+constexpr int kPollsPerOutcomeRequest = 50;
+// A last round starts over if a merge on the source removes a segment before it is fetched.
+constexpr int kMaxLastRoundAttemptCount = 8;
+
+std::set<std::string> list_damaged_file_names(const SegmentFiles& files) {
+  std::set<std::string> file_names;
+  for (const auto& damaged : files.list_damaged_files()) file_names.insert(damaged.file_name);
+  return file_names;
+}
+
+// Requires the store's lock.
+template <typename Visit>
+void visit_segments(NodeStore& store, ShardReplica replica, Visit visit) {
+  for (const auto& [table_id, table] : store.get_tables(replica)) {
+    for (const auto& [segment_id, segment] : table.get_segments()) visit(segment.stored);
+  }
+}
+
+}  // namespace
+
+template <typename Serve>
+void ReplicaService::submit(WorkerPool& pool, const Requester& requester, Serve serve) {
+  pool.submit(
+      [this, requester, serve = std::move(serve), is_background = &pool == &background_threads_] {
+        if (is_background) lower_thread_priority();
+        environment_.replies.serve_request(requester, serve);
+      });
+}
+
+void ReplicaService::stop() {
+  source_threads_.stop();
+  background_threads_.stop();
+  last_round_threads_.stop();
+}
+
+void ReplicaService::handle(const Requester& /*requester*/, AnnounceShardMap announcement) {
+  environment_.announced_map = std::make_shared<const ShardMap>(std::move(announcement.map));
+}
+
+void ReplicaService::handle(const Requester& requester, ListReplicas /*request*/) {
+  submit(source_threads_, requester, [this] {
+    const uint64_t free_bytes = std::filesystem::space(segment_directory_).available;
+    ListReplicasReply reply{.free_disk_bytes =
+                                free_bytes - std::min(free_bytes, reserved_disk_bytes_)};
+    const std::set<std::string> damaged_names = list_damaged_file_names(environment_.files);
+    const NodeStore::Lock lock = store_.acquire_lock();
+    for (const auto& [replica, is_complete] : store_.list_replicas()) {
+      ReplicaStatus status{replica, is_complete};
+      visit_segments(store_, replica, [&](const auto& stored) {
+        status.byte_count += stored->metadata.byte_count;
+        status.is_damaged |= damaged_names.contains(stored->metadata.file_name);
+      });
+      reply.replicas.push_back(status);
+    }
+    return reply;
+  });
+}
+
+void ReplicaService::handle(const Requester& requester, DropReplica request) {
+  if (request.replica.shard_id >= kInvalidShardId) {
+    throw_error(sqlstate::kProtocolViolation, "shard id {} is out of range",
+                request.replica.shard_id);
+  }
+  hit_fault_point("replica_before_drop");
+  staging_.discard_build(request.replica);
+  const NodeStore::Lock lock = store_.acquire_lock();
+  store_.drop_replica(request.replica);
+  environment_.replies.send_reply_after_flush(requester, EmptyReply{});
+}
+
+void ReplicaService::handle(const Requester& requester, ReadSegmentBytes request) {
+  submit(source_threads_, requester, [this, request = std::move(request)] {
+    hit_fault_point("segment_before_send");
+    return environment_.exporter.read_bytes(request);
+  });
+}
+
+void ReplicaService::handle(const Requester& requester, GetReplicaManifest request) {
+  submit(source_threads_, requester, [this, requester, request] {
+    return encode_manifest(export_replica(requester, request.replica, request.is_last_round),
+                           request.is_last_round, environment_.exporter);
+  });
+}
+
+ReplicaImage ReplicaService::export_replica(const Requester& requester, ShardReplica replica,
+                                            bool is_last_round) {
+  const auto deadline = std::chrono::steady_clock::now() + environment_.peer_timeout;
+  for (int poll_count = 0;; ++poll_count) {
+    NodeStore::Lock lock = store_.acquire_lock();
+    environment_.replies.check_is_current(requester);
+    std::vector<Gxid> gxids = store_.find_prepared_writers(replica);
+    if (gxids.empty() || !is_last_round) return store_.export_replica(replica);
+    lock.unlock();
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw_error(sqlstate::kConnectionFailure,
+                  "transaction {} of shard {} was not settled within {} ms", gxids.front(),
+                  replica.shard_id, environment_.peer_timeout.count());
+    }
+    if (poll_count % kPollsPerOutcomeRequest == 0) environment_.request_outcomes(std::move(gxids));
+    std::this_thread::sleep_for(kOutcomePollInterval);
+  }
+}
+
+void ReplicaService::finish_round(const Requester& requester, NewReplicas replicas,
+                                  uint64_t byte_count) {
+  hit_fault_point(replicas.empty() ? "replica_after_round" : "replica_before_install");
+  const NodeStore::Lock lock = store_.acquire_lock();
+  // A later coordinator's handshake ends the connection before it takes the store's lock.
+  environment_.replies.check_is_current(requester);
+  for (auto& [replica, image] : replicas) {
+    store_.install_replica(replica, std::move(image));
+    staging_.discard_build(replica);
+  }
+  environment_.replies.send_reply_after_flush(
+      requester, ReplicaBuildReply{byte_count, store_.get_participant().get_vote_number()});
+}
+
+void ReplicaService::handle(const Requester& requester, CopyReplica request) {
+  staging_.begin_round(request.replica);
+  submit(request.is_last_round ? last_round_threads_ : background_threads_, requester,
+         [this, requester, request] { copy_replica(requester, request); });
+}
+
+std::map<std::string, std::shared_ptr<const StoredSegment>> ReplicaService::list_reusable_segments(
+    ShardId shard_id) {
+  std::vector<std::shared_ptr<const StoredSegment>> segments;
+  NodeStore::Lock lock = store_.acquire_lock();
+  for (const ReplicaRecord& record : store_.list_replicas()) {
+    if (record.replica.shard_id != shard_id) continue;
+    visit_segments(store_, record.replica, [&](const auto& stored) { segments.push_back(stored); });
+  }
+  lock.unlock();
+  const std::set<std::string> damaged_names = list_damaged_file_names(environment_.files);
+  std::map<std::string, std::shared_ptr<const StoredSegment>> reusable;
+  for (const auto& stored : segments) {
+    if (!damaged_names.contains(stored->metadata.file_name))
+      reusable[get_content_key(*stored)] = stored;
+  }
+  return reusable;
+}
+
+bool ReplicaService::is_intact(const StoredSegment& stored) const {
+  try {
+    const std::string& file_name = stored.metadata.file_name;
+    return !file_name.empty() && !environment_.files.read_verified_file(file_name).empty();
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+void ReplicaService::copy_replica(const Requester& requester, const CopyReplica& request) {
+  PeerClient& peers = environment_.peers;
+  const NodeIndex source_node = request.source.node_index;
+  const auto reusable = list_reusable_segments(request.replica.shard_id);
+  uint64_t byte_count = 0;
+  const auto obtain_segment =
+      [&](const SegmentReference& reference) -> std::shared_ptr<const StoredSegment> {
+    environment_.replies.check_is_current(requester);
+    if (const auto local = reusable.find(reference.content_key);
+        local != reusable.end() && (!request.verifies_local_files || is_intact(*local->second))) {
+      return local->second;
+    }
+    std::optional<std::string> bytes = peers.fetch_segment(source_node, reference);
+    if (!bytes) return nullptr;
+    byte_count += bytes->size();
+    return environment_.builder.import_segment(reference.metadata, std::move(*bytes));
+  };
+  const auto import_segment =
+      [&](const SegmentReference& reference) -> std::shared_ptr<const StoredSegment> {
+    if (!reference.bytes.empty()) return obtain_segment(reference);
+    const auto entry = staging_.get_or_make_entry(request.replica, reference.content_key, [&] {
+      const auto stored = obtain_segment(reference);
+      return stored ? std::make_shared<const SegmentParts>(SegmentParts{{stored}}) : nullptr;
+    });
+    if (!entry) return nullptr;
+    // Equal bytes in two tables may come with different designs.
+    auto stored = std::make_shared<StoredSegment>(*entry->front().stored);
+    stored->metadata.design = reference.metadata.design;
+    return stored;
+  };
+
+  const GetReplicaManifest manifest_request{{request.replica.shard_id, request.source.replica_id},
+                                            request.is_last_round};
+  for (int attempt = 0; attempt < kMaxLastRoundAttemptCount; ++attempt) {
+    const auto manifest =
+        peers.await_reply<ReplicaManifest>(peers.send_request(source_node, manifest_request));
+    std::optional<ReplicaImage> image = decode_manifest(manifest, import_segment);
+    if (request.is_last_round && !image) continue;
+    staging_.end_round(request.replica);
+    NewReplicas replicas;
+    if (request.is_last_round && image) replicas.emplace_back(request.replica, std::move(*image));
+    return finish_round(requester, std::move(replicas), byte_count);
+  }
+  throw_error(sqlstate::kSerializationFailure,
+              "the segments of shard {} kept changing during its copy", request.replica.shard_id);
+}
+
+void ReplicaService::handle(const Requester& requester, SplitReplica request) {
+  staging_.begin_round(request.parts.at(0).replica);
+  WorkerPool& pool = request.is_last_round ? last_round_threads_ : background_threads_;
+  submit(pool, requester,
+         [this, requester, request = std::move(request)] { split_replica(requester, request); });
+}
+
+void ReplicaService::split_replica(const Requester& requester, const SplitReplica& request) {
+  const ShardReplica build = request.parts.front().replica;
+  // A repeated attempt may divide the shard differently.
+  std::string key_prefix = fmt::format("{}:", request.source.shard_id);
+  for (const SplitPart& part : request.parts) key_prefix += fmt::format("{}:", part.buckets.end);
+  uint64_t byte_count = 0;
+  const auto get_parts = [&](const StoredSegment& source, StorageId storage_id) {
+    const std::string key = fmt::format("{}{}:{}", key_prefix, storage_id, get_content_key(source));
+    return staging_.get_or_make_entry(build, key, [&] {
+      environment_.replies.check_is_current(requester);
+      byte_count += source.metadata.byte_count;
+      return std::make_shared<const SegmentParts>(
+          split_segment(source, storage_id, request.parts, environment_.builder));
+    });
+  };
+  std::vector<ReplicaImage> images =
+      split_image(export_replica(requester, request.source, request.is_last_round),
+                  request.parts.size(), get_parts);
+  staging_.end_round(build);
+  NewReplicas replicas;
+  for (size_t index = 0; request.is_last_round && index < images.size(); ++index) {
+    replicas.emplace_back(request.parts[index].replica, std::move(images[index]));
+  }
+  finish_round(requester, std::move(replicas), byte_count);
+}
+
+void ReplicaService::handle(const Requester& requester, UpgradeStorages request) {
+  submit(last_round_threads_, requester, [this, requester, request = std::move(request)] {
+    NodeStore::Lock lock = store_.acquire_lock();
+    if (store_.has_replica(kVersion1Replica)) {
+      lock.unlock();
+      UpgradedImages images =
+          upgrade_image(export_replica(requester, kVersion1Replica, true), request.storages);
+      hit_fault_point("replica_before_install");
+      lock.lock();
+      store_.install_replica({environment_.node_index, kInitialReplicaId},
+                             std::move(images.hashed));
+      store_.install_replica({kReplicatedShardId, kInitialReplicaId}, std::move(images.replicated));
+      store_.drop_replica(kVersion1Replica);
+    }
+    environment_.replies.send_reply_after_flush(
+        requester, ReplicaBuildReply{.vote_number = store_.get_participant().get_vote_number()});
+  });
+}
+
+}  // namespace mpp

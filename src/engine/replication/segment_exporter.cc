@@ -1,0 +1,49 @@
+#include "engine/replication/segment_exporter.h"
+
+#include <algorithm>
+#include <fstream>
+
+namespace mpp {
+
+SegmentReference SegmentExporter::export_segment(const std::shared_ptr<const StoredSegment>& stored,
+                                                 size_t& inline_byte_budget) {
+  if (stored->metadata.file_name.empty() && stored->record_bytes.size() <= inline_byte_budget) {
+    inline_byte_budget -= stored->record_bytes.size();
+    return {.metadata = stored->metadata, .bytes = stored->record_bytes};
+  }
+  SegmentReference reference{.metadata = stored->metadata, .content_key = get_content_key(*stored)};
+  const std::lock_guard lock(mutex_);
+  if (segments_.size() >= next_sweep_size_) {
+    absl::erase_if(segments_, [](const auto& entry) {
+      return std::ranges::all_of(entry.second, [](const auto& each) { return each.expired(); });
+    });
+    next_sweep_size_ = 2 * segments_.size() + 1;
+  }
+  auto& copies = segments_[reference.content_key];
+  std::erase_if(copies, [&](const auto& each) { return each.expired() || each.lock() == stored; });
+  copies.push_back(stored);
+  return reference;
+}
+
+ReadSegmentBytesReply SegmentExporter::read_bytes(const ReadSegmentBytes& request) {
+  std::shared_ptr<const StoredSegment> stored;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& copy : segments_[request.content_key]) {
+      if (!stored) stored = copy.lock();
+    }
+  }
+  if (!stored) return {};
+  const std::string& file_name = stored->metadata.file_name;
+  if (file_name.empty()) return {stored->record_bytes.substr(request.offset, request.byte_count)};
+  std::string bytes(std::min<uint64_t>(request.byte_count, stored->metadata.byte_count), '\0');
+  std::ifstream file(segment_directory_ / file_name, std::ios::binary);
+  if (!file.seekg(static_cast<std::streamoff>(request.offset))
+           .read(bytes.data(), std::ssize(bytes))) {
+    throw_error(sqlstate::kIoError, "could not read {} bytes at offset {} of segment file \"{}\"",
+                request.byte_count, request.offset, file_name);
+  }
+  return {std::move(bytes)};
+}
+
+}  // namespace mpp

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <future>
+#include <memory>
+#include <optional>
+
+#include "engine/store/segment_insertion.h"
+
+namespace mpp {
+
+// The rows of one command for one table that are acknowledged but not yet inserted. New rows
+// accumulate while the previous ones are being built into a segment. A request that fills the
+// buffer again waits for that build, which delays its reply and so bounds the memory. Not
+// thread-safe.
+class LoadBuffer {
+ public:
+  // `rows` gives the types of the columns.
+  LoadBuffer(WriteEnvironment& environment, InsertionTarget target, const Batch& rows);
+  LoadBuffer(const LoadBuffer&) = delete;
+  ~LoadBuffer() { --environment_.buffer_count; }
+
+  [[nodiscard]] ShardReplica get_replica() const { return target_.replica; }
+  [[nodiscard]] bool belongs_to(const TransactionContext& transaction, StorageId storage_id) const;
+  // Returns whether the buffer's subtransaction is among `aborted`.
+  bool roll_back(const AbortedSubtransactions& aborted);
+
+  // Takes `rows` unless the reply names a conflict of earlier rows.
+  WriteRowsReply append_rows(const Batch& rows);
+  // Starts to build the accumulated rows, unless the previous build has a conflict.
+  WriteRowsReply start_build();
+  // Returns when the rows of the last build are in the table, unless the reply names a conflict.
+  WriteRowsReply await_build();
+
+ private:
+  template <typename Action>
+  WriteRowsReply run_or_fail(Action action);
+
+  WriteEnvironment& environment_;
+  const InsertionTarget target_;
+  const std::vector<TypeId> type_ids_;
+  CompactRows rows_;
+  // Of the rows before those. The result is null if they were inserted.
+  std::future<std::unique_ptr<SegmentInsertion>> build_;
+  std::unique_ptr<SegmentInsertion> conflicting_insertion_;
+  std::optional<ErrorInfo> error_;
+};
+
+}  // namespace mpp
