@@ -51,6 +51,14 @@ ShardAssignment assign_shards_to_leaders(const ShardMap& map) {
   return routes;
 }
 
+std::vector<NodeIndex> list_assigned_nodes(std::span<const ShardRoute> routes) {
+  std::vector<NodeIndex> nodes(routes.size());
+  std::ranges::transform(routes, nodes.begin(), &ShardRoute::node_index);
+  std::ranges::sort(nodes);
+  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
+  return nodes;
+}
+
 BucketIndex::BucketIndex(std::span<const ShardRoute> routes) {
   for (size_t position = 1; position < routes.size(); ++position) {
     end_buckets_.push_back(routes[position].first_bucket);

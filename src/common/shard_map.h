@@ -61,6 +61,8 @@ struct ShardRoute {
 using ShardAssignment = std::vector<ShardRoute>;
 
 ShardAssignment assign_shards_to_leaders(const ShardMap& map);
+// Returns the distinct nodes of `routes`, in ascending order.
+std::vector<NodeIndex> list_assigned_nodes(std::span<const ShardRoute> routes);
 
 // Maps a hash to the position of its shard in a ShardAssignment, in constant expected time.
 class BucketIndex {

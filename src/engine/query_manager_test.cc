@@ -106,6 +106,7 @@ class QueryManagerTest : public testing::Test {
   }
   Query start_plan(PlanNode root, std::vector<ExternalSource> sources = {}) {
     const std::shared_ptr<QueryPlan> plan = builder_.finish(std::move(root));
+    plan->shards = assign_shards_to_leaders(make_initial_shard_map(all_nodes_.size(), 4));
     const QueryId id{kSessionId, ++last_sequence_};
     for (const NodeIndex index : all_nodes_) {
       session_mesh_.send(encode_control_message(

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/shard_map.h"
 #include "execution/expression.h"
 #include "execution/load/copy_format.h"
 #include "execution/load/row_claim.h"
@@ -27,7 +28,7 @@ struct ScanColumn {
   ColumnSchema schema;
 };
 
-// No children. Reads this node's part of a table.
+// No children. Reads the shards of a table that QueryPlan::shards assigns to this node.
 struct ScanOperator {
   StorageId storage_id = 0;
   // Index of the table in the optimizer's input and in EXPLAIN.
@@ -38,6 +39,8 @@ struct ScanOperator {
   std::vector<Expression> filters;
   // Each row is read with this probability (for ANALYZE).
   double sample_fraction = 1;
+  // Reads the replicated shard instead.
+  bool is_replicated = false;
 };
 
 // No children. Constant rows.
@@ -259,20 +262,19 @@ enum class ExchangeKind : uint8_t {
 // The child is a slice that runs on `senders`. Preserves order only with `merge_keys`.
 struct ExchangeOperator {
   ExchangeKind kind = ExchangeKind::kGather;
-  // kRepartition: a row is in partition get_node_for_hash(hash of the keys, partition count).
+  // kRepartition: the hash of the keys selects a shard. There is one partition for each node of
+  // QueryPlan::shards, in ascending order, which has the rows of that node's shards.
   std::vector<ColumnId> keys;
-  // Data nodes, or only kCoordinatorIndex for the session.
+  // Data nodes, or only kCoordinatorIndex for the session. See also kShardNodes.
   std::vector<NodeIndex> senders;
   // The processes that run the enclosing slice. Each gets a contiguous range of the partitions.
   std::vector<NodeIndex> receivers;
   // kGather from data nodes to the session only: the child is a sort by these keys, which are among
   // the output columns, and the receiver merges the senders' rows.
   std::vector<SortKey> merge_keys;
-  // kRepartition to all data nodes: the one key is a row locator, and a row goes to the node that
-  // it names. A row with a NULL goes to any node.
+  // kRepartition: the one key is a row locator, which names the shard. A row with a NULL goes to
+  // any shard.
   bool is_keyed_by_locator = false;
-  // kRepartition: 0 stands for the number of receivers.
-  uint32_t partition_count = 0;
 };
 
 // No children. Data nodes only; never in the optimizer's input. Emits the rows of a COPY input that
@@ -391,6 +393,24 @@ struct SharedPlan {
   std::vector<NodeIndex> processes;
 };
 
+// The data nodes are chosen for each attempt to run a plan. Until then, its lists of processes hold
+// these placeholders; see planner/node_placeholders.h.
+//
+// Stands for all nodes of QueryPlan::shards.
+inline constexpr NodeIndex kShardNodes = 1024;
+// Stands for one node that can read the replicated tables.
+inline constexpr NodeIndex kAnyNode = kShardNodes + 1;
+// kFirstNodeGroup + i stands for QueryPlan::node_groups[i].
+inline constexpr NodeIndex kFirstNodeGroup = kShardNodes + 2;
+static_assert(kShardNodes >= kMaxNodeCount);
+
+struct NodeGroup {
+  // If set, the group is the node that reads the shard of this hash.
+  std::optional<uint64_t> key_hash;
+  // Otherwise it is any subset of kShardNodes of this size.
+  uint32_t node_count = 1;
+};
+
 struct QueryPlan {
   // Runs in the session.
   PlanNode root;
@@ -398,6 +418,16 @@ struct QueryPlan {
   std::vector<Type> column_types;
   // In an optimized plan each scans only earlier ones, and all have lower node ids than the root.
   std::vector<SharedPlan> shared_plans;
+  // The number of data nodes that the optimizer assumed. Only the value 1 is binding, because such
+  // a plan has no exchanges between data nodes.
+  uint32_t node_count = 0;
+  std::vector<NodeGroup> node_groups;
+
+  // These two are set when the placeholders are replaced. A plan without kShardNodes that writes
+  // nothing lists only the shards of its keys.
+  ShardAssignment shards;
+  // By node index; 0 for a node without a replica. Empty if no replicated table is used.
+  std::vector<ReplicaId> replicated_replica_ids;
 
   ColumnId add_column(Type type) {
     column_types.push_back(type);

@@ -1,7 +1,5 @@
 #include "planner/distribution.h"
 
-#include <numeric>
-
 #include "planner/plan_tree.h"
 
 namespace mpp {
@@ -93,12 +91,8 @@ double CostModel::get_join_cost(double probe_rows, RowVolume build, double outpu
 void ExchangeBuilder::add_exchange(Subplan& subplan, ExchangeOperator exchange,
                                    Distribution result) const {
   restrict_to_one_node(subplan);
-  if (subplan.distribution.is_partitioned()) {
-    exchange.senders.resize(node_count_);
-    std::iota(exchange.senders.begin(), exchange.senders.end(), 0);
-  } else {
-    exchange.senders = {subplan.distribution.node_index};
-  }
+  exchange.senders = {subplan.distribution.is_partitioned() ? kShardNodes
+                                                            : subplan.distribution.node_index};
   subplan.node = make_node(std::move(exchange), std::move(subplan.node));
   subplan.distribution = std::move(result);
 }

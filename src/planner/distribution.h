@@ -16,7 +16,7 @@ enum class Locus : uint8_t {
   kPartitioned,  // Each row is on one data node.
   kReplicated,   // Every data node can compute all rows.
   kConstant,     // As kReplicated, and so can the coordinator.
-  kSingle,       // All rows are on `node_index`, which may be the coordinator.
+  kSingle,       // All rows are on `node_index`, a placeholder or the coordinator.
 };
 
 struct Distribution {
@@ -90,8 +90,8 @@ class CostModel {
 // runs on as many nodes as its consumer needs.
 class ExchangeBuilder {
  public:
-  ExchangeBuilder(uint32_t node_count, NodeIndex preferred_node)
-      : node_count_(node_count), preferred_node_(preferred_node) {}
+  ExchangeBuilder(uint32_t /*node_count*/, NodeIndex preferred_node)
+      : preferred_node_(preferred_node) {}
 
   // Does nothing if the rows are already there.
   void gather_to_coordinator(Subplan& subplan) const;
@@ -104,7 +104,6 @@ class ExchangeBuilder {
  private:
   void add_exchange(Subplan& subplan, ExchangeOperator exchange, Distribution result) const;
 
-  uint32_t node_count_;
   NodeIndex preferred_node_;
 };
 

@@ -5,6 +5,7 @@
 #include "planner/common_subplans.h"
 #include "planner/eager_aggregation.h"
 #include "planner/filter_pushdown.h"
+#include "planner/node_placeholders.h"
 #include "planner/physical_planner.h"
 #include "planner/plan_tree.h"
 #include "planner/shared_plans.h"
@@ -53,7 +54,10 @@ std::vector<ColumnId> rewrite_tree(QueryPlan& plan, PlanNode& root, const Optimi
 
 }  // namespace
 
-QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input) {
+QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input) {
+  input.preferred_node = input.node_count == 1 ? kShardNodes : kAnyNode;
+  input.get_key_node = [&](uint64_t key_hash) { return add_node_group(plan, {key_hash}); };
+  plan.node_count = input.node_count;
   for (SharedPlan& shared : plan.shared_plans) {
     const std::vector<ColumnId> expected_columns = shared.root.output_columns;
     const std::vector<ColumnId> columns = rewrite_tree(plan, shared.root, input);
@@ -70,7 +74,7 @@ QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input) {
   plan.root = restore_output_columns(plan, std::move(plan.root), expected_columns, columns);
   uint32_t next_id = 0;
   visit_roots(plan, [&](PlanNode& root) {
-    consolidate_slices(root, input);
+    consolidate_slices(plan, root, input);
     assign_node_ids(root, next_id);
   });
   return plan;

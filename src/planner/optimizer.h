@@ -24,7 +24,7 @@ struct ColumnStatistics {
 // two entries.
 struct TableInfo {
   Placement placement = Placement::kRoundRobin;
-  // kHash: a row is on get_node_for_hash(hash_keys(these columns), node_count).
+  // kHash: hash_keys() of these columns selects a row's shard.
   std::vector<ColumnNumber> distribution_columns;
   // Enforced keys whose columns are all NOT NULL.
   std::vector<std::vector<ColumnNumber>> unique_keys;
@@ -45,15 +45,18 @@ class SelectivityEstimator {
 struct OptimizerInput {
   std::vector<TableInfo> tables;
   uint32_t node_count = 1;
-  // Runs the slices that need only one data node. Should be a node that is up.
-  NodeIndex preferred_node = 0;
+  // The transaction has written replicated tables, so only their leader can read them.
+  bool is_replicated_shard_written = false;
   // Other queries that use the data nodes now.
   uint32_t running_query_count = 0;
   // Unless 0, replaces the cost-based number of nodes for each slice that need not run on all.
   uint32_t consolidated_node_count = 0;
-  // Returns that many distinct data nodes for such a slice, in ascending order.
-  std::function<std::vector<NodeIndex>(uint32_t)> choose_nodes;
   SelectivityEstimator* estimator = nullptr;
+
+  // optimize_plan() sets these two. The placeholder for the slices that need only one data node.
+  NodeIndex preferred_node = kAnyNode;
+  // Returns the placeholder for the node that reads the rows with a key hash.
+  std::function<NodeIndex(uint64_t)> get_key_node;
 };
 
 // Turns the binder's plan into an executable one with the same root output columns: pushes filters
@@ -62,6 +65,6 @@ struct OptimizerInput {
 // The input has no exchanges and no correlated references. Scans list at least the columns that are
 // used. External scans have their estimated_row_count set. An order is guaranteed only for a sort
 // that has nothing but filters, projections and limits between it and the root or a limit.
-QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input);
+QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input);
 
 }  // namespace mpp

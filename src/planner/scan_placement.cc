@@ -1,6 +1,7 @@
 #include "planner/scan_placement.h"
 
 #include "common/hash.h"
+#include "planner/node_placeholders.h"
 #include "planner/predicates.h"
 
 namespace mpp {
@@ -19,9 +20,8 @@ std::vector<ColumnId> find_scan_columns(const ScanOperator& scan,
   return column_ids;
 }
 
-// Returns the only node that can hold rows which pass the filters, if they fix the whole key.
-std::optional<NodeIndex> find_key_node(const ScanOperator& scan, std::span<const ColumnId> key,
-                                       uint32_t node_count) {
+// Returns the hash of all rows that pass the filters, if those fix the whole key.
+std::optional<uint64_t> find_key_hash(const ScanOperator& scan, std::span<const ColumnId> key) {
   std::vector<Vector> key_values;
   for (const ColumnId column_id : key) {
     const auto filter = std::ranges::find_if(scan.filters, [&](const Expression& filter) {
@@ -35,7 +35,7 @@ std::optional<NodeIndex> find_key_node(const ScanOperator& scan, std::span<const
   if (key_values.empty()) return std::nullopt;
   uint64_t hash = 0;
   hash_keys(key_values, {&hash, 1});
-  return get_node_for_hash(hash, node_count);
+  return hash;
 }
 
 }  // namespace
@@ -46,14 +46,16 @@ Subplan place_scan(ScanOperator scan, const OptimizerInput& input,
   Subplan subplan{.domain_row_count = std::max(table.row_count, 1.0)};
   subplan.node.estimated_row_count = estimator.describe_scan(scan);
   const std::vector<ColumnId> key = find_scan_columns(scan, table.distribution_columns);
+  scan.is_replicated = table.placement == Placement::kReplicated;
   if (input.node_count == 1) {
-    subplan.distribution = make_single_distribution(0);
-  } else if (table.placement == Placement::kReplicated) {
-    subplan.distribution = {Locus::kReplicated};
+    subplan.distribution = make_single_distribution(kShardNodes);
+  } else if (scan.is_replicated) {
+    subplan.distribution = input.is_replicated_shard_written ? make_single_distribution(kAnyNode)
+                                                             : Distribution{Locus::kReplicated};
   } else if (table.placement == Placement::kHash) {
-    const std::optional<NodeIndex> key_node = find_key_node(scan, key, input.node_count);
-    subplan.distribution =
-        key_node ? make_single_distribution(*key_node) : make_hash_distribution(key);
+    const std::optional<uint64_t> key_hash = find_key_hash(scan, key);
+    subplan.distribution = key_hash ? make_single_distribution(input.get_key_node(*key_hash))
+                                    : make_hash_distribution(key);
   }
   for (const std::vector<ColumnNumber>& column_numbers : table.unique_keys) {
     std::vector<ColumnId> unique_key = find_scan_columns(scan, column_numbers);

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "planner/distribution.h"
+#include "planner/node_placeholders.h"
 #include "planner/plan_tree.h"
 
 namespace mpp {
@@ -48,16 +49,11 @@ class SliceProfile {
     return is_cheaper ? static_cast<uint32_t>(count) : 0;
   }
 
-  void move_inputs(const std::vector<NodeIndex>& all_nodes,
-                   const std::vector<NodeIndex>& processes) const {
-    for (ExchangeOperator* exchange : exchanges_) {
-      if (exchange->kind == ExchangeKind::kRepartition)
-        exchange->partition_count = all_nodes.size();
-      exchange->receivers = processes;
-    }
+  void move_inputs(NodeIndex group) const {
+    for (ExchangeOperator* exchange : exchanges_) exchange->receivers = {group};
     for (PlanNode* scan : partitioned_scans_) {
       std::vector<ColumnId> columns = scan->output_columns;
-      *scan = make_node(ExchangeOperator{ExchangeKind::kConsolidate, {}, all_nodes, processes},
+      *scan = make_node(ExchangeOperator{ExchangeKind::kConsolidate, {}, {kShardNodes}, {group}},
                         std::move(*scan));
       scan->output_columns = std::move(columns);
     }
@@ -69,7 +65,7 @@ class SliceProfile {
     if (auto* exchange = get_operator<ExchangeOperator>(node)) {
       exchanges_.push_back(exchange);
       if (exchange->kind != ExchangeKind::kRepartition) return;
-      if (exchange->senders.size() == input_.node_count) ++repartition_count_;
+      if (exchange->senders.front() == kShardNodes) ++repartition_count_;
       work_ += fraction *
                (estimate_transfer_cost(node) / 2 + kOperatorRowCost * node.estimated_row_count);
       return;
@@ -101,17 +97,17 @@ class SliceProfile {
 
 }  // namespace
 
-void consolidate_slices(PlanNode& node, const OptimizerInput& input) {
+void consolidate_slices(QueryPlan& plan, PlanNode& node, const OptimizerInput& input) {
   auto* exchange = get_operator<ExchangeOperator>(node);
-  if (exchange != nullptr && exchange->senders.size() == input.node_count) {
+  if (exchange != nullptr && exchange->senders.front() == kShardNodes) {
     const SliceProfile slice(node.children[0], input);
     if (const uint32_t process_count = slice.choose_process_count()) {
-      std::vector<NodeIndex> processes = input.choose_nodes(process_count);
-      slice.move_inputs(exchange->senders, processes);
-      exchange->senders = std::move(processes);
+      const NodeIndex group = add_node_group(plan, {.node_count = process_count});
+      slice.move_inputs(group);
+      exchange->senders = {group};
     }
   }
-  for (PlanNode& child : node.children) consolidate_slices(child, input);
+  for (PlanNode& child : node.children) consolidate_slices(plan, child, input);
 }
 
 }  // namespace mpp

@@ -11,6 +11,6 @@ namespace mpp {
 // Each chosen node does the work of a range of nodes. That keeps together all rows that were
 // together, so the slice's joins and groupings need no other change.
 // Precondition: the exchanges have their receivers, and the nodes their output columns.
-void consolidate_slices(PlanNode& node, const OptimizerInput& input);
+void consolidate_slices(QueryPlan& plan, PlanNode& node, const OptimizerInput& input);
 
 }  // namespace mpp

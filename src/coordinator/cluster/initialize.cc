@@ -2,6 +2,7 @@
 #include "coordinator/cluster/dispatcher.h"
 #include "coordinator/cluster/gxid_block.h"
 #include "coordinator/cluster/outcome_queue.h"
+#include "coordinator/cluster/read_routing.h"
 #include "coordinator/cluster/shard_locks.h"
 #include "coordinator/cluster/shared_state.h"
 #include "coordinator/cluster/snapshot_registry.h"
@@ -17,6 +18,7 @@ void initialize_cluster() {
   initialize_shard_locks();
   initialize_outcome_queues();
   initialize_admission();
+  initialize_read_routing();
   initialize_snapshot_registry();
   initialize_transactions();
   initialize_transaction_waits();

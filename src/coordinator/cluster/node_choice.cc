@@ -2,42 +2,93 @@
 
 #include <algorithm>
 #include <random>
+#include <ranges>
 
-#include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/current_shard_map.h"
+#include "coordinator/cluster/read_routing.h"
 #include "coordinator/cluster/shared_state.h"
+#include "coordinator/cluster/transaction.h"
 
 namespace mpp {
 namespace {
 
 // Keeps a saturated node eligible, so that equally saturated nodes share the work.
 constexpr double kMinIdleFraction = 0.02;
+// A slower node is idle because it reads few shards, and would delay any other work that it got.
+constexpr double kMaxRelativeCost = 2;
+
+// Returns a random key. The nodes with the lowest keys are a sample that is weighted by the square
+// of their spare capacity. A deterministic choice would send all queries between two measurements
+// to the same nodes.
+std::pair<bool, double> draw_sampling_key(NodeIndex node_index) {
+  static std::minstd_rand generator(generate_random_id());
+  const ReadRouting::Node& node = get_read_routing().nodes.at(node_index);
+  const double spare_capacity = (kMinIdleFraction + 1 - node.busy_fraction) / node.relative_cost;
+  return {node.relative_cost > kMaxRelativeCost || node.avoidance_reason != AvoidanceReason::kNone,
+          std::exponential_distribution(spare_capacity * spare_capacity)(generator)};
+}
 
 }  // namespace
 
-NodeIndex choose_available_node() {
-  static uint32_t counter = generate_random_id();
-  const uint32_t node_count = get_node_count();
-  for (uint32_t attempt = 0; attempt < node_count; ++attempt) {
-    if (get_node_status(++counter % node_count).get_state() == NodeState::kUp) break;
+ReplicaChooser::ReplicaChooser(bool needs_replicated_shard)
+    : map_(get_shard_map()),
+      phase_(get_read_routing().read_count++ % kReadPhaseCount),
+      has_needed_replicas_(kMaxNodeCount, !needs_replicated_shard),
+      chosen_shard_counts_(kMaxNodeCount) {
+  if (!needs_replicated_shard) return;
+  for (const ReplicaLocation& replica : map_->replicated_shard.replicas) {
+    has_needed_replicas_.at(replica.node_index) = true;
   }
-  return counter % node_count;
 }
 
-// The load is seconds old when a queued query starts, so a deterministic choice would send all
-// queries to the same nodes. The first arrivals of a race are a weighted sample.
-std::vector<NodeIndex> choose_idle_nodes(uint32_t count) {
-  static std::minstd_rand generator(generate_random_id());
-  std::vector<std::pair<double, NodeIndex>> arrivals;
-  for (NodeIndex index = 0; index < get_node_count(); ++index) {
-    const double idle_fraction = kMinIdleFraction + get_node_status(index).idle_fraction;
-    arrivals.emplace_back(std::exponential_distribution(idle_fraction * idle_fraction)(generator),
-                          index);
+ReplicaChooser::Availability ReplicaChooser::get_availability(NodeIndex node_index) const {
+  if (get_node_status(node_index).get_state() != NodeState::kUp) return Availability::kDown;
+  if (!has_needed_replicas_[node_index]) return Availability::kLacksReplicatedShard;
+  const AvoidanceReason reason = get_read_routing().nodes[node_index].avoidance_reason;
+  if (reason == AvoidanceReason::kNone) return Availability::kHealthy;
+  return reason == AvoidanceReason::kSilent ? Availability::kSilent : Availability::kAvoided;
+}
+
+ReplicaLocation ReplicaChooser::choose_unwritten_replica(const Shard& shard) const {
+  const int preferred_node = get_read_routing().preferences[phase_].at(shard.id) - 1;
+  const bool is_preference_listed = shard.find_replica(preferred_node) != nullptr;
+  const NodeIndex first_choice = is_preference_listed ? preferred_node : shard.get_leader_node();
+  using Rank = std::pair<Availability, std::pair<bool, double>>;
+  std::optional<Rank> best_rank;
+  ReplicaLocation best_replica;
+  for (const ReplicaLocation& replica : shard.replicas) {
+    const NodeIndex node = replica.node_index;
+    Rank rank{get_availability(node), {node != first_choice, chosen_shard_counts_[node]}};
+    if (shard.id == kReplicatedShardId) rank.second = draw_sampling_key(node);
+    if (!best_rank || rank < *best_rank) {
+      best_rank = rank;
+      best_replica = replica;
+    }
   }
-  std::ranges::sort(arrivals);
-  std::vector<NodeIndex> node_indexes;
-  for (uint32_t index = 0; index < count; ++index) node_indexes.push_back(arrivals[index].second);
-  std::ranges::sort(node_indexes);
-  return node_indexes;
+  return best_replica;
+}
+
+ShardRoute ReplicaChooser::choose_replica(const Shard& shard) {
+  const std::optional<ReplicaLocation> leader = find_written_leader(shard.id);
+  const ReplicaLocation replica = leader ? *leader : choose_unwritten_replica(shard);
+  ++chosen_shard_counts_[replica.node_index];
+  return {{shard.id, replica.replica_id},
+          replica.node_index,
+          static_cast<uint16_t>(shard.buckets.begin)};
+}
+
+std::vector<NodeIndex> ReplicaChooser::choose_idle_nodes(std::span<const NodeIndex> candidates,
+                                                         uint32_t count) {
+  std::vector<std::pair<std::pair<bool, double>, NodeIndex>> keyed_nodes;
+  for (const NodeIndex node : candidates) keyed_nodes.emplace_back(draw_sampling_key(node), node);
+  std::ranges::sort(keyed_nodes);
+  const auto nodes = keyed_nodes | std::views::take(count) | std::views::values;
+  return {nodes.begin(), nodes.end()};
+}
+
+NodeIndex choose_available_node() {
+  ReplicaChooser chooser(true);
+  return chooser.choose_replica(chooser.get_map().replicated_shard).node_index;
 }
 
 }  // namespace mpp

@@ -1,16 +1,45 @@
 #pragma once
 
-// The choice of data nodes for work that any of them can do.
+// The choice of data nodes for work that several of them can do.
 
+#include <memory>
+#include <span>
 #include <vector>
 
-#include "common/types.h"
+#include "common/shard_map.h"
 
 namespace mpp {
 
-// Returns a node that is up, if any is; the choice rotates between calls.
+// Chooses the replicas for one attempt of one read. It returns a node that is avoided or down if
+// there is no better one, so that the read waits for that node or fails with its name.
+class ReplicaChooser {
+ public:
+  // Reads the shard map, so the caller must already have its snapshot.
+  explicit ReplicaChooser(bool needs_replicated_shard);
+
+  [[nodiscard]] const ShardMap& get_map() const { return *map_; }
+  // `shard` is from get_map(), and may be the replicated shard. Returns the leader of a shard that
+  // the transaction has written.
+  ShardRoute choose_replica(const Shard& shard);
+  // Returns up to `count` of `candidates`, drawn at random with a preference for fast and idle
+  // nodes.
+  static std::vector<NodeIndex> choose_idle_nodes(std::span<const NodeIndex> candidates,
+                                                  uint32_t count);
+
+ private:
+  enum class Availability : uint8_t { kHealthy, kAvoided, kSilent, kLacksReplicatedShard, kDown };
+
+  [[nodiscard]] Availability get_availability(NodeIndex node_index) const;
+  [[nodiscard]] ReplicaLocation choose_unwritten_replica(const Shard& shard) const;
+
+  const std::shared_ptr<const ShardMap> map_;
+  const size_t phase_;
+  // Both are indexed by node.
+  std::vector<bool> has_needed_replicas_;
+  std::vector<uint32_t> chosen_shard_counts_;
+};
+
+// Returns a node that is up, if any is; the choice varies between calls.
 [[nodiscard]] NodeIndex choose_available_node();
-// Returns `count` distinct nodes, drawn at random with a preference for those with idle time.
-[[nodiscard]] std::vector<NodeIndex> choose_idle_nodes(uint32_t count);
 
 }  // namespace mpp

@@ -220,6 +220,9 @@ void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransac
 
 }  // namespace
 
+// Sessions write to every replica themselves, so each has the transaction's own rows.
+std::optional<ReplicaLocation> find_written_leader(ShardId /*shard_id*/) { return std::nullopt; }
+
 TransactionContext make_read_context(Snapshot snapshot) {
   check_transaction_is_supported();
   flush_writes();

@@ -4,8 +4,10 @@
 // throw Error or HostError.
 
 #include <functional>
+#include <optional>
 #include <span>
 
+#include "common/shard.h"
 #include "common/types.h"
 #include "host/server.h"
 #include "transaction/snapshot.h"
@@ -15,6 +17,9 @@ extern "C" {
 }
 
 namespace mpp {
+
+// Returns the leader on which the transaction has written or locked rows of the shard, if it has.
+std::optional<ReplicaLocation> find_written_leader(ShardId shard_id);
 
 // Returns the context for reading at the MVCC `snapshot`, which stays protected from cleanup for as
 // long as the host keeps it registered or active. Refuses SERIALIZABLE.

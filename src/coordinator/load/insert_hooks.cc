@@ -78,7 +78,7 @@ class TableDestination final : public RowDestination {
     PlanNode input = plan.root;
     const std::optional<std::vector<NodeIndex>> senders = remove_gather(input);
     if (!columns || !senders || senders->front() == kCoordinatorIndex ||
-        (senders->size() < get_node_count() &&
+        (senders->front() != kShardNodes &&
          input.estimated_row_count < kMinRedistributedRowCount)) {
       return false;
     }

@@ -3,6 +3,7 @@
 #include "common/serialization.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/transaction.h"
+#include "coordinator/query/plan_placement.h"
 #include "host/error_boundary.h"
 
 extern "C" {
@@ -26,6 +27,7 @@ void set_transaction(PlanNode& node, const TransactionContext& transaction) {
 
 WriteExecution::WriteExecution(QueryPlan plan, CommandId command_id, Snapshot snapshot,
                                std::vector<ExternalSource> external_sources, bool is_analyzed) {
+  place_plan_on_leaders(plan);
   PlanNode& node = plan.root.children.at(0);
   const uint32_t plan_node_id = node.id;
   if (const auto* write = std::get_if<WriteOperator>(&node.operation)) {

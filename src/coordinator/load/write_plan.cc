@@ -141,11 +141,11 @@ void set_write_root(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> inpu
   add_columns(columns, write.columns);
   ExchangeOperator exchange{.kind = ExchangeKind::kRepartition,
                             .keys = select_distribution_key(*table, write.columns),
-                            .receivers = list_data_nodes()};
+                            .receivers = {kShardNodes}};
   std::vector<ColumnId> sent_columns = columns;
   // Round-robin rows stay where they are if all nodes produce them. A NULL locator spreads them.
   if (table->placement == Placement::kRoundRobin &&
-      (is_rewrite || stack.get_nodes() != exchange.receivers)) {
+      (is_rewrite || (copy_scan == nullptr && stack.get_nodes() != exchange.receivers))) {
     exchange.is_keyed_by_locator = true;
     exchange.keys = {sent_columns.emplace_back(plan.add_column({TypeId::kInt64}))};
     constants.expressions.push_back({exchange.keys[0], make_constant({}, {TypeId::kInt64})});

@@ -56,7 +56,7 @@ void send_to_old_versions(PlanStack& stack, const TableDescriptor& table, Column
   } else if (!is_scanned_in_slice(stack.get_top(), locator)) {
     stack.add_exchange({.kind = ExchangeKind::kRepartition,
                         .keys = {locator},
-                        .receivers = list_data_nodes(),
+                        .receivers = {kShardNodes},
                         .is_keyed_by_locator = true},
                        columns);
   }
@@ -120,7 +120,7 @@ void set_change_root(QueryPlan& plan, Relation target, const ChangeLayout& layou
   std::vector<NodeIndex> nodes = remove_gather(input).value_or(std::vector{kCoordinatorIndex});
   PlanStack stack(plan, std::move(input), std::move(nodes));
   // A plain INSERT has no old versions, so its rows can be claimed on any data node.
-  if (layout.has_old_rows || stack.get_nodes() != list_data_nodes()) {
+  if (layout.has_old_rows || stack.get_nodes() != std::vector{kShardNodes}) {
     send_to_old_versions(stack, *table, columns.locator, input_columns);
   }
 
@@ -135,7 +135,7 @@ void set_change_root(QueryPlan& plan, Relation target, const ChangeLayout& layou
       (layout.has_inserts || layout.is_distribution_key_assigned)) {
     stack.add_exchange({.kind = ExchangeKind::kRepartition,
                         .keys = select_distribution_key(*table, columns.new_row),
-                        .receivers = list_data_nodes()},
+                        .receivers = {kShardNodes}},
                        claimed_columns);
   }
   stack.finish_with_write(std::move(write));

@@ -5,10 +5,10 @@
 
 #include "common/serialization.h"
 #include "coordinator/cluster/admission.h"
-#include "coordinator/cluster/node_choice.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/read_retry.h"
 #include "coordinator/cluster/transaction.h"
+#include "coordinator/query/plan_placement.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/session_memory.h"
 #include "coordinator/query/source_recorder.h"
@@ -17,6 +17,7 @@
 #include "host/host_expression.h"
 #include "host/settings.h"
 #include "planner/memory_estimate.h"
+#include "planner/node_placeholders.h"
 
 namespace mpp {
 namespace {
@@ -24,19 +25,10 @@ namespace {
 // The server removes the files of this directory at startup, and base backups skip it.
 constexpr const char* kSpillDirectory = "base/pgsql_tmp";
 
-struct PlanSummary {
-  std::vector<bool> is_participant;
-  double processed_row_count = 0;
-};
-
-void summarize_plan(const PlanNode& node, PlanSummary& summary) {
-  summary.processed_row_count += node.estimated_row_count;
-  if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
-    for (const NodeIndex sender : exchange->senders) {
-      if (sender != kCoordinatorIndex) summary.is_participant[sender] = true;
-    }
-  }
-  for (const PlanNode& child : node.children) summarize_plan(child, summary);
+double sum_estimated_rows(const PlanNode& node) {
+  double row_count = node.estimated_row_count;
+  for (const PlanNode& child : node.children) row_count += sum_estimated_rows(child);
+  return row_count;
 }
 
 class RunningQuery final : public DistributedQuery {
@@ -44,13 +36,15 @@ class RunningQuery final : public DistributedQuery {
   RunningQuery(std::shared_ptr<const QueryPlan> plan, TransactionContext transaction,
                std::vector<ExternalSource> external_sources, bool is_analyzed)
       : is_analyzed_(is_analyzed) {
-    const uint32_t node_count = get_node_count();
-    PlanSummary summary{std::vector<bool>(node_count)};
-    visit_roots(*plan, [&](const PlanNode& root) { summarize_plan(root, summary); });
-    for (NodeIndex index = 0; index < node_count; ++index) {
-      if (summary.is_participant[index]) node_indexes_.push_back(index);
+    double row_count = 0;
+    visit_roots(*plan, [&](const PlanNode& root) { row_count += sum_estimated_rows(root); });
+    grant_.emplace(AdmissionRequest{estimate_node_memory(*plan), row_count});
+    if (plan->shards.empty()) {
+      auto placed_plan = std::make_shared<QueryPlan>(*plan);
+      place_plan_on_replicas(*placed_plan);
+      plan = std::move(placed_plan);
     }
-    grant_.emplace(AdmissionRequest{estimate_node_memory(*plan), summary.processed_row_count});
+    node_indexes_ = list_participants(*plan);
     registration_.emplace(node_indexes_);
     SessionSettings settings = capture_session_settings();
     if (!node_indexes_.empty()) {
@@ -214,12 +208,9 @@ std::unique_ptr<DistributedQuery> DistributedQuery::start_table_scan(
     scan.columns.push_back({output_columns.back(), std::move(column)});
   }
 
-  ExchangeOperator gather{.receivers = {kCoordinatorIndex}};
-  if (table->placement == Placement::kReplicated) {
-    gather.senders = {choose_available_node()};
-  } else {
-    gather.senders = list_data_nodes();
-  }
+  scan.is_replicated = table->placement == Placement::kReplicated;
+  ExchangeOperator gather{.senders = {scan.is_replicated ? kAnyNode : kShardNodes},
+                          .receivers = {kCoordinatorIndex}};
   const double row_count = std::max<double>(relation->rd_rel->reltuples, 1) * sample_fraction;
   plan->root = {std::move(gather), {}, output_columns, 0, row_count};
   plan->root.children.push_back({std::move(scan), {}, output_columns, 1, row_count});

@@ -1,8 +1,8 @@
 #include "coordinator/query/table_statistics.h"
 
 #include "coordinator/cluster/admission.h"
-#include "coordinator/cluster/node_choice.h"
 #include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/transaction.h"
 #include "coordinator/query/binder/plan_builder.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/table/table_descriptor.h"
@@ -206,11 +206,11 @@ double estimate_table_rows(Relation relation) {
 }
 
 void optimize_bound_query(BoundQuery& bound, Snapshot snapshot) {
-  OptimizerInput input{.node_count = get_node_count(),
-                       .preferred_node = choose_available_node(),
-                       .running_query_count = estimate_running_query_count(),
-                       .consolidated_node_count = get_consolidated_node_count(),
-                       .choose_nodes = choose_idle_nodes};
+  OptimizerInput input{
+      .node_count = get_node_count(),
+      .is_replicated_shard_written = find_written_leader(kReplicatedShardId).has_value(),
+      .running_query_count = estimate_running_query_count(),
+      .consolidated_node_count = get_consolidated_node_count()};
   bool is_joined = false;
   visit_roots(bound.plan, [&](PlanNode& root) {
     visit_plan(root, [&](PlanNode& node) {

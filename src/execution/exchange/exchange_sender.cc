@@ -32,6 +32,7 @@ struct EncodedRows {
 
 // What the writers of one exchange share in this process.
 struct SenderState {
+  const ShardAssignment& shards;
   const ExchangeOperator& exchange;
   PlanNodeCounters& counters;
   // Input batches have the emitted columns first, then any other keys.
@@ -166,7 +167,7 @@ class ExchangeWriter final : public PipelineWriter {
       return add_rows(std::move(rows), 0);
     }
     const RowPartitions partitions =
-        partition_by_receiver(state_.exchange, rows, state_.key_indexes);
+        partition_by_receiver(state_.shards, state_.exchange, rows, state_.key_indexes);
     rows.columns.resize(state_.sent_column_count);
     std::vector<Batch> parts = split_rows(rows, partitions);
     for (size_t index = 0; index < partition_count_; ++index) {
@@ -225,8 +226,8 @@ class ExchangeWriter final : public PipelineWriter {
 class SenderOperator final : public ExchangeSender {
  public:
   SenderOperator(const SliceContext& slice, const PlanNode& node)
-      : state_{std::get<ExchangeOperator>(node.operation), slice.get_counters(node),
-               node.output_columns.size()},
+      : state_{slice.query.plan->shards, std::get<ExchangeOperator>(node.operation),
+               slice.get_counters(node), node.output_columns.size()},
         input_(slice, node.children[0]) {
     const ExchangeOperator& exchange = state_.exchange;
     demand_.columns = node.output_columns;

@@ -87,7 +87,7 @@ Batch select_sent_keys(const QueryContext& query, const PlanNode& exchange_node,
   if (is_partitioned_by(exchange, filter.column_id)) {
     // A replicated build side also has the keys of rows that other receivers get.
     const RowPartitions partitions =
-        partition_by_receiver(exchange, keys, std::array<size_t, 1>{0});
+        partition_by_receiver(query.plan->shards, exchange, keys, std::array<size_t, 1>{0});
     const auto position = std::ranges::find(exchange.receivers, query.environment.node_index);
     keys = select_rows(keys, partitions.get_rows(position - exchange.receivers.begin()));
   }

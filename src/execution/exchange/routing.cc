@@ -1,6 +1,6 @@
 // Which process of an exchange gets which rows.
 
-#include "common/hash.h"
+#include "common/error.h"
 #include "execution/exchange/exchange.h"
 
 namespace mpp {
@@ -9,6 +9,42 @@ namespace {
 size_t get_receiver_position(const ExchangeOperator& exchange, size_t partition_index,
                              size_t partition_count) {
   return partition_index * exchange.receivers.size() / partition_count;
+}
+
+// Returns the position of the receiver of each of `shards`.
+std::vector<uint32_t> list_receiver_positions(const ShardAssignment& shards,
+                                              const ExchangeOperator& exchange) {
+  const std::vector<NodeIndex> nodes = list_assigned_nodes(shards);
+  std::vector<uint32_t> positions_by_node(nodes.back() + 1);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    positions_by_node[nodes[index]] = get_receiver_position(exchange, index, nodes.size());
+  }
+  std::vector<uint32_t> positions;
+  positions.reserve(shards.size());
+  for (const ShardRoute& route : shards) positions.push_back(positions_by_node[route.node_index]);
+  return positions;
+}
+
+// Returns, for each row, the position in `shards` of the shard that its locator names. The rows
+// with a NULL are spread over all shards.
+std::vector<uint64_t> find_locator_shards(const ShardAssignment& shards, const Vector& locators) {
+  constexpr uint16_t kUnknownPosition = UINT16_MAX;
+  std::vector<uint16_t> positions_by_id(kInvalidShardId + 1, kUnknownPosition);
+  for (size_t position = 0; position < shards.size(); ++position) {
+    positions_by_id.at(shards[position].replica.shard_id) = position;
+  }
+  const Vector values = flatten_vector(locators);
+  std::vector<uint64_t> positions(values.row_count);
+  for (uint32_t row = 0; row < values.row_count; ++row) {
+    positions[row] = values.nulls && values.nulls[row] != 0
+                         ? row * shards.size() / values.row_count
+                         : positions_by_id.at(values.get_values<int64_t>()[row] >> kRowIdBits);
+    if (positions[row] == kUnknownPosition) {
+      throw Error(sqlstate::kSerializationFailure,
+                  "could not serialize access due to a concurrent split of a shard");
+    }
+  }
+  return positions;
 }
 
 }  // namespace
@@ -30,19 +66,17 @@ std::span<const NodeIndex> get_senders(const ExchangeOperator& exchange, NodeInd
   return {begin, std::find_if_not(begin, exchange.senders.end(), has_receiver)};
 }
 
-RowPartitions partition_by_receiver(const ExchangeOperator& exchange, const Batch& rows,
-                                    std::span<const size_t> key_indexes) {
-  if (exchange.is_keyed_by_locator)
-    return partition_by_locator(rows.columns[key_indexes[0]], exchange.receivers.size());
-  std::vector<uint32_t> positions(
-      std::max<size_t>(exchange.partition_count, exchange.receivers.size()));
-  for (size_t index = 0; index < positions.size(); ++index) {
-    positions[index] = get_receiver_position(exchange, index, positions.size());
+RowPartitions partition_by_receiver(const ShardAssignment& shards, const ExchangeOperator& exchange,
+                                    const Batch& rows, std::span<const size_t> key_indexes) {
+  const std::vector<uint32_t> positions = list_receiver_positions(shards, exchange);
+  if (exchange.is_keyed_by_locator) {
+    return partition_rows(find_locator_shards(shards, rows.columns[key_indexes[0]]),
+                          exchange.receivers.size(),
+                          [&](uint64_t shard_position) { return positions[shard_position]; });
   }
+  const BucketIndex buckets(shards);
   return partition_rows(hash_batch(rows, key_indexes), exchange.receivers.size(),
-                        [&, count = positions.size()](uint64_t hash) {
-                          return positions[get_node_for_hash(hash, count)];
-                        });
+                        [&](uint64_t hash) { return positions[buckets.find_position(hash)]; });
 }
 
 std::vector<Address> get_remote_addresses(const QueryEnvironment& environment,

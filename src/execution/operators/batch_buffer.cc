@@ -150,16 +150,4 @@ std::vector<uint64_t> hash_batch(const Batch& batch, std::span<const size_t> key
   return hashes;
 }
 
-RowPartitions partition_by_locator(const Vector& locators, size_t node_count) {
-  const Vector values = flatten_vector(locators);
-  std::vector<uint64_t> node_indexes(values.row_count);
-  for (uint32_t row = 0; row < values.row_count; ++row) {
-    node_indexes[row] = values.nulls && values.nulls[row] != 0
-                            ? row * node_count / values.row_count
-                            : get_locator_node(values.get_values<int64_t>()[row]);
-  }
-  return partition_rows(std::move(node_indexes), node_count,
-                        [&](uint64_t index) { return std::min<uint64_t>(index, node_count - 1); });
-}
-
 }  // namespace mpp

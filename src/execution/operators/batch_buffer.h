@@ -103,7 +103,4 @@ RowPartitions partition_rows(std::vector<uint64_t> hashes, size_t partition_coun
   return result;
 }
 
-// Groups the rows by the node that their row locator names, and spreads those with a NULL.
-RowPartitions partition_by_locator(const Vector& locators, size_t node_count);
-
 }  // namespace mpp

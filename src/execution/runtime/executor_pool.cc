@@ -1,5 +1,7 @@
 #include "execution/runtime/executor_pool.h"
 
+#include <pthread.h>
+
 #include <cmath>
 #include <utility>
 
@@ -41,6 +43,21 @@ void ExecutorPool::schedule(const std::shared_ptr<Job>& job, bool is_urgent) {
   queue_changed_.notify_one();
 }
 
+ExecutorPool::WorkTimes ExecutorPool::get_work_times() {
+  const std::lock_guard lock(mutex_);
+  update_idle_fraction(TaskClock::now());
+  WorkTimes times{.busy_time = busy_time_};
+  if (is_stopped_) return times;
+  for (std::thread& thread : threads_) {
+    clockid_t clock{};
+    timespec time{};
+    if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
+    times.processor_time +=
+        std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  }
+  return times;
+}
+
 double ExecutorPool::get_idle_fraction() {
   const std::lock_guard lock(mutex_);
   update_idle_fraction(TaskClock::now());
@@ -48,6 +65,7 @@ double ExecutorPool::get_idle_fraction() {
 }
 
 void ExecutorPool::update_idle_fraction(TaskClock::time_point now) {
+  busy_time_ += (now - update_time_) * static_cast<int64_t>(busy_thread_count_);
   const double current =
       1 - static_cast<double>(busy_thread_count_) / static_cast<double>(thread_count_);
   const double weight = std::exp((std::exchange(update_time_, now) - now) / kIdleAveragingTime);

@@ -23,6 +23,13 @@ class ExecutorPool {
   void schedule(const std::shared_ptr<Job>& job, bool is_urgent);
   // Joins the threads after their current time slices, and drops the queued and all later jobs.
   void stop();
+  // Sums over all threads since the start.
+  struct WorkTimes {
+    // The time in which a thread had a job.
+    std::chrono::nanoseconds busy_time{};
+    std::chrono::nanoseconds processor_time{};
+  };
+  [[nodiscard]] WorkTimes get_work_times();
   // Returns the share of the last few seconds in which the threads had no job.
   [[nodiscard]] double get_idle_fraction();
 
@@ -37,6 +44,7 @@ class ExecutorPool {
   bool is_stopped_ = false;
   const size_t thread_count_;
   size_t busy_thread_count_ = 0;
+  std::chrono::nanoseconds busy_time_{};
   // An exponential moving average up to update_time_.
   double idle_fraction_ = 1;
   TaskClock::time_point update_time_ = TaskClock::now();

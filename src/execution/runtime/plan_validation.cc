@@ -335,9 +335,10 @@ class NodeValidator {
       check_integer_columns({exchange.keys[0]});
     }
     require(exchange.kind <= ExchangeKind::kConsolidate &&
-                exchange.partition_count <= node_count_ &&
                 (exchange.kind != ExchangeKind::kGather || exchange.receivers.size() == 1),
             "the exchange kind is unknown, or a gather has several receivers");
+    require(exchange.kind != ExchangeKind::kRepartition || !plan_.shards.empty(),
+            "a plan with a repartition has no shards");
     const auto* sort = std::get_if<SortOperator>(&node_.children[0].operation);
     require(exchange.merge_keys.empty() || (sort != nullptr && sort->keys == exchange.merge_keys &&
                                             exchange.receivers == std::vector{kCoordinatorIndex} &&

@@ -4,6 +4,7 @@
 
 #include "coordinator/query/executor/plan_description.h"
 #include "coordinator/query/scan_plan.h"
+#include "planner/node_placeholders.h"
 
 extern "C" {
 #include "commands/explain.h"
@@ -87,7 +88,7 @@ class PlanPrinter {
     }
     if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
       line += fmt::format(" from slice {} on {} to {}", child_slice.number, child_slice.location,
-                          describe_location(exchange->receivers));
+                          describe_location(scan_.get_plan(), exchange->receivers));
     }
     if (explain_->costs) line += fmt::format("  (rows={:.0f})", node.estimated_row_count);
     if (are_counters_printed_) {
@@ -110,8 +111,8 @@ class PlanPrinter {
       print_text("Alias", description.alias);
     }
     if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
-      print_count("Senders", exchange->senders.size());
-      print_count("Receivers", exchange->receivers.size());
+      print_count("Senders", count_processes(scan_.get_plan(), exchange->senders));
+      print_count("Receivers", count_processes(scan_.get_plan(), exchange->receivers));
     }
     call_host([&] {
       if (explain_->costs) {
@@ -156,7 +157,7 @@ class PlanPrinter {
     const OperatorStatistics total = sum_statistics(node);
     Slice child_slice = slice;
     if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
-      child_slice = {++slice_count_, describe_location(exchange->senders)};
+      child_slice = {++slice_count_, describe_location(scan_.get_plan(), exchange->senders)};
     }
     call_host([&] { ExplainOpenGroup("Operator", label, true, explain_); });
     const int saved_indent = explain_->indent;
@@ -177,7 +178,7 @@ class PlanPrinter {
     if (shared_scan != nullptr && printed_shared_plans_.insert(shared_scan->plan_index).second) {
       const SharedPlan& shared = scan_.get_plan().shared_plans[shared_scan->plan_index];
       children = {&shared.root, 1};
-      child_slice = {++slice_count_, describe_location(shared.processes)};
+      child_slice = {++slice_count_, describe_location(scan_.get_plan(), shared.processes)};
     }
     if (!children.empty()) {
       call_host([&] { ExplainOpenGroup("Plans", "Plans", false, explain_); });

@@ -5,8 +5,10 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
+#include "coordinator/cluster/current_shard_map.h"
 #include "host/datum_conversion.h"
 #include "host/settings.h"
+#include "planner/node_placeholders.h"
 
 extern "C" {
 #include "utils/builtins.h"
@@ -317,10 +319,15 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
   return description;
 }
 
-std::string describe_location(const std::vector<NodeIndex>& node_indexes) {
-  if (node_indexes.size() != 1) return fmt::format("{} data nodes", node_indexes.size());
-  return node_indexes[0] == kCoordinatorIndex ? "coordinator"
-                                              : get_data_nodes()[node_indexes[0]].name;
+std::string describe_location(const QueryPlan& plan, const std::vector<NodeIndex>& node_indexes) {
+  if (node_indexes[0] == kCoordinatorIndex) return "coordinator";
+  const uint32_t node_count = count_processes(plan, node_indexes);
+  if (node_count != 1) return fmt::format("{} data nodes", node_count);
+  if (node_indexes[0] < kShardNodes) return get_data_nodes()[node_indexes[0]].name;
+  const NodeGroup* group = find_node_group(plan, node_indexes[0]);
+  if (group == nullptr || !group->key_hash) return "1 data node";
+  return get_data_nodes()[get_shard_map()->get_shard_for_hash(*group->key_hash).get_leader_node()]
+      .name;
 }
 
 }  // namespace mpp

@@ -39,6 +39,6 @@ class PlanDescriber {
 };
 
 // Returns "coordinator", a node's name, or the number of data nodes.
-std::string describe_location(const std::vector<NodeIndex>& node_indexes);
+std::string describe_location(const QueryPlan& plan, const std::vector<NodeIndex>& node_indexes);
 
 }  // namespace mpp

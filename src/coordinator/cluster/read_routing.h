@@ -1,0 +1,39 @@
+#pragma once
+
+// What the dispatcher tells the sessions, in shared memory, about where to read. All of it is
+// advice: a read is correct on any replica that the shard map lists.
+
+#include <array>
+#include <atomic>
+#include <chrono>
+
+#include "common/shard.h"
+#include "engine/balance/read_advice.h"
+
+namespace mpp {
+
+struct ReadRouting {
+  struct Node {
+    std::atomic<AvoidanceReason> avoidance_reason = AvoidanceReason::kNone;
+    std::atomic<std::chrono::steady_clock::time_point> avoided_since;
+    // The time that the node needs for a read, relative to the median node.
+    std::atomic<double> relative_cost = 1;
+    std::atomic<double> busy_fraction = 0;
+    std::atomic<double> round_trip_seconds = 0;
+  };
+
+  // Increases whenever a node becomes avoided.
+  std::atomic<uint64_t> avoidance_count = 0;
+  // Increased by each read; selects its phase.
+  std::atomic<uint32_t> read_count = 0;
+  std::array<Node, kMaxNodeCount> nodes;
+  // By phase and shard id: the preferred node's index plus 1, or 0 for the leader.
+  std::array<std::array<std::atomic<NodeIndex>, kInvalidShardId>, kReadPhaseCount> preferences{};
+};
+
+ReadRouting& get_read_routing();
+
+// Called from _PG_init.
+void initialize_read_routing();
+
+}  // namespace mpp
