@@ -84,9 +84,10 @@ void VoteService::send_write_sets(const Requester& requester, PrepareTransaction
   PendingVote vote{requester, std::move(request.transaction)};
   if (writes.empty() && request.followed_shards.empty()) return cast_vote(vote, {});
   for (const SendBatch batch; const LedShardWrites& shard : writes) {
-    std::optional<InlinePolicy::Measurement> measurement(inline_policy_);
-    ShardWriteSet write_set = encode_write_set(gxid, shard, environment_.exporter);
-    measurement.reset();
+    ShardWriteSet write_set = [&] {
+      const InlinePolicy::Measurement measurement(inline_policy_);
+      return encode_write_set(gxid, shard, environment_.exporter);
+    }();
     for (const ReplicaLocation& follower : shard.shard.followers) {
       write_set.replica.replica_id = follower.replica_id;
       environment_.peers.send_notification(follower.node_index, write_set);

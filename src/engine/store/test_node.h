@@ -91,7 +91,8 @@ class TestNode : private Transport {
             .snapshot = take_snapshot()};
   }
   uint64_t prepare(const TransactionContext& transaction) {
-    return call<PrepareTransactionReply>(PrepareTransaction{transaction, {{replica}}}).vote_number;
+    return call<PrepareTransactionReply>(PrepareTransaction{transaction, {{replica, 1}}})
+        .vote_number;
   }
   // Ends the transaction on the coordinator only.
   void finish(const TransactionContext& transaction) { running_gxids_.erase(transaction.gxid); }
