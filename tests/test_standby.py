@@ -187,19 +187,21 @@ def test_promoted_standby_cannot_be_detached(hosts):
     assert hosts.fetch_balance() == 1
 
 
-def test_winner_of_an_election_replaces_the_votes_for_the_loser(tmp_path):
-    query = "SELECT setting FROM pg_file_settings WHERE name LIKE 'mppctl.vote%'"
+def test_node_that_lost_its_vote_cannot_elect_a_second_coordinator(tmp_path):
     with Hosts(tmp_path / "hosts") as hosts:
         hosts.start()
-        first, second = hosts.data_nodes
+        first, _ = hosts.data_nodes
+        hosts.standby.kill()
+        hosts.run("detach-standby", hosts.coordinator)
+        vote_paths = [node.data_directory / "mpp_election_votes" for node in hosts.data_nodes]
+        wait_until(lambda: all(path.exists() for path in vote_paths))
         hosts.coordinator.kill()
         first.kill()
-        assert hosts.run("promote", hosts.standby, "--timeout=1", check=False).returncode != 0
-        assert hosts.execute(query, second) == [("standby",)]
-        hosts.run("start", first)
-        hosts.run("detach-standby", hosts.coordinator)
-        for node in hosts.data_nodes:
-            assert hosts.execute(query, node) == [("coordinator",)]
+        vote_paths[0].unlink()
+        for node in (first, hosts.standby):
+            hosts.run("start", node)
+        refusal = hosts.run("promote", hosts.standby, "--timeout=2", check=False)
+        assert "did not get enough votes" in refusal.stderr
 
 
 def test_promotion_and_detachment_with_one_data_node_each(tmp_path):
@@ -209,17 +211,15 @@ def test_promotion_and_detachment_with_one_data_node_each(tmp_path):
         create_accounts(hosts)
         first, second = hosts.data_nodes
         hosts.coordinator.kill()
-        first.kill()
-        refusal = hosts.run("promote", hosts.standby, "--timeout=1", check=False)
-        assert "of the 2 data nodes and mirrors" in refusal.stderr
-        assert hosts.execute("SELECT pg_is_in_recovery()", hosts.standby) == [(True,)]
-        second.kill()
-        hosts.run("start", first)
-        hosts.run("detach-standby", hosts.coordinator)
-        hosts.coordinator.kill()
-        first.kill()
-        for node in hosts.data_nodes:
-            hosts.run("start", node)
+        with first.pause():
+            refusal = hosts.run("promote", hosts.standby, "--timeout=1", check=False)
+            assert hosts.execute("SELECT pg_is_in_recovery()", hosts.standby) == [(True,)]
+            hosts.standby.kill()
+        assert "did not get enough votes" in refusal.stderr
+        with second.pause():
+            hosts.run("detach-standby", hosts.coordinator)
+            hosts.coordinator.kill()
+        hosts.run("start", hosts.standby)
         refusal = hosts.run("promote", hosts.standby, check=False)
         assert 'have chosen node "coordinator"' in refusal.stderr
         hosts.run("start", hosts.coordinator)

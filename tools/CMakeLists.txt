@@ -1,7 +1,6 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
-pkg_check_modules(LIBPQ REQUIRED IMPORTED_TARGET libpq)
 
 # These programs are linked into the bin directory, and copied into a relocatable runtime.
 set(server_programs initdb pg_basebackup pg_controldata pg_ctl pg_dump pg_dumpall pg_isready

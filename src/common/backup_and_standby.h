@@ -12,6 +12,23 @@ inline constexpr char kSegmentDirectory[] = "mpp_segments";
 // Exists on a coordinator whose standby has been promoted.
 inline constexpr char kSupersededFileName[] = "mpp_superseded";
 
+// The SuccessionState of a coordinator or a standby.
+inline constexpr char kSuccessionFileName[] = "mpp_succession";
+
+// Holds a random text that is appended to the application_name of a standby. A replaced standby
+// that is still running thus cannot confirm a commit in place of its successor.
+inline constexpr char kReplicaNameSuffixFileName[] = "mpp_replica_name_suffix";
+
+// A data node's votes in the elections of coordinators.
+inline constexpr char kVoteFileName[] = "mpp_election_votes";
+
+// Exists on a standby once mppctl has completed its attachment, and until its promotion.
+inline constexpr char kAttachedFileName[] = "mpp_standby_attached";
+
+// The libpq parameters "host" and "port" of a standby that was attached after the coordinator's
+// start, which take precedence over those in its configuration.
+inline constexpr char kStandbyAddressSetting[] = "mpp.standby_address";
+
 // A binary COPY of the record table, which a data node loads when it creates the table.
 inline constexpr char kRestoredRecordsFileName[] = "mpp_restored_records";
 

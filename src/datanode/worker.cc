@@ -15,11 +15,11 @@ extern "C" {
 
 namespace mpp {
 
-void register_worker(const char* name, const char* function_name, bool starts_on_mirror) {
+void register_worker(const char* name, const char* function_name, bool starts_in_recovery) {
   BackgroundWorker worker{};
   worker.bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION;
   worker.bgw_start_time =
-      starts_on_mirror ? BgWorkerStart_ConsistentState : BgWorkerStart_RecoveryFinished;
+      starts_in_recovery ? BgWorkerStart_ConsistentState : BgWorkerStart_RecoveryFinished;
   worker.bgw_restart_time = 1;
   strlcpy(worker.bgw_name, name, sizeof worker.bgw_name);
   strlcpy(worker.bgw_type, name, sizeof worker.bgw_type);
@@ -28,10 +28,10 @@ void register_worker(const char* name, const char* function_name, bool starts_on
   RegisterBackgroundWorker(&worker);
 }
 
-void connect_worker() {
+void connect_worker(const char* database_name) {
   pqsignal(SIGHUP, SignalHandlerForConfigReload);
   BackgroundWorkerUnblockSignals();
-  BackgroundWorkerInitializeConnection("postgres", nullptr, 0);
+  BackgroundWorkerInitializeConnection(database_name, nullptr, 0);
   // The settings meant for sessions are the same on all servers, and must not affect a worker.
   for (const auto& [name, value] : {std::pair{"default_transaction_isolation", "read committed"},
                                     {"default_transaction_read_only", "off"},

@@ -13,11 +13,12 @@ namespace mpp {
 inline constexpr char kTemporaryDirectory[] = "pgsql_tmp_mpp";
 
 // Called from _PG_init. The worker starts after recovery, and again a second after it exits.
-// With `starts_on_mirror`, it also runs on a server that replays another one's WAL.
-void register_worker(const char* name, const char* function_name, bool starts_on_mirror = false);
+// With `starts_in_recovery`, it also runs on a server that replays another one's WAL.
+void register_worker(const char* name, const char* function_name, bool starts_in_recovery = false);
 
-// Unblocks signals and connects to the database. Reports errors with ereport.
-void connect_worker();
+// Unblocks signals and connects to the database, or to none if `database_name` is null. Reports
+// errors with ereport.
+void connect_worker(const char* database_name = "postgres");
 
 // Commits if `function` returns, and aborts if it throws.
 void run_in_transaction(absl::FunctionRef<void()> function);

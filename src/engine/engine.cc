@@ -2,10 +2,13 @@
 
 #include <mutex>
 
+#include "common/backup_and_standby.h"
 #include "common/log.h"
+#include "common/serialization.h"
 #include "engine/protocol.h"
 #include "engine/store/store_service.h"
 #include "network/tcp_mesh.h"
+#include "transaction/succession/vote_file.h"
 
 namespace mpp {
 namespace {
@@ -17,9 +20,11 @@ class NodeEngine final : public Engine {
              HostEvaluator& host_evaluator)
       : mesh_(std::make_unique<TcpMesh>(
             options.mesh,
-            MeshCallbacks{.on_message = std::bind_front(&NodeEngine::handle_message, this),
-                          .on_connect = [](NodeIndex) {},
-                          .on_disconnect = std::bind_front(&NodeEngine::handle_disconnect, this)})),
+            MeshCallbacks{
+                .on_message = std::bind_front(&NodeEngine::handle_message, this),
+                .on_connect = [](NodeIndex) {},
+                .on_disconnect = std::bind_front(&NodeEngine::handle_disconnect, this),
+                .answer_candidate = std::bind_front(&NodeEngine::answer_candidate, this)})),
         store_(options, durable_store, *mesh_),
         queries_(QueryManager::create(options.mesh, *mesh_, options.queries, host_evaluator,
                                       std::bind_front(&StoreService::capture_tables, &store_),
@@ -90,6 +95,11 @@ class NodeEngine final : public Engine {
     queries_->handle_disconnect(node_index, reason);
     if (node_index != kCoordinatorIndex) return store_.handle_peer_disconnect(node_index, reason);
     store_.handle_coordinator_disconnect();
+  }
+
+  [[nodiscard]] std::string answer_candidate(std::string_view request) const {
+    return serialize(VoteReply{cast_vote(kVoteFileName, deserialize<VoteRequest>(request)),
+                               store_.get_incarnation()});
   }
 
   // Recursive, because a change of terms reports disconnects at once.

@@ -1,5 +1,5 @@
 #include "coordinator/coordinator.h"
-#include "coordinator/succession/result_gate.h"
+#include "coordinator/succession/succession_worker.h"
 #include "datanode/datanode.h"
 #include "host/copy_fence.h"
 #include "host/locale_data.h"
@@ -28,7 +28,7 @@ void _PG_init() {
     mpp::initialize_queries();
     mpp::initialize_loads();
     mpp::initialize_modifications();
-    mpp::install_result_gate();
+    mpp::initialize_succession();
     // Only the coordinator defines every setting, and all servers share one configuration.
     MarkGUCPrefixReserved("mpp");
   }

@@ -3,6 +3,7 @@
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
+#include <asio/connect.hpp>
 #include <asio/read.hpp>
 #include <asio/use_awaitable.hpp>
 #include <asio/write.hpp>
@@ -18,7 +19,7 @@ using asio::ip::tcp;
 
 constexpr std::array<char, 4> kMagic = {'P', 'M', 'P', 'P'};
 
-// The size and the first two fields are the same in all versions.
+// The first two fields are the same in all versions.
 struct Hello {
   std::array<char, 4> magic = kMagic;
   uint32_t version = kProtocolVersion;
@@ -27,6 +28,7 @@ struct Hello {
   bool is_encryption_required = false;
   Digest nonce{};
   uint64_t terms_hash = 0;
+  CoordinatorIdentity coordinator;
 };
 
 std::string describe_node(NodeIndex node_index) {
@@ -39,20 +41,40 @@ Hello make_hello(const tcp::socket& socket, const MeshOptions& options, uint64_t
               .node_count = static_cast<uint16_t>(options.data_nodes.size()),
               .is_encryption_required = options.is_loopback_encrypted ||
                                         !socket.remote_endpoint().address().is_loopback(),
-              .terms_hash = terms_hash};
+              .terms_hash = terms_hash,
+              .coordinator = options.coordinator};
   if (RAND_bytes(hello.nonce.data(), hello.nonce.size()) != 1) {
     throw_error(sqlstate::kInternalError, "could not generate a random nonce");
   }
   return hello;
 }
 
-void validate_hello(const Hello& peer, const Hello& own, std::optional<NodeIndex> expected_index) {
-  constexpr std::string_view kCode = sqlstate::kProtocolViolation;
-  if (peer.magic != kMagic) throw_error(kCode, "the peer is not a pg_mpp node");
-  if (peer.version != own.version) {
-    throw_error(kCode, "the peer has protocol version {}, but this node has version {}",
-                peer.version, own.version);
+// The size of the message depends on the version, which is therefore checked first.
+asio::awaitable<void> read_hello(tcp::socket& socket, std::string& bytes) {
+  constexpr size_t kPrefixBytes = sizeof Hello::magic + sizeof Hello::version;
+  co_await asio::async_read(socket, asio::buffer(bytes, kPrefixBytes), use_awaitable);
+  ByteReader reader(bytes);
+  if (reader.read<decltype(Hello::magic)>() != kMagic) {
+    throw_error(sqlstate::kProtocolViolation, "the peer is not a pg_mpp node");
   }
+  if (const auto version = reader.read<uint32_t>(); version != kProtocolVersion) {
+    throw_error(sqlstate::kProtocolViolation,
+                "the peer has protocol version {}, but this node has version {}", version,
+                kProtocolVersion);
+  }
+  co_await asio::async_read(socket, asio::buffer(bytes) + kPrefixBytes, use_awaitable);
+}
+
+void validate_hello(const Hello& peer, const Hello& own, const HandshakeOptions& options) {
+  constexpr std::string_view kCode = sqlstate::kProtocolViolation;
+  if (peer.node_index == kCandidateIndex || own.node_index == kCandidateIndex) return;
+  if (const auto& connected = options.connected_coordinator;
+      connected && peer.node_index == kCoordinatorIndex &&
+      peer.coordinator.epoch_id != connected->epoch_id &&
+      peer.coordinator.timeline <= connected->timeline) {
+    throw_error(sqlstate::kConnectionFailure, "this node is connected to another coordinator");
+  }
+  const std::optional<NodeIndex> expected_index = options.expected_peer_index;
   if (peer.node_count != own.node_count) {
     throw_error(kCode, "mpp.data_nodes has {} entries on the peer, but {} on this node",
                 peer.node_count, own.node_count);
@@ -123,28 +145,61 @@ asio::awaitable<void> run_tls_handshake(tcp::socket& socket, TlsSession& tls) {
 
 }  // namespace
 
+asio::awaitable<void> connect_socket(tcp::socket& socket, const Endpoint& endpoint) {
+  asio::error_code error;
+  const auto address = asio::ip::make_address(endpoint.host, error);
+  if (!error) {
+    co_await socket.async_connect({address, endpoint.port}, use_awaitable);
+    co_return;
+  }
+  // Asio's resolver thread inherits the blocked signals of the network thread.
+  tcp::resolver resolver(socket.get_executor());
+  const auto addresses =
+      co_await resolver.async_resolve(endpoint.host, std::to_string(endpoint.port), use_awaitable);
+  co_await asio::async_connect(socket, addresses, use_awaitable);
+}
+
+void close_socket(const std::weak_ptr<tcp::socket>& reference) {
+  asio::error_code ignored;
+  if (const auto socket = reference.lock()) socket->close(ignored);
+}
+
+void close_socket_at_deadline(std::weak_ptr<tcp::socket> reference, asio::steady_timer& deadline) {
+  deadline.async_wait([reference = std::move(reference)](const asio::error_code& error) {
+    if (!error) close_socket(reference);
+  });
+}
+
 asio::awaitable<HandshakeResult> run_handshake(tcp::socket& socket, const MeshOptions& options,
-                                               uint64_t terms_hash,
-                                               std::optional<NodeIndex> expected_peer_index) {
-  const bool is_client = expected_peer_index.has_value();
-  const Hello own = make_hello(socket, options, terms_hash);
+                                               HandshakeOptions handshake_options) {
+  const bool is_client =
+      handshake_options.expected_peer_index || options.node_index == kCandidateIndex;
+  const Hello own = make_hello(socket, options, handshake_options.terms_hash);
   const std::string own_bytes = serialize(own);
   std::string peer_bytes(own_bytes.size(), '\0');
   co_await asio::async_write(socket, asio::buffer(own_bytes), use_awaitable);
-  co_await asio::async_read(socket, asio::buffer(peer_bytes), use_awaitable);
+  co_await read_hello(socket, peer_bytes);
   const auto peer = deserialize<Hello>(peer_bytes);
-  validate_hello(peer, own, expected_peer_index);
+  validate_hello(peer, own, handshake_options);
 
   const std::string transcript = is_client ? own_bytes + peer_bytes : peer_bytes + own_bytes;
   co_await exchange_proofs(socket, options.secret, transcript, is_client);
 
-  HandshakeResult result{.peer_index = peer.node_index};
+  HandshakeResult result{.peer_index = peer.node_index, .coordinator = peer.coordinator};
   if (own.is_encryption_required || peer.is_encryption_required) {
     result.tls = std::make_unique<TlsSession>(derive_digest(options.secret, "tlskey", transcript),
                                               is_client);
     co_await run_tls_handshake(socket, *result.tls);
   }
   co_return result;
+}
+
+std::shared_ptr<Connection> make_connection(tcp::socket socket, HandshakeResult handshake,
+                                            Connection::Callbacks callbacks) {
+  auto& io_context = static_cast<asio::io_context&>(socket.get_executor().context());
+  const asio::generic::stream_protocol protocol(socket.local_endpoint().protocol());
+  return std::make_shared<Connection>(Connection::Socket(io_context, protocol, socket.release()),
+                                      std::move(handshake.tls), std::move(callbacks));
 }
 
 }  // namespace mpp

@@ -1,13 +1,15 @@
 #pragma once
 
-// Mutual authentication of a new TCP connection; README.md specifies the messages.
+// Opens a TCP connection and authenticates both ends; README.md specifies the messages.
 
 #include <asio/awaitable.hpp>
 #include <asio/ip/tcp.hpp>
+#include <asio/steady_timer.hpp>
 
 #include <memory>
 #include <optional>
 
+#include "network/connection.h"
 #include "network/mesh.h"
 #include "network/tls_session.h"
 
@@ -16,8 +18,22 @@ namespace mpp {
 // Must change whenever the encoding of a frame, a control message or a plan changes in a release.
 inline constexpr uint32_t kProtocolVersion = 1;
 
+// The node index of a CandidateClient, which may connect to any data node.
+inline constexpr NodeIndex kCandidateIndex = kCoordinatorIndex - 1;
+
+struct HandshakeOptions {
+  // Set on the side that connected, unless that is a candidate.
+  std::optional<NodeIndex> expected_peer_index;
+  // Two data nodes must have the same value.
+  uint64_t terms_hash = 0;
+  // Set on a data node that has a connection to a coordinator.
+  std::optional<CoordinatorIdentity> connected_coordinator;
+};
+
 struct HandshakeResult {
   NodeIndex peer_index = 0;
+  // Only if the peer is a coordinator.
+  CoordinatorIdentity coordinator;
   // Null if the connection is not encrypted.
   std::unique_ptr<TlsSession> tls;
 };
@@ -25,12 +41,20 @@ struct HandshakeResult {
 // Stands for the terms of a data node that the coordinator has not accepted.
 inline constexpr uint64_t kUnknownTermsHash = UINT64_MAX;
 
-// Two data nodes must have the same `terms_hash`.
-// `expected_peer_index` is set on the side that connected. Throws an exception that names the
-// cause. Reads only messages of a fixed size until the peer is authenticated. The caller sets the
-// timeout.
+asio::awaitable<void> connect_socket(asio::ip::tcp::socket& socket, const Endpoint& endpoint);
+void close_socket(const std::weak_ptr<asio::ip::tcp::socket>& reference);
+// Makes the pending operations of the socket fail if `deadline` expires.
+void close_socket_at_deadline(std::weak_ptr<asio::ip::tcp::socket> reference,
+                              asio::steady_timer& deadline);
+
+// Throws an exception that names the cause. Reads only messages of a fixed size until the peer is
+// authenticated. The caller sets the timeout.
 asio::awaitable<HandshakeResult> run_handshake(asio::ip::tcp::socket& socket,
-                                               const MeshOptions& options, uint64_t terms_hash,
-                                               std::optional<NodeIndex> expected_peer_index);
+                                               const MeshOptions& options,
+                                               HandshakeOptions handshake_options);
+
+// Returns a connection that has not been started.
+std::shared_ptr<Connection> make_connection(asio::ip::tcp::socket socket, HandshakeResult handshake,
+                                            Connection::Callbacks callbacks);
 
 }  // namespace mpp

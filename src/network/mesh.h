@@ -17,6 +17,15 @@ struct Endpoint {
   uint16_t port = 0;
 };
 
+// While a data node has a connection to a coordinator, it accepts another one only from the same
+// dispatcher or from a promoted standby. A replaced or cloned coordinator thus disturbs nothing.
+struct CoordinatorIdentity {
+  // Increases with every promotion.
+  uint32_t timeline = 0;
+  // Identifies one run of the dispatcher.
+  uint64_t epoch_id = 0;
+};
+
 struct MeshOptions {
   NodeIndex node_index = kCoordinatorIndex;
   std::vector<Endpoint> data_nodes;
@@ -27,6 +36,8 @@ struct MeshOptions {
   std::chrono::milliseconds peer_timeout{5000};
   // Connections between machines always use TLS; this extends it to loopback connections.
   bool is_loopback_encrypted = false;
+  // The coordinator only.
+  CoordinatorIdentity coordinator;
   // Empty, or the second server of each node, which is its primary in odd terms.
   std::vector<Endpoint> mirrors;
   // Whether this server is mirrors[node_index].
@@ -41,6 +52,9 @@ struct MeshCallbacks {
   // Optional. An attempt to connect to the node failed; it is repeated. The SQLSTATE is
   // kConnectionFailure unless the configuration of the two nodes does not match.
   std::function<void(NodeIndex, const ErrorInfo&)> on_connect_failure;
+  // Data nodes only. Returns the reply to the request of a CandidateClient, or throws. Requests are
+  // rare, so it may wait for the disk.
+  std::function<std::string(std::string_view request)> answer_candidate;
 };
 
 // One authenticated TCP connection to every other node, with heartbeats and reconnection. The

@@ -16,6 +16,8 @@
 #include <random>
 #include <thread>
 
+#include "network/candidate_client.h"
+
 namespace mpp {
 namespace {
 
@@ -36,7 +38,9 @@ class TestNode {
              .on_disconnect = [this](NodeIndex,
                                      const std::string& reason) { record(disconnections, reason); },
              .on_connect_failure =
-                 [this](NodeIndex, const ErrorInfo& error) { record(failures, error.message); }})) {
+                 [this](NodeIndex, const ErrorInfo& error) { record(failures, error.message); },
+             .answer_candidate =
+                 [](std::string_view request) { return fmt::format("re: {}", request); }})) {
     mesh->start();
   }
   ~TestNode() { mesh.reset(); }
@@ -180,6 +184,32 @@ class MeshTest : public testing::TestWithParam<bool> {
   std::vector<Endpoint> endpoints_;
 };
 
+TEST_P(MeshTest, AnswersACandidateWithoutDisplacingTheCoordinator) {
+  TestNode node(make_options(0));
+  const TestNode coordinator(make_options(kCoordinatorIndex));
+  node.wait_for(&TestNode::connections);
+  CandidateClient client(make_options(kCoordinatorIndex), "vote");
+  while (!client.get_replies()[0]) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  EXPECT_THAT(client.get_replies(), testing::ElementsAre("re: vote", std::nullopt));
+  EXPECT_THAT(node.wait_for(&TestNode::disconnections, 0), testing::IsEmpty());
+}
+
+TEST_P(MeshTest, OnlyAHigherTimelineDisplacesACoordinator) {
+  TestNode node(make_options(0));
+  MeshOptions options = make_options(kCoordinatorIndex);
+  options.coordinator = {.timeline = 2, .epoch_id = 1};
+  TestNode coordinator(options);
+  node.wait_for(&TestNode::connections);
+  for (const uint32_t timeline : {1, 2}) {
+    options.coordinator = {.timeline = timeline, .epoch_id = 2};
+    EXPECT_THAT(get_handshake_failure(options), Not(testing::IsEmpty()));
+  }
+  EXPECT_THAT(node.wait_for(&TestNode::disconnections, 0), testing::IsEmpty());
+  options.coordinator.timeline = 3;
+  const TestNode successor(options);
+  coordinator.wait_for(&TestNode::disconnections);
+}
+
 TEST_P(MeshTest, DeliversMessagesOfConcurrentThreadsInOrder) {
   constexpr size_t kThreadCount = 4;
   constexpr size_t kMessageCount = 300;
@@ -304,7 +334,7 @@ TEST_P(MeshTest, WrongVersionNamesBothVersions) {
   reservations_.front().listen();
   TestNode peer(make_options(1));
   tcp::socket socket = reservations_.front().accept();
-  std::string hello(53, '\0');
+  std::string hello(65, '\0');
   asio::read(socket, asio::buffer(hello));
   hello[4] = 99;
   asio::write(socket, asio::buffer(hello));
@@ -316,7 +346,7 @@ TEST_P(MeshTest, RandomAndSilentClientsGetNothingAndBlockNobody) {
   std::mt19937_64 random(1);
   for (int iteration = 0; iteration < 50; ++iteration) {
     tcp::socket socket = connect_raw_socket();
-    std::string bytes(53, '\0');
+    std::string bytes(65, '\0');
     asio::read(socket, asio::buffer(bytes));
     // A valid greeting of the coordinator, followed by a random proof.
     bytes[8] = bytes[9] = '\xFF';
@@ -327,7 +357,7 @@ TEST_P(MeshTest, RandomAndSilentClientsGetNothingAndBlockNobody) {
   }
   std::vector<tcp::socket> silent_sockets;
   for (int index = 0; index < 100; ++index) silent_sockets.push_back(connect_raw_socket());
-  EXPECT_LE(read_until_closed(silent_sockets.front()).size(), 53);
+  EXPECT_LE(read_until_closed(silent_sockets.front()).size(), 65);
 
   TestNode coordinator(make_options(kCoordinatorIndex));
   EXPECT_THAT(node.wait_for(&TestNode::connections), testing::ElementsAre(kCoordinatorIndex));

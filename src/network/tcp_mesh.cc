@@ -4,7 +4,6 @@
 
 #include <asio/as_tuple.hpp>
 #include <asio/co_spawn.hpp>
-#include <asio/connect.hpp>
 #include <asio/detached.hpp>
 #include <asio/use_awaitable.hpp>
 
@@ -38,25 +37,6 @@ void configure_socket(tcp::socket& socket) {
   constexpr int kNotSentLowWatermarkOption = 25;  // TCP_NOTSENT_LOWAT; not in old C libraries.
   setsockopt(socket.native_handle(), IPPROTO_TCP, kNotSentLowWatermarkOption, &kUnsentBytes,
              sizeof kUnsentBytes);
-}
-
-asio::awaitable<void> connect_socket(tcp::socket& socket, const Endpoint& endpoint) {
-  asio::error_code error;
-  const auto address = asio::ip::make_address(endpoint.host, error);
-  if (!error) {
-    co_await socket.async_connect({address, endpoint.port}, use_awaitable);
-    co_return;
-  }
-  // Asio's resolver thread inherits the blocked signals of the network thread.
-  tcp::resolver resolver(socket.get_executor());
-  const auto addresses =
-      co_await resolver.async_resolve(endpoint.host, std::to_string(endpoint.port), use_awaitable);
-  co_await asio::async_connect(socket, addresses, use_awaitable);
-}
-
-void close_socket(const std::weak_ptr<tcp::socket>& reference) {
-  asio::error_code ignored;
-  if (const auto socket = reference.lock()) socket->close(ignored);
 }
 
 }  // namespace
@@ -274,9 +254,7 @@ asio::awaitable<void> TcpMesh::keep_connected(Peer& peer) {
 
 asio::awaitable<void> TcpMesh::establish_connection(std::shared_ptr<Socket> socket, Peer* peer) {
   asio::steady_timer deadline(io_context_, options_.peer_timeout);
-  deadline.async_wait([reference = std::weak_ptr(socket)](const asio::error_code& error) {
-    if (!error) close_socket(reference);
-  });
+  close_socket_at_deadline(socket, deadline);
   HandshakeResult handshake;
   try {
     std::optional<NodeIndex> expected_peer_index;
@@ -290,7 +268,9 @@ asio::awaitable<void> TcpMesh::establish_connection(std::shared_ptr<Socket> sock
       if (peer->term != term) throw asio::system_error(asio::error::operation_aborted);
     }
     configure_socket(*socket);
-    handshake = co_await run_handshake(*socket, options_, terms_hash_, expected_peer_index);
+    HandshakeOptions handshake_options{expected_peer_index, terms_hash_};
+    if (peers_.back().connection) handshake_options.connected_coordinator = connected_coordinator_;
+    handshake = co_await run_handshake(*socket, options_, handshake_options);
     if (!socket->is_open()) throw asio::system_error(asio::error::operation_aborted);
   } catch (const asio::system_error& error) {
     if (std::chrono::steady_clock::now() >= deadline.expiry()) {
@@ -302,15 +282,34 @@ asio::awaitable<void> TcpMesh::establish_connection(std::shared_ptr<Socket> sock
                 error.code() == asio::error::eof ? "the peer closed the connection in the handshake"
                                                  : error.code().message());
   }
-  install_connection(std::move(*socket), std::move(handshake));
+  if (handshake.peer_index == kCandidateIndex) {
+    co_await serve_candidate(std::move(*socket), std::move(handshake));
+  } else {
+    install_connection(std::move(*socket), std::move(handshake));
+  }
+}
+
+asio::awaitable<void> TcpMesh::serve_candidate(Socket socket, HandshakeResult handshake) {
+  asio::steady_timer deadline(io_context_, options_.peer_timeout);
+  std::shared_ptr<Connection> connection;
+  connection = make_connection(std::move(socket), std::move(handshake),
+                               {.on_frame =
+                                    [&](const FrameHeader&, const std::string& request) {
+                                      connection->send({.kind = FrameKind::kControl},
+                                                       callbacks_.answer_candidate(request));
+                                    },
+                                .on_close = [&](const std::string&) { deadline.cancel(); }});
+  connection->start();
+  co_await deadline.async_wait(kWithErrorCode);
+  connection->close("the request has ended");
 }
 
 void TcpMesh::install_connection(Socket socket, HandshakeResult handshake) {
   Peer& peer = get_peer(handshake.peer_index);
   disconnect(peer.node_index, "the peer opened a new connection");
-  const asio::generic::stream_protocol protocol(socket.local_endpoint().protocol());
-  const auto connection = std::make_shared<Connection>(
-      Connection::Socket(io_context_, protocol, socket.release()), std::move(handshake.tls),
+  if (peer.node_index == kCoordinatorIndex) connected_coordinator_ = handshake.coordinator;
+  const auto connection = make_connection(
+      std::move(socket), std::move(handshake),
       Connection::Callbacks{
           .on_frame = [this, &peer](
                           const FrameHeader& header,

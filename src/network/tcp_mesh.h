@@ -78,6 +78,7 @@ class TcpMesh : public Mesh {
   asio::awaitable<void> keep_connected(Peer& peer);
   // Connects `socket` first if `peer` is set.
   asio::awaitable<void> establish_connection(std::shared_ptr<Socket> socket, Peer* peer);
+  asio::awaitable<void> serve_candidate(Socket socket, HandshakeResult handshake);
   void install_connection(Socket socket, HandshakeResult handshake);
   void handle_close(Peer& peer, const std::string& reason);
 
@@ -94,6 +95,8 @@ class TcpMesh : public Mesh {
   // Accepted and not yet authenticated, oldest first.
   std::list<std::weak_ptr<Socket>> accepted_sockets_;
   std::string last_rejection_;
+  // On a data node: the peer of the current or last connection to a coordinator.
+  CoordinatorIdentity connected_coordinator_;
   uint64_t terms_hash_ = options_.mirrors.empty() ? 0 : kUnknownTermsHash;
   std::thread thread_;
 };

@@ -1,4 +1,4 @@
-"""A cluster with a standby coordinator on four loopback addresses, which stand for machines.
+"""A cluster with a standby coordinator on several loopback addresses, which stand for machines.
 
 Each host has its own cluster directory, so mppctl cannot signal the servers of another one.
 """
@@ -20,12 +20,18 @@ from harness.waiting import wait_until
 class Hosts:
     """`coordinator` and `standby` are the servers that act in these roles."""
 
-    def __init__(self, directory: Path, has_mirrors: bool = False) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        has_mirrors: bool = False,
+        node_count: int = 2,
+        settings: dict[str, str] | None = None,
+    ) -> None:
         directory.mkdir()
         self._directory = directory
-        self._ports = PortReservation(10)
+        self._ports = PortReservation(2 + 4 * node_count)
         self._config_path = directory / "cluster.toml"
-        settings = {**TEST_SETTINGS, "mpp.peer_timeout": "3s"}
+        settings = {**TEST_SETTINGS, "mpp.peer_timeout": "3s", **(settings or {})}
         self._lines = [
             'secret = "0123456789abcdef"\npassword = "password"',
             f"mirrors = {str(has_mirrors).lower()}\n[settings]",
@@ -35,7 +41,8 @@ class Hosts:
         self.coordinator = self._add_node("[coordinator]", "coordinator", 1, 0)
         self.standby = self._add_node("[standby]", "standby", 2, 1)
         self.data_nodes = [
-            self._add_node("[[data]]", f"data{index}", 3 + index, 2 + 2 * index) for index in (0, 1)
+            self._add_node("[[data]]", f"data{index}", 3 + index, 2 + 2 * index)
+            for index in range(node_count)
         ]
         for index in (0, 1) if has_mirrors else ():
             header = f'[[mirror]]\nof = "data{index}"'
@@ -57,9 +64,11 @@ class Hosts:
 
     def start(self, command: str = "start", *arguments: object) -> None:
         """Runs the command on all hosts at once."""
-        runs = [run_in_background(self.run, command, node, *arguments) for node in self.nodes[:4]]
+        nodes = [self.coordinator, self.standby, *self.data_nodes]
+        runs = [run_in_background(self.run, command, node, *arguments) for node in nodes]
         errors = [str(error) for run in runs if (error := run.exception())]
         assert not errors
+        self.wait_for_attachment()
 
     def run(
         self, command: str, node: Node, *arguments: object, check: bool = True
@@ -68,6 +77,13 @@ class Hosts:
         directory = node.data_directory.parent
         layout = ("--dir", directory, "--config", self._config_path, "--host", directory.name)
         return run_mppctl(command, *layout, *arguments, check=check)
+
+    def wait_for_attachment(self) -> None:
+        """Waits until the standby has an election record with the current data nodes."""
+        wait_until(
+            lambda: self.execute("SELECT state FROM mpp.standby") == [("attached",)],
+            ignored_errors=(psycopg.Error,),
+        )
 
     def promote(self) -> None:
         self.run("promote", self.standby)

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "common/backup_and_standby.h"
 #include "common/server_location.h"
 #include "mppctl/client_access.h"
 #include "mppctl/replication.h"
@@ -69,6 +70,9 @@ void configure_server(const ClusterConfig& config, const Server& server,
   const fs::path& directory = server.get_data_directory();
   Settings settings = compute_settings(config, server.get_node(), context.runtime);
   settings[mpp::kServerLocationSetting] = mpp::describe_server_location(directory);
+  if (settings.contains("primary_conninfo")) {
+    settings["primary_conninfo"] += read_first_line(directory / mpp::kReplicaNameSuffixFileName);
+  }
   write_file(directory / kSettingsFileName, format_settings(settings), 0600, context.account);
   write_file(directory / "mpp_secret", config.secret + "\n", 0600, context.account);
   upgrade_client_rules(directory, context.account);

@@ -75,9 +75,8 @@ void add_commands(CLI::App& application, Options& options) {
       add_cluster_command(application, "promote", "Make this machine's standby the coordinator",
                           promote_standby, options);
   CLI::App* detach = add_cluster_command(
-      application, "detach-standby",
-      "Restart this machine's coordinator so that it commits without its standby", detach_standby,
-      options);
+      application, "detach-standby", "Make this machine's coordinator commit without its standby",
+      detach_standby, options);
   CLI::App* attach = add_cluster_command(
       application, "attach-standby",
       "Replace this machine's standby or former coordinator by a copy of the coordinator",

@@ -1,24 +1,23 @@
 #include "mppctl/standby.h"
 
 #include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <random>
 
 #include "common/backup_and_standby.h"
 #include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
-#include "mppctl/election.h"
 #include "mppctl/replication.h"
+#include "transaction/succession/succession_state.h"
 
 namespace mppctl {
 namespace {
 
-// Exists on a standby from the moment at which it has every acknowledged commit. Its content is
-// the attachment id, which the coordinator has in this setting of postgresql.auto.conf.
-constexpr char kAttachedFileName[] = "mpp_standby_attached";
-constexpr char kAttachmentIdSetting[] = "mppctl.attachment_id";
+using mpp::kAttachedFileName;
+using mpp::SuccessionRole;
+
 constexpr char kAutomaticSettingsFileName[] = "postgresql.auto.conf";
 // The partner is only asked in order to catch mistakes, so its silence must not delay a promotion.
 constexpr int kProbeTimeoutSeconds = 1;
@@ -26,29 +25,48 @@ constexpr int kProbeTimeoutSeconds = 1;
 constexpr int kAttachProbeTimeoutSeconds = 15;
 constexpr int kConnectTimeoutSeconds = 5;
 constexpr std::chrono::seconds kNodeWaitTimeout{15};
+constexpr std::chrono::seconds kElectionTimeout{30};
 
 bool has_file(const Server& server, const char* name) {
   return fs::exists(server.get_data_directory() / name);
 }
 
-// Returns "" unless the server is an attached standby.
-std::string read_standby_attachment_id(const Server& server) {
-  return read_file(server.get_data_directory() / kAttachedFileName).value_or("");
+std::optional<SuccessionRole> read_succession_role(const Server& server) {
+  const auto state = mpp::read_succession_state(server.get_data_directory());
+  return state ? std::optional(state->role) : std::nullopt;
 }
 
-// Returns "" unless the server is a coordinator whose standby may be attached.
-std::string parse_coordinator_attachment_id(std::string_view automatic_settings) {
-  for (std::string_view line : absl::StrSplit(automatic_settings, '\n')) {
-    if (absl::ConsumePrefix(&line, fmt::format("{} = '", kAttachmentIdSetting))) {
-      return std::string(absl::StripSuffix(line, "'"));
-    }
+// Returns "complete", "lost" or "timeout".
+std::string run_succession_command(Connection& connection, const char* command,
+                                   Clock::time_point deadline) {
+  const auto timeout = std::chrono::ceil<std::chrono::seconds>(deadline - Clock::now());
+  return connection.fetch_value(fmt::format("SELECT mpp.run_succession_command('{}', {})", command,
+                                            std::max<int64_t>(timeout.count(), 1)));
+}
+
+// Makes the server of `connection`, which is `node`, continue without its partner.
+void win_election(const ClusterConfig& config, const NodeConfig& node, Connection& connection,
+                  bool is_forced, Clock::time_point deadline) {
+  const std::string result =
+      run_succession_command(connection, is_forced ? "force_alone" : "continue_alone",
+                             std::min(deadline, Clock::now() + kElectionTimeout));
+  if (result == "lost") {
+    throw_error(
+        "the data nodes have chosen node \"{0}\" to commit alone, so node \"{1}\" is not attached "
+        "and lacks commits; \"mppctl attach-standby --node {1}\" makes it the standby",
+        config.find_partner(node)->name, node.name);
   }
-  return "";
+  if (result == "timeout") {
+    throw_error(
+        "node \"{}\" did not get enough votes of the data nodes\n"
+        "Start or reconnect them. If its partner is certain to stay down, and has not continued "
+        "alone, use --force.",
+        node.name);
+  }
 }
 
 struct PartnerState {
   bool is_replica = false;
-  bool requires_standby = false;
   // Only if it is not a replica.
   uint32_t timeline = 0;
 };
@@ -63,7 +81,7 @@ std::optional<PartnerState> probe_partner(const ClusterConfig& config, const Ser
     if (connection.fetch_value("SELECT pg_is_in_recovery()") == "t") return PartnerState{true};
     const std::string file_name =
         connection.fetch_value("SELECT pg_walfile_name(pg_current_wal_lsn())");
-    return PartnerState{false, !connection.fetch_value("SHOW synchronous_standby_names").empty(),
+    return PartnerState{false,
                         static_cast<uint32_t>(std::stoul(file_name.substr(0, 8), nullptr, 16))};
   } catch (const std::runtime_error&) {
     return std::nullopt;
@@ -125,27 +143,59 @@ Server select_pair_server(const ClusterConfig& config, const fs::path& directory
   return servers[0];
 }
 
-void start_server(Options options, const fs::path& directory, const Server& server) {
-  options.directory = directory;
-  options.config_path.clear();
-  options.node_names = {server.get_node().name};
-  start_cluster(options);
+// Stops the partner if it is on this machine. It can then not continue alone, so the data nodes
+// need not vote. Returns whether that is so, and the partner had `expected_role`.
+bool fence_local_partner(const Server& partner, SuccessionRole expected_role,
+                         Clock::time_point deadline) {
+  if (read_succession_role(partner) != expected_role) return false;
+  partner.stop(true, deadline);
+  return read_succession_role(partner) == expected_role;
 }
 
-void fence_local_partner(const ClusterConfig& config, const fs::path& directory,
-                         const Server& standby, Clock::time_point deadline) {
-  const Server partner(*config.find_partner(standby.get_node()), directory);
-  if (!partner.has_data_directory()) return;
-  write_file(partner.get_data_directory() / mpp::kSupersededFileName, "");
-  partner.stop(true, deadline);
+// Throws unless the coordinator of `connection` is accepted by the data nodes, or `server` has no
+// data that could be needed.
+void check_replacement(const Server& server, const NodeConfig& source, Connection& connection,
+                       Clock::time_point deadline) {
+  const auto is_source_accepted = [&] {
+    return connection.fetch_value(
+               "SELECT bool_or(state = 'up') AND NOT bool_or(state = 'refused') FROM mpp.nodes") ==
+           "t";
+  };
+  if ((has_file(server, kAttachedFileName) ||
+       (server.has_data_directory() && !is_replica(server))) &&
+      !wait_until(is_source_accepted, std::min(deadline, Clock::now() + kNodeWaitTimeout))) {
+    throw_error(
+        "the data of node \"{}\" is not replaced while coordinator \"{}\" has no data node that "
+        "is up, or has one that is refused; see mpp.nodes there",
+        server.get_node().name, source.name);
+  }
+}
+
+// Ends the standby's replication, and the retention of WAL for it.
+void drop_replication_slot(Connection& connection, Clock::time_point deadline) {
+  const std::string statements = fmt::format(
+      "SELECT pg_terminate_backend(active_pid, 1000) {0}; SELECT "
+      "pg_drop_replication_slot(slot_name) {0}",
+      fmt::format("FROM pg_replication_slots WHERE slot_name = '{}'", kSlotName));
+  const auto try_drop = [&] {
+    try {
+      connection.execute_statement(statements.c_str());
+      return true;
+    } catch (const std::runtime_error&) {
+      // The standby has reconnected between the two statements.
+      return false;
+    }
+  };
+  if (!wait_until(try_drop, deadline)) connection.execute_statement(statements.c_str());
 }
 
 // Returns the nodes that are not up. Stops the server if a node proves that it lacks commits.
-std::string wait_for_nodes_after_promotion(Connection& connection, const Server& server,
-                                           Clock::time_point deadline) {
+std::string wait_for_nodes_after_election(Connection& connection, const Server& server,
+                                          Clock::time_point deadline) {
   std::string problems;
-  const auto are_all_up = [&] {
+  const auto are_all_contacted = [&] {
     problems.clear();
+    bool is_connecting = false;
     for (const auto& row : connection.execute_statement(
              "SELECT name, state, last_error FROM mpp.nodes WHERE state <> 'up'")) {
       if (row[1] == "refused" && row[2].starts_with("the coordinator's disk is an old copy")) {
@@ -157,10 +207,11 @@ std::string wait_for_nodes_after_promotion(Connection& connection, const Server&
             server.get_node().name, row[0], row[2]);
       }
       problems += fmt::format("Node \"{}\" is {}: {}\n", row[0], row[1], row[2]);
+      is_connecting |= row[1] == "connecting";
     }
-    return problems.empty();
+    return !is_connecting;
   };
-  wait_until(are_all_up, std::min(deadline, Clock::now() + kNodeWaitTimeout));
+  wait_until(are_all_contacted, std::min(deadline, Clock::now() + kNodeWaitTimeout));
   return problems;
 }
 
@@ -242,56 +293,60 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
     throw_error("standby \"{}\" could not reach its coordinator within --timeout: {}", name,
                 last_error);
   }
-  // The data nodes must confirm that the source is current before the other copy is removed.
-  if ((has_file(server, kAttachedFileName) ||
-       (server.has_data_directory() && !is_replica(server))) &&
-      connection->fetch_value("SELECT bool_or(state = 'up') AND NOT bool_or(state = 'refused') "
-                              "FROM mpp.nodes") != "t") {
-    throw_error(
-        "the data of node \"{}\" is not replaced while coordinator \"{}\" has no data node that "
-        "is up, or has one that is refused; see mpp.nodes there",
-        name, source.name);
-  }
-  // A standby that is replaced by another machine may still be running, and could be promoted.
-  const std::string previous_id = parse_coordinator_attachment_id(connection->fetch_value(
-      fmt::format("SELECT pg_read_file('{}')", kAutomaticSettingsFileName)));
-  if (!previous_id.empty() && previous_id != read_standby_attachment_id(server)) {
-    win_election(config, previous_id, source, is_forced, context.deadline);
-  }
+  // Once the source has won, neither this server nor a standby on another machine can be promoted.
+  // If either has been promoted meanwhile, the source loses, and nothing is overwritten.
+  win_election(config, source, *connection, is_forced, context.deadline);
+  check_replacement(server, source, *connection, context.deadline);
+  const std::optional<std::string> address_statement = connection->fetch_bytes(
+      "SELECT format('ALTER SYSTEM SET %s = %L', $1::text, $2::text)",
+      {mpp::kStandbyAddressSetting,
+       fmt::format("host={} port={}", server.get_node().host, server.get_node().port)});
+  connection->execute_statement(address_statement.value().c_str());
+  connection->execute_statement("SELECT pg_reload_conf()");
   fs::remove(server.get_data_directory() / kAttachedFileName);
   server.stop(true, context.deadline);
   server.check_ports();
   create_replica(server, source, config.secret, context);
+  write_file(server.get_data_directory() / mpp::kReplicaNameSuffixFileName,
+             fmt::format("_{:08x}", std::random_device()()), 0600, context.account);
   configure_server(config, server, context);
   server.start(context);
-
-  const auto wait_for_sender = [&](const std::string& condition) {
-    const std::string query =
-        fmt::format("SELECT count(*) FROM pg_stat_replication WHERE application_name = '{}' AND {}",
-                    name, condition);
-    if (!wait_until([&] { return connection->fetch_value(query) != "0"; }, context.deadline)) {
-      throw_error("standby \"{}\" did not catch up within --timeout; see \"{}\"", name,
-                  server.get_log_path().string());
-    }
-  };
-  wait_for_sender("state = 'streaming'");
-  connection->execute_statement(
-      fmt::format("ALTER SYSTEM SET synchronous_standby_names = '\"{}\"'", name).c_str());
-  connection->execute_statement("SELECT pg_reload_conf()");
-  wait_for_sender("sync_state = 'sync'");
-  // Commits wait for the standby only once the checkpointer has read the setting.
-  connection->execute_statement("CHECKPOINT");
-  wait_for_sender(fmt::format("flush_lsn >= '{}'",
-                              connection->fetch_value("SELECT pg_current_wal_flush_lsn()")));
-  const std::string id =
-      connection->fetch_value("SELECT translate(gen_random_uuid()::text, '-', '')");
-  connection->execute_statement(
-      fmt::format("ALTER SYSTEM SET {} = '{}'", kAttachmentIdSetting, id).c_str());
-  write_file(server.get_data_directory() / kAttachedFileName, id, 0600, context.account);
+  if (run_succession_command(*connection, "attach", context.deadline) != "complete") {
+    throw_error("standby \"{}\" did not catch up within --timeout; see \"{}\"", name,
+                server.get_log_path().string());
+  }
+  write_file(server.get_data_directory() / kAttachedFileName, "", 0600, context.account);
   fmt::print("Node \"{}\" is the synchronous standby of \"{}\".\n", name, source.name);
 }
 
+void wait_for_attachment(const ClusterConfig& config, const std::vector<Server>& servers,
+                         Clock::time_point deadline) {
+  const auto standby = std::ranges::find_if(servers, [](const Server& server) {
+    return server.get_node().is_coordinator() && is_replica(server);
+  });
+  if (standby == servers.end()) return;
+  std::string state;
+  try {
+    Connection connection =
+        connect_to_node(config, *config.find_partner(standby->get_node()), kProbeTimeoutSeconds);
+    const auto is_settled = [&] {
+      state = connection.fetch_value("SELECT max(state) FROM mpp.standby");
+      return state == "attached" || state == "detached";
+    };
+    wait_until(is_settled, std::min(deadline, Clock::now() + kNodeWaitTimeout));
+  } catch (const std::runtime_error&) {
+    // The coordinator attaches the standby when it has started.
+    return;
+  }
+  if (state == "attached") return;
+  fmt::print(stderr,
+             "mppctl: warning: standby \"{}\" is {}; unless it catches up, run "
+             "\"mppctl attach-standby\"\n",
+             standby->get_node().name, state);
+}
+
 void clear_standby_requirement(const fs::path& data_directory) {
+  fs::remove(data_directory / mpp::kSuccessionFileName);
   fs::remove_all(data_directory / "pg_replslot" / kSlotName);
   sync_path(data_directory / "pg_replslot");
   const fs::path path = data_directory / kAutomaticSettingsFileName;
@@ -300,7 +355,8 @@ void clear_standby_requirement(const fs::path& data_directory) {
   std::string content;
   for (const std::string_view line :
        absl::StrSplit(read_file(path).value(), '\n', absl::SkipEmpty())) {
-    if (line.starts_with("synchronous_standby_names") || line.starts_with(kAttachmentIdSetting))
+    if (line.starts_with("synchronous_standby_names") ||
+        line.starts_with(mpp::kStandbyAddressSetting))
       continue;
     content += fmt::format("{}\n", line);
   }
@@ -315,39 +371,29 @@ void promote_standby(const Options& options) {
   const Server server =
       select_pair_server(config, directory, options, "standby coordinator", is_replica);
   const std::string& name = server.get_node().name;
-  const std::optional<PartnerState> partner = probe_partner(config, server);
-  if (!has_file(server, kAttachedFileName) ||
-      (partner && !partner->is_replica && !partner->requires_standby)) {
+  if (!has_file(server, kAttachedFileName)) {
     throw_error("standby \"{}\" is not attached, so it may lack commits and is not promoted", name);
   }
   if (server.get_status().state != "running") {
     throw_error("standby \"{0}\" is not running; run \"mppctl start --node {0}\" first", name);
   }
   Connection connection = connect_to_node(config, server.get_node(), kConnectTimeoutSeconds);
-  win_election(config, read_standby_attachment_id(server), server.get_node(), options.is_forced,
-               deadline);
-  fence_local_partner(config, directory, server, deadline);
-  connection.execute_statement(fmt::format("ALTER SYSTEM RESET {}", kAttachmentIdSetting).c_str());
-  connection.execute_statement("ALTER SYSTEM RESET synchronous_standby_names");
-  connection.execute_statement("SELECT pg_reload_conf()");
-  // The server notices the request only after wal_retrieve_retry_interval, unless a signal wakes
-  // it.
-  connection.execute_statement(
-      "SELECT pg_promote(false); SELECT pg_sleep(0.05); SELECT pg_reload_conf()");
-  if (!wait_until([&] { return connection.fetch_value("SELECT pg_is_in_recovery()") == "f"; },
-                  deadline)) {
+  const Server partner(*config.find_partner(server.get_node()), directory);
+  const bool is_fenced = fence_local_partner(partner, SuccessionRole::kPrimary, deadline);
+  if (is_fenced) write_file(partner.get_data_directory() / mpp::kSupersededFileName, "");
+  win_election(config, server.get_node(), connection, options.is_forced || is_fenced, deadline);
+  if (!wait_until(
+          [&] { return connection.fetch_value("SELECT state FROM mpp.standby") == "detached"; },
+          deadline)) {
     throw_error(
         "standby \"{}\" is still replaying WAL after --timeout ({} s); its promotion goes on", name,
         options.timeout_seconds);
   }
-  fs::remove(server.get_data_directory() / kAttachedFileName);
-  const std::string problems = wait_for_nodes_after_promotion(connection, server, deadline);
+  const std::string problems = wait_for_nodes_after_election(connection, server, deadline);
   fmt::print("Node \"{}\" is the coordinator, at host {} port {}. It has no standby.\n{}", name,
              server.get_node().host, server.get_node().port, problems);
 }
 
-// The restart begins an epoch that the standby cannot receive without its replication slot. The
-// data nodes therefore refuse the standby if it is promoted later.
 void detach_standby(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
   const ClusterConfig config = read_stored_config(directory);
@@ -359,27 +405,29 @@ void detach_standby(const Options& options) {
                          });
   const NodeConfig* partner = config.find_partner(server.get_node());
   if (partner == nullptr) throw_error("the cluster has no standby coordinator");
-  {
-    const FileDescriptor lock = lock_directory(directory);
-    const auto deadline = Clock::now() + std::chrono::seconds(options.timeout_seconds);
-    if (const Server local(*partner, directory); is_replica(local)) {
-      fs::remove(local.get_data_directory() / kAttachedFileName);
-      local.stop(true, deadline);
-    }
-    if (const std::string id = parse_coordinator_attachment_id(
-            read_file(server.get_data_directory() / kAutomaticSettingsFileName).value());
-        !id.empty()) {
-      win_election(config, id, server.get_node(), options.is_forced, deadline);
-    }
-    if (server.get_status().state == "running") {
-      // The shutdown would wait for a standby that does not answer.
-      connect_to_node(config, server.get_node(), kConnectTimeoutSeconds)
-          .execute_statement("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots");
-    }
-    server.stop(false, deadline);
-    clear_standby_requirement(server.get_data_directory());
+  const FileDescriptor lock = lock_directory(directory);
+  const LaunchContext context = make_launch_context(config, directory, options);
+  const Server standby(*partner, directory);
+  const bool is_fenced = fence_local_partner(standby, SuccessionRole::kStandby, context.deadline);
+  if (is_fenced) {
+    fs::remove(standby.get_data_directory() / kAttachedFileName);
+    fs::remove(standby.get_data_directory() / mpp::kSuccessionFileName);
+    sync_path(standby.get_data_directory());
   }
-  start_server(options, directory, server);
+  const bool was_stopped = !server.get_status().pid;
+  if (was_stopped) configure_server(config, server, context);
+  server.start(context);
+  Connection connection = connect_to_node(config, server.get_node(), kConnectTimeoutSeconds);
+  try {
+    win_election(config, server.get_node(), connection, options.is_forced || is_fenced,
+                 context.deadline);
+  } catch (const std::runtime_error&) {
+    if (was_stopped) server.stop(true, context.deadline);
+    throw;
+  }
+  drop_replication_slot(connection, context.deadline);
+  fmt::print("Node \"{}\" commits without a standby.\n{}", server.get_node().name,
+             wait_for_nodes_after_election(connection, server, context.deadline));
 }
 
 void attach_standby(const Options& options) {
@@ -393,7 +441,10 @@ void attach_standby(const Options& options) {
       });
   Options start_options = options;
   start_options.is_attaching_standby = true;
-  start_server(start_options, directory, server);
+  start_options.directory = directory;
+  start_options.config_path.clear();
+  start_options.node_names = {server.get_node().name};
+  start_cluster(start_options);
 }
 
 }  // namespace mppctl

@@ -31,6 +31,11 @@ std::optional<Server> extract_unattached_standby(const ClusterConfig& config,
 void create_standby(const ClusterConfig& config, const Server& server, const LaunchContext& context,
                     bool is_forced);
 
+// If one of the started `servers` is a standby, waits briefly until its coordinator has attached it
+// again, and warns otherwise.
+void wait_for_attachment(const ClusterConfig& config, const std::vector<Server>& servers,
+                         Clock::time_point deadline);
+
 // Makes the coordinator in the data directory, which is not running, commit without a standby.
 void clear_standby_requirement(const fs::path& data_directory);
 

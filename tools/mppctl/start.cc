@@ -279,6 +279,7 @@ void start_cluster(const Options& options) {
     });
   }
   wait_for_data_nodes(config, directory, options, context.deadline);
+  wait_for_attachment(config, servers, context.deadline);
   if (const auto coordinator = std::ranges::find_if(servers, is_acting_coordinator);
       coordinator != servers.end()) {
     fmt::print(

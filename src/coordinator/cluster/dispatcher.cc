@@ -74,7 +74,8 @@ void run_dispatcher() {
   call_host([] { CommitTransactionCommand(); });
   wait_until_epoch_is_replicated();
   ++get_shared_state().dispatcher_start_count;
-  const MeshOptions options = load_mesh_options();
+  MeshOptions options = load_mesh_options();
+  options.coordinator = {history.timeline, history.epochs.back().id};
   supervisor = new NodeSupervisor(options, std::move(history),
                                   raise_open_file_limit_and_get_max_session_count(),
                                   [latch = MyLatch] { SetLatch(latch); });

@@ -98,15 +98,17 @@ void require_replicated(uint64_t position) {
   const auto deadline = std::chrono::steady_clock::now() + get_peer_timeout();
   while (!wait_for_standby(position, kShutdownPollInterval)) {
     check_for_interrupts();
-    if (std::chrono::steady_clock::now() < deadline) continue;
-    throw Error(
-        sqlstate::kConnectionFailure,
-        fmt::format("the standby coordinator did not confirm within mpp.peer_timeout ({} ms)",
-                    get_peer_timeout().count()),
-        {},
-        "Start the standby. If it is lost, and has not been promoted, run "
-        "\"mppctl detach-standby\".");
+    if (std::chrono::steady_clock::now() >= deadline) throw make_standby_timeout_error();
   }
+}
+
+Error make_standby_timeout_error() {
+  return {sqlstate::kConnectionFailure,
+          fmt::format("the standby coordinator did not confirm within mpp.peer_timeout ({} ms)",
+                      get_peer_timeout().count()),
+          {},
+          "Start the standby. If it is lost, and has not been promoted, run "
+          "\"mppctl detach-standby\"."};
 }
 
 bool is_standby_stalled() {

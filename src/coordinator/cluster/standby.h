@@ -6,6 +6,8 @@
 #include <chrono>
 #include <cstdint>
 
+#include "common/error.h"
+
 namespace mpp {
 
 // Returns whether commits wait for a standby.
@@ -17,6 +19,7 @@ bool wait_for_standby(uint64_t position, std::chrono::milliseconds timeout);
 
 // For sessions: throws unless the standby flushes `position` within mpp.peer_timeout.
 void require_replicated(uint64_t position);
+Error make_standby_timeout_error();
 
 // For the dispatcher, which must go on admitting queries: waits briefly, and not at all while the
 // standby lacks a position for which an earlier call has failed.

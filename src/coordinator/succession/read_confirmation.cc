@@ -1,26 +1,102 @@
 #include "coordinator/succession/read_confirmation.h"
 
-#include "coordinator/cluster/gxid.h"
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "coordinator/cluster/shared_state.h"
 #include "coordinator/cluster/standby.h"
 #include "host/error_boundary.h"
+#include "host/settings.h"
 
 extern "C" {
-#include "access/xlog.h"
+#include "utils/wait_event.h"
 }
 
 namespace mpp {
+namespace {
 
-// A round is a WAL record, which a promoted standby never confirms.
+// A waiting session checks this often for an interrupt and for a detachment.
+constexpr std::chrono::milliseconds kPollInterval{50};
+
+// An increasing number in shared memory. std::atomic::wait does not work between processes, and a
+// thread cannot wait on a latch.
+class WaitableCounter {
+ public:
+  void raise_value(uint64_t value) {
+    if (value_ >= value) return;
+    raise_atomic(value_, value);
+    ++change_count_;
+    syscall(SYS_futex, &change_count_, FUTEX_WAKE, INT_MAX);
+  }
+
+  // Returns whether the counter has reached `value`. May return before `timeout`, which must be
+  // under one second.
+  bool wait_for_value(uint64_t value, std::chrono::nanoseconds timeout) {
+    const uint32_t change_count = change_count_;
+    if (value_ >= value) return true;
+    const timespec duration{.tv_nsec = timeout.count()};
+    syscall(SYS_futex, &change_count_, FUTEX_WAIT, change_count, &duration);
+    return value_ >= value;
+  }
+
+ private:
+  std::atomic<uint64_t> value_ = 0;
+  std::atomic<uint32_t> change_count_ = 0;
+};
+
+struct ConfirmationRounds {
+  std::atomic<uint64_t> begun_number = 0;
+  WaitableCounter requested_number;
+  WaitableCounter confirmed_number;
+  std::atomic<uint64_t> recovered_position = 0;
+};
+
+ConfirmationRounds* rounds;
+
+void require_visible_commits_replicated() {
+  // Saves the lock of the replication queue for all but a session's first statement.
+  static uint64_t replicated_position = 0;
+  const uint64_t position = std::max(rounds->recovered_position.load(),
+                                     get_shared_state().early_visible_commit_position.load());
+  if (position <= replicated_position) return;
+  require_replicated(position);
+  replicated_position = position;
+}
+
+}  // namespace
+
+void initialize_read_confirmation() {
+  add_shared_memory(
+      "mpp read confirmation", [] { return sizeof(ConfirmationRounds); },
+      [](void* memory) { rounds = new (memory) ConfirmationRounds; });
+}
+
 uint64_t request_confirmation() {
-  const XLogRecPtr transaction_end = XactLastRecEnd;
-  const uint64_t position = insert_empty_wal_record();
-  XactLastRecEnd = transaction_end;
-  return position;
+  const uint64_t round_number = rounds->begun_number + 1;
+  rounds->requested_number.raise_value(round_number);
+  return round_number;
 }
 
 void wait_for_confirmation(uint64_t round_number) {
-  call_host([&] { XLogFlush(round_number); });
-  require_replicated(round_number);
+  const auto deadline = std::chrono::steady_clock::now() + get_peer_timeout();
+  while (is_standby_required()) {
+    pgstat_report_wait_start(WAIT_EVENT_SYNC_REP);
+    const bool is_confirmed = rounds->confirmed_number.wait_for_value(round_number, kPollInterval);
+    pgstat_report_wait_end();
+    if (is_confirmed) return require_visible_commits_replicated();
+    check_for_interrupts();
+    if (std::chrono::steady_clock::now() >= deadline) throw make_standby_timeout_error();
+  }
 }
+
+void set_recovered_position(uint64_t position) { rounds->recovered_position = position; }
+
+uint64_t begin_confirmation_round(std::chrono::milliseconds timeout) {
+  rounds->requested_number.wait_for_value(rounds->begun_number + 1, timeout);
+  return ++rounds->begun_number;
+}
+
+void confirm_round(uint64_t round_number) { rounds->confirmed_number.raise_value(round_number); }
 
 }  // namespace mpp

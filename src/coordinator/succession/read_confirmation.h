@@ -1,16 +1,28 @@
 #pragma once
 
-// Lets a session confirm that the standby had not been promoted when a statement began.
+// Lets a session confirm that the standby had not been promoted when a statement began. A round is
+// one request of the partner link. All statements that wait when it begins share it.
 
+#include <chrono>
 #include <cstdint>
 
 namespace mpp {
 
-// Starts a confirmation round without waiting for it, and returns its number.
-uint64_t request_confirmation();
+// Called from _PG_init.
+void initialize_read_confirmation();
 
-// Returns when the standby has answered `round_number`, and has every commit that was visible when
-// the round was requested. Throws Error after mpp.peer_timeout, and HostError for an interrupt.
+// For sessions. Returns the number of a round that has not begun yet, without waiting for it.
+uint64_t request_confirmation();
+// Returns when the standby has answered `round_number` and has every visible commit, or has been
+// detached. Throws Error after mpp.peer_timeout, and HostError for an interrupt.
 void wait_for_confirmation(uint64_t round_number);
+
+// For the succession worker, before its first round. Crash recovery may have made commits visible
+// that the standby lacks; they end at or before `position`.
+void set_recovered_position(uint64_t position);
+// For the thread of the partner link. Waits until a round is requested, or for `timeout`, and
+// returns the number of the round that begins.
+uint64_t begin_confirmation_round(std::chrono::milliseconds timeout);
+void confirm_round(uint64_t round_number);
 
 }  // namespace mpp

@@ -1,0 +1,93 @@
+#include "coordinator/succession/shared_status.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
+
+#include "common/serialization.h"
+#include "coordinator/cluster/shared_state.h"
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "storage/lwlock.h"
+#include "utils/guc.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr std::chrono::seconds kCommandLifetime{1};
+// Two election records, whose voters have host names of the maximum length.
+constexpr size_t kMaxStatusBytes = size_t{2} * kMaxNodeCount * 280;
+
+struct StatusArea {
+  std::atomic<OperatorCommand> command;
+  std::atomic<std::chrono::steady_clock::time_point> command_expiry;
+  // Guards the remaining fields.
+  LWLock lock;
+  size_t byte_count;
+  char bytes[kMaxStatusBytes];
+};
+
+StatusArea* area;
+
+const char* show_partner_status() {
+  static std::string text;
+  call_cpp([] {
+    std::optional<SharedStatus> status = read_shared_status();
+    text.clear();
+    if (!status) return;
+    // A standby answers once per confirmation round, and its coordinator knows the voters.
+    if (SuccessionState& state = status->own_status.state; state.role == SuccessionRole::kStandby) {
+      for (ElectionRecord& record : state.records) record.voters.clear();
+    }
+    text = absl::Base64Escape(serialize(status->own_status));
+  });
+  return text.c_str();
+}
+
+}  // namespace
+
+void initialize_shared_status() {
+  add_shared_memory(
+      "mpp succession status", [] { return sizeof(StatusArea); },
+      [](void* memory) {
+        area = new (memory) StatusArea{};
+        LWLockInitialize(&area->lock, LWLockNewTrancheId());
+      });
+  static char* unused_value;
+  DefineCustomStringVariable(kPartnerStatusSetting,
+                             "State that a coordinator and its standby read from each other.",
+                             nullptr, &unused_value, "", PGC_INTERNAL,
+                             GUC_SUPERUSER_ONLY | GUC_NO_SHOW_ALL | GUC_DISALLOW_IN_FILE, nullptr,
+                             nullptr, show_partner_status);
+}
+
+void publish_status(const SharedStatus& status) {
+  const std::string bytes = serialize(status);
+  call_host([&] {
+    LWLockAcquire(&area->lock, LW_EXCLUSIVE);
+    area->byte_count = bytes.copy(area->bytes, kMaxStatusBytes);
+    LWLockRelease(&area->lock);
+  });
+}
+
+std::optional<SharedStatus> read_shared_status() {
+  if (area == nullptr) return std::nullopt;
+  call_host([] { LWLockAcquire(&area->lock, LW_SHARED); });
+  const absl::Cleanup release_lock = [] { LWLockRelease(&area->lock); };
+  if (area->byte_count == 0) return std::nullopt;
+  return deserialize<SharedStatus>({area->bytes, area->byte_count});
+}
+
+void submit_command(OperatorCommand command) {
+  if (area == nullptr) return;
+  area->command = command;
+  area->command_expiry = std::chrono::steady_clock::now() + kCommandLifetime;
+}
+
+OperatorCommand get_submitted_command() {
+  const bool has_expired = std::chrono::steady_clock::now() >= area->command_expiry.load();
+  return has_expired ? OperatorCommand::kNone : area->command.load();
+}
+
+}  // namespace mpp

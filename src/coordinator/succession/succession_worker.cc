@@ -1,0 +1,232 @@
+// The background worker that runs the succession state machine on a coordinator or a standby.
+
+#include "coordinator/succession/succession_worker.h"
+
+#include <csignal>
+#include <map>
+
+#include "common/backup_and_standby.h"
+#include "common/fault_point.h"
+#include "common/log.h"
+#include "common/serialization.h"
+#include "coordinator/cluster/shared_state.h"
+#include "coordinator/cluster/standby.h"
+#include "coordinator/succession/partner_link.h"
+#include "coordinator/succession/read_confirmation.h"
+#include "coordinator/succession/result_gate.h"
+#include "coordinator/succession/shared_status.h"
+#include "coordinator/succession/voters.h"
+#include "coordinator/succession/wal_replication.h"
+#include "datanode/worker.h"
+#include "host/settings.h"
+#include "network/candidate_client.h"
+
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "access/xlog.h"
+#include "access/xlogrecovery.h"
+#include "postmaster/bgworker.h"
+#include "postmaster/interrupt.h"
+#include "storage/ipc.h"
+#include "utils/fmgrprotos.h"
+#include "utils/guc.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr std::chrono::milliseconds kTickInterval{50};
+constexpr std::chrono::milliseconds kVoteTimeout{1500};
+// No replica has this name, so a standby that is promoted without an election cannot commit.
+constexpr char kAbsentStandbyName[] = "mpp absent standby";
+
+int detachment_delay_ms;
+int promotion_delay_ms;
+char* standby_address;
+
+int convert_to_ticks(int milliseconds) {
+  return static_cast<int>((milliseconds + kTickInterval.count() - 1) / kTickInterval.count());
+}
+
+// A new replica has the file of the coordinator that it was copied from. A coordinator of format
+// version 1 has no file, and cannot detach its standby before that has an election record.
+SuccessionState load_state() {
+  SuccessionState state{.own_name = get_own_replica_name()};
+  const bool is_in_recovery = RecoveryInProgress();
+  if (const auto stored = read_succession_state(".");
+      stored && stored->own_name == state.own_name &&
+      (!is_in_recovery || stored->role >= SuccessionRole::kStandby)) {
+    state = *stored;
+  } else if (is_in_recovery) {
+    state.role = SuccessionRole::kStandby;
+  } else if (state.standby_name = get_required_standby_name(); !state.standby_name.empty()) {
+    state.role = SuccessionRole::kPrimary;
+  }
+  // A previous worker may have stopped between renaming the file and flushing the directory.
+  write_succession_state(".", state);
+  return state;
+}
+
+std::string get_standby_name_to_require(const SuccessionState& state) {
+  switch (state.role) {
+    case SuccessionRole::kAttaching:
+    case SuccessionRole::kPrimary:
+      return state.standby_name;
+    case SuccessionRole::kStandby:
+      return kAbsentStandbyName;
+    default:
+      return "";
+  }
+}
+
+// In a libpq connection string, a later parameter overrides an earlier one.
+std::string make_partner_connection_string(SuccessionRole role) {
+  if (*standby_address != '\0' &&
+      (role == SuccessionRole::kStandby ||
+       std::string_view(PrimaryConnInfo).starts_with(fmt::format("{} ", standby_address)))) {
+    alter_system_setting(kStandbyAddressSetting, "");
+  }
+  return fmt::format("{} {}", PrimaryConnInfo, standby_address);
+}
+
+class SuccessionWorker final : SuccessionEnvironment {
+ public:
+  // Returns false if the server is being stopped.
+  bool run_tick() {
+    SuccessionObservation observation = link_.take_observation();
+    observation.is_in_recovery = RecoveryInProgress();
+    observation.command = get_submitted_command();
+    if (!observation.is_in_recovery) {
+      monitor_.take_sample();
+      observation.is_replication_stalled = monitor_.is_replication_stalled();
+      observation.is_replica_current = monitor_.is_replica_current();
+      observation.voters = list_voters();
+    }
+    previous_elections_ = std::exchange(elections_, {});
+    succession_.run_tick(
+        observation, {convert_to_ticks(detachment_delay_ms), convert_to_ticks(promotion_delay_ms)});
+    if (const auto& partner = observation.partner) {
+      partner_election_id_ = partner->state.records.empty() ? 0 : partner->state.records.back().id;
+    }
+    const PartnerStatus status = succession_.get_status();
+    // From here on, a standby that has won confirms no more reads.
+    publish_status({status, succession_.has_lost_election(), partner_election_id_});
+    apply_state(status.state, observation.is_in_recovery);
+    if (succession_.is_superseded()) {
+      stop_superseded_coordinator();
+      return false;
+    }
+    // Clients look for the server that is not in recovery, so the loser must not accept them.
+    if (succession_.has_lost_election() && !observation.is_in_recovery &&
+        observation.command == OperatorCommand::kNone) {
+      write_log("stopping this coordinator, because the data nodes have elected its partner");
+      kill(PostmasterPid, SIGQUIT);
+      return false;
+    }
+    return true;
+  }
+
+ private:
+  void apply_state(const SuccessionState& state, bool is_in_recovery) {
+    constexpr const char* kRoleDescriptions[] = {
+        "commits without a standby", "is attaching its standby", "has an attached standby",
+        "is a standby", "is being promoted"};
+    if (std::exchange(logged_role_, state.role) != state.role) {
+      write_log(
+          fmt::format("this coordinator {}", kRoleDescriptions[static_cast<int>(state.role)]));
+    }
+    link_.set_partner(make_partner_connection_string(state.role), state.standby_name);
+    set_required_standby_name(get_standby_name_to_require(state));
+    if (state.role != SuccessionRole::kPromoting) return;
+    std::filesystem::remove(kAttachedFileName);
+    if (!is_in_recovery) return;
+    // PostgreSQL first replays all the WAL that it has received.
+    if (!std::exchange(has_requested_promotion_, true)) {
+      call_host([] { DirectFunctionCall2(pg_promote, BoolGetDatum(false), Int32GetDatum(1)); });
+    }
+    // Otherwise the startup process sleeps for wal_retrieve_retry_interval before it notices.
+    call_host(WakeupRecovery);
+  }
+
+  void store_state(const SuccessionState& state) override {
+    write_succession_state(".", state);
+    hit_fault_point("succession_after_store");
+  }
+
+  uint64_t generate_election_id() override { return generate_random_id(); }
+
+  std::vector<std::optional<VoteReply>> collect_votes(const ElectionRecord& record,
+                                                      Candidate candidate) override {
+    elections_.insert(previous_elections_.extract(record.id));
+    std::unique_ptr<CandidateClient>& client = elections_[record.id];
+    if (!client) {
+      MeshOptions options = load_mesh_options();
+      options.peer_timeout = kVoteTimeout;
+      options.data_nodes.clear();
+      for (const Voter& voter : record.voters) {
+        options.data_nodes.push_back({.host = voter.host, .port = voter.port});
+      }
+      client = std::make_unique<CandidateClient>(std::move(options),
+                                                 serialize(VoteRequest{record.id, candidate}));
+    }
+    std::vector<std::optional<VoteReply>> votes;
+    for (const std::optional<std::string>& reply : client->get_replies()) {
+      votes.push_back(reply ? std::optional(deserialize<VoteReply>(*reply)) : std::nullopt);
+    }
+    return votes;
+  }
+
+  bool has_standby_all_commits() override { return monitor_.has_standby_all_commits(); }
+
+  Succession succession_{*this, load_state()};
+  ReplicationMonitor monitor_;
+  PartnerLink link_;
+  // By election id. The requests of an election end once a tick has not counted its votes.
+  std::map<uint64_t, std::unique_ptr<CandidateClient>> elections_;
+  std::map<uint64_t, std::unique_ptr<CandidateClient>> previous_elections_;
+  uint64_t partner_election_id_ = 0;
+  std::optional<SuccessionRole> logged_role_;
+  bool has_requested_promotion_ = false;
+};
+
+void run_worker() {
+  // The threads must end before the process detaches the shared memory.
+  static SuccessionWorker* worker;
+  before_shmem_exit([](int, Datum) { delete worker; }, 0);
+  if (!RecoveryInProgress()) set_recovered_position(GetFlushRecPtr(nullptr));
+  worker = new SuccessionWorker;
+  while (!ShutdownRequestPending && worker->run_tick()) wait_for_event(kTickInterval);
+}
+
+}  // namespace
+
+void initialize_succession() {
+  DefineCustomIntVariable("mpp.detachment_delay",
+                          "Silence of the standby after which the coordinator detaches it.",
+                          "0 disables automatic detachment.", &detachment_delay_ms, 2000, 0,
+                          INT_MAX, PGC_SIGHUP, GUC_UNIT_MS, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable("mpp.promotion_delay",
+                          "Silence of the coordinator after which the standby replaces it.",
+                          "0 disables automatic promotion.", &promotion_delay_ms, 12000, 0, INT_MAX,
+                          PGC_SIGHUP, GUC_UNIT_MS, nullptr, nullptr, nullptr);
+  DefineCustomStringVariable(kStandbyAddressSetting, "Address of a standby on a new machine.",
+                             nullptr, &standby_address, "", PGC_SIGHUP, GUC_SUPERUSER_ONLY, nullptr,
+                             nullptr, nullptr);
+  // mppctl sets this on both servers of the pair, whatever their current roles.
+  if (*PrimaryConnInfo == '\0') return;
+  initialize_read_confirmation();
+  initialize_shared_status();
+  install_result_gate();
+  register_worker("pg_mpp succession", "mpp_run_succession_worker", true);
+}
+
+}  // namespace mpp
+
+extern "C" PGDLLEXPORT void mpp_run_succession_worker(Datum /*argument*/) {
+  pqsignal(SIGTERM, SignalHandlerForShutdownRequest);
+  mpp::connect_worker(nullptr);
+  mpp::call_cpp(mpp::run_worker);
+  // PostgreSQL does not restart a worker that exits with 0.
+  proc_exit(1);
+}

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "transaction/succession/election.h"
+
+namespace mpp {
+
+// Returns the voters for a new election record: the data nodes that are up, so that lost nodes do
+// not count against a majority, or all data nodes if too few are up for an automatic election.
+std::vector<Voter> list_voters();
+
+}  // namespace mpp

@@ -1,0 +1,54 @@
+#pragma once
+
+// The election in which the data nodes let either the coordinator or its standby continue alone.
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace mpp {
+
+enum class Candidate : uint8_t { kCoordinator, kStandby };
+
+struct Voter {
+  // The address of the node's engine.
+  std::string host;
+  uint16_t port = 0;
+  // Identifies one run of the engine; 0 if the coordinator has not reached the node.
+  uint64_t incarnation = 0;
+
+  bool operator==(const Voter&) const = default;
+};
+
+struct ElectionRecord {
+  // Random and non-zero.
+  uint64_t id = 0;
+  std::vector<Voter> voters;
+
+  bool operator==(const ElectionRecord&) const = default;
+};
+
+struct VoteRequest {
+  uint64_t election_id = 0;
+  Candidate candidate = Candidate::kCoordinator;
+};
+
+struct VoteReply {
+  // The first candidate that asked this node.
+  Candidate candidate = Candidate::kCoordinator;
+  uint64_t incarnation = 0;
+};
+
+// In ascending order, so that the minimum is the joint result of several elections.
+enum class ElectionResult : uint8_t { kLost, kUndecided, kWon };
+
+// A candidate wins with a majority of the listed incarnations, in which the first voter breaks a
+// tie, or with the votes of all voters. A node that has restarted may have a disk from before its
+// vote, and may vote again; it therefore counts only in a unanimous result.
+// `replies` has an element for each voter of `record`.
+ElectionResult count_votes(const ElectionRecord& record,
+                           std::span<const std::optional<VoteReply>> replies, Candidate candidate);
+
+}  // namespace mpp

@@ -1,0 +1,172 @@
+#include "transaction/succession/succession.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace mpp {
+namespace {
+
+// A partner that has not answered since this server started, or that was shut down, is probably
+// about to start. It gets this multiple of the delay.
+constexpr int kStartupDelayFactor = 5;
+
+}  // namespace
+
+// Votes are counted and acted on in one tick, so no record is written or confirmed in between.
+void Succession::run_tick(const SuccessionObservation& observation, SuccessionDelays delays) {
+  const SuccessionState previous_state = state_;
+  switch (state_.role) {
+    case SuccessionRole::kAlone:
+      run_alone(observation);
+      break;
+    case SuccessionRole::kAttaching:
+      run_attaching(observation, delays.detachment_tick_count);
+      break;
+    case SuccessionRole::kPrimary:
+      run_primary(observation, delays.detachment_tick_count);
+      break;
+    case SuccessionRole::kStandby:
+      run_standby(observation, delays.promotion_tick_count);
+      break;
+    case SuccessionRole::kPromoting:
+      if (!observation.is_in_recovery) state_.role = SuccessionRole::kAlone;
+      break;
+  }
+  if (state_ != previous_state) environment_.store_state(state_);
+}
+
+void Succession::run_alone(const SuccessionObservation& observation) {
+  // After a forced decision, the missing votes are still collected, so that the former partner
+  // cannot win them later. A promoted server has no standby name until it attaches one.
+  const Candidate self =
+      state_.standby_name.empty() ? Candidate::kStandby : Candidate::kCoordinator;
+  if (count_all_votes(self) != ElectionResult::kUndecided) state_.records.clear();
+
+  const std::optional<PartnerStatus>& partner = observation.partner;
+  if (observation.command >= OperatorCommand::kContinueAlone) {
+    state_.is_attachment_enabled = false;
+  } else if (observation.command == OperatorCommand::kAttach && partner &&
+             partner->state.role == SuccessionRole::kStandby) {
+    state_.standby_name = partner->state.own_name;
+    state_.is_attachment_enabled = true;
+    state_.records.clear();
+  }
+  if (state_.is_attachment_enabled && is_own_standby(partner) && observation.is_replica_current) {
+    state_.role = SuccessionRole::kAttaching;
+    count_unhealthy_ticks(true, false);
+  }
+}
+
+void Succession::run_attaching(const SuccessionObservation& observation, int delay_tick_count) {
+  count_unhealthy_ticks(is_own_standby(observation.partner), observation.is_replication_stalled);
+  const bool has_timed_out =
+      delay_tick_count > 0 && std::max(silent_tick_count_, stalled_tick_count_) >= delay_tick_count;
+  if (has_timed_out || observation.command >= OperatorCommand::kContinueAlone) {
+    // The standby has no record with which it could be promoted, so this needs no election.
+    state_.role = SuccessionRole::kAlone;
+  } else if (environment_.has_standby_all_commits()) {
+    state_.role = SuccessionRole::kPrimary;
+    append_record(observation);
+  }
+}
+
+void Succession::run_primary(const SuccessionObservation& observation, int delay_tick_count) {
+  const std::optional<PartnerStatus>& partner = observation.partner;
+  is_superseded_ |= partner && partner->state.own_name == state_.standby_name &&
+                    partner->state.role != SuccessionRole::kStandby;
+  count_unhealthy_ticks(is_own_standby(partner), observation.is_replication_stalled);
+  if (!is_election_due(observation, delay_tick_count)) {
+    abandon_election();
+    if (partner && is_own_standby(partner)) renew_records(observation, *partner);
+  } else if (run_election(Candidate::kCoordinator, observation.command)) {
+    state_.role = SuccessionRole::kAlone;
+    state_.is_attachment_enabled = observation.command < OperatorCommand::kContinueAlone;
+  }
+}
+
+void Succession::run_standby(const SuccessionObservation& observation, int delay_tick_count) {
+  const std::optional<PartnerStatus>& partner = observation.partner;
+  const bool is_own_coordinator = partner && partner->state.standby_name == state_.own_name;
+  count_unhealthy_ticks(is_own_coordinator, false);
+  if (observation.is_partner_shut_down) has_heard_partner_ = false;
+  if (partner && is_own_coordinator) {
+    state_.records.clear();
+    if (partner->state.role == SuccessionRole::kPrimary && !partner->state.records.empty()) {
+      state_.records.push_back(partner->state.records.back());
+    }
+  }
+  if (!is_election_due(observation, delay_tick_count)) {
+    abandon_election();
+  } else if (run_election(Candidate::kStandby, observation.command)) {
+    state_.role = SuccessionRole::kPromoting;
+  }
+}
+
+void Succession::renew_records(const SuccessionObservation& observation,
+                               const PartnerStatus& standby) {
+  std::vector<ElectionRecord>& records = state_.records;
+  if (records.empty()) return append_record(observation);
+  if (standby.state.records.empty() || standby.state.records[0].id != records.back().id) return;
+  records.erase(records.begin(), records.end() - 1);
+  // The votes of an abandoned election could block the next one. A restart may hide such votes.
+  const bool may_have_votes = records[0].id == contested_election_id_ ||
+                              records[0].id == standby.contested_election_id ||
+                              recorded_connection_count_ != observation.connection_count;
+  if (may_have_votes || records[0].voters != observation.voters) append_record(observation);
+}
+
+void Succession::append_record(const SuccessionObservation& observation) {
+  state_.records.push_back({environment_.generate_election_id(), observation.voters});
+  recorded_connection_count_ = observation.connection_count;
+}
+
+bool Succession::is_own_standby(const std::optional<PartnerStatus>& partner) const {
+  return partner && partner->state.role == SuccessionRole::kStandby &&
+         partner->state.own_name == state_.standby_name;
+}
+
+void Succession::count_unhealthy_ticks(bool has_partner_answered, bool is_replication_stalled) {
+  has_heard_partner_ |= has_partner_answered;
+  silent_tick_count_ = has_partner_answered ? 0 : silent_tick_count_ + 1;
+  stalled_tick_count_ = has_heard_partner_ && is_replication_stalled ? stalled_tick_count_ + 1 : 0;
+}
+
+bool Succession::is_election_due(const SuccessionObservation& observation,
+                                 int delay_tick_count) const {
+  if (observation.command >= OperatorCommand::kContinueAlone) return true;
+  // A standby whose recovery was ended by pg_promote() commits nothing until it has won.
+  if (state_.role == SuccessionRole::kStandby && !observation.is_in_recovery) return true;
+  const auto has_enough_voters = [](const ElectionRecord& record) {
+    return record.voters.size() >= kMinAutomaticVoterCount;
+  };
+  return delay_tick_count > 0 && std::ranges::all_of(state_.records, has_enough_voters) &&
+         std::max(silent_tick_count_, stalled_tick_count_) >=
+             int64_t{delay_tick_count} * (has_heard_partner_ ? 1 : kStartupDelayFactor);
+}
+
+bool Succession::run_election(Candidate candidate, OperatorCommand command) {
+  if (!state_.records.empty()) running_election_id_ = state_.records.back().id;
+  const ElectionResult result = count_all_votes(candidate);
+  const bool is_forced = command == OperatorCommand::kForceAlone;
+  has_lost_election_ = result == ElectionResult::kLost && !is_forced;
+  if (result == ElectionResult::kWon) state_.records.clear();
+  return result == ElectionResult::kWon || is_forced;
+}
+
+void Succession::abandon_election() {
+  has_lost_election_ = false;
+  if (running_election_id_ != 0) contested_election_id_ = std::exchange(running_election_id_, 0);
+}
+
+// The standby may have either of the coordinator's records, so the coordinator must win both.
+ElectionResult Succession::count_all_votes(Candidate candidate) {
+  ElectionResult result =
+      state_.records.empty() ? ElectionResult::kUndecided : ElectionResult::kWon;
+  for (const ElectionRecord& record : state_.records) {
+    const auto replies = environment_.collect_votes(record, candidate);
+    result = std::min(result, count_votes(record, replies, candidate));
+  }
+  return result;
+}
+
+}  // namespace mpp

@@ -1,0 +1,110 @@
+#pragma once
+
+// Decides when a standby is attached, detached or promoted. README.md has the rules.
+
+#include "transaction/succession/succession_state.h"
+
+namespace mpp {
+
+// With fewer voters, an old disk on a single node can give both candidates a majority.
+inline constexpr size_t kMinAutomaticVoterCount = 3;
+
+// What a server tells its partner. Every field describes durable state.
+struct PartnerStatus {
+  SuccessionState state;
+  // The last election in which the server requested votes without a result, or 0.
+  uint64_t contested_election_id = 0;
+};
+
+enum class OperatorCommand : uint8_t {
+  kNone,
+  kAttach,         // Enables the attachment of the partner.
+  kContinueAlone,  // Starts the election for a promotion or a detachment now.
+  kForceAlone,     // The same, but acts whatever the result.
+};
+
+// The input of one tick.
+struct SuccessionObservation {
+  // The newest answer that has arrived since the previous tick.
+  std::optional<PartnerStatus> partner;
+  // Increases with each new connection to the partner.
+  uint64_t connection_count = 0;
+  // Whether the last connection ended with an orderly shutdown of the partner.
+  bool is_partner_shut_down = false;
+  bool is_in_recovery = false;
+  // On a coordinator: whether the standby lacks flushed WAL, and has confirmed none since the
+  // previous tick.
+  bool is_replication_stalled = false;
+  // On a coordinator: whether a replica streams WAL with little lag.
+  bool is_replica_current = false;
+  // On a coordinator: the voters that a new election record would list.
+  std::vector<Voter> voters;
+  OperatorCommand command = OperatorCommand::kNone;
+};
+
+// Time is counted in ticks, so that a server does not suspect its partner after its own pause. The
+// delays affect only when an election starts, never its safety. 0 disables automatic elections.
+struct SuccessionDelays {
+  int detachment_tick_count = 0;
+  int promotion_tick_count = 0;
+};
+
+class SuccessionEnvironment {
+ public:
+  virtual ~SuccessionEnvironment() = default;
+  // Returns when `state` is durable. The server then makes commits wait, or ends its recovery, as
+  // the role requires.
+  virtual void store_state(const SuccessionState& state) = 0;
+  virtual uint64_t generate_election_id() = 0;
+  // Requests the votes without blocking, and returns the replies so far, by voter.
+  virtual std::vector<std::optional<VoteReply>> collect_votes(const ElectionRecord& record,
+                                                              Candidate candidate) = 0;
+  // For kAttaching. Returns whether all new commits wait for the standby, and the standby has
+  // flushed all commits that did not.
+  virtual bool has_standby_all_commits() = 0;
+};
+
+class Succession {
+ public:
+  // `state` is durable.
+  Succession(SuccessionEnvironment& environment, SuccessionState state)
+      : environment_(environment), state_(std::move(state)) {}
+
+  void run_tick(const SuccessionObservation& observation, SuccessionDelays delays);
+
+  [[nodiscard]] PartnerStatus get_status() const { return {state_, contested_election_id_}; }
+  // Whether the partner has won the election for this server's records.
+  [[nodiscard]] bool has_lost_election() const { return has_lost_election_; }
+  // Whether this coordinator's standby has reported its own promotion.
+  [[nodiscard]] bool is_superseded() const { return is_superseded_; }
+
+ private:
+  void run_alone(const SuccessionObservation& observation);
+  void run_attaching(const SuccessionObservation& observation, int delay_tick_count);
+  void run_primary(const SuccessionObservation& observation, int delay_tick_count);
+  void run_standby(const SuccessionObservation& observation, int delay_tick_count);
+  void renew_records(const SuccessionObservation& observation, const PartnerStatus& standby);
+  void append_record(const SuccessionObservation& observation);
+  [[nodiscard]] bool is_own_standby(const std::optional<PartnerStatus>& partner) const;
+  void count_unhealthy_ticks(bool has_partner_answered, bool is_replication_stalled);
+  [[nodiscard]] bool is_election_due(const SuccessionObservation& observation,
+                                     int delay_tick_count) const;
+  // Returns whether the server may continue alone.
+  bool run_election(Candidate candidate, OperatorCommand command);
+  void abandon_election();
+  ElectionResult count_all_votes(Candidate candidate);
+
+  SuccessionEnvironment& environment_;
+  SuccessionState state_;
+  bool has_heard_partner_ = false;
+  int64_t silent_tick_count_ = 0;
+  int64_t stalled_tick_count_ = 0;
+  // The value of SuccessionObservation::connection_count when the last record was written.
+  uint64_t recorded_connection_count_ = 0;
+  uint64_t running_election_id_ = 0;
+  uint64_t contested_election_id_ = 0;
+  bool has_lost_election_ = false;
+  bool is_superseded_ = false;
+};
+
+}  // namespace mpp

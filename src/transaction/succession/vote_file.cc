@@ -1,0 +1,21 @@
+#include "transaction/succession/vote_file.h"
+
+#include <algorithm>
+
+#include "common/serialization.h"
+#include "common/small_file.h"
+
+namespace mpp {
+
+// No vote is ever removed, because a server may return with an election record of any age.
+Candidate cast_vote(const std::filesystem::path& path, const VoteRequest& request) {
+  std::vector<VoteRequest> votes;
+  if (const auto content = read_small_file(path)) votes = deserialize<decltype(votes)>(*content);
+  auto vote = std::ranges::find(votes, request.election_id, &VoteRequest::election_id);
+  if (vote == votes.end()) vote = votes.insert(vote, request);
+  // An earlier attempt may have failed after the rename, so an existing vote is flushed too.
+  write_small_file(path, serialize(votes));
+  return vote->candidate;
+}
+
+}  // namespace mpp

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <filesystem>
+
+#include "transaction/succession/election.h"
+
+namespace mpp {
+
+// Returns a data node's vote in the election. If the file at `path` has none, durably adds a vote
+// for the requesting candidate. Throws Error. Calls for one file must not overlap.
+Candidate cast_vote(const std::filesystem::path& path, const VoteRequest& request);
+
+}  // namespace mpp

@@ -1,0 +1,173 @@
+"""With three data nodes, a lost coordinator or standby is replaced without an operator."""
+
+import time
+from contextlib import ExitStack, contextmanager
+
+import psycopg
+import pytest
+
+from harness import wait_until
+from harness.accounts import create_accounts, make_balance_query, run_in_background
+from harness.hosts import Hosts
+
+BALANCE = make_balance_query()
+DEPOSIT = "UPDATE accounts SET balance = balance + 1"
+
+
+@pytest.fixture(scope="module")
+def module_hosts(tmp_path_factory):
+    settings = {"mpp.peer_timeout": "30s", "mpp.promotion_delay": "0", "mpp.detachment_delay": "0"}
+    directory = tmp_path_factory.mktemp("failover") / "hosts"
+    with Hosts(directory, node_count=3, settings=settings) as hosts:
+        hosts.start()
+        yield hosts
+
+
+@pytest.fixture
+def hosts(module_hosts):
+    """Each test starts with an attached standby, and enables the automatic steps that it needs."""
+    if not module_hosts.standby.get_pid():
+        module_hosts.run("attach-standby", module_hosts.standby)
+    set_delays(module_hosts)
+    module_hosts.wait_for_attachment()
+    create_accounts(module_hosts)
+    return module_hosts
+
+
+def set_delays(hosts, promotion="0", detachment="0"):
+    for node in (hosts.coordinator, hosts.standby):
+        hosts.execute(f"ALTER SYSTEM SET mpp.promotion_delay = '{promotion}'", node)
+        hosts.execute(f"ALTER SYSTEM SET mpp.detachment_delay = '{detachment}'", node)
+        hosts.execute("SELECT pg_reload_conf()", node)
+
+
+def fetch_state(hosts, node=None):
+    return hosts.execute("SELECT state FROM mpp.standby", node)[0][0]
+
+
+def wait_for_promotion(hosts):
+    wait_until(lambda: hosts.execute("SELECT pg_is_in_recovery()", hosts.standby) == [(False,)])
+    hosts.coordinator, hosts.standby = hosts.standby, hosts.coordinator
+
+
+@contextmanager
+def reject_partner(hosts, node):
+    """Cuts the connections that the partner opens to `node`."""
+    path = node.data_directory / "pg_hba.conf"
+    rules = path.read_text()
+    path.write_text(f"host replication all all reject\n{rules}")
+    query = "SELECT pg_terminate_backend(pid) FROM pg_stat_replication"
+    hosts.execute("SELECT pg_reload_conf()", node)
+    wait_until(lambda: not hosts.execute(query, node))
+    yield
+    path.write_text(rules)
+    if node.get_pid():
+        hosts.execute("SELECT pg_reload_conf()", node)
+
+
+def test_lost_coordinator_is_replaced(hosts):
+    set_delays(hosts, promotion="3s")
+    hosts.execute(DEPOSIT)
+    hosts.coordinator.kill()
+    wait_for_promotion(hosts)
+    assert hosts.fetch_balance() == 1
+    hosts.execute(DEPOSIT)
+
+
+def test_lost_standby_is_detached_and_attached_again(hosts):
+    set_delays(hosts, detachment="1s")
+    with hosts.connect(autocommit=False) as connection:
+        connection.execute(DEPOSIT)
+        hosts.standby.kill()
+        assert hosts.execute(BALANCE) == [(0,)]
+    assert fetch_state(hosts) == "lost"
+    hosts.run("start", hosts.standby)
+    set_delays(hosts, promotion="3s")
+    hosts.wait_for_attachment()
+    hosts.coordinator.kill()
+    wait_for_promotion(hosts)
+    assert hosts.fetch_balance() == 1
+
+
+def test_standby_that_answers_but_flushes_nothing_is_detached(hosts):
+    set_delays(hosts, detachment="1s")
+    with hosts.standby.pause("walreceiver"):
+        hosts.execute(DEPOSIT)
+        wait_until(lambda: fetch_state(hosts, hosts.standby) == "detached")
+    hosts.wait_for_attachment()
+
+
+def test_detached_standby_is_not_promoted(hosts):
+    set_delays(hosts, promotion="3s", detachment="1s")
+    with hosts.standby.pause():
+        hosts.execute(DEPOSIT)
+        hosts.coordinator.kill()
+    wait_until(lambda: fetch_state(hosts, hosts.standby) == "detached")
+    assert hosts.execute("SELECT pg_is_in_recovery()", hosts.standby) == [(True,)]
+    hosts.run("start", hosts.coordinator)
+    assert hosts.fetch_balance() == 1
+
+
+def test_replaced_coordinator_that_reaches_only_the_nodes_stops(hosts):
+    old = hosts.coordinator
+    with reject_partner(hosts, old), reject_partner(hosts, hosts.standby):
+        set_delays(hosts, promotion="1s")
+        wait_for_promotion(hosts)
+        assert hosts.fetch_balance() == 0
+        log_length = len(hosts.coordinator.read_log())
+        hosts.execute(DEPOSIT)
+        stale_read = run_in_background(hosts.execute, BALANCE, old)
+        set_delays(hosts, detachment="1s")
+        wait_until(lambda: not old.get_pid())
+    assert isinstance(stale_read.exception(), psycopg.OperationalError)
+    assert "is down" not in hosts.coordinator.read_log()[log_length:]
+
+
+def test_coordinator_that_was_cut_off_from_all_continues(hosts):
+    set_delays(hosts, detachment="500ms")
+    with ExitStack() as pauses:
+        for node in (hosts.standby, *hosts.data_nodes):
+            pauses.enter_context(node.pause())
+        time.sleep(2)
+    hosts.execute(DEPOSIT)
+    hosts.wait_for_attachment()
+    assert hosts.fetch_balance() == 1
+
+
+def test_power_cut_of_all_machines_changes_no_role(hosts):
+    set_delays(hosts, promotion="12s", detachment="2s")
+    hosts.execute(DEPOSIT)
+    for node in hosts.nodes:
+        node.kill()
+    hosts.start()
+    assert hosts.execute("SELECT pg_is_in_recovery()", hosts.standby) == [(True,)]
+    assert hosts.fetch_balance() == 1
+
+
+def test_promotion_continues_after_a_crash_of_the_winner(hosts):
+    hosts.execute(DEPOSIT)
+    hosts.coordinator.kill()
+    hosts.standby.arm_fault("succession_after_store", "pause")
+    promotion = run_in_background(hosts.run, "promote", hosts.standby)
+    hosts.standby.wait_for_fault("succession_after_store")
+    hosts.standby.kill()
+    hosts.standby.disarm_all_faults()
+    assert promotion.exception()
+    hosts.run("start", hosts.standby)
+    wait_for_promotion(hosts)
+    assert hosts.fetch_balance() == 1
+
+
+def test_delayed_attachment_does_not_overwrite_a_promoted_server(hosts):
+    old, new = hosts.coordinator, hosts.standby
+    query = "SELECT pid FROM pg_stat_activity WHERE query LIKE 'SELECT mpp.run_succession%'"
+    with old.pause("pg_mpp succession"), reject_partner(hosts, old):
+        attachment = run_in_background(hosts.run, "attach-standby", new)
+        wait_until(lambda: hosts.execute(query))
+        set_delays(hosts, promotion="1s")
+        wait_for_promotion(hosts)
+        assert hosts.fetch_balance() == 0
+        hosts.execute(DEPOSIT)
+    assert attachment.exception()
+    wait_until(lambda: not old.get_pid())
+    assert hosts.fetch_balance() == 1
