@@ -7,8 +7,8 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <map>
 #include <mutex>
-#include <set>
 
 #include "common/error.h"
 
@@ -20,8 +20,10 @@ constinit thread_local FileBackedScope* current_scope = nullptr;
 constinit std::atomic<size_t> block_count = 0;
 constinit std::mutex blocks_mutex;
 
-std::set<void*>& get_blocks() {
-  static absl::NoDestructor<std::set<void*>> blocks;
+using Blocks = std::map<void*, std::unique_ptr<SpillReservation>>;
+
+Blocks& get_blocks() {
+  static absl::NoDestructor<Blocks> blocks;
   return *blocks;
 }
 
@@ -33,9 +35,6 @@ void* map_temporary_file(const std::filesystem::path& directory, size_t byte_cou
                 "could not {} spill file \"{}\" of {} bytes: {}", action, path, byte_count,
                 std::generic_category().message(error_number));
   };
-  // A failure is reported by mkostemp(), with the name of the file.
-  std::error_code ignored_error;
-  std::filesystem::create_directories(directory, ignored_error);
   const int descriptor = mkostemp(path.data(), O_CLOEXEC);
   if (descriptor < 0) throw_file_error("create", errno);
   const absl::Cleanup close_file = [descriptor] { close(descriptor); };
@@ -53,8 +52,7 @@ void* map_temporary_file(const std::filesystem::path& directory, size_t byte_cou
 
 }  // namespace
 
-FileBackedScope::FileBackedScope(std::filesystem::path directory)
-    : directory_(std::move(directory)) {
+FileBackedScope::FileBackedScope(SpillDirectory directory) : directory_(std::move(directory)) {
   current_scope = this;
 }
 
@@ -62,10 +60,12 @@ FileBackedScope::~FileBackedScope() { current_scope = nullptr; }
 
 void* FileBackedScope::try_allocate_block(size_t byte_count) {
   if (current_scope == nullptr) return nullptr;
-  void* block = map_temporary_file(current_scope->directory_, byte_count);
+  auto reservation = std::make_unique<SpillReservation>(current_scope->directory_);
+  reservation->add_bytes(byte_count);
+  void* block = map_temporary_file(current_scope->directory_.get_path(), byte_count);
   current_scope->allocated_byte_count_ += byte_count;
   const std::scoped_lock lock(blocks_mutex);
-  get_blocks().insert(block);
+  get_blocks().emplace(block, std::move(reservation));
   ++block_count;
   return block;
 }

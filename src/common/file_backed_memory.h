@@ -4,18 +4,19 @@
 // are accessed sequentially.
 
 #include <cstddef>
-#include <filesystem>
+
+#include "common/spill_directory.h"
 
 namespace mpp {
 
 inline constexpr size_t kMinFileBackedBytes = size_t{256} << 10;
 
 // While one exists, allocate_block() on this thread maps an unlinked file in `directory` for each
-// block of kMinFileBackedBytes or more, and throws Error if the disk is full. The blocks may
+// block of kMinFileBackedBytes or more, and throws Error at a limit of `directory`. The blocks may
 // outlive the scope. Scopes do not nest.
 class FileBackedScope {
  public:
-  explicit FileBackedScope(std::filesystem::path directory);
+  explicit FileBackedScope(SpillDirectory directory);
   FileBackedScope(const FileBackedScope&) = delete;
   FileBackedScope& operator=(const FileBackedScope&) = delete;
   ~FileBackedScope();
@@ -28,7 +29,7 @@ class FileBackedScope {
   static bool try_release_block(void* block, size_t byte_count) noexcept;
 
  private:
-  std::filesystem::path directory_;
+  SpillDirectory directory_;
   size_t allocated_byte_count_ = 0;
 };
 

@@ -128,18 +128,6 @@ struct ThreadCacheCleanup {
   ~ThreadCacheCleanup() { thread_lists.trim_lists(thread_limit_bytes = 0); }
 };
 
-class PoolResource final : public std::pmr::memory_resource {
-  void* do_allocate(size_t byte_count, size_t /*alignment*/) override {
-    return allocate_block(byte_count);
-  }
-  void do_deallocate(void* block, size_t byte_count, size_t /*alignment*/) override {
-    release_block(block, byte_count);
-  }
-  [[nodiscard]] bool do_is_equal(const memory_resource& other) const noexcept override {
-    return this == &other;
-  }
-};
-
 }  // namespace
 
 void* allocate_block(size_t byte_count) {
@@ -177,11 +165,6 @@ void release_block(void* block, size_t byte_count) noexcept {
   }
   thread_local ThreadCacheCleanup cleanup;
   thread_lists.push_block(block, SizeClass(byte_count), thread_limit_bytes);
-}
-
-std::pmr::memory_resource* get_pool_resource() {
-  static absl::NoDestructor<PoolResource> resource;
-  return resource.get();
 }
 
 void set_block_cache_limit(size_t byte_count) {

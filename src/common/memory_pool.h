@@ -4,7 +4,6 @@
 // in the CPU cache, which fresh memory from malloc() is not.
 
 #include <cstddef>
-#include <memory_resource>
 #include <vector>
 
 namespace mpp {
@@ -18,9 +17,6 @@ void release_block(void* block, size_t byte_count) noexcept;
 
 // Sets how many bytes of large released blocks this process keeps. The default is 0.
 void set_block_cache_limit(size_t byte_count);
-
-// Allocates with allocate_block(), for alignments up to kCacheLineBytes.
-std::pmr::memory_resource* get_pool_resource();
 
 template <typename T>
 struct PoolAllocator {

@@ -103,7 +103,10 @@ Value Vector::get_value(uint32_t row_index) const {
 }
 
 size_t Vector::get_byte_count() const {
-  if (layout == Layout::kConstant) return sizeof(Vector);
+  if (layout == Layout::kConstant) {
+    const bool is_string = physical_type == PhysicalType::kString;
+    return sizeof(Vector) + (is_string ? get_values<std::string_view>()->size() : 0);
+  }
   // A dictionary is shared between batches, so each counts only the share that it can refer to.
   if (layout == Layout::kDictionary) {
     const uint32_t share = std::min(row_count, dictionary->row_count);

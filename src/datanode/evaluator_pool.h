@@ -15,6 +15,9 @@ class EvaluatorPool final : public HostEvaluator {
                   const EvaluationContext& context) override;
 
  private:
+  // Returns the results of at least one row, or nullopt if the request must be repeated.
+  std::optional<Vector> evaluate_prefix(const Expression& call, const Batch& arguments,
+                                        const EvaluationContext& context);
   EvaluatorSocket acquire_connection(const EvaluationContext& context);
 
   const EvaluatorSocket listener_ = EvaluatorSocket::open_listener();

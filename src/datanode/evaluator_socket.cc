@@ -86,11 +86,10 @@ bool EvaluatorSocket::transfer_bytes(char* bytes, size_t byte_count, bool is_wri
   return true;
 }
 
-bool EvaluatorSocket::send_frame(std::string_view payload, WaitFunction wait) const {
+bool EvaluatorSocket::send_frame(std::string payload, WaitFunction wait) const {
   const uint64_t length = payload.size();
-  std::string frame(reinterpret_cast<const char*>(&length), sizeof length);
-  frame += payload;
-  return transfer_bytes(frame.data(), frame.size(), true, wait);
+  payload.insert(0, reinterpret_cast<const char*>(&length), sizeof length);
+  return transfer_bytes(payload.data(), payload.size(), true, wait);
 }
 
 std::optional<std::string> EvaluatorSocket::receive_frame(WaitFunction wait) const {

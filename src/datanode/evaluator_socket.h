@@ -18,13 +18,18 @@ namespace mpp {
 
 struct EvaluationRequest {
   std::string expression_text;
+  // serialize(CallRequirements).
+  std::string requirements;
   SessionSettings settings;
   // encode_batch() of the arguments.
   std::string arguments;
 };
 
-// encode_batch() of the result column, or the host's error.
-using EvaluationReply = std::variant<std::string, ErrorInfo>;
+// The evaluator exits to discard its cached time zones. Another one must serve the request.
+struct EvaluatorOutdated {};
+
+// encode_batch() of the results for a prefix of the rows, or the host's error.
+using EvaluationReply = std::variant<std::string, ErrorInfo, EvaluatorOutdated>;
 
 // A non-blocking Unix socket that carries length-prefixed frames.
 class EvaluatorSocket {
@@ -44,7 +49,7 @@ class EvaluatorSocket {
   // Async-signal-safe.
   [[nodiscard]] bool is_peer_closed() const;
   // These two return false and nullopt if the peer has closed the connection.
-  [[nodiscard]] bool send_frame(std::string_view payload, WaitFunction wait) const;
+  [[nodiscard]] bool send_frame(std::string payload, WaitFunction wait) const;
   [[nodiscard]] std::optional<std::string> receive_frame(WaitFunction wait) const;
 
  private:

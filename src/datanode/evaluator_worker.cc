@@ -5,14 +5,20 @@
 #include <atomic>
 
 #include "common/batch_codec.h"
+#include "common/batch_limiter.h"
 #include "common/fault_point.h"
 #include "common/serialization.h"
+#include "common/string_arena.h"
 #include "datanode/evaluator_socket.h"
 #include "datanode/worker.h"
+#include "host/call_requirements.h"
 #include "host/error_boundary.h"
 #include "host/host_expression.h"
+#include "host/settings.h"
+#include "host/time_zone_data.h"
 
 extern "C" {
+#include "storage/ipc.h"
 #include "storage/latch.h"
 #include "tcop/tcopprot.h"
 #include "utils/guc.h"
@@ -46,7 +52,11 @@ class RequestHandler {
       wait_for_event(1h, descriptor, is_writing ? WL_SOCKET_WRITEABLE : WL_SOCKET_READABLE);
     };
     while (const std::optional<std::string> frame = connection.receive_frame(wait)) {
-      if (!connection.send_frame(serialize(handle_request(*frame, connection)), wait)) break;
+      std::string reply = serialize(handle_request(*frame, connection));
+      const bool is_sent = connection.send_frame(std::move(reply), wait);
+      // The postmaster does not restart a worker that exits with 0.
+      if (is_outdated_) proc_exit(1);
+      if (!is_sent) break;
     }
   }
 
@@ -64,6 +74,8 @@ class RequestHandler {
       hit_fault_point("evaluator_request");
       const auto request = deserialize<EvaluationRequest>(frame);
       apply_settings(request.settings);
+      check_time_zones(deserialize<CallRequirements>(request.requirements));
+      if (is_outdated_) return EvaluatorOutdated();
       return evaluate_request(request);
     } catch (...) {
       return describe_current_exception();
@@ -75,25 +87,46 @@ class RequestHandler {
     run_in_transaction([&] {
       call_host([&] {
         for (const auto& [name, value] : applied_settings_) {
-          SetConfigOption(name.c_str(), nullptr, PGC_USERSET, PGC_S_SESSION);
+          SetConfigOption(name.c_str(), nullptr, PGC_SUSET, PGC_S_SESSION);
         }
         for (const auto& [name, value] : settings) {
-          SetConfigOption(name.c_str(), value.c_str(), PGC_USERSET, PGC_S_SESSION);
+          SetConfigOption(name.c_str(), value.c_str(), PGC_SUSET, PGC_S_SESSION);
         }
       });
     });
     applied_settings_ = settings;
   }
 
+  // Sets is_outdated_ if a new process may have the session's rules, and throws if it would not.
+  void check_time_zones(const CallRequirements& requirements) {
+    const auto& [zone_hash, files_hash] = requirements;
+    if ((!zone_hash || zone_hash == hash_session_time_zone()) &&
+        (!files_hash ||
+         (files_hash == initial_files_hash_ && files_hash == hash_time_zone_files()))) {
+      return;
+    }
+    is_outdated_ = hash_time_zone_files(true) != initial_files_hash_;
+    if (is_outdated_) return;
+    throw Error(sqlstate::kObjectNotInPrerequisiteState,
+                "the time zone data of a data node differ from those of the session", {},
+                "Install the same time zone files on all machines, and reconnect. If the rules of "
+                "the default time zone have changed, also restart the cluster.");
+  }
+
   static std::string evaluate_request(const EvaluationRequest& request) {
-    const Expression call{.kind = ExpressionKind::kHostCall, .text = request.expression_text};
     const Batch arguments = decode_batch(request.arguments);
     std::string result;
     run_in_transaction([&] {
       // Built-in functions that are written in SQL need an active snapshot.
       call_host([] { PushActiveSnapshot(GetTransactionSnapshot()); });
-      Vector column = make_local_host_evaluator()->evaluate(call, arguments, {});
-      encode_batch({{std::move(column)}, arguments.row_count}, result);
+      const size_t max_value_bytes = get_max_value_bytes(get_memory_limit_bytes());
+      try {
+        const StringAllocationLimit limit(max_value_bytes + 2 * kMaxBatchStringBytes);
+        const Vector column = evaluate_host_prefix(request.expression_text, arguments);
+        encode_batch({{column}, column.row_count}, result);
+      } catch (const StringAllocationError&) {
+        throw_value_too_large("the value of an expression", max_value_bytes);
+      }
       call_host(PopActiveSnapshot);
     });
     return result;
@@ -101,6 +134,8 @@ class RequestHandler {
 
   const TimeoutId timeout_id_ = RegisterTimeout(USER_TIMEOUT, cancel_if_disconnected);
   SessionSettings applied_settings_;
+  const uint64_t initial_files_hash_ = hash_time_zone_files(true);
+  bool is_outdated_ = false;
 };
 
 [[noreturn]] void run_evaluator() {

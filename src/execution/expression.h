@@ -29,9 +29,11 @@ enum class ExpressionKind : uint8_t {
   kGreatest,
   kLeast,
   // The native kernel `text`, named by the pg_proc.prosrc of the host function that it reproduces
-  // (int4pl, numeric_mul, timestamp_trunc). See has_native_function().
+  // (int4pl, numeric_mul, timestamp_trunc). See has_native_function(). If it uses a time zone,
+  // `value` has the rules; see time_zone.h.
   kFunction,
-  // The serialized host expression `text`, applied to the arguments by the HostEvaluator.
+  // The serialized host expression `text`, applied to the arguments by the HostEvaluator. `value`
+  // describes what else an evaluator process needs for it.
   kHostCall,
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <span>
@@ -13,6 +14,17 @@ namespace mpp {
 
 // The session's settings that expressions depend on, such as TimeZone and DateStyle.
 using SessionSettings = std::vector<std::pair<std::string, std::string>>;
+
+// Returns an empty string if `settings` lacks `name`.
+std::string_view get_setting(const SessionSettings& settings, std::string_view name);
+
+// Returns the greatest size of one computed value, which cannot spill, in a process whose operators
+// share `memory_limit_bytes`.
+constexpr size_t get_max_value_bytes(size_t memory_limit_bytes) {
+  constexpr size_t kMaxDatumBytes = (size_t{1} << 30) - 1;
+  return std::clamp(memory_limit_bytes / 2, size_t{64} << 20, kMaxDatumBytes);
+}
+[[noreturn]] void throw_value_too_large(std::string_view description, size_t limit_bytes);
 
 struct EvaluationContext;
 
@@ -31,16 +43,13 @@ struct EvaluationContext {
   HostEvaluator* host_evaluator = nullptr;
   SessionSettings settings;
   std::atomic<bool> is_cancelled = false;
+  size_t max_value_bytes = get_max_value_bytes(SIZE_MAX);
 };
 
 // Returns whether `call`, of kind kFunction, has a kernel that gives exactly the host's results and
 // errors for its argument types and constant arguments. Callers offer collation-sensitive functions
 // only with a collation that orders by bytes.
 bool has_native_function(const Expression& call, const SessionSettings& settings);
-
-// Names the directory from which the host reads its time zone files. Without it only UTC has
-// kernels. Call it before any thread starts.
-void set_time_zone_directory(std::string directory);
 
 // The non-ASCII characters that a case conversion changes, each with its replacement, in UTF-8.
 using CaseMapping = std::vector<std::pair<std::string, std::string>>;

@@ -15,6 +15,9 @@ class MemoryBudget {
       : limit_bytes_(limit_bytes), parent_(parent) {}
 
   [[nodiscard]] size_t get_limit_bytes() const { return limit_bytes_; }
+  [[nodiscard]] size_t get_root_limit_bytes() const {
+    return parent_ != nullptr ? parent_->get_root_limit_bytes() : limit_bytes_;
+  }
   [[nodiscard]] size_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] bool is_exceeded() const {
     return used_bytes_ > limit_bytes_ || (parent_ != nullptr && parent_->is_exceeded());

@@ -4,11 +4,11 @@
 // streaming operators and a sink; each of its tasks has its own reader and writer.
 
 #include <atomic>
-#include <filesystem>
 #include <functional>
 #include <memory>
 #include <vector>
 
+#include "common/spill_directory.h"
 #include "common/vector.h"
 #include "execution/expression_evaluator.h"
 #include "execution/memory_budget.h"
@@ -33,7 +33,7 @@ struct OperatorContext {
   const PlanNode& node;
   const EvaluationContext& evaluation;
   MemoryBudget& memory_budget;
-  const std::filesystem::path& spill_directory;
+  SpillDirectory spill_directory;
   OperatorCounters& counters;
   NodeIndex node_index;
 };

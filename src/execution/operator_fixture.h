@@ -19,7 +19,8 @@ struct OperatorFixture {
   ~OperatorFixture() { std::filesystem::remove_all(spill_directory); }
 
   OperatorContext get_context() {
-    return {plan, plan.root, evaluation, memory_budget, spill_directory, counters, kNodeIndex};
+    return {plan,     plan.root, evaluation, memory_budget, unlimited_spill_directory,
+            counters, kNodeIndex};
   }
 
   static constexpr NodeIndex kNodeIndex = 3;
@@ -27,6 +28,7 @@ struct OperatorFixture {
   EvaluationContext evaluation;
   MemoryBudget memory_budget;
   std::filesystem::path spill_directory = fmt::format("{}spill_{}", testing::TempDir(), getpid());
+  SpillDirectory unlimited_spill_directory = spill_directory;
   OperatorCounters counters;
 };
 

@@ -21,10 +21,10 @@ constexpr size_t kWriteBufferByteCount = size_t{32} << 10;
 
 class DiskSpillFile final : public SpillFile {
  public:
-  explicit DiskSpillFile(const std::filesystem::path& directory) {
+  explicit DiskSpillFile(const SpillDirectory& directory) : reservation_(directory) {
     // The host's base backups skip files with this prefix.
     static std::atomic<uint64_t> next_file_number = 0;
-    path_ = directory / fmt::format("pgsql_tmp{}.mpp{}", getpid(), next_file_number++);
+    path_ = directory.get_path() / fmt::format("pgsql_tmp{}.mpp{}", getpid(), next_file_number++);
   }
   ~DiskSpillFile() override {
     if (is_created_) unlink(path_.c_str());
@@ -74,14 +74,8 @@ class DiskSpillFile final : public SpillFile {
   };
 
   void flush_buffer() {
-    int flags = O_WRONLY;
-    if (!is_created_) {
-      // A failure is reported by open(), with the name of the file.
-      std::error_code ignored_error;
-      std::filesystem::create_directories(path_.parent_path(), ignored_error);
-      flags |= O_CREAT | O_TRUNC;
-      is_created_ = true;
-    }
+    reservation_.add_bytes(buffer_.size());
+    const int flags = std::exchange(is_created_, true) ? O_WRONLY : O_WRONLY | O_CREAT | O_TRUNC;
     transfer("write", flags, buffer_.size(), [&](int descriptor, size_t offset) {
       return pwrite(descriptor, buffer_.data() + offset, buffer_.size() - offset,
                     static_cast<off_t>(written_byte_count_ + offset));
@@ -112,6 +106,7 @@ class DiskSpillFile final : public SpillFile {
                 std::generic_category().message(error_number));
   }
 
+  SpillReservation reservation_;
   std::filesystem::path path_;
   bool is_created_ = false;
   size_t written_byte_count_ = 0;
@@ -122,7 +117,7 @@ class DiskSpillFile final : public SpillFile {
 
 }  // namespace
 
-std::unique_ptr<SpillFile> SpillFile::create(const std::filesystem::path& directory) {
+std::unique_ptr<SpillFile> SpillFile::create(const SpillDirectory& directory) {
   return std::make_unique<DiskSpillFile>(directory);
 }
 

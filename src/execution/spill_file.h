@@ -1,8 +1,8 @@
 #pragma once
 
-#include <filesystem>
 #include <memory>
 
+#include "common/spill_directory.h"
 #include "common/vector.h"
 
 namespace mpp {
@@ -11,7 +11,7 @@ namespace mpp {
 // between calls, so any number may exist. Not thread-safe.
 class SpillFile {
  public:
-  static std::unique_ptr<SpillFile> create(const std::filesystem::path& directory);
+  static std::unique_ptr<SpillFile> create(const SpillDirectory& directory);
   virtual ~SpillFile() = default;
 
   // Returns the number of bytes added to the file.

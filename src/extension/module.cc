@@ -1,3 +1,4 @@
+#include "common/spill_directory.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/succession/succession_worker.h"
 #include "datanode/datanode.h"
@@ -20,6 +21,7 @@ void _PG_init() {
   mpp::define_cluster_settings();
   mpp::refuse_copied_data_directory();
   mpp::share_locale_data();
+  mpp::set_reserved_disk_bytes(mpp::get_reserved_disk_bytes());
   if (mpp::get_node_role() == mpp::NodeRole::kData) {
     mpp::initialize_data_node();
   } else if (mpp::get_node_role() == mpp::NodeRole::kCoordinator) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "common/batch_limiter.h"
 #include "host/datum_conversion.h"
 #include "host/error_boundary.h"
 #include "host/host_objects.h"
@@ -67,7 +68,8 @@ class CompiledCall {
     result_converter_.emplace(result_type_);
   }
 
-  Vector evaluate(const Batch& arguments) {
+  // Stops after the row with which the results reach `max_byte_count`.
+  Vector evaluate(const Batch& arguments, size_t max_byte_count = SIZE_MAX) {
     if (set_function_ != nullptr) {
       return evaluate_set_function(
           set_function_, context_->ecxt_param_list_info, arguments,
@@ -84,26 +86,11 @@ class CompiledCall {
         bool is_null = false;
         const Datum result = ExecEvalExpr(state_, context_, &is_null);
         result_converter_->append_datum(builder, result, is_null);
+        if (builder.get_byte_count() >= max_byte_count) break;
       }
       MemoryContextSwitchTo(caller_context);
     });
     return builder.finish();
-  }
-
-  // Evaluates each referenced entry of a single dictionary argument once.
-  Vector evaluate_distinct_codes(const Vector& argument) {
-    absl::flat_hash_map<uint32_t, uint32_t> result_index_by_code;
-    std::vector<uint32_t> distinct_codes;
-    std::vector<uint32_t> result_indexes(argument.row_count);
-    for (uint32_t row_index = 0; row_index < argument.row_count; ++row_index) {
-      const uint32_t code = argument.codes[row_index];
-      const auto [entry, is_new] = result_index_by_code.try_emplace(code, distinct_codes.size());
-      if (is_new) distinct_codes.push_back(code);
-      result_indexes[row_index] = entry->second;
-    }
-    const Batch distinct_arguments{{select_rows(*argument.dictionary, distinct_codes)},
-                                   static_cast<uint32_t>(distinct_codes.size())};
-    return select_rows(evaluate(distinct_arguments), result_indexes);
   }
 
  private:
@@ -135,10 +122,6 @@ class LocalHostEvaluator final : public HostEvaluator {
     const MemoryContextScope scope(CurrentMemoryContext);
     std::unique_ptr<CompiledCall>& compiled = calls_[call.text];
     if (!compiled) compiled = std::make_unique<CompiledCall>(call.text, arguments.columns.size());
-    if (!call.is_volatile && arguments.columns.size() == 1 &&
-        arguments.columns[0].layout == Layout::kDictionary) {
-      return compiled->evaluate_distinct_codes(arguments.columns[0]);
-    }
     return compiled->evaluate(arguments);
   }
 
@@ -147,6 +130,12 @@ class LocalHostEvaluator final : public HostEvaluator {
 };
 
 }  // namespace
+
+Vector evaluate_host_prefix(const std::string& text, const Batch& arguments) {
+  std::optional<CompiledCall> call;
+  const MemoryContextScope scope(CurrentMemoryContext);
+  return call.emplace(text, arguments.columns.size()).evaluate(arguments, kMaxBatchStringBytes);
+}
 
 std::unique_ptr<HostEvaluator> make_local_host_evaluator() {
   return std::make_unique<LocalHostEvaluator>();

@@ -10,8 +10,11 @@ namespace mpp {
 // $N stands for argument N.
 
 // Returns an evaluator that runs kHostCall expressions in this process, on the calling thread,
-// which must be the main thread and inside a transaction. It reads only `text` and `is_volatile` of
+// which must be the main thread and inside a transaction. It reads only the `text` of
 // a call, ignores the context, and caches compiled expressions until it is destroyed.
 std::unique_ptr<HostEvaluator> make_local_host_evaluator();
+
+// As that evaluator, but stops early if the results are large. Returns at least one row.
+Vector evaluate_host_prefix(const std::string& text, const Batch& arguments);
 
 }  // namespace mpp

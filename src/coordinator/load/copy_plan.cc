@@ -1,10 +1,12 @@
 #include "coordinator/load/copy_plan.h"
 
+#include "common/serialization.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/load/copy_defaults.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/binder/expression_builder.h"
+#include "coordinator/query/binder/function_placement.h"
 #include "coordinator/query/binder/opaque_types.h"
 #include "execution/runtime/columns.h"
 #include "host/datum_conversion.h"
@@ -78,7 +80,7 @@ CopyFormat describe_format(CopyFromState state) {
 
 Expression make_input_call(Type type) {
   Node* text = make_argument_parameter(0, TEXTOID, InvalidOid);
-  const char* serialized_call = call_host([&] {
+  Node* call = call_host([&] {
     const auto make_integer = [](Oid type_oid, Datum value) {
       return makeConst(type_oid, -1, InvalidOid, sizeof(int32), value, false, true);
     };
@@ -90,10 +92,13 @@ Expression make_input_call(Type type) {
     getTypeInputInfo(type.host_oid, &function_oid, &io_parameter);
     List* arguments = lappend(lappend(lappend(NIL, cstring), make_integer(OIDOID, io_parameter)),
                               make_integer(INT4OID, Int32GetDatum(type.modifier)));
-    return nodeToString(makeFuncExpr(function_oid, type.host_oid, arguments, InvalidOid, InvalidOid,
-                                     COERCE_EXPLICIT_CALL));
+    return as_node(makeFuncExpr(function_oid, type.host_oid, arguments, InvalidOid, InvalidOid,
+                                COERCE_EXPLICIT_CALL));
   });
-  return {.kind = ExpressionKind::kHostCall, .type = type, .text = serialized_call};
+  return {.kind = ExpressionKind::kHostCall,
+          .type = type,
+          .value = serialize(find_call_requirements(call)),
+          .text = call_host([&] { return nodeToString(call); })};
 }
 
 std::optional<CopyField> describe_field(CopyFromState state, const ColumnSchema& column) {
@@ -104,7 +109,7 @@ std::optional<CopyField> describe_field(CopyFromState state, const ColumnSchema&
   type.host_oid =
       call_host([&] { return getBaseTypeAndTypmod(attribute->atttypid, &type.modifier); });
   const Oid element_oid = call_host([&] {
-    return type_is_array(type.host_oid) && Array_nulls &&
+    return type_is_array(type.host_oid) &&
                    get_array_type(get_element_type(type.host_oid)) == type.host_oid
                ? get_element_type(type.host_oid)
                : type.host_oid;

@@ -13,9 +13,19 @@ extern "C" {
 namespace mpp {
 namespace {
 
-constexpr const char* kForwardedSettings[] = {
-    "TimeZone",   "DateStyle", "IntervalStyle", "extra_float_digits",    "bytea_output",
-    "lc_numeric", "lc_time",   "lc_monetary",   "timezone_abbreviations"};
+// Every setting that the engine reads, or a function that can_evaluate_on_nodes() accepts.
+constexpr const char* kForwardedSettings[] = {"TimeZone",
+                                              "DateStyle",
+                                              "IntervalStyle",
+                                              "extra_float_digits",
+                                              "bytea_output",
+                                              "lc_numeric",
+                                              "lc_time",
+                                              "lc_monetary",
+                                              "timezone_abbreviations",
+                                              "array_nulls",
+                                              "quote_all_identifiers",
+                                              "temp_file_limit"};
 
 bool enable_query_pushdown = true;
 int session_memory_limit_kb;

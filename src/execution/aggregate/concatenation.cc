@@ -1,12 +1,9 @@
-#include "common/error.h"
 #include "common/vector_builder.h"
 #include "execution/aggregate/accumulator.h"
+#include "execution/expression_evaluator.h"
 
 namespace mpp {
 namespace {
-
-// The host's limit for one value.
-constexpr size_t kMaxGroupByteCount = (1 << 30) - 1;
 
 class ConcatenationAccumulator final : public Accumulator {
  public:
@@ -18,10 +15,9 @@ class ConcatenationAccumulator final : public Accumulator {
     for_each_included_row(rows, call_.get_skipped_rows(batch), [&](uint32_t row, uint32_t group) {
       const std::string_view value = input.get_values<std::string_view>()[row];
       std::string& state = states_[group];
-      if (state.size() + value.size() > kMaxGroupByteCount) {
-        throw_error(sqlstate::kProgramLimitExceeded,
-                    "the input of string_agg or array_agg exceeds {} bytes in one group",
-                    kMaxGroupByteCount);
+      if (state.size() + value.size() > call_.max_value_bytes) {
+        throw_value_too_large("the input of string_agg or array_agg in one group",
+                              call_.max_value_bytes);
       }
       const size_t old_capacity = state.capacity();
       state.append(value);

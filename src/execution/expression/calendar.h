@@ -3,11 +3,7 @@
 // The host's proleptic Gregorian calendar and its limits. A day number counts from 2000-01-01, and
 // year 0 is 1 BC. std::chrono's years are too narrow, and absl::CivilDay iterates over years.
 
-#include <absl/time/time.h>
-
 #include <cstdint>
-#include <optional>
-#include <string_view>
 
 #include "common/types.h"
 #include "execution/expression_evaluator.h"
@@ -83,36 +79,5 @@ constexpr CivilDate get_civil_date(int64_t day_number) {
 constexpr int64_t get_iso_weekday(int64_t day_number) {
   return get_positive_remainder(day_number - kMinDate, 7) + 1;
 }
-
-// Converts finite timestamps between UTC and a zone's local time. The default is UTC.
-class TimeZone {
- public:
-  TimeZone() = default;
-  // Returns nullopt unless the rules of the zone are known to be those that the host uses.
-  static std::optional<TimeZone> find(std::string_view name);
-
-  // Returns the local date of each row, without a branch per row. Returns nullopt unless the zone
-  // is UTC and all of the flat or constant `timestamps` are within 285 years of 2000.
-  [[nodiscard]] std::optional<Vector> compute_dates(const Vector& timestamps) const;
-
-  // Returns the microseconds by which local time is ahead of UTC at `instant`.
-  [[nodiscard]] int64_t get_offset(int64_t instant) const {
-    return rules_ ? look_up_offset(instant) : 0;
-  }
-  // The result is unchecked. A skipped or repeated local time resolves as it does in the host.
-  [[nodiscard]] Int128 convert_to_utc(Int128 local_time) const {
-    return rules_ ? look_up_instant(local_time) : local_time;
-  }
-
- private:
-  [[nodiscard]] int64_t look_up_offset(int64_t instant) const;
-  [[nodiscard]] Int128 look_up_instant(Int128 local_time) const;
-
-  std::optional<absl::TimeZone> rules_;
-};
-
-// Returns the session's zone if the result or an argument of `call` is a timestamptz, else UTC.
-std::optional<TimeZone> find_call_time_zone(const Expression& call,
-                                            const SessionSettings& settings);
 
 }  // namespace mpp

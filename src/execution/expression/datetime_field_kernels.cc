@@ -7,10 +7,10 @@
 #include <cmath>
 
 #include "common/vector_builder.h"
-#include "execution/expression/calendar.h"
 #include "execution/expression/integer_arithmetic.h"
 #include "execution/expression/interval_arithmetic.h"
 #include "execution/expression/kernel.h"
+#include "execution/expression/time_zone.h"
 
 namespace mpp {
 namespace {
@@ -134,13 +134,14 @@ int64_t truncate_timestamp(int64_t timestamp, Unit unit, const TimeZone& zone, D
                          get_positive_remainder(local_time, kDurations[static_cast<size_t>(unit)]));
 }
 
-Kernel make_truncation_kernel(const Expression& call, const SessionSettings& settings) {
+Kernel make_truncation_kernel(const Expression& call, const SessionSettings& /*settings*/) {
   const std::optional<Unit> unit = find_unit(call.arguments[0]);
-  const std::optional<TimeZone> zone = find_call_time_zone(call, settings);
+  const std::optional<TimeZone> zone = TimeZone::find(call);
   if (!unit || *unit > Unit::kMillennium || !zone) return nullptr;
   return [unit, zone, type_id = call.type.id,
           dates = DateCache(truncate_date, *unit)](Arguments arguments) mutable {
-    if (auto local_dates = unit >= Unit::kDay ? zone->compute_dates(arguments[1]) : std::nullopt) {
+    if (auto local_dates = unit >= Unit::kDay && zone->is_utc() ? zone->compute_dates(arguments[1])
+                                                                : std::nullopt) {
       return dates.convert_dates(std::move(*local_dates), type_id, kMicrosecondsPerDay);
     }
     return map_rows(type_id, arguments.subspan(1), [&](int64_t timestamp) {
@@ -335,9 +336,9 @@ class FieldExtractor {
   mutable DateCache date_fields_;
 };
 
-Kernel make_extraction_kernel(const Expression& call, const SessionSettings& settings) {
+Kernel make_extraction_kernel(const Expression& call, const SessionSettings& /*settings*/) {
   const std::optional<Unit> unit = find_unit(call.arguments[0]);
-  const std::optional<TimeZone> zone = find_call_time_zone(call, settings);
+  const std::optional<TimeZone> zone = TimeZone::find(call);
   if (!unit || !zone) return nullptr;
   const FieldExtractor extractor(call.arguments[1].type.id, *unit, *zone);
   if (!extractor.is_supported()) return nullptr;

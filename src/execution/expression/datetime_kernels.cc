@@ -2,11 +2,11 @@
 
 #include <array>
 
-#include "execution/expression/calendar.h"
 #include "execution/expression/comparison.h"
 #include "execution/expression/integer_arithmetic.h"
 #include "execution/expression/interval_arithmetic.h"
 #include "execution/expression/kernel.h"
+#include "execution/expression/time_zone.h"
 
 namespace mpp {
 namespace {
@@ -91,8 +91,8 @@ int64_t convert_timestamp_to_date(int64_t timestamp, const TimeZone& zone) {
   return divide_down(timestamp + zone.get_offset(timestamp), kMicrosecondsPerDay);
 }
 
-Kernel make_date_cast_kernel(const Expression& call, const SessionSettings& settings) {
-  const std::optional<TimeZone> zone = find_call_time_zone(call, settings);
+Kernel make_date_cast_kernel(const Expression& call, const SessionSettings& /*settings*/) {
+  const std::optional<TimeZone> zone = TimeZone::find(call);
   if (!zone) return nullptr;
   return [zone](Arguments arguments) {
     if (auto dates = zone->compute_dates(arguments[0])) return std::move(*dates);
@@ -134,8 +134,8 @@ void add_zoned_function(KernelRegistry& registry, KernelRegistry::Names names,
                         const std::vector<ValueClass>& signature, KernelTraits traits,
                         Factory make_function) {
   registry.add_factory(names, signature, traits,
-                       [=](const Expression& call, const SessionSettings& settings) -> Kernel {
-                         const std::optional<TimeZone> zone = find_call_time_zone(call, settings);
+                       [=](const Expression& call, const SessionSettings& /*settings*/) -> Kernel {
+                         const std::optional<TimeZone> zone = TimeZone::find(call);
                          return zone ? make_row_kernel(call.type.id, make_function(*zone))
                                      : nullptr;
                        });
@@ -162,18 +162,16 @@ void register_casts(KernelRegistry& registry) {
                          return check_timestamp(instant + zone.get_offset(instant));
                        };
                      });
-  // AT TIME ZONE, which is one of the two casts above with the named zone as the session's.
+  // AT TIME ZONE, which is one of the two casts above with the rules of the named zone.
   for (const auto& [name, cast_name] : {std::pair{"timestamp_zone", "timestamp_timestamptz"},
                                         std::pair{"timestamptz_zone", "timestamptz_timestamp"}}) {
     registry.add_factory(
         {name}, {kString, kInteger}, kExpensive,
         [cast_name](const Expression& call, const SessionSettings&) -> Kernel {
-          const auto* zone_name = get_constant<std::string>(call.arguments[0]);
-          if (zone_name == nullptr) return nullptr;
-          const Expression cast =
+          Expression cast =
               make_function(cast_name, call.type, {make_column(0, call.arguments[1].type)});
-          const Kernel kernel =
-              KernelRegistry::find_entry(cast)->factory(cast, {{"TimeZone", *zone_name}});
+          cast.value = call.value;
+          const Kernel kernel = KernelRegistry::find_entry(cast)->factory(cast, {});
           if (!kernel) return nullptr;
           return [kernel](Arguments arguments) { return kernel(arguments.subspan(1)); };
         });
@@ -246,8 +244,8 @@ void register_comparisons(KernelRegistry& registry) {
        {"ge", Comparison::kGreaterEqual}}};
   for (const auto& [operator_name, comparison] : kOperators) {
     const KernelFactory factory = [comparison](const Expression& call,
-                                               const SessionSettings& settings) -> Kernel {
-      const std::optional<TimeZone> zone = find_call_time_zone(call, settings);
+                                               const SessionSettings& /*settings*/) -> Kernel {
+      const std::optional<TimeZone> zone = TimeZone::find(call);
       if (!zone) return nullptr;
       return [=](Arguments arguments) {
         return compare_vectors(comparison, make_comparable(arguments[0], *zone),

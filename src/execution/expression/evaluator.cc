@@ -2,6 +2,7 @@
 
 #include "common/vector_builder.h"
 #include "execution/expression/comparison.h"
+#include "execution/expression/evaluation_slicer.h"
 #include "execution/expression/kernel.h"
 #include "execution/expression/node.h"
 
@@ -112,10 +113,31 @@ class HostCallNode final : public ExpressionNode {
     }
     Batch arguments{.row_count = input.row_count};
     for (const NodePointer& child : children_) arguments.columns.push_back(child->evaluate(input));
+    if (!call_.is_volatile && arguments.columns.size() == 1 &&
+        arguments.columns[0].layout == Layout::kDictionary) {
+      return evaluate_distinct_codes(arguments.columns[0]);
+    }
     return context_.host_evaluator->evaluate(call_, arguments, context_);
   }
 
  private:
+  // Evaluates each referenced entry of the dictionary once.
+  Vector evaluate_distinct_codes(const Vector& argument) {
+    absl::flat_hash_map<uint32_t, uint32_t> result_index_by_code;
+    std::vector<uint32_t> distinct_codes;
+    std::vector<uint32_t> result_indexes(argument.row_count);
+    for (uint32_t row_index = 0; row_index < argument.row_count; ++row_index) {
+      const uint32_t code = argument.codes[row_index];
+      const auto [entry, is_new] = result_index_by_code.try_emplace(code, distinct_codes.size());
+      if (is_new) distinct_codes.push_back(code);
+      result_indexes[row_index] = entry->second;
+    }
+    const Batch arguments{{select_rows(*argument.dictionary, distinct_codes)},
+                          static_cast<uint32_t>(distinct_codes.size())};
+    return select_rows(context_.host_evaluator->evaluate(call_, arguments, context_),
+                       result_indexes);
+  }
+
   Expression call_;
   const EvaluationContext& context_;
   std::vector<NodePointer> children_;
@@ -169,11 +191,20 @@ Kernel make_kernel(const Expression& expression, const SessionSettings& settings
 
 class CompiledExpression final : public ExpressionEvaluator {
  public:
-  CompiledExpression(TypeId type_id, NodePointer root)
-      : type_id_(type_id), root_(std::move(root)) {}
+  CompiledExpression(TypeId type_id, NodePointer root, const EvaluationContext& context)
+      : type_id_(type_id), root_(std::move(root)), slicer_(context) {}
 
   Vector evaluate(const Batch& input) override {
-    return input.row_count == 0 ? make_flat_vector(type_id_, 0) : root_->evaluate(input);
+    if (input.row_count == 0) return make_flat_vector(type_id_, 0);
+    Vector part;
+    const auto evaluate_part = [&](const Batch& rows) { part = root_->evaluate(rows); };
+    if (slicer_.evaluate_prefix(input, 0, evaluate_part) == input.row_count) return part;
+    VectorBuilder builder(type_id_);
+    for (builder.append_vector(part); builder.get_row_count() < input.row_count;) {
+      slicer_.evaluate_prefix(input, builder.get_row_count(), evaluate_part);
+      builder.append_vector(part);
+    }
+    return builder.finish();
   }
 
   void select(const Batch& input, std::vector<uint32_t>& row_indexes) override {
@@ -183,6 +214,7 @@ class CompiledExpression final : public ExpressionEvaluator {
  private:
   TypeId type_id_;
   NodePointer root_;
+  EvaluationSlicer slicer_;
 };
 
 }  // namespace
@@ -267,7 +299,7 @@ std::unique_ptr<ExpressionEvaluator> ExpressionEvaluator::create(
     const Expression& expression, std::span<const ColumnId> input_columns,
     const EvaluationContext& context) {
   return std::make_unique<CompiledExpression>(
-      expression.type.id, compile_expression(expression, {input_columns, context}));
+      expression.type.id, compile_expression(expression, {input_columns, context}), context);
 }
 
 }  // namespace mpp

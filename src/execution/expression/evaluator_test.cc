@@ -8,6 +8,7 @@
 #include "common/error.h"
 #include "common/random_vectors.h"
 #include "common/vector_builder.h"
+#include "execution/expression/time_zone.h"
 #include "execution/expression_evaluator.h"
 
 namespace mpp {
@@ -278,10 +279,11 @@ TEST(ExpressionEvaluator, RefusesCallsWithoutAnExactKernel) {
   EXPECT_TRUE(has_native_function(make_function("int8pl", kInteger, {number, number}), {}));
   EXPECT_FALSE(has_native_function(make_function("int8pl", kInteger, {number}), {}));
   EXPECT_FALSE(has_native_function(make_function("numeric_add", kNumeric, {number, number}), {}));
-  const Expression cast =
+  Expression cast =
       make_function("timestamptz_date", {TypeId::kDate}, {make_column(0, {TypeId::kTimestampTz})});
-  EXPECT_TRUE(has_native_function(cast, {{"TimeZone", "UTC"}}));
-  EXPECT_FALSE(has_native_function(cast, {{"TimeZone", "<+03>-03"}}));
+  EXPECT_FALSE(has_native_function(cast, {}));
+  cast.value = encode_time_zone({});
+  EXPECT_TRUE(has_native_function(cast, {}));
 }
 
 }  // namespace

@@ -169,9 +169,6 @@ const T* get_constant(const Expression& expression) {
   return expression.kind == ExpressionKind::kConstant ? std::get_if<T>(&expression.value) : nullptr;
 }
 
-// Returns an empty string if `settings` lacks `name`.
-std::string_view get_setting(const SessionSettings& settings, std::string_view name);
-
 [[noreturn]] void throw_division_by_zero();
 
 }  // namespace mpp

@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <limits>
 
+#include "common/batch_limiter.h"
 #include "common/error.h"
 #include "common/vector_builder.h"
+#include "execution/expression/evaluation_slicer.h"
 #include "execution/expression/node.h"
 #include "execution/expression/vector_operations.h"
 
@@ -52,9 +54,14 @@ class MemoizedNode final : public ExpressionNode {
   void set_domain(std::shared_ptr<const Vector> domain, uint32_t row_count) {
     domain_ = std::move(domain);
     integer_bounds_.reset();
+    discard_results();
+    unamortized_row_count_ = row_count;
+  }
+
+  void discard_results() {
     results_ = nullptr;
     result_indexes_.clear();
-    unamortized_row_count_ = row_count;
+    result_byte_count_ = 0;
   }
 
   // Returns each row's index in the domain, or null if the column has no usable domain.
@@ -128,17 +135,21 @@ class MemoizedNode final : public ExpressionNode {
   // An error may come from a value that no row refers to, so it only switches to lazy evaluation.
   void evaluate_domain() {
     try {
+      const StringAllocationLimit limit(kMaxEvaluationBytes);
       Vector results = flatten_vector(evaluate_rows(*domain_));
       if (results.physical_type == PhysicalType::kInt64) results.range = compute_bounds(results);
       results_ = std::make_shared<const Vector>(std::move(results));
       unamortized_row_count_ = 0;
     } catch (const Error&) {
       is_lazy_ = true;
+    } catch (const StringAllocationError&) {
+      is_lazy_ = true;
     }
   }
 
   // Evaluates only the values that rows refer to, when they first do.
   Vector evaluate_lazily(const uint32_t* codes, uint32_t row_count) {
+    if (result_byte_count_ > kMaxBatchStringBytes) discard_results();
     result_indexes_.resize(domain_->row_count, kNotEvaluated);
     const uint32_t result_count = results_ ? results_->row_count : 0;
     auto result_codes = allocate_array<uint32_t>(row_count);
@@ -161,6 +172,7 @@ class MemoizedNode final : public ExpressionNode {
       VectorBuilder builder(new_results.type_id);
       if (results_) builder.append_vector(*results_);
       builder.append_vector(new_results);
+      result_byte_count_ = builder.get_byte_count();
       results_ = std::make_shared<const Vector>(builder.finish());
     } catch (...) {
       // A speculating ancestor may call again.
@@ -183,6 +195,8 @@ class MemoizedNode final : public ExpressionNode {
   // Indexed like the domain, or through result_indexes_ if is_lazy_.
   std::shared_ptr<const Vector> results_;
   std::vector<uint32_t> result_indexes_;
+  // Of the lazy results.
+  size_t result_byte_count_ = 0;
 };
 
 }  // namespace

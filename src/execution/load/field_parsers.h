@@ -7,6 +7,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <fast_float/fast_float.h>
+#include <chrono>
 
 #include <cmath>
 #include <cstring>

@@ -103,10 +103,10 @@ class SharedScanSource final : public Source {
 
 }  // namespace
 
-SharedRows::SharedRows(const QueryEnvironment& environment, OperatorCounters& counters)
-    : spill_directory_(environment.spill_directory),
+SharedRows::SharedRows(const QueryContext& query, OperatorCounters& counters)
+    : spill_directory_(query.spill_directory),
       counters_(counters),
-      reservation_(*environment.memory_budget) {}
+      reservation_(*query.environment.memory_budget) {}
 
 void SharedRows::add_scan(WakeCallback wake) {
   wake_callbacks_.push_back(std::move(wake));

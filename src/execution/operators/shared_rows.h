@@ -14,7 +14,7 @@ namespace mpp {
 // Thread-safe.
 class SharedRows {
  public:
-  SharedRows(const QueryEnvironment& environment, OperatorCounters& counters);
+  SharedRows(const QueryContext& query, OperatorCounters& counters);
 
   // Registers a scan whose slice `wake` resumes. Precondition: no task of the query has run.
   void add_scan(WakeCallback wake);
@@ -29,7 +29,7 @@ class SharedRows {
   ReadResult read_batch(size_t batch_index, Batch& batch);
 
  private:
-  const std::filesystem::path& spill_directory_;
+  const SpillDirectory& spill_directory_;
   OperatorCounters& counters_;
   std::vector<WakeCallback> wake_callbacks_;
   std::atomic<size_t> scan_count_ = 0;

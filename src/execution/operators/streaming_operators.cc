@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "execution/aggregate/partial_aggregate.h"
+#include "execution/expression/evaluation_slicer.h"
 #include "execution/operators/operators.h"
 #include "execution/operators/row_filter.h"
 #include "execution/window/rank_filter.h"
@@ -48,21 +49,29 @@ class ProjectTransform final : public Transform {
  public:
   // `selector` sees the input columns followed by the results.
   ProjectTransform(std::vector<std::unique_ptr<ExpressionEvaluator>> evaluators,
-                   ColumnSelector selector)
-      : evaluators_(std::move(evaluators)), selector_(std::move(selector)) {}
+                   ColumnSelector selector, const EvaluationContext& context)
+      : evaluators_(std::move(evaluators)), selector_(std::move(selector)), slicer_(context) {}
 
   TransformResult transform(Batch& input, Batch& output) override {
-    results_.clear();
-    for (const auto& evaluator : evaluators_) results_.push_back(evaluator->evaluate(input));
-    std::ranges::move(results_, std::back_inserter(input.columns));
-    output = selector_.take_columns(input);
-    return TransformResult::kNeedsInput;
+    const uint32_t row_count = slicer_.evaluate_prefix(input, offset_, [&](const Batch& rows) {
+      results_.clear();
+      for (const auto& evaluator : evaluators_) results_.push_back(evaluator->evaluate(rows));
+    });
+    const uint32_t offset = std::exchange(offset_, (offset_ + row_count) % input.row_count);
+    Batch rows =
+        row_count == input.row_count ? std::move(input) : slice_rows(input, offset, row_count);
+    std::ranges::move(results_, std::back_inserter(rows.columns));
+    output = selector_.take_columns(rows);
+    return offset_ == 0 ? TransformResult::kNeedsInput : TransformResult::kHasMoreOutput;
   }
 
  private:
   std::vector<std::unique_ptr<ExpressionEvaluator>> evaluators_;
   ColumnSelector selector_;
+  EvaluationSlicer slicer_;
   std::vector<Vector> results_;
+  // The first input row that has no output yet.
+  uint32_t offset_ = 0;
 };
 
 class ExpandTransform final : public Transform {
@@ -190,8 +199,8 @@ class StreamingOperator final : public PhysicalOperator {
             ExpressionEvaluator::create(named->expression, input_columns_, evaluation_));
         columns.push_back(named->column_id);
       }
-      return std::make_unique<ProjectTransform>(std::move(evaluators),
-                                                ColumnSelector(columns, output_columns_));
+      return std::make_unique<ProjectTransform>(
+          std::move(evaluators), ColumnSelector(columns, output_columns_), evaluation_);
     };
   }
 

@@ -3,6 +3,7 @@
 #include "common/batch_codec.h"
 #include "common/serialization.h"
 #include "common/vector_builder.h"
+#include "execution/expression/evaluation_slicer.h"
 #include "execution/operators/operators.h"
 #include "execution/set_function.h"
 
@@ -25,7 +26,7 @@ class UnnestTransform final : public Transform {
   }
 
   TransformResult transform(Batch& input, Batch& output) override {
-    if (!arguments_) start_input(input);
+    if (input_row_ == end_row_) evaluate_arguments(input);
     if (result_offset_ == results_.row_count && !is_call_complete_) call_function();
     std::vector<uint32_t> input_rows;
     std::vector<uint32_t> result_rows;
@@ -34,7 +35,7 @@ class UnnestTransform final : public Transform {
       input_rows.push_back(input_row_);
       result_rows.push_back(result_row);
     };
-    while (input_rows.size() < kBatchRowCount && input_row_ < input.row_count) {
+    while (input_rows.size() < kBatchRowCount && input_row_ < end_row_) {
       const bool has_result = result_offset_ < results_.row_count;
       if (!has_result && !is_call_complete_) break;
       if (has_result && first_row_ + get_argument_row(result_offset_) == input_row_) {
@@ -56,7 +57,8 @@ class UnnestTransform final : public Transform {
       output = output_selector_.take_columns(rows);
     }
     if (input_row_ < input.row_count) return TransformResult::kHasMoreOutput;
-    arguments_.reset();
+    arguments_ = {};
+    input_row_ = end_row_ = 0;
     return TransformResult::kNeedsInput;
   }
 
@@ -72,12 +74,12 @@ class UnnestTransform final : public Transform {
     return results_.columns.back().get_values<int64_t>()[result_row];
   }
 
-  void start_input(const Batch& input) {
-    arguments_ = Batch{.row_count = input.row_count};
-    for (const auto& evaluator : evaluators_) {
-      arguments_->columns.push_back(evaluator->evaluate(input));
-    }
-    input_row_ = 0;
+  void evaluate_arguments(const Batch& input) {
+    end_row_ += slicer_.evaluate_prefix(input, end_row_, [&](const Batch& rows) {
+      arguments_ = {.row_count = rows.row_count};
+      for (const auto& evaluator : evaluators_)
+        arguments_.columns.push_back(evaluator->evaluate(rows));
+    });
     ordinal_ = 0;
     result_offset_ = results_.row_count;
     is_call_complete_ = false;
@@ -85,7 +87,8 @@ class UnnestTransform final : public Transform {
 
   void call_function() {
     first_row_ = input_row_;
-    Batch arguments = slice_rows(*arguments_, first_row_, arguments_->row_count - first_row_);
+    const uint32_t row_count = end_row_ - first_row_;
+    Batch arguments = slice_rows(arguments_, arguments_.row_count - row_count, row_count);
     arguments.columns.push_back(
         make_constant_vector(TypeId::kInt64, ordinal_, arguments.row_count));
     const Vector reply = evaluation_.host_evaluator->evaluate(unnest_.call, arguments, evaluation_);
@@ -110,8 +113,11 @@ class UnnestTransform final : public Transform {
   const ColumnSelector output_selector_;
   std::vector<std::unique_ptr<ExpressionEvaluator>> evaluators_;
 
-  // Set while an input batch is being consumed.
-  std::optional<Batch> arguments_;
+  EvaluationSlicer slicer_{evaluation_};
+
+  // Of consecutive input rows that end before `end_row_`.
+  Batch arguments_;
+  uint32_t end_row_ = 0;
   uint32_t input_row_ = 0;
   // The results that were emitted for `input_row_`.
   int64_t ordinal_ = 0;

@@ -106,6 +106,8 @@ struct QueryContext {
   std::shared_ptr<const QueryPlan> plan;
   QueryEnvironment environment;
   EvaluationContext evaluation;
+  // Has the session's temp_file_limit.
+  SpillDirectory spill_directory;
   size_t max_task_count = 1;
   // By plan node id.
   absl::node_hash_map<uint32_t, PlanNodeCounters> counters;
@@ -137,7 +139,7 @@ struct SliceContext {
             node,
             query.evaluation,
             *query.environment.memory_budget,
-            query.environment.spill_directory,
+            query.spill_directory,
             get_counters(node),
             query.environment.node_index};
   }

@@ -11,10 +11,11 @@ PipelineTask::PipelineTask(const SliceContext& slice, const Pipeline& pipeline,
       is_stopped_(is_stopped),
       reader_(pipeline.source->create_reader()),
       writer_(pipeline.create_writer()),
+      limiters_(pipeline.transform_factories.size() + 1),
       row_counts_(pipeline.steps.size()) {
   stages_.reserve(pipeline.transform_factories.size());
   for (const auto& create_transform : pipeline.transform_factories) {
-    stages_.push_back({create_transform()});
+    stages_.push_back(create_transform());
   }
 }
 
@@ -36,10 +37,10 @@ TaskResult PipelineTask::process_batches(TaskClock::time_point deadline) {
     if (sink_state == SinkState::kBlocked) return TaskResult::kBlocked;
     if (is_writer_finished_) return TaskResult::kFinished;
 
-    if (!pending_stages_.empty()) {
-      const size_t stage_index = pending_stages_.back();
-      pending_stages_.pop_back();
-      push_batch(stage_index, std::move(stages_[stage_index].input));
+    if (!pending_inputs_.empty()) {
+      PendingInput input = std::move(pending_inputs_.back());
+      pending_inputs_.pop_back();
+      push_batch(std::move(input));
       continue;
     }
     if (!reader_) {
@@ -51,7 +52,7 @@ TaskResult PipelineTask::process_batches(TaskClock::time_point deadline) {
     record_step(0, result == ReadResult::kBatch ? batch.row_count : 0);
     if (result == ReadResult::kBlocked) return TaskResult::kBlocked;
     if (result == ReadResult::kBatch) {
-      push_batch(0, std::move(batch));
+      push_batch({0, std::move(batch)});
     } else {
       reader_.reset();
     }
@@ -60,23 +61,32 @@ TaskResult PipelineTask::process_batches(TaskClock::time_point deadline) {
   return TaskResult::kYielded;
 }
 
-void PipelineTask::push_batch(size_t stage_index, Batch batch) {
+void PipelineTask::limit_batch(size_t stage_index, Batch& batch) {
+  const uint32_t row_count = limiters_[stage_index].count_fitting_rows(batch);
+  if (row_count == batch.row_count) return;
+  pending_inputs_.push_back(
+      {stage_index, slice_rows(batch, row_count, batch.row_count - row_count)});
+  batch = slice_rows(batch, 0, row_count);
+}
+
+void PipelineTask::push_batch(PendingInput input) {
+  auto& [stage_index, batch, is_resumed] = input;
   for (; stage_index < stages_.size() && batch.row_count > 0; ++stage_index) {
-    Stage& stage = stages_[stage_index];
+    if (!std::exchange(is_resumed, false)) limit_batch(stage_index, batch);
     Batch output;
-    const TransformResult result = stage.transform->transform(batch, output);
+    const TransformResult result = stages_[stage_index]->transform(batch, output);
     record_step(stage_index + 1, output.row_count);
     if (result == TransformResult::kHasMoreOutput) {
-      stage.input = std::move(batch);
-      pending_stages_.push_back(stage_index);
+      pending_inputs_.push_back({stage_index, std::move(batch), true});
     } else if (result == TransformResult::kFinished) {
-      pending_stages_.clear();
+      pending_inputs_.clear();
       flushed_stage_count_ = std::max(flushed_stage_count_, stage_index + 1);
       stop_pipeline();
     }
     batch = std::move(output);
   }
   if (batch.row_count == 0) return;
+  limit_batch(stage_index, batch);
   writer_->write(std::move(batch));
   record_step(stages_.size() + 1, 0);
 }
@@ -98,11 +108,11 @@ void PipelineTask::flush_next_stage() {
   while (flushed_stage_count_ < stages_.size()) {
     Batch output;
     const size_t stage_index = flushed_stage_count_;
-    const bool has_more_output = stages_[stage_index].transform->flush(output);
+    const bool has_more_output = stages_[stage_index]->flush(output);
     record_step(stage_index + 1, output.row_count);
     if (!has_more_output) ++flushed_stage_count_;
     if (has_more_output || output.row_count > 0)
-      return push_batch(stage_index + 1, std::move(output));
+      return push_batch({stage_index + 1, std::move(output)});
   }
   is_writer_finished_ = true;
   writer_->finish();

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "common/batch_limiter.h"
 #include "execution/runtime/pipeline.h"
 
 namespace mpp {
@@ -23,13 +24,18 @@ class PipelineTask {
   TaskResult run(TaskClock::time_point deadline);
 
  private:
-  struct Stage {
-    std::unique_ptr<Transform> transform;
-    Batch input;
+  // Rows that wait for a transform, or for the sink if `stage_index` is the number of transforms.
+  struct PendingInput {
+    size_t stage_index;
+    Batch batch;
+    // The transform has seen the batch, and has more output for it.
+    bool is_resumed = false;
   };
 
   TaskResult process_batches(TaskClock::time_point deadline);
-  void push_batch(size_t stage_index, Batch batch);
+  void push_batch(PendingInput input);
+  // Cuts `batch` to kMaxBatchStringBytes, and queues the other rows.
+  void limit_batch(size_t stage_index, Batch& batch);
   void record_step(size_t step_index, uint32_t row_count);
   void stop_pipeline();
   void flush_next_stage();
@@ -39,10 +45,12 @@ class PipelineTask {
   std::atomic<bool>& is_stopped_;
   // Null after the last batch.
   std::unique_ptr<SourceReader> reader_;
-  std::vector<Stage> stages_;
+  std::vector<std::unique_ptr<Transform>> stages_;
   std::unique_ptr<PipelineWriter> writer_;
-  // Ascending indexes of the stages that have more output for their input.
-  std::vector<size_t> pending_stages_;
+  // For each transform and the sink.
+  std::vector<BatchLimiter> limiters_;
+  // A stack, with ascending stage indexes.
+  std::vector<PendingInput> pending_inputs_;
   // By step; not yet added to the shared counters.
   std::vector<uint64_t> row_counts_;
   TaskClock::time_point step_start_;

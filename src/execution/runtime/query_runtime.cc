@@ -1,5 +1,6 @@
 #include "execution/runtime/query_runtime.h"
 
+#include <absl/strings/numbers.h>
 #include <algorithm>
 
 #include "execution/exchange/exchange.h"
@@ -32,6 +33,14 @@ class RootOperator final : public PhysicalOperator {
   PlanInput input_;
   std::function<std::unique_ptr<PipelineWriter>()> create_writer_;
 };
+
+SpillDirectory make_spill_directory(const QueryEnvironment& environment) {
+  // The value -1, which means no limit, does not parse.
+  uint64_t limit_kb = 0;
+  const bool has_limit =
+      absl::SimpleAtoi(get_setting(environment.settings, "temp_file_limit"), &limit_kb);
+  return {environment.spill_directory, has_limit ? limit_kb << 10 : UINT64_MAX};
+}
 
 }  // namespace
 
@@ -75,6 +84,9 @@ std::shared_ptr<QueryRuntime> QueryRuntime::create(std::shared_ptr<const QueryPl
   context.environment = std::move(environment);
   context.evaluation.host_evaluator = context.environment.host_evaluator;
   context.evaluation.settings = context.environment.settings;
+  context.evaluation.max_value_bytes =
+      get_max_value_bytes(context.environment.memory_budget->get_root_limit_bytes());
+  context.spill_directory = make_spill_directory(context.environment);
   plan_remote_filters(context);
 
   runtime->add_shared_slices();
@@ -111,7 +123,7 @@ void QueryRuntime::add_shared_slices() {
       slice = &add_slice(shared.root);
       slice->shared_plan_index = index;
       context_.shared_rows[index] =
-          std::make_shared<SharedRows>(environment, context_.counters[shared.root.id]);
+          std::make_shared<SharedRows>(context_, context_.counters[shared.root.id]);
     }
     add_slices(shared.root, slice);
   }

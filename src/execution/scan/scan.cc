@@ -1,6 +1,7 @@
 #include <chrono>
 #include <utility>
 
+#include "common/batch_limiter.h"
 #include "execution/operator.h"
 #include "execution/scan/row_group_selector.h"
 
@@ -35,6 +36,7 @@ class ScanReader final : public SourceReader {
     batch.columns.reserve(collectors_.size());
     for (ColumnCollector& collector : collectors_) batch.columns.push_back(collector.finish());
     batch.row_count = std::exchange(row_count_, 0);
+    encoded_byte_count_ = 0;
     return ReadResult::kBatch;
   }
 
@@ -45,7 +47,7 @@ class ScanReader final : public SourceReader {
   // Returns kBatch if further rows may be available at once.
   ReadResult collect_rows() {
     std::optional<Clock::time_point> deadline;
-    while (row_count_ < target_row_count_) {
+    while (row_count_ < target_row_count_ && encoded_byte_count_ < kMaxBatchStringBytes) {
       if (!unread_rows_.is_empty()) {
         if (needs_new_batch()) break;
         collect_unread_rows();
@@ -68,6 +70,12 @@ class ScanReader final : public SourceReader {
     if (row_count_ > 0 && (is_large || is_batch_segment_large_)) return true;
     batch_segment_index_ = selector_.get_segment_index();
     is_batch_segment_large_ = is_large;
+    encoded_bytes_per_row_ = 1;
+    for (const size_t index : state_.output_column_indexes) {
+      if (const EncodedColumn* column = selector_.get_cursor().find_encoded_column(index)) {
+        encoded_bytes_per_row_ += column->get_byte_count() / column->get_row_count();
+      }
+    }
     return false;
   }
 
@@ -76,14 +84,20 @@ class ScanReader final : public SourceReader {
       row_count_ += unread_rows_.get_row_count();
       return unread_rows_.clear();
     }
-    const bool does_all_fit = row_count_ + unread_rows_.get_row_count() <= get_capacity();
-    if (!does_all_fit) partial_rows_.take_prefix(unread_rows_, target_row_count_ - row_count_);
+    const uint32_t max_row_count = kMaxBatchStringBytes / encoded_bytes_per_row_ + 1;
+    const bool does_all_fit =
+        unread_rows_.get_row_count() <= std::min(get_capacity() - row_count_, max_row_count);
+    if (!does_all_fit) {
+      partial_rows_.take_prefix(unread_rows_,
+                                std::min(target_row_count_ - row_count_, max_row_count));
+    }
     const RowSelection& rows = does_all_fit ? unread_rows_ : partial_rows_;
     for (size_t index = 0; index < collectors_.size(); ++index) {
       selector_.get_cursor().read_group(state_.output_column_indexes[index],
                                         selector_.get_group_index(), rows, collectors_[index]);
     }
     row_count_ += rows.get_row_count();
+    encoded_byte_count_ += rows.get_row_count() * encoded_bytes_per_row_;
     if (does_all_fit) unread_rows_.clear();
   }
 
@@ -92,6 +106,9 @@ class ScanReader final : public SourceReader {
   const uint32_t target_row_count_;
   std::vector<ColumnCollector> collectors_;
   uint32_t row_count_ = 0;
+  // Estimated from the average of each segment. Decoding expands long strings at most eightfold.
+  size_t encoded_byte_count_ = 0;
+  size_t encoded_bytes_per_row_ = 1;
   size_t batch_segment_index_ = SIZE_MAX;
   bool is_batch_segment_large_ = false;
   // The passing rows of the current row group that are not yet in a batch.

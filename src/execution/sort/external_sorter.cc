@@ -55,6 +55,8 @@ class ExternalSorter::Writer final : public SinkWriter {
     // Merging in memory saves little once some runs are on disk, and other operators need memory.
     if (!spilled_runs_.empty()) spill_memory_runs();
     const std::lock_guard lock(sorter_.runs_mutex_);
+    sorter_.merge_bytes_per_run_ =
+        std::max(sorter_.merge_bytes_per_run_, kMergeBatchesPerRun * max_row_bytes_);
     std::ranges::move(memory_runs_, std::back_inserter(sorter_.runs_));
     std::ranges::move(spilled_runs_, std::back_inserter(sorter_.runs_));
   }
@@ -94,6 +96,7 @@ class ExternalSorter::Writer final : public SinkWriter {
           throw_error(sqlstate::kQueryCanceled, "canceling statement during a sort");
         }
         sorter_.context_.counters.spilled_byte_count += file->write_batch(batch);
+        if (batch.row_count == 1) max_row_bytes_ = std::max(max_row_bytes_, batch.get_byte_count());
       }
       spilled_runs_.push_back(make_spilled_run(std::move(file)));
     }
@@ -108,6 +111,8 @@ class ExternalSorter::Writer final : public SinkWriter {
   std::optional<Vector> threshold_;
   std::vector<std::unique_ptr<SortedRun>> memory_runs_;
   std::vector<std::unique_ptr<SortedRun>> spilled_runs_;
+  // Of the spilled rows that fill a batch alone.
+  size_t max_row_bytes_ = 0;
 };
 
 ExternalSorter::ExternalSorter(const OperatorContext& context, std::span<const SortKey> keys,
@@ -116,8 +121,6 @@ ExternalSorter::ExternalSorter(const OperatorContext& context, std::span<const S
     : context_(context),
       columns_(intersect_columns(needed_columns, context.node.children[0].output_columns)),
       row_limit_(row_limit ? std::max<int64_t>(0, *row_limit) : UINT64_MAX),
-      max_merged_run_count_(std::clamp<size_t>(
-          context.memory_budget.get_limit_bytes() / 8 / kMergeBytesPerRun, 8, 128)),
       max_run_row_count_(
           std::ranges::any_of(keys, [](const SortKey& key) { return key.collation.has_value(); })
               ? kMaxCollatedRunRowCount
@@ -139,7 +142,7 @@ std::unique_ptr<SortedRun> ExternalSorter::merge_oldest_runs(size_t run_count) {
     input = std::move(runs_.front());
     runs_.pop_front();
   }
-  merge_reservation_.resize(run_count > 1 ? run_count * kMergeBytesPerRun : 0);
+  merge_reservation_.resize(run_count > 1 ? run_count * merge_bytes_per_run_ : 0);
   return make_merged_run(std::move(inputs), order_);
 }
 
@@ -153,8 +156,10 @@ void ExternalSorter::advance_intermediate_merge() {
 }
 
 bool ExternalSorter::read_batch(Batch& batch) {
-  const size_t max_run_count =
-      context_.memory_budget.is_exceeded() ? kRunCountOverBudget : max_merged_run_count_;
+  const MemoryBudget& budget = context_.memory_budget;
+  size_t max_run_count = std::clamp<size_t>(
+      std::max(budget.get_limit_bytes() / 8, 8 * kMergeBytesPerRun) / merge_bytes_per_run_, 2, 128);
+  if (budget.is_exceeded()) max_run_count = std::min(max_run_count, kRunCountOverBudget);
   if (!current_merge_ && runs_.size() > max_run_count) {
     current_merge_ = merge_oldest_runs(std::min(max_run_count, runs_.size() - max_run_count + 1));
     intermediate_file_ = SpillFile::create(context_.spill_directory);

@@ -36,11 +36,11 @@ class ExternalSorter {
   std::vector<ColumnId> columns_;
   std::vector<OrderColumn> order_;
   const uint64_t row_limit_;
-  const size_t max_merged_run_count_;
   const uint32_t max_run_row_count_;
 
   std::mutex runs_mutex_;
   std::deque<std::unique_ptr<SortedRun>> runs_;
+  size_t merge_bytes_per_run_ = kMergeBytesPerRun;
 
   std::unique_ptr<SortedRun> current_merge_;
   // Receives `current_merge_` unless that is the final one.

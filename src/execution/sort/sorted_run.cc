@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/batch_limiter.h"
 #include "common/vector_builder.h"
 
 namespace mpp {
@@ -22,7 +23,10 @@ class PermutedRows {
     const size_t count = std::min(batch_row_count_, row_indexes_.size() - offset_);
     if (count == 0) return false;
     batch = select_rows(rows_, std::span(row_indexes_).subspan(offset_, count));
-    offset_ += count;
+    // The widest rows may be adjacent in the sort order.
+    const uint32_t fitting_count = limiter_.count_fitting_rows(batch);
+    if (fitting_count < count) batch = slice_rows(batch, 0, fitting_count);
+    offset_ += fitting_count;
     return true;
   }
 
@@ -31,6 +35,7 @@ class PermutedRows {
   std::vector<uint32_t> row_indexes_;
   size_t batch_row_count_ = 0;
   size_t offset_ = 0;
+  BatchLimiter limiter_{2 * kRunBatchByteCount};
 };
 
 class MemoryRun final : public SortedRun {

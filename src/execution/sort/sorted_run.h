@@ -13,7 +13,8 @@ namespace mpp {
 // Batches of runs are limited to about this size, which bounds the memory of a merge.
 inline constexpr size_t kRunBatchByteCount = size_t{128} << 10;
 // A merge holds up to one and a half batches per run, and a sorted copy of them.
-inline constexpr size_t kMergeBytesPerRun = 3 * kRunBatchByteCount;
+inline constexpr size_t kMergeBatchesPerRun = 3;
+inline constexpr size_t kMergeBytesPerRun = kMergeBatchesPerRun * kRunBatchByteCount;
 
 // Rows in sorted order, which are read once.
 class SortedRun {

@@ -340,7 +340,7 @@ Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, 
   if (symbol == "text_concat") {
     if (std::optional<Expression> native = make_native_concat(call, calls_.get_settings()))
       return *native;
-  } else if (has_native_function(call, calls_.get_settings())) {
+  } else if (calls_.bind_kernel(call)) {
     return call;
   }
   if (const char* name = find_side_effect(node)) {

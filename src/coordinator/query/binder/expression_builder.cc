@@ -1,7 +1,10 @@
 #include "coordinator/query/binder/expression_builder.h"
 
+#include "common/serialization.h"
 #include "coordinator/query/binder/function_placement.h"
+#include "execution/expression/time_zone.h"
 #include "host/datum_conversion.h"
+#include "host/time_zone_data.h"
 
 extern "C" {
 #include "optimizer/optimizer.h"
@@ -83,6 +86,7 @@ Expression make_host_call(Node* expression, std::vector<Expression> arguments) {
   call.text = call_host([&] { return nodeToString(expression); });
   call.is_volatile = call_host([&] { return contain_volatile_functions(expression); });
   call.is_coordinator_only = call.is_volatile || !can_evaluate_on_nodes(expression);
+  if (!call.is_coordinator_only) call.value = serialize(find_call_requirements(expression));
   return call;
 }
 
@@ -99,6 +103,23 @@ Node* make_argument_parameter(size_t index, Oid type_oid, Oid collation_oid) {
   });
 }
 
+bool CallBuilder::bind_kernel(Expression& call) const {
+  if (has_native_function(call, settings_)) return true;
+  if (call.text.ends_with("_zone")) {
+    const auto name = std::ranges::find(
+        call.arguments, TypeId::kText, [](const Expression& argument) { return argument.type.id; });
+    if (name == call.arguments.end() || name->kind != ExpressionKind::kConstant ||
+        is_null(name->value)) {
+      return false;
+    }
+    std::optional<std::string> rules = describe_named_time_zone(std::get<std::string>(name->value));
+    if (rules) call.value = std::move(*rules);
+  } else if (!TimeZone::find(call) && describe_session_time_zone()) {
+    call.value = *describe_session_time_zone();
+  }
+  return !is_null(call.value) && has_native_function(call, settings_);
+}
+
 Expression CallBuilder::make_call(Oid function_oid, std::vector<Expression> arguments) const {
   Oid* argument_types = nullptr;
   int argument_count = 0;
@@ -106,7 +127,7 @@ Expression CallBuilder::make_call(Oid function_oid, std::vector<Expression> argu
       call_host([&] { return get_func_signature(function_oid, &argument_types, &argument_count); });
   Expression call = make_function(std::string(get_builtin_symbol(function_oid)),
                                   get_engine_type(result_type, -1), std::move(arguments));
-  if (has_native_function(call, settings_)) return call;
+  if (bind_kernel(call)) return call;
   List* parameters = NIL;
   for (int index = 0; index < argument_count; ++index) {
     Node* parameter = make_argument_parameter(index, argument_types[index], InvalidOid);

@@ -60,6 +60,8 @@ class CallBuilder {
   // Precondition for both: `value` is an integer, or of the target type or a narrower float.
   [[nodiscard]] Expression cast_to_numeric(Expression value) const;
   [[nodiscard]] Expression cast_to_float64(Expression value) const;
+  // Returns whether the kFunction `call` has a kernel. Adds the time zone rules that it needs.
+  [[nodiscard]] bool bind_kernel(Expression& call) const;
 
  private:
   SessionSettings settings_;

@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include "host/time_zone_data.h"
 
 extern "C" {
 #include "access/htup_details.h"
@@ -225,6 +226,27 @@ bool is_collation_native(std::string_view symbol, Oid collation_oid) {
 bool can_evaluate_on_nodes(Node* expression) {
   return GetDatabaseEncoding() == PG_UTF8 &&
          !has_descendant(expression, [](Node* node, Index) { return !is_portable_node(node); });
+}
+
+CallRequirements find_call_requirements(Node* expression) {
+  const auto has_zoned_type = [](Node* node, Index) {
+    constexpr Oid kZonedTypes[] = {TIMESTAMPTZOID, TIMETZOID, TSTZRANGEOID};
+    return !IsA(node, List) && !IsA(node, CaseWhen) && contains_type(kZonedTypes, exprType(node));
+  };
+  const auto can_name_zone = [&](Node* node, Index depth) {
+    const auto reads_zone_name = [](Oid function_oid, void*) {
+      const std::string_view symbol = get_builtin_symbol(function_oid);
+      return symbol.ends_with("zone") || symbol.ends_with("_in") || symbol == "to_timestamp";
+    };
+    return (IsA(node, CoerceViaIO) && has_zoned_type(node, depth)) ||
+           call_host([&] { return check_functions_in_node(node, reads_zone_name, nullptr); });
+  };
+  CallRequirements requirements;
+  if (!has_descendant(expression, has_zoned_type)) return requirements;
+  requirements.session_time_zone_hash = hash_session_time_zone();
+  if (has_descendant(expression, can_name_zone))
+    requirements.time_zone_files_hash = hash_time_zone_files();
+  return requirements;
 }
 
 const char* find_side_effect(Node* expression) {

@@ -7,6 +7,7 @@
 
 #include "coordinator/query/host_tree.h"
 #include "execution/sort/collator.h"
+#include "host/call_requirements.h"
 
 namespace mpp {
 
@@ -36,6 +37,7 @@ bool is_collation_native(std::string_view symbol, Oid collation_oid);
 // Returns whether the result of `expression` depends only on its parameters and on the forwarded
 // settings. Volatility does not tell: enum_cmp and record_eq are immutable but read the catalog.
 bool can_evaluate_on_nodes(Node* expression);
+CallRequirements find_call_requirements(Node* expression);
 
 // Returns the name of a volatile function in `expression` that may have a side effect, or null.
 const char* find_side_effect(Node* expression);

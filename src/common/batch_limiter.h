@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "common/vector.h"
+
+namespace mpp {
+
+// The strings of a batch that enters an operator have at most this size, unless it has one row.
+inline constexpr size_t kMaxBatchStringBytes = size_t{4} << 20;
+
+// Finds how many rows of a batch an operator may copy. A constant or a dictionary entry counts once
+// for each row that refers to it. Not thread-safe.
+class BatchLimiter {
+ public:
+  explicit BatchLimiter(size_t limit_bytes = kMaxBatchStringBytes) : limit_bytes_(limit_bytes) {}
+
+  // Returns the length of the longest prefix of `batch` whose strings fit the limit, and at least
+  // 1. Precondition: `batch` has rows.
+  uint32_t count_fitting_rows(const Batch& batch);
+
+ private:
+  // Bounds the size of a column without reading its codes, for as long as it keeps its dictionary.
+  struct DictionarySummary {
+    std::weak_ptr<const Vector> dictionary;
+    size_t seen_row_count = 0;
+    // Unset until as many rows were seen as the dictionary has.
+    std::optional<size_t> max_length;
+  };
+
+  size_t get_upper_bound_bytes(const Vector& column, size_t column_index);
+
+  size_t limit_bytes_;
+  std::vector<DictionarySummary> summaries_;
+};
+
+}  // namespace mpp

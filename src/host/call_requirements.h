@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+namespace mpp {
+
+// What an evaluator process needs, besides the forwarded settings, to give the session's results
+// for a kHostCall. It is serialized in the `value` of the call.
+struct CallRequirements {
+  // hash_session_time_zone(), if the call may use the session's zone.
+  std::optional<uint64_t> session_time_zone_hash;
+  // hash_time_zone_files(), if its arguments may name other zones.
+  std::optional<uint64_t> time_zone_files_hash;
+};
+
+}  // namespace mpp
