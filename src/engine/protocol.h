@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "common/error.h"
+#include "engine/balance/probe_protocol.h"
 #include "engine/commit_protocol.h"
 #include "engine/monitoring_protocol.h"
 #include "engine/peer_protocol.h"
@@ -28,6 +29,7 @@ using ControlBody =
                  RequestOutcomes, SynchronizeNode, SynchronizeNodeReply, ConfigureReplication,
                  MirrorReport, ListUndecidedTransactions, GetQueryProgress, GetQueryProgressReply,
                  GetStorageUsage, GetStorageUsageReply, GetRetainedBytes, GetRetainedBytesReply,
+                 ProbeNode, ProbeNodeReply,
                  // replica_protocol.h
                  AnnounceShardMap, ListReplicas, ListReplicasReply, CopyReplica, SplitReplica,
                  UpgradeStorages, ReplicaBuildReply, DropReplica,

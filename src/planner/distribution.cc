@@ -121,7 +121,7 @@ void ExchangeBuilder::restrict_to_one_node(Subplan& subplan) const {
   if (subplan.distribution.locus == Locus::kConstant) {
     subplan.distribution = make_single_distribution(kCoordinatorIndex);
   } else if (subplan.distribution.locus == Locus::kReplicated) {
-    subplan.distribution = make_single_distribution(preferred_node_);
+    subplan.distribution = make_single_distribution(single_node_);
   }
 }
 

@@ -90,8 +90,8 @@ class CostModel {
 // runs on as many nodes as its consumer needs.
 class ExchangeBuilder {
  public:
-  ExchangeBuilder(uint32_t /*node_count*/, NodeIndex preferred_node)
-      : preferred_node_(preferred_node) {}
+  explicit ExchangeBuilder(uint32_t node_count)
+      : single_node_(node_count == 1 ? kShardNodes : kAnyNode) {}
 
   // Does nothing if the rows are already there.
   void gather_to_coordinator(Subplan& subplan) const;
@@ -104,7 +104,8 @@ class ExchangeBuilder {
  private:
   void add_exchange(Subplan& subplan, ExchangeOperator exchange, Distribution result) const;
 
-  NodeIndex preferred_node_;
+  // The placeholder for the slices that need only one data node.
+  NodeIndex single_node_;
 };
 
 // Sets the receivers of every exchange below `node` that has none. `node` runs on `node_indexes`.

@@ -5,7 +5,6 @@
 #include "planner/common_subplans.h"
 #include "planner/eager_aggregation.h"
 #include "planner/filter_pushdown.h"
-#include "planner/node_placeholders.h"
 #include "planner/physical_planner.h"
 #include "planner/plan_tree.h"
 #include "planner/shared_plans.h"
@@ -54,9 +53,7 @@ std::vector<ColumnId> rewrite_tree(QueryPlan& plan, PlanNode& root, const Optimi
 
 }  // namespace
 
-QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input) {
-  input.preferred_node = input.node_count == 1 ? kShardNodes : kAnyNode;
-  input.get_key_node = [&](uint64_t key_hash) { return add_node_group(plan, {key_hash}); };
+QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input) {
   plan.node_count = input.node_count;
   for (SharedPlan& shared : plan.shared_plans) {
     const std::vector<ColumnId> expected_columns = shared.root.output_columns;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <vector>
 
@@ -52,11 +51,6 @@ struct OptimizerInput {
   // Unless 0, replaces the cost-based number of nodes for each slice that need not run on all.
   uint32_t consolidated_node_count = 0;
   SelectivityEstimator* estimator = nullptr;
-
-  // optimize_plan() sets these two. The placeholder for the slices that need only one data node.
-  NodeIndex preferred_node = kAnyNode;
-  // Returns the placeholder for the node that reads the rows with a key hash.
-  std::function<NodeIndex(uint64_t)> get_key_node;
 };
 
 // Turns the binder's plan into an executable one with the same root output columns: pushes filters
@@ -65,6 +59,6 @@ struct OptimizerInput {
 // The input has no exchanges and no correlated references. Scans list at least the columns that are
 // used. External scans have their estimated_row_count set. An order is guaranteed only for a sort
 // that has nothing but filters, projections and limits between it and the root or a limit.
-QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input);
+QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input);
 
 }  // namespace mpp

@@ -39,7 +39,7 @@ class PhysicalPlanner {
         input_(input),
         estimator_(plan, input),
         costs_(input.node_count),
-        exchanges_(input.node_count, input.preferred_node) {}
+        exchanges_(input.node_count) {}
 
   PlanNode plan_root(PlanNode root) {
     Subplan subplan = plan_node(std::move(root), {.is_order_preserved = true});
@@ -64,7 +64,7 @@ class PhysicalPlanner {
   }
 
   Subplan plan_operator(ScanOperator& scan, PlanNode& /*node*/, Requirement /*requirement*/) {
-    Subplan subplan = place_scan(std::move(scan), input_, estimator_);
+    Subplan subplan = place_scan(plan_, std::move(scan), input_, estimator_);
     for (const std::vector<ColumnId>& key : subplan.unique_keys) {
       dependencies_.push_back({key, get_defined_columns(subplan.node.operation)});
     }

@@ -40,7 +40,7 @@ std::optional<uint64_t> find_key_hash(const ScanOperator& scan, std::span<const 
 
 }  // namespace
 
-Subplan place_scan(ScanOperator scan, const OptimizerInput& input,
+Subplan place_scan(QueryPlan& plan, ScanOperator scan, const OptimizerInput& input,
                    CardinalityEstimator& estimator) {
   const TableInfo& table = input.tables.at(scan.table_index);
   Subplan subplan{.domain_row_count = std::max(table.row_count, 1.0)};
@@ -54,7 +54,7 @@ Subplan place_scan(ScanOperator scan, const OptimizerInput& input,
                                                              : Distribution{Locus::kReplicated};
   } else if (table.placement == Placement::kHash) {
     const std::optional<uint64_t> key_hash = find_key_hash(scan, key);
-    subplan.distribution = key_hash ? make_single_distribution(input.get_key_node(*key_hash))
+    subplan.distribution = key_hash ? make_single_distribution(add_node_group(plan, {key_hash}))
                                     : make_hash_distribution(key);
   }
   for (const std::vector<ColumnNumber>& column_numbers : table.unique_keys) {

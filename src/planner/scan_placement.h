@@ -7,6 +7,7 @@ namespace mpp {
 
 // Returns the scan with its distribution and the unique keys that it reads. It runs on one node if
 // its filters fix the distribution key.
-Subplan place_scan(ScanOperator scan, const OptimizerInput& input, CardinalityEstimator& estimator);
+Subplan place_scan(QueryPlan& plan, ScanOperator scan, const OptimizerInput& input,
+                   CardinalityEstimator& estimator);
 
 }  // namespace mpp

@@ -31,8 +31,11 @@ std::pair<bool, double> draw_sampling_key(NodeIndex node_index) {
 }  // namespace
 
 ReplicaChooser::ReplicaChooser(bool needs_replicated_shard)
+    : ReplicaChooser(needs_replicated_shard, get_read_routing().read_count++ % kReadPhaseCount) {}
+
+ReplicaChooser::ReplicaChooser(bool needs_replicated_shard, size_t phase)
     : map_(get_shard_map()),
-      phase_(get_read_routing().read_count++ % kReadPhaseCount),
+      phase_(phase),
       has_needed_replicas_(kMaxNodeCount, !needs_replicated_shard),
       chosen_shard_counts_(kMaxNodeCount) {
   if (!needs_replicated_shard) return;

@@ -16,6 +16,7 @@ class ReplicaChooser {
  public:
   // Reads the shard map, so the caller must already have its snapshot.
   explicit ReplicaChooser(bool needs_replicated_shard);
+  ReplicaChooser(bool needs_replicated_shard, size_t phase);
 
   [[nodiscard]] const ShardMap& get_map() const { return *map_; }
   // `shard` is from get_map(), and may be the replicated shard. Returns the leader of a shard that

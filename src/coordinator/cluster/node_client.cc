@@ -191,6 +191,11 @@ PendingReply::~PendingReply() {
   if (request_id_ != 0) get_session().requests.erase(request_id_);
 }
 
+bool PendingReply::is_ready() const {
+  const Request& request = get_session().requests.at(request_id_);
+  return request.reply || get_session().find_lost_connection(request.dependency);
+}
+
 ControlBody PendingReply::await_body() {
   Session& session = get_session();
   Request& request = session.requests.at(request_id_);

@@ -26,6 +26,8 @@ class PendingReply {
   PendingReply& operator=(PendingReply&& other) noexcept;
   ~PendingReply();
 
+  // Returns whether await_body() would not wait, because the reply or a lost connection is known.
+  [[nodiscard]] bool is_ready() const;
   // Waits for the reply; throws if it is an ErrorInfo. May be called once.
   ControlBody await_body();
   template <typename Reply>

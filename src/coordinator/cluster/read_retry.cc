@@ -1,29 +1,93 @@
 #include "coordinator/cluster/read_retry.h"
 
-#include <thread>
+#include <algorithm>
 
+#include "coordinator/cluster/current_shard_map.h"
+#include "coordinator/cluster/read_routing.h"
+#include "coordinator/cluster/session_socket.h"
+#include "coordinator/cluster/shared_state.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
+#include "storage/replica_refusal.h"
 
 namespace mpp {
 namespace {
 
-// Enough for a failure that another node reports first, and a second failover after it.
-constexpr int kMaxRetryCount = 3;
-// Lets the dispatcher notice a loss that another node has reported.
-constexpr std::chrono::milliseconds kRetryDelay{50};
+using Clock = std::chrono::steady_clock;
+
+// The first repetition starts at once. Later ones wait for twice as long each time, because the
+// dispatcher may not yet know of a loss that another node has reported.
+constexpr std::chrono::milliseconds kSecondRetryDelay{50};
+constexpr int kMaxConnectionFailureCount = 6;
+// A refusal costs the nodes almost nothing. These last for 25 s, in which a node that has returned
+// can catch up with the replicated tables.
+constexpr int kMaxRefusalCount = 10;
+constexpr int kMaxMoveCount = 2;
+// An attempt that is older moves only after a delay of this fraction of its excess age, so that a
+// short silence does not discard much work.
+constexpr std::chrono::seconds kMaxImmediateMoveAge{5};
+constexpr double kMoveDelayFraction = 0.25;
+
+bool has_followers(const Shard& shard) { return shard.replicas.size() > 1; }
+
+void wait_before_retry(int retry_number) {
+  if (retry_number == 1) return;
+  const Clock::time_point deadline = Clock::now() + kSecondRetryDelay * (1 << (retry_number - 2));
+  for (auto now = Clock::now(); now < deadline; now = Clock::now()) {
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - now);
+    wait_for_latch_or_socket(0, PGINVALID_SOCKET, static_cast<int>(timeout.count()));
+  }
+}
 
 }  // namespace
 
+ReadRetry::ReadRetry()
+    : has_spare_replicas_(!get_mirrors().empty() ||
+                          std::ranges::any_of(get_shard_map()->shards, has_followers)) {}
+
+void ReadRetry::start_attempt() {
+  seen_avoidance_count_ = get_read_routing().avoidance_count;
+  start_time_ = Clock::now();
+}
+
 bool ReadRetry::should_retry(const Error& error) {
-  // After a host error, the transaction must abort.
-  if (get_mirrors().empty() || dynamic_cast<const HostError*>(&error) != nullptr ||
-      error.get_info().sqlstate != sqlstate::kConnectionFailure ||
-      ++retry_count_ > kMaxRetryCount) {
+  // After an error of PostgreSQL, the transaction must abort.
+  if (dynamic_cast<const HostError*>(&error) != nullptr) return false;
+  if (is_replica_refusal(error.get_info())) {
+    if (++refusal_count_ > kMaxRefusalCount) return false;
+    wait_before_retry(refusal_count_);
+    return true;
+  }
+  const bool is_dispatcher_stalled =
+      get_shared_state().stalled_heartbeat == get_shared_state().dispatcher_heartbeat;
+  if (error.get_info().sqlstate != sqlstate::kConnectionFailure || !has_spare_replicas_ ||
+      is_dispatcher_stalled || ++connection_failure_count_ > kMaxConnectionFailureCount) {
     return false;
   }
-  std::this_thread::sleep_for(kRetryDelay);
+  wait_before_retry(connection_failure_count_);
   return true;
+}
+
+bool ReadRetry::should_move(std::span<const NodeIndex> node_indexes,
+                            absl::FunctionRef<std::vector<NodeIndex>()> choose_nodes) {
+  const ReadRouting& routing = get_read_routing();
+  const uint64_t avoidance_count = routing.avoidance_count;
+  if (avoidance_count == seen_avoidance_count_ || move_count_ == kMaxMoveCount) return false;
+  bool is_decision_postponed = false;
+  for (const NodeIndex index : node_indexes) {
+    const ReadRouting::Node& node = routing.nodes[index];
+    if (node.avoidance_reason == AvoidanceReason::kNone) continue;
+    const Clock::time_point avoided_since = node.avoided_since;
+    if (Clock::now() - avoided_since <
+        kMoveDelayFraction * (avoided_since - start_time_ - kMaxImmediateMoveAge)) {
+      is_decision_postponed = true;
+    } else if (std::ranges::count(choose_nodes(), index) == 0) {
+      ++move_count_;
+      return true;
+    }
+  }
+  if (!is_decision_postponed) seen_avoidance_count_ = avoidance_count;
+  return false;
 }
 
 }  // namespace mpp

@@ -140,6 +140,13 @@ void SessionRouter::forward_to_session(Message message) {
       std::move(message.payload));
 }
 
+void SessionRouter::wake_sessions_of_node(NodeIndex node_index) {
+  const std::lock_guard lock(mutex_);
+  for (Session& session : sessions_) {
+    if (session.has_used_node[node_index]) wake_session(*session.connection);
+  }
+}
+
 void SessionRouter::announce_node_loss(NodeIndex node_index) {
   const std::lock_guard lock(mutex_);
   for (Session& session : sessions_) {

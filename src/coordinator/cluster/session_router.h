@@ -35,6 +35,8 @@ class SessionRouter {
   void forward_to_session(Message message);
   // Wakes the sessions that have used the node, so that they see its new generation.
   void announce_node_loss(NodeIndex node_index);
+  // Wakes the same sessions, so that they see that the node is avoided.
+  void wake_sessions_of_node(NodeIndex node_index);
 
  private:
   struct Session {

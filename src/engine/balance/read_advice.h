@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -17,5 +18,11 @@ enum class AvoidanceReason : uint8_t {
   kStalled,      // Its queries mostly wait for its disk or for a processor.
   kPartitioned,  // It cannot exchange messages with another data node.
 };
+
+// Returns an empty string for kNone.
+constexpr const char* get_reason_name(AvoidanceReason reason) {
+  constexpr std::array kNames = {"", "silent", "slow network", "stalled", "partitioned"};
+  return kNames.at(static_cast<size_t>(reason));
+}
 
 }  // namespace mpp

@@ -8,7 +8,6 @@
 #include "coordinator/cluster/read_retry.h"
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/table/key_condition.h"
-#include "coordinator/table/key_lookup.h"
 #include "host/host_objects.h"
 
 namespace mpp {
@@ -46,6 +45,43 @@ bool collect_columns(const List* targets, const TableSchema& schema,
   return true;
 }
 
+uint64_t hash_distribution_key(const TableDescriptor& table, const UniqueKeyFilter& filter) {
+  std::vector<Vector> distribution_key;
+  const std::vector<ColumnNumber>& key_columns = filter.key.columns;
+  for (const ColumnNumber column : table.distribution_columns) {
+    distribution_key.push_back(
+        filter.values.columns.at(std::ranges::find(key_columns, column) - key_columns.begin()));
+  }
+  uint64_t hash = 0;
+  hash_keys(distribution_key, {&hash, 1});
+  return hash;
+}
+
+// Reads from the shard of `key_hash`, or from the replicated shard if there is none.
+ReadByKeyReply read_from_any_replica(ReadByKey request, std::optional<uint64_t> key_hash) {
+  const auto choose_route = [&] {
+    ReplicaChooser chooser(false);
+    const ShardMap& map = chooser.get_map();
+    return chooser.choose_replica(key_hash ? map.get_shard_for_hash(*key_hash)
+                                           : map.replicated_shard);
+  };
+  for (ReadRetry retry;;) {
+    retry.start_attempt();
+    try {
+      const ShardRoute route = choose_route();
+      if (key_hash) request.replica = route.replica;
+      PendingReply reply(route.node_index, request);
+      do {
+        if (reply.is_ready()) return reply.await<ReadByKeyReply>();
+        wait_for_messages();
+      } while (!retry.should_move({&route.node_index, 1},
+                                  [&] { return std::vector{choose_route().node_index}; }));
+    } catch (const Error& error) {
+      if (!retry.should_retry(error)) throw;
+    }
+  }
+}
+
 }  // namespace
 
 std::optional<std::vector<Batch>> try_read_by_key(const Query& query, PlanState* node) {
@@ -73,11 +109,10 @@ std::optional<std::vector<Batch>> try_read_by_key(const Query& query, PlanState*
   request.transaction = make_read_context(node->state->es_snapshot);
   request.key_column = table->schema.columns[table->get_column_index(filter->key.columns[0])];
   encode_batch(filter->values, request.key);
-  const NodeIndex node_index = table->placement == Placement::kReplicated
-                                   ? choose_available_node()
-                                   : locate_keys(*table, filter->key, filter->values).front();
-  const auto reply =
-      read_with_retry([&] { return PendingReply(node_index, request).await<ReadByKeyReply>(); });
+  const ReadByKeyReply reply = read_from_any_replica(
+      std::move(request), table->placement == Placement::kReplicated
+                              ? std::nullopt
+                              : std::optional(hash_distribution_key(*table, *filter)));
   std::vector<Batch> batches;
   // An old snapshot can see the transaction's own row beside a deleted one with the same key.
   for (const std::string& bytes : reply.batches) {

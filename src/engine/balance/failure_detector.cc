@@ -1,0 +1,163 @@
+#include "engine/balance/failure_detector.h"
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+#include <utility>
+
+#include "engine/balance/median.h"
+
+namespace mpp {
+namespace {
+
+// A node is silent, or a probe is slow, if the delay exceeds both the time in seconds and the
+// multiple of the median round trip time.
+constexpr double kMinSilentTime = 0.4;
+constexpr double kSilentFactor = 4;
+constexpr double kMinSlowTime = 0.05;
+constexpr double kSlowFactor = 8;
+constexpr size_t kMinSlowProbeCount = 4;
+
+// A quarantine for a slow network ends if a probe of this size takes at most twice the time of a
+// slow probe.
+constexpr size_t kPaddingBytes = size_t{256} << 10;
+
+// A node that gets more of its processor than this is left to ReadBalancer.
+constexpr double kMinStalledFraction = 0.85;
+constexpr double kMaxMedianStalledFraction = 0.4;
+constexpr double kStallAveragingTime = 0.5;
+
+// The duration doubles each time that a node fails again within kMaxQuarantineDuration.
+constexpr double kMinQuarantineDuration = 2;
+constexpr double kMaxQuarantineDuration = 32;
+// If more nodes look slow, the cause is probably the workload, and the others would be next.
+constexpr size_t kNodesPerQuarantine = 8;
+
+}  // namespace
+
+void FailureDetector::Node::start_quarantine(AvoidanceReason new_reason, double now) {
+  if (now > quarantine_end + kMaxQuarantineDuration) quarantine_duration = 0;
+  quarantine_duration =
+      std::clamp(2 * quarantine_duration, kMinQuarantineDuration, kMaxQuarantineDuration);
+  quarantine_end = now + quarantine_duration;
+  quarantine_reason = new_reason;
+}
+
+void FailureDetector::handle_reply(NodeIndex node_index, const ProbeNodeReply& reply, double now) {
+  if (node_index >= nodes_.size()) return;
+  Node& node = nodes_[node_index];
+  if (!std::exchange(node.is_probe_pending, false)) return;
+  node.unreachable_peers = reply.unreachable_peers;
+  if (const NodeActivity& activity = reply.activity; activity.elapsed_seconds > 0) {
+    node.stalled_fraction =
+        std::lerp(activity.stalled_seconds / activity.elapsed_seconds, node.stalled_fraction,
+                  std::exp(-activity.elapsed_seconds / kStallAveragingTime));
+  }
+  const double delay = now - *node.last_probe_time;
+  const double slow_time = std::max(kMinSlowTime, kSlowFactor * median_round_trip_time_);
+  if (!node.is_probe_padded) {
+    node.round_trip_time = delay;
+    if (node.reason == AvoidanceReason::kSilent) (node.slow_probes <<= 1).set(0);
+    (node.slow_probes <<= 1).set(0, delay > slow_time);
+  } else if (delay > 2 * slow_time) {
+    node.start_quarantine(AvoidanceReason::kSlowNetwork, now);
+  } else {
+    node.quarantine_reason = AvoidanceReason::kNone;
+    node.slow_probes.reset();
+  }
+}
+
+void FailureDetector::update_quarantines(double now) {
+  std::vector<double> stalled_fractions;
+  size_t quarantine_count = 0;
+  for (Node& node : nodes_) {
+    if (node.quarantine_reason == AvoidanceReason::kStalled && now >= node.quarantine_end) {
+      node.quarantine_reason = AvoidanceReason::kNone;
+    }
+    if (node.quarantine_reason != AvoidanceReason::kNone) ++quarantine_count;
+    if (node.input.is_up) stalled_fractions.push_back(node.stalled_fraction);
+  }
+  const bool are_most_running = find_lower_median(stalled_fractions) < kMaxMedianStalledFraction;
+  for (Node& node : nodes_) {
+    if (quarantine_count * kNodesPerQuarantine >= stalled_fractions.size()) return;
+    const bool is_stalled = are_most_running && node.stalled_fraction > kMinStalledFraction;
+    if (node.quarantine_reason == AvoidanceReason::kNone &&
+        (is_stalled || node.slow_probes.count() >= kMinSlowProbeCount)) {
+      node.start_quarantine(is_stalled ? AvoidanceReason::kStalled : AvoidanceReason::kSlowNetwork,
+                            now);
+      ++quarantine_count;
+    }
+  }
+}
+
+// Computes a greedy vertex cover of the broken links between the nodes that are still in use.
+void FailureDetector::avoid_partitioned_nodes(std::vector<AvoidanceReason>& reasons) const {
+  const auto is_used = [&](size_t index) {
+    return index < nodes_.size() && nodes_[index].input.is_up &&
+           reasons[index] == AvoidanceReason::kNone;
+  };
+  std::vector<std::vector<size_t>> broken_links(nodes_.size());
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    for (const NodeIndex peer : nodes_[index].unreachable_peers) {
+      if (!is_used(index) || !is_used(peer) || peer == index) continue;
+      broken_links[index].push_back(peer);
+      broken_links[peer].push_back(index);
+    }
+  }
+  const auto get_priority = [&](const std::vector<size_t>& links) {
+    const Node& node = nodes_[&links - broken_links.data()];
+    return std::tuple(!links.empty(), !node.input.is_irreplaceable, links.size(),
+                      node.reason == AvoidanceReason::kPartitioned);
+  };
+  while (true) {
+    const auto links = std::ranges::max_element(broken_links, {}, get_priority);
+    if (links == broken_links.end() || links->empty()) return;
+    const size_t index = links - broken_links.begin();
+    reasons[index] = AvoidanceReason::kPartitioned;
+    for (const size_t peer : std::exchange(*links, {})) std::erase(broken_links[peer], index);
+  }
+}
+
+std::vector<FailureDetector::Probe> FailureDetector::update_nodes(std::span<const NodeInput> inputs,
+                                                                  double now,
+                                                                  double probe_interval) {
+  nodes_.resize(inputs.size());
+  const auto get_pending_time = [&](const Node& node) {
+    return node.is_probe_pending ? now - *node.last_probe_time : 0;
+  };
+  std::vector<double> delays;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    Node& node = nodes_[index];
+    if (!inputs[index].is_up || inputs[index].generation != node.input.generation) node = {};
+    node.input = inputs[index];
+    if (node.input.is_up) delays.push_back(std::max(node.round_trip_time, get_pending_time(node)));
+  }
+  median_round_trip_time_ = find_lower_median(std::move(delays));
+  update_quarantines(now);
+
+  const double silent_time = std::max(kMinSilentTime, kSilentFactor * median_round_trip_time_);
+  std::vector<AvoidanceReason> reasons;
+  for (const Node& node : nodes_) {
+    reasons.push_back(get_pending_time(node) > silent_time ? AvoidanceReason::kSilent
+                                                           : node.quarantine_reason);
+  }
+  avoid_partitioned_nodes(reasons);
+
+  std::vector<Probe> probes;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    Node& node = nodes_[index];
+    node.reason = reasons[index];
+    if (!node.input.is_up || node.is_probe_pending ||
+        (node.last_probe_time && now < *node.last_probe_time + probe_interval)) {
+      continue;
+    }
+    node.last_probe_time = now;
+    node.is_probe_pending = true;
+    node.is_probe_padded =
+        node.quarantine_reason == AvoidanceReason::kSlowNetwork && now >= node.quarantine_end;
+    probes.push_back({static_cast<NodeIndex>(index), node.is_probe_padded ? kPaddingBytes : 0});
+  }
+  return probes;
+}
+
+}  // namespace mpp

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <bitset>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "engine/balance/probe_protocol.h"
+#include "engine/balance/read_advice.h"
+
+namespace mpp {
+
+// Decides when to probe each data node, and which nodes reads should avoid. Every criterion is
+// relative to the median node, so a busy or disconnected coordinator avoids none. Times are in
+// seconds, on a clock that stands still while the caller's process is paused.
+class FailureDetector {
+ public:
+  struct NodeInput {
+    bool is_up = false;
+    // Changes whenever a connection is lost.
+    uint32_t generation = 0;
+    // The node has the only replica of a shard.
+    bool is_irreplaceable = false;
+  };
+  struct Probe {
+    NodeIndex node_index = 0;
+    size_t padding_bytes = 0;
+  };
+
+  // Updates the avoidance reasons, and returns the probes that the caller must send now.
+  std::vector<Probe> update_nodes(std::span<const NodeInput> inputs, double now,
+                                  double probe_interval);
+  void handle_reply(NodeIndex node_index, const ProbeNodeReply& reply, double now);
+
+  [[nodiscard]] AvoidanceReason get_avoidance_reason(NodeIndex node_index) const {
+    return nodes_[node_index].reason;
+  }
+  [[nodiscard]] double get_round_trip_time(NodeIndex node_index) const {
+    return nodes_[node_index].round_trip_time;
+  }
+
+ private:
+  struct Node {
+    NodeInput input;
+    AvoidanceReason reason = AvoidanceReason::kNone;
+
+    std::optional<double> last_probe_time;
+    bool is_probe_pending = false;
+    bool is_probe_padded = false;
+    double round_trip_time = 0;
+    // One bit for each of the latest probes.
+    std::bitset<25> slow_probes;
+    // An exponential moving average.
+    double stalled_fraction = 0;
+    std::vector<NodeIndex> unreachable_peers;
+
+    // A slow node looks healthy once it has no work, so it stays avoided until `quarantine_end`.
+    AvoidanceReason quarantine_reason = AvoidanceReason::kNone;
+    double quarantine_end = 0;
+    double quarantine_duration = 0;
+
+    void start_quarantine(AvoidanceReason new_reason, double now);
+  };
+
+  void update_quarantines(double now);
+  void avoid_partitioned_nodes(std::vector<AvoidanceReason>& reasons) const;
+
+  std::vector<Node> nodes_;
+  double median_round_trip_time_ = 0;
+};
+
+}  // namespace mpp

@@ -1,0 +1,104 @@
+#include "engine/balance/failure_detector.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+namespace mpp {
+namespace {
+
+using enum AvoidanceReason;
+using Reasons = std::map<NodeIndex, AvoidanceReason>;
+
+constexpr NodeIndex kNodeCount = 8;
+constexpr double kTickSeconds = 0.01;
+
+class FailureDetectorTest : public testing::Test {
+ protected:
+  struct SimulatedNode {
+    double latency = 0.005;
+    double bytes_per_second = 1e9;
+    ProbeNodeReply reply{.activity = {.elapsed_seconds = 0.2}};
+    // Of the unanswered probe.
+    std::optional<double> probe_time;
+    double probe_bytes = 0;
+  };
+
+  // Returns the nodes that are avoided afterwards.
+  Reasons advance_time(double seconds) {
+    for (int tick = 0; tick * kTickSeconds < seconds; ++tick, now_ += kTickSeconds) {
+      for (NodeIndex index = 0; index < kNodeCount; ++index) {
+        SimulatedNode& node = nodes_[index];
+        if (node.probe_time && now_ >= *node.probe_time + node.latency +
+                                           2 * node.probe_bytes / node.bytes_per_second) {
+          node.probe_time.reset();
+          detector_.handle_reply(index, node.reply, now_);
+        }
+      }
+      for (const auto& [index, padding_bytes] : detector_.update_nodes(inputs_, now_, 0.2)) {
+        nodes_[index].probe_time = now_;
+        nodes_[index].probe_bytes = static_cast<double>(padding_bytes);
+      }
+    }
+    Reasons reasons;
+    for (NodeIndex index = 0; index < kNodeCount; ++index) {
+      if (const auto reason = detector_.get_avoidance_reason(index); reason != kNone)
+        reasons[index] = reason;
+    }
+    return reasons;
+  }
+
+  std::vector<SimulatedNode> nodes_{kNodeCount};
+  std::vector<FailureDetector::NodeInput> inputs_{kNodeCount, {.is_up = true}};
+
+ private:
+  FailureDetector detector_;
+  double now_ = 0;
+};
+
+TEST_F(FailureDetectorTest, SilentNodeIsAvoidedUntilItAnswers) {
+  EXPECT_EQ(advance_time(1), Reasons());
+  nodes_[3].latency = 100;
+  EXPECT_EQ(advance_time(0.7), Reasons({{3, kSilent}}));
+  nodes_[3].latency = 0;
+  EXPECT_EQ(advance_time(0.1), Reasons());
+}
+
+TEST_F(FailureDetectorTest, NoNodeIsAvoidedWhenAllAreSlow) {
+  advance_time(1);
+  for (SimulatedNode& node : nodes_) {
+    node.latency = 2;
+    node.reply.activity.stalled_seconds = 0.2;
+  }
+  for (int step = 0; step < 100; ++step) ASSERT_EQ(advance_time(0.3), Reasons());
+}
+
+TEST_F(FailureDetectorTest, SlowLinkStaysAvoidedWhileItIsIdle) {
+  nodes_[2] = {.latency = 0.2, .bytes_per_second = 2.5e6};
+  EXPECT_EQ(advance_time(1.5), Reasons({{2, kSlowNetwork}}));
+  nodes_[2].latency = 0.005;
+  for (int step = 0; step < 200; ++step) ASSERT_EQ(advance_time(0.5), Reasons({{2, kSlowNetwork}}));
+  nodes_[2].bytes_per_second = 1e9;
+  EXPECT_EQ(advance_time(35), Reasons());
+}
+
+TEST_F(FailureDetectorTest, OnlyAFewStalledNodesAreAvoided) {
+  for (const NodeIndex index : {1, 4}) nodes_[index].reply.activity.stalled_seconds = 0.2;
+  EXPECT_EQ(advance_time(2), Reasons({{1, kStalled}}));
+  for (const NodeIndex index : {1, 4}) nodes_[index].reply.activity.stalled_seconds = 0;
+  EXPECT_EQ(advance_time(5), Reasons());
+}
+
+TEST_F(FailureDetectorTest, OneEndOfEachBrokenLinkIsAvoided) {
+  nodes_[1].reply.unreachable_peers = nodes_[2].reply.unreachable_peers = {5};
+  EXPECT_EQ(advance_time(1), Reasons({{5, kPartitioned}}));
+  nodes_[2].reply.unreachable_peers.clear();
+  EXPECT_EQ(advance_time(1), Reasons({{5, kPartitioned}}));
+  inputs_[5].is_irreplaceable = true;
+  EXPECT_EQ(advance_time(1), Reasons({{1, kPartitioned}}));
+  inputs_[5].is_up = false;
+  EXPECT_EQ(advance_time(1), Reasons());
+}
+
+}  // namespace
+}  // namespace mpp

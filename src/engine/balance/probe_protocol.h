@@ -1,0 +1,35 @@
+#pragma once
+
+// The control messages with which the dispatcher measures the data nodes.
+
+#include <string>
+#include <vector>
+
+#include "common/types.h"
+
+namespace mpp {
+
+// Answered by the node's network thread.
+struct ProbeNode {
+  // Repeated in the reply, so that a large probe measures the bandwidth in both directions.
+  std::string padding;
+};
+
+// How a node's query capacity was used since the previous probe.
+struct NodeActivity {
+  double elapsed_seconds = 0;
+  // The mean time for which an executor thread had work, or all the time if reads from the disk are
+  // queued.
+  double busy_seconds = 0;
+  // The part of the busy time in which the thread was not running on a processor.
+  double stalled_seconds = 0;
+};
+
+struct ProbeNodeReply {
+  NodeActivity activity;
+  // The data nodes that are not connected to this one, or do not acknowledge its messages.
+  std::vector<NodeIndex> unreachable_peers;
+  std::string padding;
+};
+
+}  // namespace mpp
