@@ -109,6 +109,19 @@ TEST_F(ReplicaServiceTest, CopyEndsTheTransactionsThatTheOldReplicaHadPrepared) 
   expect_same_rows(follower, take_snapshot());
 }
 
+TEST_F(ReplicaServiceTest, CopiedStampsStayCommittedIfAnotherShardHadTheirTransactionPrepared) {
+  insert_and_commit(make_accounts(0, 3));
+  const DistributedSnapshot old_snapshot = take_snapshot();
+  const TransactionContext transaction = begin();
+  update_all(transaction);
+  spare.call<PrepareTransactionReply>(PrepareTransaction{{transaction.gxid}});
+  commit(transaction);
+  call(CompactStorage{schema});
+  copy_replica(spare, 2);
+  spare.restart();
+  expect_same_rows(spare, old_snapshot);
+}
+
 TEST_F(ReplicaServiceTest, CopyReplacesOnlyADamagedFileAndRefusesADamagedSource) {
   const auto damage_one_file = [](const TestNode& node) {
     std::fstream(std::filesystem::directory_iterator(node.options.segment_directory)->path())

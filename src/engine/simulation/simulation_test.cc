@@ -616,7 +616,8 @@ TEST(SimulationTest, MatchesTheModelUnderDelayLossAndCrashes) {
   }
   EXPECT_GT(commit_count, 50 * seed_count);
   EXPECT_GT(map_change_count, 20 * seed_count);
-  fmt::print("{} commits and {} changes of the shard map\n", commit_count, map_change_count);
+  if (setting != nullptr)
+    fmt::print("{} commits and {} changes of the shard map\n", commit_count, map_change_count);
 }
 
 }  // namespace

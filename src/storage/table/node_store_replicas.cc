@@ -4,6 +4,20 @@
 #include "storage/table/node_store.h"
 
 namespace mpp {
+namespace {
+
+std::set<Gxid> list_stamped_gxids(const ReplicaImage& image) {
+  std::set<Gxid> gxids;
+  for (const TableImage& table : image.tables) {
+    for (const SegmentImage& segment : table.segments) {
+      for (const auto& stamp : segment.versions.get_insertions()) gxids.insert(stamp.first);
+      for (const auto& stamp : segment.versions.get_deletions()) gxids.insert(stamp.first);
+    }
+  }
+  return gxids;
+}
+
+}  // namespace
 
 bool NodeStore::has_replica(ShardReplica replica) const {
   const auto held = replicas_.find(replica.shard_id);
@@ -65,6 +79,9 @@ void NodeStore::install_replica(ShardReplica replica, ReplicaImage image) {
   }
   drop_replica(replica);
   add_replica(replica);
+  // A stamp counts as undecided while its transaction has a PreparedRecord, which this node may
+  // still have for another shard. The stamp itself proves that the transaction has committed.
+  for (const Gxid gxid : list_stamped_gxids(image)) settle(gxid, true);
   // The source may have removed row versions that this node's coverage still protects.
   shrink_coverage(image.coverage);
   for (TableImage& table : image.tables) {
