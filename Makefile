@@ -60,7 +60,7 @@ sanitize-address sanitize-thread:
 
 sanitize-integration: build-asan/build.ninja
 	ninja -C $(<D)
-	MPP_BIN_DIRECTORY=$(CURDIR)/$(<D)/bin $(PYTEST) -m 'not measures_memory' $(PYTEST_ARGUMENTS)
+	MPP_BIN_DIRECTORY=$(CURDIR)/$(<D)/bin $(PYTEST) -m 'not needs_release_build' $(PYTEST_ARGUMENTS)
 
 lint: configure
 	@echo clang-format; clang-format --dry-run --Werror $(CPP_FILES)

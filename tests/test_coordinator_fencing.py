@@ -135,6 +135,7 @@ def test_mirrors_are_added_to_a_cluster_that_was_restored_without_them(start_clu
 
 
 @pytest.mark.parametrize("node_index", [0, 1], ids=["coordinator", "data_node"])
+@pytest.mark.needs_release_build
 def test_copy_of_a_server_does_not_start(start_cluster, tmp_path, node_index):
     cluster = start_cluster(1)
     create_accounts(cluster)

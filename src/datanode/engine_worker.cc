@@ -13,6 +13,7 @@
 #include "datanode/evaluator_pool.h"
 #include "datanode/heap_store.h"
 #include "datanode/mirror.h"
+#include "datanode/superuser_password.h"
 #include "datanode/worker.h"
 #include "engine/engine.h"
 #include "host/error_boundary.h"
@@ -102,6 +103,7 @@ void run_engine() {
   request_short_time_slice();
   auto next_report_time = std::chrono::steady_clock::now();
   while (!ShutdownRequestPending) {
+    if (const auto verifier = engine.take_superuser_password()) store_superuser_password(*verifier);
     const std::chrono::milliseconds timeout = engine.run_main_thread_work();
     answer_status_requests(engine);
     // Autovacuum learns of the record table's dead rows only from these reports.

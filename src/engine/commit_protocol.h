@@ -3,6 +3,7 @@
 // Messages of two-phase commit, recovery and cleanup.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -101,6 +102,9 @@ struct RequestOutcomes {
 struct SynchronizeNode {
   EpochPosition epoch;
   LiveSnapshots live_snapshots;
+  // The password verifier of the coordinator's bootstrap superuser, which the node adopts; empty if
+  // that role cannot log in. Absent if it is unchanged since the last request on this connection.
+  std::optional<std::string> superuser_password;
 };
 
 struct UndecidedTransaction {

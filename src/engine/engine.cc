@@ -52,6 +52,11 @@ class NodeEngine final : public Engine {
     return store_.get_undecided_transactions();
   }
 
+  std::optional<std::string> take_superuser_password() override {
+    const std::shared_ptr<std::string> verifier = superuser_password_.exchange(nullptr);
+    return verifier ? std::optional(*verifier) : std::nullopt;
+  }
+
  private:
   void handle_message(Message message) {
     const std::lock_guard lock(callback_mutex_);
@@ -80,6 +85,10 @@ class NodeEngine final : public Engine {
       return mesh_->send(encode_control_message(
           source, {control.request_id, GetQueryProgressReply{queries_->list_progress()}}));
     }
+    if (const auto* request = std::get_if<SynchronizeNode>(&control.body);
+        request != nullptr && request->superuser_password) {
+      superuser_password_ = std::make_shared<std::string>(*request->superuser_password);
+    }
     if (std::holds_alternative<GetNodeState>(control.body)) {
       queries_->handle_disconnect(kCoordinatorIndex, "the coordinator has reconnected");
     }
@@ -105,6 +114,7 @@ class NodeEngine final : public Engine {
   // Recursive, because a change of terms reports disconnects at once.
   std::recursive_mutex callback_mutex_;
   bool is_stopped_ = false;
+  std::atomic<std::shared_ptr<std::string>> superuser_password_;
   std::unique_ptr<TcpMesh> mesh_;
   StoreService store_;
   std::unique_ptr<QueryManager> queries_;

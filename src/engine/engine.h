@@ -46,6 +46,8 @@ class Engine {
   // may sleep unless it is woken. If it throws, the process must exit and recover.
   virtual std::chrono::milliseconds run_main_thread_work() = 0;
   [[nodiscard]] virtual std::vector<UndecidedTransaction> get_undecided_transactions() const = 0;
+  // Returns the last SynchronizeNode::superuser_password that has arrived since the previous call.
+  virtual std::optional<std::string> take_superuser_password() = 0;
 };
 
 }  // namespace mpp

@@ -10,6 +10,7 @@
 #include "coordinator/cluster/standby.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
+#include "host/superuser.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -44,6 +45,9 @@ std::chrono::milliseconds Resolver::run_due_work() {
     round_interval_ = is_bulk ? kBulkRoundInterval : kRoundInterval;
     next_round_time_ = now + round_interval_;
     advance_oldest_unsettled_gxid();
+    call_host([] { StartTransactionCommand(); });
+    superuser_password_ = read_superuser_password();
+    call_host([] { CommitTransactionCommand(); });
     if (auto live = publisher_.collect_live_snapshots()) live_snapshots_ = std::move(*live);
   }
   for (const NodeMessage& message : supervisor_.take_messages()) handle_message(message);
@@ -70,9 +74,11 @@ void Resolver::synchronize_node(NodeIndex node_index, bool is_round_due) {
   node.request_id = supervisor_.allocate_request_id();
   node.request_generation = generation;
   node.request_floor_gxid = get_oldest_running_gxid(live_snapshots_.floor);
-  supervisor_.send({node_index, generation},
-                   {node.request_id,
-                    SynchronizeNode{supervisor_.get_epoch_position(node_index), live_snapshots_}});
+  SynchronizeNode request{supervisor_.get_epoch_position(node_index), live_snapshots_};
+  if (is_new_connection || node.superuser_password != superuser_password_) {
+    request.superuser_password = node.superuser_password = superuser_password_;
+  }
+  supervisor_.send({node_index, generation}, {node.request_id, std::move(request)});
 }
 
 void Resolver::handle_message(const NodeMessage& message) {

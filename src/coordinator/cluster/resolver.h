@@ -25,6 +25,8 @@ class Resolver {
     // Summed over rounds, so that a pause of the dispatcher does not count.
     std::chrono::milliseconds unanswered_time{};
     // The node refuses late writes and votes of the transactions below this id.
+    // The verifier that was last sent.
+    std::string superuser_password;
     Gxid request_floor_gxid = kInvalidGxid;
     Gxid oldest_unsettled_gxid = kInvalidGxid;
   };
@@ -38,6 +40,7 @@ class Resolver {
   const std::chrono::milliseconds flush_timeout_;
   SnapshotPublisher publisher_;
   LiveSnapshots live_snapshots_;
+  std::string superuser_password_;
   std::vector<Node> nodes_;
   std::chrono::milliseconds round_interval_{};
   std::chrono::steady_clock::time_point next_round_time_;
