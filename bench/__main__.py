@@ -14,9 +14,11 @@ from typing import Any
 import duckdb
 import psycopg
 
+from bench.aging import AgingOptions, compare_aging
 from bench.comparison import ComparisonOptions, compare_latency, compare_throughput
 from bench.csv_load import CsvLoadOptions, compare_csv_load
 from bench.demo import run_demo
+from bench.growth import KEY_EXPRESSIONS, GrowthOptions, measure_growth
 from bench.key_access import KeyAccessOptions, compare_key_access
 from bench.loading import DIALECTS, LoadOptions, load_warehouse
 from bench.main_job.driver import run_main_job
@@ -54,6 +56,10 @@ KEY_ACCESS_OPTIONS: list[NumberOption] = [
     REPEAT_OPTION,
     ("--clients", "client_count", 1, "concurrent sessions"),
     ("--duration", "duration", 1, "seconds of each run"),
+]
+AGING_OPTIONS: list[NumberOption] = [
+    ("--load-rows", "load_row_count", 1, "rows in a COPY batch"),
+    *COMPARISON_OPTIONS[1:],
 ]
 
 
@@ -113,6 +119,11 @@ def make_parser() -> argparse.ArgumentParser:
     add_command(commands, "latency", compare_latency, ComparisonOptions, COMPARISON_OPTIONS)
     add_command(commands, "throughput", compare_throughput, ComparisonOptions, COMPARISON_OPTIONS)
     add_command(commands, "main-job", run_main_job, JobOptions, JOB_OPTIONS)
+    add_command(commands, "aging", compare_aging, AgingOptions, AGING_OPTIONS)
+    growth = add_command(
+        commands, "growth", measure_growth, GrowthOptions, [*LOAD_OPTIONS, REPEAT_OPTION]
+    )
+    growth.add_argument("--key-type", choices=KEY_EXPRESSIONS, default=GrowthOptions.key_type)
     add_command(commands, "csv-load", compare_csv_load, CsvLoadOptions, [REPEAT_OPTION])
     add_command(commands, "key-access", compare_key_access, KeyAccessOptions, KEY_ACCESS_OPTIONS)
     add_command(

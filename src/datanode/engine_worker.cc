@@ -40,11 +40,14 @@ void exit_without_destructors(int exit_code, Datum /*argument*/) { _exit(exit_co
 
 // Enough for the hash tables of the queries that run at one time on a small node.
 constexpr size_t kMaxBlockCacheBytes = 1 << 30;
+// Its files can be rebuilt, and base backups skip names with this prefix.
+constexpr char kKeyFileDirectory[] = "pgsql_tmp_mpp_keys";
 
 void prepare_directories() {
   std::filesystem::remove_all(kTemporaryDirectory);
   std::filesystem::create_directory(kTemporaryDirectory);
   std::filesystem::create_directory(kSegmentDirectory);
+  std::filesystem::create_directory(kKeyFileDirectory);
   call_host([] { fsync_fname(".", true); });
 }
 
@@ -57,6 +60,7 @@ EngineOptions make_engine_options() {
                       .spill_directory = spill_directory,
                       .streams = get_stream_options()},
           .segment_directory = kSegmentDirectory,
+          .key_file_directory = kKeyFileDirectory,
           .segment_file_min_rows = get_segment_file_min_rows(),
           .write_buffer_bytes = get_write_buffer_bytes(),
           .reserved_disk_bytes = get_reserved_disk_bytes(),

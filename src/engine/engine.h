@@ -19,6 +19,8 @@ struct EngineOptions {
   QueryManagerOptions queries;
   // Exists, and holds only segment files.
   std::filesystem::path segment_directory;
+  // Exists, and holds only the files of key directories. If it is empty, they stay in memory.
+  std::filesystem::path key_file_directory;
   // A statement that writes at least this many rows to the node writes a segment file.
   uint32_t segment_file_min_rows = 16384;
   // The decoded rows that one bulk load buffers per segment. All loads together hold about three

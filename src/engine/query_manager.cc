@@ -13,7 +13,6 @@
 #include "execution/runtime/plan_validation.h"
 #include "execution/runtime/query_runtime.h"
 #include "execution/scan/segment_loader.h"
-#include "storage/encoding/row_selection.h"
 #include "storage/io/segment_cache.h"
 
 namespace mpp {
@@ -120,7 +119,7 @@ class NodeQueryManager final : public QueryManager {
   const ClaimRows claim_rows_;
   MemoryBudget memory_budget_;
   JoinTableCache join_table_cache_;
-  SegmentLoader segment_loader_{2 + options_.thread_count};
+  SegmentLoader segment_loader_{3 + options_.thread_count};
   const std::unique_ptr<StreamManager> streams_;
   // Shared with the queries, because a capture may complete after this object is destroyed.
   const std::shared_ptr<ExecutorPool> pool_;
@@ -264,10 +263,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
         const auto table = tables_.find(storage_id);
         // The scan reports a missing table.
         if (table == tables_.end()) continue;
-        for (const VisibleSegment& visible : table->second->segments) {
-          row_group_count_ +=
-              (visible.segment->get_row_count() + kRowGroupRowCount - 1) / kRowGroupRowCount;
-        }
+        row_group_count_ += table->second->get_totals().row_group_count;
       }
       runtime_ = QueryRuntime::create(
           std::move(plan_),

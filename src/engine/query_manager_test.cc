@@ -83,7 +83,8 @@ class QueryManagerTest : public testing::Test {
         make_storage(kSkewedRowCount, [](int64_t index) { return index < 10 ? 50 + index : 7; });
     const auto sparse = make_storage(2, [](int64_t index) { return 7 + index; });
     const auto large = make_storage(100'000, get_index);
-    large->segments.resize(100'000, large->segments[0]);
+    const VisibleSegment repeated = large->list_segments().front();
+    for (int count = 1; count < 100'000; ++count) append_segment(*large, repeated);
     const auto empty = make_table({});
     for (const NodeIndex index : all_nodes_) {
       const TableSnapshots tables = {{kUniform, uniform},

@@ -86,6 +86,14 @@ struct JoinFilter {
   std::shared_ptr<const KeyFilter> filter;
 };
 
+// The consumer of a scan needs only the first `row_count` rows in the order of `key`.
+struct TopRowsRequirement {
+  SortKey key;
+  size_t row_count = 0;
+  // Whether it also needs the rows that are equal in `key` to the last of those.
+  bool are_ties_needed = false;
+};
+
 class SegmentLoader;
 
 // With a loader, a reader returns kBlocked instead of waiting for the disk, and `wake` is called
@@ -97,11 +105,12 @@ struct BackgroundReads {
 
 // Called after the builds that produce `join_filters` have finished. Emits only rows that pass all
 // of them. `output_columns` replaces the node's own, so that columns which only an exact join
-// filter needs are not decoded.
+// filter needs are not decoded. With `top_rows`, it may omit the rows that none of them needs.
 std::unique_ptr<Source> make_scan(const OperatorContext& context,
                                   std::shared_ptr<const TableSnapshot> table,
                                   std::vector<JoinFilter> join_filters,
                                   std::vector<ColumnId> output_columns,
-                                  BackgroundReads background_reads = {});
+                                  BackgroundReads background_reads = {},
+                                  std::span<const TopRowsRequirement> top_rows = {});
 
 }  // namespace mpp

@@ -41,6 +41,8 @@ struct ScanOperator {
   double sample_fraction = 1;
   // Reads the replicated shard instead.
   bool is_replicated = false;
+  // Emits the DistinctSample of each column, possibly several times, instead of rows (for ANALYZE).
+  bool emits_distinct_samples = false;
 };
 
 // No children. Constant rows.

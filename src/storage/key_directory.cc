@@ -1,273 +1,233 @@
 #include "storage/key_directory.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <hwy/contrib/sort/vqsort.h>
-#include <hwy/highway.h>
 
 #include <algorithm>
-#include <bit>
 #include <numeric>
-#include <optional>
 #include <utility>
 
-#include "common/file_backed_memory.h"
 #include "common/hash.h"
-#include "common/integer_range.h"
-#include "storage/encoding/encoded_column.h"
-#include "storage/encoding/order_key.h"
+#include "common/serialization.h"
+#include "storage/key_hash_table.h"
 
 namespace mpp {
 namespace {
 
 // A smaller segment is searched quickly, and compaction soon replaces it.
 constexpr uint32_t kMinHashedRowCount = 512;
-// Keys are hashed if the bounds of more segments than this contain them.
-constexpr ptrdiff_t kMaxOverlapCount = 2;
-// Leaves 8 bits of an entry to the fingerprint, so that about 7% of the absent keys find a match.
-constexpr size_t kMaxMemberCount = 255;
-constexpr size_t kMinFileBackedTableBytes = size_t{16} << 20;
-constexpr size_t kPrefetchDistance = 16;
+// A segment is hashed if its bounds contain the midpoints of more segments than this, itself
+// included. Counting overlaps instead would let a few wide segments get all others hashed.
+constexpr ptrdiff_t kMaxMidpointCount = 2;
+// These two bound the memory in which new keys are sorted, and the size of a table's footer.
+constexpr uint64_t kMaxBatchRowCount = 1 << 21;
+constexpr size_t kMaxMemberCount = 1 << 20;
+// Each hash table has at least this many times the rows of the next one.
+constexpr uint64_t kTableSizeRatio = 3;
+// A smaller hash table is rebuilt after a restart in a few milliseconds.
+constexpr uint64_t kMinStoredRowCount = 1 << 16;
+constexpr uint32_t kMaxSortedKeyCount = 4096;
+constexpr size_t kMaxNumberedKeyCount = size_t{1} << kEntryNumberBitCount;
 
-bool overlaps(IntegerRange left, IntegerRange right) {
-  return left.min <= right.max && right.min <= left.max;
-}
-
-bool has_comparable_bounds(TypeId type_id) {
-  return type_id != TypeId::kNumeric && has_order_keys(type_id, get_physical_type(type_id));
-}
-
-IntegerRange read_bounds(const Segment& segment, const ColumnSchema& schema) {
-  const auto column = segment.find_column(schema);
-  return column == nullptr || column->has_dictionary() || !has_comparable_bounds(schema.type.id)
-             ? kFullRange
-             : column->get_bounds();
-}
-
-struct Member {
-  const KeyDirectory::Input* input;
-  IntegerRange bounds;
-
-  [[nodiscard]] uint32_t get_row_count() const { return input->segment->get_row_count(); }
+struct TableDescription {
+  KeyDirectoryOwner owner;
+  // By member number.
+  std::vector<uint64_t> durable_ids;
+  uint64_t row_count = 0;
 };
 
-uint64_t count_rows(std::span<const Member> members) {
-  uint64_t row_count = 0;
-  for (const Member& member : members) row_count += member.get_row_count();
-  return row_count;
+void sort_and_deduplicate(std::vector<uint64_t>& values) {
+  if (values.size() > 1) hwy::VQSort(values.data(), values.size(), hwy::SortAscending());
+  values.erase(std::ranges::unique(values).begin(), values.end());
 }
 
 }  // namespace
 
-// A multimap from a key's hash to the segments that hold it, with false positives. A bucket has 16
-// entries, each a fingerprint followed by a member number from 1; 0 is an empty entry. Entries of a
-// full bucket overflow into the next one.
-class KeyDirectory::HashTable {
+LookupKeys::LookupKeys(const Vector& first_column, std::span<const uint64_t> hashes)
+    : hashes_(hashes) {
+  if (!has_comparable_bounds(first_column.type_id)) return;
+  bounds_ = compute_column_bounds(0, first_column);
+  if (first_column.row_count == 1 || first_column.row_count > kMaxSortedKeyCount) return;
+  order_keys_ = compute_order_keys(first_column);
+  hwy::VQSort(order_keys_.data(), order_keys_.size(), hwy::SortAscending());
+}
+
+bool LookupKeys::may_overlap(const ColumnBounds& bounds) const {
+  if (bounds.has_nulls && bounds_.has_nulls) return true;
+  if (!do_ranges_overlap(bounds.range, bounds_.range)) return false;
+  return order_keys_.empty() ||
+         *std::ranges::lower_bound(order_keys_, bounds.range.min) <= bounds.range.max;
+}
+
+class KeyDirectory::Builder {
  public:
-  HashTable(std::span<const ColumnSchema> columns, std::span<const Member> members,
-            const std::filesystem::path& temporary_directory)
-      : row_count_(count_rows(members)),
-        bucket_count_(row_count_ * 5 / (4 * kBucketEntryCount) + 1),
-        member_mask_(std::bit_ceil(members.size() + 1) - 1) {
-    const size_t entry_count = bucket_count_ * kBucketEntryCount;
-    {
-      std::optional<FileBackedScope> scope;
-      if (entry_count * sizeof(Entry) >= kMinFileBackedTableBytes && !temporary_directory.empty()) {
-        scope.emplace(temporary_directory);
+  Builder(KeyDirectory& directory, std::span<const Input> inputs, const BuildOptions& options)
+      : directory_(directory),
+        tables_(directory.hashed_segments_),
+        inputs_(inputs),
+        options_(options) {}
+
+  void build_directory() {
+    if (options_.previous != nullptr) tables_ = options_.previous->hashed_segments_;
+    if (!options_.recovered_tables.empty()) add_recovered_tables();
+    std::erase_if(tables_, [&](const HashedSegments& hashed) {
+      return hashed.table->is_damaged() || 2 * count_remaining_rows(hashed) < hashed.row_count;
+    });
+    absl::flat_hash_set<SegmentId> hashed_ids;
+    for (const HashedSegments& hashed : tables_) {
+      hashed_ids.insert(hashed.segment_ids.begin(), hashed.segment_ids.end());
+    }
+    const std::vector<int64_t> midpoints = list_midpoints();
+    for (const Input& input : inputs_) {
+      if (hashed_ids.contains(input.segment_id)) continue;
+      const ptrdiff_t midpoint_count = std::ranges::upper_bound(midpoints, input.bounds.range.max) -
+                                       std::ranges::lower_bound(midpoints, input.bounds.range.min);
+      if (input.row_count >= kMinHashedRowCount && midpoint_count > kMaxMidpointCount) {
+        hash_segment(input);
+      } else {
+        directory_.bounded_segments_.insert_segment({.segment_id = input.segment_id},
+                                                    {input.bounds});
       }
-      entries_ = allocate_array<Entry>(entry_count);
     }
-    std::fill_n(entries_.get(), entry_count, 0);
-    for (const Member& member : members) {
-      segment_ids_.push_back(member.input->segment_id);
-      bounds_ = unite_ranges(bounds_, member.bounds);
-      insert_rows(columns, *member.input->segment, segment_ids_.size());
-    }
+    if (!members_.empty()) finish_table();
   }
 
-  [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
-  [[nodiscard]] const std::vector<SegmentId>& get_segment_ids() const { return segment_ids_; }
+ private:
+  // Returns null if the segment has left the table.
+  [[nodiscard]] const Input* find_input(SegmentId segment_id) const {
+    const auto input = std::ranges::lower_bound(inputs_, segment_id, {}, &Input::segment_id);
+    return input != inputs_.end() && input->segment_id == segment_id ? &*input : nullptr;
+  }
 
-  void prefetch_bucket(uint64_t hash) const { __builtin_prefetch(get_entries(find_bucket(hash))); }
+  [[nodiscard]] uint64_t count_remaining_rows(const HashedSegments& hashed) const {
+    uint64_t row_count = 0;
+    for (const SegmentId segment_id : hashed.segment_ids) {
+      if (const Input* input = find_input(segment_id)) row_count += input->row_count;
+    }
+    return row_count;
+  }
 
-  void append_candidates(const SoughtKeys& keys, std::vector<Candidate>& candidates) const {
-    if (!overlaps(bounds_, keys.bounds)) return;
-    // A member number, then a key's row.
-    std::vector<uint64_t> matches;
-    for (size_t row = 0; row < keys.hashes.size(); ++row) {
-      if (row + kPrefetchDistance < keys.hashes.size()) {
-        prefetch_bucket(keys.hashes[row + kPrefetchDistance]);
-      }
-      const Entry fingerprint = get_fingerprint(keys.hashes[row]);
-      for (size_t bucket = find_bucket(keys.hashes[row]);; bucket = get_next_bucket(bucket)) {
-        const Entry* entries = get_entries(bucket);
-        for (uint32_t bits = match_entries(entries, ~member_mask_, fingerprint); bits != 0;
-             bits &= bits - 1) {
-          const uint64_t member_number = entries[std::countr_zero(bits)] & member_mask_;
-          if (member_number != 0) matches.push_back(member_number << 32 | row);
-        }
-        if (entries[kBucketEntryCount - 1] == 0) break;
+  [[nodiscard]] std::vector<int64_t> list_midpoints() const {
+    std::vector<int64_t> midpoints;
+    for (const Input& input : inputs_) {
+      if (input.row_count < kMinHashedRowCount) continue;
+      midpoints.push_back(std::midpoint(input.bounds.range.min, input.bounds.range.max));
+    }
+    std::ranges::sort(midpoints);
+    return midpoints;
+  }
+
+  void add_recovered_tables() {
+    absl::flat_hash_map<uint64_t, SegmentId> ids_by_durable_id;
+    for (const Input& input : inputs_) ids_by_durable_id[input.durable_id] = input.segment_id;
+    ids_by_durable_id[0] = 0;
+    for (const auto& table : options_.recovered_tables) {
+      const auto description = deserialize<TableDescription>(table->get_description());
+      HashedSegments& hashed = tables_.emplace_back(table);
+      hashed.row_count = description.row_count;
+      for (const uint64_t durable_id : description.durable_ids) {
+        hashed.segment_ids.push_back(ids_by_durable_id[durable_id]);
       }
     }
-    if (matches.size() > 1) hwy::VQSort(matches.data(), matches.size(), hwy::SortAscending());
-    matches.erase(std::ranges::unique(matches).begin(), matches.end());
+    std::ranges::sort(tables_, std::greater(), &HashedSegments::row_count);
+  }
+
+  uint32_t add_member(const Input& input) {
+    members_.push_back(&input);
+    content_.estimated_entry_count += input.row_count;
+    return content_.member_count++;
+  }
+
+  void hash_segment(const Input& input) {
+    std::vector<Vector> values;
+    for (const ColumnSchema& column : directory_.owner_.columns) {
+      values.push_back(input.segment->read_column(column));
+    }
+    content_.entries.resize(content_.entries.size() + input.row_count);
+    const std::span<uint64_t> entries = std::span(content_.entries).last(input.row_count);
+    hash_keys(values, entries);
+    const uint32_t member_number = add_member(input);
+    for (uint64_t& entry : entries) entry = make_hash_entry(entry, member_number);
+    if (content_.entries.size() >= kMaxBatchRowCount) finish_table();
+  }
+
+  void finish_table() {
+    sort_and_deduplicate(content_.entries);
+    while (!tables_.empty() &&
+           tables_.back().row_count < kTableSizeRatio * content_.estimated_entry_count &&
+           tables_.back().segment_ids.size() + members_.size() <= kMaxMemberCount) {
+      KeyHashTable::Source& source = content_.sources.emplace_back(tables_.back().table);
+      for (const SegmentId segment_id : tables_.back().segment_ids) {
+        const Input* input = find_input(segment_id);
+        source.new_numbers.push_back(input != nullptr ? add_member(*input)
+                                                      : KeyHashTable::kDroppedMember);
+      }
+      tables_.pop_back();
+    }
+    HashedSegments hashed{.row_count = content_.estimated_entry_count};
+    TableDescription description{.owner = directory_.owner_, .row_count = hashed.row_count};
+    for (const Input* member : std::exchange(members_, {})) {
+      hashed.segment_ids.push_back(member->segment_id);
+      description.durable_ids.push_back(member->durable_id);
+    }
+    content_.description = serialize(description);
+    const bool has_file = options_.allocate_path && hashed.row_count >= kMinStoredRowCount;
+    hashed.table = std::make_shared<KeyHashTable>(
+        std::exchange(content_, {}), has_file ? options_.allocate_path(5 * hashed.row_count) : "");
+    tables_.push_back(std::move(hashed));
+  }
+
+  KeyDirectory& directory_;
+  std::vector<HashedSegments>& tables_;
+  const std::span<const Input> inputs_;
+  const BuildOptions& options_;
+  // These two describe the next hash table.
+  KeyHashTable::Content content_;
+  std::vector<const Input*> members_;
+};
+
+KeyDirectory::KeyDirectory(KeyDirectoryOwner owner, std::span<const Input> inputs,
+                           const BuildOptions& options)
+    : owner_(std::move(owner)), last_segment_id_(inputs.back().segment_id) {
+  Builder(*this, inputs, options).build_directory();
+}
+
+KeyDirectoryOwner KeyDirectory::read_owner(const KeyHashTable& table) {
+  return ByteReader(table.get_description()).read<KeyDirectoryOwner>();
+}
+
+bool KeyDirectory::has_columns(std::span<const ColumnSchema> columns) const {
+  return are_same_columns(owner_.columns, columns);
+}
+
+std::vector<KeyCandidate> KeyDirectory::find_candidates(const LookupKeys& keys) const {
+  std::vector<KeyCandidate> candidates;
+  bounded_segments_.visit_segments(
+      [&](BoundsList bounds) { return keys.may_overlap(bounds.front()); },
+      [&](const VisibleSegment& each, BoundsList) { candidates.push_back({each.segment_id}); });
+  if (hashed_segments_.empty()) return candidates;
+
+  std::vector<HashEntry> entries(keys.get_hashes().size());
+  for (uint32_t row = 0; row < entries.size(); ++row) {
+    entries[row] = make_hash_entry(keys.get_hashes()[row], row);
+  }
+  sort_and_deduplicate(entries);
+  for (const HashedSegments& hashed : hashed_segments_) {
+    std::vector<uint64_t> matches;
+    hashed.table->find_members(entries, matches);
+    sort_and_deduplicate(matches);
     for (size_t index = 0; index < matches.size(); ++index) {
       if (index == 0 || matches[index] >> 32 != matches[index - 1] >> 32) {
-        candidates.push_back({segment_ids_[(matches[index] >> 32) - 1]});
+        candidates.push_back({hashed.segment_ids[matches[index] >> 32]});
       }
       candidates.back().key_rows.push_back(static_cast<uint32_t>(matches[index]));
     }
   }
-
- private:
-  using Entry = uint16_t;
-  static constexpr size_t kBucketEntryCount = 16;
-
-  // Returns a bit for each entry of a bucket that has `value` in the bits of `mask`.
-  static uint32_t match_entries(const Entry* entries, Entry mask, Entry value) {
-    namespace hn = hwy::HWY_NAMESPACE;
-    const hn::CappedTag<Entry, 8> tag;
-    uint32_t bits = 0;
-    for (size_t offset = 0; offset < kBucketEntryCount; offset += hn::Lanes(tag)) {
-      const auto masked = hn::And(hn::LoadU(tag, entries + offset), hn::Set(tag, mask));
-      bits |= hn::BitsFromMask(tag, hn::Eq(masked, hn::Set(tag, value))) << offset;
-    }
-    return bits;
-  }
-
-  // The top 16 bits of the hash select the node, so the 32 below them select the bucket.
-  [[nodiscard]] size_t find_bucket(uint64_t hash) const {
-    return static_cast<uint32_t>(hash >> 16) * bucket_count_ >> 32;
-  }
-  [[nodiscard]] Entry get_fingerprint(uint64_t hash) const { return hash & ~member_mask_; }
-  [[nodiscard]] size_t get_next_bucket(size_t bucket) const {
-    return bucket + 1 == bucket_count_ ? 0 : bucket + 1;
-  }
-  [[nodiscard]] Entry* get_entries(size_t bucket) const {
-    return entries_.get() + bucket * kBucketEntryCount;
-  }
-
-  void insert_rows(std::span<const ColumnSchema> columns, const Segment& segment,
-                   Entry member_number) {
-    std::vector<Vector> values;
-    for (const ColumnSchema& column : columns) values.push_back(segment.read_column(column));
-    std::vector<uint64_t> hashes(segment.get_row_count());
-    hash_keys(values, hashes);
-    for (size_t row = 0; row < hashes.size(); ++row) {
-      if (row + kPrefetchDistance < hashes.size()) prefetch_bucket(hashes[row + kPrefetchDistance]);
-      const Entry entry = get_fingerprint(hashes[row]) | member_number;
-      for (size_t bucket = find_bucket(hashes[row]);; bucket = get_next_bucket(bucket)) {
-        Entry* entries = get_entries(bucket);
-        // NULL, and the key of an often updated row, repeat.
-        if (match_entries(entries, UINT16_MAX, entry) != 0) break;
-        if (const uint32_t empty_bits = match_entries(entries, UINT16_MAX, 0)) {
-          entries[std::countr_zero(empty_bits)] = entry;
-          break;
-        }
-      }
-    }
-  }
-
-  const uint64_t row_count_;
-  const uint64_t bucket_count_;
-  const Entry member_mask_;
-  std::vector<SegmentId> segment_ids_;
-  IntegerRange bounds_ = kEmptyRange;
-  std::shared_ptr<Entry[]> entries_;
-};
-
-IntegerRange compute_key_bounds(const Vector& column) {
-  if (column.nulls || !has_comparable_bounds(column.type_id)) return kFullRange;
-  return visit_physical_type(column.physical_type, [&]<typename T>() {
-    return compute_order_key_bounds<T>(column.type_id, {column.get_values<T>(), column.row_count});
-  });
-}
-
-void UncoveredSearches::add_segment(const Segment& segment, const ColumnSchema& first_column,
-                                    const SoughtKeys& keys) {
-  if (segment.get_row_count() < kMinHashedRowCount) return;
-  row_count += segment.get_row_count();
-  search_count +=
-      overlaps(read_bounds(segment, first_column), keys.bounds) ? keys.hashes.size() : 1;
-}
-
-KeyDirectory::KeyDirectory(std::vector<ColumnSchema> columns, std::span<const Input> inputs,
-                           const KeyDirectory* previous,
-                           const std::filesystem::path& temporary_directory)
-    : columns_(std::move(columns)), last_segment_id_(inputs.back().segment_id) {
-  std::vector<Member> members;
-  std::vector<int64_t> minimums;
-  std::vector<int64_t> maximums;
-  for (const Input& input : inputs) {
-    const Member& member =
-        members.emplace_back(&input, read_bounds(*input.segment, columns_.front()));
-    if (member.get_row_count() < kMinHashedRowCount) continue;
-    minimums.push_back(member.bounds.min);
-    maximums.push_back(member.bounds.max);
-  }
-  std::ranges::sort(minimums);
-  std::ranges::sort(maximums);
-  const auto list_members = [&](const HashTable& table) {
-    std::vector<Member> result;
-    for (const SegmentId segment_id : table.get_segment_ids()) {
-      const auto input = std::ranges::lower_bound(inputs, segment_id, {}, &Input::segment_id);
-      if (input != inputs.end() && input->segment_id == segment_id) {
-        result.push_back(members[input - inputs.begin()]);
-      }
-    }
-    return result;
-  };
-
-  absl::flat_hash_set<SegmentId> hashed_ids;
-  if (previous != nullptr) hash_tables_ = previous->hash_tables_;
-  std::erase_if(hash_tables_, [&](const auto& table) {
-    if (2 * count_rows(list_members(*table)) < table->get_row_count()) return true;
-    hashed_ids.insert(table->get_segment_ids().begin(), table->get_segment_ids().end());
-    return false;
-  });
-
-  std::vector<Member> new_members;
-  for (const Member& member : members) {
-    if (hashed_ids.contains(member.input->segment_id)) continue;
-    const int64_t midpoint = std::midpoint(member.bounds.min, member.bounds.max);
-    const ptrdiff_t overlap_count =
-        (std::ranges::upper_bound(minimums, midpoint) - minimums.begin()) -
-        (std::ranges::lower_bound(maximums, midpoint) - maximums.begin());
-    if (member.get_row_count() >= kMinHashedRowCount && overlap_count > kMaxOverlapCount) {
-      new_members.push_back(member);
-    } else {
-      bounded_segments_.push_back({member.input->segment_id, member.bounds});
-    }
-  }
-
-  // Each table has at least three times the rows of the next, so there are few, and a row is hashed
-  // again a few times while the table grows a hundredfold.
-  while (!hash_tables_.empty() &&
-         hash_tables_.back()->get_row_count() < 3 * count_rows(new_members) &&
-         hash_tables_.back()->get_segment_ids().size() + new_members.size() <= kMaxMemberCount) {
-    std::ranges::copy(list_members(*hash_tables_.back()), std::back_inserter(new_members));
-    hash_tables_.pop_back();
-  }
-  for (std::span<const Member> remainder = new_members; !remainder.empty();) {
-    const size_t member_count = std::min(remainder.size(), kMaxMemberCount);
-    hash_tables_.push_back(
-        std::make_shared<HashTable>(columns_, remainder.first(member_count), temporary_directory));
-    remainder = remainder.subspan(member_count);
-  }
-}
-
-bool KeyDirectory::has_columns(std::span<const ColumnSchema> columns) const {
-  return are_same_columns(columns_, columns);
-}
-
-std::vector<KeyDirectory::Candidate> KeyDirectory::find_candidates(const SoughtKeys& keys) const {
-  std::vector<Candidate> candidates;
-  if (keys.hashes.empty()) return candidates;
-  for (const auto& table : hash_tables_) table->prefetch_bucket(keys.hashes.front());
-  for (const auto& [segment_id, bounds] : bounded_segments_) {
-    if (overlaps(bounds, keys.bounds)) candidates.push_back({segment_id});
-  }
-  for (const auto& table : hash_tables_) table->append_candidates(keys, candidates);
-  std::ranges::sort(candidates, {}, &Candidate::segment_id);
+  // After a crash, a merged table and its sources may all have been recovered.
+  std::ranges::sort(candidates, {}, &KeyCandidate::segment_id);
+  candidates.erase(std::ranges::unique(candidates, {}, &KeyCandidate::segment_id).begin(),
+                   candidates.end());
   return candidates;
 }
 
@@ -277,11 +237,42 @@ bool are_same_columns(std::span<const ColumnSchema> left, std::span<const Column
   });
 }
 
-std::shared_ptr<const KeyDirectory> find_key_directory(const KeyDirectories& directories,
+std::shared_ptr<const KeyDirectory> find_key_directory(const KeyDirectories* directories,
                                                        std::span<const ColumnSchema> columns) {
+  if (directories == nullptr) return nullptr;
   const auto entry = std::ranges::find_if(
-      directories, [&](const auto& each) { return each->has_columns(columns); });
-  return entry == directories.end() ? nullptr : *entry;
+      *directories, [&](const auto& each) { return each->has_columns(columns); });
+  return entry == directories->end() ? nullptr : *entry;
+}
+
+std::vector<KeyCandidate> select_key_candidates(const SegmentTree& segments,
+                                                const KeyDirectories* directories,
+                                                std::span<const ColumnSchema> columns,
+                                                const LookupKeys& keys,
+                                                UncoveredSearches& uncovered) {
+  std::vector<KeyCandidate> candidates;
+  if (keys.get_hashes().empty()) return candidates;
+  auto directory = keys.get_hashes().size() <= kMaxNumberedKeyCount
+                       ? find_key_directory(directories, columns)
+                       : nullptr;
+  try {
+    if (directory) candidates = directory->find_candidates(keys);
+  } catch (const Error&) {
+    // All segments then count as uncovered, which gets the directory rebuilt.
+    directory = nullptr;
+  }
+  segments.visit_segments(
+      [&](BoundsList bounds) {
+        return keys.may_overlap(get_bounds(bounds, columns.front().column_number));
+      },
+      [&](const VisibleSegment& segment, BoundsList) {
+        candidates.push_back({segment.segment_id});
+        if (segment.row_count < kMinHashedRowCount) return;
+        uncovered.row_count += segment.row_count;
+        uncovered.search_count += keys.get_hashes().size();
+      },
+      directory ? directory->get_last_segment_id() + 1 : 0);
+  return candidates;
 }
 
 }  // namespace mpp

@@ -1,82 +1,116 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
 
-#include "storage/segment.h"
+#include "storage/segment_tree.h"
 
 namespace mpp {
 
-// The id of the segment's record. Segments that join a table later have higher ids.
-using SegmentId = uint64_t;
+class KeyHashTable;
 
 // The values of one unique key that a request looks for.
-struct SoughtKeys {
-  // compute_key_bounds() of the key's first column, and hash_keys() of all its columns.
-  IntegerRange bounds;
-  std::span<const uint64_t> hashes;
+class LookupKeys {
+ public:
+  // `first_column` is flat. `hashes` are hash_keys() of all columns, and must outlive this object.
+  LookupKeys(const Vector& first_column, std::span<const uint64_t> hashes);
+
+  [[nodiscard]] std::span<const uint64_t> get_hashes() const { return hashes_; }
+  // Returns whether a segment with these bounds of the key's first column may hold one of the keys.
+  [[nodiscard]] bool may_overlap(const ColumnBounds& bounds) const;
+
+ private:
+  std::span<const uint64_t> hashes_;
+  ColumnBounds bounds_{.range = kFullRange, .has_nulls = true};
+  // The ascending order keys of the first column, unless there are too many.
+  std::vector<int64_t> order_keys_;
 };
 
-// Precondition: `column` is flat.
-IntegerRange compute_key_bounds(const Vector& column);
+// A segment that may hold some of the keys of a request.
+struct KeyCandidate {
+  SegmentId segment_id;
+  // Ascending indexes of those keys; empty for all.
+  std::vector<uint32_t> key_rows;
+};
 
-// The segments that a lookup searched because no KeyDirectory covers them.
+// The work that a lookup does in segments that no KeyDirectory covers.
 struct UncoveredSearches {
-  void add_segment(const Segment& segment, const ColumnSchema& first_column,
-                   const SoughtKeys& keys);
-
   uint64_t search_count = 0;
   uint64_t row_count = 0;
 };
 
+// The table and the unique key that a directory belongs to.
+struct KeyDirectoryOwner {
+  StorageId storage_id = 0;
+  ShardId shard_id = 0;
+  std::vector<ColumnSchema> columns;
+};
+
 // Tells which segments of a table may hold a key, at a cost that is nearly independent of their
-// number. Segments that their bounds tell apart are listed with those; the others are in hash
-// tables of 2.5 bytes per row. It is derived from the segments, and never stored. Immutable.
+// number. Segments that their bounds tell apart are found by those; the keys of the others are in
+// hash tables. It is derived from the segments, so a lost or damaged part is rebuilt. Immutable.
 class KeyDirectory {
  public:
   struct Input {
-    SegmentId segment_id;
+    SegmentId segment_id = 0;
     std::shared_ptr<const Segment> segment;
+    uint32_t row_count = 0;
+    // Of the key's first column.
+    ColumnBounds bounds;
+    // Identifies the segment's rows after a restart, which its id does not; 0 if nothing does.
+    uint64_t durable_id = 0;
   };
-  struct Candidate {
-    SegmentId segment_id;
-    // Ascending indexes of the keys that the segment may hold; empty for all.
-    std::vector<uint32_t> key_rows;
+  struct BuildOptions {
+    // The hash tables of these two are reused.
+    const KeyDirectory* previous = nullptr;
+    std::vector<std::shared_ptr<const KeyHashTable>> recovered_tables;
+    // Returns an unused path for a hash table of about that many bytes. May throw.
+    std::function<std::filesystem::path(uint64_t byte_count)> allocate_path;
   };
 
-  // `inputs` are all segments of the table, by ascending id, and not empty. Reuses the hash tables
-  // of `previous`, which may be null. Large ones are mapped files in `temporary_directory`, unless
-  // that is empty.
-  KeyDirectory(std::vector<ColumnSchema> columns, std::span<const Input> inputs,
-               const KeyDirectory* previous, const std::filesystem::path& temporary_directory);
+  // `inputs` are all segments of the table, by ascending id, and not empty.
+  KeyDirectory(KeyDirectoryOwner owner, std::span<const Input> inputs, const BuildOptions& options);
 
+  static KeyDirectoryOwner read_owner(const KeyHashTable& table);
   [[nodiscard]] bool has_columns(std::span<const ColumnSchema> columns) const;
   // The directory covers every segment up to this one that is still in the table.
   [[nodiscard]] SegmentId get_last_segment_id() const { return last_segment_id_; }
-  // Returns them by ascending id. Some may have left the table.
-  [[nodiscard]] std::vector<Candidate> find_candidates(const SoughtKeys& keys) const;
+  // Returns them by ascending id. Some may have left the table. Throws Error if a file is damaged.
+  [[nodiscard]] std::vector<KeyCandidate> find_candidates(const LookupKeys& keys) const;
 
  private:
-  class HashTable;
-  struct BoundedSegment {
-    SegmentId segment_id;
-    IntegerRange bounds;
+  class Builder;
+  struct HashedSegments {
+    std::shared_ptr<const KeyHashTable> table;
+    // By member number; 0 for a segment that had left the table when the file was recovered.
+    std::vector<SegmentId> segment_ids;
+    uint64_t row_count = 0;
   };
 
-  std::vector<ColumnSchema> columns_;
+  KeyDirectoryOwner owner_;
   SegmentId last_segment_id_;
-  std::vector<BoundedSegment> bounded_segments_;
-  // From the oldest, which is the largest.
-  std::vector<std::shared_ptr<const HashTable>> hash_tables_;
+  // Has only ids and bounds.
+  SegmentTree bounded_segments_;
+  // From the largest.
+  std::vector<HashedSegments> hashed_segments_;
 };
 
 using KeyDirectories = std::vector<std::shared_ptr<const KeyDirectory>>;
 
 bool are_same_columns(std::span<const ColumnSchema> left, std::span<const ColumnSchema> right);
-// Returns null if there is none.
-std::shared_ptr<const KeyDirectory> find_key_directory(const KeyDirectories& directories,
+// Returns null if there is none. `directories` may be null.
+std::shared_ptr<const KeyDirectory> find_key_directory(const KeyDirectories* directories,
                                                        std::span<const ColumnSchema> columns);
+
+// Returns by ascending id the segments that may hold one of `keys` in `columns`, including hidden
+// ones and some that `segments` lacks. Every lookup by key starts here.
+std::vector<KeyCandidate> select_key_candidates(const SegmentTree& segments,
+                                                const KeyDirectories* directories,
+                                                std::span<const ColumnSchema> columns,
+                                                const LookupKeys& keys,
+                                                UncoveredSearches& uncovered);
 
 }  // namespace mpp

@@ -56,14 +56,15 @@ class SegmentHeader : public CachedObject {
   [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
   [[nodiscard]] std::span<const ColumnEntry> get_entries() const { return entries_; }
 
-  [[nodiscard]] std::shared_ptr<const EncodedColumn> open_column(const ColumnEntry& entry) const {
+  [[nodiscard]] std::shared_ptr<const EncodedColumn> read_column(const ColumnEntry& entry) const {
     return source_->run_verification([&] {
       return std::make_shared<const EncodedColumn>(source_, entry.range, entry.type_id, row_count_,
                                                    row_count_ > kMaxSmallRowCount);
     });
   }
 
-  [[nodiscard]] std::shared_ptr<const EncodedColumn> find_column(const ColumnSchema& schema) const {
+  [[nodiscard]] std::shared_ptr<const EncodedColumn> open_column(const ColumnSchema& schema,
+                                                                 CacheAccess access) const {
     const auto entry =
         std::ranges::find(entries_, schema.column_number, &ColumnEntry::column_number);
     if (entry == entries_.end()) return nullptr;
@@ -73,7 +74,7 @@ class SegmentHeader : public CachedObject {
           fmt::format("column {} has type {} instead of {}", schema.column_number,
                       fmt::underlying(entry->type_id), fmt::underlying(schema.type.id)));
     }
-    return entry->column.get_or_create([&] { return open_column(*entry); });
+    return entry->column.get_or_create([&] { return read_column(*entry); }, access);
   }
 
  private:
@@ -130,9 +131,9 @@ class LazySegment final : public Segment {
     return columns;
   }
 
-  [[nodiscard]] std::shared_ptr<const EncodedColumn> find_column(
-      const ColumnSchema& column) const override {
-    return get_header()->find_column(column);
+  [[nodiscard]] std::shared_ptr<const EncodedColumn> open_column(
+      const ColumnSchema& column, CacheAccess access) const override {
+    return get_header()->open_column(column, access);
   }
 
  private:
@@ -153,7 +154,7 @@ void verify_segment(const std::shared_ptr<const SegmentSource>& source) {
   source->run_verification([&] {
     const SegmentHeader header(source);
     for (const SegmentHeader::ColumnEntry& entry : header.get_entries()) {
-      header.open_column(entry)->load_all_chunks();
+      header.read_column(entry)->load_all_chunks();
     }
   });
 }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/vector.h"
+#include "storage/io/segment_cache.h"
 #include "storage/schema.h"
 
 namespace mpp {
@@ -56,8 +57,11 @@ class Segment {
   [[nodiscard]] virtual std::vector<ColumnSchema> get_columns() const = 0;
   // Returns null if the segment lacks the column, whose rows are then its missing_value. The
   // column is not evicted while the pointer exists.
-  [[nodiscard]] virtual std::shared_ptr<const EncodedColumn> find_column(
-      const ColumnSchema& column) const = 0;
+  [[nodiscard]] virtual std::shared_ptr<const EncodedColumn> open_column(
+      const ColumnSchema& column, CacheAccess access) const = 0;
+  [[nodiscard]] std::shared_ptr<const EncodedColumn> find_column(const ColumnSchema& column) const {
+    return open_column(column, CacheAccess::kFirst);
+  }
 
   // Precondition: `positions` is ascending. The result may keep the segment's bytes alive.
   [[nodiscard]] Vector read_rows(const ColumnSchema& column,

@@ -1,16 +1,39 @@
 #include "storage/table_snapshot.h"
 
+#include "common/hash.h"
+
 namespace mpp {
 
-std::shared_ptr<const TableSnapshot> combine_table_snapshots(
-    std::span<const std::shared_ptr<const TableSnapshot>> parts, uint64_t content_id) {
-  auto combined = std::make_shared<TableSnapshot>();
-  combined->content_id = content_id;
-  for (const auto& part : parts) {
-    combined->segments.insert(combined->segments.end(), part->segments.begin(),
-                              part->segments.end());
+UncoveredSearches ShardSnapshot::visit_key_candidates(const ColumnSchema& column,
+                                                      const Vector& keys,
+                                                      SegmentTree::Visitor visit) const {
+  std::vector<uint64_t> hashes(keys.row_count);
+  hash_keys({&keys, 1}, hashes);
+  UncoveredSearches uncovered;
+  for (const KeyCandidate& candidate : select_key_candidates(
+           segments, key_directories.get(), {&column, 1}, LookupKeys(keys, hashes), uncovered)) {
+    segments.visit_segment(candidate.segment_id,
+                           [&](const VisibleSegment& visible, BoundsList bounds) {
+                             if (visible.segment) visit(visible, bounds);
+                           });
   }
-  return combined;
+  return uncovered;
+}
+
+SegmentTotals TableSnapshot::get_totals() const {
+  SegmentTotals totals;
+  for (const ShardSnapshot& shard : shards) totals += shard.segments.get_totals();
+  return totals;
+}
+
+std::vector<VisibleSegment> TableSnapshot::list_segments() const {
+  std::vector<VisibleSegment> segments;
+  for (const ShardSnapshot& shard : shards) {
+    shard.segments.visit_all_segments([&](const VisibleSegment& visible, BoundsList) {
+      if (visible.segment) segments.push_back(visible);
+    });
+  }
+  return segments;
 }
 
 }  // namespace mpp

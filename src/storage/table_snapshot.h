@@ -1,13 +1,10 @@
 #pragma once
 
-#include <roaring/roaring.hh>
-
 #include <memory>
-#include <span>
 #include <vector>
 
 #include "storage/key_directory.h"
-#include "storage/segment.h"
+#include "storage/segment_tree.h"
 
 namespace mpp {
 
@@ -17,26 +14,28 @@ struct TableRead {
   std::vector<ShardReplica> replicas;
 };
 
-struct VisibleSegment {
-  // Keeps the file alive.
-  std::shared_ptr<const Segment> segment;
-  // Positions that the snapshot does not see; null if there are none.
-  std::shared_ptr<const roaring::Roaring> deleted_positions;
-  ShardId shard_id = 0;
+// The rows of one table in one shard that one statement sees.
+struct ShardSnapshot {
+  // Visits the segments that are not hidden and may have one of the flat `keys` in `column`.
+  UncoveredSearches visit_key_candidates(const ColumnSchema& column, const Vector& keys,
+                                         SegmentTree::Visitor visit) const;
+
+  SegmentTree segments;
+  // May be null.
+  std::shared_ptr<const KeyDirectories> key_directories;
+  // Not 0 if the rows are exactly the committed ones.
+  uint64_t content_id = 0;
 };
 
 // Exactly the rows of one table, in one or several shards, that one statement sees. Immutable.
 struct TableSnapshot {
-  std::vector<VisibleSegment> segments;
+  [[nodiscard]] SegmentTotals get_totals() const;
+  // Returns the segments that are not hidden.
+  [[nodiscard]] std::vector<VisibleSegment> list_segments() const;
+
+  std::vector<ShardSnapshot> shards;
   // Two snapshots of a storage in this process with equal, non-zero ids have the same rows.
   uint64_t content_id = 0;
-  // If set, `segment_ids` has the ascending id of each of `segments`.
-  std::shared_ptr<const KeyDirectories> key_directories;
-  std::vector<SegmentId> segment_ids;
 };
-
-// Returns the union of the snapshots of one storage in different shards, with `content_id`.
-std::shared_ptr<const TableSnapshot> combine_table_snapshots(
-    std::span<const std::shared_ptr<const TableSnapshot>> parts, uint64_t content_id);
 
 }  // namespace mpp

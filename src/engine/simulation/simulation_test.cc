@@ -282,8 +282,8 @@ class Simulation {
       const std::vector<Account> accounts = get_expected_accounts(shard, take_snapshot());
       EXPECT_EQ(list_accounts(*table), accounts);
       if (accounts.empty()) continue;
-      ASSERT_EQ(table->segments.size(), 1);
-      EXPECT_EQ(table->segments[0].segment->get_row_count(), accounts.size());
+      ASSERT_EQ(table->list_segments().size(), 1);
+      EXPECT_EQ(table->list_segments()[0].segment->get_row_count(), accounts.size());
     }
   }
 

@@ -30,7 +30,7 @@ struct NodeProcess : SingleThreadedStore {
   SegmentExporter exporter{{}};
   std::map<Gxid, Commit> commits;
   std::vector<Action> replies_after_flush;
-  std::list<std::pair<MergePlan, MergedSegment>> merges;
+  std::list<std::pair<MergePlan, std::vector<MergedSegment>>> merges;
 };
 
 // The production NodeStore of one data node, with two disks in memory.
@@ -52,7 +52,7 @@ struct SimulatedNode {
   // Returns false if no merge is running.
   bool install_merge() const {
     if (process->merges.empty()) return false;
-    finish_merge(get_store(), process->merges.front().first, &process->merges.front().second);
+    finish_merge(get_store(), process->merges.front().first, process->merges.front().second);
     process->merges.pop_front();
     return true;
   }

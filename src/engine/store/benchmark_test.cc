@@ -88,7 +88,8 @@ class StoreBenchmark : public testing::TestWithParam<std::tuple<TypeId, int64_t>
     const Vector key = make_constant_vector(key_type_id, make_key(id), 1);
     RowId row_id = kInvalidRowId;
     const auto table = capture(transaction);
-    for (const auto& [segment, deleted_positions, shard_id] : table->segments) {
+    for (const auto& [segment, deleted_positions, shard_id, segment_id, row_count] :
+         table->list_segments()) {
       for (const uint32_t position : segment->find_rows(schema.columns[0], key)) {
         if (deleted_positions && deleted_positions->contains(position)) continue;
         row_id =

@@ -26,7 +26,7 @@ TEST_F(CommitTest, VoteSurvivesCrashAndReaderAsksForOutcome) {
   restart();
   EXPECT_EQ(state.vote_number, vote_number);
   EXPECT_GT(state.epoch.position, transaction.gxid);
-  EXPECT_TRUE(capture({.snapshot = transaction.snapshot})->segments.empty());
+  EXPECT_TRUE(capture({.snapshot = transaction.snapshot})->list_segments().empty());
 
   auto table = start_capture({.snapshot = take_snapshot()});
   EXPECT_EQ(await_reply<RequestOutcomes>(0).gxids, std::vector{transaction.gxid});
@@ -113,7 +113,7 @@ TEST_F(CommitTest, ReplyDoesNotOutliveItsConnection) {
 TEST_F(CommitTest, StatementSeesOwnEarlierCommandsButNotAbortedSubtransactions) {
   TransactionContext transaction = begin();
   insert(transaction, {{1, 0}});
-  EXPECT_TRUE(capture(transaction)->segments.empty());
+  EXPECT_TRUE(capture(transaction)->list_segments().empty());
   transaction.command_id = 1;
   transaction.subtransaction_id = 2;
   update_all(transaction);

@@ -107,19 +107,19 @@ bool Compactor::merge_once(TableId table_id, const MergePolicy& policy) {
   const std::optional<MergePlan> plan = plan_merge(*table, policy);
   lock.unlock();
   if (!plan) return false;
-  MergedSegment merged;
+  std::vector<MergedSegment> merged;
   try {
     hit_fault_point("compaction_before_merge");
     merged = execute_merge(*plan, builder_);
     hit_fault_point("compaction_before_install");
   } catch (...) {
     lock.lock();
-    finish_merge(store_, *plan, nullptr);
+    finish_merge(store_, *plan, {});
     lock.unlock();
     throw;
   }
   lock.lock();
-  finish_merge(store_, *plan, &merged);
+  finish_merge(store_, *plan, merged);
   lock.unlock();
   hit_fault_point("compaction_after_install");
   return true;

@@ -71,7 +71,7 @@ TEST_F(CompactorTest, ContentIdChangesOnlyWithTheRows) {
   update_all(transaction);
   synchronize({transaction.snapshot});
   call(CompactStorage{schema});
-  EXPECT_EQ(capture()->segments.size(), 1);
+  EXPECT_EQ(capture()->list_segments().size(), 1);
   EXPECT_EQ(capture()->content_id, content_id);
   commit(transaction);
   EXPECT_NE(capture()->content_id, content_id);
@@ -94,7 +94,7 @@ TEST_F(CompactorTest, MergeKeepsColumnsThatOnlySomeSegmentsHave) {
   call(CompactStorage{schema});
   std::multiset<Value> balances;
   const auto table = capture();
-  for (const VisibleSegment& visible : table->segments) {
+  for (const VisibleSegment& visible : table->list_segments()) {
     balances.insert(visible.segment->read_column(wide_schema.columns[1]).get_value(0));
   }
   EXPECT_EQ(balances, (std::multiset<Value>{{}, int64_t{5}}));

@@ -20,10 +20,10 @@ class ObservedSegment final : public Segment {
   [[nodiscard]] std::vector<ColumnSchema> get_columns() const override {
     return segment_->get_columns();
   }
-  [[nodiscard]] std::shared_ptr<const EncodedColumn> find_column(
-      const ColumnSchema& column) const override {
+  [[nodiscard]] std::shared_ptr<const EncodedColumn> open_column(
+      const ColumnSchema& column, CacheAccess access) const override {
     on_read_();
-    return segment_->find_column(column);
+    return segment_->open_column(column, access);
   }
 
  private:
@@ -46,6 +46,8 @@ class Scenario {
       node.store.prepare({gxid}, 1);
       if (gxid != kUpdater) node.store.settle(gxid, true);
     }
+    // A request reads only segments whose bounds contain its key.
+    write({{kUpdater + 1}, kTestReplica, schema, {}, {}, encode_accounts({{0, 0}, {9, 0}})});
   }
 
   WriteRowsReply write(const WriteRows& request) {
@@ -62,8 +64,7 @@ class Scenario {
       action();
       if (!is_merged) return;
       const MergePlan plan = plan_merge(table, {.min_input_count = 2}).value();
-      const MergedSegment merged = execute_merge(plan, node.builder);
-      finish_merge(node.store, plan, &merged);
+      finish_merge(node.store, plan, execute_merge(plan, node.builder));
     };
     for (auto& [segment_id, segment] : table.get_segments()) {
       segment.stored = std::make_shared<StoredSegment>(

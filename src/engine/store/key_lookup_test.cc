@@ -122,7 +122,7 @@ TEST_P(KeyLookupTest, FindsEveryKeyWhileSegmentsChange) {
       ASSERT_EQ(count_rows_by_key(id, take_snapshot()), is_live[id]) << id;
       ASSERT_EQ(count_rows_by_key(id, old_snapshot), id == deleted_id ? was_live : is_live[id]);
     }
-    if (round == 1) wait_until([&] { return capture()->key_directories != nullptr; });
+    if (round == 1) wait_until([&] { return capture()->shards.at(0).key_directories != nullptr; });
   }
 }
 
@@ -169,8 +169,9 @@ TEST_P(KeyLookupBenchmark, DISABLED_LoadAndLookUp) {
     wait_until([&] {
       for (int index = 0; index < 100; ++index) read_row();
       const auto table = capture();
-      return table->key_directories &&
-             table->key_directories->front()->get_last_segment_id() >= table->segment_ids.back();
+      return table->shards.at(0).key_directories &&
+             table->shards.at(0).key_directories->front()->get_last_segment_id() >=
+                 table->list_segments().back().segment_id;
     });
   });
   measure("read", 50000, read_row);

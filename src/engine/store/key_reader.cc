@@ -17,10 +17,11 @@ ReadByKeyReply read_rows_by_key(const TableSnapshot& table, const ReadByKey& req
   Vector key = flatten_vector(keys.columns[0]);
   if (key.physical_type == PhysicalType::kInt64) key.range = compute_range(key);
   ReadByKeyReply reply;
-  const auto read_segment = [&](const VisibleSegment& visible) {
-    const auto& [segment, deleted_positions, shard_id] = visible;
+  const auto read_segment = [&](const VisibleSegment& visible, BoundsList) {
+    const Segment* segment = visible.segment.get();
+    const PositionSet* deleted_positions = visible.deleted_positions.get();
     std::vector<uint32_t> positions = segment->find_rows(request.key_column, key);
-    if (deleted_positions) {
+    if (deleted_positions != nullptr) {
       std::erase_if(positions,
                     [&](uint32_t position) { return deleted_positions->contains(position); });
     }
@@ -33,29 +34,14 @@ ReadByKeyReply read_rows_by_key(const TableSnapshot& table, const ReadByKey& req
     encode_batch(rows, reply.batches.emplace_back());
   };
 
-  uint64_t hash = 0;
-  hash_keys({&key, 1}, {&hash, 1});
-  const SoughtKeys sought_key{compute_key_bounds(key), {&hash, 1}};
-  const std::span columns(&request.key_column, 1);
-  size_t covered_count = 0;
-  if (const auto directory =
-          table.key_directories ? find_key_directory(*table.key_directories, columns) : nullptr) {
-    const std::vector<SegmentId>& ids = table.segment_ids;
-    for (const KeyDirectory::Candidate& candidate : directory->find_candidates(sought_key)) {
-      const auto id = std::ranges::lower_bound(ids, candidate.segment_id);
-      if (id != ids.end() && *id == candidate.segment_id)
-        read_segment(table.segments[id - ids.begin()]);
-    }
-    covered_count = std::ranges::upper_bound(ids, directory->get_last_segment_id()) - ids.begin();
-  }
-  UncoveredSearches searches;
-  for (const VisibleSegment& visible : std::span(table.segments).subspan(covered_count)) {
-    read_segment(visible);
-    searches.add_segment(*visible.segment, request.key_column, sought_key);
-  }
-  if (searches.search_count > 0) {
+  for (const ShardSnapshot& shard : table.shards) {
+    const UncoveredSearches searches =
+        shard.visit_key_candidates(request.key_column, key, read_segment);
+    // A directory would not spare the search of the one segment that has the key.
+    if (searches.search_count <= 1) continue;
     const NodeStore::Lock lock = store.acquire_lock();
-    store.note_key_searches({request.replica, request.storage_id}, columns, searches);
+    store.note_key_searches({request.replica, request.storage_id}, {&request.key_column, 1},
+                            searches);
   }
   return reply;
 }

@@ -105,9 +105,14 @@ class RowLocker {
       return SegmentMatches{read_identities(stored, row_ids.find_by_row_id(stored)),
                             read_identities(stored, origins.find_by_origin(stored))};
     };
+    const Table* table = store_.find_table(table_id_);
+    SegmentSelection selection = row_ids.select_segments(table);
+    if (table != nullptr && origins.get_size() > 0) {
+      selection.add_ids(table->get_catalog().list_stamped_segments(kInvalidGxid));
+    }
     versions_ = {};
     for (const auto& [segment_id, segment, matches] :
-         probe_segments(store_, lock, table_id_, is_relevant, probe)) {
+         probe_segments(store_, lock, table_id_, is_relevant, probe, selection)) {
       const Gxid owner = segment->versions.get_owner();
       for (const StoredVersion& version : describe_versions(*segment, matches.by_row_id, gxid_)) {
         // A replica may still hold an aborted transaction's row with the same id.

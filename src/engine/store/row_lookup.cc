@@ -20,6 +20,19 @@ bool RowIdSet::overlaps(const SegmentMetadata& metadata) const {
   return !select_range(metadata.min_row_id, metadata.max_row_id).empty();
 }
 
+SegmentSelection RowIdSet::select_segments(const Table* table) const {
+  if (table == nullptr) return {};
+  const SegmentTree& segments = table->get_catalog().get_tree();
+  SegmentSelection selection{.last_id = segments.get_last_id()};
+  segments.visit_segments(
+      [this](BoundsList bounds) {
+        const IntegerRange range = get_bounds(bounds, kRowIdColumn).range;
+        return !select_range(range.min, range.max).empty();
+      },
+      [&](const VisibleSegment& each, BoundsList) { selection.ids.push_back(each.segment_id); });
+  return selection;
+}
+
 std::vector<uint32_t> RowIdSet::find_by_row_id(const StoredSegment& stored) const {
   const SegmentMetadata& metadata = stored.metadata;
   const std::span<const RowId> row_ids = select_range(metadata.min_row_id, metadata.max_row_id);

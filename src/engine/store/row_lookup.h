@@ -17,6 +17,9 @@ class RowIdSet {
   [[nodiscard]] bool contains(RowId row_id) const;
   // Returns whether a member lies within the segment's range of row ids.
   [[nodiscard]] bool overlaps(const SegmentMetadata& metadata) const;
+  // Returns the segments for which overlaps() holds. `table` may be null. Requires the store's
+  // lock.
+  [[nodiscard]] SegmentSelection select_segments(const Table* table) const;
   // These two return the ascending positions of the rows whose row id, or origin, is a member.
   [[nodiscard]] std::vector<uint32_t> find_by_row_id(const StoredSegment& stored) const;
   [[nodiscard]] std::vector<uint32_t> find_by_origin(const StoredSegment& stored) const;
@@ -37,7 +40,8 @@ auto probe_row_ids(NodeStore& store, NodeStore::Lock& lock, TableId table_id,
       [&](const TableSegment& segment) { return row_ids.overlaps(segment.stored->metadata); },
       [&](const ProbeTarget& target) {
         return describe(*target.stored, row_ids.find_by_row_id(*target.stored));
-      });
+      },
+      row_ids.select_segments(store.find_table(table_id)));
 }
 
 struct RowIdentity {

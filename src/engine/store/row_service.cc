@@ -117,8 +117,10 @@ void RowService::handle(const Requester& requester, ReadByKey request) {
                                              std::optional<ErrorInfo> error) {
     if (error) return replies_.send_reply(requester, std::move(*error));
     const std::shared_ptr<const TableSnapshot>& table = tables.at(read->storage_id);
-    const bool is_inline =
-        inline_policy_.can_run_inline(table->key_directories ? 1 : table->segments.size());
+    const bool is_inline = std::ranges::all_of(table->shards, [this](const ShardSnapshot& shard) {
+      return inline_policy_.can_run_inline(
+          shard.key_directories ? 1 : shard.segments.get_totals().segment_count);
+    });
     const auto read_rows = [this, requester, read, table](RowWriter&) {
       replies_.serve_request(requester, [&] {
         const InlinePolicy::Measurement measurement(inline_policy_);

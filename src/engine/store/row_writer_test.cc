@@ -161,8 +161,8 @@ TEST_F(RowWriterTest, BulkLoadWritesSortedFilesWithConsecutiveRowIds) {
   commit(transaction);
   const auto table = capture();
   EXPECT_EQ(list_accounts(*table).size(), 5000);
-  EXPECT_LT(table->segments.size(), 10);
-  for (const VisibleSegment& visible : table->segments) {
+  EXPECT_LT(table->list_segments().size(), 10);
+  for (const VisibleSegment& visible : table->list_segments()) {
     const Vector balances = visible.segment->read_column(schema.columns[1]);
     const Vector row_ids = visible.segment->read_column(get_hidden_column(kRowIdColumn));
     for (uint32_t row = 1; row < balances.row_count; ++row) {
@@ -170,7 +170,7 @@ TEST_F(RowWriterTest, BulkLoadWritesSortedFilesWithConsecutiveRowIds) {
       ASSERT_EQ(get_integer(row_ids, row - 1) + 1, get_integer(row_ids, row));
     }
   }
-  EXPECT_GE(disk.get_logged_files().size(), table->segments.size());
+  EXPECT_GE(disk.get_logged_files().size(), table->list_segments().size());
   for (const auto& [file_name, bytes] : disk.get_logged_files()) {
     std::ifstream file(options.segment_directory / file_name);
     EXPECT_EQ(std::string(std::istreambuf_iterator(file), {}), bytes);

@@ -60,7 +60,7 @@ StoreService::StoreService(const EngineOptions& options, DurableStore& durable_s
                          std::bind_front(&VoteService::offer_file, &votes_)},
       build_threads_("mpp-build", options.queries.thread_count),
       compactor_(store_, builder_, options.write_buffer_bytes),
-      directory_builder_(store_, options.queries.spill_directory),
+      directory_builder_(store_, files_, options.key_file_directory),
       transactions_(write_environment_, options.queries.thread_count),
       rows_(write_environment_, transactions_, captures_, compactor_, replies_),
       exporter_(options.segment_directory),

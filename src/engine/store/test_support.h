@@ -122,7 +122,8 @@ inline int64_t get_integer(const Vector& vector, uint32_t row) {
 // Returns the visible rows with their row ids.
 inline std::multimap<Account, RowId> scan_accounts(const TableSnapshot& table) {
   std::multimap<Account, RowId> accounts;
-  for (const auto& [segment, deleted_positions, shard_id] : table.segments) {
+  for (const auto& [segment, deleted_positions, shard_id, segment_id, row_count] :
+       table.list_segments()) {
     const Vector ids = segment->read_column({.column_number = 1});
     const Vector balances = segment->read_column({.column_number = 2});
     const Vector row_ids = segment->read_column(get_hidden_column(kRowIdColumn));

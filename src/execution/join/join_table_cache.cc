@@ -73,11 +73,7 @@ std::optional<JoinTableCache::Key> JoinTableCache::make_key(const PlanNode& buil
   if (scan == nullptr || layout.join.right_keys.empty()) return std::nullopt;
   const auto table = environment.tables.find(scan->storage_id);
   if (table == environment.tables.end() || table->second->content_id == 0) return std::nullopt;
-  size_t row_count = 0;
-  for (const VisibleSegment& visible : table->second->segments) {
-    row_count += visible.segment->get_row_count();
-  }
-  if (row_count > kMaxDimensionRowCount) return std::nullopt;
+  if (table->second->get_totals().row_count > kMaxDimensionRowCount) return std::nullopt;
   key.content_id = table->second->content_id;
   ByteWriter(key.definition).write(std::tie(layout.build, environment.settings));
   for (const ColumnId column_id : layout.build_columns) writer.write_column(column_id);

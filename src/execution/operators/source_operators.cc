@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "common/vector_builder.h"
 #include "execution/operators/operators.h"
+#include "execution/scan/top_rows.h"
 
 namespace mpp {
 namespace {
@@ -81,7 +82,7 @@ class TableScan final : public PhysicalOperator {
     add_columns(columns, demand.columns);
     scan_ = make_source_operator(
         make_scan(context_, table->second, std::move(demand.join_filters), columns,
-                  {slice.query.environment.segment_loader, slice.wake}),
+                  {slice.query.environment.segment_loader, slice.wake}, demand.top_rows),
         slice.get_counters(node), columns, demand.columns);
   }
 
@@ -109,7 +110,8 @@ class PipelineBreaker final : public PhysicalOperator {
         counters_(slice.get_counters(node)),
         input_(slice, node.children[0]),
         columns_(std::move(demand.columns)) {
-    input_.open({node.children[0].output_columns, std::move(demand.join_filters)});
+    input_.open({node.children[0].output_columns, std::move(demand.join_filters),
+                 derive_top_rows_requirements(node)});
     if (std::holds_alternative<AggregateOperator>(node.operation)) {
       operator_ = make_aggregate(context_);
     } else if (std::holds_alternative<SortOperator>(node.operation)) {

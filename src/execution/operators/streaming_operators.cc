@@ -158,7 +158,7 @@ class StreamingOperator final : public PhysicalOperator {
     } else {
       configure_limit(std::get<LimitOperator>(node.operation));
     }
-    input_.open({input_columns_, std::move(demand.join_filters)});
+    input_.open({input_columns_, std::move(demand.join_filters), std::move(demand.top_rows)});
   }
 
   std::optional<Pipeline> get_next_pipeline() override {

@@ -152,6 +152,8 @@ struct Demand {
   std::vector<ColumnId> columns;
   // Every emitted row must pass these. Precondition: can_apply_join_filter() holds for each.
   std::vector<JoinFilter> join_filters;
+  // In terms of the columns of the scan below. Only projections are in between.
+  std::vector<TopRowsRequirement> top_rows;
 };
 
 // A child of an operator, whose own operator is created on demand. The destructor closes the

@@ -12,6 +12,7 @@
 #include "common/vector_builder.h"
 #include "execution/plan.h"
 #include "storage/table_snapshot.h"
+#include "storage/test_tables.h"
 
 namespace mpp {
 
@@ -73,7 +74,7 @@ inline std::shared_ptr<TableSnapshot> make_table(std::span<const Batch> batches)
     if (batch.row_count == 0) continue;
     std::vector<ColumnNumber> numbers(batch.columns.size());
     std::iota(numbers.begin(), numbers.end(), 1);
-    table->segments.push_back({Segment::from_bytes(encode_segment(numbers, batch, {}))});
+    append_segment(*table, {Segment::from_bytes(encode_segment(numbers, batch, {}))});
   }
   return table;
 }

@@ -11,8 +11,6 @@
 namespace mpp {
 namespace {
 
-constexpr uint32_t kMorselGroupCount = 8;
-
 // Depends only on its arguments, so all readers of a segment agree on the sample.
 std::vector<uint32_t> draw_sample(uint32_t row_count, double fraction, uint64_t seed) {
   std::vector<uint32_t> positions;
@@ -26,52 +24,39 @@ std::vector<uint32_t> draw_sample(uint32_t row_count, double fraction, uint64_t 
   return positions;
 }
 
-size_t choose_first_segment(const ScanOperator& scan, const TableSnapshot& table,
-                            SegmentLoader* loader) {
-  return loader == nullptr ? 0
-                           : loader->find_start_position(scan.storage_id, table.segments.size());
+std::deque<TopRowsThreshold> make_thresholds(const ScanOperator& scan,
+                                             std::span<const TopRowsRequirement> top_rows) {
+  std::deque<TopRowsThreshold> thresholds;
+  for (const TopRowsRequirement& each : top_rows) thresholds.emplace_back(scan, each);
+  return thresholds;
 }
 
 }  // namespace
 
-std::optional<size_t> MorselQueue::get_next_segment_index(size_t segment_index) const {
-  const size_t next_index = segment_index + 1 == table_.segments.size() ? 0 : segment_index + 1;
-  return next_index == first_segment_index_ ? std::nullopt : std::optional(next_index);
-}
-
-std::optional<Morsel> MorselQueue::pop_morsel() {
-  const std::lock_guard lock(mutex_);
-  if (!segment_index_) return std::nullopt;
-  const uint32_t group_count =
-      get_row_group_count(table_.segments[*segment_index_].segment->get_row_count());
-  const Morsel morsel{*segment_index_, group_index_,
-                      std::min(group_count, group_index_ + kMorselGroupCount)};
-  group_index_ = morsel.end_group == group_count ? 0 : morsel.end_group;
-  if (group_index_ == 0) segment_index_ = get_next_segment_index(morsel.segment_index);
-  return morsel;
-}
-
-uint32_t MorselQueue::skip_segment(size_t segment_index) {
-  const std::lock_guard lock(mutex_);
-  if (segment_index != segment_index_) return 0;
-  segment_index_ = get_next_segment_index(segment_index);
-  return get_row_group_count(table_.segments[segment_index].segment->get_row_count()) -
-         std::exchange(group_index_, 0);
-}
-
 ScanState::ScanState(const OperatorContext& context,
                      std::shared_ptr<const TableSnapshot> table_snapshot,
-                     std::span<const JoinFilter> join_filters, BackgroundReads background_reads)
+                     std::span<const JoinFilter> join_filters, BackgroundReads background_reads,
+                     std::span<const TopRowsRequirement> top_rows)
     : scan(std::get<ScanOperator>(context.node.operation)),
       evaluation(context.evaluation),
       counters(context.counters),
-      node_index(context.node_index),
       table(table_snapshot ? std::move(table_snapshot) : std::make_shared<TableSnapshot>()),
       filters(define_filters(scan, join_filters)),
-      background_reads(std::move(background_reads)),
-      morsels(*table, choose_first_segment(scan, *table, this->background_reads.loader)) {}
+      thresholds(make_thresholds(scan, top_rows)),
+      morsels(
+          select_scan_segments(*table, scan, filters, thresholds), std::move(background_reads),
+          std::ranges::any_of(top_rows, [](const auto& each) { return each.key.is_descending; })) {
+  if (thresholds.empty()) morsels.join_running_scans();
+  uint64_t pruned_count = table->get_totals().row_group_count;
+  for (const ScanSegment& segment : morsels.get_segments()) {
+    row_count += segment.visible->row_count;
+    pruned_count -= get_row_group_count(segment.visible->row_count);
+  }
+  counters.pruned_row_group_count += pruned_count;
+}
 
 RowGroupSelector::RowGroupSelector(ScanState& state) : state_(state), cursor_(state.scan.columns) {
+  state.morsels.add_reader();
   for (const FilterDefinition& definition : state.filters) {
     filters_.push_back(std::make_unique<ScanFilter>(definition, state.evaluation));
   }
@@ -80,27 +65,17 @@ RowGroupSelector::RowGroupSelector(ScanState& state) : state_(state), cursor_(st
 ReadResult RowGroupSelector::select_next_group(RowSelection& selection) {
   selection.clear();
   if (morsel_.begin_group == morsel_.end_group) {
-    const std::optional<Morsel> morsel = state_.morsels.pop_morsel();
-    if (!morsel) return ReadResult::kFinished;
-    const bool is_new_segment = morsel->segment_index != morsel_.segment_index;
-    morsel_ = *morsel;
-    if (is_new_segment) {
-      is_segment_pruned_ = !begin_segment();
-      load_ = is_segment_pruned_ ? nullptr : request_segment(do_many_groups_match());
-      has_found_missing_chunks_ |= load_ != nullptr;
-      are_next_segments_requested_ = load_ == nullptr;
+    const ReadResult result = state_.morsels.pop_morsel(morsel_, load_);
+    if (result != ReadResult::kBatch) {
+      segment_ = nullptr;
+      cursor_.release_columns();
+      return result;
     }
-    is_morsel_requested_ = false;
-    if (is_segment_pruned_) {
-      state_.counters.pruned_row_group_count += morsel_.end_group - morsel_.begin_group +
-                                                state_.morsels.skip_segment(morsel_.segment_index);
-      morsel_.begin_group = morsel_.end_group;
-      return ReadResult::kBatch;
-    }
+    begin_morsel();
+    if (morsel_.begin_group == morsel_.end_group) return ReadResult::kBatch;
   }
-  if (has_found_missing_chunks_ && is_waiting_for_disk()) return ReadResult::kBlocked;
   group_index_ = morsel_.begin_group++;
-  if (is_group_pruned()) {
+  if (is_group_pruned(group_index_)) {
     ++state_.counters.pruned_row_group_count;
     return ReadResult::kBatch;
   }
@@ -110,9 +85,43 @@ ReadResult RowGroupSelector::select_next_group(RowSelection& selection) {
   ++scanned_group_count_;
   if (!selection.is_empty()) {
     ++matched_group_count_;
-    if (load_ && load_->omits_output_columns) prefetch_output_columns();
+    if (candidate_positions_ || is_selective()) prefetch_output_columns();
   }
   return ReadResult::kBatch;
+}
+
+void RowGroupSelector::begin_morsel() {
+  const ScanSegment* segment = &state_.morsels.get_segments()[morsel_.segment_index];
+  if (std::exchange(segment_, segment) != segment) {
+    is_segment_pruned_ = is_segment_below_thresholds() || !begin_segment();
+  }
+  if (is_segment_pruned_) {
+    state_.morsels.take_remaining_groups(morsel_);
+    state_.counters.pruned_row_group_count += morsel_.end_group - morsel_.begin_group;
+  }
+  if (is_segment_pruned_ || try_defer_morsel()) morsel_.begin_group = morsel_.end_group;
+}
+
+bool RowGroupSelector::is_segment_below_thresholds() const {
+  return !state_.thresholds.empty() &&
+         std::ranges::none_of(state_.thresholds, [this](const TopRowsThreshold& threshold) {
+           return threshold.is_rank_needed(threshold.get_best_rank(segment_->bounds));
+         });
+}
+
+bool RowGroupSelector::is_group_below_thresholds(uint32_t group_index) {
+  const auto needs_group = [&](const TopRowsThreshold& threshold) {
+    const EncodedColumn* column = cursor_.find_encoded_column(threshold.get_column_index());
+    if (column == nullptr || column->has_dictionary()) {
+      return threshold.is_rank_needed(threshold.get_best_rank(segment_->bounds));
+    }
+    const uint32_t null_count = column->get_group_null_count(group_index);
+    const bool has_values = null_count < column->get_group_row_count(group_index);
+    return threshold.is_rank_needed(threshold.get_best_rank(
+        ColumnBounds{.range = has_values ? column->get_group_bounds(group_index) : kEmptyRange,
+                     .has_nulls = null_count > 0}));
+  };
+  return !state_.thresholds.empty() && std::ranges::none_of(state_.thresholds, needs_group);
 }
 
 void RowGroupSelector::apply_filters(RowSelection& selection) {
@@ -126,7 +135,7 @@ void RowGroupSelector::apply_filters(RowSelection& selection) {
       [](const ScanFilter* filter) { return filter->get_definition().can_raise_error; });
   std::ranges::sort(undecided_filters_.begin(), error_free_end, {}, &ScanFilter::get_rank);
   apply_each(undecided_filters_.begin(), error_free_end);
-  const auto& deleted_positions = state_.table->segments[morsel_.segment_index].deleted_positions;
+  const auto& deleted_positions = segment_->visible->deleted_positions;
   if (deleted_positions && !selection.is_empty()) {
     remove_deleted_rows(*deleted_positions, group_index_, selection);
   }
@@ -134,7 +143,7 @@ void RowGroupSelector::apply_filters(RowSelection& selection) {
 }
 
 bool RowGroupSelector::begin_segment() {
-  cursor_.set_segment(state_.table->segments[morsel_.segment_index]);
+  cursor_.set_segment(*segment_->visible, load_ ? CacheAccess::kRepeated : CacheAccess::kFirst);
   // Evaluating a dictionary is wasted if the bounds of another column exclude the segment.
   for (const bool is_dictionary_pass : {false, true}) {
     for (const std::unique_ptr<ScanFilter>& filter : filters_) {
@@ -146,8 +155,9 @@ bool RowGroupSelector::begin_segment() {
   }
   candidate_positions_.reset();
   if (state_.scan.sample_fraction < 1) {
-    candidate_positions_ = draw_sample(cursor_.get_row_count(), state_.scan.sample_fraction,
-                                       morsel_.segment_index * kMaxNodeCount + state_.node_index);
+    candidate_positions_ =
+        draw_sample(cursor_.get_row_count(), state_.scan.sample_fraction,
+                    hash_integer(segment_->visible->segment_id) + segment_->visible->shard_id);
   } else {
     look_up_candidates();
   }
@@ -170,20 +180,20 @@ void RowGroupSelector::look_up_candidates() {
   }
 }
 
-bool RowGroupSelector::is_group_pruned() {
+bool RowGroupSelector::is_group_pruned(uint32_t group_index) {
   if (candidate_positions_) {
     group_candidates_ =
-        std::ranges::equal_range(*candidate_positions_, group_index_, {},
+        std::ranges::equal_range(*candidate_positions_, group_index, {},
                                  [](uint32_t position) { return position / kRowGroupRowCount; });
     if (group_candidates_.empty()) return true;
   }
   undecided_filters_.clear();
   for (const std::unique_ptr<ScanFilter>& filter : filters_) {
-    const Match match = filter->match_group(group_index_);
+    const Match match = filter->match_group(group_index);
     if (match == Match::kNone) return true;
     if (match == Match::kSome) undecided_filters_.push_back(filter.get());
   }
-  return false;
+  return is_group_below_thresholds(group_index);
 }
 
 void RowGroupSelector::select_candidates(RowSelection& selection) {

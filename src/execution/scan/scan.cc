@@ -3,6 +3,7 @@
 
 #include "common/batch_limiter.h"
 #include "execution/operator.h"
+#include "execution/scan/distinct_sample.h"
 #include "execution/scan/row_group_selector.h"
 
 namespace mpp {
@@ -36,6 +37,7 @@ class ScanReader final : public SourceReader {
     batch.columns.reserve(collectors_.size());
     for (ColumnCollector& collector : collectors_) batch.columns.push_back(collector.finish());
     batch.row_count = std::exchange(row_count_, 0);
+    if (batch.row_count > 0) update_thresholds(batch);
     encoded_byte_count_ = 0;
     return ReadResult::kBatch;
   }
@@ -43,6 +45,15 @@ class ScanReader final : public SourceReader {
  private:
   // The spare rows let most selective row groups be decoded at once.
   [[nodiscard]] uint32_t get_capacity() const { return target_row_count_ * 3 / 2; }
+
+  void update_thresholds(const Batch& batch) {
+    const std::vector<size_t>& indexes = state_.output_column_indexes;
+    for (TopRowsThreshold& threshold : state_.thresholds) {
+      const auto index = std::ranges::find(indexes, threshold.get_column_index());
+      if (index != indexes.end())
+        threshold.add_emitted_rows(batch.columns[index - indexes.begin()]);
+    }
+  }
 
   // Returns kBatch if further rows may be available at once.
   ReadResult collect_rows() {
@@ -120,8 +131,8 @@ class Scan final : public Source {
  public:
   Scan(const OperatorContext& context, std::shared_ptr<const TableSnapshot> table,
        std::span<const JoinFilter> join_filters, std::span<const ColumnId> output_columns,
-       BackgroundReads background_reads)
-      : state_(context, std::move(table), join_filters, std::move(background_reads)) {
+       BackgroundReads background_reads, std::span<const TopRowsRequirement> top_rows)
+      : state_(context, std::move(table), join_filters, std::move(background_reads), top_rows) {
     for (const ColumnId column_id : output_columns) {
       state_.output_column_indexes.push_back(find_column_index(state_.scan, column_id));
     }
@@ -130,19 +141,13 @@ class Scan final : public Source {
   [[nodiscard]] size_t get_max_reader_count() const override {
     constexpr size_t kRowCountPerReader = 8 * kRowGroupRowCount;
     constexpr size_t kMaxReaderCount = 256;
-    constexpr size_t kMaxOpenedSegmentCount = 16;
-    const std::vector<VisibleSegment>& segments = state_.table->segments;
-    const size_t opened_count = std::min(segments.size(), kMaxOpenedSegmentCount);
-    size_t row_count = 0;
-    for (size_t index = 0; index < opened_count; ++index) {
-      row_count += segments[index * segments.size() / opened_count].segment->get_row_count();
-    }
-    if (opened_count > 0) row_count = row_count * segments.size() / opened_count;
-    return std::min(kMaxReaderCount, 1 + row_count / kRowCountPerReader);
+    return std::min(kMaxReaderCount, 1 + state_.row_count / kRowCountPerReader);
   }
 
   std::unique_ptr<SourceReader> create_reader() override {
-    return std::make_unique<ScanReader>(state_);
+    auto reader = std::make_unique<ScanReader>(state_);
+    if (state_.scan.emits_distinct_samples) return make_distinct_sample_reader(std::move(reader));
+    return reader;
   }
 
  private:
@@ -155,9 +160,10 @@ std::unique_ptr<Source> make_scan(const OperatorContext& context,
                                   std::shared_ptr<const TableSnapshot> table,
                                   std::vector<JoinFilter> join_filters,
                                   std::vector<ColumnId> output_columns,
-                                  BackgroundReads background_reads) {
+                                  BackgroundReads background_reads,
+                                  std::span<const TopRowsRequirement> top_rows) {
   return std::make_unique<Scan>(context, std::move(table), join_filters, output_columns,
-                                std::move(background_reads));
+                                std::move(background_reads), top_rows);
 }
 
 }  // namespace mpp

@@ -5,6 +5,7 @@
 #include "execution/operator_fixture.h"
 #include "storage/segment_lookup.h"
 #include "storage/test_columns.h"
+#include "storage/test_tables.h"
 
 namespace mpp {
 namespace {
@@ -39,12 +40,21 @@ class ScanFixture : public OperatorFixture {
     return column_ids.emplace_back(scan.columns.back().column_id);
   }
 
-  void add_segment(uint32_t first_row, uint32_t row_count, bool has_indexes = false) {
-    table.segments.push_back(
-        {Segment::from_bytes(encode_segment(
-             stored_columns_, slice_rows(rows, first_row, row_count),
-             std::span(stored_columns_).first(has_indexes ? stored_columns_.size() : 0))),
-         nullptr, kShardId});
+  void add_segment(uint32_t first_row, uint32_t row_count, bool has_indexes = false,
+                   std::shared_ptr<const roaring::Roaring> deleted_positions = nullptr) {
+    const Batch part = slice_rows(rows, first_row, row_count);
+    std::vector<ColumnBounds> bounds;
+    for (size_t index = 0; index < part.columns.size(); ++index) {
+      if (!has_comparable_bounds(part.columns[index].type_id)) continue;
+      bounds.push_back(
+          compute_column_bounds(stored_columns_[index], flatten_vector(part.columns[index])));
+    }
+    const auto indexed_columns =
+        std::span(stored_columns_).first(has_indexes ? stored_columns_.size() : 0);
+    append_segment(table,
+                   {Segment::from_bytes(encode_segment(stored_columns_, part, indexed_columns)),
+                    std::move(deleted_positions), kShardId},
+                   std::move(bounds));
   }
 
   std::vector<Batch> run(std::vector<ColumnId> output_columns,
@@ -108,14 +118,15 @@ std::vector<uint32_t> draw_segments(std::mt19937_64& random, ScanFixture& fixtur
        first_row += row_count) {
     row_count =
         std::min<uint32_t>(1 + random() % max_row_count, fixture.rows.row_count - first_row);
-    fixture.add_segment(first_row, row_count, random() % 2 == 0);
+    const bool has_indexes = random() % 2 == 0;
     const uint64_t deleted_percent = std::array{0, 0, 1, 40, 100}[random() % 5];
     auto deleted_positions = std::make_shared<roaring::Roaring>();
     for (uint32_t position = 0; position < row_count; ++position) {
       random() % 100 < deleted_percent ? deleted_positions->add(position)
                                        : visible_rows.push_back(first_row + position);
     }
-    if (deleted_percent > 0) fixture.table.segments.back().deleted_positions = deleted_positions;
+    fixture.add_segment(first_row, row_count, has_indexes,
+                        deleted_percent > 0 ? deleted_positions : nullptr);
   }
   return visible_rows;
 }
@@ -225,8 +236,8 @@ TEST(ScanTest, FilterThatCanFailSeesNoRejectedOrDeletedRow) {
   fixture.scan.filters.push_back(compare_with_integer(0, Comparison::kNotEqual, 0));
   EXPECT_EQ(count_rows(fixture.run({0})), 50);
   fixture.scan.filters.pop_back();
-  fixture.table.segments[0].deleted_positions =
-      std::make_shared<roaring::Roaring>(roaring::Roaring{0});
+  fixture.table = {};
+  fixture.add_segment(0, 100, false, std::make_shared<roaring::Roaring>(roaring::Roaring{0}));
   EXPECT_EQ(count_rows(fixture.run({0})), 50);
 }
 

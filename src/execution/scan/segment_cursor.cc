@@ -4,18 +4,18 @@
 
 namespace mpp {
 
-void SegmentCursor::set_segment(const VisibleSegment& visible) {
-  const Segment& segment = *visible.segment;
+void SegmentCursor::set_segment(const VisibleSegment& visible, CacheAccess access) {
   shard_id_ = visible.shard_id;
-  segment_ = &segment;
-  row_count_ = segment.get_row_count();
-  std::ranges::fill(encoded_columns_, std::nullopt);
+  segment_ = visible.segment.get();
+  row_count_ = visible.row_count;
+  access_ = access;
+  release_columns();
 }
 
-const std::shared_ptr<const EncodedColumn>& SegmentCursor::pin_column(size_t column_index) {
+const EncodedColumn* SegmentCursor::find_encoded_column(size_t column_index) {
   auto& column = encoded_columns_[column_index];
-  if (!column) column = segment_->find_column(columns_[column_index].schema);
-  return *column;
+  if (!column) column = segment_->open_column(columns_[column_index].schema, access_);
+  return column->get();
 }
 
 void SegmentCursor::read_group(size_t column_index, uint32_t group_index,
@@ -33,7 +33,7 @@ void SegmentCursor::read_group(size_t column_index, uint32_t group_index,
 
 void SegmentCursor::read_row_locators(uint32_t group_index, const RowSelection& selection,
                                       ColumnCollector& collector) const {
-  const auto row_id_column = segment_->find_column({kRowIdColumn});
+  const auto row_id_column = segment_->open_column({kRowIdColumn}, CacheAccess::kRepeated);
   if (row_id_column == nullptr) {
     throw_error(sqlstate::kDataCorrupted, "a segment has no row id column");
   }

@@ -17,18 +17,16 @@ class SegmentCursor {
   explicit SegmentCursor(std::span<const ScanColumn> columns)
       : columns_(columns), encoded_columns_(columns.size()) {}
 
-  void set_segment(const VisibleSegment& visible);
+  void set_segment(const VisibleSegment& visible, CacheAccess access);
+  // Lets the cache evict the columns. Call set_segment() before any other method.
+  void release_columns() { std::ranges::fill(encoded_columns_, std::nullopt); }
   [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
   [[nodiscard]] uint32_t get_group_count() const { return get_row_group_count(row_count_); }
   [[nodiscard]] const ScanColumn& get_column(size_t column_index) const {
     return columns_[column_index];
   }
   // Returns null if the segment does not store the column's values.
-  const EncodedColumn* find_encoded_column(size_t column_index) {
-    return pin_column(column_index).get();
-  }
-  // As above; the pointer keeps the column in the cache.
-  const std::shared_ptr<const EncodedColumn>& pin_column(size_t column_index);
+  const EncodedColumn* find_encoded_column(size_t column_index);
   // Precondition: `selection` is not empty.
   void read_group(size_t column_index, uint32_t group_index, const RowSelection& selection,
                   ColumnCollector& collector);
@@ -41,6 +39,7 @@ class SegmentCursor {
   ShardId shard_id_ = kInvalidShardId;
   const Segment* segment_ = nullptr;
   uint32_t row_count_ = 0;
+  CacheAccess access_ = CacheAccess::kFirst;
   std::vector<std::optional<std::shared_ptr<const EncodedColumn>>> encoded_columns_;
 };
 

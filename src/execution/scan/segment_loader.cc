@@ -1,56 +1,168 @@
 #include "execution/scan/segment_loader.h"
 
-#include <absl/cleanup/cleanup.h>
+#include <algorithm>
+
+#include "storage/encoding/encoded_column.h"
 
 namespace mpp {
 namespace {
 
-constexpr auto kPositionLifetime = std::chrono::seconds(5);
-// A smaller table stays in memory from one scan to the next, and is always read in storage order.
-constexpr size_t kMinSharedSegmentCount = 8;
+// A scan that takes no finished load for this long, such as that of an idle cursor, stops keeping
+// those loads in the cache.
+constexpr auto kMaxPinDuration = std::chrono::seconds(2);
+// The weight of a scan grows by its initial value for each such period in which it is not served.
+constexpr std::chrono::duration<double> kAgingPeriod(0.5);
+// A scan joins the reads of others until it has this many times the loads that it asks for itself.
+constexpr size_t kSharedLoadFactor = 3;
+
+// Returns false if the file cannot be read.
+bool try_execute_load(SegmentLoad& load) try {
+  for (const ColumnSchema& schema : load.columns) {
+    const auto& column =
+        load.loaded_columns.emplace_back(load.segment->open_column(schema, CacheAccess::kRepeated));
+    for (const auto& [begin_group, end_group] : load.group_ranges) {
+      column->load_groups(begin_group, end_group);
+    }
+  }
+  return true;
+} catch (const std::exception&) {
+  return false;
+}
 
 }  // namespace
 
-void SegmentLoad::prefetch_ranges() const {
-  for (const auto& [column, begin_group, end_group] : ranges) {
-    column->prefetch_groups(begin_group, end_group);
+// All members but `wake` are guarded by the loader's mutex.
+struct SegmentLoader::Client {
+  [[nodiscard]] size_t count_untaken_loads() const { return running_count + finished_loads.size(); }
+
+  // A read is worth most to the scans that it brings closest to their end.
+  [[nodiscard]] double compute_weight(Clock::time_point now) const {
+    if (count_untaken_loads() >= read_ahead_count) return 0;
+    return (1 + (now - last_service_time) / kAgingPeriod) /
+           static_cast<double>(1 + waiting_count + unexamined_count);
   }
+
+  const std::function<void()> wake;
+  Clock::time_point last_service_time = Clock::now();
+  size_t read_ahead_count = 0;
+  size_t unexamined_count = 0;
+  size_t waiting_count = 0;
+  size_t running_count = 0;
+  std::deque<SegmentLoad> finished_loads;
+  double weight = 0;
+};
+
+std::shared_ptr<SegmentLoader::Client> SegmentLoader::add_client(std::function<void()> wake) {
+  const std::scoped_lock lock(mutex_);
+  return clients_.emplace_back(std::make_shared<Client>(std::move(wake)));
 }
 
-void SegmentLoader::submit_load(std::weak_ptr<SegmentLoad> load, std::function<void()> wake) {
-  ++unfinished_load_count_;
-  threads_.submit([this, weak_load = std::move(load), wake = std::move(wake)] {
-    const absl::Cleanup count_load = [this] { --unfinished_load_count_; };
-    const std::shared_ptr<SegmentLoad> load = weak_load.lock();
-    if (!load) return;
-    try {
-      load->prefetch_ranges();
-      for (const auto& [column, begin_group, end_group] : load->ranges) {
-        column->load_groups(begin_group, end_group);
-      }
-    } catch (const std::exception&) {
-      // The scan repeats the read, and reports the error, if it needs the chunk.
-    }
-    load->is_finished = true;
-    wake();
+void SegmentLoader::remove_client(const std::shared_ptr<Client>& client) {
+  const std::scoped_lock lock(mutex_);
+  std::erase(clients_, client);
+  if (client->waiting_count == 0) return;
+  absl::erase_if(requests_, [&](auto& entry) {
+    std::erase_if(entry.second, [&](const Request& request) { return request.client == client; });
+    return entry.second.empty();
   });
 }
 
-void SegmentLoader::report_position(StorageId storage_id, size_t segment_index) {
-  const auto now = std::chrono::steady_clock::now();
-  const std::lock_guard lock(mutex_);
-  absl::erase_if(positions_, [now](const auto& entry) { return entry.second.expiry_time < now; });
-  positions_[storage_id] = {segment_index, now + kPositionLifetime};
+void SegmentLoader::submit_load(const std::shared_ptr<Client>& client, SegmentLoad load,
+                                size_t unexamined_count, size_t reader_count) {
+  const std::scoped_lock lock(mutex_);
+  const Segment* segment = load.segment.get();
+  requests_[segment].push_back({client, std::move(load)});
+  ++client->waiting_count;
+  client->unexamined_count = unexamined_count;
+  client->read_ahead_count = 2 + reader_count / 2;
+  start_worker();
 }
 
-size_t SegmentLoader::find_start_position(StorageId storage_id, size_t segment_count) {
-  if (segment_count < kMinSharedSegmentCount) return 0;
-  const std::lock_guard lock(mutex_);
-  const auto entry = positions_.find(storage_id);
-  if (entry == positions_.end() || entry->second.expiry_time < std::chrono::steady_clock::now()) {
-    return 0;
+std::optional<SegmentLoad> SegmentLoader::take_finished_load(Client& client) {
+  const std::scoped_lock lock(mutex_);
+  if (client.finished_loads.empty()) return std::nullopt;
+  SegmentLoad load = std::move(client.finished_loads.front());
+  client.finished_loads.pop_front();
+  if (client.waiting_count > 0) start_worker();
+  return load;
+}
+
+bool SegmentLoader::is_segment_requested(const Segment& segment) const {
+  const std::scoped_lock lock(mutex_);
+  return requests_.contains(&segment);
+}
+
+bool SegmentLoader::has_requests() const {
+  const std::scoped_lock lock(mutex_);
+  return !requests_.empty();
+}
+
+void SegmentLoader::stop() { threads_.stop(); }
+
+void SegmentLoader::start_worker() {
+  if (worker_count_ == thread_count_) return;
+  threads_.submit([this] { run_loads(); });
+  ++worker_count_;
+}
+
+void SegmentLoader::run_loads() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    std::vector<Request> requests = take_best_requests();
+    if (requests.empty()) {
+      --worker_count_;
+      return;
+    }
+    lock.unlock();
+    // The first request for a column loads it, and keeps it in the cache for the others.
+    for (Request& request : requests) try_execute_load(request.load);
+    for (auto& [client, load] : requests) {
+      lock.lock();
+      --client->running_count;
+      client->last_service_time = Clock::now();
+      client->finished_loads.push_back(std::move(load));
+      lock.unlock();
+      client->wake();
+    }
   }
-  return entry->second.segment_index % segment_count;
+}
+
+std::vector<SegmentLoader::Request> SegmentLoader::take_best_requests() {
+  const Clock::time_point now = Clock::now();
+  unpin_stalled_loads(now);
+  for (const auto& client : clients_) client->weight = client->compute_weight(now);
+  auto best_entry = requests_.end();
+  // Among equal weights, the first segment in a scan's order wins.
+  std::pair<double, size_t> best_score{0, SIZE_MAX};
+  for (auto entry = requests_.begin(); entry != requests_.end(); ++entry) {
+    std::pair score{0.0, SIZE_MAX - entry->second.front().load.morsel.segment_index};
+    for (const Request& request : entry->second) score.first += request.client->weight;
+    if (score <= best_score) continue;
+    best_entry = entry;
+    best_score = score;
+  }
+  std::vector<Request> taken;
+  if (best_entry == requests_.end()) return taken;
+  for (Request& request : std::exchange(best_entry->second, {})) {
+    Client& client = *request.client;
+    if (client.count_untaken_loads() >= kSharedLoadFactor * client.read_ahead_count) {
+      best_entry->second.push_back(std::move(request));
+      continue;
+    }
+    --client.waiting_count;
+    ++client.running_count;
+    client.last_service_time = now;
+    taken.push_back(std::move(request));
+  }
+  if (best_entry->second.empty()) requests_.erase(best_entry);
+  return taken;
+}
+
+void SegmentLoader::unpin_stalled_loads(Clock::time_point now) {
+  for (const auto& client : clients_) {
+    if (now - client->last_service_time < kMaxPinDuration) continue;
+    for (SegmentLoad& load : client->finished_loads) load.loaded_columns.clear();
+  }
 }
 
 }  // namespace mpp

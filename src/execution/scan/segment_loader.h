@@ -2,69 +2,82 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <atomic>
 #include <chrono>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "common/worker_pool.h"
-#include "storage/encoding/encoded_column.h"
 #include "storage/segment.h"
 
 namespace mpp {
 
-// The chunks of one column in row groups [begin_group, end_group).
-struct ChunkRange {
-  std::shared_ptr<const EncodedColumn> column;
+// Row groups [begin_group, end_group) of one of a scan's segments.
+struct Morsel {
+  size_t segment_index = 0;
   uint32_t begin_group = 0;
   uint32_t end_group = 0;
 };
 
-// What one scan needs from disk before it reads one segment.
+// What a scan needs from one segment's file before it reads `morsel`.
 struct SegmentLoad {
-  // Keeps the file alive.
+  Morsel morsel;
   std::shared_ptr<const Segment> segment;
-  std::vector<ChunkRange> ranges;
-  // Whether output columns are on disk and not in `ranges`, because few row groups have matched.
-  bool omits_output_columns = false;
-  std::atomic<bool> is_finished = false;
-
-  // Starts the reads without waiting for them.
-  void prefetch_ranges() const;
+  // The unpruned row groups, as pairs of a begin and an end.
+  std::vector<std::pair<uint32_t, uint32_t>> group_ranges;
+  std::vector<ColumnSchema> columns;
+  bool includes_output_columns = false;
+  // Set by the loader. These pointers keep the loaded columns in the cache.
+  std::vector<std::shared_ptr<const EncodedColumn>> loaded_columns;
 };
 
-// A data node's threads that wait for the disk in place of its executor threads. Thread-safe.
+// Reads segment files for all scans of a data node, so that executor threads do not wait for the
+// disk. Scans accept their segments in any order, so it reads next the segment that helps them
+// most, and one read serves all that wait for it. Thread-safe.
 class SegmentLoader {
  public:
+  // The loader's state of one scan.
+  struct Client;
+
   explicit SegmentLoader(size_t thread_count)
       : thread_count_(thread_count), threads_("mpp loader", thread_count) {}
 
-  // Reads the ranges, sets `is_finished` and calls `wake`, unless `load` has expired by its turn.
-  // A failed read is left for the scan to report.
-  void submit_load(std::weak_ptr<SegmentLoad> load, std::function<void()> wake);
-
-  // Returns whether loads are waiting for a thread.
-  [[nodiscard]] bool has_backlog() const { return unfinished_load_count_ > thread_count_; }
+  // `wake` is called when a load has finished. It may be called after remove_client().
+  std::shared_ptr<Client> add_client(std::function<void()> wake);
+  // Drops the client's loads.
+  void remove_client(const std::shared_ptr<Client>& client);
+  // `unexamined_count` is the number of further segments that the scan may come to need, and
+  // `reader_count` that of its threads. A failed read is left for the scan to repeat and report.
+  void submit_load(const std::shared_ptr<Client>& client, SegmentLoad load, size_t unexamined_count,
+                   size_t reader_count);
+  std::optional<SegmentLoad> take_finished_load(Client& client);
+  // Returns whether a scan waits for the segment.
+  [[nodiscard]] bool is_segment_requested(const Segment& segment) const;
+  [[nodiscard]] bool has_requests() const;
   // Drops the queued loads, and waits for the running ones.
-  void stop() { threads_.stop(); }
-
-  // Records that a scan has reached a segment that is not in memory.
-  void report_position(StorageId storage_id, size_t segment_index);
-  // Returns the segment at which a new scan should start to share the reads of a running one, or 0.
-  [[nodiscard]] size_t find_start_position(StorageId storage_id, size_t segment_count);
+  void stop();
 
  private:
-  struct Position {
-    size_t segment_index = 0;
-    std::chrono::steady_clock::time_point expiry_time;
+  using Clock = std::chrono::steady_clock;
+  struct Request {
+    std::shared_ptr<Client> client;
+    SegmentLoad load;
   };
 
+  void run_loads();
+  // These three require `mutex_`.
+  void start_worker();
+  std::vector<Request> take_best_requests();
+  void unpin_stalled_loads(Clock::time_point now);
+
   const size_t thread_count_;
-  std::atomic<size_t> unfinished_load_count_ = 0;
-  std::mutex mutex_;
-  absl::flat_hash_map<StorageId, Position> positions_;
+  mutable std::mutex mutex_;
+  size_t worker_count_ = 0;
+  std::vector<std::shared_ptr<Client>> clients_;
+  absl::flat_hash_map<const Segment*, std::vector<Request>> requests_;
   WorkerPool threads_;
 };
 

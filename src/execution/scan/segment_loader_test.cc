@@ -1,13 +1,15 @@
 #include "execution/scan/segment_loader.h"
 
-#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <semaphore>
+#include <thread>
 
 #include "execution/operator_fixture.h"
+#include "storage/encoding/row_selection.h"
+#include "storage/test_tables.h"
 
 namespace mpp {
 namespace {
@@ -36,57 +38,84 @@ class SegmentLoaderTest : public testing::Test, protected OperatorFixture {
       paths_.push_back(fmt::format("{}/loader-{}-{}", testing::TempDir(), getpid(), index));
       std::ofstream(paths_.back())
           << encode_segment(kColumnNumbers, {{values, rows}, kSegmentRowCount}, {});
+      append_segment(*table_, {Segment::open_file(paths_.back())});
     }
   }
   void TearDown() override {
+    loader_.stop();
+    set_segment_cache_capacity(size_t{256} << 20);
     for (const std::string& path : paths_) std::filesystem::remove(path);
   }
 
-  // Returns the numbers of the rows whose value is below `limit`, in the order of the scan. The
-  // files are evicted first, unless their file system keeps them in memory.
-  std::vector<int64_t> scan_from_disk(int64_t limit) {
-    const auto table = std::make_shared<TableSnapshot>();
-    for (const std::string& path : paths_) {
-      const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-      fdatasync(descriptor);
-      posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
-      close(descriptor);
-      table->segments.push_back({Segment::open_file(path)});
-    }
-    scan_.filters = {make_comparison(Comparison::kLess, make_column(scan_.columns[0].column_id, {}),
-                                     make_constant(limit, {}))};
-    plan.root.operation = scan_;
-    const auto source = make_scan(get_context(), table, {}, {scan_.columns[1].column_id},
-                                  {&loader_, [this] { wake_count_.release(); }});
-    const auto reader = source->create_reader();
-    std::vector<int64_t> rows;
-    Batch batch;
-    for (ReadResult result; (result = reader->read(batch)) != ReadResult::kFinished;) {
-      if (result == ReadResult::kBlocked) wake_count_.acquire();
+  // A scan for the numbers of the rows whose value is below the limit.
+  struct RunningScan {
+    // Returns false at the end.
+    bool read_batch() {
+      Batch batch;
+      const ReadResult result = reader->read(batch);
+      if (result == ReadResult::kBlocked) wake_count->acquire();
       for (uint32_t row = 0; result == ReadResult::kBatch && row < batch.row_count; ++row) {
         rows.push_back(std::get<int64_t>(batch.columns[0].get_value(row)));
       }
+      return result != ReadResult::kFinished;
+    }
+
+    std::vector<int64_t> finish() {
+      while (read_batch()) {
+      }
+      std::ranges::sort(rows);
+      return rows;
+    }
+
+    std::shared_ptr<std::counting_semaphore<>> wake_count =
+        std::make_shared<std::counting_semaphore<>>(0);
+    std::unique_ptr<Source> source;
+    std::unique_ptr<SourceReader> reader;
+    std::vector<int64_t> rows;
+  };
+
+  // Returns the expected rows.
+  std::vector<int64_t> set_limit(int64_t limit) {
+    scan_.filters = {make_comparison(Comparison::kLess, make_column(scan_.columns[0].column_id, {}),
+                                     make_constant(limit, {}))};
+    plan.root.operation = scan_;
+    std::vector<int64_t> rows;
+    for (int64_t row = 0; row < int64_t{kSegmentCount} * kSegmentRowCount; ++row) {
+      if (get_value(row) < limit) rows.push_back(row);
     }
     return rows;
   }
 
+  RunningScan start_scan() {
+    RunningScan scan;
+    scan.source = make_scan(get_context(), table_, {}, {scan_.columns[1].column_id},
+                            {&loader_, [count = scan.wake_count] { count->release(); }});
+    scan.reader = scan.source->create_reader();
+    return scan;
+  }
+
   ScanOperator scan_;
   std::vector<std::string> paths_;
-  std::counting_semaphore<> wake_count_{0};
+  const std::shared_ptr<TableSnapshot> table_ = std::make_shared<TableSnapshot>();
   SegmentLoader loader_{2};
 };
 
-TEST_F(SegmentLoaderTest, ScanFromAnySegmentReadsEachRowOnce) {
-  for (const int64_t limit : {kValueCount, kValueCount / 50, int64_t{10}}) {
-    std::vector<int64_t> expected_rows;
-    for (int64_t row = 0; row < int64_t{kSegmentCount} * kSegmentRowCount; ++row) {
-      if (get_value(row) < limit) expected_rows.push_back(row);
-    }
-    for (const size_t position : {0U, 4U, kSegmentCount - 1, kSegmentCount + 2}) {
-      loader_.report_position(scan_.storage_id, position);
-      std::vector<int64_t> rows = scan_from_disk(limit);
-      std::ranges::sort(rows);
-      ASSERT_EQ(rows, expected_rows) << "limit " << limit << ", position " << position;
+TEST_F(SegmentLoaderTest, ConcurrentScansReadEachRowOnceBesideStalledAndAbandonedOnes) {
+  for (const int64_t limit : {kValueCount / 8, int64_t{10}}) {
+    const std::vector<int64_t> expected_rows = set_limit(limit);
+    for (const size_t capacity : {0, 800'000}) {
+      set_segment_cache_capacity(capacity);
+      RunningScan stalled_scan = start_scan();
+      while (stalled_scan.rows.empty()) stalled_scan.read_batch();
+      start_scan().read_batch();
+      {
+        std::vector<std::jthread> threads;
+        for (int index = 0; index < 4; ++index) {
+          threads.emplace_back(
+              [&, scan = start_scan()]() mutable { EXPECT_EQ(scan.finish(), expected_rows); });
+        }
+      }
+      EXPECT_EQ(stalled_scan.finish(), expected_rows);
     }
   }
 }

@@ -113,13 +113,14 @@ EncodedColumn::EncodedColumn(std::shared_ptr<const SegmentSource> source, ByteRa
       byte_count_(range.byte_count),
       type_id_(type_id),
       has_checksums_(has_checksums),
-      row_count_(row_count) {
-  charged_object_.charge_bytes(sizeof *this + get_row_group_count(row_count) * sizeof(Chunk));
+      row_count_(row_count),
+      own_byte_count_(sizeof *this + get_row_group_count(row_count) * sizeof(Chunk)) {
   const bool is_read_whole = !source_->is_in_memory() && range.byte_count <= kMaxWholeColumnBytes;
   if (is_read_whole) {
     source_ = source_->read_window(range);
-    charged_object_.charge_bytes(sizeof(SegmentSource) + range.byte_count + kSourcePaddingBytes);
+    own_byte_count_ += sizeof(SegmentSource) + range.byte_count + kSourcePaddingBytes;
   }
+  charged_object_.charge_bytes(own_byte_count_);
   const SharedBytes directory_bytes = read_directory(range);
   CompactReader directory(directory_bytes.get_view(), source_->get_name());
 
@@ -153,6 +154,46 @@ EncodedColumn::EncodedColumn(std::shared_ptr<const SegmentSource> source, ByteRa
   if (is_read_whole) load_all_chunks();
 }
 
+EncodedColumn::EncodedColumn(const EncodedColumn& other, const CachedObject* parent)
+    : source_(other.source_),
+      charged_object_(parent != nullptr ? *parent : *this),
+      byte_count_(other.byte_count_),
+      type_id_(other.type_id_),
+      physical_type_(other.physical_type_),
+      scale_(other.scale_),
+      has_display_scales_(other.has_display_scales_),
+      has_checksums_(other.has_checksums_),
+      row_count_(other.row_count_),
+      summary_(other.summary_),
+      chunks_(std::make_unique<Chunk[]>(get_row_group_count(row_count_))),
+      own_byte_count_(other.own_byte_count_) {
+  charged_object_.charge_bytes(own_byte_count_);
+  for (uint32_t group = 0; group < get_row_group_count(row_count_); ++group) {
+    Chunk& chunk = chunks_[group];
+    chunk.summary = other.chunks_[group].summary;
+    chunk.range = other.chunks_[group].range;
+    chunk.checksum = other.chunks_[group].checksum;
+    chunk.is_loaded.store(chunk.summary.value_count == 0, std::memory_order_relaxed);
+    if (!chunk.is_loaded && !source_->is_in_memory()) ++missing_group_count_;
+  }
+  if (other.dictionary_column_) {
+    dictionary_column_ = std::make_unique<EncodedColumn>(*other.dictionary_column_, this);
+  }
+  if (other.index_column_) {
+    index_column_ = std::make_unique<EncodedColumn>(*other.index_column_, this);
+  }
+}
+
+size_t EncodedColumn::count_reduced_bytes() const {
+  return own_byte_count_ + (dictionary_column_ ? dictionary_column_->own_byte_count_ : 0) +
+         (index_column_ ? index_column_->own_byte_count_ : 0);
+}
+
+std::shared_ptr<const CachedObject> EncodedColumn::make_reduced_copy() const {
+  if (get_charged_bytes() < 2 * count_reduced_bytes()) return nullptr;
+  return std::make_shared<EncodedColumn>(*this, nullptr);
+}
+
 SharedBytes EncodedColumn::read_directory(ByteRange& data) const {
   const SharedBytes prefix =
       source_->read_range({data.offset, std::min(data.byte_count, kDirectoryReadBytes)});
@@ -183,6 +224,7 @@ void EncodedColumn::read_chunk_entries(CompactReader& directory, ByteRange data,
       chunk.is_loaded = true;
       continue;
     }
+    if (!source_->is_in_memory()) ++missing_group_count_;
     summary.bounds = has_bounds ? directory.read_range() : kFullRange;
     chunk.range = directory.split_range(data, directory.read_varint());
     if (has_checksums_) chunk.checksum = directory.read_uint32();
@@ -370,20 +412,8 @@ ByteRange EncodedColumn::get_group_range(uint32_t begin_group, uint32_t end_grou
   return {offset, last_range.offset + last_range.byte_count - offset};
 }
 
-uint64_t EncodedColumn::count_missing_bytes(uint32_t begin_group, uint32_t end_group) const {
-  if (source_->is_in_memory()) return 0;
-  uint64_t byte_count = 0;
-  for (uint32_t group = begin_group; group < end_group; ++group) {
-    if (!chunks_[group].is_loaded) byte_count += chunks_[group].range.byte_count;
-  }
-  return byte_count;
-}
-
-void EncodedColumn::prefetch_groups(uint32_t begin_group, uint32_t end_group) const {
-  for (uint32_t begin = begin_group, end = begin; begin < end_group; begin = ++end) {
-    while (end < end_group && !chunks_[end].is_loaded) ++end;
-    if (end > begin) source_->prefetch_range(get_group_range(begin, end));
-  }
+void EncodedColumn::prefetch_group(uint32_t group_index) const {
+  if (!is_group_in_memory(group_index)) source_->prefetch_range(chunks_[group_index].range);
 }
 
 void EncodedColumn::load_groups(uint32_t begin_group, uint32_t end_group) const {
@@ -417,6 +447,7 @@ void EncodedColumn::load_extent(uint32_t begin_group, uint32_t end_group) const 
     }
     chunk.data = {extent.data, data};
     chunk.is_loaded.store(true, std::memory_order_release);
+    if (!source_->is_in_memory()) --missing_group_count_;
   }
 }
 

@@ -27,6 +27,12 @@ class EncodedColumn : public CachedObject {
   EncodedColumn(std::shared_ptr<const SegmentSource> source, ByteRange range, TypeId type_id,
                 uint32_t row_count, bool has_checksums, const CachedObject* parent = nullptr);
 
+  // Copies the directory, but none of the loaded chunks.
+  EncodedColumn(const EncodedColumn& other, const CachedObject* parent);
+
+  // Keeps the directory, with which a scan can prune the column and ask a loader for its chunks.
+  [[nodiscard]] std::shared_ptr<const CachedObject> make_reduced_copy() const override;
+
   [[nodiscard]] TypeId get_type_id() const { return type_id_; }
   [[nodiscard]] PhysicalType get_physical_type() const { return physical_type_; }
   [[nodiscard]] uint8_t get_scale() const { return scale_; }
@@ -61,16 +67,22 @@ class EncodedColumn : public CachedObject {
   [[nodiscard]] IntegerRange get_group_bounds(uint32_t group_index) const {
     return chunks_[group_index].summary.bounds;
   }
+  [[nodiscard]] uint32_t get_group_null_count(uint32_t group_index) const {
+    return chunks_[group_index].summary.null_count;
+  }
 
   // Precondition: `positions` is ascending.
   [[nodiscard]] Vector read_rows(std::span<const uint32_t> positions) const;
   [[nodiscard]] Vector read_all_rows() const;
 
-  // Reading a chunk loads it, with one request. These three apply to the missing chunks of row
-  // groups [begin_group, end_group), with few requests.
-  [[nodiscard]] uint64_t count_missing_bytes(uint32_t begin_group, uint32_t end_group) const;
-  // Makes the kernel start reading them.
-  void prefetch_groups(uint32_t begin_group, uint32_t end_group) const;
+  // Reading a chunk that is not in memory loads it, with one request.
+  [[nodiscard]] bool are_all_groups_in_memory() const { return missing_group_count_ == 0; }
+  [[nodiscard]] bool is_group_in_memory(uint32_t group_index) const {
+    return are_all_groups_in_memory() || chunks_[group_index].is_loaded;
+  }
+  // Makes the kernel start reading the chunk, unless it is in memory.
+  void prefetch_group(uint32_t group_index) const;
+  // Loads the missing chunks of row groups [begin_group, end_group) with few requests.
   void load_groups(uint32_t begin_group, uint32_t end_group) const;
   // Includes the chunks of the dictionary and the key index.
   void load_all_chunks() const;
@@ -93,6 +105,7 @@ class EncodedColumn : public CachedObject {
   };
   class ChunkReader;
 
+  [[nodiscard]] size_t count_reduced_bytes() const;
   // Returns the verified directory, and removes it from `data`.
   [[nodiscard]] SharedBytes read_directory(ByteRange& data) const;
   void read_chunk_entries(CompactReader& directory, ByteRange data, bool has_bounds);
@@ -121,6 +134,9 @@ class EncodedColumn : public CachedObject {
   uint32_t row_count_;
   Summary summary_;
   std::unique_ptr<Chunk[]> chunks_;
+  mutable std::atomic<uint32_t> missing_group_count_ = 0;
+  // The memory of this column without its loaded extents and nested columns.
+  size_t own_byte_count_;
   // Held while chunks are loaded, so that concurrent readers load each once.
   mutable std::mutex load_mutex_;
   std::unique_ptr<EncodedColumn> dictionary_column_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <chrono>
 #include <random>
+#include <utility>
 #include <vector>
 
 namespace mpp {
@@ -80,6 +81,9 @@ class SegmentCache {
       min_priority = priority;
     }
     if (victim == nullptr) return nullptr;
+    if (UntypedCacheSlot::Pointer reduced = victim->object_->make_reduced_copy()) {
+      return std::exchange(victim->object_, std::move(reduced));
+    }
     unlist_slot(*victim);
     return std::move(victim->object_);
   }
@@ -126,10 +130,11 @@ UntypedCacheSlot::Pointer UntypedCacheSlot::find() {
   return object_;
 }
 
-UntypedCacheSlot::Pointer UntypedCacheSlot::get_or_create(absl::FunctionRef<Pointer()> create) {
+UntypedCacheSlot::Pointer UntypedCacheSlot::get_or_create(absl::FunctionRef<Pointer()> create,
+                                                          CacheAccess access) {
   std::unique_lock lock(mutex_);
   SegmentCache::age_access_count(*this);
-  if (access_count_ < kMaxAccessCount) ++access_count_;
+  if (access == CacheAccess::kFirst && access_count_ < kMaxAccessCount) ++access_count_;
   if (object_) return object_;
   Pointer object = create();
   SegmentCache::get_instance().add_slot(*this);

@@ -25,7 +25,12 @@ class CachedObject {
   CachedObject() = default;
   CachedObject(const CachedObject&) = delete;
   CachedObject& operator=(const CachedObject&) = delete;
-  ~CachedObject();
+  virtual ~CachedObject();
+
+  // Returns a smaller object that takes this one's place when it is evicted, or null.
+  [[nodiscard]] virtual std::shared_ptr<const CachedObject> make_reduced_copy() const {
+    return nullptr;
+  }
 
   // Records that the object has grown. The caller should then call trim_segment_cache().
   void charge_bytes(size_t byte_count) const;
@@ -34,6 +39,9 @@ class CachedObject {
  private:
   mutable std::atomic<size_t> charged_bytes_ = 0;
 };
+
+// A query that returns to an object must not make it seem more popular than it is.
+enum class CacheAccess : uint8_t { kFirst, kRepeated };
 
 // The type-independent part of CacheSlot.
 class UntypedCacheSlot {
@@ -46,7 +54,7 @@ class UntypedCacheSlot {
   ~UntypedCacheSlot();
 
   Pointer find();
-  Pointer get_or_create(absl::FunctionRef<Pointer()> create);
+  Pointer get_or_create(absl::FunctionRef<Pointer()> create, CacheAccess access);
 
  private:
   friend class SegmentCache;
@@ -74,8 +82,9 @@ class CacheSlot {
 
   // Concurrent callers wait for one call of `create`. If it throws, the next caller tries again.
   template <typename Factory>
-  std::shared_ptr<const T> get_or_create(const Factory& create) const {
-    return std::static_pointer_cast<const T>(slot_.get_or_create(create));
+  std::shared_ptr<const T> get_or_create(const Factory& create,
+                                         CacheAccess access = CacheAccess::kFirst) const {
+    return std::static_pointer_cast<const T>(slot_.get_or_create(create, access));
   }
 
  private:

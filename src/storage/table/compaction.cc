@@ -1,215 +1,146 @@
 #include "storage/table/compaction.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
-#include <map>
-#include <numeric>
 
 #include "common/vector_builder.h"
 
 namespace mpp {
 namespace {
 
-constexpr uint32_t kMaxSmallMergeRowCount = 8192;
-constexpr uint64_t kMaxSmallMergeByteCount = uint64_t{8} << 20;
-// A larger segment gains little from a merge, and its row ids would start to take space.
-constexpr uint32_t kMaxMergeInputRowCount = 1 << 17;
-// The fixed cost of a segment, in rows.
-constexpr uint64_t kSegmentOverheadRowCount = 8;
-// A segment is rewritten when one in this many of its rows is dead.
-constexpr uint32_t kDeadRowRatio = 4;
-constexpr uint32_t kFailureBackoffPassCount = 30;
+constexpr auto kRetryDelay = std::chrono::seconds(30);
+// Rows are outliers only if all rows together span this many times the range of the others.
+constexpr int kMinOutlierSpanRatio = 4;
 
-struct Candidate {
-  SegmentId segment_id;
-  TableSegment* segment;
-  // Of the rows that are not dead.
-  uint64_t row_count;
-  uint64_t byte_count;
+// Rows [begin, end) in sorted order.
+struct RowRange {
+  uint32_t begin = 0;
+  uint32_t end = 0;
 };
 
-bool is_small(uint64_t row_count, uint64_t byte_count) {
-  return row_count <= kMaxSmallMergeRowCount && byte_count <= kMaxSmallMergeByteCount;
-}
+// Returns the sorted rows that are not outliers. A few late or corrected rows would otherwise
+// stretch the bounds of every merged segment over the whole table.
+RowRange find_core_rows(const NumberedRows& rows, ColumnNumber cluster_column) {
+  const RowRange all_rows{0, rows.batch.row_count};
+  const Vector* column = rows.find_column(cluster_column);
+  if (column == nullptr || !has_comparable_bounds(column->type_id)) return all_rows;
+  std::vector<int64_t> keys = compute_order_keys(*column);
+  // NULL sorts last.
+  while (!keys.empty() && column->is_null(keys.size() - 1)) keys.pop_back();
+  if (keys.empty() || !std::ranges::is_sorted(keys)) return all_rows;
 
-bool has_many_dead_rows(const TableSegment& segment) {
-  return uint64_t{segment.versions.get_dead_count()} * kDeadRowRatio >=
-         segment.stored->metadata.row_count;
-}
-
-bool needs_rewrite(const Candidate& candidate, const MergePolicy& policy) {
-  const SegmentMetadata& metadata = candidate.segment->stored->metadata;
-  const uint64_t dead_count = metadata.row_count - candidate.row_count;
-  if (policy.forced_design) return dead_count > 0 || metadata.design != *policy.forced_design;
-  return has_many_dead_rows(*candidate.segment) &&
-         is_small(candidate.row_count, candidate.byte_count) == (policy.size == MergeSize::kSmall);
-}
-
-bool is_mergeable(const Candidate& candidate, const MergePolicy& policy) {
-  if (candidate.row_count > kMaxMergeInputRowCount ||
-      candidate.byte_count > policy.max_byte_count / 4) {
-    return false;
+  // The core is the narrowest range with half of the rows, widened on each side by twice its span.
+  const size_t half_count = keys.size() / 2;
+  IntegerRange half{keys.front(), keys.back()};
+  for (size_t row = 0; row + half_count < keys.size(); ++row) {
+    half = std::ranges::min(half, {keys[row], keys[row + half_count]}, {}, get_span);
   }
-  // Rows that only old snapshots see will die together, and their segment is then just unlinked.
-  const TableSegment& segment = *candidate.segment;
-  return is_small(candidate.row_count, candidate.byte_count) ||
-         segment.versions.get_deleted_count() <= segment.stored->metadata.row_count / 2;
+  const Int128 margin = 2 * Int128{get_span(half)} + 1;
+  const auto begin = std::ranges::lower_bound(keys, half.min - margin);
+  const auto end = std::ranges::upper_bound(keys, half.max + margin);
+  if ((Int128{end[-1]} - *begin + 1) * kMinOutlierSpanRatio > Int128{keys.back()} - keys.front()) {
+    return all_rows;
+  }
+  return {static_cast<uint32_t>(begin - keys.begin()), static_cast<uint32_t>(end - keys.begin())};
 }
 
-// Returns the longest run of `candidates`, which ascend by size, in which no segment is larger than
-// the others together. Each merge then at least doubles the segment of a row.
-std::span<const Candidate> choose_run(std::span<const Candidate> candidates,
-                                      const MergePolicy& policy) {
-  std::span<const Candidate> best_run;
-  for (size_t begin = 0; begin + best_run.size() < candidates.size(); ++begin) {
-    uint64_t row_count = 0;
-    uint64_t byte_count = 0;
-    for (size_t end = begin; end < candidates.size(); ++end) {
-      const size_t input_count = end - begin + 1;
-      const bool is_balanced =
-          candidates[end].row_count <= row_count + input_count * kSegmentOverheadRowCount;
-      row_count += candidates[end].row_count;
-      byte_count += candidates[end].byte_count;
-      const bool is_small_run = is_small(row_count, byte_count);
-      if (row_count > kMaxSegmentRowCount || byte_count > policy.max_byte_count ||
-          (policy.size == MergeSize::kSmall && !is_small_run)) {
-        break;
-      }
-      const bool is_acceptable =
-          policy.forced_design.has_value() ||
-          (is_balanced && is_small_run == (policy.size == MergeSize::kSmall));
-      if (is_acceptable && input_count > best_run.size()) {
-        best_run = candidates.subspan(begin, input_count);
-      }
+class Merge {
+ public:
+  explicit Merge(const MergePlan& plan) : plan_(plan) {
+    for (const MergePlan::Input& input : plan.inputs) {
+      const PositionSet kept =
+          make_position_range(input.stored->metadata.row_count) - input.dead_positions;
+      kept.toUint32Array(kept_positions_.emplace_back(kept.cardinality()).data());
+      rows_.batch.row_count += kept_positions_.back().size();
     }
-    if (best_run.size() >= policy.min_input_count) return best_run;
+    for (const ColumnSchema& column : plan.inputs.front().stored->segment->get_columns()) {
+      rows_.add_column(column.column_number, read_kept_rows(column));
+    }
   }
-  return {};
-}
 
-MergePlan reserve_inputs(const Table& table, std::span<const Candidate> candidates,
-                         const MergePolicy& policy) {
-  MergePlan plan{.table_id = table.get_id()};
-  for (const Candidate& candidate : candidates) {
-    candidate.segment->is_being_merged = true;
-    plan.inputs.push_back({candidate.segment_id, candidate.segment->stored,
-                           candidate.segment->versions.get_dead_positions()});
+  std::vector<MergedSegment> build_outputs(const SegmentBuilder& builder) && {
+    const ColumnNumber cluster_column = get_cluster_column(plan_.design);
+    const bool is_sorted_by_origin = plan_.may_separate_outliers && plan_.design.order_by.empty();
+    const std::vector<uint32_t> order = sort_rows(
+        rows_, is_sorted_by_origin ? std::span(&cluster_column, 1) : plan_.design.order_by);
+    const RowRange core = plan_.may_separate_outliers ? find_core_rows(rows_, cluster_column)
+                                                      : RowRange{0, rows_.batch.row_count};
+    const uint32_t core_count = core.end - core.begin;
+    std::vector<MergedSegment> outputs;
+    const auto add_output = [&](const NumberedRows& rows, std::span<const uint32_t> input_rows) {
+      outputs.push_back({builder.build_segment(plan_.table_id.storage_id, rows, plan_.design),
+                         map_positions(input_rows)});
+    };
+    if (core_count < order.size()) {
+      std::vector<uint32_t> outliers;
+      std::vector<uint32_t> input_rows;
+      for (uint32_t row = 0; row < order.size(); ++row) {
+        if (row >= core.begin && row < core.end) continue;
+        outliers.push_back(row);
+        input_rows.push_back(order[row]);
+      }
+      add_output({rows_.column_numbers, select_rows(rows_.batch, outliers)}, input_rows);
+      rows_.batch = slice_rows(rows_.batch, core.begin, core_count);
+    }
+    add_output(rows_, std::span(order).subspan(core.begin, core_count));
+    return outputs;
   }
-  // Equal keys then keep the order of insertion, which keeps row ids compressible.
-  std::ranges::sort(plan.inputs, {}, [](const MergePlan::Input& input) {
-    return input.stored->metadata.max_row_id;
-  });
-  plan.design = policy.forced_design.value_or(plan.inputs.back().stored->metadata.design);
-  return plan;
-}
+
+ private:
+  [[nodiscard]] Vector read_kept_rows(const ColumnSchema& column) const {
+    VectorBuilder values(column.type.id);
+    for (size_t index = 0; index < plan_.inputs.size(); ++index) {
+      const Segment& segment = *plan_.inputs[index].stored->segment;
+      values.append_vector(plan_.inputs[index].dead_positions.isEmpty()
+                               ? segment.read_column(column)
+                               : segment.read_rows(column, kept_positions_[index]));
+    }
+    return values.finish();
+  }
+
+  // input_rows[p] is the index, among the kept rows of all inputs, of an output's position p.
+  [[nodiscard]] std::vector<MergedSegment::Input> map_positions(
+      std::span<const uint32_t> input_rows) const {
+    size_t kept_count = 0;
+    for (const std::vector<uint32_t>& positions : kept_positions_) kept_count += positions.size();
+    std::vector<uint32_t> output_positions(kept_count, kRemovedPosition);
+    for (uint32_t position = 0; position < input_rows.size(); ++position) {
+      output_positions[input_rows[position]] = position;
+    }
+    std::vector<MergedSegment::Input> inputs;
+    auto output_position = output_positions.begin();
+    for (size_t index = 0; index < plan_.inputs.size(); ++index) {
+      const MergePlan::Input& input = plan_.inputs[index];
+      std::vector<uint32_t> new_positions(input.stored->metadata.row_count, kRemovedPosition);
+      for (const uint32_t position : kept_positions_[index]) {
+        new_positions[position] = *output_position++;
+      }
+      inputs.push_back({input.segment_id, std::move(new_positions)});
+    }
+    return inputs;
+  }
+
+  const MergePlan& plan_;
+  // By input, the positions that are not dead.
+  std::vector<std::vector<uint32_t>> kept_positions_;
+  NumberedRows rows_;
+};
 
 }  // namespace
 
-std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy) {
-  // Merging only equal column sets needs no knowledge of which DDL has committed.
-  std::map<std::pair<Gxid, uint64_t>, std::vector<Candidate>> groups;
-  std::optional<Candidate> rewrite;
-  for (auto& [segment_id, segment] : table.get_segments()) {
-    if (segment.is_being_merged || (segment.merge_backoff > 0 && !policy.forced_design)) continue;
-    const SegmentMetadata& metadata = segment.stored->metadata;
-    const uint64_t row_count = metadata.row_count - segment.versions.get_dead_count();
-    if (row_count == 0) continue;
-    const Candidate candidate{segment_id, &segment, row_count,
-                              metadata.decoded_byte_count * row_count / metadata.row_count};
-    const Gxid owner = segment.versions.get_owner();
-    if (owner != kInvalidGxid && policy.forced_design) continue;
-    if (!rewrite && needs_rewrite(candidate, policy)) rewrite = candidate;
-    if (is_mergeable(candidate, policy)) {
-      groups[{owner, metadata.column_set_hash}].push_back(candidate);
-    }
-  }
-  for (auto& [key, candidates] : groups) {
-    if (candidates.size() < policy.min_input_count) continue;
-    std::ranges::stable_sort(candidates, {}, &Candidate::row_count);
-    if (const auto run = choose_run(candidates, policy); !run.empty()) {
-      return reserve_inputs(table, run, policy);
-    }
-  }
-  if (rewrite) return reserve_inputs(table, {&*rewrite, 1}, policy);
-  return std::nullopt;
+std::vector<MergedSegment> execute_merge(const MergePlan& plan, const SegmentBuilder& builder) {
+  return Merge(plan).build_outputs(builder);
 }
 
-std::vector<SegmentId> list_merge_backlog(Table& table, uint64_t max_byte_count) {
-  std::vector<TableSegment*> planned_segments;
-  const absl::Cleanup release_segments = [&] {
-    for (TableSegment* segment : planned_segments) segment->is_being_merged = false;
-  };
-  planned_segments.reserve(table.get_segments().size());
-  std::vector<SegmentId> backlog;
-  // Rewrites are listed first, because plan_merge() would search the whole table for each.
-  for (auto& [segment_id, segment] : table.get_segments()) {
-    if (segment.is_being_merged) {
-      backlog.push_back(segment_id);
-    } else if (has_many_dead_rows(segment)) {
-      segment.is_being_merged = true;
-      planned_segments.push_back(&segment);
-      backlog.push_back(segment_id);
-    }
-  }
-  for (const MergeSize size : {MergeSize::kSmall, MergeSize::kLarge}) {
-    while (const auto plan = plan_merge(table, {.size = size, .max_byte_count = max_byte_count})) {
-      for (const MergePlan::Input& input : plan->inputs) {
-        planned_segments.push_back(&table.get_segments().at(input.segment_id));
-      }
-      for (const MergePlan::Input& input : plan->inputs) backlog.push_back(input.segment_id);
-    }
-  }
-  return backlog;
-}
-
-MergedSegment execute_merge(const MergePlan& plan, const SegmentBuilder& builder) {
-  std::vector<std::vector<uint32_t>> kept_positions;
-  NumberedRows rows;
-  for (const MergePlan::Input& input : plan.inputs) {
-    const PositionSet kept =
-        make_position_range(input.stored->metadata.row_count) - input.dead_positions;
-    kept.toUint32Array(kept_positions.emplace_back(kept.cardinality()).data());
-    rows.batch.row_count += kept_positions.back().size();
-  }
-  for (const ColumnSchema& column : plan.inputs.front().stored->segment->get_columns()) {
-    VectorBuilder values(column.type.id);
-    for (size_t index = 0; index < plan.inputs.size(); ++index) {
-      const Segment& segment = *plan.inputs[index].stored->segment;
-      values.append_vector(plan.inputs[index].dead_positions.isEmpty()
-                               ? segment.read_column(column)
-                               : segment.read_rows(column, kept_positions[index]));
-    }
-    rows.add_column(column.column_number, values.finish());
-  }
-
-  const std::vector<uint32_t> order = sort_rows(rows, plan.design.order_by);
-  std::vector<uint32_t> sorted_positions(order.size());
-  for (uint32_t position = 0; position < order.size(); ++position) {
-    sorted_positions[order[position]] = position;
-  }
-  MergedSegment merged{.stored =
-                           builder.build_segment(plan.table_id.storage_id, rows, plan.design)};
-  auto sorted_position = sorted_positions.begin();
-  for (size_t index = 0; index < plan.inputs.size(); ++index) {
-    const MergePlan::Input& input = plan.inputs[index];
-    std::vector<uint32_t> new_positions(input.stored->metadata.row_count, kRemovedPosition);
-    for (const uint32_t position : kept_positions[index]) {
-      new_positions[position] = *sorted_position++;
-    }
-    merged.inputs.push_back({input.segment_id, std::move(new_positions)});
-  }
-  return merged;
-}
-
-void finish_merge(NodeStore& store, const MergePlan& plan, const MergedSegment* merged) {
+void finish_merge(NodeStore& store, const MergePlan& plan, std::span<const MergedSegment> outputs) {
   Table* table = store.find_table(plan.table_id);
-  if (table == nullptr || (merged != nullptr && table->install_merged_segment(*merged))) return;
+  if (table == nullptr || (!outputs.empty() && table->install_merged_segments(outputs))) return;
   for (const MergePlan::Input& input : plan.inputs) {
     const auto entry = table->get_segments().find(input.segment_id);
     if (entry == table->get_segments().end()) continue;
     entry->second.is_being_merged = false;
-    if (merged == nullptr) entry->second.merge_backoff = kFailureBackoffPassCount;
+    if (outputs.empty()) {
+      entry->second.next_merge_time = std::chrono::steady_clock::now() + kRetryDelay;
+    }
   }
 }
 

@@ -1,50 +1,17 @@
 #pragma once
 
-#include <memory>
-#include <optional>
+#include <span>
 #include <vector>
 
+#include "storage/table/merge_policy.h"
 #include "storage/table/node_store.h"
 
 namespace mpp {
 
-// Small merges must not wait behind large ones, so each size has its own thread.
-enum class MergeSize { kSmall, kLarge };
+// Builds the merged segment, and possibly one of outliers. Needs no lock.
+std::vector<MergedSegment> execute_merge(const MergePlan& plan, const SegmentBuilder& builder);
 
-struct MergePolicy {
-  MergeSize size = MergeSize::kSmall;
-  // Segments of similar size are merged when there are this many.
-  size_t min_input_count = 4;
-  // Bounds the decoded rows of one merge. Segments above a quarter of it are not merged further.
-  uint64_t max_byte_count = uint64_t{128} << 20;
-  // Set by VACUUM: merges whatever can be merged, and rewrites segments that have dead rows or
-  // another design.
-  std::optional<SegmentDesign> forced_design;
-};
-
-struct MergePlan {
-  struct Input {
-    SegmentId segment_id;
-    std::shared_ptr<const StoredSegment> stored;
-    PositionSet dead_positions;
-  };
-
-  TableId table_id;
-  SegmentDesign design;
-  std::vector<Input> inputs;
-};
-
-// Chooses segments to merge and reserves them until finish_merge(). Requires the store's lock.
-std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy);
-
-// Returns the segments that are being merged, or that periodic merges would choose now. Requires
-// the store's lock, and leaves `table` as it was.
-std::vector<SegmentId> list_merge_backlog(Table& table, uint64_t max_byte_count);
-
-// Builds the merged segment. Needs no lock.
-MergedSegment execute_merge(const MergePlan& plan, const SegmentBuilder& builder);
-
-// Installs `merged`; null reports a failure, which delays the next attempt. Requires the lock.
-void finish_merge(NodeStore& store, const MergePlan& plan, const MergedSegment* merged);
+// Installs `outputs`; none reports a failure, which delays the next attempt. Requires the lock.
+void finish_merge(NodeStore& store, const MergePlan& plan, std::span<const MergedSegment> outputs);
 
 }  // namespace mpp

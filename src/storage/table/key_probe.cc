@@ -1,6 +1,7 @@
 #include "storage/table/key_probe.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace mpp {
 
@@ -9,39 +10,28 @@ KeyProbe::KeyProbe(NodeStore& store, NodeStore::Lock& lock, TableId table_id,
     : store_(store), lock_(lock), table_id_(table_id), versions_(versions) {
   for (const UniqueKeySet& key_set : key_sets) searches_.push_back({&key_set});
   const Table* table = store.find_table(table_id);
-  if (table == nullptr || !table->get_key_directories()) return;
+  if (table == nullptr) return;
   const std::shared_ptr<const KeyDirectories> directories = table->get_key_directories();
+  const SegmentTree segments = table->get_catalog().get_tree();
   lock.unlock();
+  selection_.last_id = segments.get_last_id();
   for (Search& search : searches_) {
-    if (const auto directory = find_key_directory(*directories, search.key_set->get_columns())) {
-      search.last_covered_id = directory->get_last_segment_id();
-      search.candidates = directory->find_candidates(search.key_set->get_sought_keys());
-    }
+    search.candidates =
+        select_key_candidates(segments, directories.get(), search.key_set->get_columns(),
+                              search.key_set->make_lookup_keys(), search.uncovered);
+    selection_.add_ids(std::views::transform(search.candidates, &KeyCandidate::segment_id));
   }
-  selection_.last_id =
-      std::ranges::min_element(searches_, {}, &Search::last_covered_id)->last_covered_id;
-  std::vector<SegmentId>& ids = selection_.ids;
-  for (const Search& search : searches_) {
-    for (const KeyDirectory::Candidate& candidate : search.candidates) {
-      if (candidate.segment_id <= selection_.last_id) ids.push_back(candidate.segment_id);
-    }
-  }
-  std::ranges::sort(ids);
-  ids.erase(std::ranges::unique(ids).begin(), ids.end());
   lock.lock();
 }
 
 std::vector<UniqueKeySet::Match> KeyProbe::find_matches(size_t set_index,
                                                         const ProbeTarget& target) {
-  Search& search = searches_[set_index];
+  const Search& search = searches_[set_index];
   const UniqueKeySet& key_set = *search.key_set;
   std::span<const uint32_t> key_rows;
-  if (target.segment_id > search.last_covered_id) {
-    search.uncovered.add_segment(*target.stored->segment, key_set.get_columns().front(),
-                                 key_set.get_sought_keys());
-  } else {
+  if (target.segment_id <= selection_.last_id) {
     const auto candidate = std::ranges::lower_bound(search.candidates, target.segment_id, {},
-                                                    &KeyDirectory::Candidate::segment_id);
+                                                    &KeyCandidate::segment_id);
     if (candidate == search.candidates.end() || candidate->segment_id != target.segment_id)
       return {};
     key_rows = candidate->key_rows;

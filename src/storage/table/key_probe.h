@@ -37,8 +37,7 @@ class KeyProbe {
  private:
   struct Search {
     const UniqueKeySet* key_set;
-    SegmentId last_covered_id = kInvalidRecordId;
-    std::vector<KeyDirectory::Candidate> candidates;
+    std::vector<KeyCandidate> candidates;
     UncoveredSearches uncovered;
   };
 

@@ -285,20 +285,19 @@ std::set<Gxid> NodeStore::find_unknown_outcomes(const TransactionContext& transa
 
 std::shared_ptr<const TableSnapshot> NodeStore::capture_table(const TransactionContext& transaction,
                                                               const TableRead& read) {
-  std::vector<std::shared_ptr<const TableSnapshot>> parts;
+  const auto snapshot = std::make_shared<TableSnapshot>();
   std::vector<uint64_t> content_ids;
   for (const ShardReplica replica : read.replicas) {
     if (Table* table = find_table({replica, read.storage_id})) {
-      content_ids.push_back(parts.emplace_back(table->capture(transaction))->content_id);
+      content_ids.push_back(snapshot->shards.emplace_back(table->capture(transaction)).content_id);
     }
   }
-  if (parts.size() == 1) return parts.front();
-  if (parts.empty() || std::ranges::count(content_ids, 0) > 0) {
-    return combine_table_snapshots(parts, 0);
-  }
+  if (content_ids.size() == 1) snapshot->content_id = content_ids.front();
+  if (content_ids.size() <= 1 || std::ranges::count(content_ids, 0) > 0) return snapshot;
   CombinedContent& combined = combined_contents_[read.storage_id];
   if (combined.part_content_ids != content_ids) combined = {content_ids, allocate_content_id()};
-  return combine_table_snapshots(parts, combined.content_id);
+  snapshot->content_id = combined.content_id;
+  return snapshot;
 }
 
 void NodeStore::write_node_record() {

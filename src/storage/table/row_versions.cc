@@ -260,6 +260,7 @@ void RowVersions::absorb(const RowVersions& source, std::span<const uint32_t> ne
                 translate_positions(source.moved_, new_positions));
   for (const auto& [gxid, intents] : source.deletion_intents_) {
     deletion_intents_[gxid].absorb(intents, new_positions);
+    if (deletion_intents_[gxid].get_positions().isEmpty()) deletion_intents_.erase(gxid);
   }
 }
 

@@ -15,6 +15,10 @@ namespace {
 // Records stay in memory, so larger segments go to files whatever their row count.
 constexpr size_t kMaxRecordSegmentBytes = size_t{512} << 10;
 constexpr uint32_t kSampleRowCount = 4096;
+// Records stay in memory, so they have the bounds of only so many columns beyond the design's.
+constexpr size_t kMaxBoundedColumnCount = 8;
+// A smaller segment, which compaction soon replaces, has only the bounds of the design's columns.
+constexpr uint32_t kMinFullyBoundedRowCount = 512;
 
 size_t count_distinct_in_sample(const Vector& column) {
   std::vector<uint32_t> sample;
@@ -46,6 +50,29 @@ std::vector<ColumnNumber> choose_lookup_columns(const NumberedRows& rows,
     }
   }
   return lookup_columns;
+}
+
+// Dates and then integers are the columns most likely to correlate with the order of insertion.
+std::vector<ColumnNumber> choose_bounded_columns(const NumberedRows& rows,
+                                                 const SegmentDesign& design) {
+  std::vector<ColumnNumber> columns = {get_cluster_column(design)};
+  const auto add_column = [&](ColumnNumber column_number) {
+    if (std::ranges::count(columns, column_number) == 0) columns.push_back(column_number);
+  };
+  for (const std::vector<ColumnNumber>& key : design.unique_keys) add_column(key.front());
+  if (rows.batch.row_count < kMinFullyBoundedRowCount) return columns;
+  for (const bool is_integer_pass : {false, true}) {
+    for (size_t index = 0;
+         index < rows.column_numbers.size() && columns.size() < kMaxBoundedColumnCount; ++index) {
+      const TypeId type_id = rows.batch.columns[index].type_id;
+      const bool is_temporal = type_id == TypeId::kDate || type_id == TypeId::kTimestamp ||
+                               type_id == TypeId::kTimestampTz;
+      if (rows.column_numbers[index] > 0 && (is_integer_pass ? is_integer(type_id) : is_temporal)) {
+        add_column(rows.column_numbers[index]);
+      }
+    }
+  }
+  return columns;
 }
 
 SegmentMetadata describe_rows(const NumberedRows& rows, SegmentDesign design) {
@@ -108,6 +135,10 @@ SegmentDesign get_segment_design(const TableSchema& schema) {
   return design;
 }
 
+ColumnNumber get_cluster_column(const SegmentDesign& design) {
+  return design.order_by.empty() ? kOriginColumn : design.order_by.front();
+}
+
 Vector make_row_id_vector(std::span<const RowId> row_ids) {
   Vector vector = make_flat_vector(TypeId::kInt64, row_ids.size());
   std::ranges::copy(row_ids, vector.get_values<RowId>());
@@ -159,9 +190,14 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(
   SegmentMetadata metadata = describe_rows(rows, std::move(design));
   std::vector<ColumnNumber> indexed_columns = metadata.lookup_columns;
   indexed_columns.push_back(kRowIdColumn);
+  const std::vector<ColumnNumber> bounded_columns = choose_bounded_columns(rows, metadata.design);
   const auto load_column = [&](size_t index) {
     Vector column = rows.load_column(index);
     metadata.decoded_byte_count += column.get_byte_count();
+    const ColumnNumber number = rows.column_numbers[index];
+    if (has_comparable_bounds(column.type_id) && std::ranges::count(bounded_columns, number) > 0) {
+      metadata.column_bounds.push_back(compute_column_bounds(number, flatten_vector(column)));
+    }
     return column;
   };
   std::string bytes =

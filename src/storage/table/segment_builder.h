@@ -42,6 +42,8 @@ struct NumberedRows {
 
 ColumnSchema get_hidden_column(ColumnNumber column_number);
 SegmentDesign get_segment_design(const TableSchema& schema);
+// Returns the first sort column, or else the origin, which stands for the order of insertion.
+ColumnNumber get_cluster_column(const SegmentDesign& design);
 Vector make_row_id_vector(std::span<const RowId> row_ids);
 
 // Sorts the rows by `order_by`, at most once. Those columns must be loaded. Returns the old index

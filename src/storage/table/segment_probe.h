@@ -20,6 +20,13 @@ struct ProbeTarget {
 
 // Of the segments up to `last_id`, only `ids`, which ascend; and all later segments.
 struct SegmentSelection {
+  template <typename Range>
+  void add_ids(const Range& new_ids) {
+    std::ranges::copy_if(new_ids, std::back_inserter(ids), [&](auto id) { return id <= last_id; });
+    std::ranges::sort(ids);
+    ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  }
+
   SegmentId last_id = kInvalidRecordId;
   std::vector<SegmentId> ids;
 };
@@ -41,7 +48,7 @@ struct ProbeResult {
 // once, so `is_relevant` must hold for every segment for which it may come to hold.
 template <typename IsRelevant, typename Probe>
 auto probe_segments(NodeStore& store, NodeStore::Lock& lock, TableId table_id,
-                    IsRelevant is_relevant, Probe probe, const SegmentSelection& selection = {}) {
+                    IsRelevant is_relevant, Probe probe, const SegmentSelection& selection) {
   constexpr int kMaxUnlockedRounds = 8;
   constexpr uint64_t kMaxLockedRowCount = 1024;
   std::vector<ProbeResult<std::invoke_result_t<Probe, const ProbeTarget&>>> results;

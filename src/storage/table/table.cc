@@ -22,18 +22,16 @@ uint64_t allocate_content_id() {
 }
 
 Table::Table(TableId id, RecordLog& log)
-    : log_(log), record_{.table_id = id}, content_id_(allocate_content_id()) {}
+    : log_(log),
+      record_{.table_id = id},
+      catalog_(id.replica.shard_id),
+      content_id_(allocate_content_id()) {}
 
 void Table::install_image(TableImage image) {
   restore_table(kInvalidRecordId, image.record);
   for (SegmentImage& source : image.segments) {
     TableSegment segment(std::move(source.stored));
     segment.versions = std::move(source.versions);
-    for (const StampedPositions* stamps :
-         {&segment.versions.get_insertions(), &segment.versions.get_deletions()}) {
-      if (stamps->empty()) continue;
-      max_committed_gxid_ = std::max(max_committed_gxid_, stamps->rbegin()->first);
-    }
     const SegmentId segment_id = log_.allocate_id();
     write_segment_record(segment_id, add_segment(segment_id, std::move(segment)));
   }
@@ -66,7 +64,6 @@ void Table::restore_segment(SegmentId segment_id, std::shared_ptr<const StoredSe
     } else {
       segment.versions.add_insertions(gxid,
                                       decode_positions(bytes, segment.stored->metadata.row_count));
-      max_committed_gxid_ = std::max(max_committed_gxid_, gxid);
     }
   }
   add_segment(segment_id, std::move(segment));
@@ -94,9 +91,10 @@ void Table::restore_deletions(RecordId record_id, const DeletionRecord& record,
       return;
     }
     deletions.emplace(gxid, std::move(positions));
-    max_committed_gxid_ = std::max(max_committed_gxid_, gxid);
   }
+  catalog_.release_positions(record.segment_id, segment.versions);
   segment.versions.add_deletions(deletions, moved);
+  catalog_.update_rows(record.segment_id, *segment.stored, segment.versions);
   segment.deletion_record_ids.push_back(record_id);
 }
 
@@ -182,8 +180,9 @@ void Table::prepare(Gxid gxid) {
 
 void Table::commit(Gxid gxid) {
   visit_written_segments(gxid, [&](SegmentId segment_id, TableSegment& segment) {
-    latest_snapshot_.reset();
+    catalog_.release_positions(segment_id, segment.versions);
     segment.versions.commit(gxid);
+    catalog_.update_rows(segment_id, *segment.stored, segment.versions);
     if (const auto record = segment.intent_record_ids.extract(gxid)) {
       segment.deletion_record_ids.push_back(record.mapped());
     }
@@ -192,7 +191,6 @@ void Table::commit(Gxid gxid) {
         record_count >= segment.versions.get_deleted_count() / kDeletedRowsPerRecord) {
       rewrite_deletion_records(segment_id, segment);
     }
-    max_committed_gxid_ = std::max(max_committed_gxid_, gxid);
     content_id_ = allocate_content_id();
   });
   writers_.erase(gxid);
@@ -213,14 +211,14 @@ void Table::abort(Gxid gxid) {
 
 void Table::clean_up(VisibilityClassifier& classifier) {
   bool has_record_changed = false;
-  for (auto next = segments_.begin(); next != segments_.end();) {
-    auto& [segment_id, segment] = *next++;
-    if (segment.merge_backoff > 0) --segment.merge_backoff;
+  for (const SegmentId segment_id : catalog_.list_stamped_segments(kInvalidGxid)) {
+    TableSegment& segment = segments_.at(segment_id);
     if (segment.versions.get_owner() != kInvalidGxid) continue;
     if (segment.versions.clean_up(classifier)) {
       record_.removed_move_horizon = classifier.get_floor().xmax;
       has_record_changed = true;
     }
+    catalog_.update_stamps(segment_id, segment.versions);
     if (segment.versions.get_dead_count() == segment.stored->metadata.row_count) {
       remove_segment(segment_id);
       has_record_changed = true;
@@ -229,32 +227,39 @@ void Table::clean_up(VisibilityClassifier& classifier) {
   if (has_record_changed) write_table_record();
 }
 
-bool Table::install_merged_segment(const MergedSegment& merged) {
+bool Table::install_merged_segments(std::span<const MergedSegment> outputs) {
+  const std::vector<MergedSegment::Input>& inputs = outputs.front().inputs;
   const auto is_present = [&](const auto& input) { return segments_.contains(input.segment_id); };
-  if (!std::ranges::all_of(merged.inputs, is_present)) return false;
+  if (!std::ranges::all_of(inputs, is_present)) return false;
 
-  TableSegment output(merged.stored);
-  bool needs_record = false;
-  RowId max_row_id = kInvalidRowId;
+  std::vector<TableSegment> new_segments;
+  RowId max_output_row_id = kInvalidRowId;
+  for (const MergedSegment& output : outputs) {
+    RowVersions& versions = new_segments.emplace_back(output.stored).versions;
+    for (const MergedSegment::Input& input : output.inputs) {
+      versions.absorb(segments_.at(input.segment_id).versions, input.new_positions);
+    }
+    max_output_row_id = std::max(max_output_row_id, output.stored->metadata.max_row_id);
+  }
+  bool needs_records = false;
+  bool is_last_row_id_removed = false;
   std::set<Gxid> prepared_gxids;
-  for (const MergedSegment::Input& input : merged.inputs) {
+  for (const MergedSegment::Input& input : inputs) {
     const TableSegment& segment = segments_.at(input.segment_id);
-    output.versions.absorb(segment.versions, input.new_positions);
-    needs_record = segment.has_record;
-    max_row_id = std::max(max_row_id, segment.stored->metadata.max_row_id);
+    needs_records = segment.has_record;
+    is_last_row_id_removed |= segment.versions.get_owner() == kInvalidGxid &&
+                              segment.stored->metadata.max_row_id > max_output_row_id;
     for (const auto& [gxid, record_id] : segment.intent_record_ids) prepared_gxids.insert(gxid);
     remove_segment(input.segment_id);
   }
-  const SegmentId segment_id = log_.allocate_id();
-  TableSegment& segment = add_segment(segment_id, std::move(output));
-  if (needs_record) {
+  for (TableSegment& new_segment : new_segments) {
+    const SegmentId segment_id = log_.allocate_id();
+    TableSegment& segment = add_segment(segment_id, std::move(new_segment));
+    if (!needs_records) continue;
     write_segment_record(segment_id, segment);
     for (const Gxid gxid : prepared_gxids) write_intent_record(segment_id, segment, gxid);
-    if (segment.versions.get_owner() == kInvalidGxid &&
-        max_row_id > merged.stored->metadata.max_row_id) {
-      write_table_record();
-    }
   }
+  if (needs_records && is_last_row_id_removed) write_table_record();
   return true;
 }
 
@@ -271,29 +276,23 @@ std::vector<Gxid> Table::find_finished_writers(const DistributedSnapshot& snapsh
   return gxids;
 }
 
-std::shared_ptr<const TableSnapshot> Table::capture(const TransactionContext& transaction) {
+ShardSnapshot Table::capture(const TransactionContext& transaction) const {
   const DistributedSnapshot& snapshot = transaction.snapshot;
   const Gxid xmin = snapshot.running_gxids.empty() ? snapshot.xmax : snapshot.running_gxids.front();
-  if (latest_snapshot_ && max_committed_gxid_ < xmin && !writers_.contains(transaction.gxid)) {
-    return latest_snapshot_;
-  }
-  auto result = std::make_shared<TableSnapshot>();
-  result->segments.reserve(segments_.size());
-  result->key_directories = key_directories_;
-  if (key_directories_) result->segment_ids.reserve(segments_.size());
-  bool is_latest = true;
-  for (const auto& [segment_id, segment] : segments_) {
-    RowVersions::HiddenRows hidden = segment.versions.get_hidden_rows(transaction);
-    is_latest &= hidden.is_latest;
-    if (!hidden.is_whole_segment) {
-      result->segments.push_back(
-          {segment.stored->segment, std::move(hidden.positions), get_id().replica.shard_id});
-      if (key_directories_) result->segment_ids.push_back(segment_id);
-    }
-  }
-  if (is_latest) {
-    result->content_id = content_id_;
-    latest_snapshot_ = result;
+  ShardSnapshot result{catalog_.get_tree(), key_directories_, content_id_};
+  const auto apply_snapshot = [&](SegmentId segment_id) {
+    const auto entry = segments_.find(segment_id);
+    if (entry == segments_.end()) return;
+    RowVersions::HiddenRows hidden = entry->second.versions.get_hidden_rows(transaction);
+    if (hidden.is_latest) return;
+    result.content_id = 0;
+    result.segments.replace_segment(
+        catalog_.describe_segment(segment_id, *entry->second.stored, std::move(hidden)));
+  };
+  // In all other segments, the statement sees exactly the committed changes.
+  std::ranges::for_each(catalog_.list_stamped_segments(xmin), apply_snapshot);
+  if (const auto writer = writers_.find(transaction.gxid); writer != writers_.end()) {
+    std::ranges::for_each(writer->second, apply_snapshot);
   }
   return result;
 }
@@ -308,9 +307,11 @@ Table::DirectoryDemand& Table::get_directory_demand(std::span<const ColumnSchema
 bool Table::note_key_searches(std::span<const ColumnSchema> columns, UncoveredSearches searches) {
   // One search of a segment costs about as much as adding this many rows to a directory.
   constexpr uint64_t kRowsPerSearch = 32;
+  constexpr uint64_t kRowsPerSegment = 16;
   DirectoryDemand& demand = get_directory_demand(columns);
   demand.search_count += searches.search_count;
-  return demand.search_count * kRowsPerSearch >= searches.row_count &&
+  return demand.search_count * kRowsPerSearch >=
+             searches.row_count + segments_.size() * kRowsPerSegment &&
          !std::exchange(demand.is_being_built, true);
 }
 
@@ -324,7 +325,6 @@ void Table::set_key_directory(std::span<const ColumnSchema> columns,
   std::erase_if(directories, [&](const auto& each) { return each->has_columns(columns); });
   directories.push_back(std::move(directory));
   key_directories_ = std::make_shared<KeyDirectories>(std::move(directories));
-  latest_snapshot_.reset();
 }
 
 TableSegment& Table::add_segment(SegmentId segment_id, TableSegment segment) {
@@ -335,6 +335,7 @@ TableSegment& Table::add_segment(SegmentId segment_id, TableSegment segment) {
   for (const auto& [gxid, intents] : segment.versions.get_deletion_intents()) {
     writers_[gxid].insert(segment_id);
   }
+  catalog_.add_segment(segment_id, *segment.stored, segment.versions);
   return segments_.emplace(segment_id, std::move(segment)).first->second;
 }
 
@@ -342,7 +343,7 @@ void Table::remove_segment(SegmentId segment_id) {
   const auto entry = segments_.find(segment_id);
   erase_segment_records(segment_id, entry->second);
   segments_.erase(entry);
-  latest_snapshot_.reset();
+  catalog_.remove_segment(segment_id);
 }
 
 void Table::erase_segment_records(SegmentId segment_id, const TableSegment& segment) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <chrono>
 #include <map>
 #include <memory>
 #include <optional>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "storage/table/record_log.h"
+#include "storage/table/segment_catalog.h"
 #include "storage/table/table_image.h"
 #include "storage/table_snapshot.h"
 
@@ -25,15 +27,15 @@ struct TableSegment {
   std::vector<RecordId> deletion_record_ids;
   std::map<Gxid, RecordId> intent_record_ids;
   bool is_being_merged = false;
-  // The number of cleanup passes before a failed merge is tried again.
-  uint32_t merge_backoff = 0;
+  // Set by a failed merge.
+  std::optional<std::chrono::steady_clock::time_point> next_merge_time;
 };
 
-// A segment that holds the surviving rows of others.
+// A segment that holds surviving rows of others.
 struct MergedSegment {
   struct Input {
     SegmentId segment_id;
-    // By old position; kRemovedPosition for a dead row.
+    // By old position; kRemovedPosition for a row that is dead or in another output.
     std::vector<uint32_t> new_positions;
   };
 
@@ -81,19 +83,21 @@ class Table {
 
   // Finds the versions that no covered snapshot sees, and removes segments that have no others.
   void clean_up(VisibilityClassifier& classifier);
-  // Replaces the inputs, with the marks that they have now. Returns false, with nothing changed, if
-  // an abort has removed one of them.
-  bool install_merged_segment(const MergedSegment& merged);
+  // Replaces the common inputs, with the marks that they have now. Returns false, with nothing
+  // changed, if an abort has removed one of them.
+  bool install_merged_segments(std::span<const MergedSegment> outputs);
   void erase_all_records();
 
   // Returns the writers that have inserted or deleted rows and are finished in `snapshot`.
   [[nodiscard]] std::vector<Gxid> find_finished_writers(const DistributedSnapshot& snapshot) const;
   // Precondition: none of find_finished_writers() is prepared.
-  std::shared_ptr<const TableSnapshot> capture(const TransactionContext& transaction);
+  [[nodiscard]] ShardSnapshot capture(const TransactionContext& transaction) const;
 
   [[nodiscard]] TableId get_id() const { return record_.table_id; }
   std::map<SegmentId, TableSegment>& get_segments() { return segments_; }
   [[nodiscard]] const std::map<SegmentId, TableSegment>& get_segments() const { return segments_; }
+  SegmentCatalog& get_catalog() { return catalog_; }
+  [[nodiscard]] const SegmentCatalog& get_catalog() const { return catalog_; }
   // Null if there are none.
   [[nodiscard]] const std::shared_ptr<const KeyDirectories>& get_key_directories() const {
     return key_directories_;
@@ -128,6 +132,7 @@ class Table {
   TableRecord record_;
   RecordId record_id_ = kInvalidRecordId;
   std::map<SegmentId, TableSegment> segments_;
+  SegmentCatalog catalog_;
   // The segments that each undecided transaction changed. Some may have been removed since.
   std::map<Gxid, absl::btree_set<SegmentId>> writers_;
   RowLocks locks_;
@@ -142,11 +147,8 @@ class Table {
   std::shared_ptr<const KeyDirectories> key_directories_;
   std::vector<DirectoryDemand> directory_demands_;
 
-  // Identifies the committed rows, and latest_snapshot_ caches them.
+  // Identifies the committed rows.
   uint64_t content_id_;
-  std::shared_ptr<const TableSnapshot> latest_snapshot_;
-  // No committed stamp is higher.
-  Gxid max_committed_gxid_ = kInvalidGxid;
 };
 
 }  // namespace mpp

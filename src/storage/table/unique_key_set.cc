@@ -66,7 +66,6 @@ UniqueKeySet::UniqueKeySet(const TableSchema& schema, const UniqueKey& key,
       values.range = compute_range(values);
     }
   }
-  key_bounds_ = compute_key_bounds(key_columns_.at(0));
   const auto row_count = static_cast<uint32_t>(keys_.hashes.size());
   row_mask_ = static_cast<uint32_t>(std::bit_ceil(size_t{row_count} + 1) - 1);
   slots_.assign(std::bit_ceil(size_t{2} * row_count + 1), kEmptySlot);

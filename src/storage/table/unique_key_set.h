@@ -25,7 +25,7 @@ class UniqueKeySet {
   UniqueKeySet(const TableSchema& schema, const UniqueKey& key, std::vector<Vector> key_columns);
 
   [[nodiscard]] const std::vector<ColumnSchema>& get_columns() const { return column_schemas_; }
-  [[nodiscard]] SoughtKeys get_sought_keys() const { return {key_bounds_, keys_.hashes}; }
+  [[nodiscard]] LookupKeys make_lookup_keys() const { return {key_columns_.front(), keys_.hashes}; }
   [[nodiscard]] size_t get_row_count() const { return keys_.hashes.size(); }
   [[nodiscard]] uint32_t get_key_id() const { return key_id_; }
   [[nodiscard]] std::vector<Value> get_key_values(uint32_t row_index) const;
@@ -67,7 +67,6 @@ class UniqueKeySet {
   std::vector<ColumnSchema> column_schemas_;
   std::vector<Vector> key_columns_;
   NormalizedKeys keys_;
-  IntegerRange key_bounds_;
   // Open addressing. A slot has a row index in these bits, and bits of its hash in the others.
   uint32_t row_mask_ = 0;
   std::vector<uint32_t> slots_;

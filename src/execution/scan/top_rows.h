@@ -1,0 +1,46 @@
+#pragma once
+
+#include <mutex>
+#include <queue>
+#include <vector>
+
+#include "execution/operator.h"
+#include "storage/column_bounds.h"
+
+namespace mpp {
+
+// Returns what `node`, a sort with a limit or an aggregate of only minimums and maximums, requires
+// of the scan below it. Returns nothing unless only projections are in between.
+std::vector<TopRowsRequirement> derive_top_rows_requirements(const PlanNode& node);
+
+// Tracks the best rows that a scan has emitted for a TopRowsRequirement, to tell which row groups
+// cannot improve on them. Thread-safe.
+class TopRowsThreshold {
+ public:
+  // An order key, transformed so that a lower rank sorts earlier. NULL lies outside the 64 bits.
+  using Rank = Int128;
+
+  TopRowsThreshold(const ScanOperator& scan, const TopRowsRequirement& requirement);
+
+  // The index in ScanOperator::columns.
+  [[nodiscard]] size_t get_column_index() const { return column_index_; }
+  [[nodiscard]] Rank get_best_rank(const ColumnBounds& bounds) const;
+  [[nodiscard]] Rank get_best_rank(BoundsList bounds) const {
+    return get_best_rank(get_bounds(bounds, column_number_));
+  }
+  [[nodiscard]] bool is_rank_needed(Rank rank) const;
+  void add_emitted_rows(const Vector& values);
+
+ private:
+  [[nodiscard]] Rank get_null_rank() const;
+
+  const TopRowsRequirement requirement_;
+  const size_t column_index_;
+  const ColumnNumber column_number_;
+  const bool are_ties_needed_;
+  mutable std::mutex mutex_;
+  // The lowest ranks, at most `row_count` of them.
+  std::priority_queue<Rank> ranks_;
+};
+
+}  // namespace mpp

@@ -1,0 +1,259 @@
+#include "storage/table/merge_policy.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <ranges>
+
+namespace mpp {
+namespace {
+
+constexpr uint32_t kMaxSmallMergeRowCount = 8192;
+constexpr uint64_t kMaxSmallMergeByteCount = uint64_t{8} << 20;
+// A larger segment gains little from a merge, and its row ids would start to take space.
+constexpr uint32_t kMaxMergeInputRowCount = 1 << 17;
+// The fixed cost of a segment, in rows.
+constexpr uint64_t kSegmentOverheadRowCount = 8;
+// A segment is rewritten when one in this many of its rows is dead.
+constexpr uint32_t kDeadRowRatio = 4;
+// Segments with similar bounds are merged unless one has this many times the rows of the others.
+constexpr uint64_t kMaxOverlapSizeRatio = 3;
+// Sorting cannot separate the rows of a narrower range much further.
+constexpr uint64_t kMinOverlapSpan = 8;
+// These two bound the time for which one plan holds the store's lock.
+constexpr size_t kMaxOverlapSearchCount = 1024;
+constexpr size_t kMaxOverlapTestCount = 8192;
+
+struct Candidate {
+  SegmentId segment_id;
+  TableSegment* segment;
+  // Of the rows that are not dead.
+  uint64_t row_count;
+  uint64_t byte_count;
+};
+
+bool is_small(uint64_t row_count, uint64_t byte_count) {
+  return row_count <= kMaxSmallMergeRowCount && byte_count <= kMaxSmallMergeByteCount;
+}
+
+bool has_many_dead_rows(const TableSegment& segment) {
+  return uint64_t{segment.versions.get_dead_count()} * kDeadRowRatio >=
+         segment.stored->metadata.row_count;
+}
+
+bool needs_rewrite(const Candidate& candidate, const MergePolicy& policy) {
+  const SegmentMetadata& metadata = candidate.segment->stored->metadata;
+  const uint64_t dead_count = metadata.row_count - candidate.row_count;
+  if (policy.forced_design) return dead_count > 0 || metadata.design != *policy.forced_design;
+  return has_many_dead_rows(*candidate.segment) &&
+         is_small(candidate.row_count, candidate.byte_count) == (policy.size == MergeSize::kSmall);
+}
+
+bool is_mergeable(const Candidate& candidate, const MergePolicy& policy) {
+  if (candidate.row_count > kMaxMergeInputRowCount ||
+      candidate.byte_count > policy.max_byte_count / 4) {
+    return false;
+  }
+  // Rows that only old snapshots see will die together, and their segment is then just unlinked.
+  const TableSegment& segment = *candidate.segment;
+  return is_small(candidate.row_count, candidate.byte_count) ||
+         segment.versions.get_deleted_count() <= segment.stored->metadata.row_count / 2;
+}
+
+// Returns the longest run of `candidates`, which ascend by size, in which no segment is larger than
+// the others together. Each merge then at least doubles the segment of a row.
+std::span<const Candidate> choose_run(std::span<const Candidate> candidates,
+                                      const MergePolicy& policy) {
+  std::span<const Candidate> best_run;
+  for (size_t begin = 0; begin + best_run.size() < candidates.size(); ++begin) {
+    uint64_t row_count = 0;
+    uint64_t byte_count = 0;
+    for (size_t end = begin; end < candidates.size(); ++end) {
+      const size_t input_count = end - begin + 1;
+      const bool is_balanced =
+          candidates[end].row_count <= row_count + input_count * kSegmentOverheadRowCount;
+      row_count += candidates[end].row_count;
+      byte_count += candidates[end].byte_count;
+      const bool is_small_run = is_small(row_count, byte_count);
+      if (row_count > kMaxSegmentRowCount || byte_count > policy.max_byte_count ||
+          (policy.size == MergeSize::kSmall && !is_small_run)) {
+        break;
+      }
+      const bool is_acceptable =
+          policy.forced_design.has_value() ||
+          (is_balanced && is_small_run == (policy.size == MergeSize::kSmall));
+      if (is_acceptable && input_count > best_run.size()) {
+        best_run = candidates.subspan(begin, input_count);
+      }
+    }
+    if (best_run.size() >= policy.min_input_count) return best_run;
+  }
+  return {};
+}
+
+// Returns nullopt if the segment cannot be merged now.
+std::optional<Candidate> describe_candidate(Table& table, SegmentId segment_id,
+                                            const MergePolicy& policy) {
+  TableSegment& segment = table.get_segments().at(segment_id);
+  const SegmentMetadata& metadata = segment.stored->metadata;
+  const uint64_t row_count = metadata.row_count - segment.versions.get_dead_count();
+  const bool is_delayed = segment.next_merge_time && !policy.forced_design &&
+                          *segment.next_merge_time > std::chrono::steady_clock::now();
+  if (segment.is_being_merged || is_delayed || row_count == 0 ||
+      (segment.versions.get_owner() != kInvalidGxid && policy.forced_design)) {
+    return std::nullopt;
+  }
+  return Candidate{segment_id, &segment, row_count,
+                   metadata.decoded_byte_count * row_count / metadata.row_count};
+}
+
+// Returns whether the two ranges share at least half of their union.
+bool are_ranges_similar(IntegerRange left, IntegerRange right) {
+  const IntegerRange common{std::max(left.min, right.min), std::min(left.max, right.max)};
+  return common.min <= common.max && get_span(common) >= get_span(unite_ranges(left, right)) / 2;
+}
+
+bool is_overlap_candidate(const Candidate& candidate, const MergePolicy& policy) {
+  return !is_small(candidate.row_count, candidate.byte_count) &&
+         candidate.row_count < kMaxSegmentRowCount / 4 * 3 &&
+         candidate.byte_count < policy.max_byte_count / 4 * 3 &&
+         candidate.segment->versions.get_owner() == kInvalidGxid &&
+         candidate.segment->versions.get_deleted_count() <=
+             candidate.segment->stored->metadata.row_count / 2;
+}
+
+// Returns segments whose cluster column has about the range of that of `seed`, or nothing. A query
+// for any value in that range reads a row group of each, but only one of their merged segment.
+std::vector<Candidate> choose_overlapping(Table& table, const Candidate& seed,
+                                          const MergePolicy& policy) {
+  const SegmentMetadata& metadata = seed.segment->stored->metadata;
+  const ColumnNumber column = get_cluster_column(metadata.design);
+  const ColumnBounds* bounds = find_bounds(metadata.column_bounds, column);
+  std::vector<Candidate> candidates;
+  if (bounds == nullptr || get_span(bounds->range) < kMinOverlapSpan) return candidates;
+  // Every similar range contains the midpoint.
+  const int64_t midpoint = std::midpoint(bounds->range.min, bounds->range.max);
+  size_t test_count = 0;
+  table.get_catalog().get_tree().visit_segments(
+      [&](BoundsList list) {
+        return ++test_count <= kMaxOverlapTestCount &&
+               do_ranges_overlap(get_bounds(list, column).range, {midpoint, midpoint});
+      },
+      [&](const VisibleSegment& visible, BoundsList list) {
+        if (!are_ranges_similar(get_bounds(list, column).range, bounds->range)) return;
+        const auto candidate = describe_candidate(table, visible.segment_id, policy);
+        if (candidate && is_overlap_candidate(*candidate, policy) &&
+            candidate->segment->stored->metadata.column_set_hash == metadata.column_set_hash) {
+          candidates.push_back(*candidate);
+        }
+      });
+  std::ranges::sort(candidates, {}, &Candidate::row_count);
+  size_t input_count = 0;
+  uint64_t row_count = 0;
+  uint64_t byte_count = 0;
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    const bool is_balanced = candidates[index].row_count <= kMaxOverlapSizeRatio * row_count;
+    row_count += candidates[index].row_count;
+    byte_count += candidates[index].byte_count;
+    if (row_count > kMaxSegmentRowCount || byte_count > policy.max_byte_count) break;
+    if (index > 0 && (is_balanced || policy.forced_design)) input_count = index + 1;
+  }
+  candidates.resize(input_count);
+  return candidates;
+}
+
+MergePlan reserve_inputs(const Table& table, std::span<const Candidate> candidates,
+                         const MergePolicy& policy, bool may_have_two_outputs) {
+  MergePlan plan{.table_id = table.get_id()};
+  uint64_t row_count = 0;
+  for (const Candidate& candidate : candidates) {
+    candidate.segment->is_being_merged = true;
+    row_count += candidate.row_count;
+    plan.inputs.push_back({candidate.segment_id, candidate.segment->stored,
+                           candidate.segment->versions.get_dead_positions()});
+  }
+  // Equal keys then keep the order of insertion, which keeps row ids compressible.
+  std::ranges::sort(plan.inputs, {}, [](const MergePlan::Input& input) {
+    return input.stored->metadata.max_row_id;
+  });
+  plan.design = policy.forced_design.value_or(plan.inputs.back().stored->metadata.design);
+  plan.may_separate_outliers = may_have_two_outputs && row_count > kMaxSmallMergeRowCount &&
+                               candidates.front().segment->versions.get_owner() == kInvalidGxid;
+  return plan;
+}
+
+}  // namespace
+
+std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy) {
+  // Merging only equal column sets needs no knowledge of which DDL has committed.
+  std::map<std::pair<Gxid, uint64_t>, std::vector<Candidate>> groups;
+  std::optional<Candidate> rewrite;
+  std::vector<SegmentId> segment_ids = table.get_catalog().list_merge_candidates();
+  if (policy.forced_design) {
+    const auto all_ids = std::views::keys(table.get_segments());
+    segment_ids.assign(all_ids.begin(), all_ids.end());
+  }
+  size_t search_count = 0;
+  for (const SegmentId segment_id : segment_ids) {
+    const std::optional<Candidate> candidate = describe_candidate(table, segment_id, policy);
+    if (!candidate) continue;
+    const TableSegment& segment = *candidate->segment;
+    if (!rewrite && needs_rewrite(*candidate, policy)) rewrite = candidate;
+    bool needs_search = is_overlap_candidate(*candidate, policy);
+    if (needs_search && policy.size == MergeSize::kLarge &&
+        ++search_count <= kMaxOverlapSearchCount) {
+      const std::vector<Candidate> inputs = choose_overlapping(table, *candidate, policy);
+      if (!inputs.empty()) return reserve_inputs(table, inputs, policy, true);
+      needs_search = false;
+    }
+    if (is_mergeable(*candidate, policy)) {
+      groups[{segment.versions.get_owner(), segment.stored->metadata.column_set_hash}].push_back(
+          *candidate);
+    } else if (!needs_search && !has_many_dead_rows(segment)) {
+      table.get_catalog().dismiss_merge_candidate(segment_id);
+    }
+  }
+  for (auto& [key, candidates] : groups) {
+    if (candidates.size() < policy.min_input_count) continue;
+    std::ranges::stable_sort(candidates, {}, &Candidate::row_count);
+    // Merging ends because this rule lowers the number of segments, while the one above lowers the
+    // sum of their spans without raising their number.
+    if (const auto run = choose_run(candidates, policy); !run.empty()) {
+      return reserve_inputs(table, run, policy, run.size() > 2);
+    }
+  }
+  if (rewrite) return reserve_inputs(table, {&*rewrite, 1}, policy, false);
+  return std::nullopt;
+}
+
+std::vector<SegmentId> list_merge_backlog(Table& table, uint64_t max_byte_count) {
+  std::vector<TableSegment*> planned_segments;
+  const absl::Cleanup release_segments = [&] {
+    for (TableSegment* segment : planned_segments) segment->is_being_merged = false;
+  };
+  planned_segments.reserve(table.get_segments().size());
+  std::vector<SegmentId> backlog;
+  // Rewrites are listed first, because plan_merge() would search the whole table for each.
+  for (auto& [segment_id, segment] : table.get_segments()) {
+    if (segment.is_being_merged) {
+      backlog.push_back(segment_id);
+    } else if (has_many_dead_rows(segment)) {
+      segment.is_being_merged = true;
+      planned_segments.push_back(&segment);
+      backlog.push_back(segment_id);
+    }
+  }
+  for (const MergeSize size : {MergeSize::kSmall, MergeSize::kLarge}) {
+    while (const auto plan = plan_merge(table, {.size = size, .max_byte_count = max_byte_count})) {
+      for (const MergePlan::Input& input : plan->inputs) {
+        planned_segments.push_back(&table.get_segments().at(input.segment_id));
+      }
+      for (const MergePlan::Input& input : plan->inputs) backlog.push_back(input.segment_id);
+    }
+  }
+  return backlog;
+}
+
+}  // namespace mpp

@@ -1,0 +1,82 @@
+#include "storage/table/segment_catalog.h"
+
+#include <algorithm>
+
+namespace mpp {
+namespace {
+
+RowVersions::HiddenRows get_committed_view(const StoredSegment& stored,
+                                           const RowVersions& versions) {
+  return {.positions = versions.get_deleted_positions(),
+          .is_whole_segment = versions.get_owner() != kInvalidGxid ||
+                              versions.get_deleted_count() == stored.metadata.row_count};
+}
+
+}  // namespace
+
+VisibleSegment SegmentCatalog::describe_segment(SegmentId segment_id, const StoredSegment& stored,
+                                                RowVersions::HiddenRows hidden) const {
+  return {.segment = hidden.is_whole_segment ? nullptr : stored.segment,
+          .deleted_positions = std::move(hidden.positions),
+          .shard_id = shard_id_,
+          .segment_id = segment_id,
+          .row_count = stored.metadata.row_count};
+}
+
+void SegmentCatalog::add_segment(SegmentId segment_id, const StoredSegment& stored,
+                                 const RowVersions& versions) {
+  const SegmentMetadata& metadata = stored.metadata;
+  std::vector<ColumnBounds> bounds(metadata.column_bounds.size() + 1);
+  bounds.front() = {kRowIdColumn, {metadata.min_row_id, metadata.max_row_id}};
+  std::ranges::copy(metadata.column_bounds, bounds.begin() + 1);
+  tree_.insert_segment(describe_segment(segment_id, stored, get_committed_view(stored, versions)),
+                       std::move(bounds));
+  update_stamps(segment_id, versions);
+  // Cleanup visits only stamped segments, and must remove this one.
+  if (versions.get_dead_count() == metadata.row_count) set_last_stamp(segment_id, UINT64_MAX);
+}
+
+void SegmentCatalog::release_positions(SegmentId segment_id, const RowVersions& versions) {
+  if (versions.get_deleted_positions()) tree_.replace_segment({.segment_id = segment_id});
+}
+
+void SegmentCatalog::update_rows(SegmentId segment_id, const StoredSegment& stored,
+                                 const RowVersions& versions) {
+  tree_.replace_segment(describe_segment(segment_id, stored, get_committed_view(stored, versions)));
+  update_stamps(segment_id, versions);
+}
+
+void SegmentCatalog::update_stamps(SegmentId segment_id, const RowVersions& versions) {
+  Gxid last_stamp = std::max(kFrozenGxid, versions.get_owner());
+  for (const StampedPositions* stamps : {&versions.get_insertions(), &versions.get_deletions()}) {
+    if (!stamps->empty()) last_stamp = std::max(last_stamp, stamps->rbegin()->first);
+  }
+  set_last_stamp(segment_id, last_stamp);
+  merge_candidate_ids_.insert(segment_id);
+}
+
+void SegmentCatalog::remove_segment(SegmentId segment_id) {
+  tree_.erase_segment(segment_id);
+  set_last_stamp(segment_id, kFrozenGxid);
+  merge_candidate_ids_.erase(segment_id);
+}
+
+std::vector<SegmentId> SegmentCatalog::list_stamped_segments(Gxid min_gxid) const {
+  std::vector<SegmentId> segment_ids;
+  for (auto entry = segments_by_last_stamp_.lower_bound({min_gxid, 0});
+       entry != segments_by_last_stamp_.end(); ++entry) {
+    segment_ids.push_back(entry->second);
+  }
+  return segment_ids;
+}
+
+void SegmentCatalog::set_last_stamp(SegmentId segment_id, Gxid gxid) {
+  if (const auto entry = last_stamps_.extract(segment_id)) {
+    segments_by_last_stamp_.erase({entry.mapped(), segment_id});
+  }
+  if (gxid == kFrozenGxid) return;
+  last_stamps_.emplace(segment_id, gxid);
+  segments_by_last_stamp_.emplace(gxid, segment_id);
+}
+
+}  // namespace mpp

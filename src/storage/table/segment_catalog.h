@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <vector>
+
+#include "storage/segment_tree.h"
+#include "storage/table/row_versions.h"
+#include "storage/table/segment_builder.h"
+
+namespace mpp {
+
+// Indexes of a Table's segments, with which no statement and no maintenance pass has to visit all
+// of them. The table reports every change of a segment's committed state. Not thread-safe.
+class SegmentCatalog {
+ public:
+  explicit SegmentCatalog(ShardId shard_id) : shard_id_(shard_id) {}
+
+  void add_segment(SegmentId segment_id, const StoredSegment& stored, const RowVersions& versions);
+  // Call these two before and after a commit. The first drops the reference to the set of deleted
+  // positions, which the commit would otherwise have to copy.
+  void release_positions(SegmentId segment_id, const RowVersions& versions);
+  void update_rows(SegmentId segment_id, const StoredSegment& stored, const RowVersions& versions);
+  // Call after cleanup, which leaves the committed rows as they are.
+  void update_stamps(SegmentId segment_id, const RowVersions& versions);
+  void remove_segment(SegmentId segment_id);
+
+  // All segments, as a snapshot sees them that sees exactly the committed changes. Their bounds
+  // include those of kRowIdColumn.
+  [[nodiscard]] const SegmentTree& get_tree() const { return tree_; }
+  [[nodiscard]] VisibleSegment describe_segment(SegmentId segment_id, const StoredSegment& stored,
+                                                RowVersions::HiddenRows hidden) const;
+  // Returns the segments with an owner or an unfrozen stamp of at least `min_gxid`.
+  [[nodiscard]] std::vector<SegmentId> list_stamped_segments(Gxid min_gxid) const;
+
+  // The segments that have changed since compaction last dismissed them.
+  [[nodiscard]] std::vector<SegmentId> list_merge_candidates() const {
+    return {merge_candidate_ids_.begin(), merge_candidate_ids_.end()};
+  }
+  void dismiss_merge_candidate(SegmentId segment_id) { merge_candidate_ids_.erase(segment_id); }
+
+ private:
+  void set_last_stamp(SegmentId segment_id, Gxid gxid);
+
+  ShardId shard_id_;
+  SegmentTree tree_;
+  // These two have the same entries: the highest stamp of each segment, unless it is frozen.
+  absl::btree_map<SegmentId, Gxid> last_stamps_;
+  absl::btree_set<std::pair<Gxid, SegmentId>> segments_by_last_stamp_;
+  absl::btree_set<SegmentId> merge_candidate_ids_;
+};
+
+}  // namespace mpp
