@@ -56,6 +56,12 @@ class EncodedColumn::ChunkReader {
     return summary.null_count > 0 ? values : selection;
   }
 
+  IntegerStream open_integers() {
+    IntegerStream stream(reader, summary.value_count, summary.bounds);
+    stream.set_next_group_offset(next_group_offset_);
+    return stream;
+  }
+
   const Summary& summary;
   const std::shared_ptr<const char>& data;
   CompactReader reader;
@@ -78,7 +84,12 @@ class EncodedColumn::ChunkReader {
       : summary(chunk.summary),
         data(chunk.data),
         reader({chunk.data.get(), chunk.range.byte_count}, column.source_->get_name()) {
-    column.prefetch_chunk_header(group_index + 1);
+    // Chunks that were loaded by separate requests are not adjacent.
+    if (const char* next = column.prefetch_chunk_header(group_index + 1);
+        next != nullptr && next != data.get() + chunk.range.byte_count) {
+      next_group_offset_ =
+          reinterpret_cast<intptr_t>(next) - reinterpret_cast<intptr_t>(data.get());
+    }
     const uint32_t row_count = summary.value_count + summary.null_count;
     if (summary.null_count > 0) {
       read_validity(row_count);
@@ -103,6 +114,8 @@ class EncodedColumn::ChunkReader {
     reader.require(count_set_bits(validity, word_count) == summary.value_count,
                    "a validity bitmap contradicts the NULL count");
   }
+
+  ptrdiff_t next_group_offset_ = 0;
 };
 
 EncodedColumn::EncodedColumn(std::shared_ptr<const SegmentSource> source, ByteRange range,
@@ -263,11 +276,13 @@ Vector EncodedColumn::read_entries(std::span<uint32_t> codes) const {
 }
 
 // A scan alternates between many columns, whose entries and headers would each be a cache miss.
-inline void EncodedColumn::prefetch_chunk_header(uint32_t group_index) const {
-  if (group_index * kRowGroupRowCount >= row_count_) return;
-  __builtin_prefetch(chunks_.get() + group_index + 1);
+inline const char* EncodedColumn::prefetch_chunk_header(uint32_t group_index) const {
+  if (group_index * kRowGroupRowCount >= row_count_) return nullptr;
+  __builtin_prefetch(chunks_.get() + group_index + 2);
   const Chunk& chunk = chunks_[group_index];
-  if (chunk.is_loaded.load(std::memory_order_acquire)) __builtin_prefetch(chunk.data.get());
+  if (!chunk.is_loaded.load(std::memory_order_acquire)) return nullptr;
+  __builtin_prefetch(chunk.data.get());
+  return chunk.data.get();
 }
 
 Match EncodedColumn::Summary::match(const IntegerPredicate& predicate, bool accepts_null) const {
@@ -293,8 +308,7 @@ void EncodedColumn::filter_group(uint32_t group_index, const IntegerPredicate& p
   const bool has_nulls = chunk.summary.null_count > 0;
   RowSelection& values = has_nulls ? chunk.values : selection;
   if (!values.is_empty()) {
-    IntegerStream(chunk.reader, chunk.summary.value_count, chunk.summary.bounds)
-        .filter(predicate, values);
+    chunk.open_integers().filter(predicate, values);
   }
   if (has_nulls) selection.retain_values(values, chunk.validity, accepts_null);
 }
@@ -303,7 +317,7 @@ IntegerStream EncodedColumn::open_integers(uint32_t group_index) const {
   const RowSelection no_rows;
   ChunkReader chunk(*this, group_index, no_rows);
   chunk.reader.require(chunk.summary.null_count == 0, "a key index has NULLs");
-  return {chunk.reader, chunk.summary.value_count, chunk.summary.bounds};
+  return chunk.open_integers();
 }
 
 void EncodedColumn::read_codes(ChunkReader& chunk, const RowSelection& selection,
@@ -312,8 +326,7 @@ void EncodedColumn::read_codes(ChunkReader& chunk, const RowSelection& selection
   const uint32_t row_count = selection.get_row_count();
   uint32_t codes[kRowGroupRowCount + kOutputPaddingCount];
   if (!values.is_empty()) {
-    IntegerStream(chunk.reader, chunk.summary.value_count, chunk.summary.bounds)
-        .decode_narrow(values, codes);
+    chunk.open_integers().decode_narrow(values, codes);
   }
   if (values.get_row_count() < row_count) {
     uint8_t nulls[kRowGroupRowCount + 64];
@@ -342,7 +355,7 @@ void EncodedColumn::read_values(ChunkReader& chunk, const RowSelection& selectio
     collector.add_range(value_count > 0 ? chunk.summary.bounds
                                         : IntegerRange{null_value, null_value});
     if (!values.is_empty()) {
-      IntegerStream(chunk.reader, value_count, chunk.summary.bounds).decode(values, output);
+      chunk.open_integers().decode(values, output);
     }
   } else if constexpr (std::is_same_v<T, std::string_view>) {
     null_value = type_id_ == TypeId::kNumeric ? "0" : "";

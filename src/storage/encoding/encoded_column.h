@@ -116,7 +116,8 @@ class EncodedColumn : public CachedObject {
   // Returns the entries at `codes` without decoding the others, and modifies `codes`.
   [[nodiscard]] Vector read_entries(std::span<uint32_t> codes) const;
   [[nodiscard]] ByteRange get_group_range(uint32_t begin_group, uint32_t end_group) const;
-  void prefetch_chunk_header(uint32_t group_index) const;
+  // Returns the bytes of the chunk, or null if it does not exist or is not loaded.
+  const char* prefetch_chunk_header(uint32_t group_index) const;
   void read_codes(ChunkReader& chunk, const RowSelection& selection,
                   ColumnCollector& collector) const;
   template <typename T>

@@ -25,6 +25,9 @@ class IntegerStream {
   IntegerStream(CompactReader& reader, uint32_t value_count)
       : IntegerStream(reader, value_count, reader.read_range()) {}
 
+  // See PackedArray::next_group_offset.
+  void set_next_group_offset(ptrdiff_t offset) { codes_.next_group_offset = offset; }
+
   [[nodiscard]] IntegerRange get_bounds() const { return bounds_; }
   [[nodiscard]] int64_t get_value(uint32_t index) const;
   // Returns the index of the first value that is at least `value`, or `value_count`. Takes a few

@@ -64,8 +64,10 @@ HWY_INLINE void gather_codes(PackedArray array, const RowSelection& selection, V
   const size_t word_byte_count = size_t{8} * array.bit_width;
   const size_t byte_count =
       (selection.get_end_word() - selection.get_begin_word()) * word_byte_count;
-  const uint8_t* ahead =
-      array.data + (kRowGroupWordCount + selection.get_begin_word()) * word_byte_count;
+  const uint8_t* next_group = array.next_group_offset != 0
+                                  ? array.data + array.next_group_offset
+                                  : array.data + kRowGroupWordCount * word_byte_count;
+  const uint8_t* ahead = next_group + selection.get_begin_word() * word_byte_count;
   const auto visit_rows = [&]<size_t kPrefetchCount>() HWY_ATTR {
     const size_t stride = byte_count / std::max<size_t>(1, rows.size() * kPrefetchCount) + 1;
 #pragma GCC novector

@@ -2,6 +2,7 @@
 
 // SIMD kernels on bit masks and bit-packed integers, dispatched by CPU at run time.
 
+#include <cstddef>
 #include <cstdint>
 #include <cstring>
 #include <span>
@@ -28,6 +29,9 @@ constexpr uint64_t get_packed_byte_count(uint64_t code_count, uint32_t bit_width
 struct PackedArray {
   const uint8_t* data = nullptr;
   uint32_t bit_width = 0;
+  // The distance in bytes from `data` to the same column's codes in the next row group, which the
+  // kernels prefetch. 0 means that those codes follow these in memory.
+  ptrdiff_t next_group_offset = 0;
 
   [[nodiscard]] uint64_t get_code_mask() const {
     return bit_width == 64 ? ~uint64_t{0} : (uint64_t{1} << bit_width) - 1;

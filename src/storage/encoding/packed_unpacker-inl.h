@@ -29,7 +29,7 @@ using ShortCodeTag = CodeTag;
 inline constexpr CodeTag kCodeTag;
 inline constexpr uint32_t kLaneCount = hn::MaxLanes(kCodeTag);
 // Hardware prefetchers stop at page boundaries; this distance also reaches the next row group.
-inline constexpr size_t kPrefetchDistanceBytes = 8192;
+inline constexpr ptrdiff_t kPrefetchDistanceBytes = 8192;
 
 #if HWY_TARGET == HWY_AVX2
 
@@ -140,6 +140,8 @@ class WordUnpacker {
   // With four lanes, every second vector may start in the middle of a byte.
   HWY_INLINE explicit WordUnpacker(PackedArray array)
       : array_(array),
+        prefetch_offset_(array.next_group_offset != 0 ? array.next_group_offset
+                                                      : kPrefetchDistanceBytes),
         even_(array.bit_width, 0),
         odd_(array.bit_width, hn::MaxLanes(Tag()) * array.bit_width % 8) {}
 
@@ -150,13 +152,14 @@ class WordUnpacker {
 #pragma GCC unroll 16
     for (uint32_t row = 0; row < 64; row += hn::MaxLanes(Tag())) {
       const uint8_t* vector_data = data + row * array_.bit_width / 8;
-      __builtin_prefetch(vector_data + kPrefetchDistanceBytes);
+      __builtin_prefetch(vector_data + prefetch_offset_);
       visit((row % 8 == 0 ? even_ : odd_).unpack(vector_data), row);
     }
   }
 
  private:
   PackedArray array_;
+  ptrdiff_t prefetch_offset_;
   LaneUnpacker<Tag> even_, odd_;
 };
 
