@@ -5,13 +5,17 @@
 #include "common/fault_point.h"
 #include "coordinator/cluster/cluster_file.h"
 #include "coordinator/cluster/commit_pause.h"
+#include "coordinator/cluster/current_shard_map.h"
 #include "coordinator/cluster/gxid.h"
 #include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/node_requests.h"
 #include "coordinator/cluster/outcome_queue.h"
+#include "coordinator/cluster/shard_locks.h"
 #include "coordinator/cluster/shared_state.h"
 #include "coordinator/cluster/snapshot_registry.h"
 #include "coordinator/cluster/standby.h"
 #include "coordinator/cluster/transaction_wait.h"
+#include "coordinator/cluster/vote_collector.h"
 #include "host/error_boundary.h"
 
 extern "C" {
@@ -31,6 +35,8 @@ struct TransactionState {
   // Without snapshot, command id and subtransaction id. The gxid is set by the first write.
   TransactionContext context;
   LoggedGxid logged_gxid;
+  WrittenShards written_shards;
+  // The leaders of those shards and, once the votes are requested, their followers.
   std::vector<NodeIndex> participants;
   SubTransactionId last_started_subtransaction_id = TopSubTransactionId;
   // The highest id with writes that are not rolled back, or a bound above it.
@@ -83,6 +89,42 @@ TransactionContext make_context(Snapshot snapshot, CommandId command_id,
   return context;
 }
 
+void prepare_write() {
+  check_transaction_is_supported();
+  if (state.has_voted) {
+    throw Error(sqlstate::kFeatureNotSupported,
+                "distributed tables cannot be changed after the nodes have voted on the commit");
+  }
+  if (state.context.gxid != kInvalidGxid) return;
+  state.logged_gxid = assign_unique_gxid();
+  state.context.gxid = state.logged_gxid.gxid;
+  hit_fault_point("write_after_gxid");
+}
+
+ShardRoute make_route(ShardId shard_id, ReplicaLocation leader) {
+  return {{shard_id, leader.replica_id}, leader.node_index};
+}
+
+// If the leader is down and a follower is up, waits for the map in which a follower has taken over.
+WrittenShard lock_current_leader(ShardId shard_id) {
+  acquire_shard_lock(ShardLockKind::kWrite, shard_id);
+  const auto is_up = [](const ReplicaLocation& replica) { return is_node_up(replica.node_index); };
+  for (FailoverWait wait;; FailoverWait::wait_for_next_poll()) {
+    const std::shared_ptr<const ShardMap> map = get_shard_map();
+    const Shard* shard = map->find_shard(shard_id);
+    if (shard == nullptr) {
+      throw Error(
+          sqlstate::kSerializationFailure,
+          fmt::format("could not serialize access due to a concurrent split of shard {}", shard_id),
+          {}, "Retry the transaction.");
+    }
+    if (is_up(shard->replicas.front()) || std::ranges::none_of(shard->get_followers(), is_up) ||
+        wait.has_timed_out()) {
+      return {shard->replicas.front(), shard->leader_epoch};
+    }
+  }
+}
+
 void add_participant(NodeIndex node_index) {
   std::vector<uint64_t>& incarnations = state.context.incarnations;
   if (node_index < incarnations.size() && incarnations[node_index] != 0) return;
@@ -115,15 +157,12 @@ void run_phase_one() {
   // A node stores the id with its vote, and takes a coordinator that lacks it for an old disk.
   make_gxid_durable(state.logged_gxid);
   hit_fault_point("commit_before_prepare");
-  std::vector<PendingReply> votes;
-  votes.reserve(state.participants.size());
-  for (const NodeIndex index : state.participants) {
-    votes.emplace_back(index, PrepareTransaction{state.context});
-  }
-  send_queued_requests();
+  VoteCollector votes(state.written_shards);
+  state.participants = votes.list_voters();
+  votes.request_votes(state.context);
   // A node votes after its earlier requests, whatever their results, so those are checked here.
   flush_writes();
-  for (PendingReply& vote : votes) vote.await<PrepareTransactionReply>();
+  votes.await_votes();
   hit_fault_point("commit_after_votes");
   exclude_commit_pause();
   log_vote_numbers(state.participants);
@@ -188,6 +227,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
       is_in_commit_callback = event == XACT_EVENT_COMMIT;
       run_phase_two(event == XACT_EVENT_COMMIT);
       is_in_commit_callback = false;
+      release_shard_locks();
   }
 }
 
@@ -220,8 +260,25 @@ void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransac
 
 }  // namespace
 
-// Sessions write to every replica themselves, so each has the transaction's own rows.
-std::optional<ReplicaLocation> find_written_leader(ShardId /*shard_id*/) { return std::nullopt; }
+std::optional<ReplicaLocation> find_written_leader(ShardId shard_id) {
+  const auto entry = state.written_shards.find(shard_id);
+  if (entry == state.written_shards.end()) return std::nullopt;
+  return entry->second.leader;
+}
+
+ShardRoute lock_shard_leader(ShardId shard_id) {
+  const std::optional<ReplicaLocation> leader = find_written_leader(shard_id);
+  return make_route(shard_id, leader ? *leader : lock_current_leader(shard_id).leader);
+}
+
+ShardRoute register_written_shard(ShardId shard_id) {
+  if (const auto leader = find_written_leader(shard_id)) return make_route(shard_id, *leader);
+  prepare_write();
+  const WrittenShard shard = lock_current_leader(shard_id);
+  add_participant(shard.leader.node_index);
+  state.written_shards.emplace(shard_id, shard);
+  return make_route(shard_id, shard.leader);
+}
 
 TransactionContext make_read_context(Snapshot snapshot) {
   check_transaction_is_supported();
@@ -229,20 +286,9 @@ TransactionContext make_read_context(Snapshot snapshot) {
   return make_context(snapshot, snapshot->curcid, GetCurrentSubTransactionId());
 }
 
-TransactionContext make_write_context(std::span<const NodeIndex> node_indexes, CommandId command_id,
-                                      SubTransactionId subtransaction_id) {
-  check_transaction_is_supported();
-  if (state.has_voted) {
-    throw Error(sqlstate::kFeatureNotSupported,
-                "distributed tables cannot be changed after the nodes have voted on the commit");
-  }
-  if (state.context.gxid == kInvalidGxid) {
-    state.logged_gxid = assign_unique_gxid();
-    state.context.gxid = state.logged_gxid.gxid;
-    hit_fault_point("write_after_gxid");
-  }
+TransactionContext make_write_context(CommandId command_id, SubTransactionId subtransaction_id) {
+  prepare_write();
   note_subtransaction_write(state.context.gxid);
-  for (const NodeIndex index : node_indexes) add_participant(index);
   state.last_written_subtransaction_id =
       std::max(state.last_written_subtransaction_id, subtransaction_id);
   Snapshot snapshot = call_host(

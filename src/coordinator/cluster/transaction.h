@@ -3,11 +3,9 @@
 // The current transaction's part in the distributed snapshot and in two-phase commit. All functions
 // throw Error or HostError.
 
-#include <functional>
 #include <optional>
-#include <span>
 
-#include "common/shard.h"
+#include "common/shard_map.h"
 #include "common/types.h"
 #include "host/server.h"
 #include "transaction/snapshot.h"
@@ -25,10 +23,17 @@ std::optional<ReplicaLocation> find_written_leader(ShardId shard_id);
 // long as the host keeps it registered or active. Refuses SERIALIZABLE.
 TransactionContext make_read_context(Snapshot snapshot);
 
-// Returns the context for a write or row lock, and makes the nodes participants of the commit.
-// Assigns the gxid first.
-TransactionContext make_write_context(std::span<const NodeIndex> node_indexes, CommandId command_id,
-                                      SubTransactionId subtransaction_id);
+// Returns the shard's leader, after taking the shard's write lock, which defers a planned change of
+// the leader until the transaction ends. Throws kSerializationFailure if the shard has been split.
+ShardRoute lock_shard_leader(ShardId shard_id);
+
+// As lock_shard_leader(), before a write or row lock in the shard. Assigns the gxid. The
+// transaction can then commit only if that replica stays the leader, and with the votes of all
+// listed replicas.
+ShardRoute register_written_shard(ShardId shard_id);
+
+// Returns the context for a write or row lock. Precondition: the request's shards are registered.
+TransactionContext make_write_context(CommandId command_id, SubTransactionId subtransaction_id);
 
 // Waits in the host's lock manager, without an admission grant, until `gxid` has finished or has
 // ended a savepoint. If it has finished, sends its outcome to the node, ahead of the caller's

@@ -216,10 +216,12 @@ std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> 
   PlanNode input{.output_columns = scan.columns, .estimated_row_count = kAssumedRowCount};
   add_columns(input.output_columns, scan.default_columns);
   input.operation = std::move(scan);
+  const std::vector<NodeIndex> parsers =
+      reads_on_nodes ? list_data_nodes() : std::vector{kShardNodes};
   if (columns) {
-    set_write_root(plan, std::move(input), list_data_nodes(), state->rel, *columns);
+    set_write_root(plan, std::move(input), parsers, state->rel, *columns);
   } else {
-    plan.root = {ExchangeOperator{.senders = list_data_nodes(), .receivers = {kCoordinatorIndex}},
+    plan.root = {ExchangeOperator{.senders = parsers, .receivers = {kCoordinatorIndex}},
                  {std::move(input)},
                  {},
                  1};

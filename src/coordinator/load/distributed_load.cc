@@ -23,7 +23,6 @@ DistributedLoad::Target& DistributedLoad::get_target(Oid relation_oid) {
   const std::shared_ptr<const TableDescriptor> table =
       describe_table(OpenRelation(relation_oid, NoLock).get());
   Target target{{table, command_id_, duplicate_key_action_}};
-  if (table->placement == Placement::kReplicated) target.replicated_rows.emplace();
   return targets_.emplace(relation_oid, std::move(target)).first->second;
 }
 
@@ -38,7 +37,6 @@ bool DistributedLoad::make_progress() {
 
 // Only the session can wait for another transaction in a way that the deadlock detector sees.
 void DistributedLoad::write_returned_rows(const WriteReport& report) {
-  constexpr size_t kReplicatedRequestBytes = size_t{16} << 20;
   Batch rows = decode_batch(report.unwritten_rows);
   const OpenRelation relation(report.relation_oid, NoLock);
   if (report.has_violation) check_constraints(relation.get(), rows);
@@ -47,18 +45,7 @@ void DistributedLoad::write_returned_rows(const WriteReport& report) {
                 "a partition was attached to table \"{}\" during the statement",
                 RelationGetRelationName(relation.get()));
   }
-  Target& target = get_target(report.relation_oid);
-  if (!target.replicated_rows) {
-    return target.writer.write({.rows = std::move(rows), .has_more_rows = true});
-  }
-  target.replicated_rows->append_batch(std::move(rows));
-  if (target.replicated_rows->get_byte_count() >= kReplicatedRequestBytes) {
-    target.flush_replicated_rows();
-  }
-}
-
-void DistributedLoad::Target::flush_replicated_rows() {
-  if (replicated_rows->get_row_count() > 0) writer.write({.rows = replicated_rows->take_rows()});
+  get_target(report.relation_oid).writer.write({.rows = std::move(rows), .has_more_rows = true});
 }
 
 uint64_t DistributedLoad::finish() {
@@ -70,14 +57,7 @@ uint64_t DistributedLoad::finish() {
   if (is_distributed_table(relation_))
     get_target(RelationGetRelid(relation_)).row_count = row_count;
   for (auto& [relation_oid, target] : targets_) {
-    if (target.replicated_rows) {
-      target.flush_replicated_rows();
-    } else {
-      for (const NodeIndex node_index : execution_.get_written_nodes()) {
-        target.writer.adopt_buffer(node_index);
-      }
-    }
-    target.writer.finish();
+    target.writer.finish_plan_writes(execution_.get_written_nodes());
     if (duplicate_key_action_ == DuplicateKeyAction::kReportIndexBuild) continue;
     const OpenRelation relation(relation_oid, NoLock);
     call_host(

@@ -1,12 +1,10 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "coordinator/load/write_execution.h"
 #include "coordinator/table/table_writer.h"
-#include "execution/operators/batch_buffer.h"
 
 namespace mpp {
 
@@ -20,6 +18,9 @@ class DistributedLoad {
                   DuplicateKeyAction duplicate_key_action = DuplicateKeyAction::kReportViolation);
 
   [[nodiscard]] QueryId get_query_id() const { return execution_.get_query_id(); }
+  [[nodiscard]] const std::vector<NodeIndex>& get_leaf_nodes() const {
+    return execution_.get_leaf_nodes();
+  }
   // Handles what has arrived. If it returns false, there is nothing to do until the next message.
   bool make_progress();
   // Waits for the plan and flushes the nodes' buffers. Returns the number of rows of the write.
@@ -31,11 +32,7 @@ class DistributedLoad {
   // The table, or one of its partitions.
   struct Target {
     TableWriter writer;
-    // Set for a replicated table, where each request becomes a segment.
-    std::optional<BatchBuffer> replicated_rows;
     uint64_t row_count = 0;
-
-    void flush_replicated_rows();
   };
 
   Target& get_target(Oid relation_oid);

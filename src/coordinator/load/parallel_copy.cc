@@ -44,7 +44,7 @@ ParallelCopy::ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input
   const CommandId command_id = call_host([] { return GetCurrentCommandId(true); });
   load_.emplace(std::move(plan), state->rel, command_id, GetActiveSnapshot());
   const QueryId query_id = load_->get_query_id();
-  const std::vector<Address> nodes = get_node_addresses(list_data_nodes());
+  const std::vector<Address> nodes = get_node_addresses(load_->get_leaf_nodes());
   reports_ = get_session_streams().open_receiver({query_id, scan_id}, nodes, [] {});
   if (input != nullptr) {
     chunks_ =
@@ -94,7 +94,9 @@ void ParallelCopy::compute_defaults(const NodeRows& rows) {
   if (!rows.parser_index) return;
   ChunkDefaults defaults{.sequence = rows.sequence};
   encode_batch(defaults_->take_rows(), defaults.rows);
-  pending_defaults_.emplace_back(*rows.parser_index, serialize(defaults));
+  const std::vector<NodeIndex>& parsers = load_->get_leaf_nodes();
+  pending_defaults_.emplace_back(std::ranges::find(parsers, *rows.parser_index) - parsers.begin(),
+                                 serialize(defaults));
 }
 
 bool ParallelCopy::send_defaults() {
@@ -123,9 +125,10 @@ bool ParallelCopy::send_chunk() {
     }
     pending_payload_ = encode_chunk(std::move(*chunk));
   }
-  for (uint32_t attempt = 0; attempt < get_node_count(); ++attempt) {
+  const size_t parser_count = load_->get_leaf_nodes().size();
+  for (size_t attempt = 0; attempt < parser_count; ++attempt) {
     // A closed receiver belongs to a node that has failed, and whose error will arrive.
-    if (chunks_->send(next_node_index_++ % get_node_count(), *pending_payload_, 1) ==
+    if (chunks_->send(next_parser_position_++ % parser_count, *pending_payload_, 1) ==
         SendResult::kSent) {
       pending_payload_.reset();
       ++sent_chunk_count_;

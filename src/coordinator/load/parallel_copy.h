@@ -70,15 +70,16 @@ class ParallelCopy {
   // Read, but not yet accepted by a stream.
   std::optional<std::string> pending_payload_;
   uint64_t sent_chunk_count_ = 0;
-  size_t next_node_index_ = 0;
+  size_t next_parser_position_ = 0;
 
   std::map<NodeIndex, InputPosition> positions_;
   // In input order, which is therefore also the order of the sequence values.
   std::deque<std::variant<HostLines, NodeRows>> input_parts_;
   std::optional<CopyDefaults> defaults_;
   std::unique_ptr<StreamSender> defaults_stream_;
-  // Serialized ChunkDefaults that no stream has accepted yet, with their nodes.
-  std::deque<std::pair<NodeIndex, std::string>> pending_defaults_;
+  // Serialized ChunkDefaults that no stream has accepted yet, with the positions of their
+  // receivers.
+  std::deque<std::pair<size_t, std::string>> pending_defaults_;
   std::optional<std::string> header_;
   NodeIndex current_source_ = kCoordinatorIndex;
   bool is_host_input_closed_ = false;

@@ -60,6 +60,12 @@ void PlanStack::add_exchange(ExchangeOperator exchange, std::vector<ColumnId> ou
   add_operator(std::move(exchange), std::move(output_columns));
 }
 
+// In a plan that writes, kAnyNode stands for that leader.
+void PlanStack::send_to_replicated_leader(std::vector<ColumnId> output_columns) {
+  if (nodes_ != std::vector{kAnyNode})
+    add_exchange({.receivers = {kAnyNode}}, std::move(output_columns));
+}
+
 void PlanStack::finish_with_write(WriteOperator write) {
   add_operator(std::move(write), {});
   add_exchange({.receivers = {kCoordinatorIndex}}, {});

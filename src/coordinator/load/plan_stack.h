@@ -24,6 +24,8 @@ class PlanStack {
   void add_operator(Operator operation, std::vector<ColumnId> output_columns);
   // Sets the senders of `exchange`.
   void add_exchange(ExchangeOperator exchange, std::vector<ColumnId> output_columns);
+  // Adds an exchange, unless the rows are already on the leader of the replicated shard.
+  void send_to_replicated_leader(std::vector<ColumnId> output_columns);
   // Sets the root of the plan to a gather above `write`.
   void finish_with_write(WriteOperator write);
 

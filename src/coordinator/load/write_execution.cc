@@ -4,6 +4,7 @@
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/query/plan_placement.h"
+#include "coordinator/table/shard_routing.h"
 #include "host/error_boundary.h"
 
 extern "C" {
@@ -23,18 +24,28 @@ void set_transaction(PlanNode& node, const TransactionContext& transaction) {
   if (node.children.size() == 1) set_transaction(node.children[0], transaction);
 }
 
+std::vector<NodeIndex> find_leaf_nodes(const PlanNode& node, const std::vector<NodeIndex>& nodes) {
+  if (node.children.empty()) return nodes;
+  const auto* exchange = std::get_if<ExchangeOperator>(&node.operation);
+  return find_leaf_nodes(node.children[0], exchange != nullptr ? exchange->senders : nodes);
+}
+
 }  // namespace
 
 WriteExecution::WriteExecution(QueryPlan plan, CommandId command_id, Snapshot snapshot,
                                std::vector<ExternalSource> external_sources, bool is_analyzed) {
+  if (const auto* write = std::get_if<WriteOperator>(&plan.root.children.at(0).operation)) {
+    for (const ShardId shard_id : list_table_shards(write->is_replicated))
+      register_written_shard(shard_id);
+  }
   place_plan_on_leaders(plan);
+  leaf_nodes_ = find_leaf_nodes(plan.root, {});
   PlanNode& node = plan.root.children.at(0);
   const uint32_t plan_node_id = node.id;
   if (const auto* write = std::get_if<WriteOperator>(&node.operation)) {
     written_nodes_ = std::get<ExchangeOperator>(plan.root.operation).senders;
     column_count_ = std::max<size_t>(write->columns.size(), 1);
-    set_transaction(node,
-                    make_write_context(written_nodes_, command_id, GetCurrentSubTransactionId()));
+    set_transaction(node, make_write_context(command_id, GetCurrentSubTransactionId()));
   }
   query_ = DistributedQuery::start(std::make_shared<const QueryPlan>(std::move(plan)), snapshot,
                                    std::move(external_sources), is_analyzed);

@@ -23,6 +23,8 @@ class WriteExecution {
   [[nodiscard]] QueryId get_query_id() const { return query_->get_query_id(); }
   // Those that run the WriteOperator; empty if there is none.
   [[nodiscard]] const std::vector<NodeIndex>& get_written_nodes() const { return written_nodes_; }
+  // Those that run the plan's first leaf.
+  [[nodiscard]] const std::vector<NodeIndex>& get_leaf_nodes() const { return leaf_nodes_; }
   // Of the nodes that have finished.
   [[nodiscard]] uint64_t get_row_count(RowAction outcome) const {
     return row_counts_[static_cast<size_t>(outcome)];
@@ -34,6 +36,7 @@ class WriteExecution {
 
  private:
   std::vector<NodeIndex> written_nodes_;
+  std::vector<NodeIndex> leaf_nodes_;
   size_t column_count_ = 0;
   std::unique_ptr<DistributedQuery> query_;
   // Reset after the last report.

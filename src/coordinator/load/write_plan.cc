@@ -145,13 +145,14 @@ void set_write_root(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> inpu
   std::vector<ColumnId> sent_columns = columns;
   // Round-robin rows stay where they are if all nodes produce them. A NULL locator spreads them.
   if (table->placement == Placement::kRoundRobin &&
-      (is_rewrite || (copy_scan == nullptr && stack.get_nodes() != exchange.receivers))) {
+      (is_rewrite || stack.get_nodes() != exchange.receivers)) {
     exchange.is_keyed_by_locator = true;
     exchange.keys = {sent_columns.emplace_back(plan.add_column({TypeId::kInt64}))};
     constants.expressions.push_back({exchange.keys[0], make_constant({}, {TypeId::kInt64})});
   }
   if (!constants.expressions.empty()) stack.add_operator(std::move(constants), sent_columns);
   if (!exchange.keys.empty()) stack.add_exchange(std::move(exchange), columns);
+  if (write.is_replicated) stack.send_to_replicated_leader(columns);
   if (route) {
     write.partition_column = columns.emplace_back(plan.add_column(route->type));
     stack.add_operator(ProjectOperator{{{write.partition_column, std::move(*route)}}}, columns);

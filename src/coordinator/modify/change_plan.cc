@@ -49,10 +49,7 @@ bool is_scanned_in_slice(const PlanNode& node, ColumnId column_id) {
 void send_to_old_versions(PlanStack& stack, const TableDescriptor& table, ColumnId locator,
                           const std::vector<ColumnId>& columns) {
   if (table.placement == Placement::kReplicated) {
-    // Node 0 decides the conflicts of all copies.
-    if (stack.get_nodes() != std::vector<NodeIndex>{0}) {
-      stack.add_exchange({.receivers = {0}}, columns);
-    }
+    stack.send_to_replicated_leader(columns);
   } else if (!is_scanned_in_slice(stack.get_top(), locator)) {
     stack.add_exchange({.kind = ExchangeKind::kRepartition,
                         .keys = {locator},
@@ -95,11 +92,9 @@ WriteOperator make_write(Relation target, const TableDescriptor& table, const Ch
       .are_keys_unchanged = !layout.has_inserts && layout.assigned_key_columns == NIL,
       .deferred_columns = {columns.locator, columns.action}};
   append_columns(input.deferred_columns, columns.proposed_row);
-  WriteOperator write{.relation_oid = RelationGetRelid(target)};
-  if (table.placement == Placement::kReplicated) {
-    input.changed_columns = {columns.locator, claim.outcome_column, claim.origin_column};
-    append_columns(input.changed_columns, columns.new_row);
-  } else if (layout.has_new_rows) {
+  WriteOperator write{.is_replicated = table.placement == Placement::kReplicated,
+                      .relation_oid = RelationGetRelid(target)};
+  if (layout.has_new_rows) {
     write.schema = table.schema;
     write.columns = columns.new_row;
     write.violations = bind_violations(target, table, {write.columns.begin(), write.columns.end()});
@@ -120,7 +115,8 @@ void set_change_root(QueryPlan& plan, Relation target, const ChangeLayout& layou
   std::vector<NodeIndex> nodes = remove_gather(input).value_or(std::vector{kCoordinatorIndex});
   PlanStack stack(plan, std::move(input), std::move(nodes));
   // A plain INSERT has no old versions, so its rows can be claimed on any data node.
-  if (layout.has_old_rows || stack.get_nodes() != std::vector{kShardNodes}) {
+  if (layout.has_old_rows || table->placement == Placement::kReplicated ||
+      stack.get_nodes() != std::vector{kShardNodes}) {
     send_to_old_versions(stack, *table, columns.locator, input_columns);
   }
 

@@ -7,9 +7,6 @@ namespace mpp {
 
 // The columns of ClaimedInput::deferred_columns; the proposed row of an upsert follows them.
 enum DeferredColumn { kDeferredLocator, kDeferredAction, kDeferredColumnCount };
-// The nodes do not write a replicated table, so its ClaimedInput::changed_columns start with these
-// and the new row. The RETURNING list comes last for any table.
-enum ReplicatedColumn { kChangedLocator, kChangedOutcome, kChangedOrigin, kChangedColumnCount };
 
 // Turns the optimized plan of a change query into one that applies its rows to `target`:
 //

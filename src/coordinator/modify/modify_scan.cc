@@ -184,9 +184,7 @@ class Modification {
     const ModifiedTable& table = *tables_.begin()->second;
     const std::vector<int64_t>& locators = table.result.deferred_locators;
     if (host_node_->rootResultRelInfo != host_node_->resultRelInfo ||
-        locators.size() > kMaxFilterLocatorCount || call_cpp([&] {
-          return describe_table(table.input.target)->placement == Placement::kReplicated;
-        })) {
+        locators.size() > kMaxFilterLocatorCount) {
       return nullptr;
     }
     return make_locator_filter(static_cast<int>(table.range_table_index), locators);

@@ -44,6 +44,7 @@ class NodeAttempt {
         result_(result) {}
 
   void run(QueryPlan plan, std::vector<ExternalSource> sources, bool is_analyzed) {
+    std::vector<NodeIndex> buffering_nodes;
     {
       WriteExecution execution(std::move(plan), input_.executor->es_output_cid,
                                input_.executor->es_snapshot, std::move(sources), is_analyzed);
@@ -55,20 +56,14 @@ class NodeAttempt {
       }
       if (is_analyzed) result_.statistics = execution.collect_statistics();
       count_rows(execution);
-      if (layout_.has_new_rows && !is_replicated()) {
-        for (const NodeIndex node_index : execution.get_written_nodes()) {
-          writer_.adopt_buffer(node_index);
-        }
-      }
+      if (layout_.has_new_rows) buffering_nodes = execution.get_written_nodes();
     }
     hit_fault_point("modification_after_plan");
-    write_or_roll_back([this] { writer_.finish(); });
+    write_or_roll_back([&] { writer_.finish_plan_writes(buffering_nodes); });
     if (!deferred_rows_.empty()) wait_or_roll_back([this] { lock_deferred_rows(); });
   }
 
  private:
-  [[nodiscard]] bool is_replicated() const { return table_->placement == Placement::kReplicated; }
-
   // The nodes have locked rows in no order, so a wait could close a cycle that PostgreSQL's own
   // order avoids. The rollback breaks it, and the host executor then locks in order.
   static void wait_or_roll_back(absl::FunctionRef<void()> wait) {
@@ -94,11 +89,9 @@ class NodeAttempt {
       throw RollbackRequest{kKeyConflictReason};
     }
     if (!report.deferred_rows.empty()) add_deferred_rows(decode_batch(report.deferred_rows));
-    if (report.changed_rows.empty()) return;
-    const Batch rows = decode_batch(report.changed_rows);
-    std::span<const Vector> columns = rows.columns;
-    if (is_replicated()) columns = columns.subspan(write_replicated_rows(rows));
-    if (input_.returned_rows != nullptr) input_.returned_rows->append_rows(columns);
+    if (!report.changed_rows.empty() && input_.returned_rows != nullptr) {
+      input_.returned_rows->append_rows(decode_batch(report.changed_rows).columns);
+    }
   }
 
   void add_deferred_rows(const Batch& rows) {
@@ -110,9 +103,9 @@ class NodeAttempt {
       throw RollbackRequest{"concurrent changes of too many rows"};
     }
     for (uint32_t row = 0; row < rows.row_count; ++row) {
-      const int64_t locator = read_locator(rows.columns[kDeferredLocator], row);
+      const int64_t locator = read_integer(rows.columns[kDeferredLocator], row);
       const auto action = static_cast<RowAction>(read_integer(rows.columns[kDeferredAction], row));
-      deferred_rows_[{get_locator_node(locator), action}].push_back(locator);
+      deferred_rows_[{get_locator_shard(locator), action}].push_back(locator);
     }
     if (layout_.is_upsert) {
       input_.proposed_rows->append_rows(std::span(rows.columns).subspan(kDeferredColumnCount));
@@ -121,42 +114,6 @@ class NodeAttempt {
 
   static int64_t read_integer(const Vector& column, uint32_t row) {
     return std::get<int64_t>(column.get_value(row));
-  }
-
-  // The rows of a replicated table are identified as those of node 0, whichever node was read.
-  [[nodiscard]] int64_t read_locator(const Vector& column, uint32_t row) const {
-    const int64_t locator = read_integer(column, row);
-    return is_replicated() ? get_locator_row_id(locator) : locator;
-  }
-
-  // Node 0 has marked the old versions. Returns the number of columns that describe the changes.
-  size_t write_replicated_rows(const Batch& rows) {
-    RowChanges changes;
-    std::vector<uint32_t> new_rows;
-    for (uint32_t row = 0; row < rows.row_count; ++row) {
-      const auto outcome = static_cast<RowAction>(read_integer(rows.columns[kChangedOutcome], row));
-      RowVersion version;
-      if (removes_version(outcome)) {
-        version = {read_locator(rows.columns[kChangedLocator], row),
-                   read_integer(rows.columns[kChangedOrigin], row)};
-      }
-      if (outcome == RowAction::kDelete) {
-        changes.deleted_locators.push_back(version.locator);
-        continue;
-      }
-      new_rows.push_back(row);
-      changes.replaced_versions.push_back(version);
-    }
-    const size_t width = layout_.has_new_rows ? table_->schema.columns.size() : 0;
-    changes.rows.row_count = new_rows.size();
-    for (size_t index = 0; index < width; ++index) {
-      changes.rows.columns.push_back(
-          select_rows(rows.columns[kChangedColumnCount + index], new_rows));
-      changes.rows.columns.back().type_id = table_->schema.columns[index].type.id;
-    }
-    if (!new_rows.empty()) check_constraints(input_.target, changes.rows);
-    write_or_roll_back([&] { writer_.write(std::move(changes)); });
-    return kChangedColumnCount + width;
   }
 
   void count_rows(const WriteExecution& execution) {
@@ -210,7 +167,7 @@ class NodeAttempt {
   const std::shared_ptr<const TableDescriptor> table_;
   TableWriter writer_;
   AttemptResult& result_;
-  std::map<std::pair<NodeIndex, RowAction>, std::vector<int64_t>> deferred_rows_;
+  std::map<std::pair<ShardId, RowAction>, std::vector<int64_t>> deferred_rows_;
   size_t deferred_row_count_ = 0;
 };
 

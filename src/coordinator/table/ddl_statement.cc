@@ -5,7 +5,6 @@
 #include "coordinator/table/column_type_change.h"
 #include "coordinator/table/logical_decoding.h"
 #include "coordinator/table/placement_rules.h"
-#include "coordinator/table/storage_file.h"
 #include "coordinator/table/table_storage.h"
 #include "host/host_objects.h"
 
@@ -231,14 +230,14 @@ void DdlStatement::finish() {
 }
 
 void prepare_object_drop(const ObjectAddress& object) {
-  if (object.classId == DatabaseRelationId) drop_storages(list_database_storages(object.objectId));
+  if (object.classId == DatabaseRelationId) drop_database_storages(object.objectId);
   if (object.classId != RelationRelationId ||
       !can_have_placement(get_relation_kind(object.objectId))) {
     return;
   }
   const OpenRelation table(object.objectId, NoLock);
   if (object.objectSubId == 0) {
-    if (is_distributed_table(table.get())) drop_storages({read_storage_id(table.get())});
+    if (is_distributed_table(table.get())) drop_table_storage(table.get());
   } else if (is_distributed_table(table.get()) || is_partitioned(table.get())) {
     prepare_column_drop(table.get(), static_cast<ColumnNumber>(object.objectSubId));
   }

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "coordinator/table/key_lookup.h"
+#include "coordinator/table/shard_routing.h"
 #include "host/datum_conversion.h"
 #include "host/host_objects.h"
 
@@ -37,7 +38,7 @@ bool is_column_equality(Relation index, const ScanKeyData& key) {
          });
 }
 
-// Asks the one node that decides the key, and waits for its undecided writers.
+// Asks the leader of the key's shard, and waits for its undecided writers.
 std::vector<ItemPointerData> search_unique_key(IndexScanDesc scan, const TableDescriptor& table,
                                                const UniqueKey& key) {
   Batch keys{.row_count = 1};
@@ -49,7 +50,7 @@ std::vector<ItemPointerData> search_unique_key(IndexScanDesc scan, const TableDe
     keys.columns.push_back(builder.finish());
   }
   const std::optional<int64_t> locator =
-      find_key_holders(table, key, locate_keys(table, key, keys).front(), keys).front();
+      find_key_holders(table, key, route_keys(table, key, keys).front(), keys).front();
   if (!locator) return {};
   return {make_item_pointer(*locator)};
 }

@@ -10,13 +10,9 @@
 
 namespace mpp {
 
-// Returns the node that decides each key. `keys` has the columns of `key`.
-std::vector<NodeIndex> locate_keys(const TableDescriptor& table, const UniqueKey& key,
-                                   const Batch& keys);
-
 // Returns the locator of the live row with each key, after waiting for undecided writers.
 std::vector<std::optional<int64_t>> find_key_holders(const TableDescriptor& table,
-                                                     const UniqueKey& key, NodeIndex node_index,
+                                                     const UniqueKey& key, ShardId shard_id,
                                                      const Batch& keys);
 
 }  // namespace mpp

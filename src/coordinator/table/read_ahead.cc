@@ -2,9 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "coordinator/table/table_descriptor.h"
 #include "host/host_objects.h"
 
 extern "C" {
+#include "catalog/pg_operator_d.h"
 #include "executor/executor.h"
 }
 
@@ -13,6 +15,13 @@ namespace {
 
 constexpr size_t kMaxBatchRowCount = 8192;
 constexpr size_t kMaxBatchBytes = size_t{8} << 20;
+
+// The order of ctids can differ between sessions, but that of their locators does not.
+int compare_locators(Datum left, Datum right, SortSupport /*support*/) {
+  const int64_t left_locator = get_row_locator(*DatumGetItemPointer(left));
+  const int64_t right_locator = get_row_locator(*DatumGetItemPointer(right));
+  return left_locator < right_locator ? -1 : static_cast<int>(left_locator > right_locator);
+}
 
 class ReadAhead;
 absl::flat_hash_map<PlanState*, ReadAhead*> instances;
@@ -67,6 +76,10 @@ class ReadAhead {
     sort_ = tuplesort_begin_heap(ExecGetResultType(source_), static_cast<int>(column_count),
                                  columns, operators, collations, are_nulls_first,
                                  maintenance_work_mem, nullptr, TUPLESORT_NONE);
+    for (size_t index = 0; index < column_count; ++index) {
+      if (operators[index] != TIDLessOperator) continue;
+      reinterpret_cast<TuplesortPublic*>(sort_)->sortKeys[index].comparator = compare_locators;
+    }
     for (TupleTableSlot* slot = read_source_(source_); !TupIsNull(slot);
          slot = read_source_(source_)) {
       tuplesort_puttupleslot(sort_, slot);

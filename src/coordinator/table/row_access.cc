@@ -43,6 +43,11 @@ bool has_current_status(const CachedRow* row) {
          (row->held_mode > RowLockMode::kKeyShare || is_own_transaction(row->result.creator_gxid));
 }
 
+// Returns false if `gxid` is still running. Otherwise tells its outcome to the leader of the row.
+bool settle_if_finished(Gxid gxid, int64_t locator) {
+  return wait_for_transaction(gxid, lock_shard_leader(get_locator_shard(locator)).node_index, true);
+}
+
 // Reads the version's current status. `snapshot` is an MVCC snapshot or SnapshotSelf.
 bool is_row_visible(RowCache& cache, int64_t locator, Snapshot snapshot) {
   const bool is_mvcc = IsMVCCSnapshot(snapshot);
@@ -55,7 +60,7 @@ bool is_row_visible(RowCache& cache, int64_t locator, Snapshot snapshot) {
       return is_mvcc && row.command_id >= snapshot->curcid;
     if (is_mvcc && !is_finished_in_snapshot(row.gxid, snapshot)) return true;
     if (row.status != RowStatus::kBlocked) return false;
-    if (!wait_for_transaction(row.gxid, get_locator_node(locator), true)) return true;
+    if (!settle_if_finished(row.gxid, locator)) return true;
   }
 }
 
@@ -105,11 +110,10 @@ TM_Result lock_version(Relation relation, RowCache& cache, int64_t& locator,
 
     if (is_reply_fresh && row != nullptr) {
       const RowResult conflict = row->result;
-      const NodeIndex node_index = get_locator_node(first_locator);
       if (request.wait_policy == LockWaitBlock) {
-        waiter.wait_for_holder(node_index, conflict);
+        waiter.wait_for_holder(get_locator_shard(first_locator), conflict);
         hit_fault_point("row_lock_after_wait");
-      } else if (!wait_for_transaction(conflict.gxid, node_index, true)) {
+      } else if (!settle_if_finished(conflict.gxid, first_locator)) {
         if (request.wait_policy == LockWaitSkip) return TM_WouldBlock;
         throw_error("55P03", "could not obtain lock on row in relation \"{}\"",
                     RelationGetRelationName(relation));
@@ -188,7 +192,7 @@ void read_new_rows_ahead(RowCache& cache, const ItemPointerData& item_pointer) {
   constexpr size_t kRowCount = 256;
   std::vector<int64_t> locators;
   for (const int64_t locator : list_following_locators(cache.get_table(), item_pointer)) {
-    if (locators.empty() || get_locator_node(locator) == get_locator_node(locators.front()))
+    if (locators.empty() || get_locator_shard(locator) == get_locator_shard(locators.front()))
       locators.push_back(locator);
     if (locators.size() == kRowCount) break;
   }
@@ -273,7 +277,7 @@ void insert_speculatively(Relation relation, TupleTableSlot* slot, CommandId com
   intercept_indexes(relation);
   describe_new_row(relation, slot, InvalidTransactionId);
   if (const auto prepared = take_prepared_upsert(relation, true)) {
-    slot->tts_tid = make_item_pointer(prepared->locator);
+    slot->tts_tid = call_cpp([&] { return make_item_pointer(prepared->locator); });
     return;
   }
   call_cpp([&] { set_speculative_conflict(try_insert_row(relation, command_id, slot)); });

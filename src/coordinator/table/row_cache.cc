@@ -5,7 +5,7 @@
 #include "common/batch_codec.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/transaction.h"
-#include "coordinator/table/key_lookup.h"
+#include "coordinator/table/shard_routing.h"
 #include "coordinator/table/write_buffer.h"
 #include "host/host_objects.h"
 
@@ -44,7 +44,8 @@ CachedRow* RowCache::find_row(int64_t locator) {
   return found == rows_.end() ? nullptr : &found->second;
 }
 
-AcquireRowLocks RowCache::make_message(NodeIndex node_index, const RowRequest& request) {
+std::pair<ShardRoute, TransactionContext> RowCache::prepare_request(ShardId shard_id,
+                                                                    const RowRequest& request) {
   // A row is read while the caller relies on other entries, so a read evicts them later than a
   // lock.
   if (cached_byte_count > (request.mode ? 1 : 2) * kMaxCacheBytes) {
@@ -54,26 +55,31 @@ AcquireRowLocks RowCache::make_message(NodeIndex node_index, const RowRequest& r
     }
     cached_byte_count = 0;
   }
-  return {.transaction = request.mode ? make_write_context({&node_index, 1}, request.command_id,
-                                                           GetCurrentSubTransactionId())
-                                      : make_lookup_context(),
-          .schema = table_->schema,
-          .options = {request.mode.value_or(RowLockMode{}), request.is_newest_version_requested,
-                      request.announces_update},
-          .stops_at_conflict = request.stops_at_conflict && request.mode,
-          .may_be_removed = request.may_be_removed};
+  if (!request.mode) return {lock_shard_leader(shard_id), make_lookup_context()};
+  return {register_written_shard(shard_id),
+          make_write_context(request.command_id, GetCurrentSubTransactionId())};
 }
 
 size_t RowCache::request_rows(std::span<const int64_t> locators, const RowRequest& request) {
-  const NodeIndex node_index = get_locator_node(locators.front());
-  AcquireRowLocks message = make_message(node_index, request);
-  for (const int64_t locator : locators) message.row_ids.push_back(get_locator_row_id(locator));
-  ControlBody body = request.mode
-                         ? ControlBody(std::move(message))
-                         : ReadRowVersions{message.transaction, message.replica, message.schema,
-                                           message.row_ids, request.is_newest_version_requested};
-  return store_reply(PendingReply(node_index, std::move(body)).await<RowVersionsReply>(), locators,
-                     request);
+  auto [leader, transaction] = prepare_request(get_locator_shard(locators.front()), request);
+  std::vector<RowId> row_ids(locators.size());
+  std::ranges::transform(locators, row_ids.begin(), get_locator_row_id);
+  ControlBody message;
+  if (request.mode) {
+    message = AcquireRowLocks{
+        .transaction = std::move(transaction),
+        .replica = leader.replica,
+        .schema = table_->schema,
+        .row_ids = std::move(row_ids),
+        .options = {*request.mode, request.is_newest_version_requested, request.announces_update},
+        .stops_at_conflict = request.stops_at_conflict,
+        .may_be_removed = request.may_be_removed};
+  } else {
+    message = ReadRowVersions{std::move(transaction), leader.replica, table_->schema,
+                              std::move(row_ids), request.is_newest_version_requested};
+  }
+  return store_reply(PendingReply(leader.node_index, std::move(message)).await<RowVersionsReply>(),
+                     locators, request);
 }
 
 KeyLookup RowCache::request_key(const UniqueKeyFilter& condition, const RowRequest& request,
@@ -85,17 +91,19 @@ KeyLookup RowCache::request_key(const UniqueKeyFilter& condition, const RowReque
     if (row.result.status == RowStatus::kOk && row.held_mode >= request.mode)
       return {holder->second};
   }
-  const NodeIndex node_index = locate_keys(*table_, condition.key, condition.values).front();
-  AcquireRowLocks message = make_message(node_index, request);
-  message.options.is_newest_version_requested = false;
-  const auto reply =
-      PendingReply(node_index,
-                   LockRowByKey{std::move(message.transaction), message.replica,
-                                std::move(message.schema), key.first, key.second, message.options})
-          .await<RowVersionsReply>();
+  const ShardId shard_id = route_keys(*table_, condition.key, condition.values).front();
+  auto [leader, transaction] = prepare_request(shard_id, request);
+  LockRowByKey message{
+      std::move(transaction),
+      leader.replica,
+      table_->schema,
+      key.first,
+      key.second,
+      {.mode = request.mode.value(), .has_update_intent = request.announces_update}};
+  const auto reply = PendingReply(leader.node_index, std::move(message)).await<RowVersionsReply>();
   if (reply.results.empty()) return {.is_absent = reply.is_key_absent};
   const RowResult& result = reply.results.front();
-  const int64_t locator = make_row_locator(node_index, result.row_id);
+  const int64_t locator = make_row_locator(shard_id, result.row_id);
   store_reply(reply, {&locator, 1}, request);
   // An older snapshot may also see the row whose deletion made the key free for this transaction.
   const bool may_see_duplicate_key =
@@ -108,7 +116,7 @@ KeyLookup RowCache::request_key(const UniqueKeyFilter& condition, const RowReque
 
 size_t RowCache::store_reply(const RowVersionsReply& reply, std::span<const int64_t> locators,
                              const RowRequest& request) {
-  const NodeIndex node_index = get_locator_node(locators.front());
+  const ShardId shard_id = get_locator_shard(locators.front());
   const auto batch = std::make_shared<const Batch>(decode_batch(reply.rows));
   if (reply.results.size() != locators.size() || batch->row_count != locators.size()) {
     throw_error(sqlstate::kProtocolViolation, "a data node returned {} of {} requested rows",
@@ -120,7 +128,7 @@ size_t RowCache::store_reply(const RowVersionsReply& reply, std::span<const int6
   size_t first_blocked_index = locators.size();
   for (uint32_t index = 0; index < locators.size(); ++index) {
     const RowResult& result = reply.results[index];
-    const int64_t locator = make_row_locator(node_index, result.row_id);
+    const int64_t locator = make_row_locator(shard_id, result.row_id);
     if (locator != locators[index]) {
       CachedRow& old_row = rows_[locators[index]];
       old_row.result.status = RowStatus::kUpdated;

@@ -10,6 +10,7 @@
 #include <optional>
 #include <span>
 
+#include "common/shard_map.h"
 #include "coordinator/table/key_condition.h"
 #include "coordinator/table/row_slot.h"
 #include "coordinator/table/table_descriptor.h"
@@ -62,7 +63,7 @@ class RowCache {
   // The result is valid until the next request.
   CachedRow* find_row(int64_t locator);
   // One round trip. Returns the index of the first blocked row, or else the row count.
-  // Precondition: the rows are on one node.
+  // Precondition: the rows are in one shard.
   size_t request_rows(std::span<const int64_t> locators, const RowRequest& request);
   // One round trip. Returns the row with the key that the active snapshot sees. With
   // `may_be_stale`, a row that is already locked needs no round trip, but may have been updated
@@ -75,7 +76,9 @@ class RowCache {
   void store_row(const CachedRow& row, int64_t locator, TupleTableSlot* slot) const;
 
  private:
-  AcquireRowLocks make_message(NodeIndex node_index, const RowRequest& request);
+  // Returns the shard's leader, and the context of a request to it.
+  static std::pair<ShardRoute, TransactionContext> prepare_request(ShardId shard_id,
+                                                                   const RowRequest& request);
   size_t store_reply(const RowVersionsReply& reply, std::span<const int64_t> locators,
                      const RowRequest& request);
 

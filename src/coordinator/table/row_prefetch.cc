@@ -103,8 +103,8 @@ class RowLockPrefetcher : public Prefetcher {
     ItemPointerData item_pointer{};
   };
 
-  // Requests the next rows that are on one node. Locks are taken in the order of the rows, and none
-  // beyond a conflict, for which the host waits when it reaches that row.
+  // Requests the next rows that are in one shard. Locks are taken in the order of the rows, and
+  // none beyond a conflict, for which the host waits when it reaches that row.
   void request_next_rows(size_t first_index) {
     const LockTarget* target = rows_[first_index].target;
     RowCache& cache = RowCache::get(target->relation);
@@ -112,7 +112,7 @@ class RowLockPrefetcher : public Prefetcher {
     for (const PendingRow& row : std::span(rows_).subspan(first_index)) {
       if (row.target != target || locators.size() == window_row_count_) break;
       const int64_t locator = resolve_item_pointer(cache.get_table(), row.item_pointer);
-      if (!locators.empty() && get_locator_node(locator) != get_locator_node(locators[0])) break;
+      if (!locators.empty() && get_locator_shard(locator) != get_locator_shard(locators[0])) break;
       locators.push_back(locator);
     }
     note_row_lock_request(*target->request.mode, locators.size());
@@ -124,15 +124,15 @@ class RowLockPrefetcher : public Prefetcher {
                                    kMinWindowRowCount, kMaxWindowRowCount);
   }
 
-  // MERGE keeps the order of its source, in which the nodes alternate.
+  // MERGE keeps the order of its source, in which the shards alternate.
   void request_merged_rows(size_t first_index) {
     prefetched_count_ = rows_.size();
-    std::map<std::pair<const LockTarget*, NodeIndex>, std::vector<int64_t>> groups;
+    std::map<std::pair<const LockTarget*, ShardId>, std::vector<int64_t>> groups;
     for (const PendingRow& row : std::span(rows_).subspan(first_index)) {
       if (row.target == nullptr) continue;
       const int64_t locator =
           resolve_item_pointer(*describe_table(row.target->relation), row.item_pointer);
-      groups[{row.target, get_locator_node(locator)}].push_back(locator);
+      groups[{row.target, get_locator_shard(locator)}].push_back(locator);
     }
     for (auto& [group, locators] : groups) {
       const LockTarget& target = *group.first;
@@ -182,7 +182,7 @@ bool has_only_constants(const List* targets) {
   return true;
 }
 
-// Statements that lock their rows in ctid order cannot deadlock with each other.
+// Statements that lock their rows in the order of their locators cannot deadlock with each other.
 void prefetch_for_modification(ModifyTableState* node) {
   if (node->operation == CMD_INSERT) return install_upsert_prefetch(node);
   LockPlan plan{.table_oid_column = static_cast<AttrNumber>(node->mt_resultOidAttno),

@@ -121,7 +121,7 @@ void lock_rows_in_order(Relation relation, std::vector<int64_t> locators,
     }
     const CachedRow* row = cache.find_row(remaining.front());
     if (row->result.status != RowStatus::kBlocked) row = cache.find_row(row->successor_locator);
-    waiter->wait_for_holder(get_locator_node(remaining.front()), RowResult(row->result));
+    waiter->wait_for_holder(get_locator_shard(remaining.front()), RowResult(row->result));
   }
 }
 
@@ -143,7 +143,7 @@ RowWaiter::~RowWaiter() {
   if (queue_tag_) UnlockTuple(relation_, &*queue_tag_, ExclusiveLock);
 }
 
-void RowWaiter::wait_for_holder(NodeIndex node_index, const RowResult& conflict) {
+void RowWaiter::wait_for_holder(ShardId shard_id, const RowResult& conflict) {
   const TimeoutId timeout_id = get_deadlock_check_timeout();
   absl::Cleanup restore_timeouts = [timeout_id, timeout_ms = DeadlockTimeout] {
     DeadlockTimeout = timeout_ms;
@@ -160,11 +160,11 @@ void RowWaiter::wait_for_holder(NodeIndex node_index, const RowResult& conflict)
         DeadlockTimeout);
   }
   if (!queue_tag_ && can_queue(mode_)) {
-    ItemPointerData tag = make_item_pointer(make_row_locator(node_index, conflict.origin));
+    ItemPointerData tag = make_item_pointer(make_row_locator(shard_id, conflict.origin));
     call_host([&] { LockTuple(relation_, &tag, ExclusiveLock); });
     queue_tag_ = tag;
   }
-  wait_for_writer(conflict.gxid, node_index);
+  wait_for_writer(conflict.gxid, lock_shard_leader(shard_id).node_index);
 }
 
 }  // namespace mpp

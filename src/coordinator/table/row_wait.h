@@ -22,7 +22,7 @@ void reset_row_lock_requests();
 // which it blocked on the node should be sent again.
 void wait_for_writer(Gxid gxid, NodeIndex node_index);
 
-// Locks rows of one node in ascending order, waiting for each conflict. Skips rows that are gone.
+// Locks rows of one shard in ascending order, waiting for each conflict. Skips rows that are gone.
 // Without a mode, only waits for the transactions that are changing the rows.
 void lock_rows_in_order(Relation relation, std::vector<int64_t> locators,
                         const RowRequest& request);
@@ -50,7 +50,7 @@ class RowWaiter {
   ~RowWaiter();
 
   // Returns when the request that was answered with `conflict` should be sent again.
-  void wait_for_holder(NodeIndex node_index, const RowResult& conflict);
+  void wait_for_holder(ShardId shard_id, const RowResult& conflict);
 
  private:
   Relation relation_;

@@ -26,25 +26,23 @@ namespace {
 
 post_parse_analyze_hook_type next_analyze_hook;
 
-// Returns nullopt if the relation is not a distributed table.
-std::optional<StorageId> find_storage_id(Oid relation_oid) {
+// Returns null if the relation is not a distributed table.
+std::shared_ptr<const TableDescriptor> find_table(Oid relation_oid) {
   Relation relation = call_host([&] { return try_relation_open(relation_oid, AccessShareLock); });
-  if (relation == nullptr) return std::nullopt;
-  std::optional<StorageId> storage_id;
-  if (is_distributed_table(relation)) storage_id = describe_table(relation)->schema.storage_id;
+  if (relation == nullptr) return nullptr;
+  std::shared_ptr<const TableDescriptor> table;
+  if (is_distributed_table(relation)) table = describe_table(relation);
   call_host([&] { relation_close(relation, AccessShareLock); });
-  return storage_id;
+  return table;
 }
 
-// Returns one entry per node, or none if the relation is not a distributed table.
-std::vector<StorageSize> measure_on_nodes(Oid relation_oid) {
-  const std::optional<StorageId> storage_id = find_storage_id(relation_oid);
-  if (!storage_id) return {};
-  std::vector<StorageSize> node_sizes;
-  for (const auto& sizes : request_storage_sizes({*storage_id})) {
-    node_sizes.push_back(sizes.empty() ? StorageSize{} : sizes.front());
-  }
-  return node_sizes;
+// Returns no entry if the relation is not a distributed table.
+std::map<NodeIndex, StorageSize> measure_on_nodes(Oid relation_oid) {
+  const std::shared_ptr<const TableDescriptor> table = find_table(relation_oid);
+  if (!table) return {};
+  return measure_node_sizes(*table, table->placement == Placement::kReplicated
+                                        ? ReplicaSelection::kAll
+                                        : ReplicaSelection::kOnePerShard);
 }
 
 // A row's node is a hash of its key, so the figures per node say more than the host's public sizes.
@@ -61,9 +59,8 @@ bool can_see_node_figures(Oid relation_oid) {
 
 void write_node_sizes(RowWriter write_row, Oid relation_oid) {
   if (!can_see_node_figures(relation_oid)) return;
-  NodeIndex node_index = 0;
-  for (const StorageSize& size : measure_on_nodes(relation_oid)) {
-    write_row({make_node_name(node_index++), UInt64GetDatum(size.row_count),
+  for (const auto& [node_index, size] : measure_on_nodes(relation_oid)) {
+    write_row({make_node_name(node_index), UInt64GetDatum(size.row_count),
                UInt64GetDatum(size.byte_count), UInt64GetDatum(size.segment_count),
                UInt64GetDatum(size.dead_row_count)});
   }
@@ -74,9 +71,9 @@ void write_storage_usage(RowWriter write_row, Oid relation_oid) {
   if (!can_see_node_figures(relation_oid)) return;
   GetStorageUsage request;
   if (OidIsValid(relation_oid)) {
-    const std::optional<StorageId> storage_id = find_storage_id(relation_oid);
-    if (!storage_id) return;
-    request.storage_ids = {*storage_id};
+    const std::shared_ptr<const TableDescriptor> table = find_table(relation_oid);
+    if (!table) return;
+    request.storage_ids = {table->schema.storage_id};
   }
   for (const auto& [node_index, reply] : request_from_available_nodes(request)) {
     const auto& usage = std::get<GetStorageUsageReply>(reply);
@@ -89,9 +86,9 @@ void write_storage_usage(RowWriter write_row, Oid relation_oid) {
 // Counts every copy of a replicated table.
 Datum get_size(FunctionCallInfo call, PGFunction get_local_size) {
   const int64 byte_count = call_cpp([&] {
-    const std::vector<StorageSize> sizes = measure_on_nodes(DatumGetObjectId(call->args[0].value));
+    const auto sizes = measure_on_nodes(DatumGetObjectId(call->args[0].value));
     int64 total = sizes.empty() ? -1 : 0;
-    for (const StorageSize& size : sizes) total += static_cast<int64>(size.byte_count);
+    for (const auto& [node_index, size] : sizes) total += static_cast<int64>(size.byte_count);
     return total;
   });
   return byte_count >= 0 ? Int64GetDatum(byte_count) : get_local_size(call);

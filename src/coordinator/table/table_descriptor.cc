@@ -8,6 +8,7 @@
 #include "coordinator/table/storage_file.h"
 #include "host/datum_conversion.h"
 #include "host/host_objects.h"
+#include "storage/locator_dictionary.h"
 
 extern "C" {
 #include "access/htup_details.h"
@@ -25,6 +26,9 @@ namespace {
 
 // Offsets 0 and those from 0xFFFD up are reserved, so a ctid holds 32 + 15 bits.
 constexpr int kOffsetBits = 15;
+
+// Lasts as long as the session, so that a ctid stays valid for the session's later transactions.
+LocatorDictionary locator_dictionary;
 
 absl::flat_hash_map<Oid, std::shared_ptr<const TableDescriptor>> descriptors;
 uint64_t invalidation_count = 0;
@@ -67,6 +71,7 @@ TableDescriptor build_descriptor(Relation relation) {
     table.placement = Placement::kReplicated;
   } else if (!labels.distribution_columns.empty()) {
     table.placement = Placement::kHash;
+    table.schema.distribution_columns = labels.distribution_columns;
     table.distribution_columns = std::move(labels.distribution_columns);
   }
   List* index_oids = call_host([&] { return RelationGetIndexList(original.get()); });
@@ -148,15 +153,18 @@ void check_storage_is_visible(Relation relation, Snapshot snapshot) {
 }
 
 ItemPointerData make_item_pointer(int64_t row_locator) {
+  static_assert(LocatorDictionary::kCodeBits == 32 + kOffsetBits);
+  const int64_t code = locator_dictionary.encode_locator(row_locator);
   ItemPointerData item_pointer;
-  ItemPointerSet(&item_pointer, static_cast<BlockNumber>(row_locator >> kOffsetBits),
-                 static_cast<OffsetNumber>((row_locator & ((1 << kOffsetBits) - 1)) + 1));
+  ItemPointerSet(&item_pointer, static_cast<BlockNumber>(code >> kOffsetBits),
+                 static_cast<OffsetNumber>((code & ((1 << kOffsetBits) - 1)) + 1));
   return item_pointer;
 }
 
 int64_t get_row_locator(const ItemPointerData& item_pointer) {
-  return (int64_t{ItemPointerGetBlockNumberNoCheck(&item_pointer)} << kOffsetBits) +
-         ItemPointerGetOffsetNumberNoCheck(&item_pointer) - 1;
+  return locator_dictionary.decode_locator(
+      (int64_t{ItemPointerGetBlockNumberNoCheck(&item_pointer)} << kOffsetBits) +
+      ItemPointerGetOffsetNumberNoCheck(&item_pointer) - 1);
 }
 
 }  // namespace mpp

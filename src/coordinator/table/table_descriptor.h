@@ -53,7 +53,8 @@ void check_storage_is_visible(Relation relation, Snapshot snapshot);
 // Returns whether `snapshot` sees the transaction as finished, or it is the current transaction.
 bool is_finished_in_snapshot(Gxid gxid, Snapshot snapshot);
 
-// A row's ctid encodes its kRowLocatorColumn.
+// A row's ctid encodes its kRowLocatorColumn; see LocatorDictionary. The first function throws
+// Error.
 ItemPointerData make_item_pointer(int64_t row_locator);
 int64_t get_row_locator(const ItemPointerData& item_pointer);
 

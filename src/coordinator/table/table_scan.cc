@@ -56,7 +56,7 @@ class TableScan {
     converter_->store_row(batch_, row_index_, slot);
     const int64_t locator = std::get<int64_t>(batch_.columns.back().get_value(row_index_++));
     slot->tts_tableOid = RelationGetRelid(relation_);
-    slot->tts_tid = make_item_pointer(is_replicated_ ? get_locator_row_id(locator) : locator);
+    slot->tts_tid = make_item_pointer(locator);
     return true;
   }
 
@@ -110,7 +110,6 @@ class TableScan {
   void start_query(TupleDesc tuple_descriptor) {
     std::vector<ColumnSchema> columns = describe_columns(tuple_descriptor);
     converter_.emplace(columns);
-    is_replicated_ = describe_table(relation_)->placement == Placement::kReplicated;
     columns.push_back({.column_number = kRowLocatorColumn});
     Snapshot snapshot = snapshot_;
     // A subscription searches for a row with a dirty snapshot, locks it, and repeats the scan if it
@@ -127,7 +126,6 @@ class TableScan {
   Relation relation_;
   Snapshot snapshot_;
   MemoryContext row_context_;
-  bool is_replicated_ = false;
   std::optional<RowConverter> converter_;
   std::unique_ptr<DistributedQuery> query_;
   Batch batch_;

@@ -1,13 +1,16 @@
 #include "coordinator/table/table_storage.h"
 
 #include <algorithm>
-#include "coordinator/cluster/node_choice.h"
 
+#include "coordinator/cluster/current_shard_map.h"
 #include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/node_requests.h"
 #include "coordinator/cluster/read_retry.h"
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/load/distributed_load.h"
 #include "coordinator/load/write_plan.h"
+#include "coordinator/table/placement_labels.h"
+#include "coordinator/table/shard_routing.h"
 #include "coordinator/table/storage_file.h"
 #include "host/host_objects.h"
 
@@ -30,15 +33,37 @@ constexpr double kDefaultRowCount = 2550;
 
 TableSize last_table_size;
 
-template <typename Reply>
-std::vector<Reply> request_from_all_nodes(const ControlBody& request) {
-  std::vector<PendingReply> pending_replies;
-  for (NodeIndex node_index = 0; node_index < get_node_count(); ++node_index) {
-    pending_replies.emplace_back(node_index, request);
+std::span<const Shard> get_table_shards(const ShardMap& map, const TableDescriptor& table) {
+  if (table.placement == Placement::kReplicated) return {&map.replicated_shard, 1};
+  return map.shards;
+}
+
+// Skips the followers that are down.
+void compact_storage(const TableDescriptor& table) {
+  std::map<NodeIndex, CompactStorage> requests;
+  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  for (const Shard& shard : get_table_shards(*map, table)) {
+    for (const auto& [node_index, replica_id] : shard.replicas) {
+      if (node_index == shard.get_leader_node() || is_node_up(node_index))
+        requests[node_index] = {table.schema};
+    }
   }
-  std::vector<Reply> replies;
-  for (PendingReply& reply : pending_replies) replies.push_back(reply.await<Reply>());
-  return replies;
+  request_from_nodes<EmptyReply>(requests);
+}
+
+void drop_storages(const std::vector<StorageId>& storage_ids, bool is_replicated) {
+  if (storage_ids.empty()) return;
+  const CommandId command_id = call_host([] { return GetCurrentCommandId(true); });
+  std::map<NodeIndex, DropStorages> requests;
+  for (const ShardId shard_id : list_table_shards(is_replicated)) {
+    const ShardRoute leader = register_written_shard(shard_id);
+    requests[leader.node_index].replicas.push_back(leader.replica);
+  }
+  for (auto& [node_index, request] : requests) {
+    request.transaction = make_write_context(command_id, GetCurrentSubTransactionId());
+    request.storage_ids = storage_ids;
+  }
+  request_from_nodes<EmptyReply>(requests);
 }
 
 // Sends the committed rows and the transaction's own from node to node, and returns their count.
@@ -51,9 +76,8 @@ double copy_rows(const TableDescriptor& source, double estimated_row_count, Rela
     scan.columns.push_back({columns.emplace_back(plan.add_column(column.type)), column});
   }
   set_write_root(plan, {std::move(scan), {}, columns, 0, std::max(estimated_row_count, 1.0)},
-                 source.placement == Placement::kReplicated ? std::vector{choose_available_node()}
-                                                            : list_data_nodes(),
-                 target, {columns.begin(), columns.end()}, /*is_rewrite=*/true);
+                 {source.placement == Placement::kReplicated ? kAnyNode : kShardNodes}, target,
+                 {columns.begin(), columns.end()}, /*is_rewrite=*/true);
   const LatestSnapshot snapshot;
   DistributedLoad load(std::move(plan), target, call_host([] { return GetCurrentCommandId(true); }),
                        snapshot.get(), {}, false, DuplicateKeyAction::kReportIndexBuild);
@@ -66,7 +90,7 @@ void create_storage(Relation relation, const RelFileLocator* locator, char persi
   *min_multixact = InvalidMultiXactId;
   call_cpp([&] {
     if (!RelFileLocatorEquals(*locator, relation->rd_locator)) {
-      drop_storages({read_storage_id(relation)});
+      drop_table_storage(relation);
     }
     create_storage_file(*locator, persistence, allocate_storage_id());
   });
@@ -74,7 +98,7 @@ void create_storage(Relation relation, const RelFileLocator* locator, char persi
 
 void truncate_new_storage(Relation relation) {
   call_cpp([&] {
-    drop_storages({read_storage_id(relation)});
+    drop_table_storage(relation);
     overwrite_storage_file(relation, allocate_storage_id());
   });
   CacheInvalidateRelcache(relation);
@@ -115,7 +139,7 @@ void vacuum_table(Relation relation, VacuumParams* /*parameters*/, BufferAccessS
   // The nodes compact in the background, so autovacuum only has to advance relfrozenxid.
   if (!AmAutoVacuumWorkerProcess()) {
     const TableSize size = call_cpp([&] {
-      request_from_all_nodes<EmptyReply>(CompactStorage{describe_table(relation)->schema});
+      compact_storage(*describe_table(relation));
       return measure_table(relation);
     });
     block_count = size.get_block_count();
@@ -168,46 +192,65 @@ BlockNumber TableSize::get_block_count() const {
   return std::clamp<uint64_t>((byte_count + BLCKSZ - 1) / BLCKSZ, 1, INT32_MAX);
 }
 
-std::vector<std::vector<StorageSize>> request_storage_sizes(std::vector<StorageId> storage_ids) {
-  std::vector<std::vector<StorageSize>> sizes;
-  const ControlBody request = GetStorageSizes{std::move(storage_ids)};
-  for (auto& reply :
-       read_with_retry([&] { return request_from_all_nodes<GetStorageSizesReply>(request); })) {
-    sizes.push_back(std::move(reply.storages));
+std::map<NodeIndex, StorageSize> measure_node_sizes(const TableDescriptor& table,
+                                                    ReplicaSelection selection) {
+  const auto replies = read_with_retry([&] {
+    std::map<NodeIndex, GetStorageSizes> requests;
+    const std::shared_ptr<const ShardMap> map = get_shard_map();
+    for (const Shard& shard : get_table_shards(*map, table)) {
+      std::vector<NodeIndex> node_indexes;
+      for (const auto& [node_index, replica_id] : shard.replicas) {
+        if (is_node_up(node_index)) node_indexes.push_back(node_index);
+      }
+      if (node_indexes.empty()) node_indexes.push_back(shard.get_leader_node());
+      if (selection == ReplicaSelection::kOnePerShard) node_indexes.resize(1);
+      for (const NodeIndex node_index : node_indexes) {
+        requests[node_index].storage_ids = {table.schema.storage_id};
+        requests[node_index].shard_ids.push_back(shard.id);
+      }
+    }
+    return request_from_nodes<GetStorageSizesReply>(requests);
+  });
+  std::map<NodeIndex, StorageSize> sizes;
+  for (const auto& [node_index, reply] : replies) {
+    sizes[node_index] = reply.storages.empty() ? StorageSize{} : reply.storages.front();
   }
   return sizes;
 }
 
 TableSize measure_table(Relation relation) {
-  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
   TableSize total;
-  for (const std::vector<StorageSize>& sizes : request_storage_sizes({table->schema.storage_id})) {
-    for (const StorageSize& size : sizes) {
-      total.row_count += size.row_count;
-      total.byte_count += size.byte_count;
-    }
-    if (table->placement == Placement::kReplicated) break;
+  for (const auto& [node_index, size] :
+       measure_node_sizes(*describe_table(relation), ReplicaSelection::kOnePerShard)) {
+    total.row_count += size.row_count;
+    total.byte_count += size.byte_count;
   }
   return total;
 }
 
 TableSize get_last_table_size() { return last_table_size; }
 
-void drop_storages(std::vector<StorageId> storage_ids) {
-  if (storage_ids.empty()) return;
-  const CommandId command_id = call_host([] { return GetCurrentCommandId(true); });
-  request_from_all_nodes<EmptyReply>(
-      DropStorages{make_write_context(list_data_nodes(), command_id, GetCurrentSubTransactionId()),
-                   {},
-                   std::move(storage_ids)});
+void drop_table_storage(Relation relation) {
+  // After a rewrite, the transient table has the old storage of the table that has the labels.
+  const Oid original_oid = relation->rd_rel->relrewrite;
+  const PlacementLabels labels =
+      read_placement_labels(original_oid != InvalidOid ? original_oid : relation->rd_id, 0);
+  drop_storages({read_storage_id(relation)}, labels.is_replicated);
+}
+
+void drop_database_storages(Oid database_oid) {
+  const std::vector<StorageId> storage_ids = list_database_storages(database_oid);
+  for (const bool is_replicated : {false, true}) drop_storages(storage_ids, is_replicated);
 }
 
 void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels) {
   call_host([&] { LockRelation(relation, AccessExclusiveLock); });
   const std::shared_ptr<const TableDescriptor> source = describe_table(relation);
   const double estimated_row_count = relation->rd_rel->reltuples;
-  change_labels();
+  // This drops the old storage, from the shards that the old labels name.
   call_host([&] { RelationSetNewRelfilenumber(relation, relation->rd_rel->relpersistence); });
+  change_labels();
+  call_host(CommandCounterIncrement);
   const double row_count = copy_rows(*source, estimated_row_count, relation);
   call_host([&] {
     CommandCounterIncrement();

@@ -4,7 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <vector>
+#include <map>
 
 #include "coordinator/table/table_descriptor.h"
 #include "engine/write_protocol.h"
@@ -15,7 +15,7 @@ extern "C" {
 
 namespace mpp {
 
-// Counts one copy of a replicated table.
+// Counts one copy of each row.
 struct TableSize {
   uint64_t row_count = 0;
   uint64_t byte_count = 0;
@@ -24,15 +24,24 @@ struct TableSize {
   [[nodiscard]] BlockNumber get_block_count() const;
 };
 
-// Returns the sizes that each node has of the storages, indexed by node.
-std::vector<std::vector<StorageSize>> request_storage_sizes(std::vector<StorageId> storage_ids);
-// Asks every node.
+enum class ReplicaSelection : uint8_t {
+  // The leader, or a follower while the leader is down.
+  kOnePerShard,
+  // All replicas on nodes that are up.
+  kAll
+};
+
+// Returns, for each node that has some of the selected replicas, the size of the table's rows in
+// them.
+std::map<NodeIndex, StorageSize> measure_node_sizes(const TableDescriptor& table,
+                                                    ReplicaSelection selection);
 TableSize measure_table(Relation relation);
 // Returns the size that the host was last told of, which ANALYZE asks for just before it scans.
 TableSize get_last_table_size();
 
-// Takes effect if the transaction commits.
-void drop_storages(std::vector<StorageId> storage_ids);
+// These two take effect if the transaction commits.
+void drop_table_storage(Relation relation);
+void drop_database_storages(Oid database_oid);
 
 // Moves the rows into a new storage that enforces the table's unique keys, and has the placement
 // that results from `change_labels`. Takes an exclusive lock.

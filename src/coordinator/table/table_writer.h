@@ -1,9 +1,12 @@
 #pragma once
 
-// Routes batches of changes to the data nodes. All functions throw Error or HostError.
+// Sends batches of changes to the leaders of their shards. All functions throw Error or HostError.
 
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
+#include <variant>
 #include <vector>
 
 #include "coordinator/cluster/node_client.h"
@@ -17,7 +20,7 @@ struct RowVersion {
   RowId origin = kInvalidRowId;
   // The new version has this one's values in all unique keys.
   bool has_same_keys = false;
-  // See AcquireRowLocks::announces_update.
+  // See RowLockOptions::has_update_intent.
   bool is_update_announced = false;
 };
 
@@ -42,7 +45,7 @@ enum class DuplicateKeyAction {
   kRecord,            // See get_duplicate_key().
 };
 
-// Keeps at most one request in flight per node, because a request that meets an undecided key is
+// Keeps at most one request in flight per shard, because a request that meets an undecided key is
 // sent again and must not be overtaken. After an exception, the writer may only be destroyed, and
 // its subtransaction must abort.
 class TableWriter {
@@ -55,47 +58,45 @@ class TableWriter {
   void write(RowChanges changes);
   // Waits until the nodes have applied all changes.
   void finish();
+  // As finish(), and also inserts the rows that the command's WriteOperator has buffered on these
+  // nodes.
+  void finish_plan_writes(std::span<const NodeIndex> node_indexes);
   // Returns whether finish() has a request to send.
-  [[nodiscard]] bool has_announced_more_rows() const;
-  // Makes finish() also flush the rows that the command's WriteOperator has buffered on the node.
-  void adopt_buffer(NodeIndex node_index) { last_writes_[node_index].has_more_rows = true; }
+  [[nodiscard]] bool has_node_buffers() const { return !buffering_nodes_.empty(); }
 
   [[nodiscard]] const std::optional<DuplicateKey>& get_duplicate_key() const {
     return duplicate_key_;
   }
 
  private:
-  struct NodeWrite {
+  struct ShardChanges {
     WriteRows request;
-    // Sends the rows as AppendBufferedRows.
-    bool has_more_rows = false;
-    // Sends FlushBufferedRows.
-    bool is_flush = false;
-    // The request's rows within RowChanges::rows.
+    // The shard's rows within RowChanges::rows.
+    std::vector<uint32_t> row_indexes;
+  };
+
+  struct PendingWrite {
+    NodeIndex node_index = 0;
+    // Kept in case it must be sent again.
+    std::variant<WriteRows, AppendBufferedRows, FlushBufferedRows> request;
     std::vector<uint32_t> row_indexes;
     std::shared_ptr<std::vector<int64_t>> new_locators;
     std::optional<PendingReply> reply;
   };
 
-  [[nodiscard]] std::vector<NodeIndex> choose_nodes(const RowChanges& changes) const;
-  [[nodiscard]] std::vector<NodeWrite> split_changes(const RowChanges& changes) const;
-  void send_write(NodeIndex node_index, NodeWrite write);
-  void send_request(NodeIndex node_index);
-  // Returns the first row id, or nullopt if a duplicate key was recorded or nothing was in flight.
-  std::optional<RowId> await_reply(NodeIndex node_index);
-  void copy_to_replicas();
+  [[nodiscard]] std::map<ShardId, ShardChanges> split_changes(const RowChanges& changes) const;
+  void send_request(PendingWrite& write) const;
+  void await_reply(PendingWrite& write);
 
   std::shared_ptr<const TableDescriptor> table_;
   CommandId command_id_;
   SubTransactionId subtransaction_id_;
   DuplicateKeyAction duplicate_key_action_;
-  // Indexed by node.
-  std::vector<NodeWrite> last_writes_;
+  std::map<ShardId, PendingWrite> last_writes_;
+  // The nodes that hold rows of the command in their buffers.
+  std::set<NodeIndex> buffering_nodes_;
   std::optional<DuplicateKey> duplicate_key_;
 };
-
-// Returns the node of each row.
-std::vector<NodeIndex> hash_to_nodes(std::span<const Vector> distribution_key);
 
 // Raises the host's error for a duplicate in the index `key.key_id` of the table.
 [[noreturn]] void report_duplicate_key(const TableDescriptor& table, const DuplicateKey& key,

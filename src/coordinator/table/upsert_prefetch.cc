@@ -10,6 +10,7 @@
 #include "coordinator/table/read_ahead.h"
 #include "coordinator/table/row_cache.h"
 #include "coordinator/table/row_wait.h"
+#include "coordinator/table/shard_routing.h"
 #include "coordinator/table/table_writer.h"
 #include "host/error_boundary.h"
 #include "host/host_objects.h"
@@ -120,26 +121,27 @@ class UpsertTarget {
     return arbiters;
   }
 
-  // Visiting the nodes in order keeps two such statements from deadlocking.
+  // Visiting the shards in order keeps two such statements from deadlocking.
   void prepare_batch(const Batch& rows, Preparation preparation) {
     const std::vector<KeyValues> arbiters = extract_arbiter_keys(rows);
     if (arbiters.empty()) return;
-    // One node decides all keys of a row.
-    const std::vector<NodeIndex> nodes = locate_keys(*table_, *arbiters[0].key, arbiters[0].values);
-    std::map<NodeIndex, std::vector<uint32_t>> node_rows;
+    // One shard decides all keys of a row.
+    const std::vector<ShardId> shard_ids =
+        route_keys(*table_, *arbiters[0].key, arbiters[0].values);
+    std::map<ShardId, std::vector<uint32_t>> shard_rows;
     for (uint32_t row = 0; row < rows.row_count; ++row) {
       // The host does not look up a key with a NULL. No later row may take the row's other keys.
       if (std::ranges::none_of(arbiters, [&](const KeyValues& key) { return key.has_null(row); })) {
-        node_rows[nodes[row]].push_back(row);
+        shard_rows[shard_ids[row]].push_back(row);
       } else if (arbiters.size() > 1) {
         break;
       }
     }
     const bool has_one_key = table_->schema.unique_keys.size() == 1;
-    for (auto& [node_index, pending_rows] : node_rows) {
+    for (auto& [shard_id, pending_rows] : shard_rows) {
       for (int round = 0; !pending_rows.empty() && (has_one_key || round < kMaxLookupRoundCount);
            ++round) {
-        const KeyHolders holders = find_first_holders(arbiters, node_index, pending_rows);
+        const KeyHolders holders = find_first_holders(arbiters, shard_id, pending_rows);
         if (!lock_holders(holders)) continue;
         for (size_t index = 0; index < holders.size(); ++index) {
           if (holders[index]) prepared_rows_[pending_rows[index]] = {.locator = *holders[index]};
@@ -151,12 +153,12 @@ class UpsertTarget {
   }
 
   // Returns, for each row, the holder of the first of its keys that has one.
-  KeyHolders find_first_holders(const std::vector<KeyValues>& arbiters, NodeIndex node_index,
+  KeyHolders find_first_holders(const std::vector<KeyValues>& arbiters, ShardId shard_id,
                                 const std::vector<uint32_t>& rows) {
     KeyHolders first_holders(rows.size());
     for (const KeyValues& arbiter : arbiters) {
       const KeyHolders holders =
-          find_key_holders(*table_, *arbiter.key, node_index, select_rows(arbiter.values, rows));
+          find_key_holders(*table_, *arbiter.key, shard_id, select_rows(arbiter.values, rows));
       for (size_t index = 0; index < rows.size(); ++index) {
         if (!first_holders[index]) first_holders[index] = holders[index];
       }

@@ -24,9 +24,9 @@ constexpr size_t kMaxTotalBufferBytes = size_t{128} << 20;
 // Bounds the statements whose writes are sent but not yet acknowledged.
 constexpr size_t kMaxRetiredBufferCount = 32;
 
-// Provisional locators have node indexes that no node has. Only AFTER triggers fetch a row by its
+// Provisional locators have a shard id that no shard has. Only AFTER triggers fetch a row by its
 // provisional ctid, so the rows of other tables share one that cannot be resolved.
-constexpr int64_t kUntrackedLocator = make_row_locator(kMaxNodeCount, 0);
+constexpr int64_t kUntrackedLocator = make_row_locator(kInvalidShardId, RowId{1} << 40);
 
 // Maps the provisional locator of a request's first row to the locators of all its rows.
 std::map<int64_t, std::shared_ptr<std::vector<int64_t>>> tracked_locators;
@@ -57,7 +57,7 @@ class WriteBuffer {
   [[nodiscard]] bool has_sent_last_request() const {
     return !may_conflict_ && !failure_ && builder_.get_row_count() == 0 &&
            changes_.deleted_locators.empty() && changes_.moved_locators.empty() &&
-           !writer_.has_announced_more_rows();
+           !writer_.has_node_buffers();
   }
   [[nodiscard]] bool has_removed(int64_t locator) const {
     return removed_locators_.contains(static_cast<uint64_t>(locator));
@@ -217,9 +217,7 @@ std::optional<CommandId> find_buffered_removal(StorageId storage_id, int64_t loc
 
 int64_t resolve_item_pointer(const TableDescriptor& table, const ItemPointerData& item_pointer) {
   const int64_t locator = get_row_locator(item_pointer);
-  if (locator < kUntrackedLocator) {
-    return table.placement == Placement::kReplicated ? get_locator_row_id(locator) : locator;
-  }
+  if (locator < kUntrackedLocator) return locator;
   return list_following_locators(table, item_pointer).front();
 }
 

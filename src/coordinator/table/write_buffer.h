@@ -24,7 +24,7 @@ std::optional<DuplicateKey> try_insert_row(Relation relation, CommandId command_
 // Returns the command that removed the version, if the node may not know of that yet.
 std::optional<CommandId> find_buffered_removal(StorageId storage_id, int64_t locator);
 
-// Returns the locator of a ctid, which may be provisional, on the node that holds the row's locks.
+// Returns the locator of a ctid, which may be provisional.
 int64_t resolve_item_pointer(const TableDescriptor& table, const ItemPointerData& item_pointer);
 
 // For a provisional ctid, returns its locator and those of the rows that were sent after it in the

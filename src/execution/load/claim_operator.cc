@@ -1,8 +1,9 @@
 #include <deque>
+#include <map>
 
-#include "common/hash.h"
 #include "common/vector_builder.h"
 #include "execution/load/load_operators.h"
+#include "execution/load/local_shards.h"
 #include "execution/operators/batch_buffer.h"
 #include "execution/operators/operators.h"
 
@@ -20,6 +21,7 @@ class ClaimTransform final : public Transform {
                  std::span<const ColumnId> input_columns, ColumnSelector selector)
       : environment_(slice.query.environment),
         claim_(claim),
+        shards_(*slice.query.plan, environment_.node_index),
         input_columns_(input_columns),
         selector_(std::move(selector)) {}
 
@@ -41,6 +43,17 @@ class ClaimTransform final : public Transform {
   }
 
  private:
+  struct ShardClaims {
+    struct ResultFields {
+      int64_t* outcome;
+      int64_t* origin;
+    };
+
+    std::vector<RowClaim> claims;
+    // For each claim, the values of its row in the two output columns.
+    std::vector<ResultFields> results;
+  };
+
   static bool needs_claim(RowAction action) {
     return action != RowAction::kInsert && action < RowAction::kDefer;
   }
@@ -69,57 +82,52 @@ class ClaimTransform final : public Transform {
     return is_changed;
   }
 
-  void append_claims(const Batch& batch, const int64_t* actions,
-                     std::vector<RowClaim>& claims) const {
+  // Appends the batch's outcome and origin columns, and adds the claims that will fill them.
+  void collect_claims(Batch& batch, std::map<ShardId, ShardClaims>& shard_claims) const {
     const Vector locators = flatten_vector(get_column(batch, claim_.locator_column));
+    const Vector actions = flatten_vector(get_column(batch, claim_.action_column));
     const std::vector<bool> is_key_changed = find_key_changes(batch);
     std::vector<uint64_t> hashes;
     if (!claim_.distribution_key.empty()) {
       hashes = hash_batch(batch, find_column_indexes(input_columns_, claim_.distribution_key));
     }
+    auto* outcomes = batch.columns.emplace_back(make_flat_vector(TypeId::kInt32, batch.row_count))
+                         .get_values<int64_t>();
+    auto* origins = batch.columns.emplace_back(make_flat_vector(TypeId::kInt64, batch.row_count))
+                        .get_values<int64_t>();
     for (uint32_t row = 0; row < batch.row_count; ++row) {
-      const auto action = static_cast<RowAction>(actions[row]);
+      outcomes[row] = actions.get_values<int64_t>()[row];
+      origins[row] = kInvalidRowId;
+      const auto action = static_cast<RowAction>(outcomes[row]);
       if (!needs_claim(action)) continue;
       const bool is_update = action == RowAction::kUpdate;
-      claims.push_back({.row_id = get_locator_row_id(locators.get_values<int64_t>()[row]),
-                        .action = action,
-                        .is_exclusive = claim_.is_exclusive || action == RowAction::kDelete ||
-                                        (is_update && is_key_changed[row]),
-                        .is_moved = is_update && !hashes.empty() &&
-                                    get_node_for_hash(hashes[row], claim_.node_count) !=
-                                        environment_.node_index});
+      const int64_t locator = locators.get_values<int64_t>()[row];
+      const ShardId shard_id = get_locator_shard(locator);
+      ShardClaims& shard = shard_claims[shard_id];
+      shard.claims.push_back(
+          {.row_id = get_locator_row_id(locator),
+           .action = action,
+           .is_exclusive = claim_.is_exclusive || action == RowAction::kDelete ||
+                           (is_update && is_key_changed[row]),
+           .is_moved = is_update && !hashes.empty() &&
+                       shards_.find_index_for_hash(hashes[row]) != shards_.find_index(shard_id)});
+      shard.results.push_back({&outcomes[row], &origins[row]});
     }
   }
 
   void claim_pending_rows() {
-    std::vector<RowClaim> claims;
-    claims.reserve(row_count_);
-    std::vector<Vector> actions;
-    for (const Batch& batch : pending_batches_) {
-      actions.push_back(flatten_vector(get_column(batch, claim_.action_column)));
-      append_claims(batch, actions.back().get_values<int64_t>(), claims);
-    }
-    if (!claims.empty()) environment_.claim_rows(claim_, {}, claims);
-    auto claim = claims.begin();
-    for (size_t index = 0; index < pending_batches_.size(); ++index) {
-      Batch& batch = pending_batches_[index];
-      Vector outcomes = make_flat_vector(TypeId::kInt32, batch.row_count);
-      Vector origins = make_flat_vector(TypeId::kInt64, batch.row_count);
-      for (uint32_t row = 0; row < batch.row_count; ++row) {
-        auto outcome = static_cast<RowAction>(actions[index].get_values<int64_t>()[row]);
-        RowId origin = kInvalidRowId;
-        if (needs_claim(outcome)) {
-          outcome = claim->outcome;
-          if (!claim->is_moved) origin = claim->origin;
-          ++claim;
-        }
-        outcomes.get_values<int64_t>()[row] = static_cast<int64_t>(outcome);
-        origins.get_values<int64_t>()[row] = origin;
+    std::map<ShardId, ShardClaims> shard_claims;
+    for (Batch& batch : pending_batches_) collect_claims(batch, shard_claims);
+    for (auto& [shard_id, shard] : shard_claims) {
+      environment_.claim_rows(claim_, shards_.get_locator_replica(shard_id), shard.claims);
+      for (size_t index = 0; index < shard.claims.size(); ++index) {
+        const RowClaim& claim = shard.claims[index];
+        *shard.results[index].outcome = static_cast<int64_t>(claim.outcome);
+        if (claim.is_moved || claim.origin == kInvalidRowId) continue;
+        *shard.results[index].origin = make_row_locator(shard_id, claim.origin);
       }
-      batch.columns.push_back(std::move(outcomes));
-      batch.columns.push_back(std::move(origins));
-      claimed_batches_.push_back(std::move(batch));
     }
+    std::ranges::move(pending_batches_, std::back_inserter(claimed_batches_));
     pending_batches_.clear();
     detacher_ = {};
     row_count_ = byte_count_ = 0;
@@ -127,6 +135,7 @@ class ClaimTransform final : public Transform {
 
   const QueryEnvironment& environment_;
   const ClaimOperator& claim_;
+  const LocalShards shards_;
   const std::span<const ColumnId> input_columns_;
   const ColumnSelector selector_;
   std::vector<Batch> pending_batches_;

@@ -5,6 +5,7 @@
 #include "common/batch_codec.h"
 #include "common/serialization.h"
 #include "execution/load/load_operators.h"
+#include "execution/load/local_shards.h"
 #include "execution/load/violation_finder.h"
 #include "execution/operators/batch_buffer.h"
 #include "execution/operators/operators.h"
@@ -59,6 +60,7 @@ class TableSink final : public PipelineWriter {
             size_t request_bytes)
       : slice_(slice),
         write_(write),
+        shards_(*slice.query.plan, slice.query.environment.node_index),
         request_bytes_(request_bytes),
         reports_(reports),
         row_counts_(row_counts),
@@ -120,7 +122,7 @@ class TableSink final : public PipelineWriter {
       if (outcome <= RowAction::kDelete && reports_changes) changed_rows.push_back(row);
       if (has_new_version(outcome) && !write_.columns.empty()) {
         written_rows.push_back(row);
-        origins_.push_back(origins.get_values<RowId>()[row]);
+        origins_.push_back(origins.get_values<int64_t>()[row]);
       }
     }
     for (size_t index = 0; index < row_counts.size(); ++index) {
@@ -147,23 +149,68 @@ class TableSink final : public PipelineWriter {
 
   void submit_rows() {
     Batch rows = written_.buffer.take_rows();
-    std::vector<RowId> origins = std::exchange(origins_, {});
+    const std::vector<int64_t> origins = std::exchange(origins_, {});
     // A cast between types with one representation leaves the vector's own type.
     for (size_t index = 0; index < rows.columns.size(); ++index) {
       rows.columns[index].type_id = write_.schema.columns[index].type.id;
     }
-    const bool has_violation = !violations_.find_rows(rows).empty();
-    if (has_violation || write_.is_replicated) {
+    if (!violations_.find_rows(rows).empty()) {
       std::string bytes;
       encode_batch(rows, bytes);
-      return queue_report({.unwritten_rows = std::move(bytes), .has_violation = has_violation});
+      return queue_report({.unwritten_rows = std::move(bytes), .has_violation = true});
     }
+    const size_t shard_count = write_.is_replicated ? 1 : shards_.get_count();
+    const RowPartitions partitions =
+        partition_rows(choose_shards(rows, origins), shard_count + 1,
+                       [](uint64_t local_index) { return local_index; });
+    if (!partitions.get_rows(shard_count).empty()) {
+      throw Error(sqlstate::kInternalError,
+                  "a data node received rows of a shard that it does not lead");
+    }
+    for (size_t local_index = 0; local_index < shard_count; ++local_index) {
+      const std::span<const uint32_t> row_indexes = partitions.get_rows(local_index);
+      if (row_indexes.empty()) continue;
+      BufferedRows part{
+          .replica = write_.is_replicated ? shards_.get_locator_replica(kReplicatedShardId)
+                                          : shards_.get_replica(local_index),
+          .rows = row_indexes.size() == rows.row_count ? rows : select_rows(rows, row_indexes)};
+      for (size_t index = 0; !origins.empty() && index < row_indexes.size(); ++index) {
+        part.origins.push_back(get_locator_row_id(origins[row_indexes[index]]));
+      }
+      buffer_rows(std::move(part));
+    }
+  }
+
+  // Returns the index of each row's shard in `shards_`, or 0 for the replicated shard.
+  std::vector<uint64_t> choose_shards(const Batch& rows, std::span<const int64_t> origins) {
+    if (write_.is_replicated || shards_.get_count() == 0)
+      return std::vector<uint64_t>(rows.row_count);
+    std::vector<size_t> key_indexes;
+    for (const ColumnNumber number : write_.schema.distribution_columns) {
+      key_indexes.push_back(
+          std::ranges::find(write_.schema.columns, number, &ColumnSchema::column_number) -
+          write_.schema.columns.begin());
+    }
+    if (!key_indexes.empty()) {
+      std::vector<uint64_t> values = hash_batch(rows, key_indexes);
+      for (uint64_t& value : values) value = shards_.find_index_for_hash(value);
+      return values;
+    }
+    std::vector<uint64_t> local_indexes(rows.row_count, request_number_++ % shards_.get_count());
+    for (size_t row = 0; row < origins.size(); ++row) {
+      if (origins[row] != kInvalidRowId)
+        local_indexes[row] = shards_.find_index(get_locator_shard(origins[row]));
+    }
+    return local_indexes;
+  }
+
+  void buffer_rows(BufferedRows rows) {
     {
       const std::lock_guard lock(pending_->mutex);
       ++pending_->request_count;
     }
     slice_.query.environment.buffer_rows(
-        write_, {{}, std::move(rows), std::move(origins)},
+        write_, std::move(rows),
         [pending = pending_, wake = slice_.wake, relation_oid = write_.relation_oid](
             std::string unwritten_rows, std::optional<ErrorInfo> error) {
           {
@@ -181,13 +228,17 @@ class TableSink final : public PipelineWriter {
 
   const SliceContext& slice_;
   const WriteOperator& write_;
+  const LocalShards shards_;
+  // Selects the shard of the next new rows of a round-robin table.
+  uint64_t request_number_ =
+      slice_.query.environment.query_id.session_id + slice_.query.environment.query_id.sequence;
   const size_t request_bytes_;
   StreamSender& reports_;
   RowCounters& row_counts_;
   ViolationFinder violations_;
   RowCollector written_;
   // The remaining members up to `changed_` serve a ClaimedInput.
-  std::vector<RowId> origins_;
+  std::vector<int64_t> origins_;
   size_t outcome_index_ = 0;
   size_t origin_index_ = 0;
   RowCollector deferred_{{{}, {}}};

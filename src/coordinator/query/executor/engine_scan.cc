@@ -45,8 +45,6 @@ EngineScan::EngineScan(CustomScanState* state)
     foreach_int(number, get_field<List>(node_->custom_private, kScanAttributesField)) {
       slot_indexes_.push_back(number == SelfItemPointerAttributeNumber ? -1 : number - 1);
     }
-    is_replicated_table_ =
-        describe_table(state->ss.ss_currentRelation)->placement == Placement::kReplicated;
   } else {
     for (int index = 0; index < descriptor->natts; ++index) slot_indexes_.push_back(index);
   }
@@ -89,7 +87,7 @@ void EngineScan::restrict_reduction(Node* filter) {
 
 void EngineScan::add_locator_filter() {
   const size_t index = std::ranges::find(slot_indexes_, -1) - slot_indexes_.begin();
-  if (needed_locators_.empty() || is_replicated_table_ || index == slot_indexes_.size()) return;
+  if (needed_locators_.empty() || index == slot_indexes_.size()) return;
   PlanNode& root = bound_.plan.root;
   const std::vector<ColumnId> columns = root.output_columns;
   Expression filter = make_operation(ExpressionKind::kInList, kBoolType,
@@ -261,10 +259,7 @@ void EngineScan::fetch_row(TupleTableSlot* slot) {
       slot->tts_values[index] =
           converters_[column].to_datum(values, row_index, slot->tts_isnull[index]);
     } else {
-      const auto locator = std::get<int64_t>(values.get_value(row_index));
-      // The rows of a replicated table are identified as those of node 0, whichever node is read.
-      slot->tts_tid =
-          make_item_pointer(is_replicated_table_ ? get_locator_row_id(locator) : locator);
+      slot->tts_tid = make_item_pointer(std::get<int64_t>(values.get_value(row_index)));
     }
   }
   ExecStoreVirtualTuple(slot);

@@ -91,7 +91,6 @@ class EngineScan {
   // Per column of a batch: its index in the scan slot, or -1 for the row locator.
   std::vector<int> slot_indexes_;
   std::vector<DatumConverter> converters_;
-  bool is_replicated_table_ = false;
   // Empty if all rows are needed.
   std::vector<int64_t> needed_locators_;
 

@@ -69,7 +69,7 @@ ReadByKeyReply read_from_any_replica(ReadByKey request, std::optional<uint64_t> 
     retry.start_attempt();
     try {
       const ShardRoute route = choose_route();
-      if (key_hash) request.replica = route.replica;
+      request.replica = route.replica;
       PendingReply reply(route.node_index, request);
       do {
         if (reply.is_ready()) return reply.await<ReadByKeyReply>();
