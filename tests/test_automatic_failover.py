@@ -74,6 +74,34 @@ def test_lost_coordinator_is_replaced(hosts):
     hosts.execute(DEPOSIT)
 
 
+def test_pg_promote_commits_nothing_without_the_election(hosts):
+    with ExitStack() as pauses:
+        for node in hosts.data_nodes:
+            pauses.enter_context(node.pause())
+        hosts.execute("SELECT pg_promote()", hosts.standby)
+        wait_for_promotion(hosts)
+        commit = run_in_background(hosts.execute, "CREATE SCHEMA promoted")
+        query = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ 'SCHEMA'"
+        wait_until(lambda: hosts.execute(query))
+    commit.result()
+    wait_until(lambda: not hosts.standby.get_pid())
+    assert hosts.fetch_balance() == 0
+
+
+def test_standby_is_replaced_by_a_machine_with_another_address(tmp_path):
+    with Hosts(tmp_path / "hosts", node_count=3, settings={"mpp.promotion_delay": "3s"}) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        replaced = hosts.move_standby("127.0.0.9")
+        hosts.run("start", hosts.standby, "--timeout=60")
+        hosts.execute(DEPOSIT)
+        wait_until(lambda: fetch_state(hosts, replaced) == "detached")
+        hosts.wait_for_attachment()
+        hosts.coordinator.kill()
+        wait_for_promotion(hosts)
+        assert hosts.fetch_balance() == 1
+
+
 def test_lost_standby_is_detached_and_attached_again(hosts):
     set_delays(hosts, detachment="1s")
     with hosts.connect(autocommit=False) as connection:

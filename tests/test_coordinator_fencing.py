@@ -14,6 +14,7 @@ from harness.hosts import Hosts
 BALANCE = make_balance_query()
 DEPOSIT = "UPDATE accounts SET balance = balance + 1"
 UNCONFIRMED = "standby coordinator did not confirm"
+COMMITTERS = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = 'COMMIT'"
 # Each reveals stored data through another kind of protocol message.
 REVEALING_STATEMENTS = [
     BALANCE,
@@ -73,19 +74,30 @@ def test_statement_does_not_share_a_round_from_before_the_promotion(hosts):
                 connection.execute("SELECT id FROM notes", prepare=True)
 
 
-def test_recovered_heap_row_is_not_read_before_it_is_replicated(hosts):
-    with hosts.connect(autocommit=False) as connection:
-        connection.execute(f"INSERT INTO notes VALUES (2); {DEPOSIT}".encode())
-        hosts.standby.kill()
+def test_row_of_a_terminated_commit_is_not_read_before_it_is_replicated(hosts):
+    with hosts.connect(autocommit=False) as connection, hosts.standby.pause("walreceiver"):
+        connection.execute("INSERT INTO notes VALUES (2)")
+        hosts.coordinator.arm_fault("terminated_commit_visible", "pause")
         commit = run_in_background(connection.commit)
-        query = "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = 'COMMIT'"
-        wait_until(lambda: hosts.execute(f"SELECT EXISTS ({query})") == [(True,)])
+        wait_until(lambda: hosts.execute(f"SELECT pg_terminate_backend(pid) FROM ({COMMITTERS})"))
+        hosts.coordinator.wait_for_fault("terminated_commit_visible")
+        with pytest.raises(psycopg.OperationalError, match=UNCONFIRMED):
+            hosts.execute("SELECT * FROM notes")
         hosts.coordinator.kill()
         assert commit.exception()
-    hosts.run("start", hosts.coordinator, "--timeout=2", check=False)
-    wait_until(lambda: hosts.execute("SELECT 1"), ignored_errors=(psycopg.Error,))
-    with pytest.raises(psycopg.OperationalError, match=UNCONFIRMED):
-        hosts.execute("SELECT * FROM notes")
+
+
+def test_recovered_heap_row_is_not_read_before_it_is_replicated(hosts):
+    with hosts.connect(autocommit=False) as connection, hosts.standby.pause("walreceiver"):
+        connection.execute("INSERT INTO notes VALUES (2)")
+        commit = run_in_background(connection.commit)
+        wait_until(lambda: hosts.execute(COMMITTERS))
+        hosts.coordinator.kill()
+        assert commit.exception()
+        hosts.run("start", hosts.coordinator, "--timeout=2", check=False)
+        wait_until(lambda: hosts.execute("SELECT 1"), ignored_errors=(psycopg.Error,))
+        with pytest.raises(psycopg.OperationalError, match=UNCONFIRMED):
+            hosts.execute("SELECT * FROM notes")
 
 
 def test_commits_survive_the_repair_of_a_two_site_partition(hosts):

@@ -15,8 +15,9 @@ inline constexpr char kSupersededFileName[] = "mpp_superseded";
 // The SuccessionState of a coordinator or a standby.
 inline constexpr char kSuccessionFileName[] = "mpp_succession";
 
-// Holds a random text that is appended to the application_name of a standby. A replaced standby
-// that is still running thus cannot confirm a commit in place of its successor.
+// Holds a random text that is appended to the application_name and the replication slot of a
+// standby. A replaced standby that is still running thus cannot confirm a commit in place of its
+// successor.
 inline constexpr char kReplicaNameSuffixFileName[] = "mpp_replica_name_suffix";
 
 // A data node's votes in the elections of coordinators.

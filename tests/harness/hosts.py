@@ -85,6 +85,16 @@ class Hosts:
             ignored_errors=(psycopg.Error,),
         )
 
+    def move_standby(self, host: str) -> Node:
+        """Configures the standby on the empty machine `host`, and returns the previous standby."""
+        previous = self.standby
+        text = self._config_path.read_text()
+        self._config_path.write_text(text.replace(previous.data_directory.parent.name, host))
+        directory, name = self._directory / host, previous.name
+        self.standby = Node(name, previous.port, directory / name, directory / f"logs/{name}.log")
+        self.nodes.append(self.standby)
+        return previous
+
     def promote(self) -> None:
         self.run("promote", self.standby)
         self.coordinator, self.standby = self.standby, self.coordinator

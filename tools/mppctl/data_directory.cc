@@ -71,7 +71,8 @@ void configure_server(const ClusterConfig& config, const Server& server,
   Settings settings = compute_settings(config, server.get_node(), context.runtime);
   settings[mpp::kServerLocationSetting] = mpp::describe_server_location(directory);
   if (settings.contains("primary_conninfo")) {
-    settings["primary_conninfo"] += read_first_line(directory / mpp::kReplicaNameSuffixFileName);
+    const std::string suffix = read_first_line(directory / mpp::kReplicaNameSuffixFileName);
+    for (const char* name : {"primary_conninfo", "primary_slot_name"}) settings[name] += suffix;
   }
   write_file(directory / kSettingsFileName, format_settings(settings), 0600, context.account);
   write_file(directory / "mpp_secret", config.secret + "\n", 0600, context.account);

@@ -134,13 +134,13 @@ std::string make_replication_connection_string(const NodeConfig& source,
 }
 
 void reset_replication_slot(const Server& replica, const NodeConfig& source,
-                            const std::string& secret) {
+                            const std::string& secret, const std::string& slot_name) {
   ReplicationConnection connection(replica, source, secret);
-  if (!connection.execute_command(fmt::format("READ_REPLICATION_SLOT {}", kSlotName)).empty()) {
-    connection.execute_command(fmt::format("DROP_REPLICATION_SLOT {} WAIT", kSlotName));
+  if (!connection.execute_command(fmt::format("READ_REPLICATION_SLOT {}", slot_name)).empty()) {
+    connection.execute_command(fmt::format("DROP_REPLICATION_SLOT {} WAIT", slot_name));
   }
   connection.execute_command(
-      fmt::format("CREATE_REPLICATION_SLOT {} PHYSICAL (RESERVE_WAL)", kSlotName));
+      fmt::format("CREATE_REPLICATION_SLOT {} PHYSICAL (RESERVE_WAL)", slot_name));
 }
 
 std::string fetch_wal_position(const Server& replica, const NodeConfig& source,
@@ -151,8 +151,9 @@ std::string fetch_wal_position(const Server& replica, const NodeConfig& source,
 }
 
 void create_replica(const Server& replica, const NodeConfig& source, const std::string& secret,
-                    const LaunchContext& context) {
-  reset_replication_slot(replica, source, secret);
+                    const LaunchContext& context, const std::string& name_suffix) {
+  const std::string slot_name = kSlotName + name_suffix;
+  reset_replication_slot(replica, source, secret, slot_name);
   // The session keeps the source from removing the listed files, so the copy must have them all.
   std::optional<Connection> session;
   std::string records;
@@ -168,7 +169,7 @@ void create_replica(const Server& replica, const NodeConfig& source, const std::
   const CommandResult result = run_command(
       {.arguments = {context.runtime.server_prefix / "bin/pg_basebackup", "--pgdata=copy",
                      "--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--no-password",
-                     "--sync-method=fsync", fmt::format("--slot={}", kSlotName),
+                     "--sync-method=fsync", fmt::format("--slot={}", slot_name),
                      "--dbname=" + make_replication_connection_string(source)},
        .working_directory = staging.get_path(),
        .account = context.account});
@@ -179,6 +180,7 @@ void create_replica(const Server& replica, const NodeConfig& source, const std::
   const fs::path copy = staging.get_path() / "copy";
   if (session) verify_segment_files(copy, list_segment_files(records));
   write_file(copy / kStandbySignalName, "", 0600, context.account);
+  write_file(copy / mpp::kReplicaNameSuffixFileName, name_suffix, 0600, context.account);
   const fs::path target = fs::weakly_canonical(replica.get_data_directory());
   if (fs::exists(target)) fs::rename(target, staging.get_path() / "replaced");
   fs::rename(copy, target);

@@ -40,7 +40,7 @@ std::string make_replication_connection_string(const NodeConfig& source,
 // Makes `source` retain WAL for the replica from now on, and forgets the replica's earlier
 // position. The credentials in the replica's data directory are not needed.
 void reset_replication_slot(const Server& replica, const NodeConfig& source,
-                            const std::string& secret);
+                            const std::string& secret, const std::string& slot_name = kSlotName);
 
 // Returns the end of the flushed WAL of `source`, such as "0/3000060". Throws if it is unreachable.
 std::string fetch_wal_position(const Server& replica, const NodeConfig& source,
@@ -48,8 +48,8 @@ std::string fetch_wal_position(const Server& replica, const NodeConfig& source,
 
 // Replaces the data directory of the stopped server by a base backup of `source` that starts as a
 // replica. The old directory is removed only once the copy is complete and synced. The caller must
-// then write the server's own settings.
+// then write the server's own settings. For `name_suffix`, see kReplicaNameSuffixFileName.
 void create_replica(const Server& replica, const NodeConfig& source, const std::string& secret,
-                    const LaunchContext& context);
+                    const LaunchContext& context, const std::string& name_suffix = {});
 
 }  // namespace mppctl

@@ -176,7 +176,7 @@ void drop_replication_slot(Connection& connection, Clock::time_point deadline) {
   const std::string statements = fmt::format(
       "SELECT pg_terminate_backend(active_pid, 1000) {0}; SELECT "
       "pg_drop_replication_slot(slot_name) {0}",
-      fmt::format("FROM pg_replication_slots WHERE slot_name = '{}'", kSlotName));
+      fmt::format("FROM pg_replication_slots WHERE slot_name ^@ '{}'", kSlotName));
   const auto try_drop = [&] {
     try {
       connection.execute_statement(statements.c_str());
@@ -306,9 +306,9 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
   fs::remove(server.get_data_directory() / kAttachedFileName);
   server.stop(true, context.deadline);
   server.check_ports();
-  create_replica(server, source, config.secret, context);
-  write_file(server.get_data_directory() / mpp::kReplicaNameSuffixFileName,
-             fmt::format("_{:08x}", std::random_device()()), 0600, context.account);
+  drop_replication_slot(*connection, context.deadline);
+  create_replica(server, source, config.secret, context,
+                 fmt::format("_{:08x}", std::random_device()()));
   configure_server(config, server, context);
   server.start(context);
   if (run_succession_command(*connection, "attach", context.deadline) != "complete") {
@@ -347,8 +347,6 @@ void wait_for_attachment(const ClusterConfig& config, const std::vector<Server>&
 
 void clear_standby_requirement(const fs::path& data_directory) {
   fs::remove(data_directory / mpp::kSuccessionFileName);
-  fs::remove_all(data_directory / "pg_replslot" / kSlotName);
-  sync_path(data_directory / "pg_replslot");
   const fs::path path = data_directory / kAutomaticSettingsFileName;
   struct stat status;
   check_system_call(stat(path.c_str(), &status), "find", path);

@@ -4,12 +4,18 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <csignal>
+
+#include "common/fault_point.h"
 #include "coordinator/cluster/shared_state.h"
 #include "coordinator/cluster/standby.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
 
 extern "C" {
+#include "access/xact.h"
+#include "access/xlog.h"
+#include "tcop/tcopprot.h"
 #include "utils/wait_event.h"
 }
 
@@ -50,11 +56,41 @@ struct ConfirmationRounds {
   WaitableCounter requested_number;
   WaitableCounter confirmed_number;
   std::atomic<uint64_t> recovered_position = 0;
+  // Sessions that were told to terminate during a commit, and have not published its position.
+  std::atomic<int> terminated_commit_count = 0;
 };
 
 ConfirmationRounds* rounds;
 
+enum class CommitPhase : uint8_t { kNone, kCommitting, kTerminated };
+std::atomic<CommitPhase> commit_phase = CommitPhase::kNone;
+
+// A termination request ends PostgreSQL's wait for the standby. The commit then becomes visible
+// before any callback runs, so only the signal handler can warn the other sessions in time.
+void handle_termination_request(int signal_number) {
+  CommitPhase expected = CommitPhase::kCommitting;
+  if (commit_phase.compare_exchange_strong(expected, CommitPhase::kTerminated)) {
+    ++rounds->terminated_commit_count;
+  }
+  die(signal_number);
+}
+
+void track_commit(XactEvent event, void* /*argument*/) {
+  if (event == XACT_EVENT_PRE_COMMIT) {
+    static bool has_handler = false;
+    if (!std::exchange(has_handler, true) && AmRegularBackendProcess()) {
+      pqsignal(SIGTERM, handle_termination_request);
+    }
+    commit_phase = CommitPhase::kCommitting;
+  } else if (commit_phase.exchange(CommitPhase::kNone) == CommitPhase::kTerminated) {
+    hit_fault_point("terminated_commit_visible");
+    raise_atomic(get_shared_state().early_visible_commit_position, XactLastCommitEnd);
+    --rounds->terminated_commit_count;
+  }
+}
+
 void require_visible_commits_replicated() {
+  if (rounds->terminated_commit_count > 0) require_replicated(GetFlushRecPtr(nullptr));
   // Saves the lock of the replication queue for all but a session's first statement.
   static uint64_t replicated_position = 0;
   const uint64_t position = std::max(rounds->recovered_position.load(),
@@ -70,6 +106,7 @@ void initialize_read_confirmation() {
   add_shared_memory(
       "mpp read confirmation", [] { return sizeof(ConfirmationRounds); },
       [](void* memory) { rounds = new (memory) ConfirmationRounds; });
+  RegisterXactCallback(track_commit, nullptr);
 }
 
 uint64_t request_confirmation() {

@@ -35,16 +35,22 @@ XLogRecPtr read_confirmed_position() {
   });
 }
 
-// A physical slot is at the position that its replica has flushed. Both servers use one slot name.
+// A physical slot is at the position that its replica has flushed. mppctl keeps only the slot of
+// the newest standby.
 XLogRecPtr read_active_slot_position() {
-  return call_host([]() -> XLogRecPtr {
-    ReplicationSlot* slot = SearchNamedReplicationSlot(PrimarySlotName, true);
-    if (slot == nullptr) return InvalidXLogRecPtr;
-    SpinLockAcquire(&slot->mutex);
-    const XLogRecPtr position = slot->active_pid != 0 ? slot->data.restart_lsn : InvalidXLogRecPtr;
-    SpinLockRelease(&slot->mutex);
-    return position;
-  });
+  constexpr std::string_view kSlotNamePrefix = "mpp_replica";
+  XLogRecPtr position = InvalidXLogRecPtr;
+  call_host([] { LWLockAcquire(ReplicationSlotControlLock, LW_SHARED); });
+  for (int index = 0; index < max_replication_slots; ++index) {
+    ReplicationSlot& slot = ReplicationSlotCtl->replication_slots[index];
+    if (!slot.in_use || !std::string_view(slot.data.name.data).starts_with(kSlotNamePrefix))
+      continue;
+    SpinLockAcquire(&slot.mutex);
+    if (slot.active_pid != 0) position = slot.data.restart_lsn;
+    SpinLockRelease(&slot.mutex);
+  }
+  LWLockRelease(ReplicationSlotControlLock);
+  return position;
 }
 
 }  // namespace
