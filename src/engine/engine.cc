@@ -81,6 +81,11 @@ class NodeEngine final : public Engine {
     if (const auto* cancel = std::get_if<CancelQuery>(&control.body)) {
       return queries_->cancel_query(cancel->query_id);
     }
+    if (auto* probe = std::get_if<ProbeNode>(&control.body)) {
+      ProbeNodeReply reply{queries_->take_activity(), mesh_->list_unreachable_peers(),
+                           std::move(probe->padding)};
+      return mesh_->send(encode_control_message(source, {.body = std::move(reply)}));
+    }
     if (std::holds_alternative<GetQueryProgress>(control.body)) {
       return mesh_->send(encode_control_message(
           source, {control.request_id, GetQueryProgressReply{queries_->list_progress()}}));

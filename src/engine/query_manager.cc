@@ -27,8 +27,21 @@ struct QueryDependencies {
   std::vector<bool> is_peer;
 };
 
-void collect_dependencies(const PlanNode& node, NodeIndex node_index, bool is_local,
-                          QueryDependencies& dependencies) {
+// Returns the replicas that `scan` reads on the node.
+std::vector<ShardReplica> list_read_replicas(const QueryPlan& plan, const ScanOperator& scan,
+                                             NodeIndex node_index) {
+  // With the replicated shard: {{kReplicatedShardId, plan.replicated_replica_ids[node_index] or
+  // 0}}.
+  if (scan.is_replicated) return {};
+  std::vector<ShardReplica> replicas;
+  for (const ShardRoute& route : plan.shards) {
+    if (route.node_index == node_index) replicas.push_back(route.replica);
+  }
+  return replicas;
+}
+
+void collect_dependencies(const QueryPlan& plan, const PlanNode& node, NodeIndex node_index,
+                          bool is_local, QueryDependencies& dependencies) {
   const auto add_peers = [&](const std::vector<NodeIndex>& peers) {
     for (const NodeIndex peer : peers) {
       if (peer != kCoordinatorIndex && peer != node_index) dependencies.is_peer[peer] = true;
@@ -43,10 +56,10 @@ void collect_dependencies(const PlanNode& node, NodeIndex node_index, bool is_lo
   if (is_local && scan != nullptr) dependencies.scanned_storage_ids.push_back(scan->storage_id);
   if (is_local && scan != nullptr &&
       std::ranges::count(dependencies.reads, scan->storage_id, &TableRead::storage_id) == 0) {
-    dependencies.reads.push_back({scan->storage_id});
+    dependencies.reads.push_back({scan->storage_id, list_read_replicas(plan, *scan, node_index)});
   }
   for (const PlanNode& child : node.children) {
-    collect_dependencies(child, node_index, is_local, dependencies);
+    collect_dependencies(plan, child, node_index, is_local, dependencies);
   }
 }
 
@@ -75,6 +88,7 @@ class NodeQueryManager final : public QueryManager {
   void start_query(StartQuery request) override;
   void cancel_query(QueryId query_id) override;
   std::vector<QueryProgress> list_progress() override;
+  NodeActivity take_activity() override;
   void handle_stream_message(Message message) override {
     streams_->handle_message(std::move(message));
   }
@@ -123,6 +137,9 @@ class NodeQueryManager final : public QueryManager {
   const std::unique_ptr<StreamManager> streams_;
   // Shared with the queries, because a capture may complete after this object is destroyed.
   const std::shared_ptr<ExecutorPool> pool_;
+  // At the last call of take_activity().
+  TaskClock::time_point activity_time_ = TaskClock::now();
+  ExecutorPool::WorkTimes work_times_;
 
   std::mutex mutex_;
   std::map<QueryId, std::shared_ptr<Query>> queries_;
@@ -217,9 +234,9 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
     QueryDependencies dependencies{.is_peer = std::vector<bool>(manager_.data_nodes_.size())};
     for (const SharedPlan& shared : plan_->shared_plans) {
       const bool is_local = std::ranges::count(shared.processes, manager_.node_index_) > 0;
-      collect_dependencies(shared.root, manager_.node_index_, is_local, dependencies);
+      collect_dependencies(*plan_, shared.root, manager_.node_index_, is_local, dependencies);
     }
-    collect_dependencies(plan_->root, manager_.node_index_, false, dependencies);
+    collect_dependencies(*plan_, plan_->root, manager_.node_index_, false, dependencies);
     {
       const std::lock_guard lock(mutex_);
       is_peer_ = dependencies.is_peer;
@@ -374,6 +391,20 @@ std::vector<QueryProgress> NodeQueryManager::list_progress() {
   return progress;
 }
 
+NodeActivity NodeQueryManager::take_activity() {
+  using Seconds = std::chrono::duration<double>;
+  const TaskClock::time_point now = TaskClock::now();
+  const Seconds elapsed = now - std::exchange(activity_time_, now);
+  const ExecutorPool::WorkTimes previous = std::exchange(work_times_, pool_->get_work_times());
+  const auto thread_count = static_cast<double>(options_.thread_count);
+  const Seconds busy = segment_loader_.is_reading()
+                           ? elapsed
+                           : Seconds(work_times_.busy_time - previous.busy_time) / thread_count;
+  const Seconds running =
+      Seconds(work_times_.processor_time - previous.processor_time) / thread_count;
+  return {elapsed.count(), busy.count(), std::max((busy - running).count(), 0.0)};
+}
+
 void NodeQueryManager::handle_disconnect(NodeIndex node_index, const std::string& reason) {
   const Error error = make_disconnect_error(node_index, reason);
   for (const auto& query : get_queries()) query->handle_disconnect(node_index, error);
@@ -406,7 +437,6 @@ void NodeQueryManager::finish_query(QueryFinished result, std::vector<bool> is_p
 }
 
 void NodeQueryManager::send_result(QueryFinished result) {
-  result.idle_fraction = pool_->get_idle_fraction();
   const QueryId query_id = result.query_id;
   mesh_.send(encode_control_message({kCoordinatorIndex, query_id.session_id},
                                     {.body = std::move(result)}));

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "engine/balance/probe_protocol.h"
 #include "engine/monitoring_protocol.h"
 #include "engine/query_protocol.h"
 #include "network/mesh.h"
@@ -43,6 +44,8 @@ class QueryManager {
   virtual void start_query(StartQuery request) = 0;
   virtual void cancel_query(QueryId query_id) = 0;
   virtual std::vector<QueryProgress> list_progress() = 0;
+  // Returns the activity since the previous call.
+  virtual NodeActivity take_activity() = 0;
   virtual void handle_stream_message(Message message) = 0;
   // Fails the queries that exchange rows with that node; all of them for kCoordinatorIndex.
   virtual void handle_disconnect(NodeIndex node_index, const std::string& reason) = 0;

@@ -38,8 +38,6 @@ struct QueryFinished {
   QueryId query_id;
   std::optional<ErrorInfo> error;
   std::vector<OperatorStatistics> statistics;
-  // ExecutorPool::get_idle_fraction().
-  double idle_fraction = 1;
 };
 
 }  // namespace mpp

@@ -1,5 +1,7 @@
 #include "network/connection.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <absl/container/inlined_vector.h>
@@ -62,6 +64,13 @@ void Connection::close(const std::string& reason) {
     socket_.close(ignored);
   }
   callbacks_.on_close(reason);
+}
+
+bool Connection::is_retransmitting() {
+  tcp_info state{};
+  socklen_t size = sizeof state;
+  getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &state, &size);
+  return state.tcpi_retransmits >= 2;
 }
 
 Connection::Activity Connection::take_activity() {

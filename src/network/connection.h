@@ -40,6 +40,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void start();
   void close(const std::string& reason);
+  // Returns whether TCP has repeated a segment twice without an acknowledgement.
+  [[nodiscard]] bool is_retransmitting();
   // Returns what happened since the previous call.
   Activity take_activity();
 

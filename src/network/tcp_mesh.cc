@@ -118,6 +118,21 @@ bool TcpMesh::has_timed_out(NodeIndex node_index) const {
   return peers_.at(node_index).silent_tick_count >= kTicksPerTimeout;
 }
 
+std::vector<NodeIndex> TcpMesh::list_unreachable_peers() const {
+  constexpr int kMinSilentTickCount = 3;
+  std::vector<NodeIndex> node_indexes;
+  for (const Peer& peer : peers_) {
+    if (is_coordinator_link(peer) || peer.node_index == options_.node_index) continue;
+    // Of two nodes without a connection, the one that dials reports the other.
+    const bool is_unreachable = peer.connection ? peer.silent_tick_count >= kMinSilentTickCount ||
+                                                      (peer.remaining_monitored_tick_count > 0 &&
+                                                       peer.connection->is_retransmitting())
+                                                : peer.node_index < options_.node_index;
+    if (is_unreachable) node_indexes.push_back(peer.node_index);
+  }
+  return node_indexes;
+}
+
 TcpMesh::Peer& TcpMesh::get_peer(NodeIndex node_index) {
   return node_index == kCoordinatorIndex ? peers_.back() : peers_.at(node_index);
 }

@@ -41,6 +41,9 @@ class TcpMesh : public Mesh {
   void set_peer_term(NodeIndex node_index, uint32_t term);
   // Whether the node's last connection was closed for its silence. For the network thread.
   [[nodiscard]] bool has_timed_out(NodeIndex node_index) const;
+  // Returns the data nodes that are not connected, or seem not to receive this node's messages. For
+  // the network thread.
+  [[nodiscard]] std::vector<NodeIndex> list_unreachable_peers() const;
   asio::io_context& get_io_context() { return io_context_; }
 
  private:

@@ -133,7 +133,6 @@ class Session : public Transport {
   }
 
   void handle_query_finished(NodeIndex node_index, QueryFinished finished) {
-    get_node_status(node_index).idle_fraction = finished.idle_fraction;
     const auto entry = queries.find(finished.query_id.sequence);
     if (entry == queries.end()) return;
     Query& query = entry->second;

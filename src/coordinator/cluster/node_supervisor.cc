@@ -178,6 +178,9 @@ void NodeSupervisor::handle_message(Message message) {
   ControlMessage control = decode_control_message(message);
   if (is_up) {
     if (failover_ && failover_->handle_message(node_index, control)) return;
+    if (const auto* reply = std::get_if<ProbeNodeReply>(&control.body)) {
+      return prober_.handle_reply(node_index, *reply);
+    }
     record_vote_number(status, control.body);
     {
       const std::lock_guard lock(mutex_);

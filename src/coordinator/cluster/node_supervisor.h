@@ -6,6 +6,7 @@
 
 #include "coordinator/cluster/cluster_file.h"
 #include "coordinator/cluster/failover.h"
+#include "coordinator/cluster/node_prober.h"
 #include "coordinator/cluster/session_router.h"
 #include "engine/protocol.h"
 
@@ -65,6 +66,7 @@ class NodeSupervisor {
   TcpMesh mesh_;
   asio::steady_timer heartbeat_timer_{mesh_.get_io_context()};
   SessionRouter router_;
+  NodeProber prober_{mesh_, router_};
   // Not set in a cluster without mirrors.
   std::optional<FailoverController> failover_;
 };

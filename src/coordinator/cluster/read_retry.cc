@@ -30,6 +30,15 @@ constexpr double kMoveDelayFraction = 0.25;
 
 bool has_followers(const Shard& shard) { return shard.replicas.size() > 1; }
 
+// An attempt has then probably failed after its own wait for that shard.
+bool is_any_shard_down() {
+  return std::ranges::any_of(get_shard_map()->shards, [](const Shard& shard) {
+    return std::ranges::none_of(shard.replicas, [](const ReplicaLocation& replica) {
+      return get_node_status(replica.node_index).get_state() == NodeState::kUp;
+    });
+  });
+}
+
 void wait_before_retry(int retry_number) {
   if (retry_number == 1) return;
   const Clock::time_point deadline = Clock::now() + kSecondRetryDelay * (1 << (retry_number - 2));
@@ -61,7 +70,8 @@ bool ReadRetry::should_retry(const Error& error) {
   const bool is_dispatcher_stalled =
       get_shared_state().stalled_heartbeat == get_shared_state().dispatcher_heartbeat;
   if (error.get_info().sqlstate != sqlstate::kConnectionFailure || !has_spare_replicas_ ||
-      is_dispatcher_stalled || ++connection_failure_count_ > kMaxConnectionFailureCount) {
+      is_dispatcher_stalled ||
+      ++connection_failure_count_ > (is_any_shard_down() ? 2 : kMaxConnectionFailureCount)) {
     return false;
   }
   wait_before_retry(connection_failure_count_);

@@ -17,6 +17,7 @@ class ReadRetry {
  public:
   ReadRetry();
 
+  [[nodiscard]] bool has_spare_replicas() const { return has_spare_replicas_; }
   // Called before the nodes of each attempt are chosen.
   void start_attempt();
   // Returns true, after a short wait, if another attempt may avoid `error`.

@@ -63,8 +63,6 @@ class NodeStatus {
   std::atomic<PairRecord> pair_record;
   // Whether work should wait for the mirror to take over while the node is not up.
   std::atomic<bool> may_fail_over = false;
-  // From the node's last QueryFinished. Written by the sessions.
-  std::atomic<double> idle_fraction = 1;
 
  private:
   std::atomic<NodeState> state_ = NodeState::kConnecting;

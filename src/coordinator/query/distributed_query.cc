@@ -13,11 +13,17 @@
 #include "coordinator/query/session_memory.h"
 #include "coordinator/query/source_recorder.h"
 #include "coordinator/table/table_descriptor.h"
+#include "execution/operators/returned_rows.h"
+#include "execution/spill_file.h"
 #include "host/error_boundary.h"
 #include "host/host_expression.h"
 #include "host/settings.h"
 #include "planner/memory_estimate.h"
 #include "planner/node_placeholders.h"
+
+extern "C" {
+#include "utils/guc.h"
+}
 
 namespace mpp {
 namespace {
@@ -25,25 +31,28 @@ namespace {
 // The server removes the files of this directory at startup, and base backups skip it.
 constexpr const char* kSpillDirectory = "base/pgsql_tmp";
 
+// Without spare replicas, only a refusal is repeated, and that comes within the first rows.
+constexpr size_t kMaxUnreplicatedHistoryBytes = size_t{1} << 20;
+
 double sum_estimated_rows(const PlanNode& node) {
   double row_count = node.estimated_row_count;
   for (const PlanNode& child : node.children) row_count += sum_estimated_rows(child);
   return row_count;
 }
 
+AdmissionRequest make_admission_request(const QueryPlan& plan) {
+  double row_count = 0;
+  visit_roots(plan, [&](const PlanNode& root) { row_count += sum_estimated_rows(root); });
+  return {estimate_node_memory(plan), row_count};
+}
+
+// One attempt to run a plan whose nodes have been chosen.
 class RunningQuery final : public DistributedQuery {
  public:
   RunningQuery(std::shared_ptr<const QueryPlan> plan, TransactionContext transaction,
                std::vector<ExternalSource> external_sources, bool is_analyzed)
       : is_analyzed_(is_analyzed) {
-    double row_count = 0;
-    visit_roots(*plan, [&](const PlanNode& root) { row_count += sum_estimated_rows(root); });
-    grant_.emplace(AdmissionRequest{estimate_node_memory(*plan), row_count});
-    if (plan->shards.empty()) {
-      auto placed_plan = std::make_shared<QueryPlan>(*plan);
-      place_plan_on_replicas(*placed_plan);
-      plan = std::move(placed_plan);
-    }
+    grant_.emplace(make_admission_request(*plan));
     node_indexes_ = list_participants(*plan);
     registration_.emplace(node_indexes_);
     SessionSettings settings = capture_session_settings();
@@ -63,25 +72,34 @@ class RunningQuery final : public DistributedQuery {
   }
 
   bool fetch_batch(Batch& batch) override {
+    FetchResult result = FetchResult::kBlocked;
+    while (result == FetchResult::kBlocked) result = fetch_or_wait(batch);
+    return result == FetchResult::kBatch;
+  }
+
+  // Runs until there is a batch or the end, or returns kBlocked after one wait for messages.
+  FetchResult fetch_or_wait(Batch& batch) {
     while (execution_) {
       check_for_interrupts();
       switch (execution_->fetch(batch)) {
         case FetchResult::kBatch:
-          return true;
+          return FetchResult::kBatch;
         case FetchResult::kYielded:
           registration_->check_for_errors();
           break;
         case FetchResult::kBlocked:
           registration_->check_for_errors();
           wait_for_messages();
-          break;
+          return FetchResult::kBlocked;
         case FetchResult::kFinished:
           stop_execution();
           break;
       }
     }
-    return false;
+    return FetchResult::kFinished;
   }
+
+  [[nodiscard]] std::span<const NodeIndex> get_nodes() const { return node_indexes_; }
 
   FetchResult try_fetch_batch(Batch& batch) override {
     registration_->check_for_errors();
@@ -131,7 +149,8 @@ class RunningQuery final : public DistributedQuery {
   std::unique_ptr<RootExecution> execution_;
 };
 
-// Runs the query again, with the same snapshot, if a node is lost before the first row is returned.
+// Runs a read again, with the same snapshot and on other replicas, if a node fails or lags. The new
+// attempt skips the rows that the earlier ones have returned.
 class RetryingQuery final : public DistributedQuery {
  public:
   RetryingQuery(std::shared_ptr<const QueryPlan> plan, TransactionContext transaction,
@@ -139,45 +158,96 @@ class RetryingQuery final : public DistributedQuery {
       : plan_(std::move(plan)),
         transaction_(std::move(transaction)),
         is_analyzed_(is_analyzed),
-        sources_(std::move(external_sources), get_session_memory_limit_bytes()) {
-    start_attempt();
-  }
+        grant_(make_admission_request(*plan_)),
+        sources_(std::move(external_sources), get_session_memory_limit_bytes()),
+        returned_rows_(retry_.has_spare_replicas() ? get_session_memory_limit_bytes()
+                                                   : kMaxUnreplicatedHistoryBytes) {}
 
   bool fetch_batch(Batch& batch) override {
     while (true) {
-      try {
-        const bool has_batch = attempt_->fetch_batch(batch);
-        sources_.stop_recording();
-        return has_batch;
-      } catch (const Error& error) {
-        if (!sources_.can_replay() || !retry_.should_retry(error)) throw;
+      if (held_rows_ && !returned_rows_.has_unmatched_rows()) {
+        if (held_rows_->read_batch(batch)) break;
+        held_rows_.reset();
       }
-      start_attempt();
+      if (!fetch_from_any_attempt(batch)) {
+        if (returned_rows_.has_unmatched_rows()) throw Error(last_error_);
+        grant_.reset();
+        return false;
+      }
+      if (!returned_rows_.has_unmatched_rows()) break;
+      if (const Batch new_rows = returned_rows_.remove_matching_rows(batch);
+          new_rows.row_count > 0) {
+        if (!held_rows_)
+          held_rows_ = SpillFile::create(
+              {kSpillDirectory,
+               temp_file_limit < 0 ? UINT64_MAX : static_cast<uint64_t>(temp_file_limit) << 10});
+        held_rows_->write_batch(new_rows);
+      }
     }
+    returned_rows_.add_rows(batch);
+    return true;
   }
 
-  // The plans that are run in steps write rows, and are never repeated.
   FetchResult try_fetch_batch(Batch& batch) override {
-    sources_.stop_recording();
+    if (!attempt_) start_attempt();
     return attempt_->try_fetch_batch(batch);
   }
 
   [[nodiscard]] QueryId get_query_id() const override { return attempt_->get_query_id(); }
 
   std::vector<OperatorStatistics> collect_statistics() override {
-    return attempt_ ? attempt_->collect_statistics() : std::vector<OperatorStatistics>();
+    std::vector<OperatorStatistics> statistics;
+    if (attempt_) statistics = attempt_->collect_statistics();
+    grant_.reset();
+    return statistics;
   }
 
  private:
+  [[nodiscard]] std::shared_ptr<const QueryPlan> place_plan() const {
+    auto placed_plan = std::make_shared<QueryPlan>(*plan_);
+    place_plan_on_replicas(*placed_plan);
+    return placed_plan;
+  }
+
   void start_attempt() {
-    attempt_.emplace(plan_, transaction_, sources_.create_readers(), is_analyzed_);
+    held_rows_.reset();
+    returned_rows_.start_matching();
+    retry_.start_attempt();
+    attempt_.emplace(place_plan(), transaction_, sources_.create_readers(), is_analyzed_);
+  }
+
+  bool fetch_from_any_attempt(Batch& batch) {
+    while (true) {
+      try {
+        if (!attempt_) start_attempt();
+        const FetchResult result = attempt_->fetch_or_wait(batch);
+        if (result != FetchResult::kBlocked) return result == FetchResult::kBatch;
+        // A query that has returned rows cannot always be repeated, so it waits for a real failure.
+        if (!returned_rows_.is_empty() || !sources_.can_replay() ||
+            !retry_.should_move(attempt_->get_nodes(),
+                                [this] { return list_participants(*place_plan()); })) {
+          continue;
+        }
+      } catch (const Error& error) {
+        if (!sources_.can_replay() || !returned_rows_.is_complete() || !retry_.should_retry(error))
+          throw;
+        last_error_ = error.get_info();
+      }
+      attempt_.reset();
+    }
   }
 
   const std::shared_ptr<const QueryPlan> plan_;
   const TransactionContext transaction_;
   const bool is_analyzed_;
-  SourceRecorder sources_;
+  // Spans all attempts, so that nodes are chosen after admission, and a repetition does not queue.
+  std::optional<AdmissionGrant> grant_;
   ReadRetry retry_;
+  SourceRecorder sources_;
+  ReturnedRows returned_rows_;
+  // The new rows of an attempt that has not yet produced all returned rows again.
+  std::unique_ptr<SpillFile> held_rows_;
+  ErrorInfo last_error_;
   std::optional<RunningQuery> attempt_;
 };
 
@@ -187,7 +257,7 @@ std::unique_ptr<DistributedQuery> DistributedQuery::start(
     std::shared_ptr<const QueryPlan> plan, Snapshot snapshot,
     std::vector<ExternalSource> external_sources, bool is_analyzed) {
   TransactionContext transaction = make_read_context(snapshot);
-  if (!get_mirrors().empty()) {
+  if (plan->shards.empty()) {
     return std::make_unique<RetryingQuery>(std::move(plan), std::move(transaction),
                                            std::move(external_sources), is_analyzed);
   }

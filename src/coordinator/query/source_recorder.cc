@@ -23,7 +23,11 @@ bool SourceRecorder::read_batch(size_t source_index, size_t batch_index, Batch& 
     batch = batches[batch_index];
     return true;
   }
-  if (!sources_[source_index](batch)) return false;
+  // A source that throws may have consumed rows that were not recorded.
+  const bool could_replay = std::exchange(can_replay_, false);
+  const bool has_batch = sources_[source_index](batch);
+  can_replay_ = could_replay;
+  if (!has_batch) return false;
   can_replay_ = can_replay_ && batch.get_byte_count() <= remaining_byte_count_;
   if (can_replay_) {
     remaining_byte_count_ -= batch.get_byte_count();

@@ -16,7 +16,6 @@ class SourceRecorder {
   [[nodiscard]] bool can_replay() const { return can_replay_; }
   // Returns sources that start at the first row. Precondition: can_replay().
   std::vector<ExternalSource> create_readers();
-  void stop_recording() { can_replay_ = false; }
 
  private:
   bool read_batch(size_t source_index, size_t batch_index, Batch& batch);

@@ -97,6 +97,11 @@ bool SegmentLoader::has_requests() const {
   return !requests_.empty();
 }
 
+bool SegmentLoader::is_reading() const {
+  const std::scoped_lock lock(mutex_);
+  return worker_count_ > 0;
+}
+
 void SegmentLoader::stop() { threads_.stop(); }
 
 void SegmentLoader::start_worker() {

@@ -57,6 +57,7 @@ class SegmentLoader {
   // Returns whether a scan waits for the segment.
   [[nodiscard]] bool is_segment_requested(const Segment& segment) const;
   [[nodiscard]] bool has_requests() const;
+  [[nodiscard]] bool is_reading() const;
   // Drops the queued loads, and waits for the running ones.
   void stop();
 
