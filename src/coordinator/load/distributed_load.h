@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "coordinator/load/write_execution.h"
-#include "coordinator/table/table_writer.h"
+#include "coordinator/write/table_writer.h"
 
 namespace mpp {
 

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "coordinator/table/table_descriptor.h"
+#include "coordinator/catalog/table_descriptor.h"
 
 namespace mpp {
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "common/vector.h"
-#include "coordinator/table/table_descriptor.h"
+#include "coordinator/catalog/table_descriptor.h"
 #include "execution/plan.h"
 
 namespace mpp {

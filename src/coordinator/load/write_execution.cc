@@ -4,7 +4,7 @@
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/query/plan_placement.h"
-#include "coordinator/table/shard_routing.h"
+#include "coordinator/write/shard_routing.h"
 #include "host/error_boundary.h"
 
 extern "C" {

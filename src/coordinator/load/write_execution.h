@@ -5,8 +5,8 @@
 #include <memory>
 #include <vector>
 
+#include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/distributed_query.h"
-#include "coordinator/table/table_descriptor.h"
 
 namespace mpp {
 

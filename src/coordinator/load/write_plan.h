@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/load/row_constraints.h"
-#include "coordinator/table/table_descriptor.h"
 #include "execution/plan.h"
 
 namespace mpp {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/modify/query_layers.h"
 #include "coordinator/query/planning/scan_reduction.h"
 #include "coordinator/query/scan_plan.h"
-#include "coordinator/table/table_descriptor.h"
 
 extern "C" {
 #include "catalog/pg_collation.h"

@@ -6,12 +6,12 @@
 #include <map>
 #include <numeric>
 
+#include "coordinator/access/row_prefetch.h"
+#include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/modify/bulk_modification.h"
 #include "coordinator/modify/change_plan.h"
-#include "coordinator/modify/node_attempt.h"
 #include "coordinator/modify/query_layers.h"
 #include "coordinator/query/executor/engine_scan.h"
-#include "coordinator/table/row_prefetch.h"
-#include "coordinator/table/table_descriptor.h"
 #include "host/host_objects.h"
 
 extern "C" {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/serialization.h"
+#include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/admission.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/read_retry.h"
@@ -12,7 +13,6 @@
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/session_memory.h"
 #include "coordinator/query/source_recorder.h"
-#include "coordinator/table/table_descriptor.h"
 #include "execution/operators/returned_rows.h"
 #include "execution/spill_file.h"
 #include "host/error_boundary.h"

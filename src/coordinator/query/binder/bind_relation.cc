@@ -1,5 +1,5 @@
+#include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/binder/binder.h"
-#include "coordinator/table/table_descriptor.h"
 #include "host/datum_conversion.h"
 #include "host/host_objects.h"
 

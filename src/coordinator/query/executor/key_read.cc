@@ -7,7 +7,7 @@
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/read_retry.h"
 #include "coordinator/cluster/transaction.h"
-#include "coordinator/table/key_condition.h"
+#include "coordinator/query/executor/unique_key_filter.h"
 #include "host/host_objects.h"
 
 namespace mpp {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/table_statistics.h"
-#include "coordinator/table/table_descriptor.h"
 #include "host/host_objects.h"
 
 extern "C" {

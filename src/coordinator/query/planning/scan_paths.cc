@@ -2,11 +2,11 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/planning/scan_reduction.h"
 #include "coordinator/query/scan_plan.h"
-#include "coordinator/table/table_descriptor.h"
 #include "host/host_objects.h"
 
 extern "C" {

@@ -1,0 +1,167 @@
+#include "coordinator/access/index_interception.h"
+
+#include <algorithm>
+
+#include "coordinator/access/index_search.h"
+#include "coordinator/access/upsert_prefetch.h"
+#include "coordinator/write/table_writer.h"
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "access/amapi.h"
+#include "access/genam.h"
+#include "utils/memutils.h"
+}
+
+namespace mpp {
+namespace {
+
+struct IndexFetch {
+  IndexFetchTableData base;
+  // Null until the scan has searched the data nodes.
+  ItemPointerData* matches;
+  size_t remaining_count;
+};
+
+IndexFetch& as_index_fetch(IndexFetchTableData* base) {
+  return *reinterpret_cast<IndexFetch*>(base);
+}
+
+std::optional<DuplicateKey> speculative_conflict;
+
+// A relcache entry outlives ALTER TABLE ... SET ACCESS METHOD, so the replacements can be called
+// for a local table.
+const IndexAmRoutine* restore_index(Relation index) {
+  const IndexAmRoutine* original = GetIndexAmRoutineByAmId(index->rd_rel->relam, false);
+  index->rd_indam->aminsert = original->aminsert;
+  index->rd_indam->amgettuple = original->amgettuple;
+  return original;
+}
+
+bool insert_index_entry(Relation index, Datum* values, bool* nulls, ItemPointer item_pointer,
+                        Relation table, IndexUniqueCheck check, bool is_unchanged,
+                        IndexInfo* index_info) {
+  if (!is_distributed_table(table)) {
+    return restore_index(index)->aminsert(index, values, nulls, item_pointer, table, check,
+                                          is_unchanged, index_info);
+  }
+  if (!speculative_conflict || speculative_conflict->key_id != RelationGetRelid(index)) return true;
+  // The index is an arbiter, so the host looks the key up again.
+  if (check == UNIQUE_CHECK_PARTIAL) return false;
+  call_cpp([&] {
+    report_duplicate_key(*describe_table(table), *std::exchange(speculative_conflict, {}),
+                         DuplicateKeyAction::kReportViolation);
+  });
+  return false;
+}
+
+std::vector<ItemPointerData> find_matches(IndexScanDesc scan) {
+  const std::optional<PreparedUpsert> prepared = take_prepared_upsert(scan->heapRelation, false);
+  if (!prepared) return search_index(scan);
+  if (prepared->is_inserted) return {};
+  return {make_item_pointer(prepared->locator)};
+}
+
+bool get_next_index_entry(IndexScanDesc scan, ScanDirection direction) {
+  if (scan->heapRelation == nullptr || !is_distributed_table(scan->heapRelation)) {
+    return restore_index(scan->indexRelation)->amgettuple(scan, direction);
+  }
+  IndexFetch& fetch = as_index_fetch(scan->xs_heapfetch);
+  if (fetch.matches == nullptr) {
+    call_cpp([&] {
+      const std::vector<ItemPointerData> matches = find_matches(scan);
+      fetch.matches = static_cast<ItemPointerData*>(call_host([&] {
+        return MemoryContextAlloc(GetMemoryChunkContext(&fetch), std::span(matches).size_bytes());
+      }));
+      std::ranges::copy(matches, fetch.matches);
+      fetch.remaining_count = matches.size();
+    });
+  }
+  if (fetch.remaining_count == 0) return false;
+  scan->xs_heaptid = fetch.matches[--fetch.remaining_count];
+  scan->xs_recheck = false;
+  return true;
+}
+
+IndexFetchTableData* begin_index_fetch(Relation table) {
+  intercept_indexes(table);
+  IndexFetch* fetch = palloc0_object(IndexFetch);
+  fetch->base.rel = table;
+  return &fetch->base;
+}
+
+void reset_index_fetch(IndexFetchTableData* base) {
+  if (ItemPointerData* matches = std::exchange(as_index_fetch(base).matches, nullptr))
+    pfree(matches);
+}
+
+bool fetch_matching_row(IndexFetchTableData* fetch, ItemPointer item_pointer, Snapshot snapshot,
+                        TupleTableSlot* slot, bool* has_more_versions, bool* is_dead) {
+  *has_more_versions = false;
+  if (is_dead != nullptr) *is_dead = false;
+  snapshot->xmin = snapshot->xmax = InvalidTransactionId;
+  snapshot->speculativeToken = 0;
+  // A replication worker compares the row with the publisher's. In a client's session only the
+  // conflict check of an upsert gets here, and it needs nothing but the ctid.
+  if (!AmRegularBackendProcess()) {
+    return table_tuple_fetch_row_version(fetch->rel, item_pointer, SnapshotAny, slot);
+  }
+  ExecStoreAllNullTuple(slot);
+  slot->tts_tableOid = RelationGetRelid(fetch->rel);
+  slot->tts_tid = *item_pointer;
+  return true;
+}
+
+// Returns the known row count, which the host stores as the table's statistic.
+double build_empty_index(Relation table, Relation index, IndexInfo* /*index_info*/,
+                         bool /*allow_sync*/, bool /*any_visible*/, bool /*progress*/,
+                         BlockNumber /*first_block*/, BlockNumber /*block_count*/,
+                         IndexBuildCallback /*callback*/, void* /*callback_state*/,
+                         TableScanDesc scan) {
+  // A caller with its own scan, such as amcheck, compares the index with the table's rows.
+  if (scan != nullptr) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("index \"%s\" of a distributed table has no entries to compare with its rows",
+                   RelationGetRelationName(index)));
+  }
+  return table->rd_rel->reltuples;
+}
+
+}  // namespace
+
+void intercept_indexes(Relation table) {
+  if (!table->rd_rel->relhasindex) return;
+
+  List* index_oids = RelationGetIndexList(table);
+  for (int position = 0; position < list_length(index_oids); ++position) {
+    Relation index = RelationIdGetRelation(list_nth_oid(index_oids, position));
+    if (index == nullptr) continue;
+    index->rd_indam->aminsert = insert_index_entry;
+    if (index->rd_indam->amgettuple != nullptr) index->rd_indam->amgettuple = get_next_index_entry;
+    RelationClose(index);
+  }
+  list_free(index_oids);
+}
+
+void set_speculative_conflict(std::optional<DuplicateKey> conflict) {
+  speculative_conflict = std::move(conflict);
+}
+
+void set_index_callbacks(TableAmRoutine& routine) {
+  routine.index_fetch_begin = begin_index_fetch;
+  routine.index_fetch_reset = reset_index_fetch;
+  routine.index_fetch_end = [](IndexFetchTableData* fetch) {
+    reset_index_fetch(fetch);
+    pfree(fetch);
+  };
+  routine.index_fetch_tuple = fetch_matching_row;
+  routine.index_delete_tuples = [](Relation, TM_IndexDeleteOp* deletion) {
+    deletion->ndeltids = 0;
+    return InvalidTransactionId;
+  };
+  routine.index_build_range_scan = build_empty_index;
+  routine.index_validate_scan = [](Relation, Relation, IndexInfo*, Snapshot, ValidateIndexState*) {
+  };
+}
+
+}  // namespace mpp

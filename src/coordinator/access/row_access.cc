@@ -1,0 +1,388 @@
+#include "coordinator/access/row_access.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/fault_point.h"
+#include "coordinator/access/index_interception.h"
+#include "coordinator/access/upsert_prefetch.h"
+#include "coordinator/cluster/transaction.h"
+#include "coordinator/write/row_cache.h"
+#include "coordinator/write/row_wait.h"
+#include "coordinator/write/write_buffer.h"
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "pgstat.h"
+}
+
+namespace mpp {
+namespace {
+
+struct LockRequest {
+  RowLockMode mode = RowLockMode::kExclusive;
+  CommandId command_id = InvalidCommandId;
+  LockWaitPolicy wait_policy = LockWaitBlock;
+  // Continue with the newest version of an updated row.
+  bool follows_updates = false;
+  // The host will ask for the newest version next, so the same round trip may lock it.
+  bool expects_recheck = false;
+};
+
+bool is_own_transaction(Gxid gxid) {
+  return gxid != kInvalidGxid && gxid == GetTopFullTransactionIdIfAny().value;
+}
+
+bool is_creation_visible(const RowResult& row, Snapshot snapshot) {
+  return is_own_transaction(row.creator_gxid) ? row.creator_command_id < snapshot->curcid
+                                              : is_finished_in_snapshot(row.creator_gxid, snapshot);
+}
+
+// Returns whether no other transaction can have changed the row's status since it was cached.
+bool has_current_status(const CachedRow* row) {
+  return row != nullptr && row->result.status != RowStatus::kBlocked &&
+         (row->held_mode > RowLockMode::kKeyShare || is_own_transaction(row->result.creator_gxid));
+}
+
+// Returns false if `gxid` is still running. Otherwise tells its outcome to the leader of the row.
+bool settle_if_finished(Gxid gxid, int64_t locator) {
+  return wait_for_transaction(gxid, lock_shard_leader(get_locator_shard(locator)).node_index, true);
+}
+
+// Reads the version's current status. `snapshot` is an MVCC snapshot or SnapshotSelf.
+bool is_row_visible(RowCache& cache, int64_t locator, Snapshot snapshot) {
+  const bool is_mvcc = IsMVCCSnapshot(snapshot);
+  for (;;) {
+    if (!has_current_status(cache.find_row(locator))) cache.request_rows({&locator, 1}, {});
+    const RowResult row = cache.find_row(locator)->result;
+    if (is_mvcc && !is_creation_visible(row, snapshot)) return false;
+    if (row.status == RowStatus::kOk) return true;
+    if (row.status == RowStatus::kSelfModified)
+      return is_mvcc && row.command_id >= snapshot->curcid;
+    if (is_mvcc && !is_finished_in_snapshot(row.gxid, snapshot)) return true;
+    if (row.status != RowStatus::kBlocked) return false;
+    if (!settle_if_finished(row.gxid, locator)) return true;
+  }
+}
+
+// Returns whether `row` answers a lock request without asking the node.
+bool is_decided(const CachedRow* row, RowLockMode mode) {
+  if (row == nullptr || row->result.status == RowStatus::kBlocked) return false;
+  return row->result.status != RowStatus::kOk || row->held_mode >= mode;
+}
+
+TM_Result convert_status(const RowResult& row, const LockRequest& request,
+                         TM_FailureData& failure) {
+  failure.xmax = static_cast<TransactionId>(row.gxid);
+  failure.cmax = row.status == RowStatus::kSelfModified ? row.command_id : InvalidCommandId;
+  switch (row.status) {
+    case RowStatus::kOk:
+      return TM_Ok;
+    case RowStatus::kSelfModified:
+      failure.xmax = GetTopTransactionIdIfAny();
+      return TM_SelfModified;
+    case RowStatus::kDeleted:
+      return TM_Deleted;
+    default:
+      if (!request.follows_updates) return TM_Updated;
+      throw Error(sqlstate::kSerializationFailure,
+                  "tuple to be locked was already moved to another data node or partition due to "
+                  "concurrent update");
+  }
+}
+
+// Sets `locator` to the version that the result describes. Every retry starts from the caller's
+// version, because cleanup may remove the versions between it and the newest.
+TM_Result lock_version(Relation relation, RowCache& cache, int64_t& locator,
+                       const LockRequest& request, TM_FailureData& failure) {
+  const int64_t first_locator = locator;
+  RowWaiter waiter(relation, request.mode);
+  for (bool is_reply_fresh = false;; is_reply_fresh = true) {
+    locator = first_locator;
+    const CachedRow* row = cache.find_row(locator);
+    if (row != nullptr && row->result.status == RowStatus::kUpdated && request.follows_updates) {
+      locator = row->successor_locator;
+      row = cache.find_row(locator);
+      if (row != nullptr && row->result.status == RowStatus::kUpdated) row = nullptr;
+    }
+    failure.ctid = make_item_pointer(locator);
+    failure.traversed = locator != first_locator;
+    if (is_decided(row, request.mode)) return convert_status(row->result, request, failure);
+
+    if (is_reply_fresh && row != nullptr) {
+      const RowResult conflict = row->result;
+      if (request.wait_policy == LockWaitBlock) {
+        waiter.wait_for_holder(get_locator_shard(first_locator), conflict);
+        hit_fault_point("row_lock_after_wait");
+      } else if (!settle_if_finished(conflict.gxid, first_locator)) {
+        if (request.wait_policy == LockWaitSkip) return TM_WouldBlock;
+        throw_error("55P03", "could not obtain lock on row in relation \"{}\"",
+                    RelationGetRelationName(relation));
+      }
+    }
+    note_row_lock_request(request.mode, is_reply_fresh ? 0 : 1);
+    // Otherwise the host retries the key lookup of ON CONFLICT, or raises a serialization failure.
+    const bool needs_newest_version = request.follows_updates || request.expects_recheck;
+    cache.request_rows({&first_locator, 1}, {.mode = request.mode,
+                                             .command_id = request.command_id,
+                                             .is_newest_version_requested = needs_newest_version,
+                                             .may_be_removed = !needs_newest_version});
+  }
+}
+
+// Locks the version for an UPDATE or DELETE. On success the caller must buffer its removal.
+TM_Result claim_version(Relation relation, RowCache& cache, int64_t locator, RowLockMode mode,
+                        CommandId command_id, Snapshot crosscheck, TM_FailureData& failure) {
+  const TM_Result result = lock_version(
+      relation, cache, locator,
+      {.mode = mode, .command_id = command_id, .expects_recheck = !IsolationUsesXactSnapshot()},
+      failure);
+  if (result != TM_Ok) return result;
+  RowResult& row = cache.find_row(locator)->result;
+  if (crosscheck != InvalidSnapshot && !is_finished_in_snapshot(row.creator_gxid, crosscheck)) {
+    return TM_Updated;
+  }
+  row.status = RowStatus::kSelfModified;
+  row.command_id = command_id;
+  return TM_Ok;
+}
+
+bool is_key_changed(const RowCache& cache, const CachedRow& old_row, TupleTableSlot* new_slot) {
+  for (const UniqueKey& key : cache.get_table().schema.unique_keys) {
+    for (const ColumnNumber column : key.columns) {
+      if (!cache.get_converter().is_column_equal(cache.get_table().get_column_index(column),
+                                                 *old_row.batch, old_row.row_index, new_slot)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// An update that keeps the key does not conflict with FOR KEY SHARE, so the host neither rechecks
+// nor fails for it. The lock covers all versions of the row.
+TM_Result lock_key(Relation relation, RowCache& cache, int64_t& locator, LockRequest request,
+                   TupleTableSlot* scratch_slot, TM_FailureData& failure) {
+  const int64_t first_locator = locator;
+  const bool follows_updates = std::exchange(request.follows_updates, true);
+  const TM_Result result = lock_version(relation, cache, locator, request, failure);
+  if (result != TM_Ok || !failure.traversed) return result;
+  cache.store_row(cache.load_row(locator), locator, scratch_slot);
+  if (is_key_changed(cache, cache.load_row(first_locator), scratch_slot)) {
+    return follows_updates ? TM_Ok : TM_Updated;
+  }
+  locator = first_locator;
+  failure.traversed = false;
+  return TM_Ok;
+}
+
+void describe_new_row(Relation relation, TupleTableSlot* slot, TransactionId xmax) {
+  slot->tts_tableOid = RelationGetRelid(relation);
+  set_slot_transactions(slot, GetTopTransactionId(), xmax);
+}
+
+// The version that tuple_lock() locked last. As in a heap, its successor shows the lock in xmax,
+// which clients of INSERT ... ON CONFLICT use to tell updates from inserts.
+ItemPointerData last_locked_version;
+
+// The version that delete_row() removed last, until the host fetches it for RETURNING.
+std::optional<ItemPointerData> last_deleted_version;
+
+// AFTER triggers fetch a statement's new rows in the order in which they were written.
+void read_new_rows_ahead(RowCache& cache, const ItemPointerData& item_pointer) {
+  constexpr size_t kRowCount = 256;
+  std::vector<int64_t> locators;
+  for (const int64_t locator : list_following_locators(cache.get_table(), item_pointer)) {
+    if (locators.empty() || get_locator_shard(locator) == get_locator_shard(locators.front()))
+      locators.push_back(locator);
+    if (locators.size() == kRowCount) break;
+  }
+  if (!locators.empty()) cache.request_rows(locators, {});
+}
+
+bool fetch_row_version(Relation relation, ItemPointer item_pointer, Snapshot snapshot,
+                       TupleTableSlot* slot) {
+  return call_cpp([&] {
+    RowCache& cache = RowCache::get(relation);
+    const int64_t locator = resolve_item_pointer(cache.get_table(), *item_pointer);
+    if (cache.find_row(locator) == nullptr) read_new_rows_ahead(cache, *item_pointer);
+    if (snapshot->snapshot_type != SNAPSHOT_ANY && !is_row_visible(cache, locator, snapshot)) {
+      return false;
+    }
+    cache.store_row(cache.load_row(locator), locator, slot);
+    auto deleted_version = std::exchange(last_deleted_version, std::nullopt);
+    if (deleted_version && ItemPointerEquals(item_pointer, &*deleted_version)) {
+      set_slot_deleter(slot, GetTopTransactionIdIfAny());
+    }
+    return true;
+  });
+}
+
+bool satisfies_snapshot(Relation relation, TupleTableSlot* slot, Snapshot snapshot) {
+  return call_cpp([&] {
+    RowCache& cache = RowCache::get(relation);
+    const int64_t locator = resolve_item_pointer(cache.get_table(), slot->tts_tid);
+    // Only ON CONFLICT passes an MVCC snapshot, and it is the transaction's. The row was cached
+    // after that was taken, so it does not see a later deletion.
+    const CachedRow* row = cache.find_row(locator);
+    if (IsMVCCSnapshot(snapshot) && IsolationUsesXactSnapshot() && row != nullptr &&
+        row->result.status == RowStatus::kOk) {
+      return is_creation_visible(row->result, snapshot);
+    }
+    return is_row_visible(cache, locator, snapshot);
+  });
+}
+
+// Only WHERE CURRENT OF scans by ctid, and its cursor has locked the row.
+bool is_item_pointer_valid(TableScanDesc /*scan*/, ItemPointer item_pointer) {
+  return ItemPointerIsValid(item_pointer);
+}
+
+void get_latest_item_pointer(TableScanDesc scan, ItemPointer item_pointer) {
+  call_cpp([&] {
+    RowCache& cache = RowCache::get(scan->rs_rd);
+    const int64_t locator = resolve_item_pointer(cache.get_table(), *item_pointer);
+    if (cache.load_row(locator).result.status != RowStatus::kSelfModified) return;
+    throw Error(sqlstate::kFeatureNotSupported,
+                "WHERE CURRENT OF cannot change the same row of a distributed table twice", "",
+                "Identify the row by its key.");
+  });
+}
+
+void insert_row(Relation relation, TupleTableSlot* slot, CommandId command_id, int /*options*/,
+                BulkInsertStateData* /*state*/) {
+  intercept_indexes(relation);
+  describe_new_row(relation, slot, InvalidTransactionId);
+  call_cpp([&] { buffer_row(relation, command_id, slot); });
+  pgstat_count_heap_insert(relation, 1);
+}
+
+void insert_rows(Relation relation, TupleTableSlot** slots, int slot_count, CommandId command_id,
+                 int /*options*/, BulkInsertStateData* /*state*/) {
+  intercept_indexes(relation);
+  call_cpp([&] {
+    // COPY's error context names the current line, but a conflict belongs to an earlier one.
+    ErrorContextCallback* copy_context = error_context_stack;
+    if (copy_context != nullptr) error_context_stack = copy_context->previous;
+    const absl::Cleanup restore_context = [&] { error_context_stack = copy_context; };
+    for (TupleTableSlot* slot : std::span(slots, slot_count)) {
+      slot->tts_tableOid = RelationGetRelid(relation);
+      buffer_row(relation, command_id, slot);
+    }
+  });
+  pgstat_count_heap_insert(relation, slot_count);
+}
+
+void insert_speculatively(Relation relation, TupleTableSlot* slot, CommandId command_id,
+                          int /*options*/, BulkInsertStateData* /*state*/, uint32 /*token*/) {
+  intercept_indexes(relation);
+  describe_new_row(relation, slot, InvalidTransactionId);
+  if (const auto prepared = take_prepared_upsert(relation, true)) {
+    slot->tts_tid = call_cpp([&] { return make_item_pointer(prepared->locator); });
+    return;
+  }
+  call_cpp([&] { set_speculative_conflict(try_insert_row(relation, command_id, slot)); });
+}
+
+// A row with a conflict was never stored, so there is nothing to take back.
+void complete_speculation(Relation relation, TupleTableSlot* /*slot*/, uint32 /*token*/,
+                          bool has_succeeded) {
+  set_speculative_conflict(std::nullopt);
+  if (has_succeeded) pgstat_count_heap_insert(relation, 1);
+}
+
+TM_Result delete_row(Relation relation, ItemPointer item_pointer, CommandId command_id,
+                     Snapshot /*snapshot*/, Snapshot crosscheck, bool /*wait*/,
+                     TM_FailureData* failure, bool is_changing_partition) {
+  const TM_Result outcome = call_cpp([&] {
+    RowCache& cache = RowCache::get(relation);
+    const int64_t locator = resolve_item_pointer(cache.get_table(), *item_pointer);
+    const TM_Result result = claim_version(relation, cache, locator, RowLockMode::kExclusive,
+                                           command_id, crosscheck, *failure);
+    if (result == TM_Ok) buffer_deletion(relation, command_id, locator, is_changing_partition);
+    return result;
+  });
+  if (outcome == TM_Ok) {
+    last_deleted_version = *item_pointer;
+    pgstat_count_heap_delete(relation);
+  }
+  return outcome;
+}
+
+TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot* slot,
+                     CommandId command_id, Snapshot /*snapshot*/, Snapshot crosscheck,
+                     bool /*wait*/, TM_FailureData* failure, LockTupleMode* lock_mode,
+                     TU_UpdateIndexes* updated_indexes) {
+  *updated_indexes = TU_None;
+  const ItemPointerData old_version = *item_pointer;
+  const TM_Result outcome = call_cpp([&] {
+    RowCache& cache = RowCache::get(relation);
+    const int64_t locator = resolve_item_pointer(cache.get_table(), old_version);
+    const CachedRow old_row = cache.load_row(locator);
+    *lock_mode =
+        is_key_changed(cache, old_row, slot) ? LockTupleExclusive : LockTupleNoKeyExclusive;
+    const TM_Result result =
+        claim_version(relation, cache, locator, static_cast<RowLockMode>(*lock_mode), command_id,
+                      crosscheck, *failure);
+    if (result == TM_Ok)
+      buffer_row(relation, command_id, slot,
+                 {locator, old_row.result.origin, *lock_mode == LockTupleNoKeyExclusive,
+                  old_row.is_update_announced});
+    return result;
+  });
+  if (outcome != TM_Ok) return outcome;
+  const bool was_locked = get_row_locator(old_version) == get_row_locator(last_locked_version);
+  describe_new_row(relation, slot, was_locked ? GetTopTransactionId() : InvalidTransactionId);
+  pgstat_count_heap_update(relation, false, false);
+  return outcome;
+}
+
+TM_Result lock_row(Relation relation, ItemPointer item_pointer, Snapshot /*snapshot*/,
+                   TupleTableSlot* slot, CommandId command_id, LockTupleMode mode,
+                   LockWaitPolicy wait_policy, uint8 flags, TM_FailureData* failure) {
+  return call_cpp([&] {
+    RowCache& cache = RowCache::get(relation);
+    int64_t locator = resolve_item_pointer(cache.get_table(), *item_pointer);
+    const LockRequest request{.mode = static_cast<RowLockMode>(mode),
+                              .command_id = command_id,
+                              .wait_policy = wait_policy,
+                              .follows_updates = (flags & TUPLE_LOCK_FLAG_FIND_LAST_VERSION) != 0};
+    const TM_Result result = mode == LockTupleKeyShare
+                                 ? lock_key(relation, cache, locator, request, slot, *failure)
+                                 : lock_version(relation, cache, locator, request, *failure);
+    if (result != TM_Ok) return result;
+    const CachedRow row = cache.load_row(locator);
+    cache.store_row(row, locator, slot);
+    last_locked_version = *item_pointer = slot->tts_tid;
+    if (!is_own_transaction(row.result.creator_gxid) ||
+        row.result.creator_command_id < command_id) {
+      return TM_Ok;
+    }
+    // The version was written by this command, or by one that it triggered.
+    failure->cmax = row.result.creator_command_id;
+    failure->xmax = GetTopTransactionIdIfAny();
+    return failure->traversed ? TM_SelfModified : TM_Invisible;
+  });
+}
+
+void finish_bulk_insert(Relation /*relation*/, int /*options*/) {
+  call_cpp([] { flush_writes(); });
+}
+
+}  // namespace
+
+void set_row_access_callbacks(TableAmRoutine& routine) {
+  routine.tuple_fetch_row_version = fetch_row_version;
+  routine.tuple_tid_valid = is_item_pointer_valid;
+  routine.tuple_get_latest_tid = get_latest_item_pointer;
+  routine.tuple_satisfies_snapshot = satisfies_snapshot;
+  routine.tuple_insert = insert_row;
+  routine.tuple_insert_speculative = insert_speculatively;
+  routine.tuple_complete_speculative = complete_speculation;
+  routine.multi_insert = insert_rows;
+  routine.tuple_delete = delete_row;
+  routine.tuple_update = update_row;
+  routine.tuple_lock = lock_row;
+  routine.finish_bulk_insert = finish_bulk_insert;
+}
+
+}  // namespace mpp

@@ -1,0 +1,282 @@
+#include "coordinator/access/row_prefetch.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <map>
+
+#include "coordinator/access/read_ahead.h"
+#include "coordinator/access/upsert_prefetch.h"
+#include "coordinator/write/row_cache.h"
+#include "coordinator/write/row_wait.h"
+#include "coordinator/write/write_buffer.h"
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "access/sysattr.h"
+#include "access/xact.h"
+#include "catalog/pg_operator_d.h"
+#include "catalog/pg_proc_d.h"
+#include "executor/executor.h"
+#include "nodes/nodeFuncs.h"
+#include "utils/lsyscache.h"
+#include "utils/snapmgr.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr Oid kOidLessOperator = 609;
+constexpr size_t kMinWindowRowCount = 16;
+constexpr size_t kMaxWindowRowCount = 8192;
+// A MERGE with fewer matched rows in a batch locks only those that it changes.
+constexpr size_t kMinMergeLockRowCount = 1000;
+
+struct LockTarget {
+  Relation relation = nullptr;
+  RowRequest request;
+};
+
+struct LockPlan {
+  AttrNumber ctid_column = InvalidAttrNumber;
+  // Invalid if there is only one target.
+  AttrNumber table_oid_column = InvalidAttrNumber;
+  absl::flat_hash_map<Oid, LockTarget> targets;
+  bool is_merge = false;
+  bool is_update = false;
+  // Set if the source is a scan for one key.
+  std::optional<UniqueKeyFilter> key_condition;
+  TupleTableSlot* scan_slot = nullptr;
+  // The query returns no column of the row, like the check of a foreign key.
+  bool is_existence_test = false;
+};
+
+class RowLockPrefetcher : public Prefetcher {
+ public:
+  explicit RowLockPrefetcher(LockPlan plan) : plan_(std::move(plan)) {}
+
+  // Finds, locks and fetches the row in one round trip, instead of two with a scan.
+  bool find_only_row() override {
+    if (!plan_.key_condition) return false;
+    const LockTarget& target = plan_.targets.begin()->second;
+    RowCache& cache = RowCache::get(target.relation);
+    note_row_lock_request(*target.request.mode, 1);
+    RowRequest request = target.request;
+    request.announces_update = plan_.is_update;
+    const auto [locator, is_absent] =
+        cache.request_key(*plan_.key_condition, request, plan_.is_existence_test);
+    if (locator) cache.store_row(cache.load_row(*locator), *locator, plan_.scan_slot);
+    if (is_absent) {
+      check_storage_is_visible(target.relation, GetActiveSnapshot());
+      ExecClearTuple(plan_.scan_slot);
+    }
+    return locator || is_absent;
+  }
+
+  void start_batch() override {
+    rows_.clear();
+    prefetched_count_ = matched_count_ = 0;
+  }
+
+  void add_row(TupleTableSlot* slot) override {
+    PendingRow& row = rows_.emplace_back();
+    if (slot->tts_isnull[plan_.ctid_column - 1]) return;
+    const auto target =
+        plan_.table_oid_column == InvalidAttrNumber
+            ? plan_.targets.begin()
+            : plan_.targets.find(DatumGetObjectId(slot->tts_values[plan_.table_oid_column - 1]));
+    if (target == plan_.targets.end()) return;
+    row = {&target->second, *DatumGetItemPointer(slot->tts_values[plan_.ctid_column - 1])};
+    ++matched_count_;
+  }
+
+  void prepare_row(size_t row_index) override {
+    if (row_index < prefetched_count_ || rows_[row_index].target == nullptr) return;
+    if (plan_.is_merge) return request_merged_rows(row_index);
+    request_next_rows(row_index);
+  }
+
+ private:
+  struct PendingRow {
+    // Null if the row has no version in a distributed table.
+    const LockTarget* target = nullptr;
+    ItemPointerData item_pointer{};
+  };
+
+  // Requests the next rows that are in one shard. Locks are taken in the order of the rows, and
+  // none beyond a conflict, for which the host waits when it reaches that row.
+  void request_next_rows(size_t first_index) {
+    const LockTarget* target = rows_[first_index].target;
+    RowCache& cache = RowCache::get(target->relation);
+    std::vector<int64_t> locators;
+    for (const PendingRow& row : std::span(rows_).subspan(first_index)) {
+      if (row.target != target || locators.size() == window_row_count_) break;
+      const int64_t locator = resolve_item_pointer(cache.get_table(), row.item_pointer);
+      if (!locators.empty() && get_locator_shard(locator) != get_locator_shard(locators[0])) break;
+      locators.push_back(locator);
+    }
+    note_row_lock_request(*target->request.mode, locators.size());
+    const size_t blocked_index = cache.request_rows(locators, target->request);
+    const bool is_stopped = target->request.stops_at_conflict && blocked_index < locators.size();
+    prefetched_count_ = first_index + (is_stopped ? blocked_index + 1 : locators.size());
+    // The rows after a conflict are requested again, so frequent conflicts shrink the requests.
+    window_row_count_ = std::clamp(2 * (is_stopped ? blocked_index : window_row_count_),
+                                   kMinWindowRowCount, kMaxWindowRowCount);
+  }
+
+  // MERGE keeps the order of its source, in which the shards alternate.
+  void request_merged_rows(size_t first_index) {
+    prefetched_count_ = rows_.size();
+    std::map<std::pair<const LockTarget*, ShardId>, std::vector<int64_t>> groups;
+    for (const PendingRow& row : std::span(rows_).subspan(first_index)) {
+      if (row.target == nullptr) continue;
+      const int64_t locator =
+          resolve_item_pointer(*describe_table(row.target->relation), row.item_pointer);
+      groups[{row.target, get_locator_shard(locator)}].push_back(locator);
+    }
+    for (auto& [group, locators] : groups) {
+      const LockTarget& target = *group.first;
+      if (matched_count_ < kMinMergeLockRowCount) {
+        RowCache::get(target.relation).request_rows(locators, {});
+      } else {
+        lock_rows_in_order(target.relation, std::move(locators), target.request);
+      }
+    }
+  }
+
+  LockPlan plan_;
+  std::vector<PendingRow> rows_;
+  size_t matched_count_ = 0;
+  size_t prefetched_count_ = 0;
+  size_t window_row_count_ = kMaxWindowRowCount;
+};
+
+RowRequest make_request(const EState* estate, RowLockMode mode, bool stops_at_conflict) {
+  return {.mode = mode,
+          .command_id = estate->es_output_cid,
+          .is_newest_version_requested = !IsolationUsesXactSnapshot(),
+          .stops_at_conflict = stops_at_conflict};
+}
+
+RowLockMode choose_lock_mode(ModifyTableState* node, ResultRelInfo* table) {
+  // A row that moves to another partition is deleted from its own.
+  const bool may_delete =
+      node->operation == CMD_DELETE || castNode(ModifyTable, node->ps.plan)->partColsUpdated ||
+      (node->operation == CMD_MERGE && (node->mt_merge_subcommands & MERGE_DELETE) != 0);
+  if (may_delete) return RowLockMode::kExclusive;
+  return static_cast<RowLockMode>(
+      call_host([&] { return ExecUpdateLockMode(node->ps.state, table); }));
+}
+
+void find_key_condition(PlanState* source, LockPlan& plan) {
+  if (plan.targets.size() != 1 || plan.is_merge || source->ps_ProjInfo == nullptr) return;
+  plan.key_condition = evaluate_key_condition(source, plan.targets.begin()->second.relation);
+  if (plan.key_condition) plan.scan_slot = reinterpret_cast<ScanState*>(source)->ss_ScanTupleSlot;
+}
+
+bool has_only_constants(const List* targets) {
+  for (int index = 0; index < list_length(targets); ++index) {
+    const auto* target = list_nth_node(TargetEntry, targets, index);
+    if (!target->resjunk && !IsA(target->expr, Const)) return false;
+  }
+  return true;
+}
+
+// Statements that lock their rows in the order of their locators cannot deadlock with each other.
+void prefetch_for_modification(ModifyTableState* node) {
+  if (node->operation == CMD_INSERT) return install_upsert_prefetch(node);
+  LockPlan plan{.table_oid_column = static_cast<AttrNumber>(node->mt_resultOidAttno),
+                .is_merge = node->operation == CMD_MERGE,
+                .is_update = node->operation == CMD_UPDATE};
+  for (ResultRelInfo& table : std::span(node->resultRelInfo, node->mt_nrels)) {
+    if (!is_distributed_table(table.ri_RelationDesc)) continue;
+    plan.ctid_column = table.ri_RowIdAttNo;
+    plan.targets[RelationGetRelid(table.ri_RelationDesc)] = {
+        table.ri_RelationDesc, make_request(node->ps.state, choose_lock_mode(node, &table), true)};
+  }
+  if (plan.targets.empty()) return;
+  find_key_condition(outerPlanState(node), plan);
+  std::vector<SortColumn> sort_columns;
+  if (!plan.is_merge && !plan.key_condition) {
+    if (plan.table_oid_column != InvalidAttrNumber) {
+      sort_columns.push_back({plan.table_oid_column, kOidLessOperator});
+    }
+    sort_columns.push_back({plan.ctid_column, TIDLessOperator});
+  }
+  install_read_ahead(outerPlanState(node), std::make_unique<RowLockPrefetcher>(std::move(plan)),
+                     std::move(sort_columns));
+}
+
+// Locking ahead in one of several tables would change the order of the locks.
+void prefetch_for_locks(LockRowsState* node, bool is_run_to_completion) {
+  if (list_length(node->lr_arowMarks) != 1) return;
+  const auto* mark = static_cast<ExecAuxRowMark*>(linitial(node->lr_arowMarks));
+  const ExecRowMark& row_mark = *mark->rowmark;
+  if (!is_distributed_table(row_mark.relation)) return;
+  // RowMarkType lists the modes from the strongest to the weakest.
+  const auto mode = static_cast<RowLockMode>(ROW_MARK_KEYSHARE - row_mark.markType);
+  LockPlan plan{.ctid_column = mark->ctidAttNo, .table_oid_column = mark->toidAttNo};
+  plan.targets[row_mark.relid] = {
+      row_mark.relation, make_request(node->ps.state, mode, row_mark.waitPolicy != LockWaitSkip)};
+  find_key_condition(outerPlanState(node), plan);
+  // Below a limit or in a cursor, rows are locked only as they are consumed.
+  if (!is_run_to_completion && !plan.key_condition) return;
+  plan.is_existence_test = has_only_constants(outerPlan(node->ps.plan)->targetlist);
+  install_read_ahead(outerPlanState(node), std::make_unique<RowLockPrefetcher>(std::move(plan)));
+}
+
+bool is_volatile_user_function(Oid function_oid, void* /*context*/) {
+  return function_oid >= FirstNormalObjectId && func_volatile(function_oid) == PROVOLATILE_VOLATILE;
+}
+
+bool calls_volatile_user_function(Node* node, void* context) {
+  return node != nullptr && (check_functions_in_node(node, is_volatile_user_function, context) ||
+                             expression_tree_walker(node, calls_volatile_user_function, context));
+}
+
+// Such a function must see the statement's changes to earlier rows.
+bool may_read_own_changes(PlanState* node, void* context) {
+  Plan* plan = node->plan;
+  for (List* expressions :
+       {plan->targetlist, plan->qual,
+        IsA(plan, ValuesScan) ? castNode(ValuesScan, plan)->values_lists : NIL}) {
+    if (calls_volatile_user_function(reinterpret_cast<Node*>(expressions), context)) return true;
+  }
+  return planstate_tree_walker(node, may_read_own_changes, context);
+}
+
+bool refers_to_ctid(Node* node, void* context) {
+  if (node == nullptr) return false;
+  if (IsA(node, Var)) return castNode(Var, node)->varattno == SelfItemPointerAttributeNumber;
+  return expression_tree_walker(node, refers_to_ctid, context);
+}
+
+}  // namespace
+
+void install_modification_prefetch(PlanState* node) {
+  if (refers_to_ctid(reinterpret_cast<Node*>(castNode(ModifyTable, node->plan)->returningLists),
+                     nullptr)) {
+    call_cpp([&] { require_final_ctids(node->state->es_output_cid); });
+  }
+  if (has_read_ahead(outerPlanState(node))) return;
+  if (node->state->es_plannedstmt->invalItems == NIL ||
+      !may_read_own_changes(outerPlanState(node), nullptr)) {
+    call_cpp([&] { prefetch_for_modification(castNode(ModifyTableState, node)); });
+  }
+}
+
+void install_row_prefetch(QueryDesc* query, bool is_run_to_completion) {
+  MemoryContext previous_context = MemoryContextSwitchTo(query->estate->es_query_cxt);
+  PlanState* root = query->planstate;
+  if (IsA(root, ModifyTableState)) install_modification_prefetch(root);
+  if (IsA(root, LockRowsState) && !query->already_executed) {
+    call_cpp([&] { prefetch_for_locks(castNode(LockRowsState, root), is_run_to_completion); });
+  }
+  const List* modifications = query->estate->es_auxmodifytables;
+  for (int index = 0; index < list_length(modifications); ++index) {
+    install_modification_prefetch(static_cast<PlanState*>(list_nth(modifications, index)));
+  }
+  MemoryContextSwitchTo(previous_context);
+}
+
+}  // namespace mpp

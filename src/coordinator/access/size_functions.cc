@@ -1,0 +1,176 @@
+#include "coordinator/access/size_functions.h"
+
+#include "coordinator/access/table_storage.h"
+#include "coordinator/cluster/view_rows.h"
+#include "coordinator/ddl/utility_statement.h"
+#include "host/host_objects.h"
+#include "host/settings.h"
+
+extern "C" {
+#include "catalog/namespace.h"
+#include "catalog/pg_authid_d.h"
+#include "catalog/pg_proc_d.h"
+#include "catalog/pg_type_d.h"
+#include "nodes/nodeFuncs.h"
+#include "parser/analyze.h"
+#include "utils/acl.h"
+#include "utils/builtins.h"
+#include "utils/fmgroids.h"
+#include "utils/lsyscache.h"
+#include "utils/rls.h"
+#include "utils/syscache.h"
+}
+
+namespace mpp {
+namespace {
+
+post_parse_analyze_hook_type next_analyze_hook;
+
+// Returns null if the relation is not a distributed table.
+std::shared_ptr<const TableDescriptor> find_table(Oid relation_oid) {
+  Relation relation = call_host([&] { return try_relation_open(relation_oid, AccessShareLock); });
+  if (relation == nullptr) return nullptr;
+  std::shared_ptr<const TableDescriptor> table;
+  if (is_distributed_table(relation)) table = describe_table(relation);
+  call_host([&] { relation_close(relation, AccessShareLock); });
+  return table;
+}
+
+// Returns no entry if the relation is not a distributed table.
+std::map<NodeIndex, StorageSize> measure_on_nodes(Oid relation_oid) {
+  const std::shared_ptr<const TableDescriptor> table = find_table(relation_oid);
+  if (!table) return {};
+  return measure_node_sizes(*table, table->placement == Placement::kReplicated
+                                        ? ReplicaSelection::kAll
+                                        : ReplicaSelection::kOnePerShard);
+}
+
+// A row's node is a hash of its key, so the figures per node say more than the host's public sizes.
+// As in pg_stats, they need the privilege to read all rows.
+bool can_see_node_figures(Oid relation_oid) {
+  return call_host([&] {
+    bool is_missing = false;
+    return has_privs_of_role(GetUserId(), ROLE_PG_READ_ALL_STATS) ||
+           (pg_class_aclcheck_ext(relation_oid, GetUserId(), ACL_SELECT, &is_missing) ==
+                ACLCHECK_OK &&
+            check_enable_rls(relation_oid, InvalidOid, true) != RLS_ENABLED);
+  });
+}
+
+void write_node_sizes(RowWriter write_row, Oid relation_oid) {
+  if (!can_see_node_figures(relation_oid)) return;
+  for (const auto& [node_index, size] : measure_on_nodes(relation_oid)) {
+    write_row({make_node_name(node_index), UInt64GetDatum(size.row_count),
+               UInt64GetDatum(size.byte_count), UInt64GetDatum(size.segment_count),
+               UInt64GetDatum(size.dead_row_count)});
+  }
+}
+
+// InvalidOid stands for all tables of all databases.
+void write_storage_usage(RowWriter write_row, Oid relation_oid) {
+  if (!can_see_node_figures(relation_oid)) return;
+  GetStorageUsage request;
+  if (OidIsValid(relation_oid)) {
+    const std::shared_ptr<const TableDescriptor> table = find_table(relation_oid);
+    if (!table) return;
+    request.storage_ids = {table->schema.storage_id};
+  }
+  for (const auto& [node_index, reply] : request_from_available_nodes(request)) {
+    const auto& usage = std::get<GetStorageUsageReply>(reply);
+    write_row({make_node_name(node_index), UInt64GetDatum(usage.stored_bytes),
+               UInt64GetDatum(usage.retained_bytes), UInt64GetDatum(usage.removable_bytes),
+               UInt64GetDatum(usage.backlog_segment_count), UInt64GetDatum(usage.backlog_bytes)});
+  }
+}
+
+// Counts every copy of a replicated table.
+Datum get_size(FunctionCallInfo call, PGFunction get_local_size) {
+  const int64 byte_count = call_cpp([&] {
+    const auto sizes = measure_on_nodes(DatumGetObjectId(call->args[0].value));
+    int64 total = sizes.empty() ? -1 : 0;
+    for (const auto& [node_index, size] : sizes) total += static_cast<int64>(size.byte_count);
+    return total;
+  });
+  return byte_count >= 0 ? Int64GetDatum(byte_count) : get_local_size(call);
+}
+
+Datum get_main_fork_size(FunctionCallInfo call) {
+  LOCAL_FCINFO(fork_call, 2);
+  InitFunctionCallInfoData(*fork_call, nullptr, 2, InvalidOid, nullptr, nullptr);
+  fork_call->args[0] = call->args[0];
+  fork_call->args[1] = {CStringGetTextDatum("main"), false};
+  const Datum size = pg_relation_size(fork_call);
+  call->isnull = fork_call->isnull;
+  return size;
+}
+
+// Returns InvalidOid if the extension has no version of the function.
+Oid find_replacement(Oid function_oid) {
+  if (function_oid != F_PG_RELATION_SIZE_REGCLASS && function_oid != F_PG_TABLE_SIZE &&
+      function_oid != F_PG_TOTAL_RELATION_SIZE) {
+    return InvalidOid;
+  }
+  // Without the extension, anyone could own a schema of this name.
+  if (!is_extension_installed()) return InvalidOid;
+  const Oid argument_type = REGCLASSOID;
+  return GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid,
+                         CStringGetDatum(get_func_name(function_oid)),
+                         PointerGetDatum(buildoidvector(&argument_type, 1)),
+                         ObjectIdGetDatum(get_namespace_oid("mpp", true)));
+}
+
+bool replace_size_functions(Node* node, void* context) {
+  if (node == nullptr) return false;
+  if (IsA(node, Query)) {
+    return query_tree_walker(castNode(Query, node), replace_size_functions, context, 0);
+  }
+  if (IsA(node, FuncExpr)) {
+    auto* call = castNode(FuncExpr, node);
+    if (const Oid replacement = find_replacement(call->funcid)) call->funcid = replacement;
+  }
+  return expression_tree_walker(node, replace_size_functions, context);
+}
+
+void inspect_query(ParseState* state, Query* query, JumbleState* jumble) {
+  if (next_analyze_hook != nullptr) next_analyze_hook(state, query, jumble);
+  if (state->p_sourcetext != nullptr && strcasestr(state->p_sourcetext, "_size") != nullptr) {
+    replace_size_functions(reinterpret_cast<Node*>(query), nullptr);
+  }
+}
+
+}  // namespace
+
+void install_size_function_hook() {
+  next_analyze_hook = std::exchange(post_parse_analyze_hook, inspect_query);
+}
+
+}  // namespace mpp
+
+extern "C" {
+PG_FUNCTION_INFO_V1(mpp_relation_size);
+Datum mpp_relation_size(FunctionCallInfo call) {
+  return mpp::get_size(call, mpp::get_main_fork_size);
+}
+
+PG_FUNCTION_INFO_V1(mpp_table_size);
+Datum mpp_table_size(FunctionCallInfo call) { return mpp::get_size(call, pg_table_size); }
+
+PG_FUNCTION_INFO_V1(mpp_total_relation_size);
+Datum mpp_total_relation_size(FunctionCallInfo call) {
+  return mpp::get_size(call, pg_total_relation_size);
+}
+
+PG_FUNCTION_INFO_V1(mpp_get_node_sizes);
+Datum mpp_get_node_sizes(FunctionCallInfo call) {
+  return mpp::return_rows(call, [&](mpp::RowWriter write_row) {
+    mpp::write_node_sizes(write_row, DatumGetObjectId(call->args[0].value));
+  });
+}
+
+PG_FUNCTION_INFO_V1(mpp_get_storage_usage);
+Datum mpp_get_storage_usage(FunctionCallInfo call) {
+  return mpp::return_rows(call, [&](mpp::RowWriter write_row) {
+    mpp::write_storage_usage(write_row, DatumGetObjectId(call->args[0].value));
+  });
+}
+}

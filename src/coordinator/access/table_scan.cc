@@ -1,0 +1,229 @@
+#include "coordinator/access/table_scan.h"
+
+#include "common/hash.h"
+#include "coordinator/access/table_storage.h"
+#include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/query/distributed_query.h"
+#include "coordinator/write/row_slot.h"
+#include "host/host_objects.h"
+
+extern "C" {
+#include "access/tsmapi.h"
+#include "commands/vacuum.h"
+#include "nodes/execnodes.h"
+#include "pgstat.h"
+}
+
+namespace mpp {
+namespace {
+
+// The host's sample has this many rows per unit of the statistics target.
+constexpr double kSampleRowsPerTarget = 300;
+// The nodes return a little more than the host keeps, because their sample size is random.
+constexpr double kSampleSurplus = 1.2;
+
+// The host's scan descriptor is the first member, so that the two pointers are interchangeable.
+struct ScanHandle {
+  TableScanDescData base;
+  MemoryContext context;
+  // Null, or registered until the scan ends.
+  Snapshot owned_snapshot;
+  class TableScan* scan;
+};
+
+class TableScan {
+ public:
+  explicit TableScan(ScanHandle& handle)
+      : handle_(handle),
+        relation_(handle.base.rs_rd),
+        snapshot_(handle.base.rs_snapshot),
+        row_context_(make_memory_context(handle.context)) {}
+
+  // The row stays valid until the next call.
+  bool fetch_row(TupleTableSlot* slot) {
+    if (!converter_) start_query(slot->tts_tupleDescriptor);
+    while (row_index_ == batch_.row_count) {
+      if (!query_ || !query_->fetch_batch(batch_)) {
+        query_.reset();
+        row_index_ = batch_.row_count;
+        ExecClearTuple(slot);
+        return false;
+      }
+      row_index_ = 0;
+    }
+    MemoryContextReset(row_context_);
+    const MemoryContextScope scope(row_context_);
+    converter_->store_row(batch_, row_index_, slot);
+    const int64_t locator = std::get<int64_t>(batch_.columns.back().get_value(row_index_++));
+    slot->tts_tableOid = RelationGetRelid(relation_);
+    slot->tts_tid = make_item_pointer(locator);
+    return true;
+  }
+
+  [[nodiscard]] bool is_started() const { return converter_.has_value(); }
+
+  void restart() {
+    query_.reset();
+    converter_.reset();
+    batch_ = {};
+    row_index_ = 0;
+  }
+
+  // The host samples block numbers and multiplies the rows that it is told of by the inverse of the
+  // sampled fraction. All rows of the nodes' sample are presented as the content of one block.
+  bool begin_sample(ReadStream* blocks) {
+    const BlockNumber sampled_block_count = call_host([&] {
+      BlockNumber count = 0;
+      BufferAccessStrategy strategy = nullptr;
+      while (read_stream_next_block(blocks, &strategy) != InvalidBlockNumber) ++count;
+      return count;
+    });
+    if (sampled_block_count == 0) return false;
+    const TableSize size = get_last_table_size();
+    const double row_count = std::max<double>(size.row_count, 1);
+    // A table with fewer blocks than the requested sample has rows hides the size of the request.
+    const double sample_row_count =
+        std::max<double>(sampled_block_count, kSampleRowsPerTarget * default_statistics_target);
+    sample_fraction_ = std::min(1.0, kSampleSurplus * sample_row_count / row_count);
+    block_fraction_ = static_cast<double>(sampled_block_count) / size.get_block_count();
+    committed_row_count_ = static_cast<double>(size.row_count);
+    return true;
+  }
+
+  bool fetch_sample_row(TupleTableSlot* slot, double& live_row_count) {
+    const bool has_row = fetch_row(slot);
+    // The nodes' row count is exact, but omits the rows of this transaction.
+    if (sample_fraction_ == 1 && has_row) live_row_count += block_fraction_;
+    if (sample_fraction_ < 1 && !has_row) live_row_count += committed_row_count_ * block_fraction_;
+    return has_row;
+  }
+
+ private:
+  // end_scan() releases the snapshot. After an error its resource owner does, before this object
+  // is destroyed.
+  Snapshot replace_owned_snapshot() {
+    UnregisterSnapshot(std::exchange(handle_.owned_snapshot, nullptr));
+    return handle_.owned_snapshot = call_host([] { return RegisterSnapshot(GetLatestSnapshot()); });
+  }
+
+  // During ALTER COLUMN TYPE only the slot has the types of the stored rows.
+  void start_query(TupleDesc tuple_descriptor) {
+    std::vector<ColumnSchema> columns = describe_columns(tuple_descriptor);
+    converter_.emplace(columns);
+    columns.push_back({.column_number = kRowLocatorColumn});
+    Snapshot snapshot = snapshot_;
+    // A subscription searches for a row with a dirty snapshot, locks it, and repeats the scan if it
+    // has changed. It need not wait for an undecided insertion, which may as well come later.
+    if (snapshot->snapshot_type == SNAPSHOT_DIRTY) {
+      snapshot->xmin = snapshot->xmax = InvalidTransactionId;
+      snapshot = replace_owned_snapshot();
+    }
+    query_ = DistributedQuery::start_table_scan(relation_, snapshot, std::move(columns),
+                                                sample_fraction_);
+  }
+
+  ScanHandle& handle_;
+  Relation relation_;
+  Snapshot snapshot_;
+  MemoryContext row_context_;
+  std::optional<RowConverter> converter_;
+  std::unique_ptr<DistributedQuery> query_;
+  Batch batch_;
+  uint32_t row_index_ = 0;
+  double sample_fraction_ = 1;
+  double block_fraction_ = 1;
+  double committed_row_count_ = 0;
+};
+
+TableScan& get_scan(TableScanDesc descriptor) {
+  return *reinterpret_cast<ScanHandle*>(descriptor)->scan;
+}
+
+void refuse_scan(Relation relation, const char* kind, const char* hint) {
+  ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+          errmsg("distributed table \"%s\" does not support %s", RelationGetRelationName(relation),
+                 kind),
+          errhint("%s", hint));
+}
+
+TableScanDesc begin_scan(Relation relation, Snapshot snapshot, int key_count, ScanKeyData* /*keys*/,
+                         ParallelTableScanDesc parallel_scan, uint32 flags) {
+  if ((flags & SO_TYPE_ANALYZE) != 0) {
+    snapshot = RegisterSnapshot(GetLatestSnapshot());
+    flags |= SO_TEMP_SNAPSHOT;
+  }
+  if (key_count != 0 || parallel_scan != nullptr ||
+      !(IsMVCCSnapshot(snapshot) || snapshot->snapshot_type == SNAPSHOT_DIRTY)) {
+    refuse_scan(relation, "this kind of scan", "Create the table with USING heap.");
+  }
+  if ((flags & SO_TYPE_SEQSCAN) != 0) pgstat_count_heap_scan(relation);
+  MemoryContext context =
+      AllocSetContextCreate(CurrentMemoryContext, "mpp table scan", ALLOCSET_SMALL_SIZES);
+  auto* handle = static_cast<ScanHandle*>(MemoryContextAllocZero(context, sizeof(ScanHandle)));
+  handle->base.rs_rd = relation;
+  handle->base.rs_snapshot = snapshot;
+  handle->base.rs_flags = flags;
+  handle->context = context;
+  if ((flags & SO_TEMP_SNAPSHOT) != 0) handle->owned_snapshot = snapshot;
+  handle->scan = call_cpp([&] { return make_in_context<TableScan>(context, *handle); });
+  return &handle->base;
+}
+
+void end_scan(TableScanDesc descriptor) {
+  const auto* handle = reinterpret_cast<ScanHandle*>(descriptor);
+  Snapshot owned_snapshot = handle->owned_snapshot;
+  MemoryContextDelete(handle->context);
+  UnregisterSnapshot(owned_snapshot);
+}
+
+bool fetch_next_row(TableScanDesc descriptor, ScanDirection direction, TupleTableSlot* slot) {
+  if (ScanDirectionIsBackward(direction)) {
+    refuse_scan(descriptor->rs_rd, "backward scans", "Add ORDER BY to the cursor's query.");
+  }
+  return call_cpp([&] { return get_scan(descriptor).fetch_row(slot); });
+}
+
+// The whole table is one block. BERNOULLI decides by a hash of the seed and the ctid.
+bool begin_sampled_block(TableScanDesc descriptor, SampleScanState* state) {
+  if (state->tsmroutine->NextSampleBlock != nullptr) {
+    refuse_scan(descriptor->rs_rd, "sampling by blocks", "Use TABLESAMPLE BERNOULLI.");
+  }
+  return !get_scan(descriptor).is_started();
+}
+
+bool fetch_sampled_row(TableScanDesc descriptor, SampleScanState* state, TupleTableSlot* slot) {
+  while (fetch_next_row(descriptor, ForwardScanDirection, slot)) {
+    const auto block = static_cast<BlockNumber>(hash_integer(get_row_locator(slot->tts_tid)));
+    if (state->tsmroutine->NextSampleTuple(state, block, 1) != InvalidOffsetNumber) {
+      // Makes the method finish the block.
+      state->tsmroutine->NextSampleTuple(state, block, 1);
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+void set_scan_callbacks(TableAmRoutine& routine) {
+  routine.scan_begin = begin_scan;
+  routine.scan_end = end_scan;
+  routine.scan_rescan = [](TableScanDesc descriptor, ScanKeyData*, bool, bool, bool, bool) {
+    get_scan(descriptor).restart();
+  };
+  routine.scan_getnextslot = fetch_next_row;
+  routine.parallelscan_estimate = table_block_parallelscan_estimate;
+  routine.parallelscan_initialize = table_block_parallelscan_initialize;
+  routine.parallelscan_reinitialize = table_block_parallelscan_reinitialize;
+  routine.scan_analyze_next_block = [](TableScanDesc descriptor, ReadStream* blocks) {
+    return call_cpp([&] { return get_scan(descriptor).begin_sample(blocks); });
+  };
+  routine.scan_analyze_next_tuple = [](TableScanDesc descriptor, TransactionId,
+                                       double* live_row_count, double*, TupleTableSlot* slot) {
+    return call_cpp([&] { return get_scan(descriptor).fetch_sample_row(slot, *live_row_count); });
+  };
+  routine.scan_sample_next_block = begin_sampled_block;
+  routine.scan_sample_next_tuple = fetch_sampled_row;
+}
+
+}  // namespace mpp

@@ -1,0 +1,274 @@
+#include "coordinator/access/table_storage.h"
+
+#include <algorithm>
+
+#include "coordinator/catalog/placement_labels.h"
+#include "coordinator/catalog/storage_file.h"
+#include "coordinator/cluster/current_shard_map.h"
+#include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/node_requests.h"
+#include "coordinator/cluster/read_retry.h"
+#include "coordinator/cluster/transaction.h"
+#include "coordinator/load/distributed_load.h"
+#include "coordinator/load/write_plan.h"
+#include "coordinator/write/shard_routing.h"
+#include "host/host_objects.h"
+
+extern "C" {
+#include "access/multixact.h"
+#include "catalog/storage.h"
+#include "commands/vacuum.h"
+#include "optimizer/plancat.h"
+#include "pgstat.h"
+#include "storage/lmgr.h"
+#include "storage/procarray.h"
+#include "utils/inval.h"
+}
+
+namespace mpp {
+namespace {
+
+// The host's assumption for a heap of ten pages, at 32 bytes per row.
+constexpr double kDefaultRowCount = 2550;
+
+TableSize last_table_size;
+
+std::span<const Shard> get_table_shards(const ShardMap& map, const TableDescriptor& table) {
+  if (table.placement == Placement::kReplicated) return {&map.replicated_shard, 1};
+  return map.shards;
+}
+
+// Skips the followers that are down.
+void compact_storage(const TableDescriptor& table) {
+  std::map<NodeIndex, CompactStorage> requests;
+  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  for (const Shard& shard : get_table_shards(*map, table)) {
+    for (const auto& [node_index, replica_id] : shard.replicas) {
+      if (node_index == shard.get_leader_node() || is_node_up(node_index))
+        requests[node_index] = {table.schema};
+    }
+  }
+  request_from_nodes<EmptyReply>(requests);
+}
+
+void drop_storages(const std::vector<StorageId>& storage_ids, bool is_replicated) {
+  if (storage_ids.empty()) return;
+  const CommandId command_id = call_host([] { return GetCurrentCommandId(true); });
+  std::map<NodeIndex, DropStorages> requests;
+  for (const ShardId shard_id : list_table_shards(is_replicated)) {
+    const ShardRoute leader = register_written_shard(shard_id);
+    requests[leader.node_index].replicas.push_back(leader.replica);
+  }
+  for (auto& [node_index, request] : requests) {
+    request.transaction = make_write_context(command_id, GetCurrentSubTransactionId());
+    request.storage_ids = storage_ids;
+  }
+  request_from_nodes<EmptyReply>(requests);
+}
+
+// Sends the committed rows and the transaction's own from node to node, and returns their count.
+// `target` has the columns of `source`.
+double copy_rows(const TableDescriptor& source, double estimated_row_count, Relation target) {
+  QueryPlan plan;
+  ScanOperator scan{.storage_id = source.schema.storage_id};
+  std::vector<ColumnId> columns;
+  for (const ColumnSchema& column : source.schema.columns) {
+    scan.columns.push_back({columns.emplace_back(plan.add_column(column.type)), column});
+  }
+  set_write_root(plan, {std::move(scan), {}, columns, 0, std::max(estimated_row_count, 1.0)},
+                 {source.placement == Placement::kReplicated ? kAnyNode : kShardNodes}, target,
+                 {columns.begin(), columns.end()}, /*is_rewrite=*/true);
+  const LatestSnapshot snapshot;
+  DistributedLoad load(std::move(plan), target, call_host([] { return GetCurrentCommandId(true); }),
+                       snapshot.get(), {}, false, DuplicateKeyAction::kReportIndexBuild);
+  return static_cast<double>(load.finish());
+}
+
+void create_storage(Relation relation, const RelFileLocator* locator, char persistence,
+                    TransactionId* frozen_xid, MultiXactId* min_multixact) {
+  *frozen_xid = InvalidTransactionId;
+  *min_multixact = InvalidMultiXactId;
+  call_cpp([&] {
+    if (!RelFileLocatorEquals(*locator, relation->rd_locator)) {
+      drop_table_storage(relation);
+    }
+    create_storage_file(*locator, persistence, allocate_storage_id());
+  });
+}
+
+void truncate_new_storage(Relation relation) {
+  call_cpp([&] {
+    drop_table_storage(relation);
+    overwrite_storage_file(relation, allocate_storage_id());
+  });
+  CacheInvalidateRelcache(relation);
+  GetCurrentCommandId(true);
+  CommandCounterIncrement();
+}
+
+// SET TABLESPACE moves only the coordinator's page.
+void move_storage_file(Relation relation, const RelFileLocator* locator) {
+  call_cpp([&] {
+    create_storage_file(*locator, relation->rd_rel->relpersistence, read_storage_id(relation));
+  });
+  RelationDropStorage(relation);
+}
+
+void copy_for_vacuum_full(Relation old_table, Relation new_table, Relation index, bool /*use_sort*/,
+                          TransactionId /*oldest_xmin*/, TransactionId* frozen_xid,
+                          MultiXactId* min_multixact, double* row_count,
+                          double* /*removed_row_count*/, double* /*dead_row_count*/) {
+  if (index != nullptr) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("cannot cluster distributed table \"%s\" on an index",
+                   RelationGetRelationName(old_table)),
+            errhint("Use ALTER TABLE ... SET (mpp.order_by = 'column')."));
+  }
+  *frozen_xid = InvalidTransactionId;
+  *min_multixact = InvalidMultiXactId;
+  *row_count = call_cpp([&] {
+    return copy_rows(*describe_table(old_table), old_table->rd_rel->reltuples, new_table);
+  });
+}
+
+void vacuum_table(Relation relation, VacuumParams* /*parameters*/, BufferAccessStrategy) {
+  const TimestampTz start_time = GetCurrentTimestamp();
+  const FormData_pg_class& entry = *relation->rd_rel;
+  BlockNumber block_count = entry.relpages;
+  double row_count = entry.reltuples;
+  // The nodes compact in the background, so autovacuum only has to advance relfrozenxid.
+  if (!AmAutoVacuumWorkerProcess()) {
+    const TableSize size = call_cpp([&] {
+      compact_storage(*describe_table(relation));
+      return measure_table(relation);
+    });
+    block_count = size.get_block_count();
+    row_count = static_cast<double>(size.row_count);
+  }
+  // Rows have 64-bit ids, but the host gives a rewritten table a valid relfrozenxid.
+  const bool has_frozen_xid = TransactionIdIsValid(entry.relfrozenxid);
+  vac_update_relstats(
+      relation, block_count, row_count, 0, 0, entry.relhasindex,
+      has_frozen_xid ? GetOldestNonRemovableTransactionId(relation) : InvalidTransactionId,
+      has_frozen_xid ? GetOldestMultiXactId() : InvalidMultiXactId, nullptr, nullptr, false);
+  pgstat_report_vacuum(RelationGetRelid(relation), false,
+                       static_cast<PgStat_Counter>(std::max(row_count, 0.0)), 0, start_time);
+}
+
+uint64 get_relation_size(Relation relation, ForkNumber fork) {
+  if (fork != MAIN_FORKNUM && fork != InvalidForkNumber) return 0;
+  last_table_size = call_cpp([&] { return measure_table(relation); });
+  return uint64{last_table_size.get_block_count()} * BLCKSZ;
+}
+
+// Returns the cumulative statistics' count, with the changes that this session has yet to report.
+double count_live_rows(Relation relation) {
+  const PgStat_StatTabEntry* reported = pgstat_fetch_stat_tabentry(RelationGetRelid(relation));
+  PgStat_Counter row_count = reported != nullptr ? reported->live_tuples : 0;
+  if (const PgStat_TableStatus* pending = relation->pgstat_info) {
+    if (pending->counts.truncdropped) row_count = 0;
+    row_count += pending->counts.delta_live_tuples;
+    for (const auto* level = pending->trans; level != nullptr; level = level->upper) {
+      row_count += level->tuples_inserted - level->tuples_deleted;
+    }
+  }
+  return static_cast<double>(row_count);
+}
+
+// Planning must not cost a round trip, so this uses the statistics of the coordinator.
+void estimate_size(Relation relation, int32* attribute_widths, BlockNumber* block_count,
+                   double* row_count, double* all_visible_fraction) {
+  const double analyzed_rows = relation->rd_rel->reltuples;
+  *row_count =
+      std::max(count_live_rows(relation), analyzed_rows < 0 ? kDefaultRowCount : analyzed_rows);
+  const double byte_count = *row_count * get_rel_data_width(relation, attribute_widths);
+  *block_count = static_cast<BlockNumber>(std::min<double>(byte_count / BLCKSZ + 1, INT32_MAX));
+  *all_visible_fraction = 0;
+}
+
+}  // namespace
+
+BlockNumber TableSize::get_block_count() const {
+  return std::clamp<uint64_t>((byte_count + BLCKSZ - 1) / BLCKSZ, 1, INT32_MAX);
+}
+
+std::map<NodeIndex, StorageSize> measure_node_sizes(const TableDescriptor& table,
+                                                    ReplicaSelection selection) {
+  const auto replies = read_with_retry([&] {
+    std::map<NodeIndex, GetStorageSizes> requests;
+    const std::shared_ptr<const ShardMap> map = get_shard_map();
+    for (const Shard& shard : get_table_shards(*map, table)) {
+      std::vector<NodeIndex> node_indexes;
+      for (const auto& [node_index, replica_id] : shard.replicas) {
+        if (is_node_up(node_index)) node_indexes.push_back(node_index);
+      }
+      if (node_indexes.empty()) node_indexes.push_back(shard.get_leader_node());
+      if (selection == ReplicaSelection::kOnePerShard) node_indexes.resize(1);
+      for (const NodeIndex node_index : node_indexes) {
+        requests[node_index].storage_ids = {table.schema.storage_id};
+        requests[node_index].shard_ids.push_back(shard.id);
+      }
+    }
+    return request_from_nodes<GetStorageSizesReply>(requests);
+  });
+  std::map<NodeIndex, StorageSize> sizes;
+  for (const auto& [node_index, reply] : replies) {
+    sizes[node_index] = reply.storages.empty() ? StorageSize{} : reply.storages.front();
+  }
+  return sizes;
+}
+
+TableSize measure_table(Relation relation) {
+  TableSize total;
+  for (const auto& [node_index, size] :
+       measure_node_sizes(*describe_table(relation), ReplicaSelection::kOnePerShard)) {
+    total.row_count += size.row_count;
+    total.byte_count += size.byte_count;
+  }
+  return total;
+}
+
+TableSize get_last_table_size() { return last_table_size; }
+
+void drop_table_storage(Relation relation) {
+  // After a rewrite, the transient table has the old storage of the table that has the labels.
+  const Oid original_oid = relation->rd_rel->relrewrite;
+  const PlacementLabels labels =
+      read_placement_labels(original_oid != InvalidOid ? original_oid : relation->rd_id, 0);
+  drop_storages({read_storage_id(relation)}, labels.is_replicated);
+}
+
+void drop_database_storages(Oid database_oid) {
+  const std::vector<StorageId> storage_ids = list_database_storages(database_oid);
+  for (const bool is_replicated : {false, true}) drop_storages(storage_ids, is_replicated);
+}
+
+void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels) {
+  call_host([&] { LockRelation(relation, AccessExclusiveLock); });
+  const std::shared_ptr<const TableDescriptor> source = describe_table(relation);
+  const double estimated_row_count = relation->rd_rel->reltuples;
+  // This drops the old storage, from the shards that the old labels name.
+  call_host([&] { RelationSetNewRelfilenumber(relation, relation->rd_rel->relpersistence); });
+  change_labels();
+  call_host(CommandCounterIncrement);
+  const double row_count = copy_rows(*source, estimated_row_count, relation);
+  call_host([&] {
+    CommandCounterIncrement();
+    if (row_count == 0) return;
+    vac_update_relstats(relation, 1, row_count, 0, 0, true, InvalidTransactionId,
+                        InvalidMultiXactId, nullptr, nullptr, true);
+  });
+}
+
+void set_storage_callbacks(TableAmRoutine& routine) {
+  routine.relation_set_new_filelocator = create_storage;
+  routine.relation_nontransactional_truncate = truncate_new_storage;
+  routine.relation_copy_data = move_storage_file;
+  routine.relation_copy_for_cluster = copy_for_vacuum_full;
+  routine.relation_vacuum = vacuum_table;
+  routine.relation_size = get_relation_size;
+  routine.relation_needs_toast_table = [](Relation) { return false; };
+  routine.relation_estimate_size = estimate_size;
+}
+
+}  // namespace mpp

@@ -1,0 +1,365 @@
+#include "coordinator/access/upsert_prefetch.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <map>
+
+#include "common/hash.h"
+#include "coordinator/access/read_ahead.h"
+#include "coordinator/write/key_lookup.h"
+#include "coordinator/write/row_cache.h"
+#include "coordinator/write/row_wait.h"
+#include "coordinator/write/shard_routing.h"
+#include "coordinator/write/table_writer.h"
+#include "host/error_boundary.h"
+#include "host/host_objects.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "executor/execPartition.h"
+#include "executor/executor.h"
+#include "executor/nodeModifyTable.h"
+#include "utils/lsyscache.h"
+}
+
+namespace mpp {
+namespace {
+
+// Smaller statements take their keys in the order of their rows, as on a heap.
+constexpr uint32_t kMinBatchRowCount = 64;
+// With several unique keys, rows can conflict in a chain, or in a key that is no arbiter. The host
+// processes those that remain after this many lookups.
+constexpr int kMaxLookupRoundCount = 8;
+
+using KeyHolders = std::vector<std::optional<int64_t>>;
+
+// The values of one arbiter key in a batch.
+struct KeyValues {
+  const UniqueKey* key = nullptr;
+  Batch values;
+  std::vector<uint64_t> hashes;
+
+  [[nodiscard]] bool has_null(uint32_t row) const {
+    return std::ranges::any_of(values.columns,
+                               [&](const Vector& column) { return column.is_null(row); });
+  }
+};
+
+enum class Preparation : uint8_t {
+  kNone,
+  // An update may take or free the key of a later row, so the host inserts the new rows itself.
+  kLockHolders,
+  kLockAndInsert
+};
+
+// The rows of a batch that belong to one table or partition.
+class UpsertTarget {
+ public:
+  UpsertTarget(ModifyTableState* node, ResultRelInfo* target)
+      : executor_(node->ps.state),
+        target_(target),
+        relation_(target->ri_RelationDesc),
+        table_(describe_table(relation_)),
+        command_id_(executor_->es_output_cid),
+        converter_(table_->schema.columns),
+        builder_(converter_.make_builder()) {
+    if (castNode(ModifyTable, node->ps.plan)->onConflictAction == ONCONFLICT_UPDATE) {
+      lock_mode_ = static_cast<RowLockMode>(
+          call_host([&] { return ExecUpdateLockMode(executor_, target); }));
+    }
+    const TupleConstr* constraints = RelationGetDescr(relation_)->constr;
+    if (constraints == nullptr || !constraints->has_generated_stored) return;
+    const MemoryContextScope scope(executor_->es_query_cxt);
+    generated_slot_ = call_host([&] {
+      return ExecInitExtraTupleSlot(executor_, RelationGetDescr(relation_), &TTSOpsVirtual);
+    });
+  }
+
+  [[nodiscard]] Relation get_relation() const { return relation_; }
+
+  // Returns the index of the row among the target's rows of the batch.
+  uint32_t add_row(TupleTableSlot* slot) {
+    if (generated_slot_ != nullptr) {
+      call_host([&] {
+        slot = ExecCopySlot(generated_slot_, slot);
+        slot->tts_tableOid = RelationGetRelid(relation_);
+        ExecComputeStoredGenerated(target_, executor_, slot, CMD_INSERT);
+      });
+    }
+    converter_.append_slot(slot, builder_);
+    return builder_.get_row_count() - 1;
+  }
+
+  void finish_batch(Preparation preparation) {
+    const Batch rows = builder_.finish();
+    prepared_rows_.assign(rows.row_count, std::nullopt);
+    if (preparation != Preparation::kNone && rows.row_count > 0) prepare_batch(rows, preparation);
+  }
+
+  [[nodiscard]] std::optional<PreparedUpsert> get_prepared_row(uint32_t row_index) const {
+    const std::optional<PreparedUpsert>& row = prepared_rows_[row_index];
+    if (!row || row->is_inserted || !lock_mode_) return row;
+    // An earlier row with the same key, or its trigger, may have replaced the holder.
+    const CachedRow* holder = RowCache::get(relation_).find_row(row->locator);
+    return holder != nullptr && holder->result.status == RowStatus::kOk ? row : std::nullopt;
+  }
+
+ private:
+  [[nodiscard]] std::vector<KeyValues> extract_arbiter_keys(const Batch& rows) const {
+    const List* arbiter_oids = target_->ri_onConflictArbiterIndexes;
+    std::vector<KeyValues> arbiters;
+    for (const UniqueKey& key : table_->schema.unique_keys) {
+      if (arbiter_oids != NIL && !list_member_oid(arbiter_oids, key.key_id)) continue;
+      KeyValues arbiter{&key, {.row_count = rows.row_count}, std::vector<uint64_t>(rows.row_count)};
+      for (const ColumnNumber column : key.columns) {
+        arbiter.values.columns.push_back(rows.columns[table_->get_column_index(column)]);
+      }
+      hash_keys(arbiter.values.columns, arbiter.hashes);
+      arbiters.push_back(std::move(arbiter));
+    }
+    return arbiters;
+  }
+
+  // Visiting the shards in order keeps two such statements from deadlocking.
+  void prepare_batch(const Batch& rows, Preparation preparation) {
+    const std::vector<KeyValues> arbiters = extract_arbiter_keys(rows);
+    if (arbiters.empty()) return;
+    // One shard decides all keys of a row.
+    const std::vector<ShardId> shard_ids =
+        route_keys(*table_, *arbiters[0].key, arbiters[0].values);
+    std::map<ShardId, std::vector<uint32_t>> shard_rows;
+    for (uint32_t row = 0; row < rows.row_count; ++row) {
+      // The host does not look up a key with a NULL. No later row may take the row's other keys.
+      if (std::ranges::none_of(arbiters, [&](const KeyValues& key) { return key.has_null(row); })) {
+        shard_rows[shard_ids[row]].push_back(row);
+      } else if (arbiters.size() > 1) {
+        break;
+      }
+    }
+    const bool has_one_key = table_->schema.unique_keys.size() == 1;
+    for (auto& [shard_id, pending_rows] : shard_rows) {
+      for (int round = 0; !pending_rows.empty() && (has_one_key || round < kMaxLookupRoundCount);
+           ++round) {
+        const KeyHolders holders = find_first_holders(arbiters, shard_id, pending_rows);
+        if (!lock_holders(holders)) continue;
+        for (size_t index = 0; index < holders.size(); ++index) {
+          if (holders[index]) prepared_rows_[pending_rows[index]] = {.locator = *holders[index]};
+        }
+        if (preparation == Preparation::kLockHolders) break;
+        pending_rows = insert_free_keys(rows, arbiters, pending_rows, holders);
+      }
+    }
+  }
+
+  // Returns, for each row, the holder of the first of its keys that has one.
+  KeyHolders find_first_holders(const std::vector<KeyValues>& arbiters, ShardId shard_id,
+                                const std::vector<uint32_t>& rows) {
+    KeyHolders first_holders(rows.size());
+    for (const KeyValues& arbiter : arbiters) {
+      const KeyHolders holders =
+          find_key_holders(*table_, *arbiter.key, shard_id, select_rows(arbiter.values, rows));
+      for (size_t index = 0; index < rows.size(); ++index) {
+        if (!first_holders[index]) first_holders[index] = holders[index];
+      }
+    }
+    return first_holders;
+  }
+
+  // Returns false if another transaction has changed one of the rows since the lookup.
+  bool lock_holders(const KeyHolders& holders) {
+    std::vector<int64_t> locators;
+    for (const std::optional<int64_t>& holder : holders) {
+      if (holder) locators.push_back(*holder);
+    }
+    RowCache& cache = RowCache::get(relation_);
+    if (!lock_mode_) {
+      // At REPEATABLE READ, the host fetches each holder to check that the snapshot sees it.
+      if (IsolationUsesXactSnapshot() && !locators.empty()) cache.request_rows(locators, {});
+      return true;
+    }
+    lock_rows_in_order(relation_, locators,
+                       {.mode = lock_mode_, .command_id = command_id_, .may_be_removed = true});
+    return std::ranges::all_of(locators, [&](int64_t locator) {
+      const CachedRow* row = cache.find_row(locator);
+      return row == nullptr || row->result.status == RowStatus::kOk;
+    });
+  }
+
+  // Inserts each row whose keys are free and belong to no earlier pending row. Returns the rows
+  // whose keys must be looked up again.
+  std::vector<uint32_t> insert_free_keys(const Batch& rows, const std::vector<KeyValues>& arbiters,
+                                         const std::vector<uint32_t>& pending_rows,
+                                         const KeyHolders& holders) {
+    absl::flat_hash_set<std::pair<const UniqueKey*, uint64_t>> earlier_hashes;
+    std::vector<uint32_t> new_rows;
+    std::vector<uint32_t> remaining_rows;
+    for (size_t index = 0; index < pending_rows.size(); ++index) {
+      const uint32_t row = pending_rows[index];
+      if (holders[index]) continue;
+      bool is_first = true;
+      for (const KeyValues& arbiter : arbiters) {
+        is_first &= earlier_hashes.emplace(arbiter.key, arbiter.hashes[row]).second;
+      }
+      (is_first ? new_rows : remaining_rows).push_back(row);
+    }
+    if (new_rows.empty()) return {};
+    const auto locators = std::make_shared<std::vector<int64_t>>();
+    TableWriter writer(table_, command_id_, DuplicateKeyAction::kRecord);
+    writer.write({.rows = select_rows(rows, new_rows), .new_locators = locators});
+    writer.finish();
+    if (writer.get_duplicate_key()) {
+      remaining_rows.insert(remaining_rows.end(), new_rows.begin(), new_rows.end());
+      std::ranges::sort(remaining_rows);
+      return remaining_rows;
+    }
+    for (size_t index = 0; index < new_rows.size(); ++index) {
+      prepared_rows_[new_rows[index]] = {.is_inserted = true, .locator = (*locators)[index]};
+    }
+    return remaining_rows;
+  }
+
+  EState* executor_;
+  ResultRelInfo* target_;
+  Relation relation_;
+  std::shared_ptr<const TableDescriptor> table_;
+  CommandId command_id_;
+  // Unset for DO NOTHING.
+  std::optional<RowLockMode> lock_mode_;
+  RowConverter converter_;
+  BatchBuilder builder_;
+  // Null unless the table has stored generated columns.
+  TupleTableSlot* generated_slot_ = nullptr;
+  std::vector<std::optional<PreparedUpsert>> prepared_rows_;
+};
+
+// A changed key could be one that a later row of the batch has already taken or found.
+bool may_change_key(const ModifyTableState* node, Relation relation, const UniqueKey& key) {
+  const auto* plan = castNode(ModifyTable, node->ps.plan);
+  for (const ColumnNumber number : key.columns) {
+    const FormData_pg_attribute& attribute = *TupleDescAttr(relation->rd_att, number - 1);
+    if (attribute.attgenerated != '\0') return true;
+    // The plan has the attribute numbers of the partitioned table.
+    const AttrNumber column = call_host([&] {
+      return get_attnum(RelationGetRelid(node->resultRelInfo->ri_RelationDesc),
+                        NameStr(attribute.attname));
+    });
+    for (int index = 0; index < list_length(plan->onConflictCols); ++index) {
+      if (list_nth_int(plan->onConflictCols, index) != column) continue;
+      const Expr* value = list_nth_node(TargetEntry, plan->onConflictSet, index)->expr;
+      if (!IsA(value, Var) || reinterpret_cast<const Var*>(value)->varattno != column) return true;
+    }
+  }
+  return false;
+}
+
+bool has_before_insert_trigger(Relation relation) {
+  return relation->trigdesc != nullptr && relation->trigdesc->trig_insert_before_row;
+}
+
+Preparation choose_preparation(const ModifyTableState* node, Relation relation) {
+  if (!is_distributed_table(relation) || has_before_insert_trigger(relation))
+    return Preparation::kNone;
+  if (castNode(ModifyTable, node->ps.plan)->onConflictAction == ONCONFLICT_NOTHING) {
+    return Preparation::kLockAndInsert;
+  }
+  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
+  const bool may_change_keys =
+      (relation->trigdesc != nullptr && relation->trigdesc->trig_update_before_row) ||
+      std::ranges::any_of(table->schema.unique_keys, [&](const UniqueKey& key) {
+        return may_change_key(node, relation, key);
+      });
+  return may_change_keys ? Preparation::kLockHolders : Preparation::kLockAndInsert;
+}
+
+class UpsertPrefetcher;
+// Set while the host processes a prepared row.
+UpsertPrefetcher* active_prefetcher = nullptr;
+
+class UpsertPrefetcher : public Prefetcher {
+ public:
+  explicit UpsertPrefetcher(ModifyTableState* node) : node_(node) {}
+  ~UpsertPrefetcher() override {
+    if (active_prefetcher == this) active_prefetcher = nullptr;
+  }
+
+  void start_batch() override {
+    current_row_.reset();
+    rows_.clear();
+  }
+
+  void add_row(TupleTableSlot* slot) override {
+    if (preparation_ == Preparation::kNone) return;
+    ResultRelInfo* target = call_host([&] { return route_row(slot); });
+    const Oid relation_oid = RelationGetRelid(target->ri_RelationDesc);
+    auto entry = targets_.find(relation_oid);
+    if (entry == targets_.end()) {
+      // The trigger of one partition must not see the later rows of another.
+      preparation_ = std::min(preparation_, choose_preparation(node_, target->ri_RelationDesc));
+      if (preparation_ == Preparation::kNone) return;
+      entry = targets_.try_emplace(relation_oid, node_, target).first;
+    }
+    rows_.emplace_back(&entry->second, entry->second.add_row(slot));
+  }
+
+  void prepare_row(size_t row_index) override {
+    if (preparation_ == Preparation::kNone) return;
+    if (row_index == 0) {
+      for (auto& [relation_oid, target] : targets_) {
+        target.finish_batch(rows_.size() >= kMinBatchRowCount ? preparation_ : Preparation::kNone);
+      }
+    }
+    const auto& [target, target_row_index] = rows_[row_index];
+    current_relation_ = target->get_relation();
+    current_row_ = target->get_prepared_row(target_row_index);
+    active_prefetcher = this;
+  }
+
+  std::optional<PreparedUpsert> take_row(Relation relation, bool is_insertion) {
+    if (relation != current_relation_ || !current_row_) return std::nullopt;
+    if (current_row_->is_inserted && !is_insertion) return current_row_;
+    return std::exchange(current_row_, std::nullopt);
+  }
+
+ private:
+  // Returns the table that stores the row, and converts `slot` to its columns. Host code.
+  ResultRelInfo* route_row(TupleTableSlot*& slot) const {
+    PartitionTupleRouting* routing = node_->mt_partition_tuple_routing;
+    if (routing == nullptr) return node_->resultRelInfo;
+    EState* executor = node_->ps.state;
+    ResultRelInfo* partition =
+        ExecFindPartition(node_, node_->resultRelInfo, routing, slot, executor);
+    if (const TupleConversionMap* map = ExecGetRootToChildMap(partition, executor)) {
+      slot = execute_attr_map_slot(map->attrMap, slot, partition->ri_PartitionTupleSlot);
+    }
+    return partition;
+  }
+
+  ModifyTableState* node_;
+  // Statements lock partitions in the order of their OIDs.
+  std::map<Oid, UpsertTarget> targets_;
+  // Each row's target, and its index there.
+  std::vector<std::pair<const UpsertTarget*, uint32_t>> rows_;
+  Preparation preparation_ = Preparation::kLockAndInsert;
+  Relation current_relation_ = nullptr;
+  std::optional<PreparedUpsert> current_row_;
+};
+
+}  // namespace
+
+void install_upsert_prefetch(ModifyTableState* node) {
+  if (castNode(ModifyTable, node->ps.plan)->onConflictAction == ONCONFLICT_NONE) return;
+  Relation relation = node->resultRelInfo->ri_RelationDesc;
+  if (node->mt_partition_tuple_routing != nullptr
+          ? !has_before_insert_trigger(relation)
+          : choose_preparation(node, relation) != Preparation::kNone) {
+    install_read_ahead(outerPlanState(node), std::make_unique<UpsertPrefetcher>(node));
+  }
+}
+
+std::optional<PreparedUpsert> take_prepared_upsert(Relation table, bool is_insertion) {
+  if (active_prefetcher == nullptr) return std::nullopt;
+  return active_prefetcher->take_row(table, is_insertion);
+}
+
+}  // namespace mpp

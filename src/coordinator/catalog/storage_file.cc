@@ -1,0 +1,142 @@
+#include "coordinator/catalog/storage_file.h"
+
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "access/xloginsert.h"
+#include "catalog/storage.h"
+#include "catalog/storage_xlog.h"
+#include "storage/bufmgr.h"
+#include "storage/smgr.h"
+}
+
+namespace mpp {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A storage id is the creator's gxid followed by a counter of this many bits. A gxid is durable
+// before it reaches a node, so ids are not reused after a crash.
+constexpr int kCounterBits = 20;
+constexpr uint64_t kMagicNumber = 0x3130'5453'5050'4DFF;
+
+struct StorageRecord {
+  uint64_t magic_number;
+  StorageId storage_id;
+  // Differs from the file's database in a copy made by CREATE DATABASE.
+  Oid database_oid;
+};
+
+// The record is in the special space, where a heap page never has user data.
+constexpr size_t kRecordOffset = BLCKSZ - MAXALIGN(sizeof(StorageRecord));
+
+std::optional<StorageId> parse_page(const char* page, Oid database_oid) {
+  StorageRecord record;
+  std::memcpy(&record, page + kRecordOffset, sizeof record);
+  if (reinterpret_cast<const PageHeaderData*>(page)->pd_special != kRecordOffset ||
+      record.magic_number != kMagicNumber || record.database_oid != database_oid) {
+    return std::nullopt;
+  }
+  return record.storage_id;
+}
+
+// The write precedes the WAL record, so a checkpoint either syncs the page or precedes the record.
+void write_page(SMgrRelation file, ForkNumber fork, bool is_logged, StorageId storage_id) {
+  PGIOAlignedBlock page;
+  PageInit(page.data, BLCKSZ, sizeof(StorageRecord));
+  auto* record = reinterpret_cast<StorageRecord*>(page.data + kRecordOffset);
+  record->magic_number = kMagicNumber;
+  record->storage_id = storage_id;
+  record->database_oid = MyDatabaseId;
+  PageSetChecksumInplace(page.data, 0);
+  smgrextend(file, fork, 0, page.data, false);
+  if (is_logged) log_newpage(&file->smgr_rlocator.locator, fork, 0, page.data, true);
+}
+
+// After a crash the host restores an unlogged table's main fork from its init fork.
+void write_forks(SMgrRelation file, char persistence, StorageId storage_id) {
+  write_page(file, MAIN_FORKNUM, persistence == RELPERSISTENCE_PERMANENT, storage_id);
+  if (persistence == RELPERSISTENCE_UNLOGGED) write_page(file, INIT_FORKNUM, true, storage_id);
+}
+
+void list_directory_storages(const fs::path& directory, Oid database_oid,
+                             std::vector<StorageId>& storage_ids) {
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+    if (entry.file_size(error) != BLCKSZ || entry.path().string().ends_with("_init")) continue;
+    PGAlignedBlock page;
+    if (!std::ifstream(entry.path(), std::ios::binary).read(page.data, BLCKSZ)) continue;
+    if (const auto storage_id = parse_page(page.data, database_oid)) {
+      storage_ids.push_back(*storage_id);
+    }
+  }
+}
+
+}  // namespace
+
+StorageId allocate_storage_id() {
+  static StorageId last_storage_id = 0;
+  const Gxid gxid = call_host([] { return GetTopFullTransactionId().value; });
+  const StorageId storage_id = std::max(last_storage_id + 1, gxid << kCounterBits);
+  if (get_creator_gxid(storage_id) != gxid) {
+    throw_error(sqlstate::kProgramLimitExceeded,
+                "a transaction cannot create or truncate distributed tables more than {} times",
+                1 << kCounterBits);
+  }
+  return last_storage_id = storage_id;
+}
+
+Gxid get_creator_gxid(StorageId storage_id) { return storage_id >> kCounterBits; }
+
+void create_storage_file(const RelFileLocator& locator, char persistence, StorageId storage_id) {
+  call_host([&] {
+    SMgrRelation file = RelationCreateStorage(locator, persistence, true);
+    if (persistence == RELPERSISTENCE_UNLOGGED) {
+      smgrcreate(file, INIT_FORKNUM, false);
+      log_smgrcreate(&locator, INIT_FORKNUM);
+    }
+    write_forks(file, persistence, storage_id);
+    smgrclose(file);
+  });
+}
+
+void overwrite_storage_file(Relation relation, StorageId storage_id) {
+  call_host([&] {
+    RelationTruncate(relation, 0);
+    write_forks(RelationGetSmgr(relation), relation->rd_rel->relpersistence, storage_id);
+  });
+}
+
+StorageId read_storage_id(Relation relation) {
+  const std::optional<StorageId> storage_id = call_host([&] {
+    const Buffer buffer = ReadBuffer(relation, 0);
+    LockBuffer(buffer, BUFFER_LOCK_SHARE);
+    const std::optional<StorageId> parsed_id = parse_page(BufferGetPage(buffer), MyDatabaseId);
+    UnlockReleaseBuffer(buffer);
+    return parsed_id;
+  });
+  if (!storage_id) {
+    throw_error(sqlstate::kDataCorrupted,
+                "the file of distributed table \"{}\" has no storage id for this database",
+                RelationGetRelationName(relation));
+  }
+  return *storage_id;
+}
+
+std::vector<StorageId> list_database_storages(Oid database_oid) {
+  const std::string database = std::to_string(database_oid);
+  std::vector<StorageId> storage_ids;
+  list_directory_storages(fs::path("base") / database, database_oid, storage_ids);
+  for (const fs::directory_entry& tablespace : fs::directory_iterator(PG_TBLSPC_DIR)) {
+    list_directory_storages(tablespace.path() / TABLESPACE_VERSION_DIRECTORY / database,
+                            database_oid, storage_ids);
+  }
+  return storage_ids;
+}
+
+}  // namespace mpp

@@ -1,0 +1,170 @@
+#include "coordinator/catalog/table_descriptor.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "coordinator/catalog/placement_labels.h"
+#include "coordinator/catalog/storage_file.h"
+#include "host/datum_conversion.h"
+#include "host/host_objects.h"
+#include "storage/locator_dictionary.h"
+
+extern "C" {
+#include "access/htup_details.h"
+#include "access/transam.h"
+#include "access/xact.h"
+#include "catalog/pg_inherits.h"
+#include "commands/defrem.h"
+#include "utils/inval.h"
+#include "utils/lsyscache.h"
+#include "utils/syscache.h"
+}
+
+namespace mpp {
+namespace {
+
+// Offsets 0 and those from 0xFFFD up are reserved, so a ctid holds 32 + 15 bits.
+constexpr int kOffsetBits = 15;
+
+// Lasts as long as the session, so that a ctid stays valid for the session's later transactions.
+LocatorDictionary locator_dictionary;
+
+absl::flat_hash_map<Oid, std::shared_ptr<const TableDescriptor>> descriptors;
+uint64_t invalidation_count = 0;
+
+void invalidate_descriptor(Datum /*argument*/, Oid relation_oid) {
+  ++invalidation_count;
+  if (relation_oid == InvalidOid) {
+    descriptors.clear();
+  } else {
+    descriptors.erase(relation_oid);
+  }
+}
+
+std::optional<UniqueKey> describe_unique_key(Oid index_oid) {
+  HeapTuple tuple =
+      call_host([&] { return SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(index_oid)); });
+  if (tuple == nullptr) return std::nullopt;
+  const auto* index = reinterpret_cast<Form_pg_index>(GETSTRUCT(tuple));
+  const std::vector<ColumnNumber> columns(index->indkey.values,
+                                          index->indkey.values + index->indnkeyatts);
+  // A key on an expression exists only until the end of the statement that is refused for it.
+  if (!index->indisunique || !index->indisvalid || std::ranges::min(columns) <= 0) {
+    return std::nullopt;
+  }
+  return UniqueKey{index_oid, columns, !index->indnullsnotdistinct};
+}
+
+TableDescriptor build_descriptor(Relation relation) {
+  // The transient table of a rewrite has the original's column numbers, but no labels or indexes.
+  const Oid original_oid = relation->rd_rel->relrewrite;
+  TableDescriptor table{.relation_oid =
+                            original_oid != InvalidOid ? original_oid : relation->rd_id};
+  const OpenRelation original(table.relation_oid, NoLock);
+  PlacementLabels labels =
+      read_placement_labels(table.relation_oid, RelationGetNumberOfAttributes(relation));
+  table.schema.storage_id = read_storage_id(relation);
+  table.schema.columns = describe_columns(RelationGetDescr(relation));
+  table.schema.order_by = std::move(labels.order_by);
+  if (labels.is_replicated) {
+    table.placement = Placement::kReplicated;
+  } else if (!labels.distribution_columns.empty()) {
+    table.placement = Placement::kHash;
+    table.schema.distribution_columns = labels.distribution_columns;
+    table.distribution_columns = std::move(labels.distribution_columns);
+  }
+  List* index_oids = call_host([&] { return RelationGetIndexList(original.get()); });
+  for (int index = 0; index < list_length(index_oids); ++index) {
+    if (auto key = describe_unique_key(list_nth_oid(index_oids, index))) {
+      table.schema.unique_keys.push_back(std::move(*key));
+    }
+  }
+  return table;
+}
+
+}  // namespace
+
+size_t TableDescriptor::get_column_index(ColumnNumber column_number) const {
+  return std::ranges::lower_bound(schema.columns, column_number, {}, &ColumnSchema::column_number) -
+         schema.columns.begin();
+}
+
+bool is_distributed_table(Relation relation) { return relation->rd_tableam == get_access_method(); }
+
+bool may_be_distributed(Oid table_oid, bool includes_children) {
+  return table_oid != InvalidOid && call_host([&] {
+           const Oid access_method_oid = get_table_am_oid(kAccessMethodName, true);
+           return access_method_oid != InvalidOid &&
+                  (get_rel_relam(table_oid) == access_method_oid ||
+                   (includes_children && has_subclass(table_oid)));
+         });
+}
+
+std::shared_ptr<const TableDescriptor> describe_table(Relation relation) {
+  if (const auto found = descriptors.find(relation->rd_id); found != descriptors.end()) {
+    return found->second;
+  }
+  static bool is_callback_registered = false;
+  if (!is_callback_registered) {
+    call_host([] { CacheRegisterRelcacheCallback(invalidate_descriptor, 0); });
+    is_callback_registered = true;
+  }
+  const uint64_t initial_invalidation_count = invalidation_count;
+  auto table = std::make_shared<const TableDescriptor>(build_descriptor(relation));
+  if (invalidation_count == initial_invalidation_count) descriptors[relation->rd_id] = table;
+  return table;
+}
+
+std::vector<ColumnSchema> describe_columns(TupleDesc tuple_descriptor) {
+  std::vector<ColumnSchema> columns;
+  for (int index = 0; index < tuple_descriptor->natts; ++index) {
+    const FormData_pg_attribute* attribute = TupleDescAttr(tuple_descriptor, index);
+    if (attribute->attisdropped || attribute->attgenerated == ATTRIBUTE_GENERATED_VIRTUAL) continue;
+    ColumnSchema column{.column_number = static_cast<ColumnNumber>(index + 1),
+                        .type = get_engine_type(attribute->atttypid, attribute->atttypmod)};
+    if (attribute->atthasmissing) {
+      bool is_null = false;
+      const Datum datum =
+          call_host([&] { return getmissingattr(tuple_descriptor, index + 1, &is_null); });
+      column.missing_value = DatumConverter(column.type).to_value(datum, is_null);
+    }
+    columns.push_back(std::move(column));
+  }
+  return columns;
+}
+
+bool is_finished_in_snapshot(Gxid gxid, Snapshot snapshot) {
+  if (gxid == GetTopFullTransactionIdIfAny().value) return true;
+  const FullTransactionId next_xid = ReadNextFullTransactionId();
+  // A gxid below xmin may be too old for a comparison of 32-bit ids.
+  if (gxid < FullTransactionIdFromAllowableAt(next_xid, snapshot->xmin).value) return true;
+  return !call_host([&] { return XidInMVCCSnapshot(static_cast<TransactionId>(gxid), snapshot); });
+}
+
+void check_storage_is_visible(Relation relation, Snapshot snapshot) {
+  const Gxid creator_gxid = get_creator_gxid(describe_table(relation)->schema.storage_id);
+  if (is_finished_in_snapshot(creator_gxid, snapshot)) return;
+  throw Error(sqlstate::kSerializationFailure,
+              fmt::format("could not serialize access to table \"{}\" due to concurrent DDL",
+                          RelationGetRelationName(relation)),
+              "The table was created, truncated or rewritten after the snapshot was taken.",
+              "Retry the transaction.");
+}
+
+ItemPointerData make_item_pointer(int64_t row_locator) {
+  static_assert(LocatorDictionary::kCodeBits == 32 + kOffsetBits);
+  const int64_t code = locator_dictionary.encode_locator(row_locator);
+  ItemPointerData item_pointer;
+  ItemPointerSet(&item_pointer, static_cast<BlockNumber>(code >> kOffsetBits),
+                 static_cast<OffsetNumber>((code & ((1 << kOffsetBits) - 1)) + 1));
+  return item_pointer;
+}
+
+int64_t get_row_locator(const ItemPointerData& item_pointer) {
+  return locator_dictionary.decode_locator(
+      (int64_t{ItemPointerGetBlockNumberNoCheck(&item_pointer)} << kOffsetBits) +
+      ItemPointerGetOffsetNumberNoCheck(&item_pointer) - 1);
+}
+
+}  // namespace mpp

@@ -1,0 +1,266 @@
+#include "coordinator/ddl/ddl_statement.h"
+
+#include <algorithm>
+
+#include "coordinator/access/table_storage.h"
+#include "coordinator/catalog/logical_decoding.h"
+#include "coordinator/ddl/column_type_change.h"
+#include "coordinator/ddl/placement_rules.h"
+#include "host/host_objects.h"
+
+extern "C" {
+#include "catalog/index.h"
+#include "catalog/pg_database_d.h"
+#include "catalog/pg_inherits.h"
+#include "catalog/pg_publication_d.h"
+#include "catalog/pg_publication_namespace_d.h"
+#include "catalog/pg_publication_rel_d.h"
+#include "commands/seclabel.h"
+#include "commands/tablecmds.h"
+#include "mb/pg_wchar.h"
+#include "utils/acl.h"
+#include "utils/inval.h"
+#include "utils/lsyscache.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr std::string_view kWrongObjectType = "42809";
+
+bool is_partitioned(Relation table) { return table->rd_rel->relkind == RELKIND_PARTITIONED_TABLE; }
+
+// Returns '\0' if the relation does not exist.
+char get_relation_kind(Oid relation_oid) {
+  return call_host([&] { return get_rel_relkind(relation_oid); });
+}
+
+bool can_have_placement(char relation_kind) {
+  return relation_kind == RELKIND_RELATION || relation_kind == RELKIND_MATVIEW ||
+         relation_kind == RELKIND_PARTITIONED_TABLE;
+}
+
+PlacementLabels read_labels(Relation table) {
+  return read_placement_labels(RelationGetRelid(table), RelationGetNumberOfAttributes(table));
+}
+
+// A partitioned table holds the placement of its future partitions.
+void require_distributed_table(Relation table) {
+  if (is_distributed_table(table) || is_partitioned(table)) return;
+  throw Error(kWrongObjectType,
+              fmt::format("\"{}\" is not a distributed table", RelationGetRelationName(table)), "",
+              "The mpp options apply only to tables with USING mpp.");
+}
+
+// The checks that ALTER TABLE makes for each table and partition that it may rewrite. The caller
+// must have opened the table once.
+void check_placement_may_change(Relation table, const char* command_name) {
+  call_host([&] {
+    if (!object_ownercheck(RelationRelationId, RelationGetRelid(table), GetUserId())) {
+      aclcheck_error(ACLCHECK_NOT_OWNER, get_relkind_objtype(table->rd_rel->relkind),
+                     RelationGetRelationName(table));
+    }
+    CheckTableNotInUse(table, command_name);
+  });
+  require_distributed_table(table);
+}
+
+bool has_only_keys(Relation table, const std::vector<UniqueKey>& known_keys) {
+  return std::ranges::all_of(describe_table(table)->schema.unique_keys, [&](const UniqueKey& key) {
+    return std::ranges::any_of(known_keys, [&](const UniqueKey& known_key) {
+      return known_key.columns == key.columns &&
+             known_key.are_nulls_distinct == key.are_nulls_distinct;
+    });
+  });
+}
+
+void increment_command_counter() {
+  call_host([] { CommandCounterIncrement(); });
+}
+
+// Rows that were placed by hash are a valid round-robin table. Every unique key contains the
+// column, and is dropped with it.
+void prepare_column_drop(Relation table, ColumnNumber column) {
+  PlacementLabels labels = read_labels(table);
+  if (std::ranges::count(labels.distribution_columns, column) == 0) return;
+  if (!labels.is_derived_from_keys) {
+    call_host([&] {
+      ereport(NOTICE, errmsg("table \"%s\" becomes round-robin, because column \"%s\" is part of "
+                             "its distribution key",
+                             RelationGetRelationName(table), get_column_name(table, column)));
+    });
+  }
+  write_placement_labels(table, {.order_by = std::move(labels.order_by)});
+  increment_command_counter();
+}
+
+}  // namespace
+
+void DdlStatement::expect_table(std::string name, PlacementOptions options, Oid source_oid) {
+  expected_table_ = {std::move(name), std::move(options), source_oid};
+}
+
+void DdlStatement::change_placement(Oid table_oid, bool includes_partitions,
+                                    const PlacementOptions& options) {
+  const OpenRelation table(table_oid, AccessExclusiveLock);
+  check_placement_may_change(table.get(), "ALTER TABLE");
+  table_changes_[table_oid].options = options;
+  if (!includes_partitions || !is_partitioned(table.get())) return;
+  List* partitions =
+      call_host([&] { return find_inheritance_children(table_oid, AccessExclusiveLock); });
+  for (int index = 0; index < list_length(partitions); ++index) {
+    change_placement(list_nth_oid(partitions, index), true, options);
+  }
+}
+
+void DdlStatement::note_catalog_change(Oid catalog_oid) {
+  constexpr Oid kCatalogOids[] = {RelationRelationId, InheritsRelationId, PublicationRelationId,
+                                  PublicationRelRelationId, PublicationNamespaceRelationId};
+  may_publish_table_ |= std::ranges::count(kCatalogOids, catalog_oid) != 0;
+}
+
+// The relation is in the relcache, but not yet visible in the catalog.
+void DdlStatement::note_created_relation(Oid relation_oid) {
+  const OpenRelation relation(relation_oid, NoLock);
+  const char relation_kind = relation->rd_rel->relkind;
+  if (relation_kind == RELKIND_INDEX) new_index_oids_.push_back(relation_oid);
+  if (!can_have_placement(relation_kind)) return;
+  if (is_distributed_table(relation.get()) && GetDatabaseEncoding() != PG_UTF8) {
+    throw Error(sqlstate::kFeatureNotSupported,
+                fmt::format("distributed tables need the database encoding UTF8, not {}",
+                            GetDatabaseEncodingName()),
+                "", "Create the database with ENCODING 'UTF8', or the table with USING heap.");
+  }
+  if (const Oid original_oid = relation->rd_rel->relrewrite; original_oid != InvalidOid) {
+    TableChange& change = table_changes_[original_oid];
+    change.is_rewritten = true;
+    change.was_distributed = is_distributed_table(OpenRelation(original_oid, NoLock).get());
+  } else if (expected_table_ && expected_table_->name == RelationGetRelationName(relation.get())) {
+    note_created_table(relation.get());
+  }
+}
+
+// CREATE TABLE AS writes rows before the statement ends, so the labels are set now.
+void DdlStatement::note_created_table(Relation table) {
+  const ExpectedTable expected = *std::exchange(expected_table_, {});
+  if (!expected.options.is_empty()) require_distributed_table(table);
+  if (!is_distributed_table(table) && !is_partitioned(table)) return;
+  PlacementLabels labels;
+  if (expected.source_oid != InvalidOid) {
+    const OpenRelation source(expected.source_oid, AccessShareLock);
+    apply_placement_options(table, get_inherited_options(source.get()), labels);
+  }
+  apply_placement_options(table, expected.options, labels);
+  check_placement(table, labels);
+  write_placement_labels(table, labels);
+  table_changes_[RelationGetRelid(table)].is_new = true;
+}
+
+void DdlStatement::note_altered_column(Oid relation_oid) {
+  if (!can_have_placement(get_relation_kind(relation_oid))) return;
+  const OpenRelation table(relation_oid, NoLock);
+  const auto [entry, is_first_change] = table_changes_.try_emplace(relation_oid);
+  if (!is_distributed_table(table.get())) return;
+  if (entry->second.old_columns.empty()) {
+    entry->second.old_columns = describe_columns(RelationGetDescr(table.get()));
+  }
+  if (is_first_change && new_index_oids_.empty()) {
+    entry->second.old_keys = describe_table(table.get())->schema.unique_keys;
+  }
+}
+
+void DdlStatement::inspect_new_index(Oid index_oid) {
+  const Oid table_oid = call_host([&] { return IndexGetRelation(index_oid, true); });
+  if (table_oid == InvalidOid) return;
+  const OpenRelation table(table_oid, AccessShareLock);
+  if (!is_distributed_table(table.get())) return;
+  const OpenRelation index(index_oid, AccessShareLock);
+  if (check_index_definition(table.get(), index.get())) {
+    table_changes_[table_oid].has_new_key = true;
+    return;
+  }
+  call_host([&] {
+    ereport(NOTICE,
+            errmsg("index \"%s\" is recorded but not built, because \"%s\" is a distributed table",
+                   RelationGetRelationName(index.get()), RelationGetRelationName(table.get())),
+            errhint("Use mpp.order_by to let scans skip rows by a column."));
+  });
+}
+
+void DdlStatement::apply_change(Relation table, const TableChange& change) {
+  const bool is_distributed = is_distributed_table(table);
+  if (!is_distributed && !is_partitioned(table)) {
+    if (change.was_distributed) write_placement_labels(table, {});
+    return;
+  }
+  if (!change.is_rewritten) check_stored_types(table, change.old_columns);
+  const PlacementLabels old_labels = read_labels(table);
+  PlacementLabels labels = old_labels;
+  apply_placement_options(table, change.options, labels);
+  const bool was_converted = change.is_rewritten && !change.was_distributed;
+  if (was_converted) {
+    List* index_oids = call_host([&] { return RelationGetIndexList(table); });
+    for (int index = 0; index < list_length(index_oids); ++index) {
+      check_index_definition(table,
+                             OpenRelation(list_nth_oid(index_oids, index), AccessShareLock).get());
+    }
+  }
+  if (is_distributed && (change.has_new_key || was_converted || !change.options.is_empty())) {
+    derive_distribution(table, labels);
+  }
+  check_placement(table, labels);
+  const auto write_labels = [&] { write_placement_labels(table, labels); };
+  const bool has_unchecked_key =
+      change.has_new_key && !change.is_rewritten && !has_only_keys(table, change.old_keys);
+  if (labels == old_labels && !has_unchecked_key) return;
+  if (!is_distributed || change.is_new) return write_labels();
+  rewrite_storage(table, write_labels);
+}
+
+void DdlStatement::finish() {
+  if (!may_publish_table_ && table_changes_.empty()) return;
+  increment_command_counter();
+  check_publications();
+  for (const Oid index_oid : std::exchange(new_index_oids_, {})) inspect_new_index(index_oid);
+  for (const auto& [table_oid, change] : std::exchange(table_changes_, {})) {
+    if (!can_have_placement(get_relation_kind(table_oid))) continue;
+    apply_change(OpenRelation(table_oid, AccessShareLock).get(), change);
+  }
+  increment_command_counter();
+}
+
+void prepare_object_drop(const ObjectAddress& object) {
+  if (object.classId == DatabaseRelationId) drop_database_storages(object.objectId);
+  if (object.classId != RelationRelationId ||
+      !can_have_placement(get_relation_kind(object.objectId))) {
+    return;
+  }
+  const OpenRelation table(object.objectId, NoLock);
+  if (object.objectSubId == 0) {
+    if (is_distributed_table(table.get())) drop_table_storage(table.get());
+  } else if (is_distributed_table(table.get()) || is_partitioned(table.get())) {
+    prepare_column_drop(table.get(), static_cast<ColumnNumber>(object.objectSubId));
+  }
+}
+
+void apply_security_label(const ObjectAddress& object, const char* label) {
+  if (object.classId != RelationRelationId || object.objectSubId < 0) {
+    throw Error(kWrongObjectType, "mpp labels apply only to distributed tables and their columns");
+  }
+  // The SECURITY LABEL statement keeps the table open, and a second reference would count as a use.
+  Relation table = OpenRelation(object.objectId, AccessExclusiveLock).get();
+  check_placement_may_change(table, "SECURITY LABEL");
+  if (label != nullptr) check_label_syntax(object.objectSubId, label);
+  const auto set_label = [&] {
+    call_host([&] {
+      SetSecurityLabel(&object, kLabelProvider, label);
+      CacheInvalidateRelcache(table);
+      CommandCounterIncrement();
+    });
+    check_placement(table, read_labels(table));
+  };
+  if (is_partitioned(table)) return set_label();
+  rewrite_storage(table, set_label);
+}
+
+}  // namespace mpp

@@ -1,0 +1,69 @@
+#pragma once
+
+// Follows one utility statement and its subcommands. The host reports each object that it creates,
+// alters or drops; finish() then makes the nodes' storage agree with the catalog. All methods throw
+// Error or HostError.
+
+#include <map>
+#include <vector>
+
+#include "coordinator/ddl/placement_options.h"
+#include "storage/schema.h"
+
+extern "C" {
+#include "catalog/objectaddress.h"
+}
+
+namespace mpp {
+
+class DdlStatement {
+ public:
+  // The next table with this name that the host creates gets the placement of `source_oid`, if
+  // that is valid, and then the options.
+  void expect_table(std::string name, PlacementOptions options, Oid source_oid);
+  void change_placement(Oid table_oid, bool includes_partitions, const PlacementOptions& options);
+
+  // `catalog_oid` is the system catalog in which an object was created or altered.
+  void note_catalog_change(Oid catalog_oid);
+  void note_created_relation(Oid relation_oid);
+  void note_altered_column(Oid relation_oid);
+  void finish();
+
+ private:
+  struct ExpectedTable {
+    std::string name;
+    PlacementOptions options;
+    Oid source_oid = InvalidOid;
+  };
+
+  struct TableChange {
+    PlacementOptions options;
+    // Has no rows yet.
+    bool is_new = false;
+    bool has_new_key = false;
+    // The host has copied the rows into a storage that has all current keys.
+    bool is_rewritten = false;
+    bool was_distributed = false;
+    // ALTER COLUMN TYPE creates these keys anew, although the rows already satisfy them.
+    std::vector<UniqueKey> old_keys;
+    // The columns before the statement first altered one of them.
+    std::vector<ColumnSchema> old_columns;
+  };
+
+  void note_created_table(Relation table);
+  void inspect_new_index(Oid index_oid);
+  static void apply_change(Relation table, const TableChange& change);
+
+  std::optional<ExpectedTable> expected_table_;
+  std::vector<Oid> new_index_oids_;
+  std::map<Oid, TableChange> table_changes_;
+  bool may_publish_table_ = false;
+};
+
+// Releases what depends on a relation, column or database that the host is about to drop.
+void prepare_object_drop(const ObjectAddress& object);
+
+// Sets a label of the provider "mpp", and moves the rows accordingly. `label` is null to remove it.
+void apply_security_label(const ObjectAddress& object, const char* label);
+
+}  // namespace mpp

@@ -1,0 +1,176 @@
+#include "coordinator/ddl/placement_rules.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "coordinator/catalog/table_descriptor.h"
+#include "host/datum_conversion.h"
+#include "host/host_objects.h"
+
+extern "C" {
+#include "access/nbtree.h"
+#include "catalog/pg_am_d.h"
+#include "utils/builtins.h"
+#include "utils/lsyscache.h"
+#include "utils/typcache.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr char kLocalTableHint[] =
+    "Create the table with USING heap to keep it on the coordinator.";
+
+const FormData_pg_attribute& get_attribute(Relation table, ColumnNumber column) {
+  return *TupleDescAttr(RelationGetDescr(table), column - 1);
+}
+
+bool is_opaque(const FormData_pg_attribute& attribute) {
+  return get_engine_type(attribute.atttypid, -1).id == TypeId::kOpaque;
+}
+
+// Returns whether the nodes' comparison agrees with the type's equality operator. They compare the
+// bytes of a type that has no native vector.
+bool is_comparable_on_nodes(const FormData_pg_attribute& attribute, Oid collation) {
+  const bool is_native = !is_opaque(attribute);
+  return call_host([&] {
+    if (collation != InvalidOid && !get_collation_isdeterministic(collation)) return false;
+    if (is_native) return true;
+    const TypeCacheEntry* type = lookup_type_cache(attribute.atttypid, TYPECACHE_BTREE_OPFAMILY);
+    const Oid function = get_opfamily_proc(type->btree_opf, type->btree_opintype,
+                                           type->btree_opintype, BTEQUALIMAGE_PROC);
+    return function != InvalidOid &&
+           DatumGetBool(
+               OidFunctionCall1Coll(function, collation, ObjectIdGetDatum(type->btree_opintype)));
+  });
+}
+
+[[noreturn]] void refuse_column(const FormData_pg_attribute& attribute, std::string_view usage) {
+  const char* type_name = call_host([&] { return format_type_be(attribute.atttypid); });
+  throw Error(sqlstate::kFeatureNotSupported,
+              fmt::format("column \"{}\" cannot be used in {} of a distributed table",
+                          NameStr(attribute.attname), usage),
+              attribute.attgenerated == ATTRIBUTE_GENERATED_VIRTUAL
+                  ? "The column is virtual."
+                  : fmt::format("The data nodes cannot compare its values of type {}.", type_name),
+              kLocalTableHint);
+}
+
+bool has_default_equality(Relation index, int position, const FormData_pg_attribute& attribute) {
+  const Oid type_oid = index->rd_opcintype[position];
+  return call_host([&] {
+    return get_opfamily_member(index->rd_opfamily[position], type_oid, type_oid,
+                               BTEqualStrategyNumber) ==
+           lookup_type_cache(attribute.atttypid, TYPECACHE_EQ_OPR)->eq_opr;
+  });
+}
+
+// Returns null if the nodes can enforce the index's constraint.
+const char* describe_unsupported_constraint(Relation index) {
+  if (index->rd_index->indisexclusion) return "exclusion constraints";
+  if (!index->rd_index->indimmediate) return "deferrable unique constraints";
+  if (index->rd_rel->relam != BTREE_AM_OID) return "unique indexes other than btree";
+  if (call_host([&] { return RelationGetIndexExpressions(index); }) != NIL) {
+    return "unique indexes on expressions";
+  }
+  if (call_host([&] { return RelationGetIndexPredicate(index); }) != NIL) {
+    return "partial unique indexes";
+  }
+  return nullptr;
+}
+
+std::string format_columns(Relation table, const std::vector<ColumnNumber>& columns) {
+  return absl::StrJoin(columns, ", ", [&](std::string* text, ColumnNumber column) {
+    text->append(get_column_name(table, column));
+  });
+}
+
+bool contains_column(const UniqueKey& key, ColumnNumber column) {
+  return std::ranges::count(key.columns, column) != 0;
+}
+
+}  // namespace
+
+bool check_index_definition(Relation table, Relation index) {
+  if (!index->rd_index->indisunique && !index->rd_index->indisexclusion) return false;
+  if (const char* constraint = describe_unsupported_constraint(index)) {
+    throw Error(sqlstate::kFeatureNotSupported,
+                fmt::format("distributed table \"{}\" does not support {}",
+                            RelationGetRelationName(table), constraint),
+                "", kLocalTableHint);
+  }
+  for (int position = 0; position < index->rd_index->indnkeyatts; ++position) {
+    const FormData_pg_attribute& attribute =
+        get_attribute(table, index->rd_index->indkey.values[position]);
+    if (!is_comparable_on_nodes(attribute, index->rd_indcollation[position]) ||
+        !has_default_equality(index, position, attribute)) {
+      refuse_column(attribute, "a unique key");
+    }
+  }
+  return true;
+}
+
+void derive_distribution(Relation table, PlacementLabels& labels) {
+  if (labels.is_replicated ||
+      (!labels.distribution_columns.empty() && !labels.is_derived_from_keys)) {
+    return;
+  }
+  const std::vector<UniqueKey> keys = describe_table(table)->schema.unique_keys;
+  if (keys.empty()) return;
+  const Oid primary_key_oid = call_host([&] { return RelationGetPrimaryKeyIndex(table, false); });
+  const auto primary_key = std::ranges::find(keys, primary_key_oid, &UniqueKey::key_id);
+  const UniqueKey& first_key = primary_key != keys.end() ? *primary_key : keys.front();
+  std::vector<ColumnNumber> shared_columns;
+  for (const ColumnNumber column : first_key.columns) {
+    if (std::ranges::count(shared_columns, column) == 0 &&
+        std::ranges::all_of(keys, [&](const auto& key) { return contains_column(key, column); })) {
+      shared_columns.push_back(column);
+    }
+  }
+  // Without a shared column, check_placement() reports the key that does not fit.
+  labels.distribution_columns = shared_columns.empty() ? first_key.columns : shared_columns;
+  labels.is_derived_from_keys = true;
+}
+
+void check_placement(Relation table, const PlacementLabels& labels) {
+  if (labels.is_replicated && !labels.distribution_columns.empty()) {
+    throw_error(sqlstate::kInvalidParameterValue,
+                "replicated table \"{}\" cannot have a distribution key",
+                RelationGetRelationName(table));
+  }
+  for (const ColumnNumber column : labels.distribution_columns) {
+    const FormData_pg_attribute& attribute = get_attribute(table, column);
+    if (attribute.attgenerated == ATTRIBUTE_GENERATED_VIRTUAL ||
+        !is_comparable_on_nodes(attribute, attribute.attcollation)) {
+      refuse_column(attribute, "mpp.distributed_by");
+    }
+  }
+  for (const ColumnNumber column : labels.order_by) {
+    const FormData_pg_attribute& attribute = get_attribute(table, column);
+    if (attribute.attgenerated == ATTRIBUTE_GENERATED_VIRTUAL || is_opaque(attribute)) {
+      refuse_column(attribute, "mpp.order_by");
+    }
+  }
+  if (labels.is_replicated || !is_distributed_table(table) || !table->rd_rel->relhasindex) return;
+  const std::shared_ptr<const TableDescriptor> descriptor = describe_table(table);
+  for (const UniqueKey& key : descriptor->schema.unique_keys) {
+    if (!labels.distribution_columns.empty() &&
+        std::ranges::all_of(labels.distribution_columns,
+                            [&](ColumnNumber column) { return contains_column(key, column); })) {
+      continue;
+    }
+    throw Error(
+        sqlstate::kFeatureNotSupported,
+        fmt::format("a unique key of table \"{}\" must contain the distribution key",
+                    RelationGetRelationName(table)),
+        fmt::format("Key \"{}\" has the columns ({}), and the distribution key is ({}).",
+                    call_host([&] { return get_rel_name(key.key_id); }),
+                    format_columns(table, key.columns),
+                    format_columns(table, labels.distribution_columns)),
+        "Change mpp.distributed_by or the key, or create the table with mpp.replicated or USING "
+        "heap.");
+  }
+}
+
+}  // namespace mpp

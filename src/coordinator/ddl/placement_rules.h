@@ -1,0 +1,19 @@
+#pragma once
+
+// Which placements and indexes a distributed table may have. All functions throw Error or
+// HostError.
+
+#include "coordinator/catalog/placement_labels.h"
+
+namespace mpp {
+
+// Throws if the nodes cannot enforce the index's constraint. Returns whether it has one.
+bool check_index_definition(Relation table, Relation index);
+
+// Gives a table without a declared placement the columns that all its unique keys share.
+void derive_distribution(Relation table, PlacementLabels& labels);
+
+// Throws unless the columns have suitable types and every unique key has the distribution key.
+void check_placement(Relation table, const PlacementLabels& labels);
+
+}  // namespace mpp

@@ -1,0 +1,268 @@
+#include "coordinator/ddl/utility_statement.h"
+
+#include <list>
+
+#include "coordinator/catalog/storage_file.h"
+#include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/ddl/column_type_change.h"
+#include "coordinator/ddl/ddl_statement.h"
+#include "host/host_objects.h"
+
+extern "C" {
+#include "access/tableam.h"
+#include "catalog/namespace.h"
+#include "catalog/objectaccess.h"
+#include "commands/dbcommands.h"
+#include "commands/defrem.h"
+#include "commands/extension.h"
+#include "commands/seclabel.h"
+#include "commands/tablecmds.h"
+#include "tcop/utility.h"
+#include "utils/lsyscache.h"
+}
+
+namespace mpp {
+namespace {
+
+ProcessUtility_hook_type next_utility_hook;
+object_access_hook_type next_object_access_hook;
+
+// Statements nest through functions and extension scripts. An entry is empty for a statement that
+// cannot change a placement or a key.
+std::list<std::optional<DdlStatement>> running_statements;
+
+DdlStatement* get_current_statement() {
+  if (running_statements.empty() || !running_statements.back()) return nullptr;
+  return &*running_statements.back();
+}
+
+bool can_change_tables(const Node* statement) {
+  return !IsA(statement, VacuumStmt) && !IsA(statement, ClusterStmt) &&
+         !IsA(statement, ReindexStmt) && !IsA(statement, RefreshMatViewStmt) &&
+         !IsA(statement, TransactionStmt);
+}
+
+Oid find_relation(const RangeVar* name) {
+  return call_host([&] { return RangeVarGetRelid(name, NoLock, true); });
+}
+
+// Returns the target of CREATE TABLE AS, also below EXPLAIN, or null.
+IntoClause* find_into_clause(Node* statement) {
+  if (IsA(statement, ExplainStmt)) statement = castNode(ExplainStmt, statement)->query;
+  if (IsA(statement, Query)) statement = castNode(Query, statement)->utilityStmt;
+  if (statement == nullptr || !IsA(statement, CreateTableAsStmt)) return nullptr;
+  return castNode(CreateTableAsStmt, statement)->into;
+}
+
+// Temporary tables and those of other extensions are local unless they ask otherwise.
+void prepare_table_creation(RangeVar* name, List*& definitions, char*& access_method,
+                            Oid source_oid, bool is_partitioned) {
+  PlacementOptions options;
+  extract_placement_options(definitions, false, options);
+  const bool is_requested = access_method != nullptr
+                                ? std::string_view(access_method) == kAccessMethodName
+                                : !options.is_empty();
+  const bool is_default = access_method == nullptr &&
+                          std::string_view(default_table_access_method) == kAccessMethodName;
+  call_host([&] {
+    if (!is_requested && !is_default) return;
+    const bool is_temporary = name->relpersistence == RELPERSISTENCE_TEMP ||
+                              isAnyTempNamespace(RangeVarGetCreationNamespace(name));
+    if (is_temporary && is_requested) {
+      ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+              errmsg("temporary table \"%s\" cannot be distributed", name->relname),
+              errhint("Remove the mpp options to keep it on the coordinator, or use a permanent "
+                      "table."));
+    }
+    if (!is_requested && (is_temporary || creating_extension)) {
+      if (!is_partitioned) access_method = pstrdup(DEFAULT_TABLE_ACCESS_METHOD);
+      return;
+    }
+    ensure_extension_exists();
+    if (is_requested) access_method = pstrdup(kAccessMethodName);
+  });
+  if (DdlStatement* statement = get_current_statement()) {
+    statement->expect_table(name->relname, std::move(options), source_oid);
+  }
+}
+
+void prepare_alter_table(AlterTableStmt* statement, PlacementOptions& options) {
+  for (int index = 0; index < list_length(statement->cmds); ++index) {
+    auto* command = list_nth_node(AlterTableCmd, statement->cmds, index);
+    if (command->subtype == AT_SetRelOptions || command->subtype == AT_ResetRelOptions) {
+      auto* definitions = castNode(List, command->def);
+      extract_placement_options(definitions, command->subtype == AT_ResetRelOptions, options);
+      command->def = reinterpret_cast<Node*>(definitions);
+    }
+  }
+  force_type_rewrites(statement);
+}
+
+// A new key needs a rewrite. Upgrading the host's ShareLock for it could deadlock with the
+// creation of another key.
+void prepare_index_creation(const IndexStmt* statement) {
+  if (!statement->unique || !may_be_distributed(find_relation(statement->relation), false)) return;
+  if (statement->concurrent) {
+    throw Error(sqlstate::kFeatureNotSupported,
+                "a unique index on a distributed table cannot be created concurrently", "",
+                "Remove CONCURRENTLY.");
+  }
+  call_host([&] {
+    RangeVarGetRelidExtended(statement->relation, AccessExclusiveLock, 0,
+                             RangeVarCallbackOwnsRelation, nullptr);
+  });
+}
+
+// Returns the table whose placement the new one inherits, or InvalidOid.
+Oid find_placement_source(const CreateStmt* statement) {
+  if (statement->partbound != nullptr) {
+    return find_relation(linitial_node(RangeVar, statement->inhRelations));
+  }
+  foreach_ptr(TableLikeClause, element, statement->tableElts) {
+    if (IsA(element, TableLikeClause) && (element->options & CREATE_TABLE_LIKE_STORAGE) != 0) {
+      return find_relation(element->relation);
+    }
+  }
+  return InvalidOid;
+}
+
+void check_database_template(const CreatedbStmt* statement) {
+  const char* template_name = "template1";
+  for (int index = 0; index < list_length(statement->options); ++index) {
+    auto* option = list_nth_node(DefElem, statement->options, index);
+    if (std::string_view(option->defname) == "template" && option->arg != nullptr) {
+      template_name = call_host([&] { return defGetString(option); });
+    }
+  }
+  const Oid template_oid = call_host([&] { return get_database_oid(template_name, true); });
+  if (template_oid == InvalidOid || list_database_storages(template_oid).empty()) return;
+  throw Error(sqlstate::kFeatureNotSupported,
+              fmt::format("template database \"{}\" has distributed tables", template_name), "",
+              "Copy it with pg_dump and pg_restore.");
+}
+
+// Edits the statement so that the host accepts it. Returns the options of ALTER TABLE.
+PlacementOptions prepare_statement(Node* statement) {
+  PlacementOptions options;
+  if (IsA(statement, CreateStmt)) {
+    auto* create = castNode(CreateStmt, statement);
+
+    prepare_table_creation(create->relation, create->options, create->accessMethod,
+                           find_placement_source(create), create->partspec != nullptr);
+  } else if (IntoClause* into = find_into_clause(statement)) {
+    prepare_table_creation(into->rel, into->options, into->accessMethod, InvalidOid, false);
+  } else if (IsA(statement, AlterTableStmt)) {
+    prepare_alter_table(castNode(AlterTableStmt, statement), options);
+  } else if (IsA(statement, IndexStmt)) {
+    prepare_index_creation(castNode(IndexStmt, statement));
+  } else if (IsA(statement, CreatedbStmt)) {
+    check_database_template(castNode(CreatedbStmt, statement));
+  }
+  return options;
+}
+
+// This frame holds no object with a destructor, since the host's errors pass through it.
+void run_statement(PlannedStmt* plan, const char* query_text, bool is_read_only_tree,
+                   ProcessUtilityContext context, ParamListInfo parameters,
+                   QueryEnvironment* environment, DestReceiver* receiver,
+                   QueryCompletion* completion) {
+  if (is_read_only_tree) plan = static_cast<PlannedStmt*>(copyObjectImpl(plan));
+  Node* statement = plan->utilityStmt;
+  const PlacementOptions* options = call_cpp([&]() -> const PlacementOptions* {
+    PlacementOptions result = prepare_statement(statement);
+    if (result.is_empty()) return nullptr;
+    return make_in_context<PlacementOptions>(CurrentMemoryContext, std::move(result));
+  });
+  const auto run_next_hook = [&] {
+    (next_utility_hook != nullptr ? next_utility_hook : standard_ProcessUtility)(
+        plan, query_text, false, context, parameters, environment, receiver, completion);
+  };
+  if (IsA(statement, AlterTableStmt) &&
+      castNode(AlterTableStmt, statement)->objtype == OBJECT_TYPE) {
+    call_cpp([&] {
+      alter_type_and_typed_tables(castNode(AlterTableStmt, statement), query_text,
+                                  [&] { call_host(run_next_hook); });
+    });
+  } else {
+    run_next_hook();
+  }
+  DdlStatement* current = get_current_statement();
+  if (current == nullptr) return;
+  call_cpp([&] {
+    if (options != nullptr) {
+      const RangeVar* name = castNode(AlterTableStmt, statement)->relation;
+      const Oid table_oid = find_relation(name);
+      if (table_oid != InvalidOid) current->change_placement(table_oid, name->inh, *options);
+    }
+    if (context != PROCESS_UTILITY_SUBCOMMAND) current->finish();
+  });
+}
+
+void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_only_tree,
+                     ProcessUtilityContext context, ParamListInfo parameters,
+                     QueryEnvironment* environment, DestReceiver* receiver,
+                     QueryCompletion* completion) {
+  const size_t outer_statement_count = running_statements.size();
+  call_cpp([&] {
+    if (context == PROCESS_UTILITY_SUBCOMMAND) return;
+    running_statements.emplace_back();
+    if (can_change_tables(plan->utilityStmt)) running_statements.back().emplace();
+  });
+  PG_TRY();
+  {
+    run_statement(plan, query_text, is_read_only_tree, context, parameters, environment, receiver,
+                  completion);
+  }
+  PG_FINALLY();
+  {
+    running_statements.resize(outer_statement_count);
+  }
+  PG_END_TRY();
+}
+
+void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int column_number,
+                    void* argument) {
+  if (next_object_access_hook != nullptr) {
+    next_object_access_hook(access, class_oid, object_oid, column_number, argument);
+  }
+  if (access == OAT_DROP) {
+    call_cpp([&] { prepare_object_drop({class_oid, object_oid, column_number}); });
+  }
+  DdlStatement* statement = get_current_statement();
+  if (statement == nullptr) return;
+  if (access == OAT_POST_CREATE || access == OAT_POST_ALTER)
+    statement->note_catalog_change(class_oid);
+  if (class_oid != RelationRelationId) return;
+  if (access == OAT_POST_CREATE && column_number == 0) {
+    call_cpp([&] { statement->note_created_relation(object_oid); });
+  } else if (access == OAT_POST_ALTER && column_number != 0) {
+    call_cpp([&] { statement->note_altered_column(object_oid); });
+  }
+}
+
+}  // namespace
+
+bool is_extension_installed() { return OidIsValid(get_table_am_oid(kAccessMethodName, true)); }
+
+void ensure_extension_exists() {
+  if (is_extension_installed()) return;
+  if (!superuser()) {
+    ereport(ERROR, errcode(ERRCODE_UNDEFINED_OBJECT),
+            errmsg("access method \"mpp\" does not exist in this database"),
+            errhint("Have a superuser run CREATE EXTENSION pg_mpp, or use USING heap."));
+  }
+  CreateExtensionStmt* statement = makeNode(CreateExtensionStmt);
+  statement->extname = pstrdup("pg_mpp");
+  CreateExtension(make_parsestate(nullptr), statement);
+  CommandCounterIncrement();
+}
+
+void install_utility_hooks() {
+  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
+  next_object_access_hook = std::exchange(object_access_hook, observe_object);
+  register_label_provider(kLabelProvider, [](const ObjectAddress* object, const char* label) {
+    call_cpp([&] { apply_security_label(*object, label); });
+  });
+}
+
+}  // namespace mpp

@@ -1,0 +1,193 @@
+#include "coordinator/modify/bulk_modification.h"
+
+#include <algorithm>
+#include <map>
+
+#include "common/batch_codec.h"
+#include "common/fault_point.h"
+#include "coordinator/load/row_constraints.h"
+#include "coordinator/load/write_execution.h"
+#include "coordinator/modify/change_plan.h"
+#include "coordinator/write/row_wait.h"
+#include "coordinator/write/table_writer.h"
+#include "coordinator/write/write_buffer.h"
+#include "host/host_objects.h"
+#include "host/subtransaction.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "pgstat.h"
+}
+
+namespace mpp {
+namespace {
+
+// Bounds the session's memory for their locators.
+constexpr size_t kMaxDeferredRowCount = 1 << 20;
+// Each request returns its rows to the session.
+constexpr size_t kLockRequestRowCount = 8192;
+constexpr std::string_view kDeadlockDetected = "40P01";
+constexpr char kKeyConflictReason[] = "a conflict in a unique key";
+
+// Ends the attempt.
+struct RollbackRequest {
+  const char* reason;
+};
+
+class NodeAttempt {
+ public:
+  NodeAttempt(const AttemptInput& input, AttemptResult& result)
+      : input_(input),
+        layout_(input.layout),
+        table_(describe_table(input.target)),
+        writer_(table_, input.executor->es_output_cid, DuplicateKeyAction::kRecord),
+        result_(result) {}
+
+  void run(QueryPlan plan, std::vector<ExternalSource> sources, bool is_analyzed) {
+    std::vector<NodeIndex> buffering_nodes;
+    {
+      WriteExecution execution(std::move(plan), input_.executor->es_output_cid,
+                               input_.executor->es_snapshot, std::move(sources), is_analyzed);
+      while (!execution.is_finished()) {
+        if (!execution.make_progress(
+                [this](const WriteReport& report) { handle_report(report); })) {
+          wait_for_messages();
+        }
+      }
+      if (is_analyzed) result_.statistics = execution.collect_statistics();
+      count_rows(execution);
+      if (layout_.has_new_rows) buffering_nodes = execution.get_written_nodes();
+    }
+    hit_fault_point("modification_after_plan");
+    write_or_roll_back([&] { writer_.finish_plan_writes(buffering_nodes); });
+    if (!deferred_rows_.empty()) wait_or_roll_back([this] { lock_deferred_rows(); });
+  }
+
+ private:
+  // The nodes have locked rows in no order, so a wait could close a cycle that PostgreSQL's own
+  // order avoids. The rollback breaks it, and the host executor then locks in order.
+  static void wait_or_roll_back(absl::FunctionRef<void()> wait) {
+    try {
+      const DeadlockVictimScope scope;
+      wait();
+    } catch (const HostError& error) {
+      if (error.get_info().sqlstate != kDeadlockDetected) throw;
+      throw RollbackRequest{"a transaction that holds some of the rows waits for others"};
+    }
+  }
+
+  // Whether a duplicate is an error can depend on the order of the rows, or on a deferred row.
+  void write_or_roll_back(absl::FunctionRef<void()> write) {
+    wait_or_roll_back(write);
+    if (writer_.get_duplicate_key()) throw RollbackRequest{kKeyConflictReason};
+  }
+
+  void handle_report(const WriteReport& report) {
+    if (!report.unwritten_rows.empty()) {
+      if (report.has_violation)
+        check_constraints(input_.target, decode_batch(report.unwritten_rows));
+      throw RollbackRequest{kKeyConflictReason};
+    }
+    if (!report.deferred_rows.empty()) add_deferred_rows(decode_batch(report.deferred_rows));
+    if (!report.changed_rows.empty() && input_.returned_rows != nullptr) {
+      input_.returned_rows->append_rows(decode_batch(report.changed_rows).columns);
+    }
+  }
+
+  void add_deferred_rows(const Batch& rows) {
+    // An old snapshot may see two rows with one key, if the transaction has inserted the second.
+    if (layout_.is_upsert ? IsolationUsesXactSnapshot() : !layout_.is_repeatable) {
+      throw RollbackRequest{"a concurrent change of a row, which cannot be processed separately"};
+    }
+    if ((deferred_row_count_ += rows.row_count) > kMaxDeferredRowCount) {
+      throw RollbackRequest{"concurrent changes of too many rows"};
+    }
+    for (uint32_t row = 0; row < rows.row_count; ++row) {
+      const int64_t locator = read_integer(rows.columns[kDeferredLocator], row);
+      const auto action = static_cast<RowAction>(read_integer(rows.columns[kDeferredAction], row));
+      deferred_rows_[{get_locator_shard(locator), action}].push_back(locator);
+    }
+    if (layout_.is_upsert) {
+      input_.proposed_rows->append_rows(std::span(rows.columns).subspan(kDeferredColumnCount));
+    }
+  }
+
+  static int64_t read_integer(const Vector& column, uint32_t row) {
+    return std::get<int64_t>(column.get_value(row));
+  }
+
+  void count_rows(const WriteExecution& execution) {
+    if (execution.get_row_count(RowAction::kRepeat) > 0) {
+      // The second proposal for a key is an error only if the first one updates the row.
+      if (layout_.is_upsert) throw RollbackRequest{kKeyConflictReason};
+      if (input_.command == CMD_MERGE) {
+        throw Error(sqlstate::kCardinalityViolation,
+                    "MERGE command cannot affect row a second time", "",
+                    "Ensure that not more than one source row matches any one target row.");
+      }
+    }
+    const auto inserted_count = static_cast<int64_t>(execution.get_row_count(RowAction::kInsert));
+    const auto updated_count = static_cast<int64_t>(execution.get_row_count(RowAction::kUpdate));
+    const auto deleted_count = static_cast<int64_t>(execution.get_row_count(RowAction::kDelete));
+    result_.row_count = inserted_count + updated_count + deleted_count;
+    note_row_lock_request(RowLockMode::kNoKeyExclusive, updated_count + deleted_count);
+    // This creates the counters of the subtransaction, unless the table has no statistics.
+    call_host([&] { pgstat_count_heap_insert(input_.target, inserted_count); });
+    if (const PgStat_TableStatus* status = input_.target->pgstat_info) {
+      status->trans->tuples_updated += updated_count;
+      status->trans->tuples_deleted += deleted_count;
+    }
+  }
+
+  void lock_deferred_rows() {
+    for (auto& [group, locators] : deferred_rows_) {
+      const RowAction action = group.second;
+      std::ranges::sort(locators);
+      result_.deferred_locators.insert(result_.deferred_locators.end(), locators.begin(),
+                                       locators.end());
+      // That action is the plan's own, for a row on which the host will raise an error.
+      if (action == RowAction::kDefer) continue;
+      RowRequest request{.command_id = input_.executor->es_output_cid,
+                         .is_newest_version_requested = !IsolationUsesXactSnapshot()};
+      if (action != RowAction::kCheck) {
+        request.mode =
+            action == RowAction::kDelete ? RowLockMode::kExclusive : RowLockMode::kNoKeyExclusive;
+      }
+      for (std::span<const int64_t> rest = locators; !rest.empty();) {
+        const auto part = rest.first(std::min(rest.size(), kLockRequestRowCount));
+        lock_rows_in_order(input_.target, {part.begin(), part.end()}, request);
+        rest = rest.subspan(part.size());
+      }
+    }
+    std::ranges::sort(result_.deferred_locators);
+  }
+
+  const AttemptInput& input_;
+  const ChangeLayout& layout_;
+  const std::shared_ptr<const TableDescriptor> table_;
+  TableWriter writer_;
+  AttemptResult& result_;
+  std::map<std::pair<ShardId, RowAction>, std::vector<int64_t>> deferred_rows_;
+  size_t deferred_row_count_ = 0;
+};
+
+}  // namespace
+
+AttemptResult attempt_on_nodes(const AttemptInput& input, QueryPlan plan,
+                               std::vector<ExternalSource> external_sources, bool is_analyzed) {
+  // The waits of an enclosing statement's writes do not belong to the attempt.
+  flush_writes();
+  // A cached lock would let the host change a version that the nodes have removed.
+  RowCache::clear_all();
+  AttemptResult result;
+  try {
+    run_in_subtransaction([&] {
+      NodeAttempt(input, result).run(std::move(plan), std::move(external_sources), is_analyzed);
+    });
+  } catch (const RollbackRequest& request) {
+    return {.rollback_reason = request.reason, .statistics = std::move(result.statistics)};
+  }
+  return result;
+}
+
+}  // namespace mpp

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/vector.h"
+#include "coordinator/catalog/table_descriptor.h"
+
+extern "C" {
+#include "nodes/execnodes.h"
+}
+
+namespace mpp {
+
+// The filter of a scan that selects a row by all columns of a unique key, and by nothing else.
+struct UniqueKeyFilter {
+  UniqueKey key;
+  // One row.
+  Batch values;
+};
+
+// Returns nullopt if `constant` is NULL, or may have several values within a statement. Throws
+// HostError.
+std::optional<Datum> evaluate_constant(PlanState* node, Node* constant);
+
+// Returns nullopt unless `node` is such a scan of `relation`. Throws Error or HostError.
+std::optional<UniqueKeyFilter> evaluate_key_condition(PlanState* node, Relation relation);
+// Returns nullopt unless the conjuncts `filters` of a scan of `table` are such a filter. `node`
+// evaluates their values. Throws Error or HostError.
+std::optional<UniqueKeyFilter> evaluate_key_filters(PlanState* node, const TableDescriptor& table,
+                                                    std::span<Node* const> filters);
+
+}  // namespace mpp

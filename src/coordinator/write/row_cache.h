@@ -1,0 +1,95 @@
+#pragma once
+
+// What the transaction has learned about row versions from the nodes, so that the host's
+// row-at-a-time calls need no round trip. Any entry may be missing. All functions throw Error or
+// HostError.
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "common/shard_map.h"
+#include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/query/executor/unique_key_filter.h"
+#include "coordinator/write/row_slot.h"
+#include "engine/write_protocol.h"
+
+namespace mpp {
+
+struct CachedRow {
+  // Final unless it is kOk without a lock, or kBlocked.
+  RowResult result;
+  std::optional<RowLockMode> held_mode;
+  bool is_update_announced = false;
+  // With kUpdated: the newest version when it was requested, or 0.
+  int64_t successor_locator = 0;
+  // Null if only a successor was read.
+  std::shared_ptr<const Batch> batch;
+  uint32_t row_index = 0;
+};
+
+struct RowRequest {
+  // nullopt only reads.
+  std::optional<RowLockMode> mode;
+  CommandId command_id = InvalidCommandId;
+  bool is_newest_version_requested = false;
+  bool stops_at_conflict = true;
+  // The rows were found by key, so cleanup may remove them during a wait.
+  bool may_be_removed = false;
+  // See AcquireRowLocks.
+  bool announces_update = false;
+};
+
+struct KeyLookup {
+  std::optional<int64_t> locator;
+  // Without a locator: there is no such row. Otherwise only a scan can tell.
+  bool is_absent = false;
+};
+
+class RowCache {
+ public:
+  // The result is valid until the next call, or until host code runs.
+  static RowCache& get(Relation relation);
+  // Does not throw.
+  static void clear_all();
+
+  explicit RowCache(std::shared_ptr<const TableDescriptor> table);
+
+  [[nodiscard]] const TableDescriptor& get_table() const { return *table_; }
+  [[nodiscard]] const RowConverter& get_converter() const { return converter_; }
+
+  // The result is valid until the next request.
+  CachedRow* find_row(int64_t locator);
+  // One round trip. Returns the index of the first blocked row, or else the row count.
+  // Precondition: the rows are in one shard.
+  size_t request_rows(std::span<const int64_t> locators, const RowRequest& request);
+  // One round trip. Returns the row with the key that the active snapshot sees. With
+  // `may_be_stale`, a row that is already locked needs no round trip, but may have been updated
+  // since.
+  KeyLookup request_key(const UniqueKeyFilter& condition, const RowRequest& request,
+                        bool may_be_stale);
+  // Returns the version with its content, reading it if necessary.
+  CachedRow load_row(int64_t locator);
+  // The slot owns the datums afterwards.
+  void store_row(const CachedRow& row, int64_t locator, TupleTableSlot* slot) const;
+
+ private:
+  // Returns the shard's leader, and the context of a request to it.
+  static std::pair<ShardRoute, TransactionContext> prepare_request(ShardId shard_id,
+                                                                   const RowRequest& request);
+  size_t store_reply(const RowVersionsReply& reply, std::span<const int64_t> locators,
+                     const RowRequest& request);
+
+  std::shared_ptr<const TableDescriptor> table_;
+  RowConverter converter_;
+  absl::flat_hash_map<int64_t, CachedRow> rows_;
+  // By key id and encoded key.
+  absl::flat_hash_map<std::pair<uint32_t, std::string>, int64_t> key_holders_;
+};
+
+// Returns the context for a request that reads rows or keys regardless of any snapshot.
+TransactionContext make_lookup_context();
+
+}  // namespace mpp

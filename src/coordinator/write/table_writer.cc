@@ -1,0 +1,179 @@
+#include "coordinator/write/table_writer.h"
+
+#include <algorithm>
+
+#include "common/batch_codec.h"
+#include "coordinator/catalog/logical_decoding.h"
+#include "coordinator/cluster/transaction.h"
+#include "coordinator/write/row_wait.h"
+#include "coordinator/write/shard_routing.h"
+#include "host/datum_conversion.h"
+#include "host/host_objects.h"
+
+extern "C" {
+#include "access/genam.h"
+#include "access/xact.h"
+}
+
+namespace mpp {
+
+TableWriter::TableWriter(std::shared_ptr<const TableDescriptor> table, CommandId command_id,
+                         DuplicateKeyAction duplicate_key_action)
+    : table_(std::move(table)),
+      command_id_(command_id),
+      subtransaction_id_(GetCurrentSubTransactionId()),
+      duplicate_key_action_(duplicate_key_action) {
+  if (duplicate_key_action != DuplicateKeyAction::kReportIndexBuild) {
+    note_table_change(table_->relation_oid);
+  }
+  // Waiters use the subtransaction's xid.
+  call_host([] { GetCurrentTransactionId(); });
+  // A query that is planned before the first rows are sent must already read them on the leader.
+  if (table_->placement == Placement::kReplicated) register_written_shard(kReplicatedShardId);
+}
+
+std::map<ShardId, TableWriter::ShardChanges> TableWriter::split_changes(
+    const RowChanges& changes) const {
+  std::map<ShardId, ShardChanges> shards;
+  const auto add_locator = [&](std::vector<RowId> WriteRows::* row_ids, int64_t locator) {
+    (shards[get_locator_shard(locator)].request.*row_ids).push_back(get_locator_row_id(locator));
+  };
+  for (int64_t locator : changes.deleted_locators) {
+    add_locator(&WriteRows::deleted_row_ids, locator);
+  }
+  for (int64_t locator : changes.moved_locators) add_locator(&WriteRows::moved_row_ids, locator);
+
+  const std::vector<ShardId> shard_ids = route_rows(*table_, changes.rows);
+  for (uint32_t row = 0; row < shard_ids.size(); ++row) {
+    if (changes.replaced_versions.empty()) {
+      shards[shard_ids[row]].row_indexes.push_back(row);
+      continue;
+    }
+    const RowVersion& version = changes.replaced_versions[row];
+    const bool is_update = version.origin != kInvalidRowId;
+    const ShardId old_shard_id = get_locator_shard(version.locator);
+    const bool keeps_shard = is_update && (table_->placement == Placement::kRoundRobin ||
+                                           old_shard_id == shard_ids[row]);
+    ShardChanges& shard = shards[keeps_shard ? old_shard_id : shard_ids[row]];
+    shard.row_indexes.push_back(row);
+    shard.request.origins.push_back(keeps_shard ? version.origin : kInvalidRowId);
+    if (!is_update) continue;
+    add_locator(keeps_shard ? &WriteRows::deleted_row_ids : &WriteRows::moved_row_ids,
+                version.locator);
+  }
+  return shards;
+}
+
+void TableWriter::write(RowChanges changes) {
+  const bool is_plain_insert = changes.replaced_versions.empty() && !changes.new_locators &&
+                               changes.deleted_locators.empty() && changes.moved_locators.empty();
+  const bool is_buffered = is_plain_insert && (changes.has_more_rows || has_node_buffers());
+  // The buffered rows precede these changes.
+  if (!is_buffered && has_node_buffers()) finish();
+  if (changes.new_locators) changes.new_locators->resize(changes.rows.row_count);
+  for (auto& [shard_id, shard] : split_changes(changes)) {
+    WriteRows& request = shard.request;
+    if (shard.row_indexes.size() == changes.rows.row_count && changes.rows.row_count > 0) {
+      encode_batch(changes.rows, request.rows);
+    } else if (!shard.row_indexes.empty()) {
+      encode_batch(select_rows(changes.rows, shard.row_indexes), request.rows);
+    }
+    PendingWrite& write = last_writes_[shard_id];
+    await_reply(write);
+    const ShardRoute leader = register_written_shard(shard_id);
+    write = {.node_index = leader.node_index,
+             .row_indexes = std::move(shard.row_indexes),
+             .new_locators = changes.new_locators};
+    if (is_buffered) {
+      buffering_nodes_.insert(leader.node_index);
+      write.request = AppendBufferedRows{
+          .replica = leader.replica, .schema = table_->schema, .rows = std::move(request.rows)};
+    } else {
+      request.replica = leader.replica;
+      request.schema = table_->schema;
+      write.request = std::move(request);
+    }
+    send_request(write);
+  }
+}
+
+void TableWriter::finish() {
+  for (auto& [shard_id, write] : last_writes_) await_reply(write);
+  last_writes_.clear();
+  std::vector<PendingWrite> flushes;
+  for (const NodeIndex node_index : std::exchange(buffering_nodes_, {})) {
+    flushes.push_back({node_index, FlushBufferedRows{.storage_id = table_->schema.storage_id}});
+    send_request(flushes.back());
+  }
+  for (PendingWrite& flush : flushes) await_reply(flush);
+}
+
+void TableWriter::finish_plan_writes(std::span<const NodeIndex> node_indexes) {
+  buffering_nodes_.insert(node_indexes.begin(), node_indexes.end());
+  finish();
+}
+
+void TableWriter::send_request(PendingWrite& write) const {
+  std::visit(
+      [&](auto& request) {
+        request.transaction = make_write_context(command_id_, subtransaction_id_);
+        write.reply.emplace(write.node_index, request);
+      },
+      write.request);
+}
+
+void TableWriter::await_reply(PendingWrite& write) {
+  while (write.reply) {
+    auto reply = write.reply->await<WriteRowsReply>();
+    write.reply.reset();
+    if (reply.blocking_gxid != kInvalidGxid) {
+      wait_for_writer(reply.blocking_gxid, write.node_index);
+      send_request(write);
+    } else if (!reply.duplicate_key) {
+      for (size_t index = 0; write.new_locators && index < write.row_indexes.size(); ++index) {
+        (*write.new_locators)[write.row_indexes[index]] =
+            make_row_locator(std::get<WriteRows>(write.request).replica.shard_id,
+                             reply.first_row_id + static_cast<RowId>(index));
+      }
+    } else if (duplicate_key_action_ == DuplicateKeyAction::kRecord) {
+      duplicate_key_ = std::move(reply.duplicate_key);
+    } else {
+      report_duplicate_key(*table_, *reply.duplicate_key, duplicate_key_action_);
+    }
+  }
+}
+
+void report_duplicate_key(const TableDescriptor& table, const DuplicateKey& key,
+                          DuplicateKeyAction action) {
+  const auto& columns =
+      std::ranges::find(table.schema.unique_keys, key.key_id, &UniqueKey::key_id)->columns;
+  Datum values[INDEX_MAX_KEYS] = {};
+  bool nulls[INDEX_MAX_KEYS] = {};
+  for (size_t index = 0; index < columns.size(); ++index) {
+    nulls[index] = is_null(key.key_values.at(index));
+    if (nulls[index]) continue;
+    const Type type = table.schema.columns[table.get_column_index(columns[index])].type;
+    values[index] = DatumConverter(type).to_datum(key.key_values[index]);
+  }
+  const OpenRelation relation(table.relation_oid, NoLock);
+  const OpenRelation index(key.key_id, AccessShareLock);
+  call_host([&] {
+    // Null if the user may not read the key columns.
+    const char* text = BuildIndexValueDescription(index.get(), values, nulls);
+    const char* name = RelationGetRelationName(index.get());
+    if (action == DuplicateKeyAction::kReportIndexBuild) {
+      ereport(ERROR, errcode(ERRCODE_UNIQUE_VIOLATION),
+              errmsg("could not create unique index \"%s\"", name),
+              text != nullptr ? errdetail("Key %s is duplicated.", text)
+                              : errdetail("Duplicate keys exist."),
+              errtableconstraint(relation.get(), name));
+    }
+    ereport(ERROR, errcode(ERRCODE_UNIQUE_VIOLATION),
+            errmsg("duplicate key value violates unique constraint \"%s\"", name),
+            text != nullptr ? errdetail("Key %s already exists.", text) : 0,
+            errtableconstraint(relation.get(), name));
+  });
+  pg_unreachable();
+}
+
+}  // namespace mpp
