@@ -5,9 +5,6 @@ namespace mpp {
 // Called from _PG_init on the coordinator, in this order. Each defines its settings and installs
 // its hooks, shared memory and background workers. They report errors with ereport.
 void initialize_cluster();
-void initialize_tables();
-void initialize_queries();
-void initialize_loads();
-void initialize_modifications();
+void initialize_statements();
 
 }  // namespace mpp

@@ -26,10 +26,7 @@ void _PG_init() {
     mpp::initialize_data_node();
   } else if (mpp::get_node_role() == mpp::NodeRole::kCoordinator) {
     mpp::initialize_cluster();
-    mpp::initialize_tables();
-    mpp::initialize_queries();
-    mpp::initialize_loads();
-    mpp::initialize_modifications();
+    mpp::initialize_statements();
     mpp::initialize_succession();
     // Only the coordinator defines every setting, and all servers share one configuration.
     MarkGUCPrefixReserved("mpp");

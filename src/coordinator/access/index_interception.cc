@@ -5,6 +5,7 @@
 #include "coordinator/access/index_search.h"
 #include "coordinator/access/upsert_prefetch.h"
 #include "coordinator/write/table_writer.h"
+#include "coordinator/write/transaction_writes.h"
 #include "host/error_boundary.h"
 
 extern "C" {
@@ -27,8 +28,6 @@ IndexFetch& as_index_fetch(IndexFetchTableData* base) {
   return *reinterpret_cast<IndexFetch*>(base);
 }
 
-std::optional<DuplicateKey> speculative_conflict;
-
 // A relcache entry outlives ALTER TABLE ... SET ACCESS METHOD, so the replacements can be called
 // for a local table.
 const IndexAmRoutine* restore_index(Relation index) {
@@ -45,6 +44,7 @@ bool insert_index_entry(Relation index, Datum* values, bool* nulls, ItemPointer 
     return restore_index(index)->aminsert(index, values, nulls, item_pointer, table, check,
                                           is_unchanged, index_info);
   }
+  std::optional<DuplicateKey>& speculative_conflict = get_transaction_writes().speculative_conflict;
   if (!speculative_conflict || speculative_conflict->key_id != RelationGetRelid(index)) return true;
   // The index is an arbiter, so the host looks the key up again.
   if (check == UNIQUE_CHECK_PARTIAL) return false;
@@ -141,10 +141,6 @@ void intercept_indexes(Relation table) {
     RelationClose(index);
   }
   list_free(index_oids);
-}
-
-void set_speculative_conflict(std::optional<DuplicateKey> conflict) {
-  speculative_conflict = std::move(conflict);
 }
 
 void set_index_callbacks(TableAmRoutine& routine) {

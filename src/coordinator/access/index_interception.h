@@ -4,9 +4,6 @@
 // nodes enforce and look up unique keys. Its insert and scan functions are replaced in the relcache
 // entry, by a table callback that the host always calls first.
 
-#include <optional>
-
-#include "engine/write_protocol.h"
 #include "host/server.h"
 
 extern "C" {
@@ -17,9 +14,6 @@ namespace mpp {
 
 // Lasts while the caller keeps the indexes open. Reports errors with ereport.
 void intercept_indexes(Relation table);
-
-// Sets what the index insertions that follow a speculative insertion report. Does not throw.
-void set_speculative_conflict(std::optional<DuplicateKey> conflict);
 
 void set_index_callbacks(TableAmRoutine& routine);
 

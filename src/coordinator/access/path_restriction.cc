@@ -1,7 +1,5 @@
 #include "coordinator/access/path_restriction.h"
 
-#include <utility>
-
 #include "coordinator/catalog/table_descriptor.h"
 
 extern "C" {
@@ -14,9 +12,6 @@ extern "C" {
 namespace mpp {
 namespace {
 
-get_relation_info_hook_type next_relation_info_hook;
-set_rel_pathlist_hook_type next_path_list_hook;
-
 bool is_distributed_relation(Oid relation_oid) {
   Relation relation = table_open(relation_oid, NoLock);
   const bool is_distributed = is_distributed_table(relation);
@@ -24,11 +19,16 @@ bool is_distributed_relation(Oid relation_oid) {
   return is_distributed;
 }
 
+bool is_current_of_scan(const Path* path) {
+  if (!IsA(path, TidPath)) return false;
+  const List* conditions = reinterpret_cast<const TidPath*>(path)->tidquals;
+  return IsA(linitial_node(RestrictInfo, conditions)->clause, CurrentOfExpr);
+}
+
+}  // namespace
+
 // The indexes stay listed, because they still prove uniqueness.
-void hide_index_scans(PlannerInfo* root, Oid relation_oid, bool has_children, RelOptInfo* table) {
-  if (next_relation_info_hook != nullptr) {
-    next_relation_info_hook(root, relation_oid, has_children, table);
-  }
+void hide_index_scans(Oid relation_oid, RelOptInfo* table) {
   if (!is_distributed_relation(relation_oid)) return;
   table->rel_parallel_workers = 0;
   for (int position = 0; position < list_length(table->indexlist); ++position) {
@@ -39,13 +39,7 @@ void hide_index_scans(PlannerInfo* root, Oid relation_oid, bool has_children, Re
   }
 }
 
-bool is_current_of_scan(const Path* path) {
-  if (!IsA(path, TidPath)) return false;
-  const List* conditions = reinterpret_cast<const TidPath*>(path)->tidquals;
-  return IsA(linitial_node(RestrictInfo, conditions)->clause, CurrentOfExpr);
-}
-
-void restrict_paths(PlannerInfo* root, RelOptInfo* table, Index table_index, RangeTblEntry* entry) {
+void restrict_paths(PlannerInfo* root, RelOptInfo* table, RangeTblEntry* entry) {
   if (entry->rtekind == RTE_RELATION && !entry->inh && !IS_DUMMY_REL(table) &&
       is_distributed_relation(entry->relid)) {
     table->consider_parallel = false;
@@ -57,14 +51,6 @@ void restrict_paths(PlannerInfo* root, RelOptInfo* table, Index table_index, Ran
       add_path(table, create_seqscan_path(root, table, table->lateral_relids, 0));
     }
   }
-  if (next_path_list_hook != nullptr) next_path_list_hook(root, table, table_index, entry);
-}
-
-}  // namespace
-
-void install_planner_hooks() {
-  next_relation_info_hook = std::exchange(get_relation_info_hook, hide_index_scans);
-  next_path_list_hook = std::exchange(set_rel_pathlist_hook, restrict_paths);
 }
 
 }  // namespace mpp

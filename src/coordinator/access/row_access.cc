@@ -6,9 +6,8 @@
 #include "coordinator/access/index_interception.h"
 #include "coordinator/access/upsert_prefetch.h"
 #include "coordinator/cluster/transaction.h"
-#include "coordinator/write/row_cache.h"
 #include "coordinator/write/row_wait.h"
-#include "coordinator/write/write_buffer.h"
+#include "coordinator/write/transaction_writes.h"
 #include "host/error_boundary.h"
 
 extern "C" {
@@ -180,18 +179,12 @@ void describe_new_row(Relation relation, TupleTableSlot* slot, TransactionId xma
   set_slot_transactions(slot, GetTopTransactionId(), xmax);
 }
 
-// The version that tuple_lock() locked last. As in a heap, its successor shows the lock in xmax,
-// which clients of INSERT ... ON CONFLICT use to tell updates from inserts.
-ItemPointerData last_locked_version;
-
-// The version that delete_row() removed last, until the host fetches it for RETURNING.
-std::optional<ItemPointerData> last_deleted_version;
-
 // AFTER triggers fetch a statement's new rows in the order in which they were written.
 void read_new_rows_ahead(RowCache& cache, const ItemPointerData& item_pointer) {
   constexpr size_t kRowCount = 256;
   std::vector<int64_t> locators;
-  for (const int64_t locator : list_following_locators(cache.get_table(), item_pointer)) {
+  for (const int64_t locator :
+       get_write_buffers().list_following_locators(cache.get_table(), item_pointer)) {
     if (locators.empty() || get_locator_shard(locator) == get_locator_shard(locators.front()))
       locators.push_back(locator);
     if (locators.size() == kRowCount) break;
@@ -202,15 +195,15 @@ void read_new_rows_ahead(RowCache& cache, const ItemPointerData& item_pointer) {
 bool fetch_row_version(Relation relation, ItemPointer item_pointer, Snapshot snapshot,
                        TupleTableSlot* slot) {
   return call_cpp([&] {
-    RowCache& cache = RowCache::get(relation);
-    const int64_t locator = resolve_item_pointer(cache.get_table(), *item_pointer);
+    RowCache& cache = get_row_cache(relation);
+    const int64_t locator =
+        get_write_buffers().resolve_item_pointer(cache.get_table(), *item_pointer);
     if (cache.find_row(locator) == nullptr) read_new_rows_ahead(cache, *item_pointer);
     if (snapshot->snapshot_type != SNAPSHOT_ANY && !is_row_visible(cache, locator, snapshot)) {
       return false;
     }
     cache.store_row(cache.load_row(locator), locator, slot);
-    auto deleted_version = std::exchange(last_deleted_version, std::nullopt);
-    if (deleted_version && ItemPointerEquals(item_pointer, &*deleted_version)) {
+    if (std::exchange(get_transaction_writes().last_deleted_locator, std::nullopt) == locator) {
       set_slot_deleter(slot, GetTopTransactionIdIfAny());
     }
     return true;
@@ -219,8 +212,9 @@ bool fetch_row_version(Relation relation, ItemPointer item_pointer, Snapshot sna
 
 bool satisfies_snapshot(Relation relation, TupleTableSlot* slot, Snapshot snapshot) {
   return call_cpp([&] {
-    RowCache& cache = RowCache::get(relation);
-    const int64_t locator = resolve_item_pointer(cache.get_table(), slot->tts_tid);
+    RowCache& cache = get_row_cache(relation);
+    const int64_t locator =
+        get_write_buffers().resolve_item_pointer(cache.get_table(), slot->tts_tid);
     // Only ON CONFLICT passes an MVCC snapshot, and it is the transaction's. The row was cached
     // after that was taken, so it does not see a later deletion.
     const CachedRow* row = cache.find_row(locator);
@@ -239,8 +233,9 @@ bool is_item_pointer_valid(TableScanDesc /*scan*/, ItemPointer item_pointer) {
 
 void get_latest_item_pointer(TableScanDesc scan, ItemPointer item_pointer) {
   call_cpp([&] {
-    RowCache& cache = RowCache::get(scan->rs_rd);
-    const int64_t locator = resolve_item_pointer(cache.get_table(), *item_pointer);
+    RowCache& cache = get_row_cache(scan->rs_rd);
+    const int64_t locator =
+        get_write_buffers().resolve_item_pointer(cache.get_table(), *item_pointer);
     if (cache.load_row(locator).result.status != RowStatus::kSelfModified) return;
     throw Error(sqlstate::kFeatureNotSupported,
                 "WHERE CURRENT OF cannot change the same row of a distributed table twice", "",
@@ -252,7 +247,7 @@ void insert_row(Relation relation, TupleTableSlot* slot, CommandId command_id, i
                 BulkInsertStateData* /*state*/) {
   intercept_indexes(relation);
   describe_new_row(relation, slot, InvalidTransactionId);
-  call_cpp([&] { buffer_row(relation, command_id, slot); });
+  call_cpp([&] { get_write_buffers().buffer_row(relation, command_id, slot); });
   pgstat_count_heap_insert(relation, 1);
 }
 
@@ -266,7 +261,7 @@ void insert_rows(Relation relation, TupleTableSlot** slots, int slot_count, Comm
     const absl::Cleanup restore_context = [&] { error_context_stack = copy_context; };
     for (TupleTableSlot* slot : std::span(slots, slot_count)) {
       slot->tts_tableOid = RelationGetRelid(relation);
-      buffer_row(relation, command_id, slot);
+      get_write_buffers().buffer_row(relation, command_id, slot);
     }
   });
   pgstat_count_heap_insert(relation, slot_count);
@@ -280,13 +275,16 @@ void insert_speculatively(Relation relation, TupleTableSlot* slot, CommandId com
     slot->tts_tid = call_cpp([&] { return make_item_pointer(prepared->locator); });
     return;
   }
-  call_cpp([&] { set_speculative_conflict(try_insert_row(relation, command_id, slot)); });
+  call_cpp([&] {
+    get_transaction_writes().speculative_conflict =
+        get_write_buffers().try_insert_row(relation, command_id, slot);
+  });
 }
 
 // A row with a conflict was never stored, so there is nothing to take back.
 void complete_speculation(Relation relation, TupleTableSlot* /*slot*/, uint32 /*token*/,
                           bool has_succeeded) {
-  set_speculative_conflict(std::nullopt);
+  get_transaction_writes().speculative_conflict.reset();
   if (has_succeeded) pgstat_count_heap_insert(relation, 1);
 }
 
@@ -294,17 +292,17 @@ TM_Result delete_row(Relation relation, ItemPointer item_pointer, CommandId comm
                      Snapshot /*snapshot*/, Snapshot crosscheck, bool /*wait*/,
                      TM_FailureData* failure, bool is_changing_partition) {
   const TM_Result outcome = call_cpp([&] {
-    RowCache& cache = RowCache::get(relation);
-    const int64_t locator = resolve_item_pointer(cache.get_table(), *item_pointer);
+    RowCache& cache = get_row_cache(relation);
+    const int64_t locator =
+        get_write_buffers().resolve_item_pointer(cache.get_table(), *item_pointer);
     const TM_Result result = claim_version(relation, cache, locator, RowLockMode::kExclusive,
                                            command_id, crosscheck, *failure);
-    if (result == TM_Ok) buffer_deletion(relation, command_id, locator, is_changing_partition);
+    if (result != TM_Ok) return result;
+    get_write_buffers().buffer_deletion(relation, command_id, locator, is_changing_partition);
+    get_transaction_writes().last_deleted_locator = locator;
     return result;
   });
-  if (outcome == TM_Ok) {
-    last_deleted_version = *item_pointer;
-    pgstat_count_heap_delete(relation);
-  }
+  if (outcome == TM_Ok) pgstat_count_heap_delete(relation);
   return outcome;
 }
 
@@ -315,8 +313,9 @@ TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot
   *updated_indexes = TU_None;
   const ItemPointerData old_version = *item_pointer;
   const TM_Result outcome = call_cpp([&] {
-    RowCache& cache = RowCache::get(relation);
-    const int64_t locator = resolve_item_pointer(cache.get_table(), old_version);
+    RowCache& cache = get_row_cache(relation);
+    const int64_t locator =
+        get_write_buffers().resolve_item_pointer(cache.get_table(), old_version);
     const CachedRow old_row = cache.load_row(locator);
     *lock_mode =
         is_key_changed(cache, old_row, slot) ? LockTupleExclusive : LockTupleNoKeyExclusive;
@@ -324,13 +323,15 @@ TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot
         claim_version(relation, cache, locator, static_cast<RowLockMode>(*lock_mode), command_id,
                       crosscheck, *failure);
     if (result == TM_Ok)
-      buffer_row(relation, command_id, slot,
-                 {locator, old_row.result.origin, *lock_mode == LockTupleNoKeyExclusive,
-                  old_row.is_update_announced});
+      get_write_buffers().buffer_row(
+          relation, command_id, slot,
+          {locator, old_row.result.origin, *lock_mode == LockTupleNoKeyExclusive,
+           old_row.has_update_intent});
     return result;
   });
   if (outcome != TM_Ok) return outcome;
-  const bool was_locked = get_row_locator(old_version) == get_row_locator(last_locked_version);
+  const bool was_locked =
+      get_row_locator(old_version) == get_transaction_writes().last_locked_locator;
   describe_new_row(relation, slot, was_locked ? GetTopTransactionId() : InvalidTransactionId);
   pgstat_count_heap_update(relation, false, false);
   return outcome;
@@ -340,8 +341,8 @@ TM_Result lock_row(Relation relation, ItemPointer item_pointer, Snapshot /*snaps
                    TupleTableSlot* slot, CommandId command_id, LockTupleMode mode,
                    LockWaitPolicy wait_policy, uint8 flags, TM_FailureData* failure) {
   return call_cpp([&] {
-    RowCache& cache = RowCache::get(relation);
-    int64_t locator = resolve_item_pointer(cache.get_table(), *item_pointer);
+    RowCache& cache = get_row_cache(relation);
+    int64_t locator = get_write_buffers().resolve_item_pointer(cache.get_table(), *item_pointer);
     const LockRequest request{.mode = static_cast<RowLockMode>(mode),
                               .command_id = command_id,
                               .wait_policy = wait_policy,
@@ -352,7 +353,8 @@ TM_Result lock_row(Relation relation, ItemPointer item_pointer, Snapshot /*snaps
     if (result != TM_Ok) return result;
     const CachedRow row = cache.load_row(locator);
     cache.store_row(row, locator, slot);
-    last_locked_version = *item_pointer = slot->tts_tid;
+    get_transaction_writes().last_locked_locator = locator;
+    *item_pointer = slot->tts_tid;
     if (!is_own_transaction(row.result.creator_gxid) ||
         row.result.creator_command_id < command_id) {
       return TM_Ok;
@@ -365,7 +367,7 @@ TM_Result lock_row(Relation relation, ItemPointer item_pointer, Snapshot /*snaps
 }
 
 void finish_bulk_insert(Relation /*relation*/, int /*options*/) {
-  call_cpp([] { flush_writes(); });
+  call_cpp([] { get_write_buffers().flush_all(); });
 }
 
 }  // namespace

@@ -7,9 +7,9 @@
 
 #include "coordinator/access/read_ahead.h"
 #include "coordinator/access/upsert_prefetch.h"
-#include "coordinator/write/row_cache.h"
+#include "coordinator/query/executor/unique_key_filter.h"
 #include "coordinator/write/row_wait.h"
-#include "coordinator/write/write_buffer.h"
+#include "coordinator/write/transaction_writes.h"
 #include "host/error_boundary.h"
 
 extern "C" {
@@ -59,12 +59,12 @@ class RowLockPrefetcher : public Prefetcher {
   bool find_only_row() override {
     if (!plan_.key_condition) return false;
     const LockTarget& target = plan_.targets.begin()->second;
-    RowCache& cache = RowCache::get(target.relation);
+    RowCache& cache = get_row_cache(target.relation);
     note_row_lock_request(*target.request.mode, 1);
     RowRequest request = target.request;
-    request.announces_update = plan_.is_update;
-    const auto [locator, is_absent] =
-        cache.request_key(*plan_.key_condition, request, plan_.is_existence_test);
+    request.has_update_intent = plan_.is_update;
+    const auto [locator, is_absent] = cache.request_key(
+        plan_.key_condition->key, plan_.key_condition->values, request, plan_.is_existence_test);
     if (locator) cache.store_row(cache.load_row(*locator), *locator, plan_.scan_slot);
     if (is_absent) {
       check_storage_is_visible(target.relation, GetActiveSnapshot());
@@ -107,11 +107,12 @@ class RowLockPrefetcher : public Prefetcher {
   // none beyond a conflict, for which the host waits when it reaches that row.
   void request_next_rows(size_t first_index) {
     const LockTarget* target = rows_[first_index].target;
-    RowCache& cache = RowCache::get(target->relation);
+    RowCache& cache = get_row_cache(target->relation);
     std::vector<int64_t> locators;
     for (const PendingRow& row : std::span(rows_).subspan(first_index)) {
       if (row.target != target || locators.size() == window_row_count_) break;
-      const int64_t locator = resolve_item_pointer(cache.get_table(), row.item_pointer);
+      const int64_t locator =
+          get_write_buffers().resolve_item_pointer(cache.get_table(), row.item_pointer);
       if (!locators.empty() && get_locator_shard(locator) != get_locator_shard(locators[0])) break;
       locators.push_back(locator);
     }
@@ -130,14 +131,14 @@ class RowLockPrefetcher : public Prefetcher {
     std::map<std::pair<const LockTarget*, ShardId>, std::vector<int64_t>> groups;
     for (const PendingRow& row : std::span(rows_).subspan(first_index)) {
       if (row.target == nullptr) continue;
-      const int64_t locator =
-          resolve_item_pointer(*describe_table(row.target->relation), row.item_pointer);
+      const int64_t locator = get_write_buffers().resolve_item_pointer(
+          *describe_table(row.target->relation), row.item_pointer);
       groups[{row.target, get_locator_shard(locator)}].push_back(locator);
     }
     for (auto& [group, locators] : groups) {
       const LockTarget& target = *group.first;
       if (matched_count_ < kMinMergeLockRowCount) {
-        RowCache::get(target.relation).request_rows(locators, {});
+        get_row_cache(target.relation).request_rows(locators, {});
       } else {
         lock_rows_in_order(target.relation, std::move(locators), target.request);
       }
@@ -256,7 +257,7 @@ bool refers_to_ctid(Node* node, void* context) {
 void install_modification_prefetch(PlanState* node) {
   if (refers_to_ctid(reinterpret_cast<Node*>(castNode(ModifyTable, node->plan)->returningLists),
                      nullptr)) {
-    call_cpp([&] { require_final_ctids(node->state->es_output_cid); });
+    call_cpp([&] { get_write_buffers().require_final_ctids(node->state->es_output_cid); });
   }
   if (has_read_ahead(outerPlanState(node))) return;
   if (node->state->es_plannedstmt->invalItems == NIL ||

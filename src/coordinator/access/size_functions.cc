@@ -1,8 +1,8 @@
 #include "coordinator/access/size_functions.h"
 
-#include "coordinator/access/table_storage.h"
+#include "coordinator/catalog/extension.h"
+#include "coordinator/catalog/table_size.h"
 #include "coordinator/cluster/view_rows.h"
-#include "coordinator/ddl/utility_statement.h"
 #include "host/host_objects.h"
 #include "host/settings.h"
 
@@ -23,8 +23,6 @@ extern "C" {
 
 namespace mpp {
 namespace {
-
-post_parse_analyze_hook_type next_analyze_hook;
 
 // Returns null if the relation is not a distributed table.
 std::shared_ptr<const TableDescriptor> find_table(Oid relation_oid) {
@@ -131,17 +129,12 @@ bool replace_size_functions(Node* node, void* context) {
   return expression_tree_walker(node, replace_size_functions, context);
 }
 
-void inspect_query(ParseState* state, Query* query, JumbleState* jumble) {
-  if (next_analyze_hook != nullptr) next_analyze_hook(state, query, jumble);
+}  // namespace
+
+void redirect_size_functions(const ParseState* state, Query* query) {
   if (state->p_sourcetext != nullptr && strcasestr(state->p_sourcetext, "_size") != nullptr) {
     replace_size_functions(reinterpret_cast<Node*>(query), nullptr);
   }
-}
-
-}  // namespace
-
-void install_size_function_hook() {
-  next_analyze_hook = std::exchange(post_parse_analyze_hook, inspect_query);
 }
 
 }  // namespace mpp

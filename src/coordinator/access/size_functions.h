@@ -1,9 +1,12 @@
 #pragma once
 
+struct ParseState;
+struct Query;
+
 namespace mpp {
 
-// Makes queries call the extension's versions of pg_relation_size, pg_table_size and
+// Makes the query call the extension's versions of pg_relation_size, pg_table_size and
 // pg_total_relation_size, because the host's measure only the coordinator's files.
-void install_size_function_hook();
+void redirect_size_functions(const ParseState* state, ::Query* query);
 
 }  // namespace mpp

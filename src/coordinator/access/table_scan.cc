@@ -1,10 +1,11 @@
 #include "coordinator/access/table_scan.h"
 
 #include "common/hash.h"
-#include "coordinator/access/table_storage.h"
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/catalog/table_size.h"
 #include "coordinator/query/distributed_query.h"
 #include "coordinator/write/row_slot.h"
+#include "coordinator/write/transaction_writes.h"
 #include "host/host_objects.h"
 
 extern "C" {
@@ -79,7 +80,7 @@ class TableScan {
       return count;
     });
     if (sampled_block_count == 0) return false;
-    const TableSize size = get_last_table_size();
+    const TableSize size = get_transaction_writes().last_table_size;
     const double row_count = std::max<double>(size.row_count, 1);
     // A table with fewer blocks than the requested sample has rows hides the size of the request.
     const double sample_row_count =

@@ -12,6 +12,7 @@
 #include "coordinator/load/distributed_load.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/write/shard_routing.h"
+#include "coordinator/write/transaction_writes.h"
 #include "host/host_objects.h"
 
 extern "C" {
@@ -30,13 +31,6 @@ namespace {
 
 // The host's assumption for a heap of ten pages, at 32 bytes per row.
 constexpr double kDefaultRowCount = 2550;
-
-TableSize last_table_size;
-
-std::span<const Shard> get_table_shards(const ShardMap& map, const TableDescriptor& table) {
-  if (table.placement == Placement::kReplicated) return {&map.replicated_shard, 1};
-  return map.shards;
-}
 
 // Skips the followers that are down.
 void compact_storage(const TableDescriptor& table) {
@@ -157,8 +151,9 @@ void vacuum_table(Relation relation, VacuumParams* /*parameters*/, BufferAccessS
 
 uint64 get_relation_size(Relation relation, ForkNumber fork) {
   if (fork != MAIN_FORKNUM && fork != InvalidForkNumber) return 0;
-  last_table_size = call_cpp([&] { return measure_table(relation); });
-  return uint64{last_table_size.get_block_count()} * BLCKSZ;
+  TableSize& size = get_transaction_writes().last_table_size;
+  size = call_cpp([&] { return measure_table(relation); });
+  return uint64{size.get_block_count()} * BLCKSZ;
 }
 
 // Returns the cumulative statistics' count, with the changes that this session has yet to report.
@@ -187,48 +182,6 @@ void estimate_size(Relation relation, int32* attribute_widths, BlockNumber* bloc
 }
 
 }  // namespace
-
-BlockNumber TableSize::get_block_count() const {
-  return std::clamp<uint64_t>((byte_count + BLCKSZ - 1) / BLCKSZ, 1, INT32_MAX);
-}
-
-std::map<NodeIndex, StorageSize> measure_node_sizes(const TableDescriptor& table,
-                                                    ReplicaSelection selection) {
-  const auto replies = read_with_retry([&] {
-    std::map<NodeIndex, GetStorageSizes> requests;
-    const std::shared_ptr<const ShardMap> map = get_shard_map();
-    for (const Shard& shard : get_table_shards(*map, table)) {
-      std::vector<NodeIndex> node_indexes;
-      for (const auto& [node_index, replica_id] : shard.replicas) {
-        if (is_node_up(node_index)) node_indexes.push_back(node_index);
-      }
-      if (node_indexes.empty()) node_indexes.push_back(shard.get_leader_node());
-      if (selection == ReplicaSelection::kOnePerShard) node_indexes.resize(1);
-      for (const NodeIndex node_index : node_indexes) {
-        requests[node_index].storage_ids = {table.schema.storage_id};
-        requests[node_index].shard_ids.push_back(shard.id);
-      }
-    }
-    return request_from_nodes<GetStorageSizesReply>(requests);
-  });
-  std::map<NodeIndex, StorageSize> sizes;
-  for (const auto& [node_index, reply] : replies) {
-    sizes[node_index] = reply.storages.empty() ? StorageSize{} : reply.storages.front();
-  }
-  return sizes;
-}
-
-TableSize measure_table(Relation relation) {
-  TableSize total;
-  for (const auto& [node_index, size] :
-       measure_node_sizes(*describe_table(relation), ReplicaSelection::kOnePerShard)) {
-    total.row_count += size.row_count;
-    total.byte_count += size.byte_count;
-  }
-  return total;
-}
-
-TableSize get_last_table_size() { return last_table_size; }
 
 void drop_table_storage(Relation relation) {
   // After a rewrite, the transient table has the old storage of the table that has the labels.

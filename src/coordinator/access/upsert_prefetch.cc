@@ -8,10 +8,10 @@
 #include "common/hash.h"
 #include "coordinator/access/read_ahead.h"
 #include "coordinator/write/key_lookup.h"
-#include "coordinator/write/row_cache.h"
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/table_writer.h"
+#include "coordinator/write/transaction_writes.h"
 #include "host/error_boundary.h"
 #include "host/host_objects.h"
 
@@ -101,7 +101,7 @@ class UpsertTarget {
     const std::optional<PreparedUpsert>& row = prepared_rows_[row_index];
     if (!row || row->is_inserted || !lock_mode_) return row;
     // An earlier row with the same key, or its trigger, may have replaced the holder.
-    const CachedRow* holder = RowCache::get(relation_).find_row(row->locator);
+    const CachedRow* holder = get_row_cache(relation_).find_row(row->locator);
     return holder != nullptr && holder->result.status == RowStatus::kOk ? row : std::nullopt;
   }
 
@@ -172,7 +172,7 @@ class UpsertTarget {
     for (const std::optional<int64_t>& holder : holders) {
       if (holder) locators.push_back(*holder);
     }
-    RowCache& cache = RowCache::get(relation_);
+    RowCache& cache = get_row_cache(relation_);
     if (!lock_mode_) {
       // At REPEATABLE READ, the host fetches each holder to check that the snapshot sees it.
       if (IsolationUsesXactSnapshot() && !locators.empty()) cache.request_rows(locators, {});

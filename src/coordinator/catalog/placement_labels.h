@@ -3,7 +3,7 @@
 // A table's placement is stored as security labels of the provider "mpp", which survive renames and
 // which pg_dump restores before the data. All functions throw Error or HostError.
 //
-//   table label:   replicated | distributed_by_key; a heap table has `local` (restore_hooks.cc)
+//   table label:   replicated | distributed_by_key; a heap table has `local` (ddl/dump_restore.h)
 //   column label:  distributed_by=POSITION, order_by=POSITION, or both separated by a space
 
 #include <vector>

@@ -20,7 +20,6 @@ void initialize_cluster() {
   initialize_admission();
   initialize_read_routing();
   initialize_snapshot_registry();
-  initialize_transactions();
   initialize_transaction_waits();
   register_gxid_block_skip();
   register_dispatcher();

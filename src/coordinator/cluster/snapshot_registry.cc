@@ -39,9 +39,6 @@ constexpr int kRegistrationSignal = SIGUSR2;
 
 char* slots;
 ClientAuthentication_hook_type previous_client_authentication;
-ExecutorStart_hook_type previous_executor_start;
-ExecutorRun_hook_type previous_executor_run;
-ProcessUtility_hook_type previous_process_utility;
 
 // See ensure_snapshot_is_registered().
 std::vector<TransactionId> last_sent_snapshot_ids;
@@ -120,9 +117,9 @@ void authenticate_client(Port* port, int status) {
   if (!am_walsender) pqsignal(kRegistrationSignal, handle_registration_signal);
 }
 
-// Runs a statement that may compute for a long time without a wait.
-template <typename Function>
-void run_with_statement_snapshot(const Function& run) {
+}  // namespace
+
+void run_with_statement_snapshot(absl::FunctionRef<void()> run) {
   publish_held_snapshots();
   Snapshot snapshot = ActiveSnapshotSet() ? GetActiveSnapshot() : nullptr;
   Snapshot outer_snapshot = statement_snapshot.exchange(snapshot);
@@ -138,45 +135,16 @@ void run_with_statement_snapshot(const Function& run) {
   PG_END_TRY();
 }
 
-void start_executor(QueryDesc* query, int flags) {
-  publish_held_snapshots();
-  (previous_executor_start != nullptr ? previous_executor_start : standard_ExecutorStart)(query,
-                                                                                          flags);
-}
+void register_held_snapshots() { publish_held_snapshots(); }
 
-void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count) {
-  run_with_statement_snapshot([&] {
-    (previous_executor_run != nullptr ? previous_executor_run : standard_ExecutorRun)(
-        query, direction, row_count);
-  });
-}
-
-void process_utility(PlannedStmt* statement, const char* text, bool is_read_only_tree,
-                     ProcessUtilityContext context, ParamListInfo parameters,
-                     QueryEnvironment* environment, DestReceiver* destination,
-                     QueryCompletion* completion) {
-  run_with_statement_snapshot([&] {
-    (previous_process_utility != nullptr ? previous_process_utility : standard_ProcessUtility)(
-        statement, text, is_read_only_tree, context, parameters, environment, destination,
-        completion);
-  });
-  // SET TRANSACTION SNAPSHOT installs a snapshot that may be older than the floor.
-  publish_held_snapshots();
-}
-
-void handle_transaction_event(XactEvent event, void* /*argument*/) {
-  if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PARALLEL_PRE_COMMIT ||
-      event == XACT_EVENT_PRE_PREPARE || MyProcNumber < 0 || MyProcNumber >= MaxBackends) {
-    return;
-  }
+void unregister_transaction_snapshots() {
+  if (MyProcNumber < 0 || MyProcNumber >= MaxBackends) return;
   // A procedure or VACUUM ends transactions in the middle of a statement, which frees its snapshot.
   statement_snapshot = nullptr;
   last_sent_snapshot_ids.clear();
   get_slot(MyProcNumber).has_used_nodes = false;
   publish_held_snapshots();
 }
-
-}  // namespace
 
 std::optional<SessionSnapshots> read_session_snapshots(int process_number) {
   Slot& slot = get_slot(process_number);
@@ -212,10 +180,6 @@ void initialize_snapshot_registry() {
       [](void* memory) { slots = static_cast<char*>(memory); });
   initialize_held_snapshots();
   previous_client_authentication = std::exchange(ClientAuthentication_hook, authenticate_client);
-  previous_executor_start = std::exchange(ExecutorStart_hook, start_executor);
-  previous_executor_run = std::exchange(ExecutorRun_hook, run_executor);
-  previous_process_utility = std::exchange(ProcessUtility_hook, process_utility);
-  RegisterXactCallback(handle_transaction_event, nullptr);
 }
 
 }  // namespace mpp

@@ -3,6 +3,8 @@
 // The snapshots that each session may still read with, in shared memory. A session never updates
 // its list incrementally: it replaces the list with all snapshots that PostgreSQL holds for it.
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <vector>
 
@@ -30,6 +32,15 @@ void ensure_snapshot_is_registered(const std::vector<TransactionId>& snapshot_id
 
 // Asks the session to renew its list. It may be unable to do so at this moment.
 void request_snapshot_registration(int process_number);
+
+// The next three functions are stages of PostgreSQL's hooks, and report errors with ereport.
+
+// Publishes all snapshots that PostgreSQL holds in this process.
+void register_held_snapshots();
+// Runs a statement that may compute for a long time without a wait.
+void run_with_statement_snapshot(absl::FunctionRef<void()> run);
+// Called when a transaction has ended.
+void unregister_transaction_snapshots();
 
 // Called from _PG_init.
 void initialize_snapshot_registry();

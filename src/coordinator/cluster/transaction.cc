@@ -191,14 +191,6 @@ void run_phase_two(bool is_committed) noexcept {
   }
 }
 
-void refuse_prepare_transaction() {
-  flush_writes();
-  if (state.participants.empty()) return;
-  throw Error(sqlstate::kFeatureNotSupported,
-              "cannot PREPARE a transaction that has changed or locked rows of distributed tables",
-              {}, "Use COMMIT, which is atomic across all nodes.");
-}
-
 bool is_in_commit_callback = false;
 
 // A wait exits the process if the postmaster has died. The host would then abort the committed
@@ -211,24 +203,6 @@ void install_commit_exit_handler() {
         if (is_in_commit_callback) _exit(2);
       },
       0);
-}
-
-void handle_transaction_event(XactEvent event, void* /*argument*/) {
-  switch (event) {
-    case XACT_EVENT_PRE_COMMIT:
-      install_commit_exit_handler();
-      call_cpp(run_phase_one);
-      return call_cpp(begin_commit_replication);
-    case XACT_EVENT_PRE_PREPARE:
-      return call_cpp(refuse_prepare_transaction);
-    case XACT_EVENT_PARALLEL_PRE_COMMIT:
-      return;
-    default:
-      is_in_commit_callback = event == XACT_EVENT_COMMIT;
-      run_phase_two(event == XACT_EVENT_COMMIT);
-      is_in_commit_callback = false;
-      release_shard_locks();
-  }
 }
 
 // Subtransactions are numbered in the order of their start, so those from `first_id` on are the one
@@ -246,19 +220,18 @@ void roll_back_subtransactions(SubTransactionId first_id) {
   note_subtransaction_rollback();
 }
 
-void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransaction_id,
-                                 SubTransactionId /*parent_id*/, void* /*argument*/) {
+}  // namespace
+
+void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransaction_id) {
   state.last_started_subtransaction_id =
       std::max(state.last_started_subtransaction_id, subtransaction_id);
   if (event == SUBXACT_EVENT_ABORT_SUB) {
-    call_cpp([&] { roll_back_subtransactions(subtransaction_id); });
+    roll_back_subtransactions(subtransaction_id);
   }
   if (event == SUBXACT_EVENT_ABORT_SUB || event == SUBXACT_EVENT_COMMIT_SUB) {
     note_subtransaction_end();
   }
 }
-
-}  // namespace
 
 std::optional<ReplicaLocation> find_written_leader(ShardId shard_id) {
   const auto entry = state.written_shards.find(shard_id);
@@ -320,9 +293,25 @@ void set_write_callbacks(void (*flush)(), void (*send_final)()) {
   send_final_writes = send_final;
 }
 
-void initialize_transactions() {
-  RegisterXactCallback(handle_transaction_event, nullptr);
-  RegisterSubXactCallback(handle_subtransaction_event, nullptr);
+void refuse_prepare_transaction() {
+  flush_writes();
+  if (state.participants.empty()) return;
+  throw Error(sqlstate::kFeatureNotSupported,
+              "cannot PREPARE a transaction that has changed or locked rows of distributed tables",
+              {}, "Use COMMIT, which is atomic across all nodes.");
+}
+
+void prepare_commit() {
+  call_host(install_commit_exit_handler);
+  run_phase_one();
+  begin_commit_replication();
+}
+
+void end_transaction(bool is_committed) noexcept {
+  is_in_commit_callback = is_committed;
+  run_phase_two(is_committed);
+  is_in_commit_callback = false;
+  release_shard_locks();
 }
 
 }  // namespace mpp

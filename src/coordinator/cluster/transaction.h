@@ -11,6 +11,7 @@
 #include "transaction/snapshot.h"
 
 extern "C" {
+#include "access/xact.h"
 #include "utils/snapshot.h"
 }
 
@@ -45,7 +46,14 @@ bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional =
 // The commit calls `send_final` before it requests the votes, and `flush` after that.
 void set_write_callbacks(void (*flush)(), void (*send_final)());
 
-// Called from _PG_init.
-void initialize_transactions();
+// The remaining functions are stages of PostgreSQL's transaction callbacks.
+
+// Phase one. If it returns, PostgreSQL's commit record is the decision.
+void prepare_commit();
+// Phase two, once the outcome is visible.
+void end_transaction(bool is_committed) noexcept;
+// Throws if the transaction has written or locked rows. Called for PREPARE TRANSACTION.
+void refuse_prepare_transaction();
+void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransaction_id);
 
 }  // namespace mpp

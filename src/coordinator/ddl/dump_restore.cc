@@ -1,23 +1,19 @@
-// Restores the heap tables of a plain PostgreSQL's dump as distributed tables.
-//
-// pg_dump selects the access method with SET default_table_access_method, which a restoring session
-// therefore overrides. A heap table of a pg_mpp cluster has the label "local", which follows its
-// CREATE TABLE in the dump and converts it back while it is still empty.
+#include "coordinator/ddl/dump_restore.h"
 
 #include <string_view>
 #include <utility>
 
+#include "coordinator/catalog/extension.h"
 #include "coordinator/catalog/placement_labels.h"
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/ddl/utility_statement.h"
-#include "coordinator/load/hooks.h"
+#include "host/error_boundary.h"
+#include "host/subtransaction.h"
 
 extern "C" {
 #include "access/relation.h"
 #include "access/tableam.h"
 #include "access/xact.h"
 #include "catalog/namespace.h"
-#include "catalog/objectaccess.h"
 #include "catalog/pg_am_d.h"
 #include "commands/extension.h"
 #include "commands/seclabel.h"
@@ -28,7 +24,6 @@ extern "C" {
 #include "utils/builtins.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
-#include "utils/resowner.h"
 
 Datum mpp_table_size(FunctionCallInfo call);
 }
@@ -41,26 +36,6 @@ constexpr char kAccessMethodSetting[] = "default_table_access_method";
 constexpr char kLocalLabel[] = "local";
 // A larger table is not copied to every node without being asked for.
 constexpr int64 kMaxReplicatedBytes = int64{64} << 20;
-
-ProcessUtility_hook_type next_utility_hook;
-object_access_hook_type next_object_access_hook;
-
-struct UtilityCall {
-  PlannedStmt* plan;
-  const char* query_text;
-  bool is_read_only_tree;
-  ProcessUtilityContext context;
-  ParamListInfo parameters;
-  QueryEnvironment* environment;
-  DestReceiver* receiver;
-  QueryCompletion* completion;
-
-  void run() const {
-    (next_utility_hook != nullptr ? next_utility_hook : standard_ProcessUtility)(
-        plan, query_text, is_read_only_tree, context, parameters, environment, receiver,
-        completion);
-  }
-};
 
 bool are_tables_distributed_by_default() {
   return std::string_view(GetConfigOptionResetString(kAccessMethodSetting)) == kAccessMethodName;
@@ -79,8 +54,7 @@ bool is_restoring_heap_tables() {
          GetDatabaseEncoding() == PG_UTF8 && (superuser() || is_extension_installed());
 }
 
-// Sets or clears the label, for a table whose access method was chosen just now.
-void update_local_label(Relation table) {
+void set_or_clear_local_label(Relation table) {
   const char kind = table->rd_rel->relkind;
   if ((kind != RELKIND_RELATION && kind != RELKIND_MATVIEW) || RelationUsesLocalBuffers(table) ||
       table->rd_rel->relrewrite != InvalidOid || creating_extension) {
@@ -97,12 +71,6 @@ void update_local_label(Relation table) {
   }
 }
 
-void update_local_label(Oid table_oid) {
-  Relation table = relation_open(table_oid, NoLock);
-  update_local_label(table);
-  relation_close(table, NoLock);
-}
-
 // `action` is SQL text. The host checks that the user owns the table.
 void alter_table(Oid table_oid, const char* action) {
   const char* name = quote_qualified_identifier(get_namespace_name(get_rel_namespace(table_oid)),
@@ -114,50 +82,43 @@ void alter_table(Oid table_oid, const char* action) {
   SPI_finish();
 }
 
-// Returns the error, with nothing changed, if distributed tables do not support the statement.
-// `action` may be null.
-ErrorData* try_statement(UtilityCall call, Oid table_oid, const char* action) {
-  MemoryContext caller_context = CurrentMemoryContext;
-  ResourceOwner caller_owner = CurrentResourceOwner;
-  ErrorData* volatile error = nullptr;
+// Returns the error message, with nothing changed, if distributed tables do not support the
+// statement. `action` may be null.
+const char* try_statement(UtilityCall call, UtilityStage next_stage, Oid table_oid,
+                          const char* action) {
   call.is_read_only_tree = true;
-  BeginInternalSubTransaction(nullptr);
-  MemoryContextSwitchTo(caller_context);
-  PG_TRY();
-  {
-    if (action != nullptr) alter_table(table_oid, action);
-    call.run();
-    ReleaseCurrentSubTransaction();
-  }
-  PG_CATCH();
-  {
-    MemoryContextSwitchTo(caller_context);
-    error = CopyErrorData();
-    FlushErrorState();
-    RollbackAndReleaseCurrentSubTransaction();
-  }
-  PG_END_TRY();
-  MemoryContextSwitchTo(caller_context);
-  CurrentResourceOwner = caller_owner;
-  if (error != nullptr && error->sqlerrcode != ERRCODE_FEATURE_NOT_SUPPORTED) ReThrowError(error);
-  return error;
+  return call_cpp([&]() -> const char* {
+    try {
+      run_in_subtransaction([&] {
+        call_host([&] {
+          if (action != nullptr) alter_table(table_oid, action);
+          next_stage(call);
+        });
+      });
+      return nullptr;
+    } catch (const HostError& error) {
+      if (error.get_info().sqlstate != sqlstate::kFeatureNotSupported) throw;
+      return call_host([&] { return pstrdup(error.get_info().message.c_str()); });
+    }
+  });
 }
 
 // A restore must not lose a constraint because its table has become a distributed one.
-void restore_constraint(const UtilityCall& call, Oid table_oid) {
-  const ErrorData* error = try_statement(call, table_oid, nullptr);
+void restore_constraint(UtilityCall call, UtilityStage next_stage, Oid table_oid) {
+  const char* error = try_statement(call, next_stage, table_oid, nullptr);
   if (error == nullptr) return;
   const int64 byte_count = DatumGetInt64(DirectFunctionCall1(mpp_table_size, table_oid));
-  const bool is_replicated = byte_count <= kMaxReplicatedBytes &&
-                             try_statement(call, table_oid, "SET (mpp.replicated)") == nullptr;
+  const bool is_replicated =
+      byte_count <= kMaxReplicatedBytes &&
+      try_statement(call, next_stage, table_oid, "SET (mpp.replicated)") == nullptr;
   if (!is_replicated) {
     alter_table(table_oid, "SET ACCESS METHOD heap");
-    call.run();
+    next_stage(call);
   }
   ereport(WARNING,
           errmsg("\"%s\" is restored as a %s", get_rel_name(table_oid),
                  is_replicated ? "replicated table" : "heap table on the coordinator"),
-          errdetail("Otherwise: %s.", error->message));
+          errdetail("Otherwise: %s.", error));
 }
 
 // Returns the table of a statement that may add a unique key or an exclusion constraint, or null.
@@ -193,25 +154,33 @@ bool sets_access_method(Node* statement) {
   return false;
 }
 
-void run_statement(const UtilityCall& call) {
+}  // namespace
+
+void update_local_label(Oid relation_oid) {
+  Relation table = relation_open(relation_oid, NoLock);
+  set_or_clear_local_label(table);
+  relation_close(table, NoLock);
+}
+
+void adapt_restored_statement(UtilityCall call, UtilityStage next_stage) {
   Node* statement = call.plan->utilityStmt;
   if (const Oid table_oid = find_labelled_table(statement)) {
     return alter_table(table_oid, "SET ACCESS METHOD heap");
   }
   if (sets_access_method(statement)) {
     const RangeVar* name = castNode(AlterTableStmt, statement)->relation;
-    call.run();
+    next_stage(call);
     if (const Oid table_oid = RangeVarGetRelid(name, NoLock, true)) update_local_label(table_oid);
     return;
   }
-  if (call.context != PROCESS_UTILITY_TOPLEVEL) return call.run();
+  if (call.context != PROCESS_UTILITY_TOPLEVEL) return next_stage(call);
   if ((IsA(statement, CreateStmt) || IsA(statement, CreateTableAsStmt)) &&
       is_restoring_heap_tables()) {
     ensure_extension_exists();
     const int nest_level = NewGUCNestLevel();
     set_config_option(kAccessMethodSetting, kAccessMethodName, PGC_USERSET, PGC_S_SESSION,
                       GUC_ACTION_SAVE, true, 0, false);
-    call.run();
+    next_stage(call);
     return AtEOXact_GUC(true, nest_level);
   }
   const RangeVar* name = find_constrained_table(statement);
@@ -219,34 +188,9 @@ void run_statement(const UtilityCall& call) {
       name != nullptr && is_restoring() ? RangeVarGetRelid(name, NoLock, true) : InvalidOid;
   if (table_oid == InvalidOid || get_rel_relkind(table_oid) == RELKIND_PARTITIONED_TABLE ||
       get_rel_relam(table_oid) == HEAP_TABLE_AM_OID) {
-    return call.run();
+    return next_stage(call);
   }
-  restore_constraint(call, table_oid);
-}
-
-void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_only_tree,
-                     ProcessUtilityContext context, ParamListInfo parameters,
-                     QueryEnvironment* environment, DestReceiver* receiver,
-                     QueryCompletion* completion) {
-  run_statement({plan, query_text, is_read_only_tree, context, parameters, environment, receiver,
-                 completion});
-}
-
-void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int column_number,
-                    void* argument) {
-  if (next_object_access_hook != nullptr) {
-    next_object_access_hook(access, class_oid, object_oid, column_number, argument);
-  }
-  if (access == OAT_POST_CREATE && class_oid == RelationRelationId && column_number == 0) {
-    update_local_label(object_oid);
-  }
-}
-
-}  // namespace
-
-void install_restore_hooks() {
-  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
-  next_object_access_hook = std::exchange(object_access_hook, observe_object);
+  restore_constraint(call, next_stage, table_oid);
 }
 
 }  // namespace mpp

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "coordinator/catalog/extension.h"
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/ddl/column_type_change.h"
@@ -23,9 +24,6 @@ extern "C" {
 
 namespace mpp {
 namespace {
-
-ProcessUtility_hook_type next_utility_hook;
-object_access_hook_type next_object_access_hook;
 
 // Statements nest through functions and extension scripts. An entry is empty for a statement that
 // cannot change a placement or a key.
@@ -162,29 +160,24 @@ PlacementOptions prepare_statement(Node* statement) {
 }
 
 // This frame holds no object with a destructor, since the host's errors pass through it.
-void run_statement(PlannedStmt* plan, const char* query_text, bool is_read_only_tree,
-                   ProcessUtilityContext context, ParamListInfo parameters,
-                   QueryEnvironment* environment, DestReceiver* receiver,
-                   QueryCompletion* completion) {
-  if (is_read_only_tree) plan = static_cast<PlannedStmt*>(copyObjectImpl(plan));
-  Node* statement = plan->utilityStmt;
+void run_statement(UtilityCall call, UtilityStage next_stage) {
+  if (std::exchange(call.is_read_only_tree, false)) {
+    call.plan = static_cast<PlannedStmt*>(copyObjectImpl(call.plan));
+  }
+  Node* statement = call.plan->utilityStmt;
   const PlacementOptions* options = call_cpp([&]() -> const PlacementOptions* {
     PlacementOptions result = prepare_statement(statement);
     if (result.is_empty()) return nullptr;
     return make_in_context<PlacementOptions>(CurrentMemoryContext, std::move(result));
   });
-  const auto run_next_hook = [&] {
-    (next_utility_hook != nullptr ? next_utility_hook : standard_ProcessUtility)(
-        plan, query_text, false, context, parameters, environment, receiver, completion);
-  };
   if (IsA(statement, AlterTableStmt) &&
       castNode(AlterTableStmt, statement)->objtype == OBJECT_TYPE) {
     call_cpp([&] {
-      alter_type_and_typed_tables(castNode(AlterTableStmt, statement), query_text,
-                                  [&] { call_host(run_next_hook); });
+      alter_type_and_typed_tables(castNode(AlterTableStmt, statement), call.query_text,
+                                  [&] { call_host([&] { next_stage(call); }); });
     });
   } else {
-    run_next_hook();
+    next_stage(call);
   }
   DdlStatement* current = get_current_statement();
   if (current == nullptr) return;
@@ -194,24 +187,22 @@ void run_statement(PlannedStmt* plan, const char* query_text, bool is_read_only_
       const Oid table_oid = find_relation(name);
       if (table_oid != InvalidOid) current->change_placement(table_oid, name->inh, *options);
     }
-    if (context != PROCESS_UTILITY_SUBCOMMAND) current->finish();
+    if (call.context != PROCESS_UTILITY_SUBCOMMAND) current->finish();
   });
 }
 
-void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_only_tree,
-                     ProcessUtilityContext context, ParamListInfo parameters,
-                     QueryEnvironment* environment, DestReceiver* receiver,
-                     QueryCompletion* completion) {
+}  // namespace
+
+void run_ddl_statement(UtilityCall call, UtilityStage next_stage) {
   const size_t outer_statement_count = running_statements.size();
   call_cpp([&] {
-    if (context == PROCESS_UTILITY_SUBCOMMAND) return;
+    if (call.context == PROCESS_UTILITY_SUBCOMMAND) return;
     running_statements.emplace_back();
-    if (can_change_tables(plan->utilityStmt)) running_statements.back().emplace();
+    if (can_change_tables(call.plan->utilityStmt)) running_statements.back().emplace();
   });
   PG_TRY();
   {
-    run_statement(plan, query_text, is_read_only_tree, context, parameters, environment, receiver,
-                  completion);
+    run_statement(call, next_stage);
   }
   PG_FINALLY();
   {
@@ -220,11 +211,7 @@ void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_onl
   PG_END_TRY();
 }
 
-void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int column_number,
-                    void* argument) {
-  if (next_object_access_hook != nullptr) {
-    next_object_access_hook(access, class_oid, object_oid, column_number, argument);
-  }
+void note_object_access(ObjectAccessType access, Oid class_oid, Oid object_oid, int column_number) {
   if (access == OAT_DROP) {
     call_cpp([&] { prepare_object_drop({class_oid, object_oid, column_number}); });
   }
@@ -240,26 +227,7 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
   }
 }
 
-}  // namespace
-
-bool is_extension_installed() { return OidIsValid(get_table_am_oid(kAccessMethodName, true)); }
-
-void ensure_extension_exists() {
-  if (is_extension_installed()) return;
-  if (!superuser()) {
-    ereport(ERROR, errcode(ERRCODE_UNDEFINED_OBJECT),
-            errmsg("access method \"mpp\" does not exist in this database"),
-            errhint("Have a superuser run CREATE EXTENSION pg_mpp, or use USING heap."));
-  }
-  CreateExtensionStmt* statement = makeNode(CreateExtensionStmt);
-  statement->extname = pstrdup("pg_mpp");
-  CreateExtension(make_parsestate(nullptr), statement);
-  CommandCounterIncrement();
-}
-
-void install_utility_hooks() {
-  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
-  next_object_access_hook = std::exchange(object_access_hook, observe_object);
+void register_placement_label_provider() {
   register_label_provider(kLabelProvider, [](const ObjectAddress* object, const char* label) {
     call_cpp([&] { apply_security_label(*object, label); });
   });

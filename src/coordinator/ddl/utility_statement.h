@@ -1,14 +1,21 @@
 #pragma once
 
+// Follows the DDL statements that PostgreSQL runs. All functions report errors with ereport.
+
+#include "host/hook_calls.h"
+
+extern "C" {
+#include "catalog/objectaccess.h"
+}
+
 namespace mpp {
 
-// Installs the hooks for DDL on distributed tables. Reports errors with ereport.
-void install_utility_hooks();
-
-// Host code. Refers to the current database.
-bool is_extension_installed();
-
-// Host code. Installs the extension, which a database that was created from template0 lacks.
-void ensure_extension_exists();
+// Removes the mpp options from the statement, runs it, and then makes the data nodes' storage agree
+// with the catalog.
+void run_ddl_statement(UtilityCall call, UtilityStage next_stage);
+// Called for each object that a statement creates, alters or drops.
+void note_object_access(ObjectAccessType access, Oid class_oid, Oid object_oid, int column_number);
+// Called from _PG_init.
+void register_placement_label_provider();
 
 }  // namespace mpp

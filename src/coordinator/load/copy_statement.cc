@@ -1,11 +1,9 @@
-// Takes over COPY FROM. The host's CopyFrom() always runs; it reads from a
-// callback that yields either the whole input or the lines that the data nodes defer.
+#include "coordinator/load/copy_statement.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_replace.h>
 
 #include "coordinator/load/copy_plan.h"
-#include "coordinator/load/hooks.h"
 #include "coordinator/load/parallel_copy.h"
 #include "host/error_boundary.h"
 #include "host/host_objects.h"
@@ -37,7 +35,6 @@ namespace {
 
 constexpr std::string_view kNodesOptionName = "on_nodes";
 
-ProcessUtility_hook_type next_utility_hook;
 int chunk_bytes;
 
 class CopyFeeder;
@@ -246,20 +243,20 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, bool reads_on_n
   return row_count;
 }
 
-void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_only_tree,
-                     ProcessUtilityContext context, ParamListInfo parameters,
-                     ::QueryEnvironment* environment, DestReceiver* receiver,
-                     QueryCompletion* completion) {
-  if (IsA(plan->utilityStmt, CopyStmt) && castNode(CopyStmt, plan->utilityStmt)->is_from) {
-    plan = static_cast<PlannedStmt*>(copyObjectImpl(plan));
-    CopyStmt& statement = *castNode(CopyStmt, plan->utilityStmt);
+}  // namespace
+
+void run_copy_statement(UtilityCall call, UtilityStage next_stage) {
+  if (IsA(call.plan->utilityStmt, CopyStmt) &&
+      castNode(CopyStmt, call.plan->utilityStmt)->is_from) {
+    call.plan = static_cast<PlannedStmt*>(copyObjectImpl(call.plan));
+    CopyStmt& statement = *castNode(CopyStmt, call.plan->utilityStmt);
     bool reads_on_nodes = false;
     List* const all_options = statement.options;
     statement.options = extract_nodes_option(all_options, reads_on_nodes);
     ParseState* parse_state = make_parsestate(nullptr);
-    parse_state->p_sourcetext = query_text;
+    parse_state->p_sourcetext = call.query_text;
     if (const auto row_count = try_copy_from(statement, reads_on_nodes, parse_state)) {
-      if (completion != nullptr) SetQueryCompletion(completion, CMDTAG_COPY, *row_count);
+      if (call.completion != nullptr) SetQueryCompletion(call.completion, CMDTAG_COPY, *row_count);
       CommandCounterIncrement();
       return;
     }
@@ -267,18 +264,14 @@ void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_onl
     // nodes.
     if (reads_on_nodes) statement.options = all_options;
   }
-  (next_utility_hook != nullptr ? next_utility_hook : standard_ProcessUtility)(
-      plan, query_text, is_read_only_tree, context, parameters, environment, receiver, completion);
+  next_stage(call);
 }
 
-}  // namespace
-
-void install_copy_hook() {
+void define_copy_settings() {
   DefineCustomIntVariable("mpp.copy_chunk_size",
                           "Size of the parts of a COPY input that the data nodes parse.",
                           "The coordinator itself parses a shorter input.", &chunk_bytes, 256 << 10,
                           16, 256 << 20, PGC_USERSET, GUC_UNIT_BYTE, nullptr, nullptr, nullptr);
-  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
 }
 
 }  // namespace mpp

@@ -1,10 +1,8 @@
-// Lets the data nodes write the rows of INSERT ... SELECT, CREATE TABLE AS and REFRESH MATERIALIZED
-// VIEW. The host's statement runs as usual, but its scan returns no rows.
+#include "coordinator/load/insert_select.h"
 
 #include <algorithm>
 
 #include "coordinator/load/distributed_load.h"
-#include "coordinator/load/hooks.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/plan_stack.h"
 #include "coordinator/load/write_plan.h"
@@ -18,7 +16,6 @@ extern "C" {
 #include "executor/executor.h"
 #include "nodes/makefuncs.h"
 #include "optimizer/optimizer.h"
-#include "optimizer/planner.h"
 #include "parser/parsetree.h"
 #include "rewrite/rewriteManip.h"
 }
@@ -28,9 +25,6 @@ namespace {
 
 // Fewer rows from one node go through the session, which involves only the nodes that store them.
 constexpr double kMinRedistributedRowCount = 10000;
-
-planner_hook_type next_planner_hook;
-ExecutorStart_hook_type next_start_hook;
 
 // The leading fields of the host's private DR_intorel and DR_transientrel.
 struct NewTableReceiver {
@@ -146,8 +140,9 @@ PlanState* find_stored_rows(const QueryDesc* query) {
   return is_plain ? outerPlanState(query->planstate) : nullptr;
 }
 
-void start_executor(QueryDesc* query, int flags) {
-  (next_start_hook != nullptr ? next_start_hook : standard_ExecutorStart)(query, flags);
+}  // namespace
+
+void redirect_stored_rows(QueryDesc* query) {
   PlanState* source = find_stored_rows(query);
   if (PlanState* scan = find_query_scan(source)) {
     call_cpp([&] {
@@ -156,8 +151,6 @@ void start_executor(QueryDesc* query, int flags) {
   }
 }
 
-// Moves the casts and defaults of INSERT ... SELECT into a subquery, which can be distributed as a
-// whole, so that the host has nothing left to compute.
 void push_down_target_list(Query* insert) {
   constexpr int kSourceIndex = 2;
   if (insert->commandType != CMD_INSERT || list_length(insert->rtable) != kSourceIndex ||
@@ -190,19 +183,6 @@ void push_down_target_list(Query* insert) {
     source->eref->colnames = lappend(source->eref->colnames, makeString(entry->resname));
     entry->expr = as<Expr>(makeVarFromTargetEntry(kSourceIndex, column));
   }
-}
-
-PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_options,
-                            ParamListInfo parameters) {
-  push_down_target_list(query);
-  return next_planner_hook(query, query_text, cursor_options, parameters);
-}
-
-}  // namespace
-
-void install_insert_hooks() {
-  next_planner_hook = std::exchange(planner_hook, plan_statement);
-  next_start_hook = std::exchange(ExecutorStart_hook, start_executor);
 }
 
 }  // namespace mpp

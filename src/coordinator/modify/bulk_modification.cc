@@ -10,7 +10,7 @@
 #include "coordinator/modify/change_plan.h"
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/table_writer.h"
-#include "coordinator/write/write_buffer.h"
+#include "coordinator/write/transaction_writes.h"
 #include "host/host_objects.h"
 #include "host/subtransaction.h"
 
@@ -176,9 +176,9 @@ class NodeAttempt {
 AttemptResult attempt_on_nodes(const AttemptInput& input, QueryPlan plan,
                                std::vector<ExternalSource> external_sources, bool is_analyzed) {
   // The waits of an enclosing statement's writes do not belong to the attempt.
-  flush_writes();
+  get_write_buffers().flush_all();
   // A cached lock would let the host change a version that the nodes have removed.
-  RowCache::clear_all();
+  get_transaction_writes().row_caches.clear();
   AttemptResult result;
   try {
     run_in_subtransaction([&] {

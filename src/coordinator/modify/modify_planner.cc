@@ -1,6 +1,5 @@
-// Decides whether the data nodes apply a data-modifying statement. Host code.
+#include "coordinator/modify/modify_planner.h"
 
-#include "coordinator/coordinator.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/modify/change_query.h"
@@ -14,7 +13,6 @@ extern "C" {
 #include "access/table.h"
 #include "commands/explain.h"
 #include "commands/explain_format.h"
-#include "optimizer/planner.h"
 #include "parser/parsetree.h"
 #include "utils/guc.h"
 #include "utils/plancache.h"
@@ -26,8 +24,6 @@ namespace {
 // The host looks up one key of an upsert in the time in which the nodes scan this many.
 constexpr double kScannedRowsPerLookup = 2000;
 
-planner_hook_type next_planner_hook;
-explain_per_node_hook_type next_explain_hook;
 int min_row_count;
 
 // Returns false for an INSERT that coordinator/load redirects, or whose rows start in the session.
@@ -169,15 +165,21 @@ const char* plan_on_nodes(Query* statement, Relation table, PlannedStmt* planned
   return nullptr;
 }
 
-PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_options,
-                            ParamListInfo parameters) {
+void invalidate_cached_plans(int new_value, void* /*extra*/) {
+  if (new_value != min_row_count) ResetPlanCache();
+}
+
+}  // namespace
+
+PlannedStmt* plan_modification(PlannerCall call, PlannerStage next_stage) {
+  Query* query = call.query;
   if (query->resultRelation == 0) {
-    return next_planner_hook(query, query_text, cursor_options, parameters);
+    return next_stage(call);
   }
   Relation target = table_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
   // The host's planner changes its input.
   Query* statement = is_candidate(*query, target) ? copy_node(query) : nullptr;
-  PlannedStmt* planned = next_planner_hook(query, query_text, cursor_options, parameters);
+  PlannedStmt* planned = next_stage(call);
   if (statement != nullptr && IsA(planned->planTree, ModifyTable)) {
     auto* plan = as<ModifyTable>(planned->planTree);
     // The host reads only the element of each target from this list.
@@ -189,30 +191,13 @@ PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_opt
   return planned;
 }
 
-void explain_node(PlanState* node, List* ancestors, const char* relationship, const char* plan_name,
-                  ExplainState* explain) {
-  if (next_explain_hook != nullptr) {
-    next_explain_hook(node, ancestors, relationship, plan_name, explain);
-  }
+void explain_modification(PlanState* node, ExplainState* explain) {
   if (!IsA(node, ModifyTableState)) return;
   const auto* plan = as<ModifyTable>(node->plan);
   if (list_length(plan->fdwPrivLists) > list_length(plan->resultRelations)) {
     ExplainPropertyText("Runs on Coordinator", strVal(llast(plan->fdwPrivLists)), explain);
   }
 }
-
-ExecutorRun_hook_type next_run_hook;
-
-void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
-  if (row_limit != 0) apply_row_limit(query->planstate);
-  (next_run_hook != nullptr ? next_run_hook : standard_ExecutorRun)(query, direction, row_limit);
-}
-
-void invalidate_cached_plans(int new_value, void* /*extra*/) {
-  if (new_value != min_row_count) ResetPlanCache();
-}
-
-}  // namespace
 
 void initialize_modifications() {
   DefineCustomIntVariable(
@@ -221,9 +206,6 @@ void initialize_modifications() {
       "With -1, the coordinator always does.", &min_row_count, 100, -1, INT_MAX, PGC_USERSET,
       GUC_EXPLAIN, nullptr, invalidate_cached_plans, nullptr);
   RegisterCustomScanMethods(&kModifyScanMethods);
-  next_planner_hook = std::exchange(planner_hook, plan_statement);
-  next_run_hook = std::exchange(ExecutorRun_hook, run_executor);
-  next_explain_hook = std::exchange(explain_per_node_hook, explain_node);
 }
 
 }  // namespace mpp

@@ -1,7 +1,7 @@
 #include "coordinator/query/table_statistics.h"
 
-#include "coordinator/access/table_storage.h"
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/catalog/table_size.h"
 #include "coordinator/cluster/admission.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/transaction.h"

@@ -27,8 +27,6 @@ namespace {
 // transaction states, insufficient resources, operator interventions and syntax errors.
 constexpr std::string_view kDataIndependentErrors[] = {"08", "25", "53", "57", "42601"};
 
-ExecutorStart_hook_type next_start_hook;
-ProcessUtility_hook_type next_utility_hook;
 const PQcommMethods* socket_methods;
 
 // Whether the client's current statement has requested a round. Its nested statements share that
@@ -63,28 +61,6 @@ bool is_monitoring_query(const PlannedStmt& plan) {
     has_shared_catalog = true;
   }
   return (has_function || !has_shared_catalog) && has_privs_of_role(GetUserId(), ROLE_PG_MONITOR);
-}
-
-void start_executor(QueryDesc* query, int flags) {
-  request_statement_round([&] { return !is_monitoring_query(*query->plannedstmt); });
-  (next_start_hook != nullptr ? next_start_hook : standard_ExecutorStart)(query, flags);
-}
-
-void process_utility(PlannedStmt* plan, auto... arguments) {
-  request_statement_round([&] {
-    return PlannedStmtRequiresSnapshot(plan) && !IsA(plan->utilityStmt, AlterSystemStmt);
-  });
-  (next_utility_hook != nullptr ? next_utility_hook : standard_ProcessUtility)(plan, arguments...);
-}
-
-// No error may follow a commit, so the wait precedes it. A commit record that the standby must
-// flush is a confirmation by itself.
-void handle_transaction_event(XactEvent event, void* /*argument*/) {
-  if (event == XACT_EVENT_PRE_COMMIT && pending_round_number != 0 &&
-      !will_commit_wait_for_standby()) {
-    call_cpp(confirm_pending_round);
-  }
-  if (event == XACT_EVENT_COMMIT) pending_round_number = 0;
 }
 
 // `fields` is the body of an ErrorResponse: strings that each begin with a field type.
@@ -154,10 +130,24 @@ void install_result_gate() {
   static PQcommMethods gated_methods = *PqCommMethods;
   gated_methods.putmessage = put_message;
   socket_methods = std::exchange(PqCommMethods, &gated_methods);
-  next_start_hook = std::exchange(ExecutorStart_hook, start_executor);
-  next_utility_hook = ProcessUtility_hook;
-  ProcessUtility_hook = process_utility;
-  RegisterXactCallback(handle_transaction_event, nullptr);
 }
+
+void request_query_confirmation(const PlannedStmt& plan) {
+  request_statement_round([&] { return !is_monitoring_query(plan); });
+}
+
+void request_utility_confirmation(PlannedStmt* plan) {
+  request_statement_round([&] {
+    return PlannedStmtRequiresSnapshot(plan) && !IsA(plan->utilityStmt, AlterSystemStmt);
+  });
+}
+
+// No error may follow a commit, so the wait precedes it. A commit record that the standby must
+// flush is a confirmation by itself.
+void await_confirmation_before_commit() {
+  if (pending_round_number != 0 && !will_commit_wait_for_standby()) call_cpp(confirm_pending_round);
+}
+
+void note_confirmed_commit() { pending_round_number = 0; }
 
 }  // namespace mpp

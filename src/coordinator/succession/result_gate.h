@@ -4,9 +4,18 @@
 // that this server is still the coordinator. The check is in the function that writes protocol
 // messages to the client, so no execution path can bypass it.
 
+struct PlannedStmt;
+
 namespace mpp {
 
-// Called from _PG_init, after all other hooks, because some of those do not call their successors.
+// Called from _PG_init.
 void install_result_gate();
+
+// The remaining functions are stages of PostgreSQL's hooks, and report errors with ereport. The
+// first two are called after the statement has taken its snapshot.
+void request_query_confirmation(const PlannedStmt& plan);
+void request_utility_confirmation(PlannedStmt* plan);
+void await_confirmation_before_commit();
+void note_confirmed_commit();
 
 }  // namespace mpp

@@ -5,8 +5,8 @@
 #include "common/batch_codec.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/transaction.h"
-#include "coordinator/write/row_cache.h"
-#include "coordinator/write/row_wait.h"
+#include "coordinator/write/writer_wait.h"
+#include "host/host_objects.h"
 
 namespace mpp {
 
@@ -31,6 +31,11 @@ std::vector<std::optional<int64_t>> find_key_holders(const TableDescriptor& tabl
     }
     return holders;
   }
+}
+
+TransactionContext make_lookup_context() {
+  if (ActiveSnapshotSet()) return make_read_context(GetActiveSnapshot());
+  return make_read_context(LatestSnapshot().get());
 }
 
 }  // namespace mpp

@@ -15,4 +15,7 @@ std::vector<std::optional<int64_t>> find_key_holders(const TableDescriptor& tabl
                                                      const UniqueKey& key, ShardId shard_id,
                                                      const Batch& keys);
 
+// Returns the context for a request that reads rows or keys regardless of any snapshot.
+TransactionContext make_lookup_context();
+
 }  // namespace mpp

@@ -5,6 +5,7 @@
 #include "common/batch_codec.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/transaction.h"
+#include "coordinator/write/key_lookup.h"
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/write_buffer.h"
 #include "host/host_objects.h"
@@ -18,26 +19,28 @@ namespace {
 
 constexpr size_t kMaxCacheBytes = size_t{32} << 20;
 
-std::map<StorageId, RowCache> caches;
-size_t cached_byte_count = 0;
-
 }  // namespace
 
-RowCache& RowCache::get(Relation relation) {
+RowCache& RowCaches::get_cache(Relation relation) {
   std::shared_ptr<const TableDescriptor> table = describe_table(relation);
   const StorageId storage_id = table->schema.storage_id;
-  RowCache& cache = caches.try_emplace(storage_id, table).first->second;
-  if (cache.table_ != table) cache = RowCache(std::move(table));
+  RowCache& cache = caches_.try_emplace(storage_id, *this, table).first->second;
+  if (&cache.get_table() != table.get()) cache = RowCache(*this, std::move(table));
   return cache;
 }
 
-void RowCache::clear_all() {
-  caches.clear();
-  cached_byte_count = 0;
+void RowCaches::clear() {
+  caches_.clear();
+  byte_count_ = 0;
 }
 
-RowCache::RowCache(std::shared_ptr<const TableDescriptor> table)
-    : table_(std::move(table)), converter_(table_->schema.columns) {}
+void RowCache::clear() {
+  rows_.clear();
+  key_holders_.clear();
+}
+
+RowCache::RowCache(RowCaches& owner, std::shared_ptr<const TableDescriptor> table)
+    : owner_(&owner), table_(std::move(table)), converter_(table_->schema.columns) {}
 
 CachedRow* RowCache::find_row(int64_t locator) {
   const auto found = rows_.find(locator);
@@ -48,12 +51,9 @@ std::pair<ShardRoute, TransactionContext> RowCache::prepare_request(ShardId shar
                                                                     const RowRequest& request) {
   // A row is read while the caller relies on other entries, so a read evicts them later than a
   // lock.
-  if (cached_byte_count > (request.mode ? 1 : 2) * kMaxCacheBytes) {
-    for (auto& [storage_id, cache] : caches) {
-      cache.rows_.clear();
-      cache.key_holders_.clear();
-    }
-    cached_byte_count = 0;
+  if (owner_->byte_count_ > (request.mode ? 1 : 2) * kMaxCacheBytes) {
+    for (auto& [storage_id, cache] : owner_->caches_) cache.clear();
+    owner_->byte_count_ = 0;
   }
   if (!request.mode) return {lock_shard_leader(shard_id), make_lookup_context()};
   return {register_written_shard(shard_id),
@@ -71,7 +71,7 @@ size_t RowCache::request_rows(std::span<const int64_t> locators, const RowReques
         .replica = leader.replica,
         .schema = table_->schema,
         .row_ids = std::move(row_ids),
-        .options = {*request.mode, request.is_newest_version_requested, request.announces_update},
+        .options = {*request.mode, request.is_newest_version_requested, request.has_update_intent},
         .stops_at_conflict = request.stops_at_conflict,
         .may_be_removed = request.may_be_removed};
   } else {
@@ -82,16 +82,16 @@ size_t RowCache::request_rows(std::span<const int64_t> locators, const RowReques
                      locators, request);
 }
 
-KeyLookup RowCache::request_key(const UniqueKeyFilter& condition, const RowRequest& request,
-                                bool may_be_stale) {
-  std::pair<uint32_t, std::string> key(condition.key.key_id, "");
-  encode_batch(condition.values, key.second);
+KeyLookup RowCache::request_key(const UniqueKey& unique_key, const Batch& values,
+                                const RowRequest& request, bool may_be_stale) {
+  std::pair<uint32_t, std::string> key(unique_key.key_id, "");
+  encode_batch(values, key.second);
   if (const auto holder = key_holders_.find(key); may_be_stale && holder != key_holders_.end()) {
     const CachedRow& row = rows_.at(holder->second);
     if (row.result.status == RowStatus::kOk && row.held_mode >= request.mode)
       return {holder->second};
   }
-  const ShardId shard_id = route_keys(*table_, condition.key, condition.values).front();
+  const ShardId shard_id = route_keys(*table_, unique_key, values).front();
   auto [leader, transaction] = prepare_request(shard_id, request);
   LockRowByKey message{
       std::move(transaction),
@@ -99,7 +99,7 @@ KeyLookup RowCache::request_key(const UniqueKeyFilter& condition, const RowReque
       table_->schema,
       key.first,
       key.second,
-      {.mode = request.mode.value(), .has_update_intent = request.announces_update}};
+      {.mode = request.mode.value(), .has_update_intent = request.has_update_intent}};
   const auto reply = PendingReply(leader.node_index, std::move(message)).await<RowVersionsReply>();
   if (reply.results.empty()) return {.is_absent = reply.is_key_absent};
   const RowResult& result = reply.results.front();
@@ -122,8 +122,8 @@ size_t RowCache::store_reply(const RowVersionsReply& reply, std::span<const int6
     throw_error(sqlstate::kProtocolViolation, "a data node returned {} of {} requested rows",
                 batch->row_count, locators.size());
   }
-  cached_byte_count += batch->get_byte_count() + locators.size() * sizeof(CachedRow) +
-                       batch->columns.size() * (sizeof(Vector) + kArrayPaddingBytes);
+  owner_->byte_count_ += batch->get_byte_count() + locators.size() * sizeof(CachedRow) +
+                         batch->columns.size() * (sizeof(Vector) + kArrayPaddingBytes);
 
   size_t first_blocked_index = locators.size();
   for (uint32_t index = 0; index < locators.size(); ++index) {
@@ -138,12 +138,13 @@ size_t RowCache::store_reply(const RowVersionsReply& reply, std::span<const int6
     row.result = result;
     row.batch = batch;
     row.row_index = index;
-    if (const auto command_id = find_buffered_removal(table_->schema.storage_id, locator)) {
+    if (const auto command_id =
+            owner_->buffers_.find_buffered_removal(table_->schema.storage_id, locator)) {
       row.result.status = RowStatus::kSelfModified;
       row.result.command_id = *command_id;
     } else if (result.status == RowStatus::kOk) {
       row.held_mode = std::max(row.held_mode, request.mode);
-      row.is_update_announced |= request.announces_update;
+      row.has_update_intent |= request.has_update_intent;
     } else if (result.status == RowStatus::kBlocked) {
       first_blocked_index = std::min<size_t>(first_blocked_index, index);
     }
@@ -171,11 +172,6 @@ void RowCache::store_row(const CachedRow& row, int64_t locator, TupleTableSlot* 
   set_slot_transactions(
       slot, std::max(static_cast<TransactionId>(row.result.creator_gxid), FrozenTransactionId),
       InvalidTransactionId);
-}
-
-TransactionContext make_lookup_context() {
-  if (ActiveSnapshotSet()) return make_read_context(GetActiveSnapshot());
-  return make_read_context(LatestSnapshot().get());
 }
 
 }  // namespace mpp

@@ -6,13 +6,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
 
 #include "common/shard_map.h"
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/query/executor/unique_key_filter.h"
 #include "coordinator/write/row_slot.h"
 #include "engine/write_protocol.h"
 
@@ -22,7 +22,7 @@ struct CachedRow {
   // Final unless it is kOk without a lock, or kBlocked.
   RowResult result;
   std::optional<RowLockMode> held_mode;
-  bool is_update_announced = false;
+  bool has_update_intent = false;
   // With kUpdated: the newest version when it was requested, or 0.
   int64_t successor_locator = 0;
   // Null if only a successor was read.
@@ -38,8 +38,8 @@ struct RowRequest {
   bool stops_at_conflict = true;
   // The rows were found by key, so cleanup may remove them during a wait.
   bool may_be_removed = false;
-  // See AcquireRowLocks.
-  bool announces_update = false;
+  // See RowLockOptions.
+  bool has_update_intent = false;
 };
 
 struct KeyLookup {
@@ -48,14 +48,15 @@ struct KeyLookup {
   bool is_absent = false;
 };
 
+class RowCaches;
+class WriteBuffers;
+
+// The cached rows of one storage.
 class RowCache {
  public:
-  // The result is valid until the next call, or until host code runs.
-  static RowCache& get(Relation relation);
-  // Does not throw.
-  static void clear_all();
+  RowCache(RowCaches& owner, std::shared_ptr<const TableDescriptor> table);
 
-  explicit RowCache(std::shared_ptr<const TableDescriptor> table);
+  void clear();
 
   [[nodiscard]] const TableDescriptor& get_table() const { return *table_; }
   [[nodiscard]] const RowConverter& get_converter() const { return converter_; }
@@ -68,7 +69,7 @@ class RowCache {
   // One round trip. Returns the row with the key that the active snapshot sees. With
   // `may_be_stale`, a row that is already locked needs no round trip, but may have been updated
   // since.
-  KeyLookup request_key(const UniqueKeyFilter& condition, const RowRequest& request,
+  KeyLookup request_key(const UniqueKey& unique_key, const Batch& values, const RowRequest& request,
                         bool may_be_stale);
   // Returns the version with its content, reading it if necessary.
   CachedRow load_row(int64_t locator);
@@ -77,11 +78,12 @@ class RowCache {
 
  private:
   // Returns the shard's leader, and the context of a request to it.
-  static std::pair<ShardRoute, TransactionContext> prepare_request(ShardId shard_id,
-                                                                   const RowRequest& request);
+  std::pair<ShardRoute, TransactionContext> prepare_request(ShardId shard_id,
+                                                            const RowRequest& request);
   size_t store_reply(const RowVersionsReply& reply, std::span<const int64_t> locators,
                      const RowRequest& request);
 
+  RowCaches* owner_;
   std::shared_ptr<const TableDescriptor> table_;
   RowConverter converter_;
   absl::flat_hash_map<int64_t, CachedRow> rows_;
@@ -89,7 +91,21 @@ class RowCache {
   absl::flat_hash_map<std::pair<uint32_t, std::string>, int64_t> key_holders_;
 };
 
-// Returns the context for a request that reads rows or keys regardless of any snapshot.
-TransactionContext make_lookup_context();
+// The caches of one transaction, which share a memory limit.
+class RowCaches {
+ public:
+  explicit RowCaches(const WriteBuffers& buffers) : buffers_(buffers) {}
+
+  RowCache& get_cache(Relation relation);
+  // Does not throw.
+  void clear();
+
+ private:
+  friend class RowCache;
+
+  const WriteBuffers& buffers_;
+  std::map<StorageId, RowCache> caches_;
+  size_t byte_count_ = 0;
+};
 
 }  // namespace mpp

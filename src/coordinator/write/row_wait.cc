@@ -7,6 +7,8 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/transaction.h"
+#include "coordinator/write/transaction_writes.h"
+#include "coordinator/write/writer_wait.h"
 #include "host/error_boundary.h"
 
 extern "C" {
@@ -27,11 +29,6 @@ constexpr size_t kBulkRowCount = 1000;
 constexpr int kBulkDeadlockTimeoutFactor = 3;
 
 constexpr int kVictimCheckIntervalMs = 20;
-
-bool is_deadlock_victim = false;
-size_t requested_row_count = 0;
-// Indexed by RowLockMode.
-std::bitset<4> requested_modes;
 
 // A bulk writer holds this lock. The host's own tokens for speculative insertions are never 0.
 LOCKTAG make_bulk_writer_tag(TransactionId xid) {
@@ -59,58 +56,31 @@ TimeoutId get_deadlock_check_timeout() {
 // Shared requests do not queue either, since they do not exclude each other.
 bool can_queue(RowLockMode mode) {
   const unsigned long weaker_modes = (1UL << static_cast<int>(mode)) - 1;
-  return mode >= RowLockMode::kNoKeyExclusive && (requested_modes.to_ulong() & weaker_modes) == 0;
-}
-
-// Every rollback to a savepoint ends the innermost open subtransaction. The list is read without a
-// lock; a stale entry costs a retry, and a missed one a wait for the whole transaction.
-bool wait_for_innermost_subtransaction(TransactionId xid) {
-  const PGPROC* writer = BackendPidGetProc(BackendXidGetPid(xid));
-  if (writer == nullptr) return false;
-  for (int index = writer->subxidStatus.count - 1; index >= 0; --index) {
-    const TransactionId subtransaction_xid = writer->subxids.xids[index];
-    if (writer->xid != xid) return false;
-    LOCKTAG tag;
-    SET_LOCKTAG_TRANSACTION(tag, subtransaction_xid);
-    const bool is_open = LockAcquire(&tag, ShareLock, false, true) == LOCKACQUIRE_NOT_AVAIL;
-    if (is_open) LockAcquire(&tag, ShareLock, false, false);
-    LockRelease(&tag, ShareLock, false);
-    if (is_open) return true;
-  }
-  return false;
+  return mode >= RowLockMode::kNoKeyExclusive &&
+         (get_transaction_writes().requested_lock_modes.to_ulong() & weaker_modes) == 0;
 }
 
 }  // namespace
 
-void wait_for_writer(Gxid gxid, NodeIndex node_index) {
-  const auto xid = static_cast<TransactionId>(gxid);
-  if (call_host([&] { return wait_for_innermost_subtransaction(xid); })) return;
-  wait_for_transaction(gxid, node_index);
-}
-
 void note_row_lock_request(RowLockMode mode, size_t row_count) {
   // Waiters use the subtransaction's xid.
   call_host([] { GetCurrentTransactionId(); });
-  requested_modes.set(static_cast<size_t>(mode));
-  const bool was_bulk_writer = requested_row_count >= kBulkRowCount;
-  requested_row_count += row_count;
-  if (was_bulk_writer || requested_row_count < kBulkRowCount) return;
+  TransactionWrites& writes = get_transaction_writes();
+  writes.requested_lock_modes.set(static_cast<size_t>(mode));
+  const bool was_bulk_writer = writes.requested_lock_count >= kBulkRowCount;
+  writes.requested_lock_count += row_count;
+  if (was_bulk_writer || writes.requested_lock_count < kBulkRowCount) return;
   call_host([] {
     const LOCKTAG tag = make_bulk_writer_tag(GetTopTransactionId());
     LockAcquire(&tag, ExclusiveLock, false, false);
   });
 }
 
-void reset_row_lock_requests() {
-  requested_row_count = 0;
-  requested_modes.reset();
-}
-
 void lock_rows_in_order(Relation relation, std::vector<int64_t> locators,
                         const RowRequest& request) {
   std::ranges::sort(locators);
   if (request.mode) note_row_lock_request(*request.mode, locators.size());
-  RowCache& cache = RowCache::get(relation);
+  RowCache& cache = get_row_cache(relation);
   std::optional<RowWaiter> waiter;
   for (std::span<const int64_t> remaining = locators; !remaining.empty();) {
     const size_t blocked_index = cache.request_rows(remaining, request);
@@ -130,11 +100,11 @@ DeadlockVictimScope::DeadlockVictimScope() : saved_timeout_ms_(DeadlockTimeout) 
                        TimestampTzPlusMilliseconds(GetCurrentTimestamp(), kVictimCheckIntervalMs),
                        kVictimCheckIntervalMs);
   DeadlockTimeout = 1;
-  is_deadlock_victim = true;
+  get_transaction_writes().is_deadlock_victim = true;
 }
 
 DeadlockVictimScope::~DeadlockVictimScope() {
-  is_deadlock_victim = false;
+  get_transaction_writes().is_deadlock_victim = false;
   DeadlockTimeout = saved_timeout_ms_;
   disable_timeout(get_deadlock_check_timeout(), false);
 }
@@ -149,9 +119,9 @@ void RowWaiter::wait_for_holder(ShardId shard_id, const RowResult& conflict) {
     DeadlockTimeout = timeout_ms;
     disable_timeout(timeout_id, false);
   };
-  if (is_deadlock_victim) {
+  if (get_transaction_writes().is_deadlock_victim) {
     std::move(restore_timeouts).Cancel();
-  } else if (requested_row_count >= kBulkRowCount) {
+  } else if (get_transaction_writes().requested_lock_count >= kBulkRowCount) {
     DeadlockTimeout = std::min(DeadlockTimeout, INT_MAX / kBulkDeadlockTimeoutFactor) *
                       kBulkDeadlockTimeoutFactor;
   } else if (is_bulk_writer(conflict.gxid)) {

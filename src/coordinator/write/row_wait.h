@@ -15,12 +15,6 @@ namespace mpp {
 // Call before requesting the locks. A transaction that has requested many is a bulk writer, which
 // is not chosen as the victim of a deadlock with a smaller transaction.
 void note_row_lock_request(RowLockMode mode, size_t row_count);
-// Call when the transaction ends. Does not throw.
-void reset_row_lock_requests();
-
-// Returns when the transaction has ended or may have rolled back to a savepoint, so that a request
-// which it blocked on the node should be sent again.
-void wait_for_writer(Gxid gxid, NodeIndex node_index);
 
 // Locks rows of one shard in ascending order, waiting for each conflict. Skips rows that are gone.
 // Without a mode, only waits for the transactions that are changing the rows.

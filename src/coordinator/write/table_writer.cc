@@ -5,8 +5,8 @@
 #include "common/batch_codec.h"
 #include "coordinator/catalog/logical_decoding.h"
 #include "coordinator/cluster/transaction.h"
-#include "coordinator/write/row_wait.h"
 #include "coordinator/write/shard_routing.h"
+#include "coordinator/write/writer_wait.h"
 #include "host/datum_conversion.h"
 #include "host/host_objects.h"
 

@@ -21,7 +21,7 @@ struct RowVersion {
   // The new version has this one's values in all unique keys.
   bool has_same_keys = false;
   // See RowLockOptions::has_update_intent.
-  bool is_update_announced = false;
+  bool has_update_intent = false;
 };
 
 // The transaction has locked every version that these changes remove.

@@ -22,27 +22,24 @@ constexpr size_t kMaxBufferBytes = size_t{16} << 20;
 // Larger buffers are sent when many tables, such as partitions, are written at once.
 constexpr size_t kMaxTotalBufferBytes = size_t{128} << 20;
 // Bounds the statements whose writes are sent but not yet acknowledged.
-constexpr size_t kMaxRetiredBufferCount = 32;
+constexpr size_t kMaxUnacknowledgedBufferCount = 32;
 
 // Provisional locators have a shard id that no shard has. Only AFTER triggers fetch a row by its
 // provisional ctid, so the rows of other tables share one that cannot be resolved.
 constexpr int64_t kUntrackedLocator = make_row_locator(kInvalidShardId, RowId{1} << 40);
 
-// Maps the provisional locator of a request's first row to the locators of all its rows.
-std::map<int64_t, std::shared_ptr<std::vector<int64_t>>> tracked_locators;
-int64_t next_provisional_locator = kUntrackedLocator + 1;
-std::set<CommandId> commands_with_final_ctids;
+}  // namespace
 
 // The changes of one command to one table.
 class WriteBuffer {
  public:
+  // `provisional_locators` is null if no ctid of the new rows will be resolved.
   WriteBuffer(Relation relation, const std::shared_ptr<const TableDescriptor>& table,
-              CommandId command_id)
+              CommandId command_id, ProvisionalLocators* provisional_locators)
       : command_id_(command_id),
         subtransaction_id_(GetCurrentSubTransactionId()),
         max_row_count_(kRowsPerNode * get_node_count()),
-        is_tracked_(relation->trigdesc != nullptr ||
-                    commands_with_final_ctids.contains(command_id)),
+        provisional_locators_(provisional_locators),
         converter_(table->schema.columns),
         builder_(converter_.make_builder()),
         writer_(table, command_id,
@@ -52,8 +49,8 @@ class WriteBuffer {
   [[nodiscard]] CommandId get_command_id() const { return command_id_; }
   [[nodiscard]] SubTransactionId get_subtransaction_id() const { return subtransaction_id_; }
   [[nodiscard]] bool may_conflict() const { return may_conflict_; }
-  [[nodiscard]] bool has_only_announced_updates() const { return has_only_announced_updates_; }
-  [[nodiscard]] bool is_tracked() const { return is_tracked_; }
+  [[nodiscard]] bool has_only_intended_updates() const { return has_only_intended_updates_; }
+  [[nodiscard]] bool is_tracked() const { return provisional_locators_ != nullptr; }
   [[nodiscard]] bool has_sent_last_request() const {
     return !may_conflict_ && !failure_ && builder_.get_row_count() == 0 &&
            changes_.deleted_locators.empty() && changes_.moved_locators.empty() &&
@@ -66,7 +63,7 @@ class WriteBuffer {
   void add_row(TupleTableSlot* slot, RowVersion replaced_version, size_t max_byte_count) {
     slot->tts_tid = make_item_pointer(make_provisional_locator());
     may_conflict_ |= !replaced_version.has_same_keys;
-    has_only_announced_updates_ &= replaced_version.is_update_announced;
+    has_only_intended_updates_ &= replaced_version.has_update_intent;
     if (replaced_version.origin != kInvalidRowId) {
       changes_.replaced_versions.resize(builder_.get_row_count());
       changes_.replaced_versions.push_back(replaced_version);
@@ -84,7 +81,7 @@ class WriteBuffer {
   void add_deletion(int64_t locator, bool is_moved) {
     std::vector<int64_t>& locators = is_moved ? changes_.moved_locators : changes_.deleted_locators;
     locators.push_back(locator);
-    has_only_announced_updates_ = false;
+    has_only_intended_updates_ = false;
     removed_locators_.add(static_cast<uint64_t>(locator));
     if (locators.size() >= max_row_count_) send_changes(false);
   }
@@ -111,12 +108,12 @@ class WriteBuffer {
 
  private:
   int64_t make_provisional_locator() {
-    if (!is_tracked_) return kUntrackedLocator;
+    if (!is_tracked()) return kUntrackedLocator;
     if (!changes_.new_locators) {
       changes_.new_locators = std::make_shared<std::vector<int64_t>>();
-      first_provisional_locator_ = next_provisional_locator;
-      next_provisional_locator += static_cast<int64_t>(max_row_count_ + kRowsPerNode);
-      tracked_locators[first_provisional_locator_] = changes_.new_locators;
+      first_provisional_locator_ = kUntrackedLocator + 1 + provisional_locators_->reserved_count;
+      provisional_locators_->reserved_count += static_cast<int64_t>(max_row_count_ + kRowsPerNode);
+      provisional_locators_->batches[first_provisional_locator_] = changes_.new_locators;
     }
     return first_provisional_locator_ + builder_.get_row_count();
   }
@@ -124,7 +121,7 @@ class WriteBuffer {
   CommandId command_id_;
   SubTransactionId subtransaction_id_;
   size_t max_row_count_;
-  bool is_tracked_;
+  ProvisionalLocators* provisional_locators_;
   RowConverter converter_;
   BatchBuilder builder_;
   TableWriter writer_;
@@ -133,69 +130,71 @@ class WriteBuffer {
   int64_t first_provisional_locator_ = 0;
   size_t next_measured_row_count_ = 0;
   bool may_conflict_ = false;
-  bool has_only_announced_updates_ = true;
+  bool has_only_intended_updates_ = true;
   std::optional<ErrorInfo> failure_;
 };
 
-// One buffer per storage keeps a table's writes in order.
-std::map<StorageId, WriteBuffer> buffers;
-// Buffers of earlier commands that only wait for acknowledgements. They have no request left to
-// send, so later writes cannot overtake them.
-std::list<WriteBuffer> retired_buffers;
+WriteBuffers::WriteBuffers() = default;
+WriteBuffers::~WriteBuffers() = default;
 
-void await_retired_buffers() {
-  if (!retired_buffers.empty()) send_queued_requests();
-  for (; !retired_buffers.empty(); retired_buffers.pop_front()) {
-    retired_buffers.front().send_changes(true);
+void WriteBuffers::await_acknowledgements() {
+  if (!unacknowledged_buffers_.empty()) send_queued_requests();
+  for (; !unacknowledged_buffers_.empty(); unacknowledged_buffers_.pop_front()) {
+    unacknowledged_buffers_.front()->send_changes(true);
   }
 }
 
-void flush_storage(StorageId storage_id) {
-  const auto found = buffers.find(storage_id);
-  if (found == buffers.end()) return;
-  found->second.send_changes(true);
-  buffers.erase(found);
+void WriteBuffers::flush_storage(StorageId storage_id) {
+  const auto found = buffers_.find(storage_id);
+  if (found == buffers_.end()) return;
+  found->second->send_changes(true);
+  buffers_.erase(found);
 }
 
-WriteBuffer& get_buffer(Relation relation, CommandId command_id) {
+WriteBuffer& WriteBuffers::get_buffer(Relation relation, CommandId command_id) {
   const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
   const StorageId storage_id = table->schema.storage_id;
-  const auto found = buffers.find(storage_id);
-  if (found != buffers.end() && found->second.get_command_id() == command_id &&
-      found->second.get_subtransaction_id() == GetCurrentSubTransactionId()) {
-    return found->second;
+  const auto found = buffers_.find(storage_id);
+  if (found != buffers_.end() && found->second->get_command_id() == command_id &&
+      found->second->get_subtransaction_id() == GetCurrentSubTransactionId()) {
+    return *found->second;
   }
-  if (retired_buffers.size() >= kMaxRetiredBufferCount) await_retired_buffers();
-  if (found != buffers.end() && found->second.has_sent_last_request() &&
-      found->second.has_only_announced_updates() && !found->second.is_tracked()) {
-    retired_buffers.push_back(std::move(found->second));
-    buffers.erase(found);
+  if (unacknowledged_buffers_.size() >= kMaxUnacknowledgedBufferCount) await_acknowledgements();
+  if (found != buffers_.end() && found->second->has_sent_last_request() &&
+      found->second->has_only_intended_updates() && !found->second->is_tracked()) {
+    unacknowledged_buffers_.push_back(std::move(found->second));
+    buffers_.erase(found);
   }
   flush_storage(storage_id);
-  return buffers.try_emplace(storage_id, relation, table, command_id).first->second;
+  const bool is_tracked =
+      relation->trigdesc != nullptr || commands_with_final_ctids_.contains(command_id);
+  auto buffer = std::make_unique<WriteBuffer>(relation, table, command_id,
+                                              is_tracked ? &provisional_locators_ : nullptr);
+  return *(buffers_[storage_id] = std::move(buffer));
 }
 
-}  // namespace
-
-void buffer_row(Relation relation, CommandId command_id, TupleTableSlot* slot,
-                RowVersion replaced_version) {
+void WriteBuffers::buffer_row(Relation relation, CommandId command_id, TupleTableSlot* slot,
+                              RowVersion replaced_version) {
   WriteBuffer& buffer = get_buffer(relation, command_id);
   buffer.add_row(slot, replaced_version,
-                 std::min(kMaxBufferBytes, kMaxTotalBufferBytes / buffers.size()));
-  if (commands_with_final_ctids.contains(command_id)) {
+                 std::min(kMaxBufferBytes, kMaxTotalBufferBytes / buffers_.size()));
+  if (commands_with_final_ctids_.contains(command_id)) {
     slot->tts_tid =
         make_item_pointer(resolve_item_pointer(*describe_table(relation), slot->tts_tid));
   }
 }
 
-void require_final_ctids(CommandId command_id) { commands_with_final_ctids.insert(command_id); }
+void WriteBuffers::require_final_ctids(CommandId command_id) {
+  commands_with_final_ctids_.insert(command_id);
+}
 
-void buffer_deletion(Relation relation, CommandId command_id, int64_t locator, bool is_moved) {
+void WriteBuffers::buffer_deletion(Relation relation, CommandId command_id, int64_t locator,
+                                   bool is_moved) {
   get_buffer(relation, command_id).add_deletion(locator, is_moved);
 }
 
-std::optional<DuplicateKey> try_insert_row(Relation relation, CommandId command_id,
-                                           TupleTableSlot* slot) {
+std::optional<DuplicateKey> WriteBuffers::try_insert_row(Relation relation, CommandId command_id,
+                                                         TupleTableSlot* slot) {
   const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
   flush_storage(table->schema.storage_id);
   const RowConverter converter(table->schema.columns);
@@ -209,25 +208,27 @@ std::optional<DuplicateKey> try_insert_row(Relation relation, CommandId command_
   return writer.get_duplicate_key();
 }
 
-std::optional<CommandId> find_buffered_removal(StorageId storage_id, int64_t locator) {
-  const auto found = buffers.find(storage_id);
-  if (found == buffers.end() || !found->second.has_removed(locator)) return std::nullopt;
-  return found->second.get_command_id();
+std::optional<CommandId> WriteBuffers::find_buffered_removal(StorageId storage_id,
+                                                             int64_t locator) const {
+  const auto found = buffers_.find(storage_id);
+  if (found == buffers_.end() || !found->second->has_removed(locator)) return std::nullopt;
+  return found->second->get_command_id();
 }
 
-int64_t resolve_item_pointer(const TableDescriptor& table, const ItemPointerData& item_pointer) {
+int64_t WriteBuffers::resolve_item_pointer(const TableDescriptor& table,
+                                           const ItemPointerData& item_pointer) {
   const int64_t locator = get_row_locator(item_pointer);
   if (locator < kUntrackedLocator) return locator;
   return list_following_locators(table, item_pointer).front();
 }
 
-std::span<const int64_t> list_following_locators(const TableDescriptor& table,
-                                                 const ItemPointerData& item_pointer) {
+std::span<const int64_t> WriteBuffers::list_following_locators(
+    const TableDescriptor& table, const ItemPointerData& item_pointer) {
   const int64_t locator = get_row_locator(item_pointer);
   if (locator < kUntrackedLocator) return {};
   flush_storage(table.schema.storage_id);
-  const auto next = tracked_locators.upper_bound(locator);
-  if (next != tracked_locators.begin()) {
+  const auto next = provisional_locators_.batches.upper_bound(locator);
+  if (next != provisional_locators_.batches.begin()) {
     const auto& [first_locator, locators] = *std::prev(next);
     if (locator - first_locator < std::ssize(*locators))
       return std::span(*locators).subspan(locator - first_locator);
@@ -235,45 +236,40 @@ std::span<const int64_t> list_following_locators(const TableDescriptor& table,
   throw_error(sqlstate::kInternalError, "the ctid of a buffered row cannot be resolved");
 }
 
-void flush_writes() {
-  await_retired_buffers();
-  while (!buffers.empty()) flush_storage(buffers.begin()->first);
+void WriteBuffers::flush_all() {
+  await_acknowledgements();
+  while (!buffers_.empty()) flush_storage(buffers_.begin()->first);
 }
 
-void send_final_writes() {
-  for (auto entry = buffers.begin(); entry != buffers.end();) {
+void WriteBuffers::send_final_requests() {
+  for (auto entry = buffers_.begin(); entry != buffers_.end();) {
     const auto& [storage_id, buffer] = *entry++;
-    if (!buffer.has_sent_last_request()) flush_storage(storage_id);
+    if (!buffer->has_sent_last_request()) flush_storage(storage_id);
   }
 }
 
-void complete_statement_writes(CommandId command_id) {
+void WriteBuffers::complete_statement(CommandId command_id) {
   bool has_urgent_writes = false;
-  for (auto entry = buffers.begin(); entry != buffers.end();) {
+  for (auto entry = buffers_.begin(); entry != buffers_.end();) {
     auto& [storage_id, buffer] = *entry++;
-    if (buffer.get_command_id() < command_id) continue;
-    if (buffer.may_conflict()) {
+    if (buffer->get_command_id() < command_id) continue;
+    if (buffer->may_conflict()) {
       flush_storage(storage_id);
     } else {
-      buffer.send_changes(false);
-      has_urgent_writes |= !buffer.has_only_announced_updates();
+      buffer->send_changes(false);
+      has_urgent_writes |= !buffer->has_only_intended_updates();
     }
   }
   if (has_urgent_writes) send_queued_requests();
 }
 
-void discard_writes(SubTransactionId subtransaction_id) {
-  std::erase_if(buffers, [&](const auto& entry) {
-    return entry.second.get_subtransaction_id() >= subtransaction_id;
+void WriteBuffers::discard_subtransaction(SubTransactionId subtransaction_id) {
+  std::erase_if(buffers_, [&](const auto& entry) {
+    return entry.second->get_subtransaction_id() >= subtransaction_id;
   });
-  std::erase_if(retired_buffers, [&](const WriteBuffer& buffer) {
-    return buffer.get_subtransaction_id() >= subtransaction_id;
+  std::erase_if(unacknowledged_buffers_, [&](const auto& buffer) {
+    return buffer->get_subtransaction_id() >= subtransaction_id;
   });
-  if (subtransaction_id == TopSubTransactionId) {
-    tracked_locators.clear();
-    commands_with_final_ctids.clear();
-    next_provisional_locator = kUntrackedLocator + 1;
-  }
 }
 
 }  // namespace mpp

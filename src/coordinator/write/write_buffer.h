@@ -2,7 +2,10 @@
 
 // Collects the rows that the host writes one at a time. All functions throw Error or HostError.
 
+#include <list>
+#include <map>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "coordinator/write/row_slot.h"
@@ -10,38 +13,68 @@
 
 namespace mpp {
 
-// Inserts the row, or replaces a locked version with it. Gives the slot a provisional ctid.
-void buffer_row(Relation relation, CommandId command_id, TupleTableSlot* slot,
-                RowVersion replaced_version = {});
-// Makes the command write each row at once, so that its ctid is not provisional.
-void require_final_ctids(CommandId command_id);
-void buffer_deletion(Relation relation, CommandId command_id, int64_t locator, bool is_moved);
+class WriteBuffer;
 
-// Inserts the row at once and sets the slot's ctid, unless it returns a conflict.
-std::optional<DuplicateKey> try_insert_row(Relation relation, CommandId command_id,
-                                           TupleTableSlot* slot);
+// Stands for the locators of buffered rows, which their shards' leaders have yet to number.
+struct ProvisionalLocators {
+  // By the provisional locator of a batch's first row: the locators of all its rows.
+  std::map<int64_t, std::shared_ptr<std::vector<int64_t>>> batches;
+  int64_t reserved_count = 0;
+};
 
-// Returns the command that removed the version, if the node may not know of that yet.
-std::optional<CommandId> find_buffered_removal(StorageId storage_id, int64_t locator);
+// The buffers of one transaction.
+class WriteBuffers {
+ public:
+  WriteBuffers();
+  ~WriteBuffers();
 
-// Returns the locator of a ctid, which may be provisional.
-int64_t resolve_item_pointer(const TableDescriptor& table, const ItemPointerData& item_pointer);
+  // Inserts the row, or replaces a locked version with it. Gives the slot a provisional ctid.
+  void buffer_row(Relation relation, CommandId command_id, TupleTableSlot* slot,
+                  RowVersion replaced_version = {});
+  // Makes the command write each row at once, so that its ctid is not provisional.
+  void require_final_ctids(CommandId command_id);
+  void buffer_deletion(Relation relation, CommandId command_id, int64_t locator, bool is_moved);
 
-// For a provisional ctid, returns its locator and those of the rows that were sent after it in the
-// same batch. Otherwise returns nothing.
-std::span<const int64_t> list_following_locators(const TableDescriptor& table,
-                                                 const ItemPointerData& item_pointer);
+  // Inserts the row at once and sets the slot's ctid, unless it returns a conflict.
+  std::optional<DuplicateKey> try_insert_row(Relation relation, CommandId command_id,
+                                             TupleTableSlot* slot);
 
-// Returns once the nodes have applied all writes.
-void flush_writes();
-// As flush_writes(), but does not wait for replies that cannot require another request.
-void send_final_writes();
-// Sends the writes of this and later commands, and waits for those that may have a key conflict.
-// The others can fail only with their node, which the next flush or the commit reports.
-// Announced updates are only queued, and leave with the next request to their node.
-void complete_statement_writes(CommandId command_id);
+  // Returns the command that removed the version, if the node may not know of that yet.
+  std::optional<CommandId> find_buffered_removal(StorageId storage_id, int64_t locator) const;
 
-// Forgets the writes of this subtransaction and its descendants. Does not throw.
-void discard_writes(SubTransactionId subtransaction_id);
+  // Returns the locator of a ctid, which may be provisional.
+  int64_t resolve_item_pointer(const TableDescriptor& table, const ItemPointerData& item_pointer);
+
+  // For a provisional ctid, returns its locator and those of the rows that were sent after it in
+  // the same batch. Otherwise returns nothing.
+  std::span<const int64_t> list_following_locators(const TableDescriptor& table,
+                                                   const ItemPointerData& item_pointer);
+
+  // Returns once the nodes have applied all writes.
+  void flush_all();
+  // As flush_all(), but does not wait for replies that cannot require another request.
+  void send_final_requests();
+  // Sends the writes of this and later commands, and waits for those that may have a key conflict.
+  // The others can fail only with their node, which the next flush or the commit reports.
+  // Updates whose locks had an update intent are only queued, and are sent with the next request to
+  // their node.
+  void complete_statement(CommandId command_id);
+
+  // Forgets the writes of this subtransaction and its descendants. Does not throw.
+  void discard_subtransaction(SubTransactionId subtransaction_id);
+
+ private:
+  WriteBuffer& get_buffer(Relation relation, CommandId command_id);
+  void flush_storage(StorageId storage_id);
+  void await_acknowledgements();
+
+  // One buffer per storage keeps a table's writes in order.
+  std::map<StorageId, std::unique_ptr<WriteBuffer>> buffers_;
+  // Buffers of earlier commands that have no request left to send, so that later writes cannot
+  // overtake them.
+  std::list<std::unique_ptr<WriteBuffer>> unacknowledged_buffers_;
+  ProvisionalLocators provisional_locators_;
+  std::set<CommandId> commands_with_final_ctids_;
+};
 
 }  // namespace mpp

@@ -11,7 +11,7 @@
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/table_statistics.h"
-#include "coordinator/write/write_buffer.h"
+#include "coordinator/write/transaction_writes.h"
 #include "host/host_objects.h"
 #include "host/subtransaction.h"
 #include "planner/plan_tree.h"
@@ -136,7 +136,7 @@ void EngineScan::start_query() {
   // The filters of a plain table scan run in the host's order.
   if (query_fields_ == NIL || !has_speculative_errors_) return start_engine_query();
   // The writes of an enclosing statement must not be rolled back.
-  flush_writes();
+  get_write_buffers().flush_all();
   try {
     run_in_subtransaction([&] {
       absl::Cleanup cancel_query = [&] { query_.reset(); };

@@ -1,0 +1,39 @@
+#pragma once
+
+// Asks the data nodes for the size of a table. All functions throw Error or HostError.
+
+#include <map>
+#include <span>
+
+#include "common/shard_map.h"
+#include "coordinator/catalog/table_descriptor.h"
+#include "engine/write_protocol.h"
+
+namespace mpp {
+
+// Counts one copy of each row.
+struct TableSize {
+  uint64_t row_count = 0;
+  uint64_t byte_count = 0;
+
+  // At least 1, since ANALYZE skips a table without blocks.
+  [[nodiscard]] BlockNumber get_block_count() const;
+};
+
+enum class ReplicaSelection : uint8_t {
+  // The leader, or a follower while the leader is down.
+  kOnePerShard,
+  // All replicas on nodes that are up.
+  kAll
+};
+
+// Returns, for each node that has some of the selected replicas, the size of the table's rows in
+// them.
+std::map<NodeIndex, StorageSize> measure_node_sizes(const TableDescriptor& table,
+                                                    ReplicaSelection selection);
+TableSize measure_table(Relation relation);
+
+// Returns the shards that hold the rows of the table.
+std::span<const Shard> get_table_shards(const ShardMap& map, const TableDescriptor& table);
+
+}  // namespace mpp

@@ -1,0 +1,210 @@
+// Installs each of PostgreSQL's statement and transaction hooks once, and calls the extension's
+// stages in order. PostgreSQL's errors pass through these frames, so none holds an object with a
+// destructor.
+
+#include <utility>
+
+#include "coordinator/access/path_restriction.h"
+#include "coordinator/access/row_prefetch.h"
+#include "coordinator/access/size_functions.h"
+#include "coordinator/catalog/logical_decoding.h"
+#include "coordinator/cluster/snapshot_registry.h"
+#include "coordinator/cluster/transaction.h"
+#include "coordinator/coordinator.h"
+#include "coordinator/ddl/dump_restore.h"
+#include "coordinator/ddl/utility_statement.h"
+#include "coordinator/load/copy_statement.h"
+#include "coordinator/load/insert_select.h"
+#include "coordinator/modify/modify_planner.h"
+#include "coordinator/modify/modify_scan.h"
+#include "coordinator/query/planning/planner_hook.h"
+#include "coordinator/succession/result_gate.h"
+#include "coordinator/write/transaction_writes.h"
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "commands/explain.h"
+#include "executor/executor.h"
+#include "optimizer/paths.h"
+#include "optimizer/plancat.h"
+#include "optimizer/planner.h"
+#include "parser/analyze.h"
+}
+
+namespace mpp {
+namespace {
+
+// The hooks of the libraries that were loaded earlier. Each may be null.
+struct {
+  post_parse_analyze_hook_type analyze_query;
+  planner_hook_type plan_statement;
+  get_relation_info_hook_type describe_relation;
+  set_rel_pathlist_hook_type set_relation_paths;
+  ExecutorStart_hook_type start_executor;
+  ExecutorRun_hook_type run_executor;
+  ExecutorFinish_hook_type finish_executor;
+  explain_per_node_hook_type explain_node;
+  ProcessUtility_hook_type process_utility;
+  object_access_hook_type observe_object;
+} previous_hooks;
+
+template <typename Hook>
+Hook get_hook_or(Hook hook, Hook standard_function) {
+  return hook != nullptr ? hook : standard_function;
+}
+
+void call_if_set(auto hook, auto... arguments) {
+  if (hook != nullptr) hook(arguments...);
+}
+
+void analyze_query(ParseState* state, Query* query, JumbleState* jumble) {
+  call_if_set(previous_hooks.analyze_query, state, query, jumble);
+  redirect_size_functions(state, query);
+}
+
+PlannedStmt* run_postgres_planner(PlannerCall call) {
+  return get_hook_or(previous_hooks.plan_statement, standard_planner)(
+      call.query, call.query_text, call.cursor_options, call.parameters);
+}
+
+PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_options,
+                            ParamListInfo parameters) {
+  push_down_target_list(query);
+  return plan_modification({query, query_text, cursor_options, parameters}, [](PlannerCall call) {
+    return plan_distributed_query(call, run_postgres_planner);
+  });
+}
+
+void describe_relation(PlannerInfo* root, Oid relation_oid, bool has_children,
+                       RelOptInfo* relation) {
+  call_if_set(previous_hooks.describe_relation, root, relation_oid, has_children, relation);
+  hide_index_scans(relation_oid, relation);
+}
+
+void set_relation_paths(PlannerInfo* root, RelOptInfo* relation, Index index,
+                        RangeTblEntry* entry) {
+  restrict_paths(root, relation, entry);
+  call_if_set(previous_hooks.set_relation_paths, root, relation, index, entry);
+  add_engine_path(root, relation, entry);
+}
+
+void start_executor(QueryDesc* query, int flags) {
+  request_query_confirmation(*query->plannedstmt);
+  register_held_snapshots();
+  get_hook_or(previous_hooks.start_executor, standard_ExecutorStart)(query, flags);
+  redirect_stored_rows(query);
+}
+
+void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
+  if (row_limit != 0) apply_row_limit(query->planstate);
+  install_row_prefetch(query, row_limit == 0);
+  run_with_statement_snapshot([&] {
+    get_hook_or(previous_hooks.run_executor, standard_ExecutorRun)(query, direction, row_limit);
+  });
+}
+
+// A query that a function runs for each row of an outer INSERT leaves that statement's buffer
+// alone.
+void complete_statement_writes(const QueryDesc* query) {
+  if (query->operation == CMD_SELECT && !query->plannedstmt->hasModifyingCTE) return;
+  call_cpp([&] { get_write_buffers().complete_statement(query->estate->es_output_cid); });
+}
+
+// Conflicts are reported before AFTER triggers run, and again after PostgreSQL has completed the
+// statement's WITH queries.
+void finish_executor(QueryDesc* query) {
+  complete_statement_writes(query);
+  get_hook_or(previous_hooks.finish_executor, standard_ExecutorFinish)(query);
+  complete_statement_writes(query);
+}
+
+void explain_node(PlanState* node, List* ancestors, const char* relationship, const char* plan_name,
+                  ExplainState* explain) {
+  call_if_set(previous_hooks.explain_node, node, ancestors, relationship, plan_name, explain);
+  explain_modification(node, explain);
+}
+
+void run_postgres_utility(UtilityCall call) {
+  run_with_statement_snapshot([&] {
+    get_hook_or(previous_hooks.process_utility, standard_ProcessUtility)(
+        call.plan, call.query_text, call.is_read_only_tree, call.context, call.parameters,
+        call.environment, call.receiver, call.completion);
+  });
+  // SET TRANSACTION SNAPSHOT installs a snapshot that may be older than the floor.
+  register_held_snapshots();
+}
+
+void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_only_tree,
+                     ProcessUtilityContext context, ParamListInfo parameters,
+                     ::QueryEnvironment* environment, DestReceiver* receiver,
+                     QueryCompletion* completion) {
+  request_utility_confirmation(plan);
+  adapt_restored_statement(
+      {plan, query_text, is_read_only_tree, context, parameters, environment, receiver, completion},
+      [](UtilityCall adapted_call) {
+        run_copy_statement(adapted_call,
+                           [](UtilityCall call) { run_ddl_statement(call, run_postgres_utility); });
+      });
+}
+
+void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int column_number,
+                    void* argument) {
+  call_if_set(previous_hooks.observe_object, access, class_oid, object_oid, column_number,
+              argument);
+  note_object_access(access, class_oid, object_oid, column_number);
+  if (access == OAT_POST_CREATE && class_oid == RelationRelationId && column_number == 0) {
+    update_local_label(object_oid);
+  }
+}
+
+void handle_transaction_event(XactEvent event, void* /*argument*/) {
+  switch (event) {
+    case XACT_EVENT_PRE_COMMIT:
+      await_confirmation_before_commit();
+      return call_cpp([] {
+        log_undecodable_changes();
+        prepare_commit();
+      });
+    case XACT_EVENT_PRE_PREPARE:
+      return call_cpp(refuse_prepare_transaction);
+    case XACT_EVENT_PARALLEL_PRE_COMMIT:
+      return;
+    default:
+      if (event == XACT_EVENT_COMMIT) note_confirmed_commit();
+      discard_transaction_writes();
+      end_transaction(event == XACT_EVENT_COMMIT);
+      unregister_transaction_snapshots();
+  }
+}
+
+void observe_subtransaction(SubXactEvent event, SubTransactionId subtransaction_id,
+                            SubTransactionId /*parent_id*/, void* /*argument*/) {
+  if (event == SUBXACT_EVENT_ABORT_SUB) discard_subtransaction_writes(subtransaction_id);
+  call_cpp([&] { handle_subtransaction_event(event, subtransaction_id); });
+}
+
+}  // namespace
+
+void initialize_statements() {
+  initialize_queries();
+  initialize_modifications();
+  define_copy_settings();
+  register_placement_label_provider();
+  register_decoding_resource_manager();
+  set_write_callbacks([] { get_write_buffers().flush_all(); },
+                      [] { get_write_buffers().send_final_requests(); });
+  previous_hooks = {std::exchange(post_parse_analyze_hook, analyze_query),
+                    std::exchange(planner_hook, plan_statement),
+                    std::exchange(get_relation_info_hook, describe_relation),
+                    std::exchange(set_rel_pathlist_hook, set_relation_paths),
+                    std::exchange(ExecutorStart_hook, start_executor),
+                    std::exchange(ExecutorRun_hook, run_executor),
+                    std::exchange(ExecutorFinish_hook, finish_executor),
+                    std::exchange(explain_per_node_hook, explain_node),
+                    std::exchange(ProcessUtility_hook, process_utility),
+                    std::exchange(object_access_hook, observe_object)};
+  RegisterXactCallback(handle_transaction_event, nullptr);
+  RegisterSubXactCallback(observe_subtransaction, nullptr);
+}
+
+}  // namespace mpp

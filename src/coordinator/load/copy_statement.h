@@ -1,0 +1,15 @@
+#pragma once
+
+// Takes over COPY FROM. The host's CopyFrom() always runs; it reads from a
+// callback that yields either the whole input or the lines that the data nodes defer.
+
+#include "host/hook_calls.h"
+
+namespace mpp {
+
+// Runs a COPY FROM itself, and passes other statements on. Reports errors with ereport.
+void run_copy_statement(UtilityCall call, UtilityStage next_stage);
+// Called from _PG_init.
+void define_copy_settings();
+
+}  // namespace mpp

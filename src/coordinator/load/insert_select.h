@@ -1,0 +1,21 @@
+#pragma once
+
+// Lets the data nodes write the rows of INSERT ... SELECT, CREATE TABLE AS and REFRESH MATERIALIZED
+// VIEW. The host's statement runs as usual, but its scan returns no rows.
+
+#include "host/server.h"
+
+extern "C" {
+#include "executor/execdesc.h"
+}
+
+namespace mpp {
+
+// Moves the casts and defaults of INSERT ... SELECT into a subquery, which can be distributed as a
+// whole, so that the host has nothing left to compute.
+void push_down_target_list(::Query* insert);
+
+// Called after the executor has started. Both functions report errors with ereport.
+void redirect_stored_rows(QueryDesc* query);
+
+}  // namespace mpp

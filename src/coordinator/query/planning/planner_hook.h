@@ -1,0 +1,22 @@
+#pragma once
+
+// The stages of PostgreSQL's planner hooks that distribute queries. They report errors with
+// ereport.
+
+#include "host/hook_calls.h"
+
+extern "C" {
+#include "nodes/pathnodes.h"
+}
+
+namespace mpp {
+
+// Plans a query that the data nodes can run as a whole. Otherwise replaces the parts that they can
+// run, and lets the next stage plan the rest.
+PlannedStmt* plan_distributed_query(PlannerCall call, PlannerStage next_stage);
+// Replaces the paths of a distributed table or subquery with a scan on the data nodes.
+void add_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* entry);
+// Called from _PG_init.
+void initialize_queries();
+
+}  // namespace mpp

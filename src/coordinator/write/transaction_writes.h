@@ -1,0 +1,52 @@
+#pragma once
+
+#include <bitset>
+#include <optional>
+
+#include "coordinator/catalog/table_size.h"
+#include "coordinator/write/row_cache.h"
+#include "coordinator/write/write_buffer.h"
+
+namespace mpp {
+
+// All that the session keeps about rows of distributed tables during one transaction.
+struct TransactionWrites {
+  WriteBuffers buffers;
+  RowCaches row_caches{buffers};
+
+  // The row locks that the transaction has requested. The modes are indexed by RowLockMode.
+  size_t requested_lock_count = 0;
+  std::bitset<4> requested_lock_modes;
+  // See DeadlockVictimScope.
+  bool is_deadlock_victim = false;
+
+  // PostgreSQL splits some operations into several callbacks of the access method. The remaining
+  // fields carry a result from one callback to the next.
+
+  // The version that was locked last. As in a heap, its successor shows the lock in xmax, which
+  // clients of INSERT ... ON CONFLICT use to tell updates from inserts.
+  std::optional<int64_t> last_locked_locator;
+  // The version that was deleted last, until PostgreSQL fetches it for RETURNING.
+  std::optional<int64_t> last_deleted_locator;
+  // What the index insertions that follow a speculative insertion must report.
+  std::optional<DuplicateKey> speculative_conflict;
+  // The size that PostgreSQL was last told of, which ANALYZE asks for just before it scans.
+  TableSize last_table_size;
+};
+
+// The result is valid until the transaction ends. None of these functions throws.
+TransactionWrites& get_transaction_writes();
+inline WriteBuffers& get_write_buffers() { return get_transaction_writes().buffers; }
+
+// Called when the transaction ends.
+void discard_transaction_writes();
+// Called when a subtransaction is rolled back.
+void discard_subtransaction_writes(SubTransactionId subtransaction_id);
+
+// The result is valid until the next call, or until PostgreSQL's code runs. Throws Error or
+// HostError.
+inline RowCache& get_row_cache(Relation relation) {
+  return get_transaction_writes().row_caches.get_cache(relation);
+}
+
+}  // namespace mpp
