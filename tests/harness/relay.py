@@ -1,6 +1,7 @@
 """A TCP relay that can stop delivering in one direction, as a network partition does."""
 
 import socket
+import time
 from contextlib import suppress
 from threading import Event, Thread
 
@@ -9,11 +10,13 @@ class Relay:
     """Forwards the connections to (`host`, `port`) to the same port of `target_host`.
 
     While an event is cleared, neither bytes nor the end of a stream pass in that direction.
+    Each chunk of up to 64 kB is delayed by `chunk_delay` seconds.
     """
 
     def __init__(self, host: str, target_host: str, port: int) -> None:
         self.is_inbound_open = Event()
         self.is_outbound_open = Event()
+        self.chunk_delay = 0.0
         self.heal_partition()
         self._target = (target_host, port)
         self._listener = socket.create_server((host, port))
@@ -37,19 +40,23 @@ class Relay:
     def _serve_connection(self, client: socket.socket) -> None:
         with client, suppress(OSError), socket.create_connection(self._target) as server:
             replies = Thread(
-                target=forward_bytes, args=(server, client, self.is_outbound_open), daemon=True
+                target=self._forward_bytes,
+                args=(server, client, self.is_outbound_open),
+                daemon=True,
             )
             replies.start()
-            forward_bytes(client, server, self.is_inbound_open)
+            self._forward_bytes(client, server, self.is_inbound_open)
             replies.join()
 
-
-def forward_bytes(source: socket.socket, destination: socket.socket, is_open: Event) -> None:
-    with suppress(OSError):
-        destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        while data := source.recv(1 << 16):
-            is_open.wait()
-            destination.sendall(data)
-    is_open.wait()
-    with suppress(OSError):
-        destination.shutdown(socket.SHUT_RDWR)
+    def _forward_bytes(
+        self, source: socket.socket, destination: socket.socket, is_open: Event
+    ) -> None:
+        with suppress(OSError):
+            destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := source.recv(1 << 16):
+                is_open.wait()
+                time.sleep(self.chunk_delay)
+                destination.sendall(data)
+        is_open.wait()
+        with suppress(OSError):
+            destination.shutdown(socket.SHUT_RDWR)

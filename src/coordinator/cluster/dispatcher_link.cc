@@ -109,7 +109,7 @@ void DispatcherLink::flush() {
   }
 }
 
-void DispatcherLink::receive_messages() {
+void DispatcherLink::receive_messages(std::chrono::milliseconds timeout) {
   flush();
   if (!socket_.is_open()) {
     throw Error(sqlstate::kConnectionFailure, "not connected to the dispatcher");
@@ -119,7 +119,7 @@ void DispatcherLink::receive_messages() {
   const uint32 events = call_host([&] {
     CHECK_FOR_INTERRUPTS();
     WaitEvent event{};
-    WaitEventSetWait(read_events_, kWaitMilliseconds, &event, 1, wait_event);
+    WaitEventSetWait(read_events_, timeout.count(), &event, 1, wait_event);
     if (event.events & WL_LATCH_SET) {
       ResetLatch(MyLatch);
       CHECK_FOR_INTERRUPTS();
@@ -127,7 +127,7 @@ void DispatcherLink::receive_messages() {
     return event.events;
   });
   if (events & WL_SOCKET_READABLE) receive_available_messages();
-  if (events == 0) check_dispatcher_heartbeat(kWaitMilliseconds);
+  if (events == 0) check_dispatcher_heartbeat(static_cast<int>(timeout.count()));
 }
 
 void DispatcherLink::receive_available_messages() {

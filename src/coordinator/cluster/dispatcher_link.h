@@ -34,8 +34,8 @@ class DispatcherLink {
   void flush();
   // As flush(), but has a short timeout, and calls nothing that can raise an error.
   void try_flush() noexcept { socket_.try_flush(); }
-  // Flushes, and then waits for at most a second for messages, which it handles.
-  void receive_messages();
+  // Flushes, and then waits for at most `timeout` for messages, which it handles.
+  void receive_messages(std::chrono::milliseconds timeout);
   // Handles the messages that have arrived, without waiting. Closes a connection that has ended.
   void receive_available_messages();
 

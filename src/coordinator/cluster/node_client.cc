@@ -204,7 +204,7 @@ ControlBody PendingReply::await_body() {
       session.link.receive_available_messages();
       if (!request.reply) throw *error;
     } else {
-      session.link.receive_messages();
+      wait_for_messages();
     }
   }
   ControlBody reply = std::move(*request.reply);
@@ -274,6 +274,8 @@ const std::vector<OperatorStatistics>& QueryRegistration::get_statistics() const
 
 StreamManager& get_session_streams() { return *get_session().streams; }
 
-void wait_for_messages() { get_session().link.receive_messages(); }
+void wait_for_messages(std::chrono::milliseconds timeout) {
+  get_session().link.receive_messages(timeout);
+}
 
 }  // namespace mpp

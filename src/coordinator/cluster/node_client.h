@@ -3,6 +3,7 @@
 // A session's connection to the data nodes, through the dispatcher. All functions throw Error or
 // HostError. Waits are interruptible, and fail with an error that names the node if it goes down.
 
+#include <chrono>
 #include <functional>
 #include <span>
 #include <vector>
@@ -73,8 +74,8 @@ class QueryRegistration {
 
 StreamManager& get_session_streams();
 
-// Sends queued messages, then waits until a message or node event has been handled, or for a
-// second.
-void wait_for_messages();
+// Sends queued messages, then waits until a message or node event has been handled, or for
+// `timeout`.
+void wait_for_messages(std::chrono::milliseconds timeout = std::chrono::seconds(1));
 
 }  // namespace mpp

@@ -126,7 +126,7 @@ bool VoteCollector::has_voted(ShardId shard_id, ReplicaLocation replica) {
 }
 
 void VoteCollector::await_votes() {
-  for (;; wait_for_messages()) {
+  for (;; wait_for_messages(kMapPollInterval)) {
     receive_replies();
     const std::shared_ptr<const ShardMap> map = get_shard_map();
     check_leader_epochs(shards_, *map);

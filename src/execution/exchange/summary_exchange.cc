@@ -1,9 +1,5 @@
 #include "execution/exchange/summary_exchange.h"
 
-#include <xxhash.h>
-
-#include <random>
-
 #include "common/hash.h"
 #include "common/serialization.h"
 #include "execution/exchange/exchange.h"
@@ -22,16 +18,13 @@ constexpr double kMinExchangeRowCount = 50'000;
 constexpr double kMaxProbeRowsPerBuildRow = 8;
 
 struct CacheState {
-  // Of this node's part of the dimension; 0 if unknown.
+  // The fingerprint of this node's part of the dimension; 0 if unknown.
   uint64_t content_id = 0;
   // The CachedFilter::key.content_id of the filter that this node has, or 0.
   uint64_t cached_content_id = 0;
 };
 
 struct NodeSummary {
-  NodeIndex node_index = 0;
-  // Content ids repeat after a restart or a failover; this does not.
-  uint64_t process_nonce = 0;
   std::vector<IntegerRange> bounds;
   std::vector<CacheState> cache_states;
 };
@@ -44,32 +37,22 @@ struct MergedSummary {
   std::vector<CacheState> cache_states;
 };
 
-uint64_t get_process_nonce() {
-  static const uint64_t nonce = [] {
-    std::random_device device;
-    return std::uniform_int_distribution<uint64_t>()(device);
-  }();
-  return nonce;
-}
-
-MergedSummary merge_summaries(std::vector<NodeSummary> summaries) {
-  std::ranges::sort(summaries, {}, &NodeSummary::node_index);
+MergedSummary merge_summaries(const std::vector<NodeSummary>& summaries) {
   MergedSummary merged{summaries[0].bounds, summaries[0].cache_states};
   for (const NodeSummary& summary : summaries) {
     std::ranges::transform(merged.bounds, summary.bounds, merged.bounds.begin(), unite_ranges);
   }
   for (size_t index = 0; index < merged.cache_states.size(); ++index) {
     CacheState& state = merged.cache_states[index];
-    std::vector<uint64_t> words;
+    uint64_t fingerprint = 1;
     bool is_content_known = true;
     for (const NodeSummary& summary : summaries) {
       const CacheState& part = summary.cache_states[index];
-      words.insert(words.end(), {summary.process_nonce, part.content_id});
+      fingerprint += part.content_id - 1;
       is_content_known = is_content_known && part.content_id != 0;
       if (part.cached_content_id != state.cached_content_id) state.cached_content_id = 0;
     }
-    state.content_id =
-        is_content_known ? XXH3_64bits(words.data(), words.size() * sizeof(uint64_t)) : 0;
+    state.content_id = is_content_known ? fingerprint : 0;
   }
   return merged;
 }
@@ -104,10 +87,7 @@ bool is_plain_integer(TypeId type_id) {
 class SummaryExchange::Operator final : public PhysicalOperator {
  public:
   Operator(SummaryExchange& exchange, const SliceContext& slice)
-      : exchange_(exchange),
-        slice_(slice),
-        next_bounds_filter_(exchange.bounds_filters_.begin()),
-        summary_{slice.query.environment.node_index, get_process_nonce()} {
+      : exchange_(exchange), slice_(slice), next_bounds_filter_(exchange.bounds_filters_.begin()) {
     const QueryEnvironment& environment = slice.query.environment;
     const std::vector<NodeIndex>& participants = exchange.participants_;
     const NodeIndex hub = exchange.hub_candidates_[hash_integer(environment.query_id.session_id +
@@ -151,7 +131,7 @@ class SummaryExchange::Operator final : public PhysicalOperator {
     }
     if (result == ReceiveResult::kBlocked) return ReadResult::kBlocked;
     if (is_hub_ && summaries_.size() == exchange_.participants_.size()) {
-      send_to_peers(serialize(merged_.emplace(merge_summaries(std::move(summaries_)))));
+      send_to_peers(serialize(merged_.emplace(merge_summaries(summaries_))));
     }
     if (!merged_) throw_error(sqlstate::kProtocolViolation, "a node sent no query summary");
     publish_results(*merged_);

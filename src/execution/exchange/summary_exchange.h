@@ -31,7 +31,7 @@ class SummaryExchange {
     IntegerRange bounds = kEmptyRange;
   };
   struct CachedFilter {
-    // `content_id` is a hash of all nodes' content ids, or 0 if one of them has none.
+    // `content_id` is the fingerprint of all nodes' rows, or 0 if one of them has none.
     JoinTableCache::Key key;
     // Null unless every node has the filter for that content.
     std::shared_ptr<const KeyFilter> filter;

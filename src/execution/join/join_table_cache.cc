@@ -1,12 +1,19 @@
 #include "execution/join/join_table_cache.h"
 
+#include <random>
+
+#include "common/hash.h"
 #include "common/serialization.h"
+#include "storage/table/segment_builder.h"
 
 namespace mpp {
 namespace {
 
 constexpr size_t kMaxDimensionRowCount = size_t{4} << 20;
 constexpr size_t kEntryOverheadBytes = 4096;
+// Hashing this many row ids takes a few milliseconds of an executor thread.
+constexpr size_t kMaxFingerprintedRowCount = size_t{1} << 20;
+constexpr size_t kMaxFingerprintCount = 1 << 14;
 
 // Serializes operators, with their columns numbered in the order of appearance.
 class DefinitionWriter {
@@ -62,7 +69,53 @@ class DefinitionWriter {
   absl::flat_hash_map<ColumnId, ColumnId> new_ids_;
 };
 
+// Row ids name immutable row versions, and are the same on all replicas of a shard.
+uint64_t hash_row_ids(const ShardSnapshot& shard) {
+  uint64_t sum = 0;
+  shard.segments.visit_all_segments([&](const VisibleSegment& visible, BoundsList) {
+    if (!visible.segment) return;
+    const Vector row_ids =
+        flatten_vector(visible.segment->read_column(get_hidden_column(kRowIdColumn)));
+    const auto hash_row = [&](uint32_t position) {
+      return hash_integer(
+          make_row_locator(visible.shard_id, row_ids.get_values<RowId>()[position]));
+    };
+    for (uint32_t position = 0; position < row_ids.row_count; ++position) sum += hash_row(position);
+    if (!visible.deleted_positions) return;
+    for (const uint32_t position : *visible.deleted_positions) sum -= hash_row(position);
+  });
+  return sum;
+}
+
+// Content ids repeat on other nodes and after a restart; the result does not.
+uint64_t hash_content_id(uint64_t content_id) {
+  static const uint64_t process_nonce = [] {
+    std::random_device device;
+    return std::uniform_int_distribution<uint64_t>()(device);
+  }();
+  return hash_integer(process_nonce + content_id);
+}
+
 }  // namespace
+
+uint64_t JoinTableCache::get_fingerprint(const TableSnapshot& table) {
+  const bool is_small = table.get_totals().row_count <= kMaxFingerprintedRowCount;
+  uint64_t sum = 0;
+  for (const ShardSnapshot& shard : table.shards) {
+    std::unique_lock lock(mutex_);
+    if (!fingerprints_by_content_id_.contains(shard.content_id)) {
+      lock.unlock();
+      const uint64_t fingerprint =
+          is_small ? hash_row_ids(shard) : hash_content_id(shard.content_id);
+      lock.lock();
+      if (fingerprints_by_content_id_.size() >= kMaxFingerprintCount)
+        fingerprints_by_content_id_.clear();
+      fingerprints_by_content_id_[shard.content_id] = fingerprint;
+    }
+    sum += fingerprints_by_content_id_.at(shard.content_id);
+  }
+  return 2 * sum + 1;
+}
 
 std::optional<JoinTableCache::Key> JoinTableCache::make_key(const PlanNode& build_node,
                                                             const JoinLayout& layout,
@@ -74,8 +127,15 @@ std::optional<JoinTableCache::Key> JoinTableCache::make_key(const PlanNode& buil
   const auto table = environment.tables.find(scan->storage_id);
   if (table == environment.tables.end() || table->second->content_id == 0) return std::nullopt;
   if (table->second->get_totals().row_count > kMaxDimensionRowCount) return std::nullopt;
-  key.content_id = table->second->content_id;
-  ByteWriter(key.definition).write(std::tie(layout.build, environment.settings));
+  // Any change gives its shard a content id above all others.
+  for (const ShardSnapshot& shard : table->second->shards)
+    key.content_id = std::max(key.content_id, shard.content_id);
+  std::vector<ShardId> shard_ids;
+  for (const VisibleSegment& visible : table->second->list_segments()) {
+    if (shard_ids.empty() || shard_ids.back() != visible.shard_id)
+      shard_ids.push_back(visible.shard_id);
+  }
+  ByteWriter(key.definition).write(std::tie(shard_ids, layout.build, environment.settings));
   for (const ColumnId column_id : layout.build_columns) writer.write_column(column_id);
   return key;
 }
@@ -92,8 +152,9 @@ JoinTableCache::Key JoinTableCache::make_filter_key(const PlanNode& build_node, 
   Key key{"filter"};
   DefinitionWriter writer(key.definition);
   const auto table = environment.tables.find(writer.write_subtree(build_node)->storage_id);
-  if (table != environment.tables.end() && environment.join_table_cache != nullptr) {
-    key.content_id = table->second->content_id;
+  if (table != environment.tables.end() && environment.join_table_cache != nullptr &&
+      std::ranges::count(table->second->shards, 0, &ShardSnapshot::content_id) == 0) {
+    key.content_id = environment.join_table_cache->get_fingerprint(*table->second);
   }
   writer.write_column(column_id);
   ByteWriter(key.definition).write(std::tie(are_keys_partitioned, environment.settings));

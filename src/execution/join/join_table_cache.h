@@ -18,7 +18,8 @@ namespace mpp {
 class JoinTableCache {
  public:
   struct Key {
-    // The build side and its layout, independent of the plan's column ids.
+    // The build side and its layout, independent of the plan's column ids. For a join table it
+    // also lists the shards, so that a node keeps one table for each set of shards that it reads.
     std::string definition;
     uint64_t content_id = 0;
   };
@@ -30,8 +31,8 @@ class JoinTableCache {
 
   // Returns whether the operators of `build_node` admit a key.
   static bool is_cacheable(const PlanNode& build_node);
-  // The key of a remote filter on a build column, with the content id of this node's rows, which is
-  // 0 if it is unknown. Precondition: is_cacheable(build_node).
+  // The key of a remote filter on a build column, with the fingerprint of this node's rows as its
+  // content id, or 0 if that is unknown. Precondition: is_cacheable(build_node).
   static Key make_filter_key(const PlanNode& build_node, ColumnId column_id,
                              bool are_keys_partitioned, const QueryEnvironment& environment);
 
@@ -55,11 +56,15 @@ class JoinTableCache {
     size_t byte_count = 0;
   };
 
+  // Returns an odd number. The sum of these numbers, each less 1, over nodes that together read all
+  // shards identifies the table's rows, whichever replicas they are read from.
+  uint64_t get_fingerprint(const TableSnapshot& table);
   void add_entry(Entry new_entry);
 
   const size_t limit_bytes_;
   std::mutex mutex_;
   size_t byte_count_ = 0;
+  absl::flat_hash_map<uint64_t, uint64_t> fingerprints_by_content_id_;
   // Most recently used first.
   std::list<Entry> entries_;
   absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> entries_by_definition_;
