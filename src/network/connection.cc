@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/error.h"
+#include "network/send_delay.h"
 
 namespace mpp {
 namespace {
@@ -20,6 +21,8 @@ namespace {
 constexpr size_t kMaxCopiedPayloadBytes = size_t{4} << 10;
 // A control frame waits behind about this many bytes of data, plus those in the kernel.
 constexpr size_t kWriteBytes = size_t{128} << 10;
+// The kernel passes at most 64 kB to the device at once, so a longer delay would save no packet.
+constexpr size_t kMaxDelayedBytes = size_t{48} << 10;
 constexpr size_t kCiphertextBufferBytes = size_t{64} << 10;
 
 struct DeferredFlushes {
@@ -31,15 +34,16 @@ struct DeferredFlushes {
 
 thread_local DeferredFlushes deferred_flushes;
 
-void run_deferred_flushes() {
-  auto& connections = deferred_flushes.connections;
+void run_deferred_flushes() { flush_connections(deferred_flushes.connections); }
+
+}  // namespace
+
+void flush_connections(std::vector<std::weak_ptr<Connection>>& connections) {
   for (const auto& reference : connections) {
     if (const auto connection = reference.lock()) connection->flush();
   }
   connections.clear();
 }
-
-}  // namespace
 
 SendBatch::SendBatch() { ++deferred_flushes.batch_depth; }
 
@@ -136,6 +140,7 @@ void Connection::send(const FrameHeader& header, std::string payload) {
     if (queue.empty() || !queue.back().tail.empty() || queue.back().head.size() >= kWriteBytes) {
       queue.emplace_back();
     }
+    unflushed_byte_count_ += payload.size();
     append_frame_header(queue.back().head, header, payload.size());
     if (payload.size() <= kMaxCopiedPayloadBytes) {
       queue.back().head += payload;
@@ -145,6 +150,12 @@ void Connection::send(const FrameHeader& header, std::string payload) {
     send_activity_.has_sent_frame = true;
     send_activity_.has_carried_message |= header.kind != FrameKind::kHeartbeat;
     if (is_write_blocked_) return;
+    const bool has_rows_for_data_node =
+        header.kind == FrameKind::kStreamData && header.session_id == 0;
+    if (has_rows_for_data_node && unflushed_byte_count_ < kMaxDelayedBytes &&
+        SendDelay::try_delay_flush(weak_from_this())) {
+      return;
+    }
     if (!is_in_batch && deferred_flushes.event_loop == nullptr) return write_buffers();
     // Only the short delay of the io_context may be imposed on the frames of other threads.
     if (!is_in_batch && std::exchange(is_flush_scheduled_, true)) return;
@@ -184,6 +195,7 @@ void Connection::fill_write_buffers() {
 }
 
 void Connection::write_buffers() {
+  unflushed_byte_count_ = 0;
   try {
     while (true) {
       if (write_buffers_.empty()) fill_write_buffers();

@@ -79,6 +79,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Bytes whose order on the wire is fixed.
   std::deque<std::string> write_buffers_;
   size_t write_offset_ = 0;
+  // The payload bytes that were queued since the last call of write_buffers().
+  size_t unflushed_byte_count_ = 0;
   Activity send_activity_;
   bool is_flush_scheduled_ = false;
   // The io_context continues the writing, or closes the connection.
@@ -86,5 +88,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Written only by the thread of the io_context.
   bool is_closed_ = false;
 };
+
+// Flushes those of `connections` that still exist, and empties the list.
+void flush_connections(std::vector<std::weak_ptr<Connection>>& connections);
 
 }  // namespace mpp

@@ -18,6 +18,8 @@
 
 #include "network/candidate_client.h"
 
+#include "network/send_delay.h"
+
 namespace mpp {
 namespace {
 
@@ -304,6 +306,35 @@ TEST_P(MeshTest, MessageWaitsForADataNodeThatStartsLater) {
   sender.mesh->send({.destination = {0}, .payload = "early"});
   TestNode receiver(make_options(0));
   EXPECT_EQ(receiver.wait_for(&TestNode::messages)[0].payload, "early");
+}
+
+TEST_P(MeshTest, DelayedRowsLeaveWithAFlushOrWithALaterMessage) {
+  TestNode receiver(make_options(0));
+  TestNode sender(make_options(1));
+  sender.wait_for(&TestNode::connections);
+  const auto send_rows = [&](std::string payload) {
+    sender.mesh->send(
+        {.destination = {0}, .channel = Channel::kStreamData, .payload = std::move(payload)});
+  };
+  SendDelay delay;
+  SendDelay::attach_thread(&delay);
+  delay.set_max_delay(std::chrono::hours(1));
+
+  send_rows("first");
+  EXPECT_TRUE(delay.has_frames());
+  sender.mesh->send({.destination = {0}, .payload = "control"});
+  EXPECT_THAT(receiver.wait_for(&TestNode::messages, 2),
+              testing::Contains(testing::Field(&Message::payload, "first")));
+
+  send_rows("second");
+  delay.set_max_delay({});
+  EXPECT_EQ(receiver.wait_for(&TestNode::messages, 3)[2].payload, "second");
+
+  delay.set_max_delay(std::chrono::hours(1));
+  send_rows(std::string(100'000, 'x'));
+  EXPECT_FALSE(delay.has_frames());
+  EXPECT_EQ(receiver.wait_for(&TestNode::messages, 4)[3].payload.size(), 100'000U);
+  SendDelay::attach_thread(nullptr);
 }
 
 TEST_P(MeshTest, MessageToAnAbsentDataNodeIsReportedAsLost) {
