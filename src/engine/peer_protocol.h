@@ -24,7 +24,7 @@ struct InsertedSegment {
   std::string dead_positions;
 };
 
-// Replicas merge their segments independently, so deleted rows are named by their row ids.
+// Replicas merge their small segments independently, so deleted rows are named by their row ids.
 struct TableWriteSet {
   StorageId storage_id = 0;
   std::vector<InsertedSegment> inserted_segments;
@@ -71,6 +71,24 @@ struct ReadSegmentBytes {
 struct ReadSegmentBytesReply {
   // nullopt if a merge, cleanup or an abort has removed the segment.
   std::optional<std::string> bytes;
+};
+
+// A position among the segment ids of one run of a node.
+struct SegmentListCursor {
+  uint64_t incarnation = 0;
+  RecordId next_segment_id = 0;
+};
+
+// Follower to leader. Lists the committed segments from the cursor on that are too large for a
+// small merge.
+struct ListLargeSegments {
+  ShardReplica replica;
+  SegmentListCursor cursor;
+};
+
+struct ListLargeSegmentsReply {
+  std::vector<std::pair<StorageId, SegmentReference>> segments;
+  SegmentListCursor cursor;
 };
 
 struct GetReplicaManifest {

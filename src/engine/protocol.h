@@ -35,7 +35,8 @@ using ControlBody =
                  UpgradeStorages, ReplicaBuildReply, DropReplica,
                  // peer_protocol.h
                  ShardWriteSet, OfferSegment, ProbeWriteSets, WriteSetsSent, ReadSegmentBytes,
-                 ReadSegmentBytesReply, GetReplicaManifest, ReplicaManifest>;
+                 ReadSegmentBytesReply, ListLargeSegments, ListLargeSegmentsReply,
+                 GetReplicaManifest, ReplicaManifest>;
 
 // The payload of every Channel::kControl message. A node applies the requests of one transaction in
 // the order of their arrival.

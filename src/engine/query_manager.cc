@@ -30,9 +30,11 @@ struct QueryDependencies {
 // Returns the replicas that `scan` reads on the node.
 std::vector<ShardReplica> list_read_replicas(const QueryPlan& plan, const ScanOperator& scan,
                                              NodeIndex node_index) {
-  // With the replicated shard: {{kReplicatedShardId, plan.replicated_replica_ids[node_index] or
-  // 0}}.
-  if (scan.is_replicated) return {};
+  if (scan.is_replicated) {
+    // The store refuses replica id 0.
+    const std::vector<ReplicaId>& ids = plan.replicated_replica_ids;
+    return {{kReplicatedShardId, node_index < ids.size() ? ids[node_index] : 0}};
+  }
   std::vector<ShardReplica> replicas;
   for (const ShardRoute& route : plan.shards) {
     if (route.node_index == node_index) replicas.push_back(route.replica);

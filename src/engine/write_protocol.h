@@ -27,10 +27,6 @@ struct WriteRows {
   std::string rows;
   // Empty, or per row the origin of the version that it replaces (kInvalidRowId for a new row).
   std::vector<RowId> origins;
-  // Replicated tables: node 0 numbers the rows in order and checks the keys; the other nodes are
-  // then sent its first_row_id, and check nothing.
-  bool is_replicated = false;
-  RowId first_row_id = kInvalidRowId;
 };
 
 // Adds new rows to the command's buffer for the shard, from which the node builds large segments.

@@ -30,14 +30,14 @@ inline constexpr ColumnNumber kOriginColumn = -2;
 inline constexpr ColumnNumber kRowLocatorColumn = -3;
 
 using RowId = int64_t;
-inline constexpr int kRowIdBits = 37;
+// A shard of a table can use 350,000 row ids per second for 100 years.
+inline constexpr int kRowIdBits = 63 - kShardIdBits;
 inline constexpr RowId kInvalidRowId = 0;
 
 constexpr int64_t make_row_locator(ShardId shard_id, RowId row_id) {
   return (int64_t{shard_id} << kRowIdBits) | row_id;
 }
 
-constexpr NodeIndex get_locator_node(int64_t row_locator) { return row_locator >> kRowIdBits; }
 constexpr ShardId get_locator_shard(int64_t row_locator) { return row_locator >> kRowIdBits; }
 constexpr RowId get_locator_row_id(int64_t row_locator) {
   return row_locator & ((int64_t{1} << kRowIdBits) - 1);

@@ -62,6 +62,7 @@ std::optional<std::string> PeerClient::fetch_segment(NodeIndex node_index,
 bool PeerClient::handle_reply(NodeIndex node_index, ControlMessage& message) {
   if (!std::holds_alternative<ErrorInfo>(message.body) &&
       !std::holds_alternative<ReadSegmentBytesReply>(message.body) &&
+      !std::holds_alternative<ListLargeSegmentsReply>(message.body) &&
       !std::holds_alternative<ReplicaManifest>(message.body)) {
     return false;
   }

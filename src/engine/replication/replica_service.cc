@@ -5,6 +5,7 @@
 
 #include "common/fault_point.h"
 #include "common/thread.h"
+#include "engine/replication/merge_follower.h"
 #include "engine/replication/replica_manifest.h"
 
 namespace mpp {
@@ -19,14 +20,6 @@ std::set<std::string> list_damaged_file_names(const SegmentFiles& files) {
   std::set<std::string> file_names;
   for (const auto& damaged : files.list_damaged_files()) file_names.insert(damaged.file_name);
   return file_names;
-}
-
-// Requires the store's lock.
-template <typename Visit>
-void visit_segments(NodeStore& store, ShardReplica replica, Visit visit) {
-  for (const auto& [table_id, table] : store.get_tables(replica)) {
-    for (const auto& [segment_id, segment] : table.get_segments()) visit(segment.stored);
-  }
 }
 
 }  // namespace
@@ -59,10 +52,10 @@ void ReplicaService::handle(const Requester& requester, ListReplicas /*request*/
     const NodeStore::Lock lock = store_.acquire_lock();
     for (const auto& [replica, is_complete] : store_.list_replicas()) {
       ReplicaStatus status{replica, is_complete};
-      visit_segments(store_, replica, [&](const auto& stored) {
+      for (const auto& stored : store_.list_segments(replica)) {
         status.byte_count += stored->metadata.byte_count;
         status.is_damaged |= damaged_names.contains(stored->metadata.file_name);
-      });
+      }
       reply.replicas.push_back(status);
     }
     return reply;
@@ -93,6 +86,11 @@ void ReplicaService::handle(const Requester& requester, GetReplicaManifest reque
     return encode_manifest(export_replica(requester, request.replica, request.is_last_round),
                            request.is_last_round, environment_.exporter);
   });
+}
+
+void ReplicaService::handle(const Requester& requester, ListLargeSegments request) {
+  submit(source_threads_, requester,
+         [this, request] { return list_large_segments(store_, environment_.exporter, request); });
 }
 
 ReplicaImage ReplicaService::export_replica(const Requester& requester, ShardReplica replica,
@@ -139,8 +137,7 @@ std::map<std::string, std::shared_ptr<const StoredSegment>> ReplicaService::list
   std::vector<std::shared_ptr<const StoredSegment>> segments;
   NodeStore::Lock lock = store_.acquire_lock();
   for (const ReplicaRecord& record : store_.list_replicas()) {
-    if (record.replica.shard_id != shard_id) continue;
-    visit_segments(store_, record.replica, [&](const auto& stored) { segments.push_back(stored); });
+    if (record.replica.shard_id == shard_id) segments = store_.list_segments(record.replica);
   }
   lock.unlock();
   const std::set<std::string> damaged_names = list_damaged_file_names(environment_.files);
@@ -173,17 +170,17 @@ void ReplicaService::copy_replica(const Requester& requester, const CopyReplica&
         local != reusable.end() && (!request.verifies_local_files || is_intact(*local->second))) {
       return local->second;
     }
-    std::optional<std::string> bytes = peers.fetch_segment(source_node, reference);
-    if (!bytes) return nullptr;
-    byte_count += bytes->size();
-    return environment_.builder.import_segment(reference.metadata, std::move(*bytes));
+    auto stored = environment_.fetch_segment(source_node, reference);
+    if (stored) byte_count += stored->metadata.byte_count;
+    return stored;
   };
   const auto import_segment =
       [&](const SegmentReference& reference) -> std::shared_ptr<const StoredSegment> {
     if (!reference.bytes.empty()) return obtain_segment(reference);
     const auto entry = staging_.get_or_make_entry(request.replica, reference.content_key, [&] {
       const auto stored = obtain_segment(reference);
-      return stored ? std::make_shared<const SegmentParts>(SegmentParts{{stored}}) : nullptr;
+      return stored ? std::make_shared<const SegmentParts>(1, SegmentRows{stored, PositionSet()})
+                    : nullptr;
     });
     if (!entry) return nullptr;
     // Equal bytes in two tables may come with different designs.

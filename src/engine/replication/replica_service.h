@@ -25,6 +25,7 @@ class ReplicaService {
   void handle(const Requester& requester, DropReplica request);
   void handle(const Requester& requester, GetReplicaManifest request);
   void handle(const Requester& requester, ReadSegmentBytes request);
+  void handle(const Requester& requester, ListLargeSegments request);
 
   void discard_idle_builds() { staging_.discard_idle_builds(); }
   // Precondition: the PeerClient has stopped, and the connection to the coordinator has ended.

@@ -9,8 +9,15 @@
 
 namespace mpp {
 
-// The parts of a node that VoteService and ReplicaService use.
+// The parts of a node that the services of this directory use.
 struct ReplicationEnvironment {
+  // Returns a local copy of another node's segment, or null if that node has removed the segment.
+  [[nodiscard]] std::shared_ptr<const StoredSegment> fetch_segment(
+      NodeIndex source_node, const SegmentReference& reference) const {
+    std::optional<std::string> bytes = peers.fetch_segment(source_node, reference);
+    return bytes ? builder.import_segment(reference.metadata, std::move(*bytes)) : nullptr;
+  }
+
   NodeIndex node_index;
   NodeStore& store;
   const SegmentFiles& files;
@@ -21,7 +28,7 @@ struct ReplicationEnvironment {
   std::chrono::milliseconds peer_timeout;
   // Sends RequestOutcomes.
   std::function<void(std::vector<Gxid>)> request_outcomes;
-  // The latest AnnounceShardMap.
+  // The latest AnnounceShardMap. Before the first, it has no shards and no replicas.
   std::atomic<std::shared_ptr<const ShardMap>> announced_map = std::make_shared<const ShardMap>();
 };
 

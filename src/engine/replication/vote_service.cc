@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/fault_point.h"
+#include "common/log.h"
 
 namespace mpp {
 namespace {
@@ -148,17 +149,10 @@ std::shared_ptr<const StoredSegment> VoteService::import_segment(
     }
   }
   std::shared_ptr<const StoredSegment> stored = offered.valid() ? offered.get() : nullptr;
-  if (!stored) stored = fetch_segment(leader_node, reference);
+  if (!stored) stored = environment_.fetch_segment(leader_node, reference);
   // The leader keeps the segments of a write set until it settles the transaction.
   if (!stored) throw make_ended_error(gxid);
   return stored;
-}
-
-std::shared_ptr<const StoredSegment> VoteService::fetch_segment(NodeIndex leader_node,
-                                                                const SegmentReference& reference) {
-  std::optional<std::string> bytes = environment_.peers.fetch_segment(leader_node, reference);
-  return bytes ? environment_.builder.import_segment(reference.metadata, std::move(*bytes))
-               : nullptr;
 }
 
 void VoteService::offer_file(Gxid gxid, ShardId shard_id,
@@ -185,7 +179,8 @@ void VoteService::handle(const Requester& requester, OfferSegment offer) {
                             offer = std::move(offer), result = std::move(result)]() mutable {
     try {
       const bool is_needed = std::ranges::binary_search(list_transactions(), offer.gxid);
-      result.set_value(is_needed ? fetch_segment(leader_node, offer.segment) : nullptr);
+      result.set_value(is_needed ? environment_.fetch_segment(leader_node, offer.segment)
+                                 : nullptr);
     } catch (...) {
       // If the write set names the file, the transfer is repeated and its error is reported.
       result.set_value(nullptr);
@@ -209,6 +204,10 @@ void VoteService::update_transaction(Gxid gxid, absl::FunctionRef<void(Transacti
 }
 
 void VoteService::cast_vote(const PendingVote& vote, std::vector<ReplicaFailure> failures) {
+  for (const auto& [shard_id, error] : failures) {
+    write_log(fmt::format("the vote for transaction {} excludes shard {}: {}",
+                          vote.transaction.gxid, shard_id, error.message));
+  }
   environment_.replies.serve_request(vote.requester, [&] {
     NodeStore& store = environment_.store;
     NodeStore::Lock lock = store.acquire_lock();

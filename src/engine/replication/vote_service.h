@@ -61,9 +61,6 @@ class VoteService {
   void receive_write_set(NodeIndex leader_node, const ShardWriteSet& write_set);
   std::shared_ptr<const StoredSegment> import_segment(Gxid gxid, NodeIndex leader_node,
                                                       const SegmentReference& reference);
-  // Returns null if the leader has removed the segment.
-  std::shared_ptr<const StoredSegment> fetch_segment(NodeIndex leader_node,
-                                                     const SegmentReference& reference);
   // Calls `update` under the mutex unless the transaction is unknown, and then votes if it can.
   void update_transaction(Gxid gxid, absl::FunctionRef<void(Transaction&)> update);
   void cast_vote(const PendingVote& vote, std::vector<ReplicaFailure> failures);

@@ -144,8 +144,11 @@ TEST_F(VoteServiceTest, DelayedWriteSetIsNotAppliedToAReaddedReplica) {
   follower.deliver_messages(delayed);
   const uint64_t vote =
       follower.send_request(PrepareTransaction{{transaction.gxid}, {}, {{kTestReplica, 0}}});
-  EXPECT_TRUE(is_replica_refusal(await_follower_vote(vote).at(0).error));
-  follower.settle(transaction, true);
+  // The copy has settled the transaction, and the write set names another replica id.
+  EXPECT_EQ(get_sqlstate([&] { await_follower_vote(vote); }), sqlstate::kTransactionRollback);
+  follower.restart();
+  follower.deliver_messages(delayed);
+  EXPECT_EQ(follower.get_size().segment_count, 1);
   expect_same_rows(follower, take_snapshot());
 }
 

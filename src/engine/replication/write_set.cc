@@ -58,7 +58,7 @@ std::vector<LedShardWrites> collect_led_writes(NodeStore& store,
     if (!shard.followers.empty())
       writes.push_back({shard, store.export_writes(gxid, shard.replica)});
   }
-  if (!unlisted.empty() && !request.led_shards.empty()) {
+  if (!unlisted.empty()) {
     throw_error(sqlstate::kProtocolViolation,
                 "transaction {} has written shard {}, but its commit omits it", gxid,
                 unlisted.begin()->shard_id);

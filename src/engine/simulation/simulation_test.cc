@@ -9,6 +9,7 @@
 
 #include <cstdlib>
 
+#include "engine/replication/segment_adoption.h"
 #include "engine/replication/write_set.h"
 #include "engine/simulation/test_coordinator.h"
 #include "engine/store/row_locker.h"
@@ -84,6 +85,7 @@ class Simulation {
     if (choice < 910) return publish_snapshots(node_index);
     if (choice < 925) return node.get_store().clean_up();
     if (choice < 935) return start_merges(node_index, draw(4) == 0);
+    if (choice < 942) return adopt_segment();
     if (choice < 960) return static_cast<void>(node.install_merge());
     if (choice < 980) return run_controllers(node_index);
     if (choice < 991) return get_primary().connect_node(node_index);
@@ -245,6 +247,21 @@ class Simulation {
     if (is_forced) policy.forced_design = get_segment_design(schema_);
     for (const TableId table_id : get_store(node_index).list_table_ids()) {
       cluster_.nodes[node_index].start_merge(table_id, policy);
+    }
+  }
+
+  // The target is any replica, since a node may have an outdated map.
+  void adopt_segment() {
+    const Shard& shard = get_primary().map.get_shard_for_hash(hash_account_id(draw(kAccountCount)));
+    const Table* source =
+        get_store(shard.get_leader_node()).find_table({shard.get_leader_replica(), kStorageId});
+    const auto image = source == nullptr ? std::nullopt : source->export_image();
+    if (!image || image->segments.empty()) return;
+    NodeProcess& target = get_process(draw(kSimulatedNodeCount));
+    for (const TableId table_id : target.store.list_table_ids()) {
+      if (table_id.replica.shard_id != shard.id) continue;
+      try_adopt_segments(target.store, target.builder, table_id,
+                         {&image->segments[draw(image->segments.size())].stored, 1});
     }
   }
 

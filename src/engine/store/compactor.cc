@@ -19,8 +19,12 @@ void log_failure(std::string_view action) {
 
 }  // namespace
 
-Compactor::Compactor(NodeStore& store, const SegmentBuilder& builder, uint64_t max_merge_bytes)
-    : store_(store), builder_(builder), max_merge_bytes_(max_merge_bytes) {}
+Compactor::Compactor(NodeStore& store, const SegmentBuilder& builder, uint64_t max_merge_bytes,
+                     std::function<bool(ShardId)> may_run_large_merges)
+    : store_(store),
+      builder_(builder),
+      max_merge_bytes_(max_merge_bytes),
+      may_run_large_merges_(std::move(may_run_large_merges)) {}
 
 void Compactor::note_change() {
   if (++change_count_ % kChangesPerMergeCheck != 0 || is_small_merge_queued_.exchange(true)) return;
@@ -101,6 +105,9 @@ void Compactor::clean_up() {
 }
 
 bool Compactor::merge_once(TableId table_id, const MergePolicy& policy) {
+  if (policy.size == MergeSize::kLarge && !policy.forced_design &&
+      !may_run_large_merges_(table_id.replica.shard_id))
+    return false;
   NodeStore::Lock lock = store_.acquire_lock();
   Table* table = store_.find_table(table_id);
   if (table == nullptr || is_stopped_) return false;

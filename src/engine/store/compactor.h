@@ -13,7 +13,9 @@ namespace mpp {
 // Runs cleanup and merges in the background. Thread-safe.
 class Compactor {
  public:
-  Compactor(NodeStore& store, const SegmentBuilder& builder, uint64_t max_merge_bytes);
+  // Large merges run only in the shards for which `may_run_large_merges` holds, except in VACUUM.
+  Compactor(NodeStore& store, const SegmentBuilder& builder, uint64_t max_merge_bytes,
+            std::function<bool(ShardId)> may_run_large_merges);
 
   // Call after each write or commit; every few calls start the merges of small segments.
   void note_change();
@@ -39,6 +41,7 @@ class Compactor {
   NodeStore& store_;
   const SegmentBuilder& builder_;
   const uint64_t max_merge_bytes_;
+  const std::function<bool(ShardId)> may_run_large_merges_;
   std::atomic<uint64_t> change_count_ = 0;
   std::atomic<bool> is_small_merge_queued_ = false;
   std::atomic<bool> is_cleanup_queued_ = false;

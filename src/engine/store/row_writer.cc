@@ -52,16 +52,13 @@ WriteRowsReply RowWriter::write_rows(const WriteRows& request) {
   if (rows.row_count > 0) rows = add_origins(request.schema, std::move(rows), request.origins);
   admit_write(environment_, request.transaction, table_id, rows);
 
-  const bool is_relayed = request.is_replicated && environment_.node_index != 0;
-  RowDeleter deleter(environment_.store, request.transaction, table_id,
-                     is_relayed ? RowDeleter::Role::kFollower : RowDeleter::Role::kLeader);
+  RowDeleter deleter(environment_.store, request.transaction, table_id, RowDeleter::Role::kLeader);
   Gxid blocking_gxid = deleter.delete_rows(request.deleted_row_ids, false);
   if (blocking_gxid == kInvalidGxid)
     blocking_gxid = deleter.delete_rows(request.moved_row_ids, true);
   if (blocking_gxid != kInvalidGxid || rows.row_count == 0) return {.blocking_gxid = blocking_gxid};
 
-  SegmentInsertion insertion(environment_, {request.transaction, request.replica, request.schema},
-                             request.first_row_id);
+  SegmentInsertion insertion(environment_, {request.transaction, request.replica, request.schema});
   insertion.build(std::move(rows), SegmentInsertion::Numbering::kInputOrder);
   // A buffered row may take the key of a row that this request has deleted.
   if (buffers_.empty()) insertion.inherit_keys(deleter.get_replaced_rows());

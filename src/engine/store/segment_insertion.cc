@@ -30,26 +30,29 @@ void SegmentInsertion::build(CompactRows compact_rows) {
   build_segments(std::move(rows), Numbering::kStoredOrder);
 }
 
+void SegmentInsertion::collect_keys(const NumberedRows& rows) {
+  for (const UniqueKey& key : target_.schema.unique_keys) {
+    std::vector<Vector> key_columns;
+    for (const ColumnNumber column_number : key.columns) {
+      if (const Vector* column = rows.find_column(column_number)) key_columns.push_back(*column);
+    }
+    const UniqueKeySet& key_set =
+        key_sets_.emplace_back(target_.schema, key, std::move(key_columns));
+    if (!key_set.get_duplicates().empty()) {
+      duplicate_key_ = {key.key_id, key_set.get_key_values(key_set.get_duplicates().front().first)};
+      return;
+    }
+  }
+}
+
 void SegmentInsertion::build_segments(NumberedRows rows, Numbering numbering) {
   for (const ColumnSchema& column : target_.schema.columns)
     rows.column_numbers.push_back(column.column_number);
   rows.column_numbers.push_back(kOriginColumn);
   const uint32_t row_count = rows.batch.row_count;
-  if (first_row_id_ == kInvalidRowId) {
-    for (const UniqueKey& key : target_.schema.unique_keys) {
-      if (target_.are_keys_unchanged) break;
-      std::vector<Vector> key_columns;
-      for (const ColumnNumber column_number : key.columns) {
-        if (const Vector* column = rows.find_column(column_number)) key_columns.push_back(*column);
-      }
-      const UniqueKeySet& key_set =
-          key_sets_.emplace_back(target_.schema, key, std::move(key_columns));
-      if (!key_set.get_duplicates().empty()) {
-        duplicate_key_ = {key.key_id,
-                          key_set.get_key_values(key_set.get_duplicates().front().first)};
-        return;
-      }
-    }
+  if (!target_.are_keys_unchanged) collect_keys(rows);
+  if (duplicate_key_) return;
+  {
     NodeStore& store = environment_.store;
     const NodeStore::Lock lock = store.acquire_lock();
     first_row_id_ =

@@ -22,9 +22,8 @@ class SegmentInsertion {
     kStoredOrder,
   };
 
-  SegmentInsertion(const WriteEnvironment& environment, InsertionTarget target,
-                   RowId first_row_id = kInvalidRowId)
-      : environment_(environment), target_(std::move(target)), first_row_id_(first_row_id) {}
+  SegmentInsertion(const WriteEnvironment& environment, InsertionTarget target)
+      : environment_(environment), target_(std::move(target)) {}
 
   // `batch` has the schema's columns and then the origins, and is not empty.
   void build(Batch batch, Numbering numbering);
@@ -37,11 +36,13 @@ class SegmentInsertion {
   WriteRowsReply install();
 
  private:
+  // Also sets duplicate_key_ if two of the rows have the same key.
+  void collect_keys(const NumberedRows& rows);
   void build_segments(NumberedRows rows, Numbering numbering);
 
   const WriteEnvironment& environment_;
   const InsertionTarget target_;
-  RowId first_row_id_;
+  RowId first_row_id_ = kInvalidRowId;
   std::vector<UniqueKeySet> key_sets_;
   std::optional<DuplicateKey> duplicate_key_;
   std::vector<std::shared_ptr<const StoredSegment>> segments_;

@@ -59,7 +59,8 @@ StoreService::StoreService(const EngineOptions& options, DurableStore& durable_s
                          [this](WorkerPool::Task task) { build_threads_.submit(std::move(task)); },
                          std::bind_front(&VoteService::offer_file, &votes_)},
       build_threads_("mpp-build", options.queries.thread_count),
-      compactor_(store_, builder_, options.write_buffer_bytes),
+      compactor_(store_, builder_, options.write_buffer_bytes,
+                 std::bind_front(&MergeFollower::may_run_large_merges, &merge_follower_)),
       directory_builder_(store_, files_, options.key_file_directory),
       transactions_(write_environment_, options.queries.thread_count),
       rows_(write_environment_, transactions_, captures_, compactor_, replies_),
@@ -87,6 +88,7 @@ void StoreService::stop() {
   transactions_.stop();
   votes_.stop();
   replicas_.stop();
+  merge_follower_.stop();
   compactor_.stop();
   directory_builder_.stop();
 }
@@ -97,14 +99,6 @@ void StoreService::handle_request(Address source, ControlMessage request) {
   const Requester requester = replies_.make_requester(source, request.request_id);
   const auto dispatch = [&]<typename Body>(Body& body) {
     if constexpr (!kIsServedBeforeActivation<Body>) replies_.check_is_active();
-    if constexpr (requires {
-                    body.transaction;
-                    body.replica;
-                  })
-      apply_default_replica(body.replica);
-    if constexpr (std::is_same_v<Body, DropStorages>) {
-      if (body.replicas.empty()) apply_default_replica(body.replicas.emplace_back());
-    }
     if constexpr (requires { this->handle(requester, std::move(body)); }) {
       this->handle(requester, std::move(body));
     } else if constexpr (requires { rows_.handle(requester, std::move(body)); }) {
@@ -119,10 +113,6 @@ void StoreService::handle_request(Address source, ControlMessage request) {
     }
   };
   replies_.serve_request(requester, [&] { std::visit(dispatch, request.body); });
-}
-
-void StoreService::apply_default_replica(ShardReplica& replica) const {
-  if (replica == ShardReplica{}) replica = {write_environment_.node_index, kInitialReplicaId};
 }
 
 void StoreService::handle_peer_disconnect(NodeIndex node_index, const std::string& reason) {
@@ -144,12 +134,6 @@ void StoreService::handle_coordinator_disconnect() {
 
 void StoreService::capture_tables(const TransactionContext& transaction,
                                   std::vector<TableRead> reads, CaptureQueue::Callback done) {
-  for (TableRead& read : reads) {
-    if (!read.replicas.empty()) continue;
-    const NodeStore::Lock lock = store_.acquire_lock();
-    for (const ReplicaRecord& record : store_.list_replicas())
-      read.replicas.push_back(record.replica);
-  }
   try {
     replies_.check_is_active();
   } catch (const Error& error) {
@@ -165,13 +149,11 @@ void StoreService::capture_tables(const TransactionContext& transaction,
 
 void StoreService::buffer_rows(const WriteOperator& write, BufferedRows rows,
                                BufferRowsCallback done) {
-  apply_default_replica(rows.replica);
   rows_.buffer_rows(write, std::move(rows), std::move(done));
 }
 
 void StoreService::claim_rows(const ClaimOperator& claim, ShardReplica replica,
                               std::span<RowClaim> claims) {
-  apply_default_replica(replica);
   rows_.claim_rows(claim, replica, claims);
 }
 
@@ -239,6 +221,7 @@ void StoreService::handle(const Requester& requester, const SynchronizeNode& req
   discard_ended_buffers();
   votes_.forget_ended_transactions();
   replicas_.discard_idle_builds();
+  merge_follower_.start_poll();
   compactor_.start_maintenance();
 }
 

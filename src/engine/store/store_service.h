@@ -8,6 +8,7 @@
 
 #include "engine/engine.h"
 #include "engine/protocol.h"
+#include "engine/replication/merge_follower.h"
 #include "engine/replication/replica_service.h"
 #include "engine/replication/vote_service.h"
 #include "engine/store/key_directory_builder.h"
@@ -59,7 +60,6 @@ class StoreService {
   void handle(const Requester& requester, const GetRetainedBytes& request);
 
   void request_outcomes(std::vector<Gxid> gxids);
-  void apply_default_replica(ShardReplica& replica) const;
   void discard_ended_buffers();
 
   Transport& transport_;
@@ -82,6 +82,7 @@ class StoreService {
   ReplicationEnvironment replication_environment_;
   VoteService votes_;
   ReplicaService replicas_;
+  MergeFollower merge_follower_{replication_environment_};
   // Until ConfigureReplication, a report would describe a synchronized mirror as not caught up.
   std::atomic<bool> is_replication_configured_ = false;
 };

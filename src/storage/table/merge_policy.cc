@@ -34,10 +34,6 @@ struct Candidate {
   uint64_t byte_count;
 };
 
-bool is_small(uint64_t row_count, uint64_t byte_count) {
-  return row_count <= kMaxSmallMergeRowCount && byte_count <= kMaxSmallMergeByteCount;
-}
-
 bool has_many_dead_rows(const TableSegment& segment) {
   return uint64_t{segment.versions.get_dead_count()} * kDeadRowRatio >=
          segment.stored->metadata.row_count;
@@ -48,7 +44,8 @@ bool needs_rewrite(const Candidate& candidate, const MergePolicy& policy) {
   const uint64_t dead_count = metadata.row_count - candidate.row_count;
   if (policy.forced_design) return dead_count > 0 || metadata.design != *policy.forced_design;
   return has_many_dead_rows(*candidate.segment) &&
-         is_small(candidate.row_count, candidate.byte_count) == (policy.size == MergeSize::kSmall);
+         is_small_merge(candidate.row_count, candidate.byte_count) ==
+             (policy.size == MergeSize::kSmall);
 }
 
 bool is_mergeable(const Candidate& candidate, const MergePolicy& policy) {
@@ -58,7 +55,7 @@ bool is_mergeable(const Candidate& candidate, const MergePolicy& policy) {
   }
   // Rows that only old snapshots see will die together, and their segment is then just unlinked.
   const TableSegment& segment = *candidate.segment;
-  return is_small(candidate.row_count, candidate.byte_count) ||
+  return is_small_merge(candidate.row_count, candidate.byte_count) ||
          segment.versions.get_deleted_count() <= segment.stored->metadata.row_count / 2;
 }
 
@@ -76,7 +73,7 @@ std::span<const Candidate> choose_run(std::span<const Candidate> candidates,
           candidates[end].row_count <= row_count + input_count * kSegmentOverheadRowCount;
       row_count += candidates[end].row_count;
       byte_count += candidates[end].byte_count;
-      const bool is_small_run = is_small(row_count, byte_count);
+      const bool is_small_run = is_small_merge(row_count, byte_count);
       if (row_count > kMaxSegmentRowCount || byte_count > policy.max_byte_count ||
           (policy.size == MergeSize::kSmall && !is_small_run)) {
         break;
@@ -116,7 +113,7 @@ bool are_ranges_similar(IntegerRange left, IntegerRange right) {
 }
 
 bool is_overlap_candidate(const Candidate& candidate, const MergePolicy& policy) {
-  return !is_small(candidate.row_count, candidate.byte_count) &&
+  return !is_small_merge(candidate.row_count, candidate.byte_count) &&
          candidate.row_count < kMaxSegmentRowCount / 4 * 3 &&
          candidate.byte_count < policy.max_byte_count / 4 * 3 &&
          candidate.segment->versions.get_owner() == kInvalidGxid &&
@@ -185,6 +182,10 @@ MergePlan reserve_inputs(const Table& table, std::span<const Candidate> candidat
 }
 
 }  // namespace
+
+bool is_small_merge(uint64_t row_count, uint64_t byte_count) {
+  return row_count <= kMaxSmallMergeRowCount && byte_count <= kMaxSmallMergeByteCount;
+}
 
 std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy) {
   // Merging only equal column sets needs no knowledge of which DDL has committed.

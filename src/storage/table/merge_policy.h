@@ -11,6 +11,9 @@ namespace mpp {
 // Small merges must not wait behind large ones, so each size has its own thread.
 enum class MergeSize { kSmall, kLarge };
 
+// Returns whether a merge of that many rows and decoded bytes has MergeSize::kSmall.
+bool is_small_merge(uint64_t row_count, uint64_t byte_count);
+
 struct MergePolicy {
   MergeSize size = MergeSize::kSmall;
   // Segments of similar size are merged when there are this many.

@@ -112,7 +112,12 @@ Table& NodeStore::open_table(const TransactionContext& transaction, TableId tabl
   observe_transaction(transaction);
   check_replica(table_id.replica);
   participant_.admit_write(transaction, coverage_.floor);
-  writers_[transaction.gxid].table_ids.insert(table_id);
+  Writer& writer = writers_[transaction.gxid];
+  if (writer.exported_replicas.contains(table_id.replica)) {
+    throw_error(sqlstate::kTransactionRollback, "transaction {} has already sent its write set",
+                transaction.gxid);
+  }
+  writer.table_ids.insert(table_id);
   Table& table = get_or_create_table(table_id);
   table.add_writer(transaction.gxid);
   written_table_ids_.insert(table_id);
@@ -137,6 +142,7 @@ std::vector<TableWrites> NodeStore::export_writes(Gxid gxid, ShardReplica replic
   const auto entry = writers_.find(gxid);
   if (entry == writers_.end()) return tables;
   Writer& writer = entry->second;
+  writer.exported_replicas.insert(replica);
   for (const TableId table_id : writer.table_ids) {
     Table* table = table_id.replica == replica ? find_table(table_id) : nullptr;
     if (table == nullptr) continue;

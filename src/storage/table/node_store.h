@@ -42,6 +42,8 @@ class NodeStore {
   // As check_replica(), and also throws if an earlier call for the replica had a higher epoch.
   void check_leader_epoch(ShardReplica replica, uint32_t leader_epoch);
   [[nodiscard]] std::vector<ReplicaRecord> list_replicas() const;
+  [[nodiscard]] std::vector<std::shared_ptr<const StoredSegment>> list_segments(
+      ShardReplica replica);
   // Returns the prepared transactions that have written to the replica.
   [[nodiscard]] std::vector<Gxid> find_prepared_writers(ShardReplica replica) const;
   // Returns the changes of the transactions that this node has settled as committed.
@@ -71,6 +73,7 @@ class NodeStore {
 
   // Returns the replicas in which the undecided transaction has written, locked or dropped.
   [[nodiscard]] std::set<ShardReplica> list_written_replicas(Gxid gxid) const;
+  // The transaction can then no longer write to the replica, since the followers would miss that.
   [[nodiscard]] std::vector<TableWrites> export_writes(Gxid gxid, ShardReplica replica);
   // Votes yes or throws. The vote counts once the current changes are flushed.
   void prepare(const TransactionContext& transaction, int64_t prepared_at);
@@ -132,6 +135,7 @@ class NodeStore {
     std::set<TableId> table_ids;
     // Each with the subtransaction that dropped it.
     std::multimap<TableId, uint32_t> drops;
+    std::set<ShardReplica> exported_replicas;
     // Keeps the exported segments available to the followers, even if a merge replaces them.
     std::vector<std::shared_ptr<const StoredSegment>> exported_segments;
     RecordId record_id = kInvalidRecordId;

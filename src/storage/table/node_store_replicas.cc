@@ -53,6 +53,15 @@ std::vector<ReplicaRecord> NodeStore::list_replicas() const {
   return records;
 }
 
+std::vector<std::shared_ptr<const StoredSegment>> NodeStore::list_segments(ShardReplica replica) {
+  std::vector<std::shared_ptr<const StoredSegment>> segments;
+  for (const auto& [table_id, table] : get_tables(replica)) {
+    for (const auto& [segment_id, segment] : table.get_segments())
+      segments.push_back(segment.stored);
+  }
+  return segments;
+}
+
 std::vector<Gxid> NodeStore::find_prepared_writers(ShardReplica replica) const {
   std::vector<Gxid> gxids;
   for (const auto& [gxid, writer] : writers_) {

@@ -228,9 +228,12 @@ void Table::clean_up(VisibilityClassifier& classifier) {
 }
 
 bool Table::install_merged_segments(std::span<const MergedSegment> outputs) {
-  const std::vector<MergedSegment::Input>& inputs = outputs.front().inputs;
-  const auto is_present = [&](const auto& input) { return segments_.contains(input.segment_id); };
-  if (!std::ranges::all_of(inputs, is_present)) return false;
+  std::set<SegmentId> input_ids;
+  for (const MergedSegment& output : outputs) {
+    for (const MergedSegment::Input& input : output.inputs) input_ids.insert(input.segment_id);
+  }
+  if (!std::ranges::all_of(input_ids, [&](SegmentId id) { return segments_.contains(id); }))
+    return false;
 
   std::vector<TableSegment> new_segments;
   RowId max_output_row_id = kInvalidRowId;
@@ -239,18 +242,20 @@ bool Table::install_merged_segments(std::span<const MergedSegment> outputs) {
     for (const MergedSegment::Input& input : output.inputs) {
       versions.absorb(segments_.at(input.segment_id).versions, input.new_positions);
     }
+    if (!output.dead_positions.isEmpty())
+      versions.add_deletions({{kFrozenGxid, output.dead_positions}}, {});
     max_output_row_id = std::max(max_output_row_id, output.stored->metadata.max_row_id);
   }
   bool needs_records = false;
   bool is_last_row_id_removed = false;
   std::set<Gxid> prepared_gxids;
-  for (const MergedSegment::Input& input : inputs) {
-    const TableSegment& segment = segments_.at(input.segment_id);
+  for (const SegmentId input_id : input_ids) {
+    const TableSegment& segment = segments_.at(input_id);
     needs_records = segment.has_record;
     is_last_row_id_removed |= segment.versions.get_owner() == kInvalidGxid &&
                               segment.stored->metadata.max_row_id > max_output_row_id;
     for (const auto& [gxid, record_id] : segment.intent_record_ids) prepared_gxids.insert(gxid);
-    remove_segment(input.segment_id);
+    remove_segment(input_id);
   }
   for (TableSegment& new_segment : new_segments) {
     const SegmentId segment_id = log_.allocate_id();

@@ -41,6 +41,8 @@ struct MergedSegment {
 
   std::shared_ptr<const StoredSegment> stored;
   std::vector<Input> inputs;
+  // The rows that come from no input, in a segment that another replica has merged.
+  PositionSet dead_positions;
 };
 
 // Returns a TableSnapshot::content_id that is higher than all earlier ones.
@@ -83,8 +85,8 @@ class Table {
 
   // Finds the versions that no covered snapshot sees, and removes segments that have no others.
   void clean_up(VisibilityClassifier& classifier);
-  // Replaces the common inputs, with the marks that they have now. Returns false, with nothing
-  // changed, if an abort has removed one of them.
+  // Replaces the inputs of all outputs, with the marks that they have now. Returns false, with
+  // nothing changed, if an abort has removed one of them.
   bool install_merged_segments(std::span<const MergedSegment> outputs);
   void erase_all_records();
 

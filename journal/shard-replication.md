@@ -1,0 +1,71 @@
+# Shards and voting replicas on the data node
+
+## The problem
+
+A row could be read on one machine only. On 64 machines, one at a quarter of its speed cut the rate
+from 95,000 to under 30,000 reports an hour. Mirrors replayed WAL and could not answer queries, and
+replicated tables had a second mechanism, in which the session relayed every write to every node.
+
+## The design, and the options
+
+**Replicate at the vote.** The leader runs the statements, and sends the result in phase one. The
+alternative, in which the session writes every replica, fails for loads: they number their rows after an
+asynchronous sort, so the replicas could not agree on row ids. It would also sort and encode twice.
+
+**The replica id is part of a table's key.** A request releases the store's lock while it reads
+segments, and a copy may replace the replica meanwhile. With the id in the key, the request then fails
+at its next lookup. No code path needs a second check.
+
+**Nodes have no map.** A request names its replicas. A map on the nodes would be one more state that
+could be stale. The map that they do get only steers early file transfers and large merges.
+
+**Row ids name deleted rows.** Positions are cheaper, but need the same segments on all replicas at all
+times, so every small merge would have to be ordered with the write sets.
+
+**Followers adopt large merges by row id, and poll for them.** The first version let every replica merge
+by itself. That is correct, but once a table's files have all been merged, a returning node shares none
+with the leader and fetches everything. Three repairs were considered:
+
+| Option | Why not, or why |
+|---|---|
+| An ordered log of merges | Needs a position per follower, retention and recovery of its own |
+| Catch-up by sets of row ids | The last round, under the commit pause, would translate all dead rows |
+| Adoption (chosen) | It is a local merge whose output is given. It needs no order and no durable state, and a missed poll costs nothing |
+
+**A lost write set is proved, not timed out.** The first plan failed a follower whose write set was
+`mpp.peer_timeout` late. A slow leader would then have caused the removal of healthy followers.
+
+**Both halves of a split get new shard ids.** If one kept the id, a row locator from before the split
+could name the wrong shard. With new ids it fails with a serialization error. Ids have 13 bits, which
+allows 4,096 shards however they came about. That leaves 50 bits for row ids: 350,000 a second for 100
+years, in each table and shard.
+
+**Version 1 is converted in two steps.** Its records do not say which tables are replicated, or how they
+are hashed. They load as one hidden replica, and one request with that part of the catalog turns it into
+two real ones, with the code that installs a copy. No segment is read.
+
+## The simulation
+
+The simulation now runs the real shard controller, write sets, copies, splits and adoption on three
+nodes, with crashes, old and empty disks, and promotions after which the old coordinator goes on.
+
+It found one bug, at seed 465, that neither the model checker (one shard) nor the tests on three
+threaded nodes had. A transaction wrote two shards, and was still prepared on a node for one of them when
+that node received a copy of the other, with the transaction's committed stamps. A stamp counts as
+undecided while a prepared record names its transaction. So after a restart the node dropped the other
+delete marks of the same record, and returned old row versions. A copy now settles the transactions
+whose stamps it brings. With that fix, 6,000 seeds passed, with 914,000 commits and 498,000 map changes.
+
+To see what the simulation detects, one rule at a time was removed:
+
+| Removed rule | First failing seed |
+|---|---|
+| The last round waits for running commits | 0 |
+| The handshake checks the vote number | 1 |
+| The source settles its prepared transactions first | 2 |
+| An old disk marks its replicas incomplete | 3 |
+| The leader epoch is checked after the votes | None of 465 |
+| Vote numbers rise with each activation | None of 465 |
+
+The last two counterexamples need too many coincidences for random faults. `tests/test_write_sets.py` and
+`tests/test_replicas.py` construct them on real servers.

@@ -1,0 +1,138 @@
+#include "engine/replication/merge_follower.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "common/log.h"
+#include "engine/replication/segment_adoption.h"
+#include "storage/table/merge_policy.h"
+
+namespace mpp {
+namespace {
+
+constexpr auto kPollInterval = std::chrono::seconds(1);
+// Small merges and the delivery of an outcome take less than the product of these two.
+constexpr auto kRetryInterval = std::chrono::milliseconds(50);
+constexpr int kMaxAttemptCount = 20;
+// The outputs of one merge are adopted together, so that no rest of its inputs has to be rewritten.
+constexpr size_t kMaxBatchSegmentCount = 16;
+
+}  // namespace
+
+ListLargeSegmentsReply list_large_segments(NodeStore& store, SegmentExporter& exporter,
+                                           const ListLargeSegments& request) {
+  const NodeStore::Lock lock = store.acquire_lock();
+  store.check_replica(request.replica);
+  const uint64_t incarnation = store.get_participant().get_incarnation();
+  const SegmentId first_id =
+      request.cursor.incarnation == incarnation ? request.cursor.next_segment_id : 0;
+  SegmentId next_id = first_id;
+  SegmentId first_undecided_id = UINT64_MAX;
+  ListLargeSegmentsReply reply;
+  size_t inline_byte_budget = 0;
+  for (const auto& [table_id, table] : store.get_tables(request.replica)) {
+    const auto& segments = table.get_segments();
+    for (const auto& [segment_id, segment] :
+         std::ranges::subrange(segments.lower_bound(first_id), segments.end())) {
+      next_id = std::max(next_id, segment_id + 1);
+      const SegmentMetadata& metadata = segment.stored->metadata;
+      if (is_small_merge(metadata.row_count, metadata.decoded_byte_count)) continue;
+      if (segment.versions.get_owner() != kInvalidGxid) {
+        first_undecided_id = std::min(first_undecided_id, segment_id);
+      } else {
+        reply.segments.emplace_back(table_id.storage_id,
+                                    exporter.export_segment(segment.stored, inline_byte_budget));
+      }
+    }
+  }
+  reply.cursor = {incarnation, std::min(next_id, first_undecided_id)};
+  return reply;
+}
+
+bool MergeFollower::may_run_large_merges(ShardId shard_id) const {
+  const std::shared_ptr<const ShardMap> map = environment_.announced_map;
+  if (map->shards.empty()) return true;
+  const Shard* shard = map->find_shard(shard_id);
+  return shard != nullptr && shard->get_leader_node() == environment_.node_index;
+}
+
+void MergeFollower::start_poll() {
+  Clock::time_point poll_time = next_poll_time_;
+  if (Clock::now() < poll_time ||
+      !next_poll_time_.compare_exchange_strong(poll_time, Clock::time_point::max()))
+    return;
+  thread_.submit([this] {
+    const std::shared_ptr<const ShardMap> map = environment_.announced_map;
+    NodeStore::Lock lock = environment_.store.acquire_lock();
+    std::erase_if(cursors_, [this](const auto& entry) {
+      return !environment_.store.has_replica(entry.first);
+    });
+    const std::vector<ReplicaRecord> records = environment_.store.list_replicas();
+    lock.unlock();
+    for (const auto& [replica, is_complete] : records) {
+      const Shard* shard = map->find_shard(replica.shard_id);
+      if (!is_complete || shard == nullptr || shard->replicas.empty() ||
+          std::ranges::count(shard->get_followers(),
+                             ReplicaLocation{environment_.node_index, replica.replica_id}) == 0) {
+        continue;
+      }
+      try {
+        poll_leader(replica, shard->replicas.front());
+      } catch (...) {
+        const ErrorInfo error = describe_current_exception();
+        if (error.sqlstate == sqlstate::kConnectionFailure || is_replica_refusal(error)) continue;
+        write_log(fmt::format("adopting the merges of shard {} failed: {}", replica.shard_id,
+                              error.message));
+      }
+    }
+    next_poll_time_ = Clock::now() + kPollInterval;
+  });
+}
+
+void MergeFollower::poll_leader(ShardReplica replica, ReplicaLocation leader) {
+  PeerClient& peers = environment_.peers;
+  auto reply = peers.await_reply<ListLargeSegmentsReply>(peers.send_request(
+      leader.node_index,
+      ListLargeSegments{{replica.shard_id, leader.replica_id}, cursors_[replica]}));
+  if (!reply.segments.empty()) {
+    NodeStore::Lock lock = environment_.store.acquire_lock();
+    const auto local_segments = environment_.store.list_segments(replica);
+    lock.unlock();
+    std::set<std::string> local_keys;
+    for (const auto& stored : local_segments) {
+      if (!is_small_merge(stored->metadata.row_count, stored->metadata.decoded_byte_count))
+        local_keys.insert(get_content_key(*stored));
+    }
+    std::erase_if(reply.segments,
+                  [&](const auto& each) { return local_keys.contains(each.second.content_key); });
+  }
+  std::map<StorageId, std::vector<SegmentReference>> tables;
+  for (auto& [storage_id, reference] : reply.segments)
+    tables[storage_id].push_back(std::move(reference));
+  bool is_complete = true;
+  for (auto& [storage_id, references] : tables) {
+    is_complete &= references.size() <= kMaxBatchSegmentCount;
+    references.resize(std::min(references.size(), kMaxBatchSegmentCount));
+    is_complete &= adopt_segments({replica, storage_id}, leader.node_index, references);
+  }
+  if (is_complete) cursors_[replica] = reply.cursor;
+}
+
+bool MergeFollower::adopt_segments(TableId table_id, NodeIndex leader_node,
+                                   std::span<const SegmentReference> references) {
+  std::vector<std::shared_ptr<const StoredSegment>> segments;
+  for (const SegmentReference& reference : references) {
+    // If a later merge has replaced the segment, the next poll finds that merge's output.
+    if (auto stored = environment_.fetch_segment(leader_node, reference))
+      segments.push_back(std::move(stored));
+  }
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    if (try_adopt_segments(environment_.store, environment_.builder, table_id, segments))
+      return true;
+    environment_.replies.check_is_active();
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+  return false;
+}
+
+}  // namespace mpp

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "common/worker_pool.h"
+#include "engine/replication/replication_environment.h"
+
+namespace mpp {
+
+// Keeps the large segments of this node's followers identical to those of their leaders. Only a
+// leader runs large merges; each follower polls for the results and adopts them. A failed or missed
+// poll affects no query result, and the next one makes up for it. Thread-safe.
+class MergeFollower {
+ public:
+  explicit MergeFollower(ReplicationEnvironment& environment) : environment_(environment) {}
+
+  // Returns false if, as far as this node knows, another node leads the shard.
+  [[nodiscard]] bool may_run_large_merges(ShardId shard_id) const;
+  // Call periodically. Does not block.
+  void start_poll();
+  // Precondition: the PeerClient has stopped.
+  void stop() { thread_.stop(); }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  void poll_leader(ShardReplica replica, ReplicaLocation leader);
+  // Returns false if the segments must be tried again.
+  bool adopt_segments(TableId table_id, NodeIndex leader_node,
+                      std::span<const SegmentReference> references);
+
+  ReplicationEnvironment& environment_;
+  // Clock::time_point::max() during a poll.
+  std::atomic<Clock::time_point> next_poll_time_;
+  // By local replica. Only `thread_` uses this.
+  std::map<ShardReplica, SegmentListCursor> cursors_;
+  WorkerPool thread_{"mpp-adopt", 1};
+};
+
+// Serves the request on the leader. Takes the store's lock.
+ListLargeSegmentsReply list_large_segments(NodeStore& store, SegmentExporter& exporter,
+                                           const ListLargeSegments& request);
+
+}  // namespace mpp
