@@ -17,7 +17,7 @@ PYTEST = pytest -n $(PYTEST_JOBS) --dist worksteal --durations 20
 CTEST = ctest --output-on-failure --no-tests=error --timeout 900 -j $(CORE_COUNT) --test-dir
 
 .PHONY: build configure environment test unit-test integration-test sanitize sanitize-address \
-  sanitize-thread sanitize-integration lint format demo package clean
+  sanitize-thread sanitize-integration upgrade-test lint format demo package clean
 .NOTPARALLEL:
 
 build: configure
@@ -43,6 +43,15 @@ unit-test: build
 integration-test: build
 	$(PYTEST) $(PYTEST_ARGUMENTS)
 
+# Release 0.1.0, from this repository's history.
+build-previous/Makefile:
+	mkdir -p $(@D)
+	git archive 7d6d4fd | tar -x -C $(@D)
+
+upgrade-test: build build-previous/Makefile
+	$(MAKE) -C build-previous build TARGETS="pg_mpp mppctl extension_script"
+	MPP_PREVIOUS_BIN_DIRECTORY=$(CURDIR)/build-previous/build/bin $(PYTEST) -m previous_release
+
 build-asan/build.ninja: | environment
 	$(CONFIGURE) -DMPP_SANITIZE=address,undefined
 
@@ -60,7 +69,7 @@ sanitize-address sanitize-thread:
 
 sanitize-integration: build-asan/build.ninja
 	ninja -C $(<D)
-	MPP_BIN_DIRECTORY=$(CURDIR)/$(<D)/bin $(PYTEST) -m 'not needs_release_build' $(PYTEST_ARGUMENTS)
+	MPP_BIN_DIRECTORY=$(CURDIR)/$(<D)/bin $(PYTEST) -m 'not needs_release_build and not previous_release' $(PYTEST_ARGUMENTS)
 
 lint: configure
 	@echo clang-format; clang-format --dry-run --Werror $(CPP_FILES)

@@ -74,7 +74,6 @@ def pin_snapshot(connect):
     [
         "compaction_before_merge",
         "segment_file_written",
-        "segment_file_logged",
         "compaction_before_install",
         "compaction_after_install",
         "cleanup_before_removal",

@@ -17,23 +17,8 @@ CREATE_MOMENTS = """
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
-    settings = {"wal_level": "replica", "autovacuum_naptime": 1, "mpp.executor_threads": 1}
+    settings = {"autovacuum_naptime": 1, "mpp.executor_threads": 1}
     return start_module_cluster(1, settings)
-
-
-def test_replay_restores_segment_files(cluster, connection):
-    (node,) = cluster.data_nodes
-    cluster.execute("CHECKPOINT", node)
-    old_paths = set((node.data_directory / "mpp_segments").iterdir())
-    connection.execute("CREATE TABLE t AS SELECT md5(n::text) FROM generate_series(1, 100000) n")
-    expected = connection.execute("SELECT count(DISTINCT md5), max(md5) FROM t").fetchall()
-    node.kill()
-    new_paths = set((node.data_directory / "mpp_segments").iterdir()) - old_paths
-    assert new_paths
-    for path in new_paths:
-        path.unlink()
-    cluster.start(node)
-    assert connection.execute("SELECT count(DISTINCT md5), max(md5) FROM t").fetchall() == expected
 
 
 def test_records_survive_vacuum_full_and_crash(cluster, connection):

@@ -71,7 +71,7 @@ def test_defaults(directory, port):
     run_mppctl("start", "--dir", cluster)
     assert get_status(cluster) == nodes
     assert "stop it first" in get_error("start", "--dir", cluster, "--set", "work_mem=1MB")
-    assert "created with 2 data nodes" in get_error("start", "--dir", cluster, "--nodes", 3)
+    assert "has 2 data nodes" in get_error("start", "--dir", cluster, "--nodes", 3)
     assert 'no node "data2"' in get_error("start", "--dir", cluster, "--node", "data2")
     run_mppctl("stop", "--dir", cluster)
     assert {(node["pid"], node["state"]) for node in get_status(cluster)} == {(None, "stopped")}
@@ -107,13 +107,13 @@ def test_bad_setting_is_refused(directory, port, setting, message):
     assert "no cluster" in get_error("status", "--dir", directory / "c")
 
 
-def test_malformed_mirror_list_is_reported_under_its_own_name(directory, port):
+def test_malformed_node_list_is_reported(directory, port):
     cluster = directory / "c"
     run_mppctl("start", "--dir", cluster, "--nodes", 1, "--port", port)
     run_mppctl("stop", "--dir", cluster)
     with (cluster / "coordinator" / "postgresql.auto.conf").open("a") as settings:
-        settings.write("mpp.mirrors = 'mirror0'\n")
-    assert 'entry "mirror0" of mpp.mirrors' in get_error("start", "--dir", cluster)
+        settings.write("mpp.data_nodes = 'data0'\n")
+    assert 'entry "data0" of mpp.data_nodes' in get_error("start", "--dir", cluster)
 
 
 def test_port_in_use_is_refused(directory, port):

@@ -33,9 +33,6 @@ inline constexpr char kStandbyAddressSetting[] = "mpp.standby_address";
 // A binary COPY of the record table, which a data node loads when it creates the table.
 inline constexpr char kRestoredRecordsFileName[] = "mpp_restored_records";
 
-// Makes the coordinator use the servers that are restored, whichever were the primaries before.
-inline constexpr char kResetRolesFileName[] = "mpp_reset_mirror_roles";
-
 // While a session of a data node holds this advisory lock, the engine removes no segment file.
 inline constexpr uint32_t kFileRetentionLockKey = 0x6d7070;
 

@@ -13,7 +13,7 @@ namespace mpp {
 void initialize_data_node() {
   register_segment_resource_manager();
   request_engine_status_memory();
-  register_worker("pg_mpp engine", "mpp_run_engine_worker", !get_mirrors().empty());
+  register_worker("pg_mpp engine", "mpp_run_engine_worker");
   // Each executor thread uses one evaluator at a time. The extra one stands in for an evaluator
   // that is slow to notice a cancellation.
   const size_t evaluator_count =

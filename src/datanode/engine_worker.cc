@@ -12,7 +12,6 @@
 #include "datanode/engine_status.h"
 #include "datanode/evaluator_pool.h"
 #include "datanode/heap_store.h"
-#include "datanode/mirror.h"
 #include "datanode/superuser_password.h"
 #include "datanode/worker.h"
 #include "engine/engine.h"
@@ -65,7 +64,6 @@ EngineOptions make_engine_options() {
           .write_buffer_bytes = get_write_buffer_bytes(),
           .reserved_disk_bytes = get_reserved_disk_bytes(),
           .scrub = {.bytes_per_second = get_scrub_bytes_per_second(), .pause = get_scrub_pause()},
-          .mirror_timeout = get_failover_delay(),
           .wake_main_thread = [latch = MyLatch] { SetLatch(latch); }};
 }
 
@@ -94,8 +92,6 @@ void release_excess_memory() {
 }
 
 void run_engine() {
-  wait_for_promotion();
-  if (ShutdownRequestPending) return;
   // The engine's descriptors bypass the host's accounting. If they exhausted the limit, the host
   // would PANIC when it opens the next WAL file.
   raise_file_limit();

@@ -8,8 +8,6 @@
 #include <ranges>
 
 #include "common/backup_and_standby.h"
-#include "datanode/mirror.h"
-#include "datanode/segment_log.h"
 #include "datanode/worker.h"
 #include "host/datum_conversion.h"
 #include "host/error_boundary.h"
@@ -96,25 +94,7 @@ class HeapStore final : public DurableStore {
   }
 
   void flush() override {
-    flushed_position_ = std::max(written_position_, XactLastCommitEnd);
-    call_host([this] { XLogFlush(flushed_position_); });
-  }
-
-  ReplicationPositions get_replication_positions() override {
-    ReplicationPositions positions = read_mirror_positions();
-    positions.flushed = flushed_position_;
-    return positions;
-  }
-
-  void wake_at_mirror_flush(uint64_t position) override { set_latch_at_mirror_flush(position); }
-
-  void log_file_write(std::string_view file_name, uint64_t offset,
-                      std::string_view bytes) override {
-    written_position_ = std::max(written_position_, log_segment_write(file_name, offset, bytes));
-  }
-
-  void log_file_removal(std::string_view file_name) override {
-    written_position_ = std::max(written_position_, log_segment_removal(file_name));
+    call_host([] { XLogFlush(XactLastCommitEnd); });
   }
 
   bool can_remove_files() override {
@@ -186,9 +166,6 @@ class HeapStore final : public DurableStore {
   // The file to which `locations_` refers.
   RelFileNumber file_number_ = InvalidRelFileNumber;
   absl::flat_hash_map<uint64_t, ItemPointerData> locations_;
-  // The end of the last segment record.
-  XLogRecPtr written_position_ = InvalidXLogRecPtr;
-  XLogRecPtr flushed_position_ = InvalidXLogRecPtr;
 };
 
 }  // namespace

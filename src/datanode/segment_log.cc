@@ -19,10 +19,8 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Part of the on-disk format.
+// Part of format version 1. The only other type of record removes a file.
 constexpr uint8 kWriteRecord = 0x00;
-constexpr uint8 kRemovalRecord = 0x10;
-constexpr size_t kMaxRecordBytes = 1 << 20;
 
 // A write record has the file's bytes after this header.
 struct RecordHeader {
@@ -77,42 +75,11 @@ const char* identify_record(uint8 info) {
   return get_record_type(info) == kWriteRecord ? "WRITE" : "REMOVE";
 }
 
-uint64_t insert_record(uint8 type, std::string_view file_name, uint64_t offset,
-                       std::string_view bytes) {
-  RecordHeader header{.offset = offset};
-  if (file_name.size() >= sizeof header.file_name || file_name.find('/') != file_name.npos) {
-    throw_error(sqlstate::kInternalError, "segment file name \"{}\" is invalid", file_name);
-  }
-  file_name.copy(header.file_name, file_name.size());
-  if (!XLogIsNeeded()) return InvalidXLogRecPtr;
-  return call_host([&] {
-    XLogBeginInsert();
-    XLogRegisterData(&header, sizeof header);
-    if (!bytes.empty()) XLogRegisterData(bytes.data(), bytes.size());
-    return XLogInsert(kResourceManagerId, type);
-  });
-}
-
 }  // namespace
 
 void register_segment_resource_manager() {
   register_resource_manager(
       {.rm_redo = redo_record, .rm_desc = describe_record, .rm_identify = identify_record});
-}
-
-uint64_t log_segment_write(std::string_view file_name, uint64_t offset, std::string_view bytes) {
-  uint64_t position = 0;
-  size_t start = 0;
-  do {
-    position = insert_record(kWriteRecord, file_name, offset + start,
-                             bytes.substr(start, kMaxRecordBytes));
-    start += kMaxRecordBytes;
-  } while (start < bytes.size());
-  return position;
-}
-
-uint64_t log_segment_removal(std::string_view file_name) {
-  return insert_record(kRemovalRecord, file_name, 0, {});
 }
 
 }  // namespace mpp

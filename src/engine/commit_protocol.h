@@ -16,10 +16,7 @@ namespace mpp {
 
 // The first request on every connection from the dispatcher. The node cancels the queries of the
 // previous connection, and serves no session until ActivateNode.
-struct GetNodeState {
-  // A mirror then promotes itself and closes the connection; otherwise it answers with an error.
-  bool may_promote = false;
-};
+struct GetNodeState {};
 
 struct GetNodeStateReply {
   // Random and non-zero; changes at every start of the engine.

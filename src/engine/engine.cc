@@ -97,9 +97,6 @@ class NodeEngine final : public Engine {
     if (std::holds_alternative<GetNodeState>(control.body)) {
       queries_->handle_disconnect(kCoordinatorIndex, "the coordinator has reconnected");
     }
-    if (const auto* configuration = std::get_if<ConfigureReplication>(&control.body)) {
-      mesh_->set_terms(configuration->terms);
-    }
     store_.handle_request(source, std::move(control));
   }
 
@@ -116,8 +113,7 @@ class NodeEngine final : public Engine {
                                store_.get_incarnation()});
   }
 
-  // Recursive, because a change of terms reports disconnects at once.
-  std::recursive_mutex callback_mutex_;
+  std::mutex callback_mutex_;
   bool is_stopped_ = false;
   std::atomic<std::shared_ptr<std::string>> superuser_password_;
   std::unique_ptr<TcpMesh> mesh_;

@@ -29,8 +29,6 @@ struct EngineOptions {
   // Inserts fail with kDiskFull when they would leave less than this free.
   uint64_t reserved_disk_bytes = uint64_t{256} << 20;
   ScrubOptions scrub;
-  // A synchronous mirror that makes no progress for this long is reported as lost.
-  std::chrono::milliseconds mirror_timeout{2000};
   // Makes the main thread call run_main_thread_work() soon. Called from any thread.
   std::function<void()> wake_main_thread;
 };

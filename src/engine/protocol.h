@@ -9,7 +9,6 @@
 #include "engine/peer_protocol.h"
 #include "engine/query_protocol.h"
 #include "engine/replica_protocol.h"
-#include "engine/replication_protocol.h"
 #include "engine/write_protocol.h"
 #include "network/message.h"
 
@@ -26,10 +25,9 @@ using ControlBody =
                  ReadByKey, ReadByKeyReply, CompactStorage, GetStorageSizes, GetStorageSizesReply,
                  DropStorages, GetNodeState, GetNodeStateReply, ActivateNode, PrepareTransaction,
                  PrepareTransactionReply, SettleTransactions, RollbackSubtransactions,
-                 RequestOutcomes, SynchronizeNode, SynchronizeNodeReply, ConfigureReplication,
-                 MirrorReport, ListUndecidedTransactions, GetQueryProgress, GetQueryProgressReply,
-                 GetStorageUsage, GetStorageUsageReply, GetRetainedBytes, GetRetainedBytesReply,
-                 ProbeNode, ProbeNodeReply,
+                 RequestOutcomes, SynchronizeNode, SynchronizeNodeReply, ListUndecidedTransactions,
+                 GetQueryProgress, GetQueryProgressReply, GetStorageUsage, GetStorageUsageReply,
+                 GetRetainedBytes, GetRetainedBytesReply, ProbeNode, ProbeNodeReply,
                  // replica_protocol.h
                  AnnounceShardMap, ListReplicas, ListReplicasReply, CopyReplica, SplitReplica,
                  UpgradeStorages, ReplicaBuildReply, DropReplica,

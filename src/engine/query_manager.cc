@@ -18,6 +18,12 @@
 namespace mpp {
 namespace {
 
+// A resize adds nodes without changing the configuration of the running ones.
+std::vector<Endpoint> add_future_nodes(std::vector<Endpoint> nodes) {
+  while (nodes.size() < kMaxNodeCount) nodes.push_back({fmt::format("#{}", nodes.size())});
+  return nodes;
+}
+
 // What the slices of one node depend on.
 struct QueryDependencies {
   std::vector<TableRead> reads;
@@ -70,7 +76,7 @@ class NodeQueryManager final : public QueryManager {
   NodeQueryManager(const MeshOptions& mesh_options, Mesh& mesh, QueryManagerOptions options,
                    HostEvaluator& host_evaluator, CaptureTables capture_tables,
                    BufferRows buffer_rows, ClaimRows claim_rows)
-      : data_nodes_(mesh_options.data_nodes),
+      : data_nodes_(add_future_nodes(mesh_options.data_nodes)),
         node_index_(mesh_options.node_index),
         retention_time_(2 * mesh_options.peer_timeout),
         mesh_(mesh),

@@ -47,7 +47,6 @@ class QueryManagerTest : public testing::Test {
    public:
     InMemoryMesh(QueryManagerTest& test, Address address) : test_(test), address_(address) {}
     void start() override {}
-    void set_terms(const std::vector<uint32_t>& /*terms*/) override {}
     [[nodiscard]] bool is_connected(NodeIndex) const override { return true; }
     void send(Message message) override {
       message.source = address_;

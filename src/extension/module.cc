@@ -2,6 +2,7 @@
 #include "coordinator/coordinator.h"
 #include "coordinator/succession/succession_worker.h"
 #include "datanode/datanode.h"
+#include "datanode/segment_log.h"
 #include "host/copy_fence.h"
 #include "host/locale_data.h"
 #include "host/settings.h"
@@ -30,6 +31,9 @@ void _PG_init() {
     mpp::initialize_succession();
     // Only the coordinator defines every setting, and all servers share one configuration.
     MarkGUCPrefixReserved("mpp");
+  } else {
+    // Lets a data node's directory recover without joining the cluster.
+    mpp::register_segment_resource_manager();
   }
 }
 }

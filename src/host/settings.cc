@@ -4,7 +4,9 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <atomic>
 #include <filesystem>
+#include <forward_list>
 #include <fstream>
 
 #include "common/fault_point.h"
@@ -27,8 +29,9 @@ constexpr config_enum_entry kRoleOptions[] = {
 int role;
 int node_index;
 char* data_node_list;
-char* mirror_list;
-bool is_mirror;
+int mirror_count;
+int repair_delay_ms;
+int slow_flush_latency_ms;
 int failover_delay_ms;
 char* listen_address;
 char* secret_file;
@@ -44,33 +47,8 @@ int write_buffer_kb;
 int reserved_disk_kb;
 int scrub_rate_kb;
 int scrub_pause_ms;
-std::vector<Endpoint> data_nodes;
-std::vector<Endpoint> mirrors;
-
-std::vector<Endpoint> parse_endpoints(std::string_view setting_name, std::string_view list) {
-  std::vector<Endpoint> endpoints;
-  for (std::string_view entry : absl::StrSplit(list, ',', absl::SkipWhitespace())) {
-    entry = absl::StripAsciiWhitespace(entry);
-    const size_t equals = entry.find('=');
-    const size_t colon = entry.rfind(':');
-    uint32_t port = 0;
-    if (equals == entry.npos || colon == entry.npos || colon < equals ||
-        !absl::SimpleAtoi(entry.substr(colon + 1), &port) || port == 0 || port > UINT16_MAX) {
-      throw_error(sqlstate::kInvalidParameterValue,
-                  "entry \"{}\" of {} does not have the form NAME=HOST:PORT", entry, setting_name);
-    }
-    endpoints.push_back({std::string(entry.substr(0, equals)),
-                         std::string(entry.substr(equals + 1, colon - equals - 1)),
-                         static_cast<uint16_t>(port)});
-  }
-  if (get_node_role() != NodeRole::kNone &&
-      (endpoints.size() <= static_cast<size_t>(node_index) || endpoints.size() > kMaxNodeCount)) {
-    throw_error(sqlstate::kInvalidParameterValue,
-                "{} has {} entries, but must have between {} and {}", setting_name,
-                endpoints.size(), node_index + 1, kMaxNodeCount);
-  }
-  return endpoints;
-}
+std::vector<ClusterNode> configured_nodes;
+std::atomic<const std::vector<Endpoint>*> data_nodes;
 
 std::string read_secret() {
   namespace fs = std::filesystem;
@@ -109,15 +87,19 @@ void define_cluster_settings() {
                            nullptr, nullptr, nullptr);
   define_integer("mpp.node_index", "Index of this data node in mpp.data_nodes.", &node_index, 0, 0,
                  0);
-  define_string("mpp.data_nodes", "Comma-separated NAME=HOST:PORT of every data node's engine.",
+  define_string("mpp.data_nodes",
+                "Comma-separated NAME=HOST:PORT[@ZONE] of every data node's engine.",
                 &data_node_list, "");
-  define_string("mpp.mirrors", "Like mpp.data_nodes, for each node's second server; may be empty.",
-                &mirror_list, "");
-  DefineCustomBoolVariable("mpp.is_mirror", "Whether this server is listed in mpp.mirrors.",
-                           nullptr, &is_mirror, false, PGC_POSTMASTER, 0, nullptr, nullptr,
-                           nullptr);
+  define_integer("mpp.mirrors", "Number of additional copies of each row.", &mirror_count, 0, 0, 0);
+  define_integer("mpp.slow_flush_latency",
+                 "Flush latency from which a node that is far slower than the others gives up its "
+                 "replicas; 0 for never.",
+                 &slow_flush_latency_ms, 80, 0, GUC_UNIT_MS);
+  define_integer("mpp.repair_delay",
+                 "Time after which a lost node's shards are copied to other nodes.",
+                 &repair_delay_ms, 60000, 100, GUC_UNIT_MS);
   define_integer("mpp.failover_delay",
-                 "Time after which a pair goes on without one of its servers.", &failover_delay_ms,
+                 "Time after which commits go on without a disconnected node.", &failover_delay_ms,
                  2000, 100, GUC_UNIT_MS);
   define_string("mpp.listen_address", "Interface on which a data node's engine listens.",
                 &listen_address, "127.0.0.1");
@@ -150,26 +132,67 @@ void define_cluster_settings() {
   define_integer("mpp.scrub_pause", "Pause before each verification of all segment files.",
                  &scrub_pause_ms, 60'000, 1, GUC_UNIT_MS);
   call_cpp([] {
-    data_nodes = parse_endpoints("mpp.data_nodes", data_node_list);
-    if (*mirror_list != '\0' || is_mirror) mirrors = parse_endpoints("mpp.mirrors", mirror_list);
-    if (!mirrors.empty() && mirrors.size() != data_nodes.size()) {
+    configured_nodes = parse_node_list(data_node_list);
+    if (get_node_role() != NodeRole::kNone &&
+        configured_nodes.size() <= static_cast<size_t>(node_index)) {
       throw_error(sqlstate::kInvalidParameterValue,
-                  "mpp.mirrors has {} entries, but mpp.data_nodes has {}", mirrors.size(),
-                  data_nodes.size());
+                  "mpp.data_nodes has {} entries, but needs at least {}", configured_nodes.size(),
+                  node_index + 1);
     }
+    update_data_nodes(configured_nodes);
     set_fault_directory(fault_directory);
   });
 }
 
 NodeRole get_node_role() { return static_cast<NodeRole>(role); }
 
-const std::vector<Endpoint>& get_data_nodes() { return data_nodes; }
-
-const std::vector<Endpoint>& get_mirrors() { return mirrors; }
-
-const Endpoint& get_pair_server(NodeIndex index, uint32_t term) {
-  return (term % 2 == 0 || mirrors.empty() ? data_nodes : mirrors).at(index);
+std::vector<ClusterNode> parse_node_list(std::string_view list) {
+  std::vector<ClusterNode> nodes;
+  for (const std::string_view entry : absl::StrSplit(list, ',', absl::SkipWhitespace())) {
+    const std::pair<std::string, std::string> parts =
+        absl::StrSplit(absl::StripAsciiWhitespace(entry), absl::MaxSplits('@', 1));
+    const auto& [address, zone] = parts;
+    const size_t equals = address.find('=');
+    const size_t colon = address.rfind(':');
+    uint32_t port = 0;
+    if (equals == address.npos || colon == address.npos || colon < equals ||
+        !absl::SimpleAtoi(address.substr(colon + 1), &port) || port == 0 || port > UINT16_MAX) {
+      throw_error(sqlstate::kInvalidParameterValue,
+                  "entry \"{}\" of mpp.data_nodes does not have the form NAME=HOST:PORT[@ZONE]",
+                  entry);
+    }
+    nodes.push_back({address.substr(0, equals), address.substr(equals + 1, colon - equals - 1),
+                     static_cast<uint16_t>(port), zone});
+  }
+  if (nodes.size() > kMaxNodeCount) {
+    throw_error(sqlstate::kInvalidParameterValue,
+                "mpp.data_nodes has {} entries, but the limit is {}", nodes.size(), kMaxNodeCount);
+  }
+  return nodes;
 }
+
+const std::vector<ClusterNode>& get_configured_nodes() { return configured_nodes; }
+
+const std::vector<Endpoint>& get_data_nodes() { return *data_nodes; }
+
+void update_data_nodes(const std::vector<ClusterNode>& nodes) {
+  // Other threads may still read an earlier list, even while the process exits.
+  static auto& lists = *new std::forward_list<std::vector<Endpoint>>(1);
+  std::vector<Endpoint>& endpoints = lists.emplace_front(lists.front());
+  endpoints.resize(std::max(endpoints.size(), nodes.size()));
+  std::ranges::transform(nodes, endpoints.begin(), [](const ClusterNode& node) {
+    return Endpoint{node.name, node.host, node.port};
+  });
+  data_nodes = &endpoints;
+}
+
+std::chrono::milliseconds get_slow_flush_latency() {
+  return std::chrono::milliseconds(slow_flush_latency_ms);
+}
+
+size_t get_copy_count() { return static_cast<size_t>(mirror_count) + 1; }
+
+std::chrono::milliseconds get_repair_delay() { return std::chrono::milliseconds(repair_delay_ms); }
 
 std::chrono::milliseconds get_failover_delay() {
   return std::chrono::milliseconds(failover_delay_ms);
@@ -178,13 +201,11 @@ std::chrono::milliseconds get_failover_delay() {
 MeshOptions load_mesh_options() {
   const bool is_data_node = get_node_role() == NodeRole::kData;
   return {.node_index = is_data_node ? static_cast<NodeIndex>(node_index) : kCoordinatorIndex,
-          .data_nodes = data_nodes,
+          .data_nodes = get_data_nodes(),
           .listen_host = listen_address,
           .secret = read_secret(),
           .peer_timeout = get_peer_timeout(),
-          .is_loopback_encrypted = is_loopback_encrypted,
-          .mirrors = mirrors,
-          .is_mirror = is_mirror};
+          .is_loopback_encrypted = is_loopback_encrypted};
 }
 
 std::chrono::milliseconds get_peer_timeout() { return std::chrono::milliseconds(peer_timeout_ms); }

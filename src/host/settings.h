@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/control/cluster_layout.h"
 #include "network/mesh.h"
 #include "network/stream.h"
 
@@ -13,12 +14,19 @@ enum class NodeRole { kNone, kCoordinator, kData };
 void define_cluster_settings();
 
 NodeRole get_node_role();
-// Indexed by NodeIndex.
+// Parses a list in the form of mpp.data_nodes. Throws Error.
+std::vector<ClusterNode> parse_node_list(std::string_view list);
+// mpp.data_nodes. After a resize, the coordinator's stored list differs from it.
+const std::vector<ClusterNode>& get_configured_nodes();
+// Indexed by NodeIndex. On the coordinator, it also has the nodes that a resize has added, and
+// keeps those that one has removed. Thread-safe; the result stays valid.
 const std::vector<Endpoint>& get_data_nodes();
-// Empty in a cluster without mirrors.
-const std::vector<Endpoint>& get_mirrors();
-// Returns the node's primary in `term`, which is its mirror in the next term.
-const Endpoint& get_pair_server(NodeIndex node_index, uint32_t term);
+// Replaces the first entries of get_data_nodes(). For one thread at a time.
+void update_data_nodes(const std::vector<ClusterNode>& nodes);
+// One more than mpp.mirrors.
+size_t get_copy_count();
+std::chrono::milliseconds get_repair_delay();
+std::chrono::milliseconds get_slow_flush_latency();
 std::chrono::milliseconds get_failover_delay();
 // Reads the cluster secret. Throws Error if its file is missing or accessible to other users.
 MeshOptions load_mesh_options();

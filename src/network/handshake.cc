@@ -24,10 +24,8 @@ struct Hello {
   std::array<char, 4> magic = kMagic;
   uint32_t version = kProtocolVersion;
   NodeIndex node_index = 0;
-  uint16_t node_count = 0;
   bool is_encryption_required = false;
   Digest nonce{};
-  uint64_t terms_hash = 0;
   CoordinatorIdentity coordinator;
 };
 
@@ -36,12 +34,10 @@ std::string describe_node(NodeIndex node_index) {
                                          : fmt::format("data node {}", node_index);
 }
 
-Hello make_hello(const tcp::socket& socket, const MeshOptions& options, uint64_t terms_hash) {
+Hello make_hello(const tcp::socket& socket, const MeshOptions& options) {
   Hello hello{.node_index = options.node_index,
-              .node_count = static_cast<uint16_t>(options.data_nodes.size()),
               .is_encryption_required = options.is_loopback_encrypted ||
                                         !socket.remote_endpoint().address().is_loopback(),
-              .terms_hash = terms_hash,
               .coordinator = options.coordinator};
   if (RAND_bytes(hello.nonce.data(), hello.nonce.size()) != 1) {
     throw_error(sqlstate::kInternalError, "could not generate a random nonce");
@@ -75,25 +71,15 @@ void validate_hello(const Hello& peer, const Hello& own, const HandshakeOptions&
     throw_error(sqlstate::kConnectionFailure, "this node is connected to another coordinator");
   }
   const std::optional<NodeIndex> expected_index = options.expected_peer_index;
-  if (peer.node_count != own.node_count) {
-    throw_error(kCode, "mpp.data_nodes has {} entries on the peer, but {} on this node",
-                peer.node_count, own.node_count);
-  }
   if (expected_index && peer.node_index != *expected_index) {
     throw_error(kCode, "the peer is {}, but {} was expected at its address",
                 describe_node(peer.node_index), describe_node(*expected_index));
   }
   const bool may_connect = peer.node_index == kCoordinatorIndex ||
-                           (peer.node_index > own.node_index && peer.node_index < own.node_count);
+                           (peer.node_index > own.node_index && peer.node_index < kMaxNodeCount);
   if (!expected_index && !may_connect) {
     throw_error(kCode, "the peer is {}, which does not connect to {}",
                 describe_node(peer.node_index), describe_node(own.node_index));
-  }
-  if (peer.node_index != kCoordinatorIndex && own.node_index != kCoordinatorIndex &&
-      (peer.terms_hash != own.terms_hash || own.terms_hash == kUnknownTermsHash)) {
-    throw_error(sqlstate::kConnectionFailure,
-                "{} and this node do not agree on which servers are primaries",
-                describe_node(peer.node_index));
   }
 }
 
@@ -174,7 +160,7 @@ asio::awaitable<HandshakeResult> run_handshake(tcp::socket& socket, const MeshOp
                                                HandshakeOptions handshake_options) {
   const bool is_client =
       handshake_options.expected_peer_index || options.node_index == kCandidateIndex;
-  const Hello own = make_hello(socket, options, handshake_options.terms_hash);
+  const Hello own = make_hello(socket, options);
   const std::string own_bytes = serialize(own);
   std::string peer_bytes(own_bytes.size(), '\0');
   co_await asio::async_write(socket, asio::buffer(own_bytes), use_awaitable);

@@ -16,7 +16,7 @@
 namespace mpp {
 
 // Must change whenever the encoding of a frame, a control message or a plan changes in a release.
-inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kProtocolVersion = 2;
 
 // The node index of a CandidateClient, which may connect to any data node.
 inline constexpr NodeIndex kCandidateIndex = kCoordinatorIndex - 1;
@@ -24,8 +24,6 @@ inline constexpr NodeIndex kCandidateIndex = kCoordinatorIndex - 1;
 struct HandshakeOptions {
   // Set on the side that connected, unless that is a candidate.
   std::optional<NodeIndex> expected_peer_index;
-  // Two data nodes must have the same value.
-  uint64_t terms_hash = 0;
   // Set on a data node that has a connection to a coordinator.
   std::optional<CoordinatorIdentity> connected_coordinator;
 };
@@ -37,9 +35,6 @@ struct HandshakeResult {
   // Null if the connection is not encrypted.
   std::unique_ptr<TlsSession> tls;
 };
-
-// Stands for the terms of a data node that the coordinator has not accepted.
-inline constexpr uint64_t kUnknownTermsHash = UINT64_MAX;
 
 asio::awaitable<void> connect_socket(asio::ip::tcp::socket& socket, const Endpoint& endpoint);
 void close_socket(const std::weak_ptr<asio::ip::tcp::socket>& reference);

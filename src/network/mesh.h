@@ -28,6 +28,7 @@ struct CoordinatorIdentity {
 
 struct MeshOptions {
   NodeIndex node_index = kCoordinatorIndex;
+  // A data node needs only the entries up to its own, because the others connect to it.
   std::vector<Endpoint> data_nodes;
   // Data nodes only: the interface on which data_nodes[node_index].port is opened.
   std::string listen_host;
@@ -38,10 +39,6 @@ struct MeshOptions {
   bool is_loopback_encrypted = false;
   // The coordinator only.
   CoordinatorIdentity coordinator;
-  // Empty, or the second server of each node, which is its primary in odd terms.
-  std::vector<Endpoint> mirrors;
-  // Whether this server is mirrors[node_index].
-  bool is_mirror = false;
 };
 
 // All callbacks run on the network thread and must not block.
@@ -70,9 +67,6 @@ class Mesh : public Transport {
 
   // Starts the network thread; the destructor stops and joins it.
   virtual void start() = 0;
-  // With mirrors, a data node connects only to nodes that were given the same terms, and to none
-  // before the first call. Disconnects the nodes whose term changes. For the network thread.
-  virtual void set_terms(const std::vector<uint32_t>& terms) = 0;
   [[nodiscard]] virtual bool is_connected(NodeIndex node_index) const = 0;
 };
 

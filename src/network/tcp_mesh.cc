@@ -47,7 +47,7 @@ std::unique_ptr<Mesh> Mesh::create(MeshOptions options, MeshCallbacks callbacks)
 
 TcpMesh::TcpMesh(MeshOptions options, MeshCallbacks callbacks)
     : options_(std::move(options)), callbacks_(std::move(callbacks)) {
-  for (size_t index = 0; index < options_.data_nodes.size(); ++index) {
+  for (size_t index = 0; index < kMaxNodeCount; ++index) {
     peers_.emplace_back(io_context_, static_cast<NodeIndex>(index));
   }
   peers_.emplace_back(io_context_, kCoordinatorIndex);
@@ -55,8 +55,7 @@ TcpMesh::TcpMesh(MeshOptions options, MeshCallbacks callbacks)
 }
 
 void TcpMesh::open_port() {
-  const uint16_t port =
-      (options_.is_mirror ? options_.mirrors : options_.data_nodes).at(options_.node_index).port;
+  const uint16_t port = options_.data_nodes.at(options_.node_index).port;
   try {
     const std::string host = options_.listen_host == "*" ? "0.0.0.0" : options_.listen_host;
     const tcp::endpoint endpoint = *tcp::resolver(io_context_)
@@ -74,11 +73,7 @@ void TcpMesh::open_port() {
 
 void TcpMesh::start() {
   if (acceptor_.is_open()) asio::co_spawn(io_context_, accept_connections(), asio::detached);
-  for (Peer& peer : peers_) {
-    if (peer.node_index < options_.node_index) {
-      asio::co_spawn(io_context_, keep_connected(peer), asio::detached);
-    }
-  }
+  set_endpoints(options_.data_nodes);
   asio::co_spawn(io_context_, run_ticks(), asio::detached);
   thread_ = start_thread("mpp network", [this] {
     request_short_time_slice();
@@ -91,27 +86,18 @@ void TcpMesh::stop() {
   if (thread_.joinable()) thread_.join();
 }
 
-void TcpMesh::set_terms(const std::vector<uint32_t>& terms) {
-  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
-  uint64_t hash = 0;
-  for (const uint32_t term : terms) hash = (hash + term) * kMultiplier;
-  if (std::exchange(terms_hash_, hash) == hash) return;
-  // The handshakes in progress have compared the previous terms.
-  for (const auto& socket : accepted_sockets_) close_socket(socket);
-  for (NodeIndex index = 0; index < options_.data_nodes.size(); ++index) {
-    Peer& peer = get_peer(index);
-    close_socket(peer.connecting_socket);
-    set_peer_term(index, terms.at(index));
-    peer.reconnect_timer.cancel();
+void TcpMesh::set_endpoints(const std::vector<Endpoint>& endpoints) {
+  for (Peer& peer : peers_) {
+    if (peer.node_index >= options_.node_index) break;
+    if (peer.node_index >= endpoints.size()) {
+      peer.endpoint.reset();
+      disconnect(peer.node_index, "the node was removed from the cluster");
+      continue;
+    }
+    peer.endpoint = endpoints[peer.node_index];
+    if (!std::exchange(peer.is_dialing, true))
+      asio::co_spawn(io_context_, keep_connected(peer), asio::detached);
   }
-}
-
-void TcpMesh::set_peer_term(NodeIndex node_index, uint32_t term) {
-  Peer& peer = get_peer(node_index);
-  if (std::exchange(peer.term, term) == term) return;
-  close_socket(peer.connecting_socket);
-  disconnect(node_index, "the connection was directed to the other server of its pair");
-  peer.reconnect_timer.cancel();
 }
 
 bool TcpMesh::has_timed_out(NodeIndex node_index) const {
@@ -216,7 +202,7 @@ asio::awaitable<void> TcpMesh::accept_connections() {
       continue;
     }
     std::erase_if(accepted_sockets_, [](const auto& reference) { return reference.expired(); });
-    if (accepted_sockets_.size() >= peers_.size() + kSpareAcceptedSocketCount) {
+    if (accepted_sockets_.size() > options_.data_nodes.size() + kSpareAcceptedSocketCount) {
       close_socket(accepted_sockets_.front());
       accepted_sockets_.pop_front();
     }
@@ -241,17 +227,11 @@ asio::awaitable<void> TcpMesh::keep_connected(Peer& peer) {
   const milliseconds max_delay =
       is_coordinator_link(peer) ? kMaxCoordinatorReconnectDelay : kMaxDataNodeReconnectDelay;
   milliseconds delay = kMinReconnectDelay;
-  while (true) {
-    const uint32_t term = peer.term;
+  while (peer.endpoint) {
     try {
-      if (terms_hash_ != kUnknownTermsHash || is_coordinator_link(peer)) {
-        co_await establish_connection(std::make_shared<Socket>(io_context_), &peer);
-        delay = kMinReconnectDelay;
-      } else {
-        delay = max_delay;
-      }
+      co_await establish_connection(std::make_shared<Socket>(io_context_), &peer);
+      delay = kMinReconnectDelay;
     } catch (const std::exception& error) {
-      if (peer.term != term) continue;
       peer.last_error = error.what();
       if (callbacks_.on_connect_failure) {
         callbacks_.on_connect_failure(peer.node_index, describe_current_exception());
@@ -265,6 +245,7 @@ asio::awaitable<void> TcpMesh::keep_connected(Peer& peer) {
     peer.reconnect_timer.expires_after(delay);
     co_await peer.reconnect_timer.async_wait(kWithErrorCode);
   }
+  peer.is_dialing = false;
 }
 
 asio::awaitable<void> TcpMesh::establish_connection(std::shared_ptr<Socket> socket, Peer* peer) {
@@ -275,15 +256,12 @@ asio::awaitable<void> TcpMesh::establish_connection(std::shared_ptr<Socket> sock
     std::optional<NodeIndex> expected_peer_index;
     if (peer != nullptr) {
       expected_peer_index = peer->node_index;
-      peer->connecting_socket = socket;
-      const uint32_t term = peer->term;
-      const auto& servers = term % 2 == 0 ? options_.data_nodes : options_.mirrors;
-      co_await connect_socket(*socket, servers.at(peer->node_index));
-      // Connecting by name reopens a socket that was closed during the lookup.
-      if (peer->term != term) throw asio::system_error(asio::error::operation_aborted);
+      // set_endpoints() may run while this coroutine is suspended.
+      const Endpoint endpoint = peer->endpoint.value_or(Endpoint{});
+      co_await connect_socket(*socket, endpoint);
     }
     configure_socket(*socket);
-    HandshakeOptions handshake_options{expected_peer_index, terms_hash_};
+    HandshakeOptions handshake_options{expected_peer_index};
     if (peers_.back().connection) handshake_options.connected_coordinator = connected_coordinator_;
     handshake = co_await run_handshake(*socket, options_, handshake_options);
     if (!socket->is_open()) throw asio::system_error(asio::error::operation_aborted);

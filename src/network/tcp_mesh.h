@@ -24,7 +24,6 @@ class TcpMesh : public Mesh {
   ~TcpMesh() override { stop(); }
 
   void start() override;
-  void set_terms(const std::vector<uint32_t>& terms) override;
   // On the coordinator, message.source.session_id is kept.
   void send(Message message) override;
   [[nodiscard]] bool is_local(const Address& address) const override;
@@ -37,8 +36,8 @@ class TcpMesh : public Mesh {
   void stop();
   // Closes the connection, which is then established again. For the network thread.
   void disconnect(NodeIndex node_index, const std::string& reason);
-  // Directs the connection to the node's primary of that term. For the network thread.
-  void set_peer_term(NodeIndex node_index, uint32_t term);
+  // Replaces the list of nodes to which this one connects. For the network thread.
+  void set_endpoints(const std::vector<Endpoint>& endpoints);
   // Whether the node's last connection was closed for its silence. For the network thread.
   [[nodiscard]] bool has_timed_out(NodeIndex node_index) const;
   // Returns the data nodes that are not connected, or seem not to receive this node's messages. For
@@ -64,8 +63,10 @@ class TcpMesh : public Mesh {
     // that a process does not report its peers as down after it was paused itself.
     asio::steady_timer reconnect_timer;
     std::string last_error = "the node has not connected";
-    uint32_t term = 0;
-    std::weak_ptr<Socket> connecting_socket;
+    // Not set unless this node connects to the peer.
+    std::optional<Endpoint> endpoint;
+    // Whether keep_connected() is running for the peer.
+    bool is_dialing = false;
     int silent_tick_count = 0;
     int holding_tick_count = 0;
     int remaining_monitored_tick_count = 0;
@@ -93,14 +94,13 @@ class TcpMesh : public Mesh {
   const MeshCallbacks callbacks_;
   asio::io_context io_context_{1};
   asio::ip::tcp::acceptor acceptor_{io_context_};
-  // The data nodes by index, then the coordinator.
+  // All possible data nodes by index, then the coordinator.
   std::deque<Peer> peers_;
   // Accepted and not yet authenticated, oldest first.
   std::list<std::weak_ptr<Socket>> accepted_sockets_;
   std::string last_rejection_;
   // On a data node: the peer of the current or last connection to a coordinator.
   CoordinatorIdentity connected_coordinator_;
-  uint64_t terms_hash_ = options_.mirrors.empty() ? 0 : kUnknownTermsHash;
   std::thread thread_;
 };
 

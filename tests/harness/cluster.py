@@ -40,30 +40,37 @@ class Cluster:
         node_count: int = 3,
         settings: Mapping[str, object] | None = None,
         has_mirrors: bool = False,
+        max_node_count: int = 0,
     ) -> None:
         self.directory = directory
         self.settings: dict[str, object] = {**TEST_SETTINGS, **(settings or {})}
-        self._port_count = 1 + (4 if has_mirrors else 2) * node_count
+        self.has_mirrors = has_mirrors
         # One more port is for a standby.
-        self._ports = PortReservation(self._port_count + 1)
+        self._ports = PortReservation(2 + 2 * max(node_count, max_node_count))
         self._connections: list[psycopg.Connection[TupleRow]] = []
         self.port = self._ports.first_port
         self.coordinator = self._make_node("coordinator", self.port)
-        self.data_nodes = [
-            self._make_node(f"data{index}", self.port + 1 + 2 * index)
-            for index in range(node_count)
-        ]
-        self.mirrors = [
-            self._make_node(f"mirror{index}", self.port + 1 + 2 * (node_count + index))
-            for index in range(node_count if has_mirrors else 0)
-        ]
-        self.nodes = [self.coordinator, *self.data_nodes, *self.mirrors]
+        # Includes the nodes that a resize has removed.
+        self.nodes = [self.coordinator]
+        self.data_nodes: list[Node] = []
+        self.set_node_count(node_count)
+
+    def set_node_count(self, node_count: int) -> None:
+        """Makes this object describe the cluster as mppctl resize will leave it."""
+        for index in range(node_count):
+            if all(node.name != f"data{index}" for node in self.nodes):
+                self.nodes.append(self._make_node(f"data{index}", self._find_free_port()))
+        self.data_nodes = [node for node in self.nodes if node.name.startswith("data")][:node_count]
+
+    def resize(self, node_count: int) -> None:
+        self.set_node_count(node_count)
+        run_mppctl("resize", "--dir", self.directory, "--nodes", node_count)
 
     def add_standby(self) -> Node:
         """Restarts the cluster with a standby coordinator, and returns that node."""
         self.stop()
         run_mppctl("start", "--dir", self.directory, "--standby")
-        self.nodes.append(self._make_node("standby", self.port + self._port_count))
+        self.nodes.append(self._make_node("standby", self._find_free_port()))
         return self.nodes[-1]
 
     def start(self, node: Node | None = None) -> None:
@@ -76,7 +83,7 @@ class Cluster:
             return
         layout = ("--dir", self.directory, "--nodes", len(self.data_nodes), "--port", self.port)
         settings = [f"--set={name}={value}" for name, value in self.settings.items()]
-        run_mppctl("start", *layout, *settings, *(["--mirrors"] if self.mirrors else []))
+        run_mppctl("start", *layout, *settings, *(["--mirrors"] if self.has_mirrors else []))
 
     def stop(self, node: Node | None = None, is_immediate: bool = False) -> None:
         selection = ["--node", node.name] if node else []
@@ -170,6 +177,10 @@ class Cluster:
     def run_psql(self, script: str) -> str:
         """Returns the unaligned rows that `script` prints; raises at its first error."""
         return self.run_client("psql", "-XqAt", "-vON_ERROR_STOP=1", input_text=script).stdout
+
+    def _find_free_port(self) -> int:
+        # A data node's engine has the port after that of its server.
+        return max(node.port + node.name.startswith("data") for node in self.nodes) + 1
 
     def _make_node(self, name: str, port: int) -> Node:
         return Node(name, port, self.directory / name, self.directory / "logs" / f"{name}.log")

@@ -44,9 +44,6 @@ class Hosts:
             self._add_node("[[data]]", f"data{index}", 3 + index, 2 + 2 * index)
             for index in range(node_count)
         ]
-        for index in (0, 1) if has_mirrors else ():
-            header = f'[[mirror]]\nof = "data{index}"'
-            self._add_node(header, f"mirror{index}", 4 - index, 6 + 2 * index)
         self._config_path.write_text("\n".join(self._lines))
         self._config_path.chmod(0o600)
 

@@ -37,6 +37,7 @@ class TransferWorkload:
         self.commit_times: list[float] = []
         self.report_times: list[float] = []
         self.report_errors: list[psycopg.Error] = []
+        self.transfer_errors: list[psycopg.Error] = []
         self._transfer_ids = itertools.count()
         self._is_stopped = Event()
         self._tasks = [run_in_background(self._run_transfers, seed) for seed in range(WRITER_COUNT)]
@@ -87,8 +88,9 @@ class TransferWorkload:
                             "INSERT INTO entries VALUES (%s, %s, %s)",
                             (transfer_id, account_id, change),
                         )
-            except psycopg.OperationalError:
+            except psycopg.OperationalError as error:
                 assert not connection.closed
+                self.transfer_errors.append(error)
                 continue
             self.acknowledged_ids.append(transfer_id)
             self.commit_times.append(time.monotonic())

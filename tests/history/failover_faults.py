@@ -4,21 +4,20 @@ import random
 import shutil
 import time
 
-import psycopg
-
-from harness import Cluster, Node, run_mppctl, wait_until
+from harness import Cluster, Node, run_mppctl
+from harness.shards import wait_for_balance
 
 FAULT_KINDS = (
-    "destroy primary",
-    "kill primary",
-    "pause primary",
+    "destroy leader",
+    "kill leader",
+    "pause leader",
     "pause engine",
-    "kill mirror",
-    "pause mirror",
+    "kill follower",
+    "pause follower",
     "kill pair",
-    "kill primary and coordinator",
+    "kill leader and coordinator",
     "replace coordinator",
-    "replace primary and coordinator",
+    "replace leader and coordinator",
     "kill standby",
     "kill cluster",
 )
@@ -39,16 +38,16 @@ class FailoverInjector:
         return self._generator.sample(FAULT_KINDS, len(FAULT_KINDS))
 
     def inject_fault(self, kind: str) -> None:
-        """Injects the fault, and returns when every server has a synchronized copy again."""
-        primary, mirror = self._draw_pair()
+        """Injects the fault, and returns when every shard has all its replicas again."""
+        leader, follower = self._draw_pair()
         duration = self._generator.uniform(0, self._max_pause)
         action, _, target = kind.partition(" ")
         victims = {
-            "primary": [primary],
-            "engine": [primary],
-            "mirror": [mirror],
-            "pair": [primary, mirror],
-            "primary and coordinator": [primary, self._coordinator],
+            "leader": [leader],
+            "engine": [leader],
+            "follower": [follower],
+            "pair": [leader, follower],
+            "leader and coordinator": [leader, self._coordinator],
             "coordinator": [self._coordinator],
             "standby": [self._standby],
             "cluster": self._cluster.nodes,
@@ -60,7 +59,7 @@ class FailoverInjector:
             for victim in victims:
                 victim.kill()
             if action == "destroy":
-                shutil.rmtree(primary.data_directory)
+                shutil.rmtree(leader.data_directory)
             if action == "replace":
                 run_mppctl("promote", "--dir", self._cluster.directory)
                 self._coordinator, self._standby = self._standby, self._coordinator
@@ -68,16 +67,14 @@ class FailoverInjector:
         run_mppctl("start", "--dir", self._cluster.directory)
         if action == "replace":
             run_mppctl("attach-standby", "--dir", self._cluster.directory)
-        wait_until(self._are_pairs_synchronized, ignored_errors=(psycopg.OperationalError,))
-
-    def _are_pairs_synchronized(self) -> bool:
-        query = "SELECT bool_and(state = 'up' AND mirror_state = 'synchronized') FROM mpp.nodes"
-        return bool(self._cluster.fetch_value(query, self._coordinator))
+        wait_for_balance(self._cluster, self._coordinator)
 
     def _draw_pair(self) -> tuple[Node, Node]:
-        """Returns the current primary and mirror of a random data node."""
-        index = self._generator.randrange(len(self._cluster.data_nodes))
-        first, second = self._cluster.data_nodes[index], self._cluster.mirrors[index]
-        query = f"SELECT primary_name FROM mpp.nodes WHERE node_index = {index}"
-        is_first_primary = self._cluster.fetch_value(query, self._coordinator) == first.name
-        return (first, second) if is_first_primary else (second, first)
+        """Returns the nodes with the leader and the follower of a random shard."""
+        query = (
+            "SELECT array_agg(node ORDER BY is_leader DESC) FROM mpp.shards"
+            " WHERE state = 'synchronized' GROUP BY shard ORDER BY shard"
+        )
+        (names,) = self._generator.choice(self._cluster.execute(query, self._coordinator))
+        nodes = {node.name: node for node in self._cluster.data_nodes}
+        return nodes[names[0]], nodes[names[1]]

@@ -26,7 +26,7 @@ std::vector<const NodeConfig*> fetch_primaries(const ClusterConfig& config,
                                                Connection& coordinator) {
   std::vector<const NodeConfig*> primaries;
   for (const auto& row : coordinator.execute_statement(
-           "SELECT primary_name, state, last_error FROM mpp.nodes ORDER BY node_index")) {
+           "SELECT name, state, last_error FROM mpp.nodes ORDER BY node_index")) {
     const auto node = std::ranges::find(config.nodes, row[0], &NodeConfig::name);
     if (node == config.nodes.end()) throw_error("the cluster has no node \"{}\"", row[0]);
     if (row[1] != "up") {

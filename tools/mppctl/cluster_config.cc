@@ -9,17 +9,17 @@
 #include <sstream>
 
 #include "common/types.h"
-#include "mppctl/mirror_layout.h"
 
 namespace mppctl {
 namespace {
 
 constexpr int kMaxPort = 65535;
+constexpr size_t kMaxMirrorCount = 4;
 constexpr size_t kMinSecretLength = 16;
 constexpr char kLoopbackAddress[] = "127.0.0.1";
-constexpr std::string_view kDerivedSettings[] = {"port",        "data_directory", "mpp.data_nodes",
-                                                 "mpp.role",    "mpp.node_index", "mpp.secret_file",
-                                                 "mpp.mirrors", "mpp.is_mirror"};
+constexpr std::string_view kDerivedSettings[] = {"port",       "data_directory", "mpp.data_nodes",
+                                                 "mpp.role",   "mpp.node_index", "mpp.secret_file",
+                                                 "mpp.mirrors"};
 
 bool is_identifier(std::string_view text, std::string_view punctuation) {
   return !text.empty() && text.size() < 256 && absl::ascii_isalnum(text[0]) &&
@@ -75,8 +75,9 @@ void add_settings(const toml::node* node, const std::string& prefix, Settings& s
 }
 
 NodeConfig parse_node(const toml::table& table, std::string default_name, bool is_coordinator) {
-  check_keys(table, {"name", "host", "listen_address", "port", "settings",
-                     is_coordinator ? "port" : "engine_port"});
+  std::set<std::string_view> keys = {"name", "host", "listen_address", "port", "settings"};
+  if (!is_coordinator) keys.insert({"engine_port", "zone", "drained"});
+  check_keys(table, keys);
   NodeConfig node{.name = get_value<std::string>(table, "name", std::move(default_name)),
                   .host = get_value<std::string>(table, "host"),
                   .port = get_value<int>(table, "port", is_coordinator ? 5432 : 5433)};
@@ -86,6 +87,8 @@ NodeConfig parse_node(const toml::table& table, std::string default_name, bool i
       is_loopback ? node.host : (node.host == "localhost" ? kLoopbackAddress : "0.0.0.0"));
   if (!is_coordinator) {
     node.role = Role::kData;
+    node.zone = get_value<std::string>(table, "zone", "");
+    node.is_drained = get_value<bool>(table, "drained", false);
     node.engine_port = get_value<int>(table, "engine_port", std::min(node.port, kMaxPort) + 1);
     if (node.engine_port == 0) throw_error("engine_port of node \"{}\" must not be 0", node.name);
   }
@@ -130,6 +133,9 @@ void validate_nodes(const std::vector<NodeConfig>& nodes) {
       throw_error("node name \"{}\" is invalid, reserved or used twice", node.name);
     }
     if (!is_identifier(node.host, "_-.")) throw_error("host \"{}\" is invalid", node.host);
+    if (!node.zone.empty() && !is_identifier(node.zone, "_-.")) {
+      throw_error("zone \"{}\" must consist of letters, digits and the characters _-.", node.zone);
+    }
     if (in_addr address; inet_pton(AF_INET, node.listen_address.c_str(), &address) != 1) {
       throw_error("listen_address \"{}\" is not an IPv4 address", node.listen_address);
     }
@@ -147,33 +153,35 @@ void validate_nodes(const std::vector<NodeConfig>& nodes) {
 
 namespace {
 
-// Reads the tables [[mirror]], each of which places the mirror of one data node.
+bool has_several_data_hosts(const ClusterConfig& config) {
+  const std::span<const NodeConfig> nodes = config.get_data_nodes();
+  return std::ranges::any_of(nodes,
+                             [&](const NodeConfig& node) { return node.host != nodes[0].host; });
+}
+
+// The tables [[mirror]] placed the mirror servers of release 0.1.0.
 void parse_mirrors(const toml::table& table, ClusterConfig& config) {
   const toml::array* mirrors = table["mirror"].as_array();
-  const bool has_several_data_hosts = list_data_hosts(config).size() > 1;
-  if (!get_value<bool>(table, "mirrors", has_several_data_hosts || mirrors != nullptr)) {
-    if (mirrors != nullptr) throw_error("[[mirror]] conflicts with \"mirrors = false\"");
-    return;
+  config.mirror_count = has_several_data_hosts(config) || mirrors != nullptr ? 1 : 0;
+  if (const toml::node* value = table.get("mirrors")) {
+    config.mirror_count = value->value<size_t>().value_or(SIZE_MAX);
+    if (config.mirror_count > kMaxMirrorCount) {
+      throw_error("\"mirrors\" in line {} must be true, false or a number up to {}",
+                  value->source().begin.line, kMaxMirrorCount);
+    }
   }
   for (size_t index = 0; mirrors != nullptr && index < mirrors->size(); ++index) {
     toml::table entry = require_table(mirrors->get(index), "mirror");
     const auto name = get_value<std::string>(*mirrors->get(index)->as_table(), "of");
     entry.erase("of");
     const auto primary = std::ranges::find(config.nodes, name, &NodeConfig::name);
-    if (primary == config.nodes.end() || primary->role != Role::kData ||
-        config.find_partner(*primary) != nullptr) {
-      throw_error("\"{}\" in [[mirror]] is not a data node, or has two mirrors", name);
+    if (primary == config.nodes.end() || primary->role != Role::kData) {
+      throw_error("\"{}\" in [[mirror]] is not a data node", name);
     }
-    NodeConfig mirror = parse_node(entry, fmt::format("mirror{}", primary->data_index), false);
-    if (has_several_data_hosts && mirror.host == primary->host) {
-      throw_error("the mirror of \"{}\" must not be on its host \"{}\"", name, mirror.host);
-    }
-    mirror.role = Role::kMirror;
-    mirror.data_index = primary->data_index;
-    mirror.settings.insert(primary->settings.begin(), primary->settings.end());
-    config.nodes.push_back(std::move(mirror));
+    config.former_mirrors.push_back(
+        parse_node(entry, fmt::format("mirror{}", primary->data_index), false));
+    config.former_mirrors.back().data_index = primary->data_index;
   }
-  add_default_mirrors(config);
 }
 
 ClusterConfig parse_config(const toml::table& table, const fs::path& path) {
@@ -196,14 +204,21 @@ ClusterConfig parse_config(const toml::table& table, const fs::path& path) {
       config.nodes.back().data_index = config.nodes.size() - 2;
     }
   }
-  parse_mirrors(table, config);
   if (table.contains("standby")) {
     config.nodes.push_back(
         parse_node(require_table(table.get("standby"), "standby"), "standby", true));
     config.nodes.back().role = Role::kStandby;
   }
-  validate_nodes(config.nodes);
+  parse_mirrors(table, config);
+  validate_config(config);
   return config;
+}
+
+toml::table serialize_address(const NodeConfig& node) {
+  return toml::table{{"name", node.name},
+                     {"host", node.host},
+                     {"listen_address", node.listen_address},
+                     {"port", node.port}};
 }
 
 void insert_settings(toml::table& table, const Settings& settings) {
@@ -219,8 +234,8 @@ size_t ClusterConfig::get_data_node_count() const {
   return std::ranges::count(nodes, Role::kData, &NodeConfig::role);
 }
 
-bool ClusterConfig::has_mirrors() const {
-  return std::ranges::count(nodes, Role::kMirror, &NodeConfig::role) > 0;
+std::span<const NodeConfig> ClusterConfig::get_data_nodes() const {
+  return std::span(nodes).subspan(1, get_data_node_count());
 }
 
 bool ClusterConfig::has_several_hosts() const {
@@ -228,36 +243,68 @@ bool ClusterConfig::has_several_hosts() const {
 }
 
 const NodeConfig* ClusterConfig::find_partner(const NodeConfig& node) const {
-  const auto partner = std::ranges::find_if(nodes, [&](const NodeConfig& other) {
-    return other.role != node.role && other.is_coordinator() == node.is_coordinator() &&
-           other.data_index == node.data_index;
-  });
-  return partner == nodes.end() ? nullptr : &*partner;
+  if (!node.is_coordinator() || !has_standby()) return nullptr;
+  return node.role == Role::kStandby ? &nodes.front() : &nodes.back();
 }
 
 const char* get_role_name(Role role) {
-  constexpr const char* kNames[] = {"coordinator", "data", "mirror", "standby"};
+  constexpr const char* kNames[] = {"coordinator", "data", "standby"};
   return kNames[static_cast<int>(role)];
 }
 
-void enable_mirrors(ClusterConfig& config) {
-  add_default_mirrors(config);
+void validate_config(const ClusterConfig& config) {
   validate_nodes(config.nodes);
+  const std::span<const NodeConfig> nodes = config.get_data_nodes();
+  const size_t unzoned_count = std::ranges::count(nodes, "", &NodeConfig::zone);
+  if (unzoned_count != 0 && unzoned_count != nodes.size())
+    throw_error("either all data nodes or none must have a \"zone\"");
+  const size_t zone_count = count_zones(config);
+  if (zone_count == 0) throw_error("at least one data node must not be drained");
+  // A single node may ask for a second copy, which it gets when the cluster grows.
+  if (zone_count <= config.mirror_count && nodes.size() > 1) {
+    throw_error("\"mirrors = {}\" needs data nodes in {} different {}, but there are {}",
+                config.mirror_count, config.mirror_count + 1,
+                unzoned_count == 0 ? "zones" : "locations", zone_count);
+  }
+}
+
+std::string get_zone(const ClusterConfig& config, const NodeConfig& node) {
+  return node.zone.empty() && has_several_data_hosts(config) ? node.host : node.zone;
+}
+
+size_t count_zones(const ClusterConfig& config) {
+  std::set<std::string> zones;
+  for (const NodeConfig& node : config.get_data_nodes()) {
+    const std::string zone = get_zone(config, node);
+    if (!node.is_drained) zones.insert(zone.empty() ? node.name : zone);
+  }
+  return zones.size();
+}
+
+void set_data_node_count(ClusterConfig& config, size_t data_node_count) {
+  if (config.has_several_hosts())
+    throw_error("a cluster on several hosts needs --config instead of --nodes");
+  std::erase_if(config.nodes, [&](const NodeConfig& node) {
+    return node.role == Role::kData && node.data_index >= data_node_count;
+  });
+  int port = 0;
+  for (const NodeConfig& node : config.nodes) port = std::max({port, node.port, node.engine_port});
+  for (size_t index = config.get_data_node_count(); index < data_node_count; ++index, port += 2) {
+    config.nodes.insert(config.nodes.begin() + 1 + index,
+                        {.name = fmt::format("data{}", index),
+                         .host = config.nodes[index].host,
+                         .listen_address = config.nodes[index].listen_address,
+                         .port = port + 1,
+                         .engine_port = port + 2,
+                         .role = Role::kData,
+                         .data_index = index});
+  }
 }
 
 ClusterConfig make_local_config(int data_node_count, int port) {
   ClusterConfig config{.local_host = kLoopbackAddress};
   config.nodes.push_back({"coordinator", kLoopbackAddress, kLoopbackAddress, port});
-  for (int index = 0; index < data_node_count; ++index) {
-    config.nodes.push_back({fmt::format("data{}", index),
-                            kLoopbackAddress,
-                            kLoopbackAddress,
-                            port + 2 * index + 1,
-                            port + 2 * index + 2,
-                            {},
-                            Role::kData,
-                            static_cast<size_t>(index)});
-  }
+  set_data_node_count(config, data_node_count);
   validate_nodes(config.nodes);
   return config;
 }
@@ -277,23 +324,27 @@ ClusterConfig read_config(const fs::path& path) {
 }
 
 std::string serialize_config(const ClusterConfig& config) {
-  toml::table root{{"local_host", config.local_host}, {"mirrors", config.has_mirrors()}};
+  toml::table root{{"local_host", config.local_host},
+                   {"mirrors", static_cast<int64_t>(config.mirror_count)}};
   insert_settings(root, config.settings);
   toml::array data_nodes;
-  toml::array mirrors;
   for (const NodeConfig& node : config.nodes) {
-    toml::table table{{"name", node.name},
-                      {"host", node.host},
-                      {"listen_address", node.listen_address},
-                      {"port", node.port}};
+    toml::table table = serialize_address(node);
     insert_settings(table, node.settings);
     if (node.is_coordinator()) {
       root.insert(get_role_name(node.role), std::move(table));
     } else {
       table.insert("engine_port", node.engine_port);
-      if (node.role == Role::kMirror) table.insert("of", config.find_partner(node)->name);
-      (node.role == Role::kMirror ? mirrors : data_nodes).push_back(std::move(table));
+      if (!node.zone.empty()) table.insert("zone", node.zone);
+      if (node.is_drained) table.insert("drained", true);
+      data_nodes.push_back(std::move(table));
     }
+  }
+  toml::array mirrors;
+  for (const NodeConfig& mirror : config.former_mirrors) {
+    toml::table table = serialize_address(mirror);
+    table.insert("of", config.get_data_nodes()[mirror.data_index].name);
+    mirrors.push_back(std::move(table));
   }
   root.insert("data", std::move(data_nodes));
   if (!mirrors.empty()) root.insert("mirror", std::move(mirrors));

@@ -5,8 +5,9 @@
 #include <algorithm>
 
 #include "mppctl/activity.h"
-#include "mppctl/mirrors.h"
+#include "mppctl/shards.h"
 #include "mppctl/standby.h"
+#include "mppctl/upgrade.h"
 
 namespace mppctl {
 
@@ -55,7 +56,15 @@ void stop_cluster(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
   const ClusterConfig config = read_stored_config(directory);
   const FileDescriptor lock = lock_directory(directory);
-  const std::vector<Server> servers = select_servers(config, directory, options.node_names);
+  std::vector<Server> servers = select_servers(config, directory, options.node_names);
+  if (!options.is_immediate && std::ranges::none_of(servers, is_acting_coordinator)) {
+    constexpr int kMaxHandoverSeconds = 30;
+    hand_over_shards(config, servers,
+                     Clock::now() + std::chrono::seconds(
+                                        std::min(options.timeout_seconds, kMaxHandoverSeconds)));
+  }
+  if (options.node_names.empty())
+    std::ranges::copy(list_former_mirrors(config, directory), std::back_inserter(servers));
   // The coordinator stops first, so that its last transactions find the data nodes running.
   for (const bool is_coordinator : {true, false}) {
     const auto deadline = Clock::now() + std::chrono::seconds(options.timeout_seconds);
@@ -67,21 +76,15 @@ void stop_cluster(const Options& options) {
 }
 
 void rebalance_cluster(const Options& options) {
-  const fs::path directory = get_cluster_directory(options);
-  const ClusterConfig config = read_stored_config(directory);
-  if (!config.has_mirrors()) throw_error("the cluster has no mirrors");
-  const FileDescriptor lock = lock_directory(directory);
-  const std::vector<Server> servers = select_servers(config, directory, options.node_names);
-  const LaunchContext context = make_launch_context(config, directory, options);
-  run_in_parallel(servers.size(),
-                  [&](size_t index) { restore_preferred_role(config, servers[index], context); });
+  wait_for_balance(read_stored_config(get_cluster_directory(options)),
+                   std::chrono::seconds(options.timeout_seconds));
+  fmt::print("The cluster is balanced.\n");
 }
 
 void print_status(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
   const ClusterConfig config = read_stored_config(directory);
   static constexpr char kRowFormat[] = "{:<14} {:<12} {:<16} {:>5} {:>8}  {}\n";
-  const std::vector<PairStatus> pairs = fetch_pair_statuses(config);
   std::string table = fmt::format(kRowFormat, "NAME", "ROLE", "HOST", "PORT", "PID", "STATE");
   auto list = nlohmann::ordered_json::array();
   const std::vector<Server> servers = select_servers(config, directory, options.node_names);
@@ -90,16 +93,8 @@ void print_status(const Options& options) {
     const ServerStatus status = server.get_status();
     const char* role =
         get_role_name(node.is_coordinator() ? get_coordinator_role(server) : node.role);
-    const bool is_paired = config.has_mirrors() && !node.is_coordinator();
-    const char* mirror_state = "unknown";
-    if (is_paired && !pairs.empty()) {
-      const PairStatus& pair = pairs.at(node.data_index);
-      role = get_role_name(pair.primary_name == node.name ? Role::kData : Role::kMirror);
-      mirror_state = pair.is_synchronized ? "synchronized" : "stale";
-    }
-    const std::string pair_text = is_paired ? fmt::format(", mirror {}", mirror_state) : "";
     table += fmt::format(kRowFormat, node.name, role, node.host, node.port,
-                         status.pid ? std::to_string(*status.pid) : "-", status.state + pair_text);
+                         status.pid ? std::to_string(*status.pid) : "-", status.state);
     list.push_back({{"name", node.name},
                     {"role", role},
                     {"host", node.host},
@@ -107,9 +102,6 @@ void print_status(const Options& options) {
                     {"data_directory", server.get_data_directory().string()},
                     {"pid", status.pid ? nlohmann::ordered_json(*status.pid) : nullptr},
                     {"state", status.state}});
-    if (is_paired)
-      list.back().update(
-          {{"preferred_role", get_role_name(node.role)}, {"mirror_state", mirror_state}});
   }
   fmt::print("{}", options.is_json ? list.dump(2) + "\n" : table);
   std::fflush(stdout);

@@ -37,6 +37,8 @@ struct Options {
 fs::path get_cluster_directory(const Options& options);
 // Returns the description of an existing cluster, with its secret and password.
 ClusterConfig read_stored_config(const fs::path& directory);
+// Throws unless the servers that both descriptions have agree in name and order.
+void check_same_nodes(const ClusterConfig& stored, const ClusterConfig& config);
 // Combines the options with the description of the existing cluster, if there is one.
 ClusterConfig resolve_config(const Options& options, const std::optional<ClusterConfig>& stored);
 // Returns the servers of this machine; only those of `node_names` unless that is empty.
@@ -50,6 +52,7 @@ LaunchContext make_launch_context(const ClusterConfig& config, const fs::path& d
 void start_cluster(const Options& options);
 void stop_cluster(const Options& options);
 void rebalance_cluster(const Options& options);
+void resize_cluster(const Options& options);
 void print_status(const Options& options);
 void promote_standby(const Options& options);
 void detach_standby(const Options& options);

@@ -36,7 +36,7 @@ void add_layout_options(CLI::App* command, Options& options) {
       ->type_name("NAME=VALUE")
       ->allow_extra_args(false);
   command->add_flag("--mirrors", options.has_mirrors,
-                    "Give each data node a synchronous mirror; kept for later starts");
+                    "Keep a second copy of each row on another node; kept for later starts");
   command->add_option("--user", options.user_name, "User of the servers, when started as root");
 }
 
@@ -68,9 +68,16 @@ void add_commands(CLI::App& application, Options& options) {
   CLI::App* stop =
       add_cluster_command(application, "stop", "Stop the servers", stop_cluster, options);
   stop->add_flag("--immediate", options.is_immediate, "Exit without a checkpoint");
-  CLI::App* rebalance = add_cluster_command(application, "rebalance",
-                                            "Make this machine's promoted mirrors mirrors again",
-                                            rebalance_cluster, options);
+  CLI::App* rebalance =
+      add_cluster_command(application, "rebalance", "Wait until the shards are spread evenly",
+                          rebalance_cluster, options);
+  CLI::App* resize =
+      add_cluster_command(application, "resize", "Add or remove data nodes while the cluster runs",
+                          resize_cluster, options);
+  resize->add_option("--nodes", options.data_node_count, "New number of data nodes")
+      ->check(CLI::Range(1, mpp::kMaxNodeCount))
+      ->excludes("--config");
+  resize->remove_option(resize->get_option("--node"));
   CLI::App* promote =
       add_cluster_command(application, "promote", "Make this machine's standby the coordinator",
                           promote_standby, options);
@@ -85,7 +92,7 @@ void add_commands(CLI::App& application, Options& options) {
     command->add_flag("--force", options.is_forced,
                       "Go on without the votes of most data nodes; the partner must stay down");
   }
-  for (CLI::App* command : {start, restore, stop, rebalance, promote, detach, attach}) {
+  for (CLI::App* command : {start, restore, stop, rebalance, resize, promote, detach, attach}) {
     command->add_option("--timeout", options.timeout_seconds, "Seconds to wait")
         ->check(CLI::Range(1, 86400))
         ->capture_default_str();

@@ -8,10 +8,7 @@
 
 #include "common/backup_and_standby.h"
 #include "mppctl/certificates.h"
-#include "mppctl/commands.h"
-#include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
-#include "mppctl/segment_verification.h"
 
 namespace mppctl {
 namespace {
@@ -154,17 +151,6 @@ void create_replica(const Server& replica, const NodeConfig& source, const std::
                     const LaunchContext& context, const std::string& name_suffix) {
   const std::string slot_name = kSlotName + name_suffix;
   reset_replication_slot(replica, source, secret, slot_name);
-  // The session keeps the source from removing the listed files, so the copy must have them all.
-  std::optional<Connection> session;
-  std::string records;
-  if (!source.is_coordinator() && replica.has_data_directory()) {
-    session =
-        connect_to_node(read_stored_config(replica.get_data_directory().parent_path()), source);
-    session->fetch_value(
-        fmt::format("SELECT pg_advisory_lock_shared({})", mpp::kFileRetentionLockKey));
-    session->copy_out("COPY mpp_internal.records TO STDOUT (FORMAT binary)",
-                      [&](std::string_view bytes) { records += bytes; });
-  }
   const CredentialDirectory staging(replica, secret, context.account);
   const CommandResult result = run_command(
       {.arguments = {context.runtime.server_prefix / "bin/pg_basebackup", "--pgdata=copy",
@@ -178,7 +164,6 @@ void create_replica(const Server& replica, const NodeConfig& source, const std::
                 replica.get_node().name, result.output);
   }
   const fs::path copy = staging.get_path() / "copy";
-  if (session) verify_segment_files(copy, list_segment_files(records));
   write_file(copy / kStandbySignalName, "", 0600, context.account);
   write_file(copy / mpp::kReplicaNameSuffixFileName, name_suffix, 0600, context.account);
   const fs::path target = fs::weakly_canonical(replica.get_data_directory());

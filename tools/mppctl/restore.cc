@@ -128,8 +128,6 @@ void install_servers(const ClusterConfig& config, const std::vector<Server>& ser
     const fs::path source = get_staging_directory(server);
     const fs::path target = fs::weakly_canonical(server.get_data_directory());
     if (server.get_node().is_coordinator()) {
-      if (config.has_mirrors())
-        write_file(source / mpp::kResetRolesFileName, "", 0600, context.account);
       fs::rename(source, target);
       sync_path(target.parent_path());
       continue;
@@ -161,10 +159,9 @@ void restore_files(Options options, const fs::path& directory) {
   }
   std::vector<Server> servers = select_servers(config, directory, {});
   for (const Server& server : servers) server.check_ports();
-  // The start copies mirrors and the standby from the restored servers.
-  std::erase_if(servers, [](const Server& server) {
-    return server.get_node().role == Role::kMirror || server.get_node().role == Role::kStandby;
-  });
+  // The start copies the standby from the restored coordinator.
+  std::erase_if(servers,
+                [](const Server& server) { return server.get_node().role == Role::kStandby; });
   const LaunchContext context = make_launch_context(config, directory, options);
   const absl::Cleanup remove_staging_directories = [&] {
     std::error_code ignored;

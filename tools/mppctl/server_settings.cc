@@ -47,31 +47,9 @@ size_t get_core_count() {
 
 std::string format_megabytes(uint64_t count) { return fmt::format("{}MB", count); }
 
-std::string format_endpoints(const ClusterConfig& config, Role role) {
-  std::string text;
-  for (const NodeConfig& node : config.nodes) {
-    if (node.role != role) continue;
-    text +=
-        fmt::format("{}{}={}:{}", text.empty() ? "" : ",", node.name, node.host, node.engine_port);
-  }
-  return text;
-}
-
 size_t count_servers(const ClusterConfig& config, const std::string& host, Role role) {
   return std::ranges::count_if(
       config.nodes, [&](const NodeConfig& node) { return node.host == host && node.role == role; });
-}
-
-void add_mirror_settings(const ClusterConfig& config, const NodeConfig& node, Settings& settings) {
-  settings["mpp.mirrors"] = format_endpoints(config, Role::kMirror);
-  if (node.is_coordinator()) return;
-  settings["mpp.is_mirror"] = node.role == Role::kMirror ? "on" : "off";
-  // The engine reads the mirror's position itself, and no commit blocks on it.
-  settings["synchronous_standby_names"] = fmt::format("\"{}\"", config.find_partner(node)->name);
-  settings["synchronous_commit"] = "local";
-  settings["hot_standby"] = "on";
-  // A former primary needs the WAL from the promotion on, before it has a slot.
-  settings["wal_keep_size"] = "64MB";
 }
 
 void add_resource_settings(const ClusterConfig& config, const NodeConfig& node,
@@ -81,10 +59,7 @@ void add_resource_settings(const ClusterConfig& config, const NodeConfig& node,
   const size_t server_count = std::ranges::count(config.nodes, host, &NodeConfig::host);
   const size_t data_node_count = std::max<size_t>(count_servers(config, host, Role::kData), 1);
   const uint64_t megabytes = get_memory_megabytes();
-  // A mirror needs memory only after a failover, which then takes it from the page cache.
-  const uint64_t share =
-      2 * megabytes /
-      std::max<size_t>(2 * server_count - count_servers(config, host, Role::kMirror), 2);
+  const uint64_t share = megabytes / std::max<size_t>(server_count, 1);
   settings["mpp.memory_limit"] =
       format_megabytes(std::max<uint64_t>(share * kOperatorMemoryPercent / 100, 16));
   settings["mpp.exchange_memory"] =
@@ -100,6 +75,17 @@ void add_resource_settings(const ClusterConfig& config, const NodeConfig& node,
 
 }  // namespace
 
+std::string format_node_list(const ClusterConfig& config, size_t first_index) {
+  std::string text;
+  for (const NodeConfig& node : config.get_data_nodes()) {
+    if (node.data_index < first_index) continue;
+    const std::string zone = get_zone(config, node);
+    text += fmt::format("{}{}={}:{}{}{}", text.empty() ? "" : ",", node.name, node.host,
+                        node.engine_port, zone.empty() ? "" : "@", zone);
+  }
+  return text;
+}
+
 Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
                           const Runtime& runtime) {
   Settings settings = {{"cluster_name", node.name},
@@ -111,7 +97,8 @@ Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
                        {"jit", "off"},
                        {"max_worker_processes", "40"},
                        {"shared_preload_libraries", "pg_mpp"},
-                       {"mpp.data_nodes", format_endpoints(config, Role::kData)},
+                       {"mpp.data_nodes", format_node_list(config)},
+                       {"mpp.mirrors", std::to_string(config.mirror_count)},
                        {"mpp.listen_address", node.listen_address}};
   if (runtime.extension_prefix != runtime.server_prefix) {
     settings["dynamic_library_path"] = (runtime.extension_prefix / "lib").string() + ":$libdir";
@@ -132,7 +119,6 @@ Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
                      {"min_wal_size", "32MB"},
                      {"max_wal_size", "256MB"},
                      {"log_checkpoints", "off"},
-                     // Above this level, every segment file is written a second time, to the WAL.
                      {"wal_level", "minimal"},
                      {"max_wal_senders", "0"}});
   }
@@ -142,7 +128,6 @@ Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
     }
   }
   if (needs_tls(config, node)) settings.merge(make_tls_settings());
-  if (config.has_mirrors()) add_mirror_settings(config, node, settings);
   add_resource_settings(config, node, settings);
   for (const Settings* overrides : {&config.settings, &node.settings}) {
     for (const auto& [name, value] : *overrides) settings[name] = value;

@@ -7,6 +7,9 @@
 
 namespace mppctl {
 
+// Returns the data nodes from `first_index` on, in the form of the setting mpp.data_nodes.
+std::string format_node_list(const ClusterConfig& config, size_t first_index = 0);
+
 // Returns the node's settings: defaults for this machine, overridden by those of the configuration.
 Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
                           const Runtime& runtime);

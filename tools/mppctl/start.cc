@@ -13,10 +13,11 @@
 #include "mppctl/commands.h"
 #include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
-#include "mppctl/mirrors.h"
 #include "mppctl/replication.h"
 #include "mppctl/server_settings.h"
+#include "mppctl/shards.h"
 #include "mppctl/standby.h"
+#include "mppctl/upgrade.h"
 
 namespace mppctl {
 namespace {
@@ -24,23 +25,24 @@ namespace {
 constexpr int kDefaultDataNodeCount = 4;
 constexpr int kDefaultPort = 5432;
 
-void check_same_nodes(const ClusterConfig& stored, const ClusterConfig& config) {
-  if (stored.get_data_node_count() != config.get_data_node_count()) {
-    throw_error("the cluster was created with {} data nodes and cannot be started with {}",
-                stored.get_data_node_count(), config.get_data_node_count());
-  }
-  // A standby and mirrors can be added later.
-  std::vector<NodeConfig> nodes = config.nodes;
-  if (nodes.back().role == Role::kStandby && stored.nodes.back().role != Role::kStandby)
-    nodes.pop_back();
-  if (!stored.has_mirrors())
-    std::erase_if(nodes, [](const NodeConfig& node) { return node.role == Role::kMirror; });
-  if (!std::ranges::equal(stored.nodes, nodes, {}, &NodeConfig::name, &NodeConfig::name)) {
-    throw_error("the names or the order of the nodes differ from those of the existing cluster");
-  }
+void check_same_node_count(const ClusterConfig& stored, const ClusterConfig& config) {
+  if (stored.get_data_node_count() == config.get_data_node_count()) return;
+  throw_error("the cluster has {} data nodes and cannot be started with {}; use \"mppctl resize\"",
+              stored.get_data_node_count(), config.get_data_node_count());
 }
 
 }  // namespace
+
+void check_same_nodes(const ClusterConfig& stored, const ClusterConfig& config) {
+  // A standby can be added later, and a resize adds or removes the last data nodes.
+  const size_t count = 1 + std::min(stored.get_data_node_count(), config.get_data_node_count());
+  if (!std::ranges::equal(std::span(stored.nodes).first(count),
+                          std::span(config.nodes).first(count), {}, &NodeConfig::name,
+                          &NodeConfig::name) ||
+      (stored.has_standby() && stored.nodes.back().name != config.nodes.back().name)) {
+    throw_error("the names or the order of the nodes differ from those of the existing cluster");
+  }
+}
 
 ClusterConfig resolve_config(const Options& options, const std::optional<ClusterConfig>& stored) {
   ClusterConfig config;
@@ -55,14 +57,17 @@ ClusterConfig resolve_config(const Options& options, const std::optional<Cluster
                                                                   : kDefaultDataNodeCount),
                           options.port.value_or(stored ? stored->nodes[0].port : kDefaultPort));
     if (stored) {
-      if (stored->has_mirrors()) enable_mirrors(config);
+      config.mirror_count = stored->mirror_count;
+      check_same_node_count(*stored, config);
       if (stored->nodes.back().role == Role::kStandby) add_local_standby(config);
       check_same_nodes(*stored, config);
       if (config.nodes[0].port == stored->nodes[0].port) config = *stored;
       config.settings = stored->settings;
     }
   }
-  if (options.has_mirrors || (stored && stored->has_mirrors())) enable_mirrors(config);
+  if (options.has_mirrors) config.mirror_count = std::max<size_t>(config.mirror_count, 1);
+  config.former_mirrors = stored ? stored->former_mirrors : std::vector<NodeConfig>();
+  validate_config(config);
   if (options.has_standby) add_local_standby(config);
   if (stored) check_same_nodes(*stored, config);
   for (const std::string_view setting : options.settings) {
@@ -142,17 +147,6 @@ void validate_settings(const Server& server, Settings settings, const LaunchCont
   }
 }
 
-void create_extension(const Server& server, const ClusterConfig& config,
-                      const LaunchContext& context) {
-  const fs::path marker = server.get_data_directory() / kExtensionMarkerName;
-  if (fs::exists(marker) || is_replica(server)) return;
-  for (const char* database : {"template1", "postgres"}) {
-    Connection(server.get_node(), config.password, database)
-        .execute_statement("SET synchronous_commit = local; CREATE EXTENSION IF NOT EXISTS pg_mpp");
-  }
-  write_file(marker, "", 0600, context.account);
-}
-
 // Waits until the coordinator, if it runs here, can use the data nodes that it should be able to.
 void wait_for_data_nodes(const ClusterConfig& config, const fs::path& directory,
                          const Options& options, Clock::time_point deadline) {
@@ -175,7 +169,7 @@ void wait_for_data_nodes(const ClusterConfig& config, const fs::path& directory,
     problems.clear();
     bool is_refused = false;
     for (const auto& row : connection.execute_statement(
-             "SELECT primary_name, state, last_error FROM mpp.nodes WHERE state <> 'up'")) {
+             "SELECT name, state, last_error FROM mpp.nodes WHERE state <> 'up'")) {
       if (!expected_names.contains(row[0])) continue;
       problems += fmt::format("\n  node \"{}\" is {}: {}", row[0], row[1], row[2]);
       is_refused |= row[1] == "refused";
@@ -216,6 +210,11 @@ void start_cluster(const Options& options) {
   ClusterConfig config = resolve_config(options, stored);
   const std::vector<Server> local_servers = select_servers(config, directory, {});
   std::vector<Server> servers = select_servers(config, directory, options.node_names);
+  // The other hosts learn of a resize from their configuration file.
+  if (stored && !config.has_standby() &&
+      std::ranges::any_of(local_servers, is_acting_coordinator)) {
+    check_same_node_count(*stored, config);
+  }
   resolve_credential(config, directory / "secret", config.secret);
   resolve_credential(config, directory / "password", config.password);
   const LaunchContext context = make_launch_context(config, directory, options);
@@ -233,11 +232,6 @@ void start_cluster(const Options& options) {
   for (const Server& server : stopped_servers) server.clean_up_after_crash(context.deadline);
   for (const Server& server : stopped_servers) server.check_ports();
   const bool has_stopped_server = !stopped_servers.empty();
-  const std::vector<PairStatus> pairs = fetch_pair_statuses(config);
-  const auto is_deferred = [&](const Server& server) {
-    return !is_started(server) && needs_partner(config, server, pairs);
-  };
-  std::erase_if(stopped_servers, is_deferred);
 
   // The password is in the data directories from here on, even if the settings are rejected.
   write_file(directory / "password", config.password + "\n");
@@ -253,14 +247,14 @@ void start_cluster(const Options& options) {
     }
   }
   store_config(config, directory);
-  for (const Server& server : stopped_servers) configure_server(config, server, context);
+  for (const Server& server : stopped_servers) {
+    if (!config.former_mirrors.empty() && !server.get_node().is_coordinator())
+      remove_replication_state(server);
+    configure_server(config, server, context);
+  }
 
   try {
-    run_in_parallel(servers.size(), [&](size_t index) {
-      if (is_deferred(servers[index])) return;
-      servers[index].start(context);
-      create_extension(servers[index], config, context);
-    });
+    run_in_parallel(servers.size(), [&](size_t index) { servers[index].start(context); });
   } catch (const std::exception&) {
     // A server that is only slow continues its recovery.
     if (Clock::now() < context.deadline) {
@@ -268,17 +262,16 @@ void start_cluster(const Options& options) {
     }
     throw;
   }
+  run_in_parallel(servers.size(),
+                  [&](size_t index) { install_extension(servers[index], config, context); });
   if (standby) create_standby(config, *standby, context, options.is_forced);
-  if (config.has_mirrors()) {
-    // A coordinator of this machine first has to load the roles.
-    if (find_local_coordinator(config, directory)) {
-      wait_until([&] { return !fetch_pair_statuses(config).empty(); }, context.deadline);
-    }
-    run_in_parallel(servers.size(), [&](size_t index) {
-      if (!servers[index].get_node().is_coordinator()) join_pair(config, servers[index], context);
-    });
-  }
+  finish_upgrade(config, directory, options, context);
   wait_for_data_nodes(config, directory, options, context.deadline);
+  wait_for_catch_up(config, servers, context.deadline);
+  if (config.mirror_count >= count_zones(config)) {
+    fmt::print(stderr,
+               "With one data node, each row has only one copy until the cluster is resized.\n");
+  }
   wait_for_attachment(config, servers, context.deadline);
   if (const auto coordinator = std::ranges::find_if(servers, is_acting_coordinator);
       coordinator != servers.end()) {

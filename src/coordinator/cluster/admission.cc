@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "coordinator/cluster/current_shard_map.h"
 #include "coordinator/cluster/dispatcher_watchdog.h"
 #include "coordinator/cluster/shared_state.h"
 #include "host/error_boundary.h"
@@ -81,7 +82,7 @@ std::span<int> get_members() { return {members, static_cast<size_t>(queue->membe
 size_t get_max_running_query_count() {
   if (max_running_query_count > 0) return max_running_query_count;
   // A query waits for its slowest node, so more nodes need more queries to keep the others busy.
-  return 12 + 2 * get_executor_thread_count() + std::min<size_t>(get_data_nodes().size(), 64) / 4;
+  return 12 + 2 * get_executor_thread_count() + std::min<size_t>(get_node_count(), 64) / 4;
 }
 
 // Returns whether a holder uses the nodes. The others must not count: the host's deadlock detector
@@ -192,7 +193,7 @@ void leave_queue() noexcept {
 
 void enter_queue(AdmissionRequest request) {
   Slot& slot = slots[MyProcNumber];
-  const double row_count = request.cost / get_data_nodes().size();
+  const double row_count = request.cost / get_node_count();
   const TimestampTz now = GetCurrentTimestamp();
   bool is_first_queued = false;
   change_queue([&] {
@@ -242,7 +243,7 @@ void wait_for_grant() {
 }  // namespace
 
 AdmissionGrant::AdmissionGrant(AdmissionRequest request) {
-  const bool is_trivial = request.cost < kTrivialRowCount * get_data_nodes().size() &&
+  const bool is_trivial = request.cost < kTrivialRowCount * get_node_count() &&
                           request.memory_bytes <= kTrivialMemoryBytes;
   if (!is_trivial && slots[MyProcNumber].state == GrantState::kNone) {
     absl::Cleanup leave = leave_queue;

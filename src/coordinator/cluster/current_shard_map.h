@@ -2,12 +2,21 @@
 
 #include <memory>
 
-#include "common/shard_map.h"
+#include "engine/control/cluster_layout.h"
 
 namespace mpp {
 
 // Returns the newest published shard map. A reader calls this after it has taken its snapshot. For
-// sessions and for all threads of the dispatcher.
+// sessions and for all threads of the dispatcher. After a start of the server, a session waits for
+// the first map, and throws Error or HostError if there is none.
 std::shared_ptr<const ShardMap> get_shard_map();
+
+// Returns the newest published node list, or the configured one before the first map. After a call
+// of any of these three functions, get_data_nodes() has every node of the result.
+const std::vector<ClusterNode>& get_cluster_nodes();
+inline uint32_t get_node_count() { return get_cluster_nodes().size(); }
+
+// For the dispatcher's main thread. Precondition: both are durable, also on the standby.
+void publish_shard_map(const ShardMap& map, const std::vector<ClusterNode>& nodes);
 
 }  // namespace mpp

@@ -6,8 +6,12 @@
 #include <algorithm>
 
 #include "coordinator/cluster/admission.h"
+#include "coordinator/cluster/current_shard_map.h"
+#include "coordinator/cluster/layout_file.h"
 #include "coordinator/cluster/outcome_queue.h"
 #include "coordinator/cluster/resolver.h"
+#include "coordinator/cluster/shard_control.h"
+#include "coordinator/cluster/shard_locks.h"
 #include "coordinator/cluster/standby.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
@@ -69,18 +73,23 @@ void wait_until_epoch_is_replicated() {
 
 void run_dispatcher() {
   call_host([] { StartTransactionCommand(); });
+  ClusterLayout layout = load_layout();
   ClusterHistory history = begin_epoch();
-  load_pair_records();
+  layout.first_vote_number = choose_first_vote_number(layout.first_vote_number);
+  flush_layout(layout);
   call_host([] { CommitTransactionCommand(); });
   wait_until_epoch_is_replicated();
+  publish_shard_map(layout.map, layout.nodes);
+  release_all_exclusive_shard_locks();
   ++get_shared_state().dispatcher_start_count;
   MeshOptions options = load_mesh_options();
   options.coordinator = {history.timeline, history.epochs.back().id};
-  supervisor = new NodeSupervisor(options, std::move(history),
+  supervisor = new NodeSupervisor(options, std::move(history), layout.first_vote_number,
                                   raise_open_file_limit_and_get_max_session_count(),
                                   [latch = MyLatch] { SetLatch(latch); });
   get_shared_state().dispatcher_process_number = MyProcNumber;
   Resolver resolver(*supervisor, options.peer_timeout);
+  ShardControl shard_control(*supervisor, layout);
   OutcomeTimer outcome_timer;
   auto next_trim_time = std::chrono::steady_clock::now();
   while (!ShutdownRequestPending) {
@@ -90,8 +99,12 @@ void run_dispatcher() {
       next_trim_time = now + kMemoryTrimInterval;
       malloc_trim(0);
     }
-    supervisor->write_pair_records();
-    std::chrono::milliseconds timeout = resolver.run_due_work();
+    std::vector<NodeMessage> messages = supervisor->take_messages();
+    std::erase_if(messages, [&](const NodeMessage& message) {
+      return shard_control.handle_message(message);
+    });
+    std::chrono::milliseconds timeout = resolver.run_due_work(messages);
+    timeout = std::min(timeout, shard_control.run_due_work());
     if (outcome_timer.advance()) supervisor->send_queued_outcomes();
     timeout = std::min(timeout, outcome_timer.get_timeout());
     if (admit_queued_queries()) timeout = std::min(timeout, kAdmissionPollInterval);

@@ -19,8 +19,6 @@ namespace {
 
 // Work waits for a node that has been down for less than this, which hides a reconnection.
 constexpr std::chrono::seconds kReconnectTimeout{2};
-// The same, for a node whose mirror is expected to take over.
-constexpr std::chrono::seconds kFailoverTimeout{15};
 constexpr int kReconnectPollMilliseconds = 5;
 constexpr int kWaitMilliseconds = 1000;
 
@@ -52,8 +50,7 @@ NodeRoute DispatcherLink::get_route(NodeIndex node_index) {
                              GetCurrentTimestamp() - GetCurrentStatementStartTimestamp() <
                                  std::chrono::microseconds(kReconnectTimeout).count();
     if (status.get_state() == NodeState::kRefused ||
-        (status.get_downtime() > (status.may_fail_over ? kFailoverTimeout : kReconnectTimeout) &&
-         !is_starting)) {
+        (status.get_downtime() > kReconnectTimeout && !is_starting)) {
       throw make_node_error(node_index);
     }
     wait_for_latch_or_socket(0, PGINVALID_SOCKET, kReconnectPollMilliseconds);

@@ -1,4 +1,5 @@
 #include "coordinator/cluster/admission.h"
+#include "coordinator/cluster/control_state.h"
 #include "coordinator/cluster/dispatcher.h"
 #include "coordinator/cluster/gxid_block.h"
 #include "coordinator/cluster/outcome_queue.h"
@@ -15,6 +16,7 @@ namespace mpp {
 
 void initialize_cluster() {
   initialize_shared_state();
+  initialize_control_state();
   initialize_shard_locks();
   initialize_outcome_queues();
   initialize_admission();

@@ -153,8 +153,6 @@ Session& get_session() {
 
 }  // namespace
 
-uint32_t get_node_count() { return get_data_nodes().size(); }
-
 std::vector<NodeIndex> list_data_nodes() {
   std::vector<NodeIndex> node_indexes(get_node_count());
   std::iota(node_indexes.begin(), node_indexes.end(), 0);

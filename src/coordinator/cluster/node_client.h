@@ -8,12 +8,12 @@
 #include <span>
 #include <vector>
 
+#include "coordinator/cluster/current_shard_map.h"
 #include "engine/protocol.h"
 #include "network/stream.h"
 
 namespace mpp {
 
-[[nodiscard]] uint32_t get_node_count();
 [[nodiscard]] std::vector<NodeIndex> list_data_nodes();
 [[nodiscard]] bool are_all_nodes_up();
 // Waits briefly for a node that is reconnecting. Throws if it is not up.

@@ -19,33 +19,45 @@ void record_vote_number(NodeStatus& status, const ControlBody& body) {
     raise_atomic(status.vote_number, vote->vote_number);
   } else if (const auto* report = std::get_if<SynchronizeNodeReply>(&body)) {
     raise_atomic(status.vote_number, report->vote_number);
+  } else if (const auto* build = std::get_if<ReplicaBuildReply>(&body)) {
+    raise_atomic(status.vote_number, build->vote_number);
   }
 }
 
 std::vector<ShardId> list_initial_shards(NodeIndex node_index) {
-  std::vector<ShardId> shard_ids = {kReplicatedShardId};
-  for (const Shard& shard : get_shard_map()->shards) {
-    if (shard.find_replica(node_index) != nullptr) shard_ids.push_back(shard.id);
+  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  const ReplicaLocation initial_replica{node_index, kInitialReplicaId};
+  std::vector<ShardId> shard_ids;
+  if (std::ranges::count(map->replicated_shard.replicas, initial_replica) > 0)
+    shard_ids.push_back(kReplicatedShardId);
+  for (const Shard& shard : map->shards) {
+    if (std::ranges::count(shard.replicas, initial_replica) > 0) shard_ids.push_back(shard.id);
   }
   return shard_ids;
+}
+
+bool is_node_redundant(NodeIndex node_index) {
+  return std::ranges::none_of(get_shard_map()->shards, [&](const Shard& shard) {
+    return shard.replicas.size() == 1 && shard.get_leader_node() == node_index;
+  });
 }
 
 }  // namespace
 
 NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
-                               size_t max_session_count, std::function<void()> wake_main_thread)
-    : endpoints_(options.data_nodes),
+                               uint64_t first_vote_number, size_t max_session_count,
+                               std::function<void()> wake_main_thread)
+    : first_vote_number_(first_vote_number),
       history_(std::move(history)),
       wake_main_thread_(std::move(wake_main_thread)),
-      handshake_request_ids_(endpoints_.size()),
-      logged_states_(endpoints_.size()),
       mesh_(std::move(options),
             {.on_message = [this](Message message) { handle_message(std::move(message)); },
              .on_connect = [this](NodeIndex index) { start_handshake(index); },
              .on_disconnect =
                  [this](NodeIndex index, const std::string& reason) {
+                   nodes_[index].has_timed_out = mesh_.has_timed_out(index);
+                   nodes_[index].outdated_disk_id = 0;
                    set_node_state(index, NodeState::kDown, reason);
-                   if (failover_) failover_->handle_disconnect(index);
                    router_.announce_node_loss(index);
                  },
              .on_connect_failure =
@@ -54,13 +66,7 @@ NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
                    set_node_state(index, is_unreachable ? NodeState::kDown : NodeState::kRefused,
                                   error.message);
                  }}),
-      router_(mesh_, endpoints_.size(), max_session_count) {
-  if (!get_mirrors().empty()) {
-    failover_.emplace(
-        mesh_, FailoverController::Callbacks{
-                   wake_main_thread_, [this] { return allocate_request_id(); },
-                   [this](NodeIndex index) { send_handshake_request(index, GetNodeState{}); }});
-  }
+      router_(mesh_, kMaxNodeCount, max_session_count) {
   schedule_heartbeat();
   mesh_.start();
 }
@@ -69,7 +75,7 @@ NodeSupervisor::~NodeSupervisor() {
   router_.stop();
   send_queued_outcomes();
   mesh_.stop();
-  for (NodeIndex index = 0; index < endpoints_.size(); ++index) {
+  for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
     get_node_status(index).set_state(NodeState::kDown, "the dispatcher has stopped");
   }
   std::error_code ignored;
@@ -83,7 +89,7 @@ void NodeSupervisor::send(NodeRoute route, const ControlMessage& control) {
 }
 
 void NodeSupervisor::send_queued_outcomes() {
-  for (NodeIndex index = 0; index < endpoints_.size(); ++index) {
+  for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
     send_queued_outcomes_to_node(mesh_, index);
   }
 }
@@ -109,8 +115,20 @@ EpochPosition NodeSupervisor::get_epoch_position(NodeIndex node_index) const {
           .timeline = history_.timeline};
 }
 
-void NodeSupervisor::write_pair_records() {
-  if (failover_) failover_->write_records();
+void NodeSupervisor::update_endpoints() {
+  const size_t node_count = get_node_count();
+  std::vector<Endpoint> endpoints = get_data_nodes();
+  endpoints.resize(node_count);
+  asio::post(mesh_.get_io_context(),
+             [this, endpoints = std::move(endpoints)] { mesh_.set_endpoints(endpoints); });
+}
+
+void NodeSupervisor::accept_outdated_disk(NodeIndex node_index, uint64_t outdated_disk_id) {
+  asio::post(mesh_.get_io_context(), [=, this] {
+    if (nodes_[node_index].outdated_disk_id != outdated_disk_id) return;
+    nodes_[node_index].outdated_disk_id = 0;
+    activate_node(node_index, true);
+  });
 }
 
 void NodeSupervisor::schedule_heartbeat() {
@@ -123,43 +141,42 @@ void NodeSupervisor::schedule_heartbeat() {
 
 void NodeSupervisor::start_handshake(NodeIndex node_index) {
   get_node_status(node_index).set_state(NodeState::kConnecting);
-  const auto request = failover_ ? failover_->handle_connect(node_index) : GetNodeState{};
-  if (request) send_handshake_request(node_index, *request);
+  send_handshake_request(node_index, GetNodeState{});
 }
 
-void NodeSupervisor::refuse_node(NodeIndex node_index, const std::string& reason) {
-  if (failover_) failover_->handle_refusal(node_index, reason.starts_with("the coordinator"));
-  const bool is_mirror = failover_ && failover_->is_trying_mirror(node_index);
-  set_node_state(node_index, NodeState::kRefused,
-                 (is_mirror ? "its mirror cannot take over: " : "") + reason);
+void NodeSupervisor::activate_node(NodeIndex node_index, bool is_disk_outdated) {
+  uint64_t& min_vote_number = nodes_[node_index].min_vote_number;
+  min_vote_number = kActivationVoteGap + std::max({min_vote_number, first_vote_number_,
+                                                   get_node_status(node_index).vote_number.load()});
+  send_handshake_request(node_index,
+                         ActivateNode{.epoch = get_epoch_position(node_index),
+                                      .min_vote_number = min_vote_number,
+                                      .is_disk_outdated = is_disk_outdated,
+                                      .initial_shard_ids = list_initial_shards(node_index)});
 }
 
 void NodeSupervisor::send_handshake_request(NodeIndex node_index, ControlBody request) {
-  const uint64_t request_id = handshake_request_ids_[node_index] = allocate_request_id();
+  const uint64_t request_id = nodes_[node_index].handshake_request_id = allocate_request_id();
   mesh_.send(encode_control_message({node_index}, {request_id, std::move(request)}));
 }
 
 void NodeSupervisor::continue_handshake(NodeIndex node_index, const ControlBody& reply) {
   if (const auto* error = std::get_if<ErrorInfo>(&reply)) {
-    if (error->sqlstate == sqlstate::kObjectNotInPrerequisiteState) {
-      return refuse_node(node_index, error->message);
-    }
     mesh_.disconnect(node_index, error->message);
   } else if (const auto* state = std::get_if<GetNodeStateReply>(&reply)) {
     if (is_superseded(history_, *state)) {
       is_superseded_ = true;
       wake_main_thread_();
     }
-    if (const auto mismatch = find_disk_mismatch(history_, node_index, *state)) {
-      return refuse_node(node_index, *mismatch);
-    }
-    if (failover_ && !failover_->accept_server(node_index)) return;
     get_node_status(node_index).incarnation = state->incarnation;
-    send_handshake_request(node_index,
-                           ActivateNode{.epoch = get_epoch_position(node_index),
-                                        .initial_shard_ids = list_initial_shards(node_index)});
+    const std::optional<DiskMismatch> mismatch = find_disk_mismatch(history_, node_index, *state);
+    if (!mismatch) return activate_node(node_index, false);
+    if (mismatch->is_node_outdated) nodes_[node_index].outdated_disk_id = allocate_request_id();
+    // No operator needs to act if the shard controller can remove the node's replicas.
+    const bool will_rejoin = mismatch->is_node_outdated && is_node_redundant(node_index);
+    set_node_state(node_index, will_rejoin ? NodeState::kDown : NodeState::kRefused,
+                   mismatch->reason);
   } else {
-    if (failover_) failover_->handle_activation(node_index);
     set_node_state(node_index, NodeState::kUp);
     wake_main_thread_();
   }
@@ -177,7 +194,6 @@ void NodeSupervisor::handle_message(Message message) {
   }
   ControlMessage control = decode_control_message(message);
   if (is_up) {
-    if (failover_ && failover_->handle_message(node_index, control)) return;
     if (const auto* reply = std::get_if<ProbeNodeReply>(&control.body)) {
       return prober_.handle_reply(node_index, *reply);
     }
@@ -187,27 +203,20 @@ void NodeSupervisor::handle_message(Message message) {
       messages_.push_back({node_index, std::move(control)});
     }
     wake_main_thread_();
-  } else if (control.request_id == handshake_request_ids_[node_index]) {
+  } else if (control.request_id == nodes_[node_index].handshake_request_id) {
     continue_handshake(node_index, control.body);
   }
 }
 
 void NodeSupervisor::set_node_state(NodeIndex node_index, NodeState state,
                                     const std::string& error) {
-  // While the mirror can take over, no operator needs to act.
-  if (state == NodeState::kRefused && get_node_status(node_index).may_fail_over)
-    state = NodeState::kDown;
-  // The primary's error stays, and the attempts to reach the mirror do not fill the log.
-  if (state == NodeState::kDown && failover_ && failover_->is_trying_mirror(node_index)) {
-    return get_node_status(node_index).set_state(state);
-  }
   get_node_status(node_index).set_state(state, error);
   const std::string description =
       state == NodeState::kUp
           ? "is up"
           : fmt::format("is {}: {}", state == NodeState::kDown ? "down" : "refused", error);
-  if (std::exchange(logged_states_[node_index], description) != description) {
-    write_log(fmt::format("data node \"{}\" {}", endpoints_[node_index].name, description));
+  if (std::exchange(nodes_[node_index].logged_state, description) != description) {
+    write_log(fmt::format("data node \"{}\" {}", get_data_nodes()[node_index].name, description));
   }
 }
 

@@ -51,7 +51,7 @@ void wait_before_retry(int retry_number) {
 }  // namespace
 
 ReadRetry::ReadRetry()
-    : has_spare_replicas_(!get_mirrors().empty() ||
+    : has_spare_replicas_(get_copy_count() > 1 ||
                           std::ranges::any_of(get_shard_map()->shards, has_followers)) {}
 
 void ReadRetry::start_attempt() {

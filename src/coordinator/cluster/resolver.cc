@@ -1,11 +1,11 @@
 #include "coordinator/cluster/resolver.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "common/fault_point.h"
 #include "common/log.h"
 #include "coordinator/cluster/commit_pause.h"
+#include "coordinator/cluster/current_shard_map.h"
 #include "coordinator/cluster/gxid.h"
 #include "coordinator/cluster/standby.h"
 #include "host/error_boundary.h"
@@ -34,9 +34,9 @@ constexpr int kFlushTimeoutFactor = 6;
 Resolver::Resolver(NodeSupervisor& supervisor, std::chrono::milliseconds peer_timeout)
     : supervisor_(supervisor),
       flush_timeout_(kFlushTimeoutFactor * peer_timeout),
-      nodes_(get_data_nodes().size()) {}
+      nodes_(kMaxNodeCount) {}
 
-std::chrono::milliseconds Resolver::run_due_work() {
+std::chrono::milliseconds Resolver::run_due_work(std::span<const NodeMessage> messages) {
   const auto now = std::chrono::steady_clock::now();
   const bool is_round_due = now >= next_round_time_;
   if (is_round_due) {
@@ -50,8 +50,9 @@ std::chrono::milliseconds Resolver::run_due_work() {
     call_host([] { CommitTransactionCommand(); });
     if (auto live = publisher_.collect_live_snapshots()) live_snapshots_ = std::move(*live);
   }
-  for (const NodeMessage& message : supervisor_.take_messages()) handle_message(message);
-  for (NodeIndex index = 0; index < nodes_.size(); ++index) synchronize_node(index, is_round_due);
+  for (const NodeMessage& message : messages) handle_message(message);
+  for (NodeIndex index = 0, count = get_node_count(); index < count; ++index)
+    synchronize_node(index, is_round_due);
   return std::chrono::ceil<std::chrono::milliseconds>(next_round_time_ - now);
 }
 
@@ -63,6 +64,7 @@ void Resolver::synchronize_node(NodeIndex node_index, bool is_round_due) {
   if (!is_new_connection && !is_round_due) return;
   if (!is_new_connection && node.request_id != 0) {
     node.unanswered_time += round_interval_;
+    raise_atomic(get_node_status(node_index).flush_latency, node.unanswered_time);
     if (node.unanswered_time > flush_timeout_) {
       supervisor_.disconnect(
           {node_index, generation},
@@ -71,6 +73,7 @@ void Resolver::synchronize_node(NodeIndex node_index, bool is_round_due) {
     return;
   }
   node.unanswered_time = {};
+  node.request_time = std::chrono::steady_clock::now();
   node.request_id = supervisor_.allocate_request_id();
   node.request_generation = generation;
   node.request_floor_gxid = get_oldest_running_gxid(live_snapshots_.floor);
@@ -90,6 +93,8 @@ void Resolver::handle_message(const NodeMessage& message) {
   }
   if (node.request_id == 0 || message.control.request_id != node.request_id) return;
   node.request_id = 0;
+  get_node_status(message.node_index).flush_latency = std::chrono::ceil<std::chrono::milliseconds>(
+      std::chrono::steady_clock::now() - node.request_time);
   if (const auto* error = std::get_if<ErrorInfo>(&message.control.body)) {
     write_log(fmt::format("could not synchronize data node \"{}\": {}",
                           get_data_nodes()[message.node_index].name, error->message));
@@ -133,15 +138,22 @@ void Resolver::settle_transactions(NodeIndex node_index,
 // The vote numbers of the reports are logged before they release pg_xact. Otherwise a disk that was
 // copied while a transaction was prepared could pass the handshake after its status is gone.
 void Resolver::advance_oldest_unsettled_gxid() {
-  std::vector<NodeIndex> node_indexes(nodes_.size());
-  std::iota(node_indexes.begin(), node_indexes.end(), 0);
   call_host([] { StartTransactionCommand(); });
   const bool is_paused = !exclude_commit_pause(true);
-  if (!is_paused) log_vote_numbers(node_indexes);
+  if (!is_paused) log_all_vote_numbers();
   call_host([] { CommitTransactionCommand(); });
   if (is_paused) return;
-  raise_atomic(get_shared_state().oldest_unsettled_gxid,
-               std::ranges::min(nodes_, {}, &Node::oldest_unsettled_gxid).oldest_unsettled_gxid);
+  // A node without a listed replica needs no outcome, because a copy replaces what it has prepared.
+  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  Gxid oldest_gxid = UINT64_MAX;
+  const auto include_replicas = [&](const Shard& shard) {
+    for (const ReplicaLocation replica : shard.replicas) {
+      oldest_gxid = std::min(oldest_gxid, nodes_[replica.node_index].oldest_unsettled_gxid);
+    }
+  };
+  include_replicas(map->replicated_shard);
+  std::ranges::for_each(map->shards, include_replicas);
+  raise_atomic(get_shared_state().oldest_unsettled_gxid, oldest_gxid);
 }
 
 }  // namespace mpp

@@ -15,20 +15,21 @@ class Resolver {
   Resolver(NodeSupervisor& supervisor, std::chrono::milliseconds peer_timeout);
 
   // Does the work that is due, and returns the time until more is. Throws Error or HostError.
-  std::chrono::milliseconds run_due_work();
+  std::chrono::milliseconds run_due_work(std::span<const NodeMessage> messages);
 
  private:
   struct Node {
     // Of the latest SynchronizeNode; 0 once it is answered.
     uint64_t request_id = 0;
     std::optional<uint32_t> request_generation;
+    std::chrono::steady_clock::time_point request_time;
     // Summed over rounds, so that a pause of the dispatcher does not count.
     std::chrono::milliseconds unanswered_time{};
     // The node refuses late writes and votes of the transactions below this id.
-    // The verifier that was last sent.
-    std::string superuser_password;
     Gxid request_floor_gxid = kInvalidGxid;
     Gxid oldest_unsettled_gxid = kInvalidGxid;
+    // The verifier that was last sent.
+    std::string superuser_password;
   };
 
   void synchronize_node(NodeIndex node_index, bool is_round_due);

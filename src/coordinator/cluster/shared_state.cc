@@ -85,7 +85,7 @@ SharedState& get_shared_state() {
 
 Error make_node_error(NodeIndex node_index) {
   const NodeStatus& status = get_node_status(node_index);
-  const Endpoint& endpoint = get_pair_server(node_index, status.pair_record.load().term);
+  const Endpoint& endpoint = get_data_nodes().at(node_index);
   const std::string reason = status.get_last_error();
   return Error(
       sqlstate::kConnectionFailure,

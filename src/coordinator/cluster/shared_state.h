@@ -32,14 +32,6 @@ struct NodeRoute {
   uint32_t generation = 0;
 };
 
-// What the coordinator stores about the two servers of a data node.
-struct PairRecord {
-  // The number of failovers. Its parity names the primary; see get_pair_server().
-  uint32_t term : 31 = 0;
-  // Whether the mirror has flushed all that the primary has reported as durable.
-  bool is_synchronized : 1 = false;
-};
-
 // Written by one thread of the dispatcher at a time, unless noted.
 class NodeStatus {
  public:
@@ -59,10 +51,8 @@ class NodeStatus {
   std::atomic<uint64_t> vote_number = 0;
   // The highest that is in WAL. Written by the holder of the lock on the vote number page.
   std::atomic<uint64_t> logged_vote_number = 0;
-  // Already durable.
-  std::atomic<PairRecord> pair_record;
-  // Whether work should wait for the mirror to take over while the node is not up.
-  std::atomic<bool> may_fail_over = false;
+  // See NodeConnection. Written by the resolver.
+  std::atomic<std::chrono::milliseconds> flush_latency;
 
  private:
   std::atomic<NodeState> state_ = NodeState::kConnecting;

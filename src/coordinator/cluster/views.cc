@@ -23,27 +23,6 @@ extern "C" {
 namespace mpp {
 namespace {
 
-void write_nodes(RowWriter write_row) {
-  constexpr const char* kStateNames[] = {"connecting", "up", "down", "refused"};
-  for (NodeIndex index = 0; index < get_node_count(); ++index) {
-    const NodeStatus& status = get_node_status(index);
-    const PairRecord pair = status.pair_record;
-    const Endpoint& endpoint = get_pair_server(index, pair.term);
-    const Endpoint& mirror = get_pair_server(index, pair.term + 1);
-    const auto if_mirrored = [](Field field) {
-      const bool are_records_loaded = get_shared_state().dispatcher_start_count > 0;
-      return are_records_loaded && !get_mirrors().empty() ? field : Field();
-    };
-    write_row({Int32GetDatum(index), make_text(get_data_nodes()[index].name),
-               make_text(endpoint.host), Int32GetDatum(endpoint.port),
-               make_text(kStateNames[static_cast<int>(status.get_state())]),
-               make_text(status.get_last_error()), make_text(endpoint.name),
-               if_mirrored(make_text(mirror.name)), if_mirrored(make_text(mirror.host)),
-               if_mirrored(make_text(pair.is_synchronized ? "synchronized" : "stale")),
-               if_mirrored(Int32GetDatum(pair.term))});
-  }
-}
-
 void write_node_transactions(RowWriter write_row, NodeIndex node_index,
                              const std::vector<UndecidedTransaction>& transactions) {
   for (const auto& [gxid, prepared_at] : transactions) {
@@ -118,9 +97,6 @@ void write_live_snapshots(RowWriter write_row) {
 }  // namespace mpp
 
 extern "C" {
-
-PG_FUNCTION_INFO_V1(mpp_get_nodes);
-Datum mpp_get_nodes(PG_FUNCTION_ARGS) { return mpp::return_rows(fcinfo, mpp::write_nodes); }
 
 PG_FUNCTION_INFO_V1(mpp_get_prepared_transactions);
 Datum mpp_get_prepared_transactions(PG_FUNCTION_ARGS) {

@@ -30,6 +30,8 @@ struct NodeConnection {
   bool has_invalid_disk = false;
   // An operator is about to stop the node.
   bool is_stopping = false;
+  // The round trip of the latest request that needed a flush, or its age if that is longer.
+  ControlTime flush_latency{};
 };
 
 struct ControlOptions {
@@ -40,6 +42,8 @@ struct ControlOptions {
   ControlTime removal_delay{2000};
   // Its shards are copied to other nodes when it has been down for this long.
   ControlTime repair_delay{60000};
+  // The flush latency from which a node can count as slow; 0 if none does.
+  ControlTime slow_flush_latency{80};
 
   bool operator==(const ControlOptions&) const = default;
 };

@@ -12,6 +12,7 @@ constexpr int kMaxRoundCount = 10;
 // timeout doubles with each failure, and the delay before the next attempt is a multiple of it.
 constexpr ControlTime kMinLockTimeout{125};
 constexpr int kMaxDoublingCount = 5;
+constexpr int kUrgentDoublingCount = 4;
 constexpr int kRetryDelayFactor = 3;
 // The time for the last round is this plus twice the lock timeout.
 constexpr ControlTime kLastRoundTimeout{2000};
@@ -53,8 +54,9 @@ void JobRunner::start_job(ShardJob job) {
 
 ControlTime JobRunner::get_lock_timeout(const ShardJob& job) const {
   const auto failure = failures_.find({job.kind, job.shard_id, job.node_index});
-  return kMinLockTimeout *
-         (1 << std::min(failure == failures_.end() ? 0 : failure->second.count, kMaxDoublingCount));
+  const int doubling_count = (failure == failures_.end() ? 0 : failure->second.count) +
+                             (job.is_urgent ? kUrgentDoublingCount : 0);
+  return kMinLockTimeout * (1 << std::min(doubling_count, kMaxDoublingCount));
 }
 
 void JobRunner::record_failure(const ShardJob& job, const std::string& reason) {

@@ -23,6 +23,8 @@ struct ShardJob {
   std::vector<ReplicaLocation> sources;
   bool verifies_local_files = false;
   std::vector<SplitPart> parts;
+  // The shard's commits are slow anyway, so the first wait for the lock is longer.
+  bool is_urgent = false;
 };
 
 // Runs jobs through the same phases: publish a map version that names the new replicas, build them
@@ -45,6 +47,7 @@ class JobRunner {
   // Returns false if the reply does not answer a request of a current job.
   bool handle_reply(uint64_t request_id, const ReplicaReply& reply);
 
+  [[nodiscard]] uint32_t get_job_count() const { return jobs_.size(); }
   // Without `node_index`, considers the jobs for all nodes.
   [[nodiscard]] bool has_job(JobKind kind, ShardId shard_id,
                              std::optional<NodeIndex> node_index = {}) const;

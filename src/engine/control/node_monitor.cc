@@ -11,6 +11,13 @@ constexpr ControlTime kPollInterval{1000};
 constexpr int kRecoveryDelayFactor = 5;
 // While most nodes are silent, the coordinator itself is probably cut off.
 constexpr int kMinorityDelayFactor = 15;
+// A node is evicted when its flush latency has exceeded this multiple of the median for
+// kEvictionDelay.
+constexpr int kSlowLatencyFactor = 5;
+constexpr ControlTime kEvictionDelay{4000};
+// An idle node can seem fast, so this time doubles with each of its evictions.
+constexpr ControlTime kMinReadmissionDelay{30000};
+constexpr int kMaxReadmissionDoublingCount = 6;
 
 }  // namespace
 
@@ -22,7 +29,7 @@ const ReplicaStatus* NodeMonitor::Node::find_replica(ShardId shard_id) const {
 
 std::vector<NodeIndex> NodeMonitor::update_nodes(const ControlOptions& options, ControlTime now,
                                                  ReplicaId map_version) {
-  const ControlTime elapsed = now - std::exchange(now_, now);
+  elapsed_ = now - std::exchange(now_, now);
   nodes_.resize(options.nodes.size(), {.down_time = now});
   polls_.resize(options.nodes.size());
   std::vector<NodeIndex> disconnected_nodes;
@@ -42,7 +49,8 @@ std::vector<NodeIndex> NodeMonitor::update_nodes(const ControlOptions& options, 
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     Node& node = nodes_[index];
     Poll& poll = polls_[index];
-    if (!node.connection.is_up && minority_time_ != now) node.repair_timer += elapsed;
+    if ((!node.connection.is_up || node.is_evicted) && minority_time_ != now)
+      node.repair_timer += elapsed_;
     // Only new answers show that the same fault has not hit the other nodes.
     if (!disconnected_nodes.empty()) expire_report(index);
     if (!node.connection.is_up || poll.request_id != 0 || now < poll.next_time) continue;
@@ -50,6 +58,44 @@ std::vector<NodeIndex> NodeMonitor::update_nodes(const ControlOptions& options, 
             map_version, now + kPollInterval};
   }
   return disconnected_nodes;
+}
+
+void NodeMonitor::update_evictions(const ControlOptions& options,
+                                   absl::FunctionRef<bool(NodeIndex)> is_transferring) {
+  latency_histories_.resize(nodes_.size());
+  std::vector<ControlTime> latencies;
+  bool may_evict = options.copy_count > 1 && options.slow_flush_latency.count() > 0;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    const Node& node = nodes_[index];
+    if (node.is_answering()) latencies.push_back(node.connection.flush_latency);
+    // An eviction costs redundancy, so it must not add to another node's outage.
+    may_evict &= options.nodes[index].is_drained || node.repair_timer > 2 * options.repair_delay ||
+                 (node.is_answering() && !node.is_leaving());
+  }
+  if (latencies.empty()) return;
+  may_evict &= latencies.size() > options.copy_count;
+  std::ranges::sort(latencies);
+  const ControlTime limit =
+      std::max(options.slow_flush_latency, kSlowLatencyFactor * latencies[latencies.size() / 2]);
+  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+    Node& node = nodes_[index];
+    LatencyHistory& history = latency_histories_[index];
+    const bool is_slow =
+        node.is_answering() && node.connection.flush_latency > limit && !is_transferring(index);
+    history.slow_time = std::clamp(history.slow_time + (is_slow ? 1 : -2) * elapsed_, ControlTime(),
+                                   kEvictionDelay);
+    if (history.slow_time == kEvictionDelay && !node.is_evicted &&
+        std::exchange(may_evict, false)) {
+      node.is_evicted = true;
+      ++history.eviction_count;
+    }
+    if (!node.is_evicted) continue;
+    if (is_slow)
+      history.readmission_time =
+          now_ + kMinReadmissionDelay *
+                     (1 << std::min(history.eviction_count - 1, kMaxReadmissionDoublingCount));
+    node.is_evicted = now_ < history.readmission_time;
+  }
 }
 
 bool NodeMonitor::handle_reply(NodeIndex node_index, uint64_t request_id,
@@ -62,7 +108,7 @@ bool NodeMonitor::handle_reply(NodeIndex node_index, uint64_t request_id,
     node.report = *report;
     node.report_time = poll.request_time;
     node.report_map_version = poll.map_version;
-    node.repair_timer = {};
+    if (!node.is_evicted) node.repair_timer = {};
   }
   return true;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <vector>
 
@@ -20,9 +22,12 @@ class NodeMonitor {
     ReplicaId report_map_version = 0;
     // When the node was first seen to be down.
     ControlTime down_time{};
-    // The duration of the current outage, less the time in which most nodes were down.
+    // The duration of the current outage or eviction, less the time in which most nodes were down.
     ControlTime repair_timer{};
+    // Every commit would wait for the node's slow disk or link, so it gives up its replicas.
+    bool is_evicted = false;
 
+    [[nodiscard]] bool is_leaving() const { return connection.is_stopping || is_evicted; }
     [[nodiscard]] bool is_answering() const { return report_time.has_value(); }
     // Returns null if `report` has no replica of the shard.
     [[nodiscard]] const ReplicaStatus* find_replica(ShardId shard_id) const;
@@ -34,6 +39,10 @@ class NodeMonitor {
   // connection has ended since the last call.
   std::vector<NodeIndex> update_nodes(const ControlOptions& options, ControlTime now,
                                       ReplicaId map_version);
+  // Evicts at most one node whose flushes are far slower than those of the others, and readmits it
+  // when they have been fast for a while. `is_transferring` excuses a node's latency.
+  void update_evictions(const ControlOptions& options,
+                        absl::FunctionRef<bool(NodeIndex)> is_transferring);
   // Returns false if the reply does not answer a request of this object.
   bool handle_reply(NodeIndex node_index, uint64_t request_id, const ReplicaReply& reply);
   // Makes the next update_nodes() request a report.
@@ -53,12 +62,22 @@ class NodeMonitor {
     ControlTime next_time{};
   };
 
+  struct LatencyHistory {
+    // Grows while the node is slow, and shrinks twice as fast otherwise.
+    ControlTime slow_time{};
+    ControlTime readmission_time{};
+    int eviction_count = 0;
+  };
+
   [[nodiscard]] bool has_half_answered_since(ControlTime time, const ControlOptions& options) const;
 
   ControlEnvironment& environment_;
   std::vector<Node> nodes_;
   std::vector<Poll> polls_;
+  std::vector<LatencyHistory> latency_histories_;
   ControlTime now_{};
+  // Between the last two calls of update_nodes().
+  ControlTime elapsed_{};
   // The last time at which fewer than half of the nodes were answering.
   ControlTime minority_time_{};
 };

@@ -64,6 +64,8 @@ void ShardController::run_step(ControlTime now) {
     // A session that still waits repeats its report.
     std::erase_if(missing_votes_,
                   [&](const auto& entry) { return now > entry.second + options_.removal_delay; });
+    monitor_.update_evictions(options_,
+                              [&](NodeIndex index) { return jobs_.count_transfers(index) > 0; });
     update_targets();
     std::vector<const Shard*> shards = list_shards(editor_.get_next().map);
     for (const Shard* shard : shards) remove_failed_replicas(*shard);
@@ -125,7 +127,7 @@ bool ShardController::is_damaged(ShardId shard_id, ReplicaLocation replica) cons
 
 bool ShardController::is_node_usable(NodeIndex node_index) const {
   const NodeMonitor::Node& node = monitor_.get_node(node_index);
-  return node.is_answering() && !node.connection.is_stopping;
+  return node.is_answering() && !node.is_leaving();
 }
 
 bool ShardController::is_healthy(ShardId shard_id, ReplicaLocation replica) const {
@@ -308,7 +310,11 @@ void ShardController::start_leader_change(const Shard& shard) {
       jobs_.has_job(JobKind::kLeaderChange, shard.id) || jobs_.has_job(JobKind::kSplit, shard.id)) {
     return;
   }
-  jobs_.start_job({JobKind::kLeaderChange, shard.id, *leader, {*shard.find_replica(*leader)}});
+  jobs_.start_job({.kind = JobKind::kLeaderChange,
+                   .shard_id = shard.id,
+                   .node_index = *leader,
+                   .sources = {*shard.find_replica(*leader)},
+                   .is_urgent = monitor_.get_node(shard.get_leader_node()).is_evicted});
 }
 
 void ShardController::remove_surplus_replicas(const Shard& shard) {
@@ -316,8 +322,9 @@ void ShardController::remove_surplus_replicas(const Shard& shard) {
   const std::vector<NodeIndex> targets = get_targets(editor_.get_next(), shard);
   for (size_t index = shard.replicas.size() - 1; index > 0; --index) {
     const NodeIndex node_index = shard.replicas[index].node_index;
-    if (monitor_.get_node(node_index).connection.is_stopping) {
-      remove_replica(shard, node_index, "the node is being stopped");
+    if (const NodeMonitor::Node& node = monitor_.get_node(node_index); node.is_leaving()) {
+      remove_replica(shard, node_index,
+                     node.is_evicted ? "the node is slow" : "the node is being stopped");
     } else if (!contains_node(targets, node_index) &&
                is_fully_replicated(editor_.get_next(), shard)) {
       remove_replica(shard, node_index, "the shard has moved");
@@ -372,7 +379,10 @@ void ShardController::drop_replaced_replicas() {
 
 ControlSummary ShardController::make_summary() const {
   const ClusterLayout& layout = editor_.get_published();
-  ControlSummary summary{.last_error = jobs_.get_last_error()};
+  ControlSummary summary{.nodes = std::vector<NodeSummary>(options_.nodes.size()),
+                         .running_job_count = jobs_.get_job_count(),
+                         .last_error = jobs_.get_last_error(),
+                         .is_upgrade_pending = is_upgrade_pending()};
   std::map<std::pair<ShardId, NodeIndex>, ReplicaSummary> replicas;
   const auto add_replica = [&](ShardId shard_id, NodeIndex node_index, bool is_leader,
                                ReplicaState state) {
@@ -387,6 +397,9 @@ ControlSummary ShardController::make_summary() const {
                        targets[0] == shard->get_leader_node() &&
                        is_fully_replicated(layout, *shard) && get_split_ranges(*shard).empty();
     for (const ReplicaLocation replica : shard->replicas) {
+      summary.nodes[replica.node_index].has_replaceable_replica |= std::ranges::any_of(
+          shard->replicas,
+          [&](ReplicaLocation other) { return other != replica && is_healthy(shard->id, other); });
       add_replica(
           shard->id, replica.node_index, replica == shard->replicas[0],
           is_damaged(shard->id, replica) ? ReplicaState::kDamaged : ReplicaState::kSynchronized);
@@ -404,8 +417,8 @@ ControlSummary ShardController::make_summary() const {
     summary.unbalanced_shard_count = std::max(summary.unbalanced_shard_count, 1U);
   for (NodeIndex index = 0; index < options_.nodes.size(); ++index) {
     const NodeMonitor::Node& node = monitor_.get_node(index);
-    summary.free_disk_bytes.push_back(node.report.free_disk_bytes);
     if (!node.is_answering()) continue;
+    summary.nodes[index].free_disk_bytes = node.report.free_disk_bytes;
     for (const ReplicaStatus& status : node.report.replicas) {
       add_replica(status.replica.shard_id, index, false, ReplicaState::kObsolete);
     }

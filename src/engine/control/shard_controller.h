@@ -2,40 +2,11 @@
 
 #include <map>
 
+#include "engine/control/control_summary.h"
 #include "engine/control/job_runner.h"
 #include "engine/control/placement.h"
 
 namespace mpp {
-
-enum class ReplicaState : uint8_t {
-  // The map lists the replica, so it has every acknowledged commit.
-  kSynchronized,
-  // The map lists the replica, but one of its files has failed its checksums.
-  kDamaged,
-  // The node should have a replica, and its copy is running.
-  kCopying,
-  // The node should have a replica, but its copy has not started.
-  kStale,
-  // The node no longer needs the replica, and has not dropped it yet.
-  kObsolete,
-};
-
-struct ReplicaSummary {
-  ShardId shard_id = kInvalidShardId;
-  NodeIndex node_index = 0;
-  bool is_leader = false;
-  ReplicaState state = ReplicaState::kSynchronized;
-  uint64_t byte_count = 0;
-};
-
-struct ControlSummary {
-  std::vector<ReplicaSummary> replicas;
-  // By node index, as last reported.
-  std::vector<uint64_t> free_disk_bytes;
-  // The shards whose size, replicas or leader still differ from the plan.
-  uint32_t unbalanced_shard_count = 0;
-  std::string last_error;
-};
 
 // Moves a cluster towards its planned placement, and removes the replicas that fail. README.md has
 // the rules. It reads no clock and starts no thread, so a test can drive it deterministically.

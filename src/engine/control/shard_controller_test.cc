@@ -250,6 +250,23 @@ TEST(ShardControllerTest, LostNodeIsRemovedAndLaterReplaced) {
   cluster.expect_balanced();
 }
 
+TEST(ShardControllerTest, OneSlowNodeIsEvictedUntilItRecovers) {
+  ModelCluster cluster(8, 2);
+  for (ModelCluster::Node& node : cluster.nodes) node.connection.flush_latency = 400ms;
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.count_replicas(1), 8);
+  for (const NodeIndex index : {0, 3, 4, 5, 6, 7})
+    cluster.nodes[index].connection.flush_latency = 5ms;
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.count_replicas(1), 0);
+  EXPECT_EQ(cluster.count_replicas(2), 8);
+  for (ModelCluster::Node& node : cluster.nodes) node.connection.flush_latency = 5ms;
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.count_replicas(1), 8);
+  EXPECT_EQ(cluster.full_copy_count, 0);
+  cluster.expect_balanced();
+}
+
 TEST(ShardControllerTest, CutOffCoordinatorRemovesNothing) {
   ModelCluster cluster(8, 2);
   const ShardMap map = cluster.layout.map;

@@ -29,7 +29,6 @@ class StoreBenchmark : public testing::TestWithParam<std::tuple<TypeId, int64_t>
  protected:
   StoreBenchmark() {
     options.segment_file_min_rows = EngineOptions().segment_file_min_rows;
-    disk.stop_keeping_files();
     restart();
     schema.columns = {{1, {key_type_id}}, {2, {TypeId::kDate}}, {3, {TypeId::kText}}};
     for (ColumnNumber number = 4; number < 4 + kMeasureColumnCount; ++number) {

@@ -51,7 +51,6 @@ TEST_F(CommitTest, RestartDoomsUnvotedWritesAndRemovesTheirFiles) {
   EXPECT_EQ(count_files(), 1);
   call(ActivateNode{});
   EXPECT_EQ(count_files(), 0);
-  EXPECT_TRUE(disk.get_logged_files().empty());
   EXPECT_EQ(get_sqlstate([&] { insert(transaction, {{-1, 0}}); }), sqlstate::kTransactionRollback);
   EXPECT_EQ(get_sqlstate([&] { capture(transaction); }), sqlstate::kTransactionRollback);
   EXPECT_EQ(get_sqlstate([&] { prepare(transaction); }), sqlstate::kTransactionRollback);

@@ -133,10 +133,7 @@ INSTANTIATE_TEST_SUITE_P(Keys, KeyLookupTest,
 class KeyLookupBenchmark : public testing::TestWithParam<std::tuple<KeyKind, int64_t>>,
                            public KeyTable {
  protected:
-  KeyLookupBenchmark() : KeyTable(std::get<0>(GetParam())) {
-    disk.stop_keeping_files();
-    restart();
-  }
+  KeyLookupBenchmark() : KeyTable(std::get<0>(GetParam())) { restart(); }
 
   // Prints the CPU time of all threads for one call of `action`.
   template <typename Action>

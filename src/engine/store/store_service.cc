@@ -37,14 +37,11 @@ SynchronizeNodeReply report_undecided(const Participant& participant) {
 StoreService::StoreService(const EngineOptions& options, DurableStore& durable_store,
                            Transport& transport)
     : transport_(transport),
-      mirror_timeout_(options.mesh.mirrors.empty() ? std::nullopt
-                                                   : std::optional(options.mirror_timeout)),
       group_commit_(durable_store, options.wake_main_thread),
       replies_(options.mesh.data_nodes.at(options.mesh.node_index).name, transport, group_commit_),
       files_({.directory = options.segment_directory,
               .incarnation = generate_incarnation(),
               .reserved_disk_bytes = options.reserved_disk_bytes,
-              .log_file = std::bind_front(&GroupCommit::log_file, &group_commit_),
               .release_file = std::bind_front(&GroupCommit::release_file, &group_commit_),
               .scrub = options.scrub}),
       builder_(files_, options.segment_file_min_rows),
@@ -125,9 +122,6 @@ void StoreService::handle_peer_disconnect(NodeIndex node_index, const std::strin
 
 void StoreService::handle_coordinator_disconnect() {
   replies_.end_connection();
-  is_replication_configured_ = false;
-  // The replies that this releases belong to the previous connection, and are dropped.
-  if (mirror_timeout_) group_commit_.set_mirror_required(false);
   captures_.fail_captures(
       {std::string(sqlstate::kConnectionFailure), "the connection to the coordinator was lost"});
 }
@@ -158,16 +152,10 @@ void StoreService::claim_rows(const ClaimOperator& claim, ShardReplica replica,
 }
 
 std::chrono::milliseconds StoreService::run_main_thread_work() {
-  const bool has_more_work = group_commit_.run_round(store_, files_);
+  group_commit_.flush_changes(store_, files_);
   captures_.retry_captures();
   votes_.probe_late_write_sets();
-  if (mirror_timeout_ && is_replication_configured_) {
-    if (const auto report = group_commit_.get_mirror_queue().make_report(MirrorQueue::Clock::now(),
-                                                                         *mirror_timeout_)) {
-      transport_.send(encode_control_message({}, {.body = *report}));
-    }
-  }
-  return has_more_work ? std::chrono::milliseconds(0) : kTimeoutCheckInterval;
+  return kTimeoutCheckInterval;
 }
 
 std::vector<UndecidedTransaction> StoreService::get_undecided_transactions() const {
@@ -200,14 +188,6 @@ void StoreService::handle(const Requester& requester, const ActivateNode& reques
   for (std::string& file_name : store_.take_orphan_file_names()) {
     group_commit_.release_file(std::move(file_name));
   }
-  replies_.send_reply_after_flush(requester, EmptyReply{});
-}
-
-void StoreService::handle(const Requester& requester, const ConfigureReplication& request) {
-  group_commit_.set_mirror_required(request.is_mirror_required);
-  is_replication_configured_ = true;
-  const NodeStore::Lock lock = store_.acquire_lock();
-  store_.raise_vote_number(get_first_vote_number(request.terms.at(write_environment_.node_index)));
   replies_.send_reply_after_flush(requester, EmptyReply{});
 }
 

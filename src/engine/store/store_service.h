@@ -50,7 +50,6 @@ class StoreService {
  private:
   void handle(const Requester& requester, GetNodeState request);
   void handle(const Requester& requester, const ActivateNode& request);
-  void handle(const Requester& requester, const ConfigureReplication& request);
   void handle(const Requester& requester, const SynchronizeNode& request);
   void handle(const Requester& requester, const SettleTransactions& request);
   void handle(const Requester& requester, ListUndecidedTransactions request);
@@ -63,8 +62,6 @@ class StoreService {
   void discard_ended_buffers();
 
   Transport& transport_;
-  // Not set in a cluster without mirrors.
-  const std::optional<std::chrono::milliseconds> mirror_timeout_;
   GroupCommit group_commit_;
   ReplySender replies_;
   SegmentFiles files_;
@@ -83,8 +80,6 @@ class StoreService {
   VoteService votes_;
   ReplicaService replicas_;
   MergeFollower merge_follower_{replication_environment_};
-  // Until ConfigureReplication, a report would describe a synchronized mirror as not caught up.
-  std::atomic<bool> is_replication_configured_ = false;
 };
 
 }  // namespace mpp

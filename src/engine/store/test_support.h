@@ -44,30 +44,17 @@ class LossyDurableStore final : public DurableStore {
       }
     }
   }
-  void log_file_write(std::string_view file_name, uint64_t offset,
-                      std::string_view bytes) override {
-    if (keeps_files_) logged_files_[std::string(file_name)].replace(offset, bytes.size(), bytes);
-  }
-  void log_file_removal(std::string_view file_name) override {
-    logged_files_.erase(std::string(file_name));
-  }
 
   // Loses all but the first `kept_unit_count` unflushed units.
   void crash(size_t kept_unit_count = 0) {
     unflushed_units_.resize(std::min(kept_unit_count, unflushed_units_.size()));
   }
-  void stop_keeping_files() { keeps_files_ = false; }
   std::map<uint64_t, std::string>& get_records() { return records_; }
-  [[nodiscard]] const std::map<std::string, std::string>& get_logged_files() const {
-    return logged_files_;
-  }
   [[nodiscard]] size_t get_flush_count() const { return flush_count_; }
 
  private:
   std::map<uint64_t, std::string> records_;
   std::vector<std::vector<RecordChange>> unflushed_units_;
-  std::map<std::string, std::string> logged_files_;
-  bool keeps_files_ = true;
   size_t flush_count_ = 0;
 };
 

@@ -1,14 +1,4 @@
 
-CREATE FUNCTION mpp.get_nodes()
-RETURNS TABLE (node_index integer, name text, host text, port integer, state text, last_error text,
-               primary_name text, mirror_name text, mirror_host text, mirror_state text,
-               term integer)
-AS 'MODULE_PATHNAME', 'mpp_get_nodes' LANGUAGE C ROWS 8;
-
-CREATE VIEW mpp.nodes AS SELECT * FROM mpp.get_nodes();
-COMMENT ON VIEW mpp.nodes IS
-  'The data nodes as the coordinator sees them: up, connecting, down or refused';
-
 CREATE FUNCTION mpp.get_prepared_transactions()
 RETURNS TABLE (gxid xid8, prepared_at timestamptz, node text)
 AS 'MODULE_PATHNAME', 'mpp_get_prepared_transactions' LANGUAGE C ROWS 8;
@@ -62,7 +52,7 @@ FROM (SELECT pid, snapshot::pg_snapshot FROM mpp.get_live_snapshots()) AS live
 JOIN pg_catalog.pg_stat_activity AS activity USING (pid);
 COMMENT ON VIEW mpp.live_snapshots IS 'Snapshots whose row versions the data nodes retain';
 
-GRANT SELECT ON mpp.nodes, mpp.prepared_transactions, mpp.queries, mpp.query_progress,
+GRANT SELECT ON mpp.prepared_transactions, mpp.queries, mpp.query_progress,
     mpp.live_snapshots TO PUBLIC;
 
 CREATE FUNCTION mpp.status_hold_handler(internal) RETURNS table_am_handler

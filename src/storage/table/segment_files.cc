@@ -45,8 +45,7 @@ std::string SegmentFiles::make_file_name(StorageId storage_id) {
 
 std::shared_ptr<const Segment> SegmentFiles::create_file(const std::string& file_name,
                                                          std::string_view bytes) {
-  // The bytes are written twice: to the file and to the log.
-  check_free_space(2 * bytes.size());
+  check_free_space(bytes.size());
   absl::Cleanup remove_partial_file = [&] { remove_file(file_name); };
   write_and_sync(options_.directory / file_name, O_WRONLY | O_CREAT | O_EXCL, bytes);
   write_and_sync(options_.directory, O_RDONLY | O_DIRECTORY, {});
@@ -54,8 +53,6 @@ std::shared_ptr<const Segment> SegmentFiles::create_file(const std::string& file
   std::shared_ptr<const Segment> segment = open_file(file_name);
   std::move(remove_partial_file).Cancel();
   hit_fault_point("segment_file_written");
-  options_.log_file(file_name, bytes);
-  hit_fault_point("segment_file_logged");
   return segment;
 }
 

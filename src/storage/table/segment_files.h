@@ -22,8 +22,6 @@ struct SegmentFileOptions {
   uint64_t incarnation = 0;
   // New rows are refused while less is free, because the host cannot survive a full WAL disk.
   uint64_t reserved_disk_bytes = 0;
-  // Returns when the whole file has gone to DurableStore::log_file_write.
-  std::function<void(const std::string& file_name, std::string_view bytes)> log_file;
   // Called, on any thread, when the last reference to a file's segment is gone. The file may be
   // removed once the current record changes are flushed.
   std::function<void(std::string file_name)> release_file;
@@ -38,7 +36,7 @@ class SegmentFiles {
         scrubber_(options_.directory, damage_report_, options_.scrub) {}
 
   std::string make_file_name(StorageId storage_id);
-  // Writes, syncs and logs the file. Throws Error, with kDiskFull if space is short.
+  // Writes and syncs the file. Throws Error, with kDiskFull if space is short.
   std::shared_ptr<const Segment> create_file(const std::string& file_name, std::string_view bytes);
   [[nodiscard]] std::shared_ptr<const Segment> open_file(const std::string& file_name) const;
   // Returns the segment files that are not in `file_names`.

@@ -1,4 +1,4 @@
-"""Checks a recorded history while the servers of mirrored pairs fail at random.
+"""Checks a recorded history while nodes with replicas fail, stop, and are added and drained.
 
 MPP_HISTORY_DURATION (seconds) and MPP_HISTORY_SEED select a longer or another run.
 """
@@ -9,22 +9,36 @@ import shutil
 import time
 
 from harness.cluster import run_mppctl
+from harness.shards import wait_for_balance
 from history.runs import check_recording, record_in_background
 
 DURATION = float(os.environ.get("MPP_HISTORY_DURATION", "20"))
 SEED = int(os.environ.get("MPP_HISTORY_SEED", "1"))
-SETTINGS = {"mpp.peer_timeout": "2s", "mpp.failover_delay": "500ms"}
-FAULT_KINDS = ("destroy", "kill", "pause", "kill with coordinator", "kill pair", "rebalance")
+SETTINGS = {"mpp.peer_timeout": "2s", "mpp.failover_delay": "500ms", "mpp.repair_delay": "2s"}
+FAULT_KINDS = (
+    "destroy",
+    "kill",
+    "pause",
+    "kill with coordinator",
+    "kill pair",
+    "rebalance",
+    "stop",
+    "resize",
+)
 
 
 def inject_fault(cluster, generator, kind):
-    """Returns when every pair is synchronized again."""
-    pair = generator.choice(list(zip(cluster.data_nodes, cluster.mirrors, strict=True)))
+    """Returns when every shard has all its replicas again."""
+    pair = generator.sample(cluster.data_nodes, 2)
     server = generator.choice(pair)
     duration = generator.uniform(0, 3)
     print(f"{kind}: {server.name}, {duration:.1f} s")
     if kind == "rebalance":
         run_mppctl("rebalance", "--dir", cluster.directory)
+    elif kind == "stop":
+        cluster.stop(server)
+    elif kind == "resize":
+        cluster.resize(4 if len(cluster.data_nodes) == 3 else 3)
     elif kind == "pause":
         with server.pause():
             time.sleep(duration)
@@ -37,10 +51,11 @@ def inject_fault(cluster, generator, kind):
         if kind == "kill with coordinator":
             cluster.coordinator.kill()
     cluster.start()
+    wait_for_balance(cluster)
 
 
 def test_random_failovers_violate_no_guarantee(start_cluster):
-    cluster = start_cluster(settings=SETTINGS, has_mirrors=True)
+    cluster = start_cluster(settings=SETTINGS, has_mirrors=True, max_node_count=4)
     generator = random.Random(SEED)
     with record_in_background(cluster, DURATION, SEED) as path:
         deadline = time.monotonic() + DURATION - 2
@@ -55,4 +70,4 @@ def test_random_failovers_violate_no_guarantee(start_cluster):
     history, violations = check_recording(path)
     assert violations == set()
     assert sum(item.outcome == "committed" for item in history.transactions) > 100
-    assert cluster.fetch_value("SELECT sum(term) FROM mpp.nodes") > 0
+    assert "removing the replica" in cluster.coordinator.read_log()

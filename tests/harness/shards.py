@@ -1,0 +1,57 @@
+"""Queries of the view mpp.shards, for tests of replicas."""
+
+from pathlib import Path
+from typing import Protocol
+
+import psycopg
+from psycopg.rows import TupleRow
+
+from harness.node import Node
+from harness.waiting import wait_until
+
+
+class SqlTarget(Protocol):
+    def execute(self, statement: str, node: Node | None = None) -> list[TupleRow]: ...
+
+
+def list_shards(cluster: SqlTarget, node: Node, coordinator: Node | None = None) -> set[int]:
+    """Returns the shards for which the map lists `node`; the replicated shard is -1."""
+    query = (
+        "SELECT shard FROM mpp.shards"
+        f" WHERE node = '{node.name}' AND state IN ('synchronized', 'damaged')"
+    )
+    return {shard for (shard,) in cluster.execute(query, coordinator)}
+
+
+def list_copy_counts(cluster: SqlTarget) -> list[int]:
+    """Returns the number of synchronized replicas of each shard but the replicated one."""
+    query = (
+        "SELECT count(*) FILTER (WHERE state = 'synchronized')"
+        " FROM mpp.shards WHERE shard >= 0 AND state <> 'obsolete' GROUP BY shard"
+    )
+    return [count for (count,) in cluster.execute(query)]
+
+
+def wait_for_removal(cluster: SqlTarget, node: Node) -> None:
+    wait_until(lambda: not list_shards(cluster, node))
+
+
+def wait_for_balance(cluster: SqlTarget, coordinator: Node | None = None) -> None:
+    """Waits until every shard has its planned replicas and leader."""
+    query = "SELECT unbalanced_shard_count FROM mpp.balance"
+    wait_until(
+        lambda: cluster.execute(query, coordinator) == [(0,)],
+        ignored_errors=(psycopg.OperationalError,),
+    )
+
+
+def list_segment_files(node: Node) -> list[Path]:
+    """Returns the largest file first."""
+    paths = node.data_directory.glob("mpp_segments/*.segment")
+    return sorted(paths, key=lambda path: -path.stat().st_size)
+
+
+def flip_middle_bit(path: Path) -> None:
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)

@@ -1,0 +1,132 @@
+#include "mppctl/shards.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <limits>
+#include <thread>
+
+namespace mppctl {
+namespace {
+
+constexpr int kConnectTimeoutSeconds = 3;
+constexpr std::chrono::milliseconds kPollInterval{100};
+constexpr std::chrono::seconds kProgressInterval{2};
+
+constexpr char kBalanceQuery[] = R"(
+    SELECT unbalanced_shard_count, (SELECT count(*) FROM mpp.shards WHERE state = 'obsolete'),
+           running_job_count,
+           coalesce(last_error, (SELECT min(format('node "%s" is %s: %s', name, state, last_error))
+                                 FROM mpp.nodes WHERE state <> 'up')),
+           running_job_count > 0 AND last_error IS NULL
+    FROM mpp.balance)";
+
+std::vector<size_t> list_data_indexes(const std::vector<Server>& servers) {
+  std::vector<size_t> indexes;
+  for (const Server& server : servers) {
+    if (!server.get_node().is_coordinator() && server.get_status().state == "running") {
+      indexes.push_back(server.get_node().data_index);
+    }
+  }
+  return indexes;
+}
+
+// Polls a query of one boolean. Returns false if it still returns false at the deadline.
+bool wait_while_false(const ClusterConfig& config, const std::string& query,
+                      Clock::time_point deadline) {
+  CoordinatorClient coordinator(config);
+  while (coordinator.try_execute(query) == Rows{{"f"}}) {
+    if (Clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return true;
+}
+
+}  // namespace
+
+std::optional<Rows> CoordinatorClient::try_execute(const std::string& statement) {
+  for (const NodeConfig& node : config_.nodes) {
+    if (!node.is_coordinator()) continue;
+    try {
+      if (!connection_) {
+        Connection connection = connect_to_node(config_, node, kConnectTimeoutSeconds);
+        if (connection.fetch_value("SELECT pg_is_in_recovery()") == "t") continue;
+        connection_ = std::move(connection);
+      }
+      return connection_->execute_statement(statement.c_str());
+    } catch (const std::runtime_error& error) {
+      last_error_ = error.what();
+      connection_.reset();
+    }
+  }
+  return std::nullopt;
+}
+
+Rows CoordinatorClient::execute_statement(const std::string& statement,
+                                          Clock::time_point deadline) {
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    if (std::optional<Rows> rows = try_execute(statement)) return std::move(*rows);
+    if (Clock::now() >= deadline) throw_error("{}", last_error_);
+  }
+}
+
+void hand_over_shards(const ClusterConfig& config, const std::vector<Server>& servers,
+                      Clock::time_point deadline) {
+  const std::vector<size_t> indexes = list_data_indexes(servers);
+  if (indexes.empty() || config.mirror_count == 0) return;
+  const std::string query = fmt::format(
+      "SELECT bool_and(mpp.announce_node_stop(node_index)) FROM mpp.nodes WHERE state = 'up' AND "
+      "node_index IN ({})",
+      absl::StrJoin(indexes, ", "));
+  if (!wait_while_false(config, query, deadline)) {
+    fmt::print(stderr,
+               "Not all shards were handed over in time; their open transactions will fail.\n");
+  }
+}
+
+void wait_for_catch_up(const ClusterConfig& config, const std::vector<Server>& servers,
+                       Clock::time_point deadline) {
+  const std::vector<size_t> indexes = list_data_indexes(servers);
+  if (indexes.empty()) return;
+  const std::string query = fmt::format(R"(
+      WITH replicas AS (SELECT shards.*, node_index, nodes.state AS node_state, free_disk_bytes
+                        FROM mpp.shards JOIN mpp.nodes ON name = node)
+      SELECT count(*) = 0 FROM replicas
+      WHERE node_index IN ({}) AND state IN ('stale', 'copying') AND node_state <> 'refused'
+        AND free_disk_bytes IS DISTINCT FROM 0
+        AND shard IN (SELECT shard FROM replicas WHERE is_leader AND node_state = 'up'))",
+                                        absl::StrJoin(indexes, ", "));
+  if (!wait_while_false(config, query, deadline)) {
+    fmt::print(stderr, "Some replicas are still catching up; the view mpp.shards shows them.\n");
+  }
+}
+
+void wait_for_balance(const ClusterConfig& config, std::chrono::seconds timeout) {
+  CoordinatorClient coordinator(config);
+  auto deadline = Clock::now() + timeout;
+  coordinator.execute_statement("SELECT mpp.retry_shard_jobs()", deadline);
+  std::pair<std::string, std::string> previous_counts;
+  for (Clock::time_point next_print_time;; std::this_thread::sleep_for(kPollInterval)) {
+    // The view is empty while a restarted coordinator loads the shard map.
+    std::vector<std::string> row = {previous_counts.first, previous_counts.second, "0",
+                                    "the coordinator is starting", "f"};
+    for (auto& result : coordinator.execute_statement(kBalanceQuery, deadline))
+      row = std::move(result);
+    if (row[0] == "0" && row[1] == "0") return;
+    const auto now = Clock::now();
+    const std::pair counts(row[0], row[1]);
+    if (std::exchange(previous_counts, counts) != counts || row[4] == "t") deadline = now + timeout;
+    if (now >= deadline) {
+      throw_error(
+          "the shards made no progress within --timeout ({} s): {}\nThe coordinator keeps trying.",
+          timeout.count(), row[3]);
+    }
+    if (now < next_print_time) continue;
+    next_print_time = now + kProgressInterval;
+    fmt::print(stderr,
+               "Shards to split or move: {}, of which in progress: {}; replicas to drop: {}\n",
+               row[0], row[2], row[1]);
+  }
+}
+
+}  // namespace mppctl

@@ -1,0 +1,47 @@
+#pragma once
+
+// Observes and instructs the coordinator's shard controller. The coordinator makes every decision
+// about replicas, so no step here can lose a commit.
+
+#include <optional>
+#include <vector>
+
+#include "mppctl/connection.h"
+#include "mppctl/server.h"
+
+namespace mppctl {
+
+using Rows = std::vector<std::vector<std::string>>;
+
+// A session on whichever server acts as the coordinator. It reconnects after a failure.
+class CoordinatorClient {
+ public:
+  // `config` must outlive this object.
+  explicit CoordinatorClient(const ClusterConfig& config) : config_(config) {}
+
+  // Returns nullopt if no coordinator answers or the statement fails.
+  std::optional<Rows> try_execute(const std::string& statement);
+  // Repeats the idempotent statement until it succeeds, and throws its last error at the deadline.
+  Rows execute_statement(const std::string& statement, Clock::time_point deadline);
+
+ private:
+  const ClusterConfig& config_;
+  std::optional<Connection> connection_;
+  std::string last_error_;
+};
+
+// Moves the leaderships and votes of the data nodes among `servers` to other replicas, so that
+// their stop fails no transaction. Gives up at the deadline, or if no coordinator answers.
+void hand_over_shards(const ClusterConfig& config, const std::vector<Server>& servers,
+                      Clock::time_point deadline);
+
+// Waits until the data nodes among `servers` have caught up with every shard that another node can
+// supply. Prints a notice if they have not at the deadline. Returns if no coordinator answers.
+void wait_for_catch_up(const ClusterConfig& config, const std::vector<Server>& servers,
+                       Clock::time_point deadline);
+
+// Prints progress until every shard has its planned size, replicas and leader, and no obsolete
+// replica is left. Throws if there is no progress for `timeout`.
+void wait_for_balance(const ClusterConfig& config, std::chrono::seconds timeout);
+
+}  // namespace mppctl

@@ -1,0 +1,190 @@
+#include "mppctl/upgrade.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "mppctl/data_directory.h"
+#include "mppctl/replication.h"
+#include "mppctl/shards.h"
+#include "mppctl/standby.h"
+
+namespace mppctl {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{200};
+
+// Calls `visit` with a session in each database that has the extension.
+void visit_databases(const ClusterConfig& config, const NodeConfig& node,
+                     const std::function<void(Connection&)>& visit) {
+  for (const auto& row : connect_to_node(config, node)
+                             .execute_statement("SELECT datname FROM pg_database WHERE datname <> "
+                                                "'template0' AND datconnlimit <> -2")) {
+    Connection connection(node, config.password, row[0].c_str());
+    if (!connection
+             .execute_statement("SELECT FROM pg_catalog.pg_extension WHERE extname = 'pg_mpp'")
+             .empty())
+      visit(connection);
+  }
+}
+
+fs::path get_outdated_directory(const Server& server) {
+  return fs::weakly_canonical(server.get_data_directory()).string() + ".outdated";
+}
+
+// Starts a mirror that had been promoted as a plain server, from which its data node can be copied.
+void start_copy_source(const ClusterConfig& config, const Server& mirror,
+                       const LaunchContext& context) {
+  NodeConfig node = mirror.get_node();
+  node.settings = make_tls_settings();
+  node.settings.insert({{"mpp.role", "none"}, {"wal_level", "replica"}, {"max_wal_senders", "8"}});
+  configure_server(config, Server(node, mirror.get_data_directory().parent_path()), context);
+  write_replication_credentials(mirror.get_data_directory(), config.secret, context.account);
+  mirror.start(context);
+}
+
+void copy_from_mirror(const ClusterConfig& config, const Server& server, const NodeConfig& mirror,
+                      LaunchContext context, std::chrono::seconds timeout) {
+  fmt::print(stderr, "Copying node \"{}\" to node \"{}\".\n", mirror.name, server.get_node().name);
+  server.stop(true, context.deadline);
+  if (const fs::path path = fs::weakly_canonical(server.get_data_directory());
+      !fs::exists(get_outdated_directory(server))) {
+    fs::rename(path, get_outdated_directory(server));
+    fs::create_directory(path);
+  }
+  create_replica(server, mirror, config.secret, context);
+  remove_replication_state(server);
+  configure_server(config, server, context);
+  context.deadline = Clock::now() + timeout;
+  server.start(context);
+  install_extension(server, config, context);
+}
+
+// Returns when the coordinator has accepted the disks of all data nodes. After a failover, a node's
+// current data is in its mirror's directory, and the coordinator refuses the node's own.
+void recover_from_mirrors(const ClusterConfig& config, const fs::path& directory,
+                          LaunchContext context, std::chrono::seconds timeout) {
+  for (const Server& mirror : list_former_mirrors(config, directory)) {
+    if (!is_replica(mirror)) start_copy_source(config, mirror, context);
+  }
+  CoordinatorClient coordinator(config);
+  std::vector<NodeConfig> unused_mirrors = config.former_mirrors;
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    const Rows rows = coordinator.execute_statement(
+        "SELECT node_index, state = 'refused' AND last_error ~ '^its disk is', name, state, "
+        "last_error FROM mpp.nodes "
+        "WHERE state <> 'up' AND NOT EXISTS (SELECT FROM mpp.balance WHERE NOT is_upgrade_pending)",
+        context.deadline);
+    if (rows.empty()) return;
+    for (const auto& row : rows) {
+      const NodeConfig& node = config.get_data_nodes()[std::stoul(row[0])];
+      const auto mirror =
+          std::ranges::find(unused_mirrors, node.data_index, &NodeConfig::data_index);
+      if (row[1] != "t" || node.host != config.local_host || mirror == unused_mirrors.end())
+        continue;
+      if (PQping(fmt::format("host={} port={} user=postgres connect_timeout=3", mirror->host,
+                             mirror->port)
+                     .c_str()) != PQPING_OK)
+        continue;
+      copy_from_mirror(config, Server(node, directory), *mirror, context, timeout);
+      unused_mirrors.erase(mirror);
+      context.deadline = Clock::now() + timeout;
+    }
+    if (Clock::now() >= context.deadline) {
+      throw_error(
+          "the upgrade needs all data nodes, but node \"{}\" is {}: {}\nRun \"mppctl start\" on "
+          "all hosts.",
+          rows[0][2], rows[0][3], rows[0][4]);
+    }
+  }
+}
+
+void upgrade_storages(const ClusterConfig& config, const NodeConfig& coordinator) {
+  std::string descriptions;
+  visit_databases(config, coordinator, [&](Connection& connection) {
+    descriptions += connection.fetch_value(
+        "SELECT string_agg(encode(mpp.describe_storage(table_name), 'hex'), '') FROM mpp.tables");
+  });
+  connect_to_node(config, coordinator)
+      .fetch_bytes("SELECT mpp.upgrade_storages(decode($1, 'hex'))", {descriptions});
+}
+
+void remove_directory(const fs::path& path) {
+  // After an interruption, the remains must not pass for a data directory.
+  const fs::path removed_path = path.string() + ".removed";
+  fs::remove_all(removed_path);
+  if (fs::exists(path)) fs::rename(path, removed_path);
+  fs::remove_all(removed_path);
+}
+
+}  // namespace
+
+void install_extension(const Server& server, const ClusterConfig& config,
+                       const LaunchContext& context) {
+  const fs::path marker = server.get_data_directory() / kExtensionMarkerName;
+  const std::optional<std::string> version = read_file(marker);
+  if (version == MPP_VERSION || is_replica(server)) return;
+  if (version) {
+    visit_databases(config, server.get_node(), [](Connection& connection) {
+      connection.execute_statement("SET synchronous_commit = on; ALTER EXTENSION pg_mpp UPDATE");
+    });
+  } else {
+    for (const char* database : {"template1", "postgres"}) {
+      Connection(server.get_node(), config.password, database)
+          .execute_statement(
+              "SET synchronous_commit = local; CREATE EXTENSION IF NOT EXISTS pg_mpp");
+    }
+  }
+  write_file(marker, MPP_VERSION, 0600, context.account);
+}
+
+void remove_replication_state(const Server& server) {
+  fs::remove(server.get_data_directory() / kStandbySignalName);
+  fs::remove_all(server.get_data_directory() / "pg_replslot" / kSlotName);
+}
+
+std::vector<Server> list_former_mirrors(const ClusterConfig& config, const fs::path& directory) {
+  std::vector<Server> servers;
+  for (const NodeConfig& node : config.former_mirrors) {
+    if (node.host == config.local_host && Server(node, directory).has_data_directory())
+      servers.emplace_back(node, directory);
+  }
+  return servers;
+}
+
+void finish_upgrade(ClusterConfig config, const fs::path& directory, const Options& options,
+                    LaunchContext context) {
+  const std::chrono::seconds timeout(options.timeout_seconds);
+  const std::optional<Server> coordinator = find_local_coordinator(config, directory);
+  Rows is_pending;
+  if (coordinator) {
+    Connection connection(coordinator->get_node(), config.password, "postgres",
+                          {.recovery_deadline = context.deadline});
+    // The view is empty until the coordinator has loaded the shard map.
+    wait_until(
+        [&] {
+          is_pending = connection.execute_statement("SELECT is_upgrade_pending FROM mpp.balance");
+          return !is_pending.empty();
+        },
+        context.deadline);
+  }
+  const bool must_upgrade_storages = is_pending == Rows{{"t"}};
+  if (!must_upgrade_storages && config.former_mirrors.empty()) return;
+  recover_from_mirrors(config, directory, context, timeout);
+  if (must_upgrade_storages) upgrade_storages(config, coordinator->get_node());
+  if (config.former_mirrors.empty()) return;
+
+  const std::vector<Server> mirrors = list_former_mirrors(config, directory);
+  for (const Server& mirror : mirrors) mirror.stop(false, Clock::now() + timeout);
+  fmt::print(
+      stderr,
+      "Replacing the mirror servers by replicas of shards. Clients can connect meanwhile.\n");
+  wait_for_balance(config, timeout);
+  for (const Server& mirror : mirrors)
+    remove_directory(fs::weakly_canonical(mirror.get_data_directory()));
+  for (const Server& server : select_servers(config, directory, {}))
+    remove_directory(get_outdated_directory(server));
+  config.former_mirrors.clear();
+  write_file(directory / kConfigFileName, serialize_config(config));
+}
+
+}  // namespace mppctl

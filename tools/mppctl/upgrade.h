@@ -1,0 +1,27 @@
+#pragma once
+
+// Upgrades a cluster of release 0.1.0. Every step is idempotent, and none removes a copy of the
+// data before the coordinator reports that all shards have their replicas. docs/upgrade.md is its
+// manual.
+
+#include <vector>
+
+#include "mppctl/commands.h"
+
+namespace mppctl {
+
+// Creates the extension on a new server, or updates it in all databases of an older one.
+void install_extension(const Server& server, const ClusterConfig& config,
+                       const LaunchContext& context);
+
+// Makes a stopped data node independent of the mirror that it streamed WAL to or from.
+void remove_replication_state(const Server& server);
+
+// Returns the mirror servers of release 0.1.0 whose directories are on this machine.
+std::vector<Server> list_former_mirrors(const ClusterConfig& config, const fs::path& directory);
+
+// Called when this machine's servers run. Returns at once unless the cluster needs the upgrade.
+void finish_upgrade(ClusterConfig config, const fs::path& directory, const Options& options,
+                    LaunchContext context);
+
+}  // namespace mppctl
