@@ -74,6 +74,10 @@ class SegmentHeader : public CachedObject {
           fmt::format("column {} has type {} instead of {}", schema.column_number,
                       fmt::underlying(entry->type_id), fmt::underlying(schema.type.id)));
     }
+    if (access == CacheAccess::kTransient) {
+      const auto cached = entry->column.find();
+      return cached && cached->are_all_groups_in_memory() ? cached : read_column(*entry);
+    }
     return entry->column.get_or_create([&] { return read_column(*entry); }, access);
   }
 

@@ -31,6 +31,14 @@ def find_nodes(root: PlanNode, node_type: str) -> list[PlanNode]:
     return [node for node in iterate_nodes(root) if node["Node Type"] == node_type]
 
 
+def count_row_groups(connection: psycopg.Connection[TupleRow], query: str) -> list[int]:
+    """Runs `query`, and returns the numbers of scanned and of pruned row groups."""
+    nodes = list(iterate_nodes(explain(connection, query, ", ANALYZE")))
+    return [
+        sum(node.get(f"Row Groups {kind}", 0) for node in nodes) for kind in ("Scanned", "Pruned")
+    ]
+
+
 def is_wholly_distributed(root: PlanNode) -> bool:
     """Returns whether the host executor runs no part of the plan."""
     return root.get("Custom Plan Provider") == "MppQuery" and not find_nodes(root, "Host Scan")

@@ -58,7 +58,7 @@ RowVersions select_versions(const RowVersions& source, uint32_t source_row_count
   std::vector<uint32_t> new_positions(source_row_count, kRemovedPosition);
   for (uint32_t new_position = 0; const uint32_t position : positions)
     new_positions[position] = new_position++;
-  versions.absorb(source, new_positions);
+  versions.absorb(source, {new_positions});
   return versions;
 }
 

@@ -43,13 +43,14 @@ class Adoption {
     MergedSegment& output = outputs_.emplace_back(stored);
     for (const auto& match : matches) {
       MergePlan::Input& input = inputs_.at(match.segment_id);
-      std::vector<uint32_t> new_positions(input.stored->metadata.row_count, kRemovedPosition);
+      const uint32_t first_position = match.matches.front().position;
+      std::vector<uint32_t> new_positions(match.matches.back().position - first_position + 1, kRemovedPosition);
       for (const RowIdentity& row : match.matches) {
-        new_positions[row.position] = unmatched_positions.at(row.row_id);
+        new_positions[row.position - first_position] = unmatched_positions.at(row.row_id);
         unmatched_positions.erase(row.row_id);
         input.dead_positions.add(row.position);
       }
-      output.inputs.push_back({match.segment_id, std::move(new_positions)});
+      output.inputs.push_back({match.segment_id, std::move(new_positions), first_position});
     }
     // A committed row that this replica lacks has been removed by its cleanup.
     for (const auto& [row_id, position] : unmatched_positions) output.dead_positions.add(position);

@@ -1,5 +1,10 @@
 #include "engine/store/compactor.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <ctime>
+#include <thread>
+
 #include "common/fault_point.h"
 #include "common/log.h"
 
@@ -10,7 +15,7 @@ constexpr uint64_t kChangesPerMergeCheck = 8;
 // Between maintenance passes a merge waits for more inputs, so that it costs less per commit.
 constexpr size_t kBusyMinInputCount = 6;
 constexpr size_t kPeriodicMinInputCount = 4;
-// Large merges pause for this multiple of their duration, which leaves the core to queries.
+// Large merges pause for up to this multiple of their duration, which leaves the core to queries.
 constexpr int kLargeMergePauseFactor = 2;
 
 void log_failure(std::string_view action) {
@@ -18,6 +23,28 @@ void log_failure(std::string_view action) {
 }
 
 }  // namespace
+
+// Measures the work of the calling thread since its creation.
+class Compactor::MergeTimer {
+ public:
+  // A merge that had a core and the disk to itself delayed no query, and needs no pause.
+  [[nodiscard]] Clock::time_point compute_resume_time() const {
+    const Clock::time_point now = Clock::now();
+    const Clock::duration elapsed = now - start_time_;
+    const Clock::duration waiting_time = elapsed - (get_cpu_time() - start_cpu_time_);
+    return now + kLargeMergePauseFactor * std::min(elapsed, 2 * waiting_time);
+  }
+
+ private:
+  static Clock::duration get_cpu_time() {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  }
+
+  Clock::time_point start_time_ = Clock::now();
+  Clock::duration start_cpu_time_ = get_cpu_time();
+};
 
 Compactor::Compactor(NodeStore& store, const SegmentBuilder& builder, uint64_t max_merge_bytes,
                      std::function<bool(ShardId)> may_run_large_merges)
@@ -49,10 +76,9 @@ void Compactor::start_maintenance() {
     merge_tables(list_tables(), {MergeSize::kSmall, kPeriodicMinInputCount, max_merge_bytes_});
     if (is_large_merge_queued_.exchange(true)) return;
     large_merge_thread_.submit([this] {
-      if (const auto start_time = Clock::now(); start_time >= next_large_merge_time_) {
+      if (const MergeTimer timer; Clock::now() >= next_large_merge_time_) {
         merge_tables(list_tables(), {MergeSize::kLarge, kPeriodicMinInputCount, max_merge_bytes_});
-        next_large_merge_time_ =
-            Clock::now() + (Clock::now() - start_time) * kLargeMergePauseFactor;
+        next_large_merge_time_ = timer.compute_resume_time();
       }
       is_large_merge_queued_ = false;
     });
@@ -62,8 +88,10 @@ void Compactor::start_maintenance() {
 void Compactor::vacuum_storage(const TableSchema& schema,
                                std::function<void(std::optional<ErrorInfo>)> done) {
   const MergePolicy policy{MergeSize::kLarge, 2, max_merge_bytes_, get_segment_design(schema)};
+  ++vacuum_count_;
   large_merge_thread_.submit(
       [this, storage_id = schema.storage_id, policy, done = std::move(done)] {
+        const absl::Cleanup finish_vacuum = [this] { --vacuum_count_; };
         try {
           clean_up();
           for (const TableId table_id : list_tables({&storage_id, 1}))
@@ -104,6 +132,15 @@ void Compactor::clean_up() {
   hit_fault_point("cleanup_after_removal");
 }
 
+void Compactor::pause_merge(MergeTimer& timer) const {
+  const Clock::time_point resume_time = timer.compute_resume_time();
+  while (!is_stopped_ && vacuum_count_ == 0 && Clock::now() < resume_time) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  if (is_stopped_) throw Error(sqlstate::kQueryCanceled, "the engine is shutting down");
+  timer = {};
+}
+
 bool Compactor::merge_once(TableId table_id, const MergePolicy& policy) {
   if (policy.size == MergeSize::kLarge && !policy.forced_design &&
       !may_run_large_merges_(table_id.replica.shard_id))
@@ -117,7 +154,8 @@ bool Compactor::merge_once(TableId table_id, const MergePolicy& policy) {
   std::vector<MergedSegment> merged;
   try {
     hit_fault_point("compaction_before_merge");
-    merged = execute_merge(*plan, builder_);
+    MergeTimer timer;
+    merged = execute_merge(*plan, builder_, [&] { pause_merge(timer); });
     hit_fault_point("compaction_before_install");
   } catch (...) {
     lock.lock();

@@ -30,6 +30,7 @@ class Compactor {
 
  private:
   using Clock = std::chrono::steady_clock;
+  class MergeTimer;
 
   // Returns false if there was nothing to merge. Throws if the merge fails.
   bool merge_once(TableId table_id, const MergePolicy& policy);
@@ -37,6 +38,8 @@ class Compactor {
   std::vector<TableId> list_tables(std::span<const StorageId> storage_ids = {});
   void vacuum_table(TableId table_id, const MergePolicy& policy);
   void clean_up();
+  // Called between the outputs of one merge. Throws if the compactor is stopped.
+  void pause_merge(MergeTimer& timer) const;
 
   NodeStore& store_;
   const SegmentBuilder& builder_;
@@ -46,6 +49,7 @@ class Compactor {
   std::atomic<bool> is_small_merge_queued_ = false;
   std::atomic<bool> is_cleanup_queued_ = false;
   std::atomic<bool> is_large_merge_queued_ = false;
+  std::atomic<size_t> vacuum_count_ = 0;
   std::atomic<bool> is_stopped_ = false;
   // Used by the thread of large merges only.
   Clock::time_point next_large_merge_time_;

@@ -5,7 +5,7 @@
 #include "common/error.h"
 #include "common/vector_builder.h"
 #include "execution/operators/operators.h"
-#include "execution/scan/top_rows.h"
+#include "execution/operators/top_rows_requirements.h"
 
 namespace mpp {
 namespace {

@@ -103,7 +103,17 @@ std::vector<ScanSegment> select_scan_segments(const TableSnapshot& table, const 
              find_key_directory(shard.key_directories.get(), {get_column(filter), 1});
     });
     if (lookup == filters.end()) {
-      shard.segments.visit_segments(may_have_rows, [&](const auto& visible, BoundsList bounds) {
+      std::vector<TopRowsThreshold::Rank> last_ranks;
+      for (size_t index = 0; filters.empty() && index < thresholds.size(); ++index) {
+        last_ranks.push_back(thresholds[index].find_guaranteed_rank(shard.segments));
+      }
+      const auto may_be_needed = [&](BoundsList bounds) {
+        for (size_t index = 0; index < last_ranks.size(); ++index) {
+          if (thresholds[index].get_best_rank(bounds) <= last_ranks[index]) return true;
+        }
+        return last_ranks.empty() && may_have_rows(bounds);
+      };
+      shard.segments.visit_segments(may_be_needed, [&](const auto& visible, BoundsList bounds) {
         if (visible.segment) segments.push_back({&visible, bounds});
       });
       continue;

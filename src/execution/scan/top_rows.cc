@@ -1,56 +1,13 @@
 #include "execution/scan/top_rows.h"
 
-#include "execution/operators/operators.h"
 #include "execution/scan/scan_filter.h"
 
 namespace mpp {
 namespace {
 
-// Bounds the memory of a threshold, at 16 bytes per row.
-constexpr int64_t kMaxRowCount = 200'000;
 constexpr Int128 kLastRank = Int128{1} << 64;
 
-std::vector<TopRowsRequirement> list_input_requirements(const PlanNode& node) {
-  if (const auto* sort = std::get_if<SortOperator>(&node.operation)) {
-    const int64_t row_count = sort->row_limit.value_or(0);
-    if (row_count <= 0 || row_count > kMaxRowCount || sort->keys.empty() ||
-        sort->keys.front().collation) {
-      return {};
-    }
-    return {{sort->keys.front(), static_cast<size_t>(row_count), sort->keys.size() > 1}};
-  }
-  const auto* aggregation = std::get_if<AggregateOperator>(&node.operation);
-  if (aggregation == nullptr || !aggregation->keys.empty()) return {};
-  std::vector<TopRowsRequirement> requirements;
-  for (const Aggregate& aggregate : aggregation->aggregates) {
-    const bool is_maximum = aggregate.function == AggregateFunction::kMax;
-    if ((!is_maximum && aggregate.function != AggregateFunction::kMin) || aggregate.filter) {
-      return {};
-    }
-    requirements.push_back({{aggregate.argument.value(), is_maximum}, 1});
-  }
-  return requirements;
-}
-
 }  // namespace
-
-std::vector<TopRowsRequirement> derive_top_rows_requirements(const PlanNode& node) {
-  std::vector<TopRowsRequirement> requirements = list_input_requirements(node);
-  for (TopRowsRequirement& requirement : requirements) {
-    const PlanNode* input = &node.children.front();
-    while (const auto* project = std::get_if<ProjectOperator>(&input->operation)) {
-      const auto column_id = find_projected_column(*project, requirement.key.column_id);
-      if (!column_id) return {};
-      requirement.key.column_id = *column_id;
-      input = &input->children.front();
-    }
-    const auto* scan = std::get_if<ScanOperator>(&input->operation);
-    if (scan == nullptr) return {};
-    const ScanColumn& column = scan->columns[find_column_index(*scan, requirement.key.column_id)];
-    if (!has_comparable_bounds(column.schema.type.id)) return {};
-  }
-  return requirements;
-}
 
 TopRowsThreshold::TopRowsThreshold(const ScanOperator& scan, const TopRowsRequirement& requirement)
     : requirement_(requirement),
@@ -69,6 +26,27 @@ TopRowsThreshold::Rank TopRowsThreshold::get_best_rank(const ColumnBounds& bound
   if (bounds.range.min > bounds.range.max) return get_null_rank();
   const Rank rank = requirement_.key.is_descending ? ~bounds.range.max : bounds.range.min;
   return bounds.has_nulls ? std::min(rank, get_null_rank()) : rank;
+}
+
+TopRowsThreshold::Rank TopRowsThreshold::find_guaranteed_rank(const SegmentTree& segments) const {
+  Rank guaranteed_rank = kLastRank;
+  const auto may_improve = [&](BoundsList list) { return get_best_rank(list) < guaranteed_rank; };
+  const auto add_segment = [&](const VisibleSegment& visible, BoundsList list) {
+    const uint64_t deleted_count =
+        visible.deleted_positions ? visible.deleted_positions->cardinality() : 0;
+    if (!visible.segment || visible.row_count - deleted_count < requirement_.row_count) return;
+    const ColumnBounds bounds = get_bounds(list, column_number_);
+    const Rank worst_rank = requirement_.key.is_descending ? ~bounds.range.min : bounds.range.max;
+    guaranteed_rank = std::min(
+        guaranteed_rank, bounds.has_nulls ? std::max(worst_rank, get_null_rank()) : worst_rank);
+  };
+  // If values ascend with the id, one pass would find a new maximum in every segment. Passes over
+  // the newest segments let the last one, which covers all, skip most.
+  for (SegmentId id_count = 1; id_count / 16 <= segments.get_last_id(); id_count *= 16) {
+    segments.visit_segments(may_improve, add_segment,
+                            segments.get_last_id() - std::min(id_count, segments.get_last_id()));
+  }
+  return guaranteed_rank;
 }
 
 bool TopRowsThreshold::is_rank_needed(Rank rank) const {

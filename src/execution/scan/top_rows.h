@@ -5,13 +5,9 @@
 #include <vector>
 
 #include "execution/operator.h"
-#include "storage/column_bounds.h"
+#include "storage/segment_tree.h"
 
 namespace mpp {
-
-// Returns what `node`, a sort with a limit or an aggregate of only minimums and maximums, requires
-// of the scan below it. Returns nothing unless only projections are in between.
-std::vector<TopRowsRequirement> derive_top_rows_requirements(const PlanNode& node);
 
 // Tracks the best rows that a scan has emitted for a TopRowsRequirement, to tell which row groups
 // cannot improve on them. Thread-safe.
@@ -28,6 +24,8 @@ class TopRowsThreshold {
   [[nodiscard]] Rank get_best_rank(BoundsList bounds) const {
     return get_best_rank(get_bounds(bounds, column_number_));
   }
+  // Returns a rank that enough rows of `segments` reach, for a scan that emits all their rows.
+  [[nodiscard]] Rank find_guaranteed_rank(const SegmentTree& segments) const;
   [[nodiscard]] bool is_rank_needed(Rank rank) const;
   void add_emitted_rows(const Vector& values);
 

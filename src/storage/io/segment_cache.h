@@ -40,8 +40,13 @@ class CachedObject {
   mutable std::atomic<size_t> charged_bytes_ = 0;
 };
 
-// A query that returns to an object must not make it seem more popular than it is.
-enum class CacheAccess : uint8_t { kFirst, kRepeated };
+enum class CacheAccess : uint8_t {
+  kFirst,
+  // A query that returns to an object must not make it seem more popular than it is.
+  kRepeated,
+  // What a sample reads is of no use to others, so it need not enter the cache.
+  kTransient,
+};
 
 // The type-independent part of CacheSlot.
 class UntypedCacheSlot {

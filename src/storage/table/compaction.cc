@@ -1,5 +1,7 @@
 #include "storage/table/compaction.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 
 #include "common/vector_builder.h"
@@ -43,15 +45,75 @@ RowRange find_core_rows(const NumberedRows& rows, ColumnNumber cluster_column) {
   return {static_cast<uint32_t>(begin - keys.begin()), static_cast<uint32_t>(end - keys.begin())};
 }
 
+// By input, ascending positions.
+using InputPositions = std::vector<std::vector<uint32_t>>;
+
+InputPositions list_surviving_rows(const MergePlan& plan) {
+  InputPositions positions;
+  for (const MergePlan::Input& input : plan.inputs) {
+    const PositionSet kept =
+        make_position_range(input.stored->metadata.row_count) - input.dead_positions;
+    kept.toUint32Array(positions.emplace_back(kept.cardinality()).data());
+  }
+  return positions;
+}
+
+// NULL gets the highest key. All keys are equal if the column has no order keys.
+std::vector<int64_t> read_cluster_keys(const Segment& segment, ColumnNumber column_number,
+                                       std::span<const uint32_t> positions) {
+  const std::vector<ColumnSchema> columns = segment.get_columns();
+  const auto column = std::ranges::find(columns, column_number, &ColumnSchema::column_number);
+  if (column == columns.end() || !has_comparable_bounds(column->type.id)) {
+    return std::vector<int64_t>(positions.size());
+  }
+  const Vector values = flatten_vector(segment.read_rows(*column, positions));
+  std::vector<int64_t> keys = compute_order_keys(values);
+  for (size_t row = 0; values.nulls && row < keys.size(); ++row) {
+    if (values.nulls[row] != 0) keys[row] = INT64_MAX;
+  }
+  return keys;
+}
+
+// Divides the rows by their rank in the cluster column into parts of `part_row_count` rows.
+std::vector<InputPositions> partition_rows(const MergePlan& plan, const InputPositions& positions,
+                                           size_t part_row_count) {
+  const auto read_keys = [&](size_t input) {
+    return read_cluster_keys(*plan.inputs[input].stored->segment, get_cluster_column(plan.design),
+                             positions[input]);
+  };
+  // By part, its lowest key and the rank of the next row with that key, since ties may span parts.
+  std::vector<int64_t> first_keys;
+  std::vector<size_t> next_ranks;
+  {
+    std::vector<int64_t> keys;
+    for (size_t input = 0; input < positions.size(); ++input) {
+      std::ranges::copy(read_keys(input), std::back_inserter(keys));
+    }
+    hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
+    for (size_t rank = 0; rank < keys.size(); rank += part_row_count) {
+      first_keys.push_back(keys[rank]);
+      next_ranks.push_back(std::ranges::lower_bound(keys, keys[rank]) - keys.begin());
+    }
+  }
+  std::vector parts(first_keys.size(), InputPositions(positions.size()));
+  for (size_t input = 0; input < positions.size(); ++input) {
+    const std::vector<int64_t> keys = read_keys(input);
+    for (size_t row = 0; row < keys.size(); ++row) {
+      const size_t next = std::ranges::lower_bound(first_keys, keys[row]) - first_keys.begin();
+      const bool is_tied = next < first_keys.size() && first_keys[next] == keys[row];
+      const size_t part = is_tied ? next_ranks[next]++ / part_row_count : next - 1;
+      parts[part][input].push_back(positions[input][row]);
+    }
+  }
+  return parts;
+}
+
+// Merges as many rows as one segment can hold.
 class Merge {
  public:
-  explicit Merge(const MergePlan& plan) : plan_(plan) {
-    for (const MergePlan::Input& input : plan.inputs) {
-      const PositionSet kept =
-          make_position_range(input.stored->metadata.row_count) - input.dead_positions;
-      kept.toUint32Array(kept_positions_.emplace_back(kept.cardinality()).data());
-      rows_.batch.row_count += kept_positions_.back().size();
-    }
+  Merge(const MergePlan& plan, InputPositions positions)
+      : plan_(plan), kept_positions_(std::move(positions)) {
+    for (const std::vector<uint32_t>& each : kept_positions_) rows_.batch.row_count += each.size();
     for (const ColumnSchema& column : plan.inputs.front().stored->segment->get_columns()) {
       rows_.add_column(column.column_number, read_kept_rows(column));
     }
@@ -89,8 +151,9 @@ class Merge {
   [[nodiscard]] Vector read_kept_rows(const ColumnSchema& column) const {
     VectorBuilder values(column.type.id);
     for (size_t index = 0; index < plan_.inputs.size(); ++index) {
+      if (kept_positions_[index].empty()) continue;
       const Segment& segment = *plan_.inputs[index].stored->segment;
-      values.append_vector(plan_.inputs[index].dead_positions.isEmpty()
+      values.append_vector(kept_positions_[index].size() == segment.get_row_count()
                                ? segment.read_column(column)
                                : segment.read_rows(column, kept_positions_[index]));
     }
@@ -109,26 +172,40 @@ class Merge {
     std::vector<MergedSegment::Input> inputs;
     auto output_position = output_positions.begin();
     for (size_t index = 0; index < plan_.inputs.size(); ++index) {
-      const MergePlan::Input& input = plan_.inputs[index];
-      std::vector<uint32_t> new_positions(input.stored->metadata.row_count, kRemovedPosition);
-      for (const uint32_t position : kept_positions_[index]) {
-        new_positions[position] = *output_position++;
+      MergedSegment::Input& input = inputs.emplace_back(plan_.inputs[index].segment_id);
+      const std::vector<uint32_t>& positions = kept_positions_[index];
+      if (positions.empty()) continue;
+      input.first_position = positions.front();
+      input.new_positions.assign(positions.back() - positions.front() + 1, kRemovedPosition);
+      for (const uint32_t position : positions) {
+        input.new_positions[position - input.first_position] = *output_position++;
       }
-      inputs.push_back({input.segment_id, std::move(new_positions)});
     }
     return inputs;
   }
 
   const MergePlan& plan_;
-  // By input, the positions that are not dead.
-  std::vector<std::vector<uint32_t>> kept_positions_;
+  const InputPositions kept_positions_;
   NumberedRows rows_;
 };
 
 }  // namespace
 
-std::vector<MergedSegment> execute_merge(const MergePlan& plan, const SegmentBuilder& builder) {
-  return Merge(plan).build_outputs(builder);
+std::vector<MergedSegment> execute_merge(const MergePlan& plan, const SegmentBuilder& builder,
+                                         const std::function<void()>& pause) {
+  InputPositions positions = list_surviving_rows(plan);
+  size_t row_count = 0;
+  for (const std::vector<uint32_t>& each : positions) row_count += each.size();
+  const size_t part_row_count =
+      std::min<size_t>(kMaxSegmentRowCount, (row_count - 1) / plan.output_count + 1);
+  if (part_row_count == row_count) return Merge(plan, std::move(positions)).build_outputs(builder);
+  std::vector<MergedSegment> outputs;
+  for (InputPositions& part : partition_rows(plan, std::exchange(positions, {}), part_row_count)) {
+    pause();
+    std::ranges::move(Merge(plan, std::move(part)).build_outputs(builder),
+                      std::back_inserter(outputs));
+  }
+  return outputs;
 }
 
 void finish_merge(NodeStore& store, const MergePlan& plan, std::span<const MergedSegment> outputs) {

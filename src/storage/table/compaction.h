@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -8,8 +9,11 @@
 
 namespace mpp {
 
-// Builds the merged segment, and possibly one of outliers. Needs no lock.
-std::vector<MergedSegment> execute_merge(const MergePlan& plan, const SegmentBuilder& builder);
+// Builds the outputs, with the rows of one in memory at a time, and calls `pause` between them.
+// That may throw to abandon the merge. Needs no lock.
+std::vector<MergedSegment> execute_merge(
+    const MergePlan& plan, const SegmentBuilder& builder,
+    const std::function<void()>& pause = [] {});
 
 // Installs `outputs`; none reports a failure, which delays the next attempt. Requires the lock.
 void finish_merge(NodeStore& store, const MergePlan& plan, std::span<const MergedSegment> outputs);

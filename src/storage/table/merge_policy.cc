@@ -20,6 +20,10 @@ constexpr uint64_t kSegmentOverheadRowCount = 8;
 constexpr uint32_t kDeadRowRatio = 4;
 // Segments with similar bounds are merged unless one has this many times the rows of the others.
 constexpr uint64_t kMaxOverlapSizeRatio = 3;
+// Full segments are merged only if this many overlap, into at most so many outputs. Each such
+// rewrite of a row divides the overlap by at least the first number.
+constexpr size_t kMinFullInputCount = 4;
+constexpr size_t kMaxOutputCount = 8;
 // Sorting cannot separate the rows of a narrower range much further.
 constexpr uint64_t kMinOverlapSpan = 8;
 // These two bound the time for which one plan holds the store's lock.
@@ -112,10 +116,14 @@ bool are_ranges_similar(IntegerRange left, IntegerRange right) {
   return common.min <= common.max && get_span(common) >= get_span(unite_ranges(left, right)) / 2;
 }
 
+size_t count_outputs(uint64_t row_count, uint64_t byte_count, const MergePolicy& policy) {
+  return 1 + std::max((row_count - 1) / kMaxSegmentRowCount,
+                      (std::max<uint64_t>(byte_count, 1) - 1) / policy.max_byte_count);
+}
+
 bool is_overlap_candidate(const Candidate& candidate, const MergePolicy& policy) {
   return !is_small_merge(candidate.row_count, candidate.byte_count) &&
-         candidate.row_count < kMaxSegmentRowCount / 4 * 3 &&
-         candidate.byte_count < policy.max_byte_count / 4 * 3 &&
+         candidate.byte_count <= 2 * policy.max_byte_count &&
          candidate.segment->versions.get_owner() == kInvalidGxid &&
          candidate.segment->versions.get_deleted_count() <=
              candidate.segment->stored->metadata.row_count / 2;
@@ -154,20 +162,27 @@ std::vector<Candidate> choose_overlapping(Table& table, const Candidate& seed,
     const bool is_balanced = candidates[index].row_count <= kMaxOverlapSizeRatio * row_count;
     row_count += candidates[index].row_count;
     byte_count += candidates[index].byte_count;
-    if (row_count > kMaxSegmentRowCount || byte_count > policy.max_byte_count) break;
-    if (index > 0 && (is_balanced || policy.forced_design)) input_count = index + 1;
+    const size_t output_count = count_outputs(row_count, byte_count, policy);
+    if (output_count > (metadata.design.order_by.empty() ? 1 : kMaxOutputCount)) break;
+    // Otherwise each small newcomer would get the full segments of its range rewritten.
+    const bool is_worthwhile =
+        output_count == 1 ? is_balanced
+                          : row_count > (kMinFullInputCount - 1) * candidates[index].row_count;
+    if (index > 0 && (is_worthwhile || policy.forced_design)) input_count = index + 1;
   }
   candidates.resize(input_count);
   return candidates;
 }
 
 MergePlan reserve_inputs(const Table& table, std::span<const Candidate> candidates,
-                         const MergePolicy& policy, bool may_have_two_outputs) {
+                         const MergePolicy& policy, bool may_separate_outliers) {
   MergePlan plan{.table_id = table.get_id()};
   uint64_t row_count = 0;
+  uint64_t byte_count = 0;
   for (const Candidate& candidate : candidates) {
     candidate.segment->is_being_merged = true;
     row_count += candidate.row_count;
+    byte_count += candidate.byte_count;
     plan.inputs.push_back({candidate.segment_id, candidate.segment->stored,
                            candidate.segment->versions.get_dead_positions()});
   }
@@ -176,7 +191,9 @@ MergePlan reserve_inputs(const Table& table, std::span<const Candidate> candidat
     return input.stored->metadata.max_row_id;
   });
   plan.design = policy.forced_design.value_or(plan.inputs.back().stored->metadata.design);
-  plan.may_separate_outliers = may_have_two_outputs && row_count > kMaxSmallMergeRowCount &&
+  plan.output_count = std::min(candidates.size(), count_outputs(row_count, byte_count, policy));
+  plan.may_separate_outliers = may_separate_outliers && plan.output_count == 1 &&
+                               row_count > kMaxSmallMergeRowCount &&
                                candidates.front().segment->versions.get_owner() == kInvalidGxid;
   return plan;
 }
@@ -191,7 +208,7 @@ std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy) {
   // Merging only equal column sets needs no knowledge of which DDL has committed.
   std::map<std::pair<Gxid, uint64_t>, std::vector<Candidate>> groups;
   std::optional<Candidate> rewrite;
-  std::vector<SegmentId> segment_ids = table.get_catalog().list_merge_candidates();
+  std::vector<SegmentId> segment_ids = table.get_catalog().list_merge_candidates(policy.size);
   if (policy.forced_design) {
     const auto all_ids = std::views::keys(table.get_segments());
     segment_ids.assign(all_ids.begin(), all_ids.end());
@@ -200,10 +217,14 @@ std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy) {
   for (const SegmentId segment_id : segment_ids) {
     const std::optional<Candidate> candidate = describe_candidate(table, segment_id, policy);
     if (!candidate) continue;
+    if (policy.size == MergeSize::kSmall && !is_small_merge(candidate->row_count, candidate->byte_count)) {
+      table.get_catalog().dismiss_merge_candidate(policy.size, segment_id);
+      continue;
+    }
     const TableSegment& segment = *candidate->segment;
     if (!rewrite && needs_rewrite(*candidate, policy)) rewrite = candidate;
     bool needs_search = is_overlap_candidate(*candidate, policy);
-    if (needs_search && policy.size == MergeSize::kLarge &&
+    if (needs_search &&
         ++search_count <= kMaxOverlapSearchCount) {
       const std::vector<Candidate> inputs = choose_overlapping(table, *candidate, policy);
       if (!inputs.empty()) return reserve_inputs(table, inputs, policy, true);
@@ -213,7 +234,7 @@ std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy) {
       groups[{segment.versions.get_owner(), segment.stored->metadata.column_set_hash}].push_back(
           *candidate);
     } else if (!needs_search && !has_many_dead_rows(segment)) {
-      table.get_catalog().dismiss_merge_candidate(segment_id);
+      table.get_catalog().dismiss_merge_candidate(policy.size, segment_id);
     }
   }
   for (auto& [key, candidates] : groups) {

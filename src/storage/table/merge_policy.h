@@ -8,9 +8,6 @@
 
 namespace mpp {
 
-// Small merges must not wait behind large ones, so each size has its own thread.
-enum class MergeSize { kSmall, kLarge };
-
 // Returns whether a merge of that many rows and decoded bytes has MergeSize::kSmall.
 bool is_small_merge(uint64_t row_count, uint64_t byte_count);
 
@@ -35,6 +32,8 @@ struct MergePlan {
   TableId table_id;
   SegmentDesign design;
   std::vector<Input> inputs;
+  // Several outputs get equally many rows, in consecutive ranges of the cluster column.
+  size_t output_count = 1;
   // Whether rows that lie far from the others may go to a second segment.
   bool may_separate_outliers = false;
 };

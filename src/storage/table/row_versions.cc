@@ -13,22 +13,24 @@ namespace {
 
 using ClassId = VisibilityClassifier::ClassId;
 
-PositionSet translate_positions(const PositionSet& positions,
-                                std::span<const uint32_t> new_positions) {
+PositionSet translate_positions(const PositionSet& positions, PositionMap map) {
   PositionSet result;
   roaring::BulkContext context;
-  for (const uint32_t position : positions) {
-    if (new_positions[position] != kRemovedPosition)
-      result.addBulk(context, new_positions[position]);
+  auto position = positions.begin();
+  position.move_equalorlarger(map.first_position);
+  for (; position != positions.end(); ++position) {
+    const size_t index = *position - map.first_position;
+    if (index >= map.new_positions.size()) break;
+    if (map.new_positions[index] != kRemovedPosition)
+      result.addBulk(context, map.new_positions[index]);
   }
   return result;
 }
 
-StampedPositions translate_stamps(const StampedPositions& stamps,
-                                  std::span<const uint32_t> new_positions) {
+StampedPositions translate_stamps(const StampedPositions& stamps, PositionMap map) {
   StampedPositions result;
   for (const auto& [gxid, positions] : stamps) {
-    PositionSet translated = translate_positions(positions, new_positions);
+    PositionSet translated = translate_positions(positions, map);
     if (!translated.isEmpty()) result.emplace_hint(result.end(), gxid, std::move(translated));
   }
   return result;
@@ -145,10 +147,10 @@ PositionSet IntentRows::roll_back(const AbortedSubtransactions& aborted) {
   return removed;
 }
 
-void IntentRows::absorb(const IntentRows& source, std::span<const uint32_t> new_positions) {
+void IntentRows::absorb(const IntentRows& source, PositionMap map) {
   for (const Command& command : source.commands_) {
     add_positions(command.command_id, command.subtransaction_id, command.is_moved,
-                  translate_positions(command.positions, new_positions));
+                  translate_positions(command.positions, map));
   }
 }
 
@@ -245,10 +247,10 @@ bool RowVersions::clean_up(VisibilityClassifier& classifier) {
   return dead.intersect(moved_);
 }
 
-void RowVersions::absorb(const RowVersions& source, std::span<const uint32_t> new_positions) {
+void RowVersions::absorb(const RowVersions& source, PositionMap map) {
   owner_ = source.owner_;
-  owner_rows_.absorb(source.owner_rows_, new_positions);
-  for (auto& [gxid, positions] : translate_stamps(source.insertions_, new_positions)) {
+  owner_rows_.absorb(source.owner_rows_, map);
+  for (auto& [gxid, positions] : translate_stamps(source.insertions_, map)) {
     const auto [stamp, is_new] = insertions_.try_emplace(gxid);
     if (is_new) {
       stamp->second = std::move(positions);
@@ -256,10 +258,9 @@ void RowVersions::absorb(const RowVersions& source, std::span<const uint32_t> ne
       stamp->second |= positions;
     }
   }
-  add_deletions(translate_stamps(source.deletions_, new_positions),
-                translate_positions(source.moved_, new_positions));
+  add_deletions(translate_stamps(source.deletions_, map), translate_positions(source.moved_, map));
   for (const auto& [gxid, intents] : source.deletion_intents_) {
-    deletion_intents_[gxid].absorb(intents, new_positions);
+    deletion_intents_[gxid].absorb(intents, map);
     if (deletion_intents_[gxid].get_positions().isEmpty()) deletion_intents_.erase(gxid);
   }
 }

@@ -21,6 +21,13 @@ using StampedPositions = absl::btree_map<Gxid, PositionSet>;
 // Marks a row that compaction did not copy.
 inline constexpr uint32_t kRemovedPosition = UINT32_MAX;
 
+// The positions that a merge has given to the rows of one input in one output.
+struct PositionMap {
+  // The row at first_position + i is now at new_positions[i]. Other rows are not in the output.
+  std::span<const uint32_t> new_positions;
+  uint32_t first_position = 0;
+};
+
 PositionSet make_position_range(uint32_t row_count);
 
 // The rows of one segment that one undecided transaction has inserted, or has deleted.
@@ -30,7 +37,7 @@ class IntentRows {
                      PositionSet positions);
   // Removes and returns the positions of the aborted subtransactions.
   PositionSet roll_back(const AbortedSubtransactions& aborted);
-  void absorb(const IntentRows& source, std::span<const uint32_t> new_positions);
+  void absorb(const IntentRows& source, PositionMap map);
 
   [[nodiscard]] const PositionSet& get_positions() const { return positions_; }
   [[nodiscard]] PositionSet get_moved_positions() const;
@@ -82,9 +89,8 @@ class RowVersions {
   // Merges the stamps of each visibility class and marks versions as dead. Returns whether it did
   // so to a moved row although a covered snapshot precedes the move.
   bool clean_up(VisibilityClassifier& classifier);
-  // Adds the state of `source`, whose row p is row new_positions[p] here. All sources must have
-  // the same owner.
-  void absorb(const RowVersions& source, std::span<const uint32_t> new_positions);
+  // Adds the state of `source` for the rows in `map`. All sources must have the same owner.
+  void absorb(const RowVersions& source, PositionMap map);
 
   // Returns a copy without the deletions of undecided transactions. Precondition: there is no
   // owner.

@@ -52,13 +52,13 @@ void SegmentCatalog::update_stamps(SegmentId segment_id, const RowVersions& vers
     if (!stamps->empty()) last_stamp = std::max(last_stamp, stamps->rbegin()->first);
   }
   set_last_stamp(segment_id, last_stamp);
-  merge_candidate_ids_.insert(segment_id);
+  for (auto& segment_ids : merge_candidate_ids_) segment_ids.insert(segment_id);
 }
 
 void SegmentCatalog::remove_segment(SegmentId segment_id) {
   tree_.erase_segment(segment_id);
   set_last_stamp(segment_id, kFrozenGxid);
-  merge_candidate_ids_.erase(segment_id);
+  for (auto& segment_ids : merge_candidate_ids_) segment_ids.erase(segment_id);
 }
 
 std::vector<SegmentId> SegmentCatalog::list_stamped_segments(Gxid min_gxid) const {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <array>
 #include <vector>
 
 #include "storage/segment_tree.h"
@@ -10,6 +11,9 @@
 #include "storage/table/segment_builder.h"
 
 namespace mpp {
+
+// Small merges must not wait behind large ones, so each size has its own thread.
+enum class MergeSize { kSmall, kLarge };
 
 // Indexes of a Table's segments, with which no statement and no maintenance pass has to visit all
 // of them. The table reports every change of a segment's committed state. Not thread-safe.
@@ -34,11 +38,14 @@ class SegmentCatalog {
   // Returns the segments with an owner or an unfrozen stamp of at least `min_gxid`.
   [[nodiscard]] std::vector<SegmentId> list_stamped_segments(Gxid min_gxid) const;
 
-  // The segments that have changed since compaction last dismissed them.
-  [[nodiscard]] std::vector<SegmentId> list_merge_candidates() const {
-    return {merge_candidate_ids_.begin(), merge_candidate_ids_.end()};
+  // The segments that have changed since the merges of that size last dismissed them.
+  [[nodiscard]] std::vector<SegmentId> list_merge_candidates(MergeSize size) const {
+    const auto& segment_ids = merge_candidate_ids_[static_cast<size_t>(size)];
+    return {segment_ids.begin(), segment_ids.end()};
   }
-  void dismiss_merge_candidate(SegmentId segment_id) { merge_candidate_ids_.erase(segment_id); }
+  void dismiss_merge_candidate(MergeSize size, SegmentId segment_id) {
+    merge_candidate_ids_[static_cast<size_t>(size)].erase(segment_id);
+  }
 
  private:
   void set_last_stamp(SegmentId segment_id, Gxid gxid);
@@ -48,7 +55,7 @@ class SegmentCatalog {
   // These two have the same entries: the highest stamp of each segment, unless it is frozen.
   absl::btree_map<SegmentId, Gxid> last_stamps_;
   absl::btree_set<std::pair<Gxid, SegmentId>> segments_by_last_stamp_;
-  absl::btree_set<SegmentId> merge_candidate_ids_;
+  std::array<absl::btree_set<SegmentId>, 2> merge_candidate_ids_;
 };
 
 }  // namespace mpp

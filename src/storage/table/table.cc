@@ -240,7 +240,8 @@ bool Table::install_merged_segments(std::span<const MergedSegment> outputs) {
   for (const MergedSegment& output : outputs) {
     RowVersions& versions = new_segments.emplace_back(output.stored).versions;
     for (const MergedSegment::Input& input : output.inputs) {
-      versions.absorb(segments_.at(input.segment_id).versions, input.new_positions);
+      versions.absorb(segments_.at(input.segment_id).versions,
+                      {input.new_positions, input.first_position});
     }
     if (!output.dead_positions.isEmpty())
       versions.add_deletions({{kFrozenGxid, output.dead_positions}}, {});

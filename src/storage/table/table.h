@@ -35,8 +35,9 @@ struct TableSegment {
 struct MergedSegment {
   struct Input {
     SegmentId segment_id;
-    // By old position; kRemovedPosition for a row that is dead or in another output.
+    // See PositionMap. A row that is dead or in another output has kRemovedPosition.
     std::vector<uint32_t> new_positions;
+    uint32_t first_position = 0;
   };
 
   std::shared_ptr<const StoredSegment> stored;
