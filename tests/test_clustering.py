@@ -52,7 +52,8 @@ def test_corrections_between_batches_do_not_widen_all_segments(connection):
     for last_id in range(5000, 2_000_001, 5000):
         ids = ", ".join(map(str, generator.sample(range(1, last_id), 50)))
         connection.execute(f"""
-            INSERT INTO facts SELECT id, id / 1000, 0 FROM generate_series({last_id - 4999}, {last_id}) id;
+            INSERT INTO facts SELECT id, id / 1000, 0
+                FROM generate_series({last_id - 4999}, {last_id}) id;
             UPDATE facts SET amount = amount + 1 WHERE id IN ({ids})""")
     wait_until(lambda: count_row_groups(connection, DAY_QUERY)[0] <= 7)
     totals = connection.execute("SELECT count(*), count(DISTINCT id), sum(amount) FROM facts")

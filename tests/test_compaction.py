@@ -107,29 +107,28 @@ def test_crash_during_compaction_keeps_old_and_new_snapshots(
 def test_delete_that_races_with_a_merge_is_kept(cluster, connect, connection, table_bytes):
     node = cluster.data_nodes[0]
     undecided, aborted = connect(autocommit=False), connect(autocommit=False)
+    old_paths = list_segment_files(node)
     node.arm_fault("compaction_before_install", "pause")
     connection.execute("DELETE FROM accounts WHERE id % 2 = 0")
     node.wait_for_fault("compaction_before_install")
     connection.execute("DELETE FROM accounts WHERE id < 200")
     undecided.execute("UPDATE accounts SET amount = 1 WHERE id BETWEEN 200 AND 400")
     aborted.execute("DELETE FROM accounts WHERE id > 400")
-    (old_path,) = (
-        path for path in list_segment_files(node) if path.stat().st_size > table_bytes / 3
-    )
     node.disarm_fault("compaction_before_install")
-    wait_until(lambda: not old_path.exists())
+    wait_until(lambda: not any(path.exists() for path in old_paths))
     undecided.commit()
     aborted.rollback()
     assert read_checksum(connection) == (900, 900, 100)
 
 
 def test_failed_merge_loses_nothing(cluster, connection, table_bytes):
+    shard_count = len(list_segment_files(cluster.data_nodes[0]))
     connection.execute("INSERT INTO accounts SELECT -g, 0 FROM generate_series(1, 500) g")
     cluster.data_nodes[0].arm_fault("segment_file_written", "error")
     with pytest.raises(psycopg.Error, match="data0"):
         connection.execute("VACUUM accounts")
     connection.execute("VACUUM accounts")
-    wait_until(lambda: len(list_segment_files(cluster.data_nodes[0])) == 1)
+    wait_until(lambda: len(list_segment_files(cluster.data_nodes[0])) == shard_count)
     assert read_checksum(connection) == (ROW_COUNT + 500, ROW_COUNT + 500, 0)
 
 
@@ -199,7 +198,7 @@ def test_versions_of_a_hot_row_are_removed_under_a_pinned_snapshot(
 def test_damaged_segment_is_an_error_and_can_be_restored(cluster, connect, table_bytes, damage):
     node = cluster.data_nodes[1]
     cluster.stop(node)
-    (path,) = list_segment_files(node)
+    path = list_segment_files(node)[0]
     original = path.read_bytes()
     middle = len(original) // 2
     if damage == "missing":

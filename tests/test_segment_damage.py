@@ -9,7 +9,8 @@ import pytest
 from harness import wait_until
 
 ROW_COUNT = 60_000
-CREATE_TABLE = f"""CREATE TABLE notes WITH (autovacuum_enabled = off) AS
+# A replicated table has one shard, and so one file.
+CREATE_TABLE = f"""CREATE TABLE notes WITH (mpp.replicated, autovacuum_enabled = off) AS
     SELECT id, sha512(id::text::bytea) AS body FROM generate_series(1, {ROW_COUNT}) id"""
 CHECKSUM_QUERY = f"SELECT sum(hashbytea(body)) FROM notes WHERE id > {ROW_COUNT // 3}"
 SETTINGS = {"mpp.segment_file_min_rows": 1}

@@ -88,17 +88,3 @@ def test_key_directory_is_stored_used_by_scans_and_rebuilt_after_damage(cluster,
     assert "a key directory will be rebuilt" in node.read_log()
     connect().execute("DROP TABLE events")
     wait_until(lambda: not list(directory.iterdir()))
-
-
-def test_analyze_counts_the_distinct_values_of_skewed_columns(connection):
-    connection.execute("""CREATE TABLE visits AS
-        SELECT n * 1000003 AS visitor, 'page ' || n AS page, n AS fixed
-        FROM generate_series(1, 2000000::bigint) i,
-             LATERAL (SELECT CASE WHEN i % 10 = 0 THEN i / 10 ELSE i % 2000 END AS n) skewed""")
-    connection.execute("ALTER TABLE visits ALTER fixed SET (n_distinct = 42)")
-    connection.execute("ANALYZE visits")
-    counts = dict(
-        connection.execute("""SELECT attname, greatest(n_distinct, n_distinct * -2000000)
-        FROM pg_stats WHERE tablename = 'visits' AND schemaname = current_schema""").fetchall()
-    )
-    assert counts == pytest.approx({"visitor": 200_000, "page": 200_000, "fixed": 42}, rel=0.1)

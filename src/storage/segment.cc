@@ -1,6 +1,7 @@
 #include "storage/segment.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 
 #include "storage/encoding/column_format.h"
@@ -137,7 +138,13 @@ class LazySegment final : public Segment {
 
   [[nodiscard]] std::shared_ptr<const EncodedColumn> open_column(
       const ColumnSchema& column, CacheAccess access) const override {
-    return get_header()->open_column(column, access);
+    std::shared_ptr<const SegmentHeader> header = get_header();
+    std::shared_ptr<const EncodedColumn> encoded = header->open_column(column, access);
+    if (!encoded || source_->is_in_memory()) return encoded;
+    // If the header were evicted, each further reader would load its own copy of the column.
+    const EncodedColumn* pointer = encoded.get();
+    using Pins = std::array<std::shared_ptr<const CachedObject>, 2>;
+    return {std::make_shared<Pins>(Pins{std::move(header), std::move(encoded)}), pointer};
   }
 
  private:

@@ -216,6 +216,17 @@ TEST(SegmentTest, DamageOfAFileInUseNeverChangesItsRows) {
   std::filesystem::remove(path);
 }
 
+TEST(SegmentTest, ReadersShareAColumnEvenIfTheCacheIsFull) {
+  const std::string path = fmt::format("{}shared_segment_{}", testing::TempDir(), getpid());
+  std::ofstream(path) << encode_one_column(make_integers(5000, std::identity()));
+  const auto segment = Segment::open_file(path);
+  const auto column = segment->find_column({1});
+  set_segment_cache_capacity(0);
+  EXPECT_EQ(segment->find_column({1}), column);
+  set_segment_cache_capacity(kCacheBytes);
+  std::filesystem::remove(path);
+}
+
 TEST(SegmentTest, VerificationCoversEveryByte) {
   const std::string path = fmt::format("{}verified_segment_{}", testing::TempDir(), getpid());
   for (int seed = 0; seed < 60; ++seed) {

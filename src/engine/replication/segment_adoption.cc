@@ -44,7 +44,8 @@ class Adoption {
     for (const auto& match : matches) {
       MergePlan::Input& input = inputs_.at(match.segment_id);
       const uint32_t first_position = match.matches.front().position;
-      std::vector<uint32_t> new_positions(match.matches.back().position - first_position + 1, kRemovedPosition);
+      std::vector<uint32_t> new_positions(match.matches.back().position - first_position + 1,
+                                          kRemovedPosition);
       for (const RowIdentity& row : match.matches) {
         new_positions[row.position - first_position] = unmatched_positions.at(row.row_id);
         unmatched_positions.erase(row.row_id);

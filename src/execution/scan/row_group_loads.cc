@@ -48,7 +48,8 @@ bool RowGroupSelector::try_defer_morsel() {
   });
   if (!is_chunk_missing) return false;
 
-  state_.morsels.take_remaining_groups(morsel_);
+  // The first rows should not wait for a whole segment, and a LIMIT may need no others.
+  if (scanned_group_count_ > 0) state_.morsels.take_remaining_groups(morsel_);
   SegmentLoad load{.morsel = morsel_,
                    .segment = segment_->visible->segment,
                    .includes_output_columns = !is_selective()};

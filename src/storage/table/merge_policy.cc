@@ -217,15 +217,15 @@ std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy) {
   for (const SegmentId segment_id : segment_ids) {
     const std::optional<Candidate> candidate = describe_candidate(table, segment_id, policy);
     if (!candidate) continue;
-    if (policy.size == MergeSize::kSmall && !is_small_merge(candidate->row_count, candidate->byte_count)) {
+    if (policy.size == MergeSize::kSmall &&
+        !is_small_merge(candidate->row_count, candidate->byte_count)) {
       table.get_catalog().dismiss_merge_candidate(policy.size, segment_id);
       continue;
     }
     const TableSegment& segment = *candidate->segment;
     if (!rewrite && needs_rewrite(*candidate, policy)) rewrite = candidate;
     bool needs_search = is_overlap_candidate(*candidate, policy);
-    if (needs_search &&
-        ++search_count <= kMaxOverlapSearchCount) {
+    if (needs_search && ++search_count <= kMaxOverlapSearchCount) {
       const std::vector<Candidate> inputs = choose_overlapping(table, *candidate, policy);
       if (!inputs.empty()) return reserve_inputs(table, inputs, policy, true);
       needs_search = false;
