@@ -9,6 +9,50 @@
 namespace mpp {
 namespace {
 
+using OriginSet = RowLocks::OriginSet;
+
+RowLockMode get_lock_mode(bool is_exclusive) {
+  return is_exclusive ? RowLockMode::kExclusive : RowLockMode::kNoKeyExclusive;
+}
+
+// The rows of one segment that cannot be claimed.
+struct Conflicts {
+  // Deleted by another transaction, and by this one.
+  PositionSet changed_positions;
+  PositionSet own_positions;
+  // Locked by another transaction. Indexed by RowClaim::is_exclusive.
+  std::array<OriginSet, 2> locked_origins;
+  // Another transaction has announced an update.
+  OriginSet announced_origins;
+
+  [[nodiscard]] bool is_empty() const {
+    return changed_positions.isEmpty() && own_positions.isEmpty() && announced_origins.isEmpty() &&
+           std::ranges::all_of(locked_origins, &OriginSet::isEmpty);
+  }
+};
+
+// The decisions about the claims on one segment.
+struct SegmentClaims {
+  struct Decision {
+    uint32_t claim_index;
+    RowAction outcome;
+    RowId origin;
+  };
+
+  std::vector<RowIdentity> identities;
+  PositionSet positions;
+  std::vector<Decision> decisions;
+  // The rows to delete, indexed by RowClaim::is_moved.
+  std::array<PositionSet, 2> marks;
+  // The rows to lock, indexed by RowClaim::is_exclusive.
+  std::array<OriginSet, 2> origins;
+
+  [[nodiscard]] bool empty() const { return identities.empty(); }
+};
+
+// The work per row runs without the store's lock, on the assumption that no claim has a conflict.
+// Under the lock, set operations test that assumption, and only a segment that fails the test is
+// decided again.
 class RowClaimer {
  public:
   RowClaimer(const TransactionContext& transaction, std::span<RowClaim> claims)
@@ -26,77 +70,96 @@ class RowClaimer {
     NodeStore::Lock lock = store.acquire_lock();
     // A rollback that is recorded later could remove a probed segment.
     store.observe_transaction(transaction_);
-    const auto results = probe_row_ids(store, lock, table_id, row_ids, read_identities);
+    auto results =
+        probe_row_ids(store, lock, table_id, row_ids,
+                      [this](const StoredSegment& stored, const std::vector<uint32_t>& positions) {
+                        SegmentClaims claims{read_identities(stored, positions),
+                                             PositionSet(positions.size(), positions.data())};
+                        decide_claims(claims, {});
+                        return claims;
+                      });
     store.check_coverage(transaction_.snapshot);
     Table& table = store.open_table(transaction_, table_id);
-    RowLocks& locks = table.get_locks();
-    for (const bool is_exclusive : {false, true}) {
-      locked_origins_[is_exclusive] =
-          locks.collect_conflicts(transaction_.gxid, get_lock_mode(is_exclusive));
-    }
-    for (const auto& result : results) {
-      // A new leader may still hold the rows of an aborted transaction, whose ids were reused.
+    // A new leader may still hold the rows of an aborted transaction, whose ids were reused.
+    std::erase_if(results, [this](const auto& result) {
       const Gxid owner = result.segment->versions.get_owner();
-      if (owner != kInvalidGxid && owner != transaction_.gxid) continue;
-      claim_in_segment(table, result.segment_id, result.segment->versions, result.matches);
+      return owner != kInvalidGxid && owner != transaction_.gxid;
+    });
+    for (auto& [segment_id, segment, claims] : results) {
+      const Conflicts conflicts = find_conflicts(table.get_locks(), segment->versions, claims);
+      if (!conflicts.is_empty()) decide_claims(claims, conflicts);
+      for (const bool flag : {false, true}) {
+        table.delete_rows(transaction_, segment_id, std::move(claims.marks[flag]), flag);
+        table.get_locks().add_locks(transaction_.gxid, transaction_.subtransaction_id,
+                                    claims.origins[flag], get_lock_mode(flag));
+      }
     }
-    for (const bool is_exclusive : {false, true}) {
-      locks.add_locks(transaction_.gxid, transaction_.subtransaction_id,
-                      claimed_origins_[is_exclusive], get_lock_mode(is_exclusive));
+    lock.unlock();
+    for (const auto& result : results) {
+      for (const auto& [claim_index, outcome, origin] : result.matches.decisions) {
+        claims_[claim_index].outcome = outcome;
+        claims_[claim_index].origin = origin;
+      }
     }
   }
 
  private:
-  static RowLockMode get_lock_mode(bool is_exclusive) {
-    return is_exclusive ? RowLockMode::kExclusive : RowLockMode::kNoKeyExclusive;
+  [[nodiscard]] Conflicts find_conflicts(const RowLocks& locks, const RowVersions& versions,
+                                         const SegmentClaims& claims) const {
+    const Gxid gxid = transaction_.gxid;
+    Conflicts conflicts{.changed_positions = versions.find_delete_conflicts(gxid, claims.positions),
+                        .own_positions = versions.get_own_deletions(gxid) & claims.positions,
+                        .announced_origins = locks.collect_announced_updates(gxid)};
+    // A row's later claim may ask for another mode once its first claim is deferred.
+    const OriginSet origins = claims.origins[0] | claims.origins[1];
+    for (const bool is_exclusive : {false, true}) {
+      conflicts.locked_origins[is_exclusive] =
+          locks.collect_conflicts(gxid, origins, get_lock_mode(is_exclusive));
+    }
+    return conflicts;
   }
 
-  void claim_in_segment(Table& table, SegmentId segment_id, const RowVersions& versions,
-                        std::span<const RowIdentity> identities) {
-    PositionSet positions;
-    roaring::BulkContext context;
-    for (const RowIdentity& identity : identities) positions.addBulk(context, identity.position);
-    const PositionSet changed_positions =
-        versions.find_delete_conflicts(transaction_.gxid, positions);
-    const PositionSet& own_positions = versions.get_own_deletions(transaction_.gxid);
-    // Indexed by RowClaim::is_moved.
+  void decide_claims(SegmentClaims& segment, const Conflicts& conflicts) const {
+    const bool has_conflicts = !conflicts.is_empty();
     std::array<std::vector<uint32_t>, 2> marks;
-    roaring::BulkContext changed_context;
-    roaring::BulkContext own_context;
+    std::array<std::vector<uint64_t>, 2> origins;
+    segment.decisions.clear();
+    segment.decisions.reserve(segment.identities.size());
     size_t index = 0;
-    for (const RowIdentity& identity : identities) {
-      if (index == row_ids_.size() || row_ids_[index] != identity.row_id) {
-        index = std::ranges::lower_bound(row_ids_, identity.row_id) - row_ids_.begin();
+    for (const RowIdentity& row : segment.identities) {
+      if (index == row_ids_.size() || row_ids_[index] != row.row_id) {
+        index = std::ranges::lower_bound(row_ids_, row.row_id) - row_ids_.begin();
       }
-      const bool is_changed = changed_positions.containsBulk(changed_context, identity.position);
-      bool is_removed = own_positions.containsBulk(own_context, identity.position);
-      for (; index < row_ids_.size() && row_ids_[index] == identity.row_id; ++index) {
-        RowClaim& claim = claims_[order_[index]];
-        claim.origin = identity.origin;
+      bool is_removed = has_conflicts && conflicts.own_positions.contains(row.position);
+      for (; index < row_ids_.size() && row_ids_[index] == row.row_id; ++index) {
+        const RowClaim& claim = claims_[order_[index]];
+        RowAction outcome = claim.action;
         if (is_removed) {
-          claim.outcome = RowAction::kRepeat;
-        } else if (!is_changed && try_lock(table.get_locks(), claim)) {
-          claim.outcome = claim.action;
+          outcome = RowAction::kRepeat;
+        } else if (has_conflicts && has_conflict(claim, row, conflicts)) {
+          outcome = RowAction::kDefer;
+        } else if (claim.action != RowAction::kCheck) {
+          origins[claim.is_exclusive].push_back(row.origin);
           is_removed = removes_version(claim.action);
-          if (is_removed) marks[claim.is_moved].push_back(identity.position);
+          if (is_removed) marks[claim.is_moved].push_back(row.position);
         }
+        segment.decisions.push_back({order_[index], outcome, row.origin});
       }
     }
-    for (const bool is_moved : {false, true}) {
-      table.delete_rows(transaction_, segment_id,
-                        PositionSet(marks[is_moved].size(), marks[is_moved].data()), is_moved);
+    for (const bool flag : {false, true}) {
+      segment.marks[flag] = PositionSet(marks[flag].size(), marks[flag].data());
+      segment.origins[flag] = OriginSet(origins[flag].size(), origins[flag].data());
+      segment.origins[flag].runOptimize();
     }
   }
 
-  bool try_lock(const RowLocks& locks, const RowClaim& claim) {
-    if (claim.action == RowAction::kCheck) {
-      const Gxid updater = locks.find_announced_updater(claim.origin);
-      return updater == kInvalidGxid || updater == transaction_.gxid;
-    }
-    const auto origin = static_cast<uint64_t>(claim.origin);
-    if (locked_origins_[claim.is_exclusive].contains(origin)) return false;
-    claimed_origins_[claim.is_exclusive].push_back(origin);
-    return true;
+  static bool has_conflict(const RowClaim& claim, const RowIdentity& row,
+                           const Conflicts& conflicts) {
+    const OriginSet& origins = claim.action == RowAction::kCheck
+                                   ? conflicts.announced_origins
+                                   : conflicts.locked_origins[claim.is_exclusive];
+    return conflicts.changed_positions.contains(row.position) ||
+           origins.contains(static_cast<uint64_t>(row.origin));
   }
 
   const TransactionContext& transaction_;
@@ -104,9 +167,6 @@ class RowClaimer {
   // The indexes of the claims and their row ids, ascending by row id.
   std::vector<uint32_t> order_;
   std::vector<RowId> row_ids_;
-  // Both are indexed by RowClaim::is_exclusive.
-  std::array<RowLocks::OriginSet, 2> locked_origins_;
-  std::array<std::vector<uint64_t>, 2> claimed_origins_;
 };
 
 }  // namespace

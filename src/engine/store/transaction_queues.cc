@@ -1,5 +1,7 @@
 #include "engine/store/transaction_queues.h"
 
+#include "network/message.h"
+
 namespace mpp {
 
 // A bulk request may wait for a build, so there are spare threads for the others.
@@ -27,8 +29,12 @@ void TransactionQueues::run_requests(std::unique_lock<std::mutex> lock,
     if (queue->writer.has_buffered_rows()) cost = Cost::kBulk;
     if (cost != Cost::kTrivial) {
       WorkerPool& pool = cost == Cost::kShort ? short_threads_ : bulk_threads_;
-      return pool.submit([this, queue, request = std::move(request)]() mutable {
-        std::exchange(request, nullptr)(queue->writer);
+      return pool.submit([this, queue, cost, request = std::move(request)]() mutable {
+        if (cost == Cost::kShort) {
+          run_short_requests(std::move(request), *queue);
+        } else {
+          std::exchange(request, nullptr)(queue->writer);
+        }
         run_requests(std::unique_lock(mutex_), queue);
       });
     }
@@ -37,6 +43,21 @@ void TransactionQueues::run_requests(std::unique_lock<std::mutex> lock,
   }
   queue->is_running = false;
   if (!queue->writer.has_buffered_rows()) queues_.erase(queue->gxid);
+}
+
+// A statement sends one request for each shard. Their replies then share a packet.
+void TransactionQueues::run_short_requests(Request request, Queue& queue) {
+  constexpr int kMaxBatchRequestCount = 16;
+  const SendBatch batch;
+  for (int request_count = 1;; ++request_count) {
+    std::exchange(request, nullptr)(queue.writer);
+    const std::lock_guard lock(mutex_);
+    if (request_count == kMaxBatchRequestCount || queue.requests.empty() ||
+        queue.requests.front().first != Cost::kShort)
+      return;
+    request = std::move(queue.requests.front().second);
+    queue.requests.pop_front();
+  }
 }
 
 void TransactionQueues::discard_buffers(const std::function<bool(Gxid)>& has_ended) {

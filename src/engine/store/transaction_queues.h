@@ -49,6 +49,8 @@ class TransactionQueues {
 
   // Precondition: `lock` is held, and the caller has set is_running.
   void run_requests(std::unique_lock<std::mutex> lock, const std::shared_ptr<Queue>& queue);
+  // Runs `request`, and the requests of cost kShort that directly follow it.
+  void run_short_requests(Request request, Queue& queue);
 
   WriteEnvironment& environment_;
   // Precedes the store's lock.

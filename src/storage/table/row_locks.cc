@@ -30,31 +30,38 @@ void RowLocks::add_lock(Gxid gxid, uint32_t subtransaction_id, RowId origin, Row
   holder.origins_by_mode[static_cast<int>(mode)].add(static_cast<uint64_t>(origin));
 }
 
-RowLocks::OriginSet RowLocks::collect_conflicts(Gxid gxid, RowLockMode mode) const {
-  OriginSet origins;
+RowLocks::OriginSet RowLocks::collect_conflicts(Gxid gxid, const OriginSet& origins,
+                                                RowLockMode mode) const {
+  OriginSet conflicts;
   for (const auto& [holder_gxid, holder] : holders_) {
     for (int held_mode = 0; holder_gxid != gxid && held_mode < kRowLockModeCount; ++held_mode) {
       if (do_lock_modes_conflict(mode, static_cast<RowLockMode>(held_mode))) {
-        origins |= holder.origins_by_mode[held_mode];
+        conflicts |= origins & holder.origins_by_mode[held_mode];
       }
     }
   }
-  return origins;
+  return conflicts;
 }
 
-void RowLocks::add_locks(Gxid gxid, uint32_t subtransaction_id, std::span<const uint64_t> origins,
+void RowLocks::add_locks(Gxid gxid, uint32_t subtransaction_id, const OriginSet& origins,
                          RowLockMode mode) {
-  if (origins.empty()) return;
-  OriginSet added(origins.size(), origins.data());
-  added.runOptimize();
+  if (origins.isEmpty()) return;
   Holder& holder = holders_[gxid];
-  holder.origins_by_subtransaction[{subtransaction_id, mode}] |= added;
-  holder.origins_by_mode[static_cast<int>(mode)] |= added;
+  holder.origins_by_subtransaction[{subtransaction_id, mode}] |= origins;
+  holder.origins_by_mode[static_cast<int>(mode)] |= origins;
 }
 
 Gxid RowLocks::find_announced_updater(RowId origin) const {
   const auto entry = announced_updates_.find(origin);
   return entry == announced_updates_.end() ? kInvalidGxid : entry->second.first;
+}
+
+RowLocks::OriginSet RowLocks::collect_announced_updates(Gxid gxid) const {
+  OriginSet origins;
+  for (const auto& [origin, updater] : announced_updates_) {
+    if (updater.first != gxid) origins.add(static_cast<uint64_t>(origin));
+  }
+  return origins;
 }
 
 void RowLocks::release_locks(Gxid gxid) {

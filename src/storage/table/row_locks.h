@@ -4,7 +4,6 @@
 
 #include <array>
 #include <map>
-#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -26,15 +25,17 @@ class RowLocks {
   [[nodiscard]] bool is_held(Gxid gxid, RowId origin, RowLockMode mode) const;
   void add_lock(Gxid gxid, uint32_t subtransaction_id, RowId origin, RowLockMode mode);
   // The same as find_conflict() and add_lock(), for many rows.
-  [[nodiscard]] OriginSet collect_conflicts(Gxid gxid, RowLockMode mode) const;
-  void add_locks(Gxid gxid, uint32_t subtransaction_id, std::span<const uint64_t> origins,
-                 RowLockMode mode);
+  [[nodiscard]] OriginSet collect_conflicts(Gxid gxid, const OriginSet& origins,
+                                            RowLockMode mode) const;
+  void add_locks(Gxid gxid, uint32_t subtransaction_id, const OriginSet& origins, RowLockMode mode);
   // See RowLockOptions::has_update_intent. Not durable, since the write precedes the vote.
   void announce_update(Gxid gxid, uint32_t subtransaction_id, RowId origin) {
     announced_updates_.try_emplace(origin, gxid, subtransaction_id);
   }
   // Returns the transaction that has announced an update of the row, or kInvalidGxid.
   [[nodiscard]] Gxid find_announced_updater(RowId origin) const;
+  // Returns the rows of which another transaction than `gxid` has announced an update.
+  [[nodiscard]] OriginSet collect_announced_updates(Gxid gxid) const;
   [[nodiscard]] bool has_announced_updates() const { return !announced_updates_.empty(); }
   void roll_back(Gxid gxid, const AbortedSubtransactions& aborted);
   void release_locks(Gxid gxid);
