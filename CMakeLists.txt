@@ -87,7 +87,7 @@ target_include_directories(mpp_common SYSTEM PUBLIC ${ASIO_INCLUDE_DIRECTORY}
                            ${BOOST_INCLUDE_DIRECTORY})
 add_layer(network STATIC mpp_common OpenSSL::SSL)
 add_layer(transaction STATIC mpp_common)
-add_layer(storage STATIC mpp_transaction roaring::roaring)
+add_layer(storage STATIC mpp_transaction roaring::roaring OpenSSL::Crypto)
 add_layer(execution STATIC mpp_storage mpp_network ${CMAKE_DL_LIBS})
 add_layer(planner STATIC mpp_execution)
 add_layer(engine STATIC mpp_planner)

@@ -45,3 +45,24 @@ corrections a minute.
 In each restored cluster, the row count and three sums of money equaled the initial totals plus the
 driver's record of exactly those writes that the restored `pg_xact` shows as committed. All 1,656
 scheduled commits succeeded on the source. The nodes' files took 2.1 to 2.5 s of each backup.
+
+## Scaling to many machines
+
+All bytes passed the coordinator's link and disk, every backup was a full one, and a failure discarded
+the work. With readable replicas, copying every node would also have doubled the size.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Who writes a part | The node, through three SQL functions that share their code with `mppctl` | `mppctl` on every machine needs a rendezvous for the consistent point. `COPY TO PROGRAM` puts paths into a shell command |
+| Incremental backups | Hard links to the base, since a segment's name is unique for its bytes | A chain of manifests makes old backups undeletable |
+| Resuming | A new consistent point that keeps the intact files | Keeping the old point would retain files and WAL for a command that may never return |
+| Replicas | One per shard. The records of the others are filtered out, and the restored coordinator copies them again | Storing all |
+| Another node count | Restore, then resize | An offline merge of record tables would repeat the logic of copies and splits |
+
+Reused files are read and verified again, so an incremental backup saves space and writes but not reads.
+Trusting the base's manifest would let one damaged file spoil every later backup.
+
+With 10 million rows on four mirrored nodes and a load average of 40, central backups took 2.4, 2.7 and
+2.3 s, and those on the nodes 1.8, 1.6 and 1.9 s. One disk cannot show the gain of separate machines. An
+incremental backup stored 77 MB beside a base of 391 MB; 72 MB of that were the coordinator's files and WAL, which do not
+grow with the distributed tables.

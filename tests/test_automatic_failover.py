@@ -26,8 +26,7 @@ def module_hosts(tmp_path_factory):
 @pytest.fixture
 def hosts(module_hosts):
     """Each test starts with an attached standby, and enables the automatic steps that it needs."""
-    if not module_hosts.standby.get_pid():
-        module_hosts.run("attach-standby", module_hosts.standby)
+    module_hosts.replace_stopped_standby()
     set_delays(module_hosts)
     module_hosts.wait_for_attachment()
     create_accounts(module_hosts)

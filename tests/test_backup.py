@@ -4,8 +4,10 @@ import hashlib
 import json
 import random
 import shutil
+import tempfile
 import threading
 from contextlib import contextmanager
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -16,9 +18,10 @@ from harness.hosts import Hosts
 
 BALANCE = make_balance_query()
 DEPOSIT = "UPDATE accounts SET balance = balance + 1"
+LEADING_NODE_COUNT = "SELECT count(DISTINCT node) FROM mpp.shards WHERE is_leader"
 ROW_COUNT = 20000
 # Every write of more than a few rows is a file, so that files come and go during a backup.
-SETTINGS = {"mpp.segment_file_min_rows": 16}
+SETTINGS = {"mpp.segment_file_min_rows": 4}
 
 
 @pytest.fixture(scope="module")
@@ -32,8 +35,18 @@ def cluster(module_cluster):
     return module_cluster
 
 
-def back_up(cluster, directory, check=True):
-    return run_mppctl("backup", "--dir", cluster.directory, "--to", directory, check=check)
+@pytest.fixture
+def backup_root():
+    """A directory that the servers can reach if they run as another user, unlike tmp_path."""
+    with tempfile.TemporaryDirectory() as name:
+        Path(name).chmod(0o711)
+        yield Path(name)
+
+
+def back_up(cluster, directory, *arguments, check=True):
+    return run_mppctl(
+        "backup", "--dir", cluster.directory, "--to", directory, *arguments, check=check
+    )
 
 
 @contextmanager
@@ -50,7 +63,10 @@ def restore(backup_directory, directory, *arguments):
         shutil.rmtree(directory, ignore_errors=True)
 
 
-def test_backups_under_load_reconcile(cluster, tmp_path):
+@pytest.mark.parametrize("has_mirrors", [False, True])
+def test_backups_under_load_reconcile(start_cluster, tmp_path, has_mirrors):
+    cluster = start_cluster(2, SETTINGS, has_mirrors=has_mirrors)
+    create_accounts(cluster)
     cluster.execute(
         f"""
         CREATE TABLE wallets (id integer PRIMARY KEY, amount bigint);
@@ -114,7 +130,7 @@ def test_backups_under_load_reconcile(cluster, tmp_path):
             run_mppctl("stop", "--dir", restored.directory, "--immediate")
             run_mppctl("start", "--dir", restored.directory)
             assert restored.fetch_value(BALANCE) == 1
-            assert restored.fetch_value("SHOW mpp.segment_file_min_rows") == "16"
+            assert restored.fetch_value("SHOW mpp.segment_file_min_rows") == "4"
 
 
 def test_undecided_transaction_is_rolled_back(cluster, tmp_path):
@@ -216,6 +232,95 @@ def test_damage_that_the_manifest_confirms_is_refused(cluster, tmp_path, is_miss
     assert path.name in run_mppctl("verify-backup", "--from", backup, check=False).stderr
     with pytest.raises(RuntimeError, match=path.name), restore(backup, tmp_path / "restored"):
         pass
+
+
+def list_segment_inodes(backup):
+    return {path.name: path.stat().st_ino for path in backup.glob("data*/mpp_segments/*")}
+
+
+def create_amounts(cluster, name):
+    """Creates a table with segment files, and returns a query and its expected rows."""
+    cluster.execute(f"CREATE TABLE {name} AS SELECT hashint4(generate_series(1, 300000)) amount")
+    query = f"SELECT count(*), sum(amount) FROM {name}"
+    return query, cluster.execute(query)
+
+
+@pytest.mark.parametrize("mode", [(), ("--on-nodes",)], ids=["central", "on_nodes"])
+def test_incremental_backup_links_intact_files_and_outlives_its_base(
+    start_cluster, tmp_path, backup_root, mode
+):
+    cluster = start_cluster(2)
+    first, second = backup_root / "first", backup_root / "second"
+    checks = [create_amounts(cluster, "old_amounts")]
+    back_up(cluster, first, *mode)
+    checks.append(create_amounts(cluster, "new_amounts"))
+    damaged = find_largest_segment(first / "data0")
+    damaged.write_bytes(flip_middle_bit(damaged.read_bytes()))
+    back_up(cluster, second, "--base", first, *mode)
+    shared_files = dict(list_segment_inodes(first).items() & list_segment_inodes(second).items())
+    assert shared_files
+    assert damaged.name not in shared_files
+    shutil.rmtree(first)
+    with restore(second, tmp_path / "restored") as restored:
+        for query, expected in checks:
+            assert restored.execute(query) == expected
+
+
+def test_interrupted_backup_is_resumed(start_cluster, tmp_path, backup_root):
+    cluster = start_cluster(2)
+    node, backup = cluster.data_nodes[0], backup_root / "backup"
+    query, _ = create_amounts(cluster, "amounts")
+    node.arm_fault("backup_after_segment", "pause")
+    attempt = run_in_background(back_up, cluster, backup, "--on-nodes")
+    node.wait_for_fault("backup_after_segment")
+    assert "another backup" in back_up(cluster, backup, "--on-nodes", check=False).stderr
+    node.kill()
+    assert attempt.exception()
+    node.disarm_all_faults()
+    cluster.start()
+    kept_file = find_largest_segment(backup / "data0")
+    modified_at = kept_file.stat().st_mtime_ns
+    cluster.execute("INSERT INTO amounts VALUES (7)")
+    back_up(cluster, backup, "--on-nodes")
+    assert kept_file.stat().st_mtime_ns == modified_at
+    with restore(backup, tmp_path / "restored") as restored:
+        assert restored.execute(query) == cluster.execute(query)
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_restore_onto_another_node_count(cluster, tmp_path, node_count):
+    back_up(cluster, tmp_path / "backup")
+    with restore(tmp_path / "backup", tmp_path / "restored", "--nodes", node_count) as restored:
+        assert restored.fetch_value(LEADING_NODE_COUNT) == node_count
+        restored.execute(DEPOSIT)
+        assert restored.fetch_value(BALANCE) == 1
+
+
+def test_each_machine_restores_its_own_part_and_a_machine_is_added(tmp_path, backup_root):
+    backup = backup_root / "backup"
+    with Hosts(tmp_path / "source", has_mirrors=True) as source:
+        source.start()
+        query, expected = create_amounts(source, "amounts")
+        source.run("backup", source.coordinator, "--to", backup, "--on-nodes")
+    names = [path.name.partition(".")[0] for path in backup.glob("data*/mpp_segments/*")]
+    assert len(names) == len(set(names)) > 0
+    with Hosts(tmp_path / "target", has_mirrors=True, node_count=3) as target:
+        directories = {}
+        for name in ("data0", "data1"):
+            directories[name] = tmp_path / f"machine_of_{name}"
+            directories[name].mkdir()
+            (backup / name).rename(directories[name] / name)
+            run_mppctl("verify-backup", "--from", directories[name], "--part", name)
+        assert "incomplete" in run_mppctl("verify-backup", "--from", backup, check=False).stderr
+        runs = [
+            run_in_background(
+                target.run, "restore", node, "--from", directories.get(node.name, backup)
+            )
+            for node in target.nodes
+        ]
+        assert [run.exception() for run in runs] == [None] * len(runs)
+        assert target.execute(query) == expected
+        assert target.execute(LEADING_NODE_COUNT) == [(3,)]
 
 
 def test_stalled_backup_does_not_block_commits(cluster):

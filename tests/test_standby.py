@@ -28,8 +28,7 @@ def module_hosts(tmp_path_factory):
 @pytest.fixture
 def hosts(module_hosts):
     """Each test starts with an attached standby, in whichever role the previous one left."""
-    if not module_hosts.standby.get_pid():
-        module_hosts.run("attach-standby", module_hosts.standby)
+    module_hosts.replace_stopped_standby()
     create_accounts(module_hosts)
     return module_hosts
 

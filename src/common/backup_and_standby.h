@@ -30,6 +30,9 @@ inline constexpr char kAttachedFileName[] = "mpp_standby_attached";
 // start, which take precedence over those in its configuration.
 inline constexpr char kStandbyAddressSetting[] = "mpp.standby_address";
 
+// Completes a backup, and each part that a data node has written itself.
+inline constexpr char kManifestFileName[] = "manifest.json";
+
 // A binary COPY of the record table, which a data node loads when it creates the table.
 inline constexpr char kRestoredRecordsFileName[] = "mpp_restored_records";
 

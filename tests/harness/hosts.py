@@ -82,6 +82,10 @@ class Hosts:
             ignored_errors=(psycopg.Error,),
         )
 
+    def replace_stopped_standby(self) -> None:
+        if not self.standby.get_pid():
+            self.run("attach-standby", self.standby)
+
     def move_standby(self, host: str) -> Node:
         """Configures the standby on the empty machine `host`, and returns the previous standby."""
         previous = self.standby

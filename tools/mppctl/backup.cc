@@ -1,68 +1,130 @@
 // Takes an online backup. README.md explains why it is consistent.
 
+#include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <mutex>
 
 #include "common/backup_and_standby.h"
+#include "common/serialization.h"
 #include "mppctl/backup_files.h"
 #include "mppctl/commands.h"
 #include "mppctl/connection.h"
+#include "mppctl/data_directory.h"
 #include "mppctl/replication.h"
-#include "mppctl/segment_verification.h"
 #include "mppctl/standby.h"
 
 namespace mppctl {
 namespace {
 
 constexpr uint64_t kChunkBytes = uint64_t{4} << 20;
+// Marks the directory of an unfinished backup, and is locked while mppctl writes it.
+constexpr char kUnfinishedMarkerName[] = "unfinished_backup";
 constexpr int kMaxPauseAttemptCount = 3;
 // Commits resume by themselves if the backup or a node stalls.
 constexpr char kPauseStatement[] =
     "BEGIN; SET LOCAL lock_timeout = '1s'; SET LOCAL idle_in_transaction_session_timeout = '1s'; "
     "SELECT mpp.pause_commits()";
 
-// Returns the servers that act as the data nodes, by index. Throws unless all are up.
-std::vector<const NodeConfig*> fetch_primaries(const ClusterConfig& config,
-                                               Connection& coordinator) {
-  std::vector<const NodeConfig*> primaries;
-  for (const auto& row : coordinator.execute_statement(
-           "SELECT name, state, last_error FROM mpp.nodes ORDER BY node_index")) {
-    const auto node = std::ranges::find(config.nodes, row[0], &NodeConfig::name);
-    if (node == config.nodes.end()) throw_error("the cluster has no node \"{}\"", row[0]);
-    if (row[1] != "up") {
-      throw_error("a backup needs all data nodes, but \"{}\" is {}: {}", row[0], row[1], row[2]);
-    }
-    primaries.push_back(&*node);
+// The shards that are read from each data node that is up, by node name.
+using ShardSources = std::map<std::string, std::set<mpp::ShardId>>;
+
+// Chooses one replica of each shard. Throws if a shard has none on a node that is up.
+ShardSources choose_shard_sources(Connection& coordinator) {
+  ShardSources sources;
+  // Afterwards the view shows every map that is in the WAL.
+  coordinator.execute_statement("SELECT mpp.retry_shard_jobs()");
+  for (const auto& row :
+       coordinator.execute_statement("SELECT name FROM mpp.nodes WHERE state = 'up'")) {
+    sources[row[0]] = {};
   }
-  return primaries;
+  for (const auto& row : coordinator.execute_statement(
+           "SELECT DISTINCT ON (shard) shard, name, nodes.state, last_error "
+           "FROM mpp.shards JOIN mpp.nodes ON name = node "
+           "WHERE shards.state = 'synchronized' OR is_leader "
+           "ORDER BY shard, nodes.state <> 'up', shards.state <> 'synchronized', NOT is_leader, "
+           "name")) {
+    if (row[2] != "up") {
+      throw_error("a backup needs a copy of shard {}, but data node \"{}\" is {}: {}", row[0],
+                  row[1], row[2], row[3]);
+    }
+    const int shard_id = std::stoi(row[0]);
+    sources[row[1]].insert(shard_id < 0 ? mpp::kReplicatedShardId
+                                        : static_cast<mpp::ShardId>(shard_id));
+  }
+  return sources;
 }
 
-// Copies at most `byte_count` bytes of a file in the server's data directory, and returns how many.
-uint64_t download_file(Connection& connection, const std::string& path, uint64_t byte_count,
-                       FileSink& sink) {
-  uint64_t offset = 0;
-  while (offset < byte_count) {
+// Copies the first `byte_count` bytes of a file in the server's data directory.
+void download_file(Connection& connection, const std::string& path, uint64_t byte_count,
+                   const fs::path& target) {
+  const FileDescriptor file(target, O_WRONLY | O_CREAT | O_EXCL);
+  for (uint64_t offset = 0; offset < byte_count;) {
     const std::optional<std::string> bytes = connection.fetch_bytes(
         "SELECT pg_read_binary_file($1, $2, $3, true)",
         {path, std::to_string(offset), std::to_string(std::min(kChunkBytes, byte_count - offset))});
-    if (!bytes || bytes->empty()) break;
-    sink.append(*bytes);
+    if (!bytes || bytes->empty()) throw_error("file \"{}\" is missing or truncated", path);
+    write_all(file, *bytes, target);
     offset += bytes->size();
   }
-  return offset;
 }
+
+// Writes one data node's part, on this machine or on the node's.
+struct PartWriter {
+  // Precondition: `connection` has the snapshot of the backup.
+  mpp::PartFileSizes begin_part() {
+    if (is_on_node) {
+      const std::string array = fmt::format("{{{}}}", absl::StrJoin(shard_ids, ","));
+      return mpp::deserialize<mpp::PartFileSizes>(
+          connection->fetch_bytes("SELECT mpp.begin_backup_part($1, $2)", {directory, array})
+              .value());
+    }
+    return mpp::begin_backup_part(directory, shard_ids, [&](const fs::path& path) {
+      const FileDescriptor file(path, O_WRONLY | O_CREAT | O_TRUNC);
+      connection->copy_out("COPY mpp_internal.records TO STDOUT (FORMAT binary)",
+                           [&](std::string_view bytes) { write_all(file, bytes, path); });
+    });
+  }
+
+  mpp::StoredFile store_file(const std::string& path, uint64_t byte_count) {
+    if (is_on_node) {
+      return mpp::deserialize<mpp::StoredFile>(
+          connection
+              ->fetch_bytes("SELECT mpp.store_backup_file($1, $2, $3)",
+                            {directory, base_directory, path})
+              .value());
+    }
+    return mpp::store_part_file(directory, base_directory, path, [&](const fs::path& target) {
+      download_file(*connection, path, byte_count, target);
+    });
+  }
+
+  const NodeConfig* node = nullptr;
+  std::set<mpp::ShardId> shard_ids;
+  fs::path directory;
+  // Empty for a full backup.
+  fs::path base_directory;
+  bool is_on_node = false;
+  // Keeps the node from removing files.
+  std::optional<Connection> connection;
+};
 
 class Backup {
  public:
-  Backup(const ClusterConfig& config, fs::path cluster_directory, const NodeConfig& coordinator,
+  Backup(const ClusterConfig& config, const Options& options, const NodeConfig& coordinator,
          fs::path output_directory)
       : config_(config),
-        cluster_directory_(std::move(cluster_directory)),
+        options_(options),
+        cluster_directory_(get_cluster_directory(options)),
         coordinator_node_(coordinator),
         output_directory_(std::move(output_directory)),
         coordinator_(connect_to_node(config_, coordinator)),
-        manifest_{.data_node_count = config.get_data_node_count(), .settings = config.settings} {
-    fetch_primaries(config_, coordinator_);
+        manifest_{.settings = config.settings} {
+    choose_shard_sources(coordinator_);
     const auto tablespaces = coordinator_.execute_statement(
         "SELECT spcname FROM pg_tablespace WHERE pg_tablespace_location(oid) LIKE '/%'");
     if (!tablespaces.empty())
@@ -70,8 +132,6 @@ class Backup {
   }
 
   void run() {
-    fs::create_directories(output_directory_);
-    fs::permissions(output_directory_, fs::perms::owner_all);
     coordinator_.execute_statement(
         "SELECT pg_create_physical_replication_slot('mpp_backup_' || pg_backend_pid(), true, "
         "true)");
@@ -80,12 +140,12 @@ class Backup {
     {
       Progress progress("Copied");
       copy_coordinator_wal(end_position, progress);
-      run_in_parallel(nodes_.size(), [&](size_t index) { copy_data_node(index, progress); });
-      nodes_.clear();
+      run_in_parallel(parts_.size(), [&](size_t index) { write_part(parts_[index], progress); });
       write_file(output_directory_ / kBackupPasswordName, config_.password + "\n");
-      summarize_other_files(progress);
     }
-    write_manifest(output_directory_, manifest_);
+    summarize_coordinator_files();
+    write_manifests();
+    fmt::print(stderr, "Reused {} MB\n", reused_bytes_ / 1'000'000);
     fmt::print("The backup in \"{}\" is complete. It has the commits up to {}.\n",
                output_directory_.string(), manifest_.consistent_at);
   }
@@ -94,6 +154,7 @@ class Backup {
   void copy_coordinator_files() {
     fmt::print(stderr, "Copying node \"{}\"\n", coordinator_node_.name);
     const fs::path target = output_directory_ / kBackupCoordinatorName;
+    fs::remove_all(target);
     const CommandResult result = run_command(
         {.arguments = {find_runtime().server_prefix / "bin/pg_basebackup", "--pgdata", target,
                        "--checkpoint=fast", "--wal-method=none", "--no-manifest", "--no-password",
@@ -110,28 +171,54 @@ class Backup {
     clear_standby_requirement(target);
   }
 
+  [[nodiscard]] PartWriter make_part_writer(const std::string& node_name,
+                                            std::set<mpp::ShardId> shard_ids) const {
+    const auto node = std::ranges::find(config_.nodes, node_name, &NodeConfig::name);
+    if (node == config_.nodes.end()) throw_error("the cluster has no node \"{}\"", node_name);
+    const std::string name = get_backup_node_name(node->data_index);
+    PartWriter part{
+        &*node, std::move(shard_ids), output_directory_ / name, {}, options_.is_backup_on_nodes};
+    if (!options_.base_backup_directory.empty()) {
+      part.base_directory = fs::absolute(options_.base_backup_directory) / name;
+    }
+    if (part.is_on_node) {
+      // The node may see this directory too, and may run as another user.
+      fs::create_directory(part.directory);
+      fs::permissions(part.directory, fs::perms::owner_all);
+      set_owner(part.directory, find_server_account());
+    }
+    return part;
+  }
+
+  [[nodiscard]] std::optional<Account> find_server_account() const {
+    const fs::path path = cluster_directory_ / coordinator_node_.name;
+    struct stat status;
+    check_system_call(stat(path.c_str(), &status), "find", path);
+    return geteuid() == 0 ? std::optional(Account{status.st_uid, status.st_gid}) : std::nullopt;
+  }
+
   // Leaves a snapshot open on each data node, and returns the matching end of the coordinator's
   // WAL.
   std::string try_take_consistent_point() {
-    const std::vector<const NodeConfig*> primaries = fetch_primaries(config_, coordinator_);
-    nodes_.clear();
-    nodes_.resize(primaries.size());
-    run_in_parallel(nodes_.size(), [&](size_t index) {
-      nodes_[index] = connect_to_node(config_, *primaries[index]);
-      nodes_[index]->fetch_value(
+    const ShardSources sources = choose_shard_sources(coordinator_);
+    parts_.clear();
+    for (const auto& [name, shard_ids] : sources)
+      parts_.push_back(make_part_writer(name, shard_ids));
+    run_in_parallel(parts_.size(), [&](size_t index) {
+      Connection& node =
+          parts_[index].connection.emplace(connect_to_node(config_, *parts_[index].node));
+      node.fetch_value(
           fmt::format("SELECT pg_advisory_lock_shared({})", mpp::kFileRetentionLockKey));
-      nodes_[index]->execute_statement(
+      node.execute_statement(
           "BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK mpp_internal.records IN ACCESS SHARE MODE");
     });
     Connection pause = connect_to_node(config_, coordinator_node_);
     const auto start_time = Clock::now();
     pause.execute_statement(kPauseStatement);
-    run_in_parallel(nodes_.size(), [&](size_t index) {
-      if (nodes_[index]->fetch_value("SELECT pg_is_in_recovery()") == "t") {
-        throw_error("node \"{}\" is no longer a primary", primaries[index]->name);
-      }
-    });
-    if (fetch_primaries(config_, pause) != primaries) throw_error("a data node has failed over");
+    run_in_parallel(parts_.size(),
+                    [&](size_t index) { parts_[index].connection->fetch_value("SELECT 1"); });
+    if (choose_shard_sources(pause) != sources) throw_error("a shard has moved");
+    manifest_.data_node_count = std::stoul(pause.fetch_value("SELECT count(*) FROM mpp.nodes"));
     const std::vector<std::string> point =
         pause
             .execute_statement(
@@ -172,14 +259,12 @@ class Backup {
         "(SELECT restart_lsn FROM pg_replication_slots WHERE active_pid = pg_backend_pid())");
     const uint64_t end = parse_position(fmt::format("'{}'::pg_lsn", end_position));
     const auto copy_file = [&](const std::string& name, uint64_t used_bytes, uint64_t file_bytes) {
-      const std::string path = fmt::format("{}/pg_wal/{}", kBackupCoordinatorName, name);
-      progress.expected_bytes += file_bytes;
-      FileSink sink(output_directory_ / path, progress);
-      if (download_file(coordinator_, "pg_wal/" + name, used_bytes, sink) != used_bytes) {
-        throw_error("WAL file \"{}\" of the coordinator was removed during the backup", name);
-      }
-      sink.append(std::string(file_bytes - used_bytes, '\0'));
-      add_file(path, sink.finish());
+      const fs::path path = output_directory_ / kBackupCoordinatorName / "pg_wal" / name;
+      download_file(coordinator_, "pg_wal/" + name, used_bytes, path);
+      fs::resize_file(path, file_bytes);
+      sync_path(path);
+      progress.expected_bytes += used_bytes;
+      progress.copied_bytes += used_bytes;
     };
     for (uint64_t offset = start - start % segment_bytes; offset < end; offset += segment_bytes) {
       copy_file(coordinator_.fetch_value(
@@ -194,71 +279,73 @@ class Backup {
         "SELECT pg_drop_replication_slot('mpp_backup_' || pg_backend_pid())");
   }
 
-  void copy_data_node(size_t index, Progress& progress) {
-    Connection& connection = *nodes_[index];
-    const fs::path directory = get_backup_node_name(index);
-    fs::create_directories(output_directory_ / directory / mpp::kSegmentDirectory);
-    const fs::path records_path = directory / mpp::kRestoredRecordsFileName;
-    FileSink records(output_directory_ / records_path, progress);
-    connection.copy_out("COPY mpp_internal.records TO STDOUT (FORMAT binary)",
-                        [&](std::string_view bytes) {
-                          progress.expected_bytes += bytes.size();
-                          records.append(bytes);
-                        });
-    add_file(records_path, records.finish());
-    // An open snapshot would keep the record table from being vacuumed.
-    connection.execute_statement("COMMIT");
-
+  void write_part(PartWriter& part, Progress& progress) {
+    const fs::path name = part.directory.filename();
     try {
-      const SegmentFileSizes files =
-          list_segment_files(read_file(output_directory_ / records_path).value());
-      for (const auto& [file_name, byte_count] : files) progress.expected_bytes += byte_count;
-      for (const auto& [file_name, byte_count] : files) {
-        const fs::path path = fs::path(mpp::kSegmentDirectory) / file_name;
-        FileSink sink(output_directory_ / directory / path, progress);
-        if (download_file(connection, path, byte_count, sink) != byte_count) {
-          throw_error("segment file \"{}\" is missing or truncated", file_name);
-        }
-        add_file(directory / path, sink.finish());
+      const mpp::PartFileSizes files = part.begin_part();
+      // An open snapshot would keep the record table from being vacuumed.
+      part.connection->execute_statement("COMMIT");
+      for (const auto& [path, byte_count] : files) progress.expected_bytes += byte_count;
+      for (const auto& [path, byte_count] : files) {
+        const mpp::StoredFile file = part.store_file(path, byte_count);
+        progress.copied_bytes += byte_count;
+        const std::lock_guard lock(mutex_);
+        manifest_.files[name / path] = file.summary;
+        if (file.is_reused) reused_bytes_ += byte_count;
       }
-      nodes_[index].reset();
-      verify_segment_files(output_directory_ / directory, files);
+      part.connection->execute_statement("SELECT pg_advisory_unlock_all()");
     } catch (const std::exception& error) {
-      throw_error("could not back up node \"{}\": {}", config_.nodes.at(index + 1).name,
-                  error.what());
+      throw_error("could not back up node \"{}\": {}", part.node->name, error.what());
     }
+    const std::lock_guard lock(mutex_);
+    manifest_.directories.insert(manifest_.directories.end(),
+                                 {name, name / mpp::kSegmentDirectory});
   }
 
-  void summarize_other_files(Progress& progress) {
-    for (const auto& entry : fs::recursive_directory_iterator(output_directory_)) {
+  void summarize_coordinator_files() {
+    manifest_.files[kBackupPasswordName] =
+        mpp::summarize_file(output_directory_ / kBackupPasswordName);
+    manifest_.directories.emplace_back(kBackupCoordinatorName);
+    for (const auto& entry :
+         fs::recursive_directory_iterator(output_directory_ / kBackupCoordinatorName)) {
       const std::string path = entry.path().lexically_relative(output_directory_);
       if (entry.is_symlink()) throw_error("tablespaces are not supported: \"{}\"", path);
       if (entry.is_directory()) {
         manifest_.directories.push_back(path);
-      } else if (!manifest_.files.contains(path)) {
-        progress.expected_bytes += entry.file_size();
-        FileSink sink({}, progress);
-        sink.append_file(entry.path());
-        add_file(path, sink.finish());
+      } else {
+        manifest_.files[path] = mpp::summarize_file(entry.path());
       }
     }
   }
 
-  void add_file(const std::string& path, FileSummary summary) {
-    const std::lock_guard lock(mutex_);
-    manifest_.files[path] = std::move(summary);
+  void write_manifests() {
+    write_manifest(output_directory_, manifest_);
+    fs::remove(output_directory_ / kUnfinishedMarkerName);
+    if (!options_.is_backup_on_nodes) return;
+    const std::string text = read_file(output_directory_ / mpp::kManifestFileName).value();
+    try {
+      run_in_parallel(parts_.size(), [&](size_t index) {
+        parts_[index].connection->fetch_bytes("SELECT mpp.finish_backup_part($1, $2)",
+                                              {parts_[index].directory, text});
+      });
+    } catch (const std::runtime_error& error) {
+      throw_error("the backup is complete, but its {} must be copied to the other machines: {}",
+                  mpp::kManifestFileName, error.what());
+    }
   }
 
   const ClusterConfig& config_;
+  const Options& options_;
   const fs::path cluster_directory_;
   const NodeConfig& coordinator_node_;
   const fs::path output_directory_;
   // Holds the replication slot.
   Connection coordinator_;
-  // By node index. Each keeps its node from removing files.
-  std::vector<std::optional<Connection>> nodes_;
+  std::vector<PartWriter> parts_;
+  // Guards the remaining members while the parts are written.
   std::mutex mutex_;
   Manifest manifest_;
+  uint64_t reused_bytes_ = 0;
 };
 
 }  // namespace
@@ -272,7 +359,10 @@ void back_up_cluster(const Options& options) {
                 config.local_host);
   }
   const fs::path output_directory = fs::weakly_canonical(fs::absolute(options.backup_directory));
-  if (fs::exists(output_directory) &&
+  const fs::path marker_path = output_directory / kUnfinishedMarkerName;
+  const bool is_resumed =
+      fs::exists(marker_path) && !fs::exists(output_directory / mpp::kManifestFileName);
+  if (!is_resumed && fs::exists(output_directory) &&
       (!fs::is_directory(output_directory) || !fs::is_empty(output_directory))) {
     throw_error("--to \"{}\" is not an empty directory", output_directory.string());
   }
@@ -283,7 +373,19 @@ void back_up_cluster(const Options& options) {
                   output_directory.string(), server.get_node().name);
     }
   }
-  Backup(config, directory, coordinator->get_node(), output_directory).run();
+  if (!options.base_backup_directory.empty()) read_manifest(options.base_backup_directory);
+  Backup backup(config, options, coordinator->get_node(), output_directory);
+  fs::create_directories(output_directory);
+  // Each entry is private by itself, so the servers' user may be allowed to reach its own.
+  constexpr fs::perms kSearchable = fs::perms::group_exec | fs::perms::others_exec;
+  fs::permissions(
+      output_directory,
+      fs::perms::owner_all | (options.is_backup_on_nodes ? kSearchable : fs::perms::none));
+  const FileDescriptor marker(marker_path, O_WRONLY | O_CREAT);
+  if (flock(marker.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw_error("another backup is being written to \"{}\"", output_directory.string());
+  }
+  backup.run();
 }
 
 }  // namespace mppctl

@@ -15,6 +15,10 @@ struct Options {
   fs::path directory;
   fs::path config_path;
   fs::path backup_directory;
+  // An earlier backup whose segment files are reused.
+  fs::path base_backup_directory;
+  // Makes each data node write its part of a backup on its own machine.
+  bool is_backup_on_nodes = false;
   std::string host;
   std::vector<std::string> node_names;
   std::optional<int> data_node_count;

@@ -52,13 +52,26 @@ void add_commands(CLI::App& application, Options& options) {
   CLI::App* backup =
       add_cluster_command(application, "backup", "Copy the whole running cluster, consistently",
                           back_up_cluster, options);
-  backup->add_option("--to", options.backup_directory, "Absent or empty directory for the backup")
+  backup
+      ->add_option("--to", options.backup_directory,
+                   "Absent or empty directory, or that of an interrupted backup")
       ->required();
+  backup->add_option("--base", options.base_backup_directory,
+                     "Earlier backup whose unchanged files are hard-linked instead of copied");
+  backup->add_flag("--on-nodes", options.is_backup_on_nodes,
+                   "Make each data node write its part to --to on its own machine");
   CLI::App* restore = add_cluster_command(
       application, "restore", "Create this machine's servers from a backup, and start them",
       restore_cluster, options);
   add_layout_options(restore, options);
+  restore
+      ->add_option("--nodes", options.data_node_count,
+                   "Number of data nodes (default: as in the backup)")
+      ->check(CLI::Range(1, mpp::kMaxNodeCount))
+      ->excludes("--config");
   CLI::App* verify = application.add_subcommand("verify-backup", "Check the files of a backup");
+  verify->add_option("--part", options.node_names, "Check only this subdirectory, such as data3")
+      ->allow_extra_args(false);
   verify->callback([&options] { verify_backup(options); });
   for (CLI::App* command : {restore, verify}) {
     command->add_option("--from", options.backup_directory, "Directory of the backup")->required();

@@ -6,7 +6,8 @@
 #include "mppctl/backup_files.h"
 #include "mppctl/commands.h"
 #include "mppctl/data_directory.h"
-#include "mppctl/segment_verification.h"
+#include "mppctl/standby.h"
+#include "storage/segment.h"
 
 namespace mppctl {
 namespace {
@@ -52,12 +53,15 @@ class BackupReader {
       const auto relative_path = get_path_in_node(path, node_name);
       if (!relative_path) continue;
       copy_file(path, target.empty() ? target : target / *relative_path, progress);
-      if (!target.empty()) set_owner(target / *relative_path, account);
+      if (target.empty()) continue;
+      sync_path(target / *relative_path);
+      set_owner(target / *relative_path, account);
     }
     if (node_name != kBackupCoordinatorName) {
       const fs::path node_directory = target.empty() ? directory_ / node_name : target;
-      const std::string records = read_file(node_directory / mpp::kRestoredRecordsFileName).value();
-      verify_segment_files(node_directory, list_segment_files(records));
+      for (const auto& [path, byte_count] : mpp::list_part_segments(node_directory)) {
+        mpp::verify_segment_file(node_directory / path);
+      }
     }
     // Children first, so that the account cannot interfere with root's copy.
     for (auto path = directories.rbegin(); path != directories.rend(); ++path) {
@@ -87,9 +91,14 @@ class BackupReader {
   }
 
   void copy_file(const std::string& path, const fs::path& target, Progress& progress) const {
-    FileSink sink(target, progress);
-    sink.append_file(directory_ / path);
-    if (sink.finish() != manifest_.files.at(path)) {
+    if (!target.empty()) {
+      fs::copy_file(directory_ / path, target);
+      fs::permissions(target, fs::perms::owner_read | fs::perms::owner_write);
+    }
+    const mpp::FileSummary summary =
+        mpp::summarize_file(target.empty() ? directory_ / path : target);
+    progress.copied_bytes += summary.byte_count;
+    if (summary != manifest_.files.at(path)) {
       throw_error("the backup is corrupt: the checksum of file \"{}\" does not match",
                   (directory_ / path).string());
     }
@@ -139,7 +148,8 @@ void install_servers(const ClusterConfig& config, const std::vector<Server>& ser
   }
 }
 
-void restore_files(Options options, const fs::path& directory) {
+// Returns the node count of the backup.
+size_t restore_files(Options options, const fs::path& directory) {
   const BackupReader backup(options.backup_directory);
   const Manifest& manifest = backup.get_manifest();
   fs::create_directories(directory);
@@ -150,9 +160,11 @@ void restore_files(Options options, const fs::path& directory) {
   // The start validates these before it stores them.
   options.settings.clear();
   ClusterConfig config = resolve_config(options, std::nullopt);
-  if (config.get_data_node_count() != manifest.data_node_count) {
-    throw_error("the backup has {} data nodes, but the configuration has {}",
-                manifest.data_node_count, config.get_data_node_count());
+  if (config.get_data_node_count() < manifest.data_node_count) {
+    throw_error(
+        "the backup has {} data nodes, but the configuration has {}; add the others "
+        "on any hosts with \"drained = true\", and their rows are moved to the rest",
+        manifest.data_node_count, config.get_data_node_count());
   }
   if (options.config_path.empty()) {
     for (const auto& [name, value] : manifest.settings) add_setting(config.settings, name, value);
@@ -160,8 +172,11 @@ void restore_files(Options options, const fs::path& directory) {
   std::vector<Server> servers = select_servers(config, directory, {});
   for (const Server& server : servers) server.check_ports();
   // The start copies the standby from the restored coordinator.
-  std::erase_if(servers,
-                [](const Server& server) { return server.get_node().role == Role::kStandby; });
+  // A data node without a part starts empty.
+  std::erase_if(servers, [&](const Server& server) {
+    return server.get_node().role == Role::kStandby ||
+           !manifest.has_part(get_node_name_in_backup(server.get_node()));
+  });
   const LaunchContext context = make_launch_context(config, directory, options);
   const absl::Cleanup remove_staging_directories = [&] {
     std::error_code ignored;
@@ -169,7 +184,10 @@ void restore_files(Options options, const fs::path& directory) {
   };
   {
     Progress progress("Restored");
-    const std::string password = backup.read_password(progress);
+    // A part that a data node has written itself comes without the password.
+    const bool needs_password =
+        config.password.empty() || fs::exists(options.backup_directory / kBackupPasswordName);
+    const std::string password = needs_password ? backup.read_password(progress) : config.password;
     if (!config.password.empty() && config.password != password) {
       throw_error(
           "the configuration's password differs from that of the backup, which is in \"{}\"",
@@ -190,13 +208,23 @@ void restore_files(Options options, const fs::path& directory) {
   write_file(directory / "password", config.password + "\n");
   write_file(directory / kConfigFileName, serialize_config(config));
   fmt::print("Restored the commits up to {}.\n", manifest.consistent_at);
+  return manifest.data_node_count;
 }
 
 }  // namespace
 
 void restore_cluster(const Options& options) {
-  restore_files(options, get_cluster_directory(options));
-  start_cluster(options);
+  const fs::path directory = get_cluster_directory(options);
+  const size_t backup_node_count = restore_files(options, directory);
+  Options start_options = options;
+  start_options.data_node_count.reset();
+  start_cluster(start_options);
+  const ClusterConfig config = read_stored_config(directory);
+  const size_t node_count = options.data_node_count.value_or(static_cast<int>(
+      std::ranges::count(config.get_data_nodes(), false, &NodeConfig::is_drained)));
+  const bool has_other_nodes =
+      node_count != backup_node_count || config.get_data_node_count() != backup_node_count;
+  if (has_other_nodes && find_local_coordinator(config, directory)) resize_cluster(options);
 }
 
 void verify_backup(const Options& options) {
@@ -204,16 +232,22 @@ void verify_backup(const Options& options) {
   std::vector<std::string> node_names = {kBackupCoordinatorName};
   for (size_t index = 0; index < backup.get_manifest().data_node_count; ++index) {
     node_names.push_back(get_backup_node_name(index));
+    if (!backup.get_manifest().has_part(node_names.back())) node_names.pop_back();
   }
+  for (const std::string& name : options.node_names) {
+    if (!backup.get_manifest().has_part(name)) throw_error("the backup has no part \"{}\"", name);
+  }
+  if (!options.node_names.empty()) node_names = options.node_names;
   {
     Progress progress("Verified");
-    backup.read_password(progress);
+    if (options.node_names.empty()) backup.read_password(progress);
     for (const std::string& name : node_names) progress.expected_bytes += backup.measure_node(name);
     run_in_parallel(node_names.size(), [&](size_t index) {
       backup.copy_node(node_names[index], {}, std::nullopt, progress);
     });
   }
-  fmt::print("The backup is intact. It has the commits up to {}.\n",
+  fmt::print("The {} is intact. It has the commits up to {}.\n",
+             options.node_names.empty() ? "backup" : "selection",
              backup.get_manifest().consistent_at);
 }
 

@@ -1,0 +1,98 @@
+// The functions with which "mppctl backup --on-nodes" makes a data node write its part of a backup.
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "common/backup_and_standby.h"
+#include "common/fault_point.h"
+#include "common/serialization.h"
+#include "common/small_file.h"
+#include "storage/backup_part.h"
+
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "executor/spi.h"
+#include "utils/array.h"
+#include "utils/builtins.h"
+}
+
+namespace mpp {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string get_text_argument(FunctionCallInfo call, int index) {
+  return call_host([&] { return TextDatumGetCString(call->args[index].value); });
+}
+
+Datum make_bytea(const std::string& bytes) {
+  return call_host([&] {
+    return PointerGetDatum(cstring_to_text_with_len(bytes.data(), static_cast<int>(bytes.size())));
+  });
+}
+
+// Uses the snapshot of the calling REPEATABLE READ transaction.
+void write_records(const fs::path& path) {
+  call_host([&] {
+    SPI_connect();
+    SPI_execute(psprintf("COPY mpp_internal.records TO %s (FORMAT binary)",
+                         quote_literal_cstr(path.c_str())),
+                false, 0);
+    SPI_finish();
+  });
+}
+
+Datum begin_part(FunctionCallInfo call) {
+  Datum* values = nullptr;
+  int value_count = 0;
+  call_host([&] {
+    deconstruct_array_builtin(DatumGetArrayTypeP(call->args[1].value), INT4OID, &values, nullptr,
+                              &value_count);
+  });
+  const std::set<ShardId> shard_ids(values, values + value_count);
+  return make_bytea(
+      serialize(begin_backup_part(get_text_argument(call, 0), shard_ids, write_records)));
+}
+
+Datum store_file(FunctionCallInfo call) {
+  const std::string relative_path = get_text_argument(call, 2);
+  const StoredFile file =
+      store_part_file(get_text_argument(call, 0), get_text_argument(call, 1), relative_path,
+                      [&](const fs::path& target) { fs::copy_file(relative_path, target); });
+  if (relative_path != kRestoredRecordsFileName) hit_fault_point("backup_after_segment");
+  return make_bytea(serialize(file));
+}
+
+void finish_part(FunctionCallInfo call) {
+  const fs::path directory = get_text_argument(call, 0);
+  // This covers the entries of all directories that the node has created on the way to the part.
+  const int descriptor = open(directory.c_str(), O_RDONLY | O_CLOEXEC);
+  check_file_operation(descriptor >= 0, "open", directory);
+  const absl::Cleanup close_directory = [&] { close(descriptor); };
+  check_file_operation(syncfs(descriptor) == 0, "sync", directory);
+  replace_file_durably(directory / kManifestFileName, get_text_argument(call, 1));
+}
+
+}  // namespace
+}  // namespace mpp
+
+extern "C" {
+
+PG_FUNCTION_INFO_V1(mpp_begin_backup_part);
+Datum mpp_begin_backup_part(PG_FUNCTION_ARGS) {
+  return mpp::call_cpp([&] { return mpp::begin_part(fcinfo); });
+}
+
+PG_FUNCTION_INFO_V1(mpp_store_backup_file);
+Datum mpp_store_backup_file(PG_FUNCTION_ARGS) {
+  return mpp::call_cpp([&] { return mpp::store_file(fcinfo); });
+}
+
+PG_FUNCTION_INFO_V1(mpp_finish_backup_part);
+Datum mpp_finish_backup_part(PG_FUNCTION_ARGS) {
+  mpp::call_cpp([&] { mpp::finish_part(fcinfo); });
+  PG_RETURN_VOID();
+}
+}
