@@ -263,13 +263,13 @@ def test_promotion_after_a_failover_that_the_standby_has_missed(tmp_path):
         create_accounts(hosts)
         hosts.execute(DEPOSIT)
         hosts.standby.kill()
-        hosts.coordinator.arm_fault("pair_record_after_flush", "pause")
+        hosts.coordinator.arm_fault("shard_map_after_flush", "pause")
         with hosts.data_nodes[0].pause():
-            hosts.coordinator.wait_for_fault("pair_record_after_flush")
-            hosts.coordinator.disarm_fault("pair_record_after_flush")
+            hosts.coordinator.wait_for_fault("shard_map_after_flush")
+            hosts.coordinator.disarm_fault("shard_map_after_flush")
             with pytest.raises(psycopg.OperationalError):
                 hosts.execute(BALANCE)
-            assert "has failed over" not in hosts.coordinator.read_log()
+            assert hosts.execute("SELECT shard FROM mpp.shards WHERE node = 'data0' AND is_leader")
             hosts.coordinator.kill()
         hosts.run("start", hosts.standby)
         hosts.promote()
