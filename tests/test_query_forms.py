@@ -242,6 +242,12 @@ SET_OPERATIONS = """
 """
 
 SUBQUERIES = """
+    SELECT code, quantity, array_agg(id ORDER BY id) FROM orders GROUP BY CUBE (code, quantity);
+    SELECT json_agg(o ORDER BY id) FROM orders o WHERE id < 4;
+    SELECT id, (SELECT count(*) FROM orders TABLESAMPLE BERNOULLI (100)) FROM customers;
+    SELECT id, t.tableoid::regclass::text, t FROM customers t WHERE id < 4;
+    SELECT count(o), count(o.*) FROM customers c LEFT JOIN orders o ON o.id = c.id - 10;
+    SELECT to_jsonb(t) FROM (SELECT id, note FROM orders) t WHERE id < 5;
     WITH sorted AS (WITH few AS (SELECT id FROM orders WHERE id < 4 LIMIT 5)
         SELECT a.id FROM few a, few b ORDER BY 1 LIMIT 4) SELECT * FROM sorted a, sorted b, regions;
     SELECT id FROM customers c WHERE EXISTS (SELECT 1 / 0 FROM orders
@@ -302,13 +308,11 @@ MIXED_QUERIES = """
     SELECT array_agg(tags ORDER BY id), array_agg(ROW(id, note) ORDER BY id) FROM orders;
     SELECT string_agg(n::text, ',') FROM generate_series(1, 9) n
         WHERE EXISTS (SELECT FROM orders WHERE id = 1);
-    SELECT code, quantity, array_agg(id ORDER BY id) FROM orders GROUP BY CUBE (code, quantity);
     SELECT array_agg(id) FROM (SELECT id FROM orders ORDER BY price, id) s;
     SELECT ARRAY[price], count(*) FROM orders GROUP BY 1;
     SELECT tags, count(*) FROM orders GROUP BY ROLLUP (tags);
     SELECT unnest(tags), generate_series(1, quantity) FROM orders;
     SELECT id, unnest(tags) FROM orders ORDER BY id LIMIT 5;
-    SELECT json_agg(o ORDER BY id) FROM orders o WHERE id < 4;
     SELECT count(*) FROM orders GROUP BY note COLLATE any_case;
     SELECT id FROM orders ORDER BY note COLLATE any_case, id LIMIT 2;
     SELECT id, first_value(id) OVER (ORDER BY id ROWS 2 PRECEDING EXCLUDE CURRENT ROW) FROM orders;
@@ -318,14 +322,10 @@ MIXED_QUERIES = """
     SELECT customer FROM orders GROUP BY customer HAVING negate(customer) < -3 AND count(*) > 1;
     SELECT id, ARRAY(SELECT id FROM orders WHERE customer = c.id ORDER BY 1) FROM customers c;
     SELECT region, (SELECT max(c.id) FROM regions LIMIT 1) FROM customers c GROUP BY region;
-    SELECT id, (SELECT count(*) FROM orders TABLESAMPLE BERNOULLI (100)) FROM customers;
     SELECT count(DISTINCT ctid) FROM regions;
     SELECT count(DISTINCT c.id) > 4 FROM orders o,
         LATERAL (SELECT id FROM customers WHERE o.code IS NOT NULL ORDER BY random() LIMIT 1) c;
-    SELECT id FROM customers ORDER BY id LIMIT (SELECT count(*) FROM regions);
-    SELECT id, t.tableoid::regclass::text, t FROM customers t WHERE id < 4;
-    SELECT count(o), count(o.*) FROM customers c LEFT JOIN orders o ON o.id = c.id - 10;
-    SELECT to_jsonb(t) FROM (SELECT id, note FROM orders) t WHERE id < 5
+    SELECT id FROM customers ORDER BY id LIMIT (SELECT count(*) FROM regions)
 """
 
 

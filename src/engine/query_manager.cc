@@ -12,6 +12,7 @@
 #include "execution/runtime/executor_pool.h"
 #include "execution/runtime/plan_validation.h"
 #include "execution/runtime/query_runtime.h"
+#include "execution/scan/partitioned_tables.h"
 #include "execution/scan/segment_loader.h"
 #include "storage/io/segment_cache.h"
 
@@ -61,10 +62,14 @@ void collect_dependencies(const QueryPlan& plan, const PlanNode& node, NodeIndex
     if (is_local) add_peers(exchange->receivers);
   }
   const auto* scan = std::get_if<ScanOperator>(&node.operation);
-  if (is_local && scan != nullptr) dependencies.scanned_storage_ids.push_back(scan->storage_id);
-  if (is_local && scan != nullptr &&
-      std::ranges::count(dependencies.reads, scan->storage_id, &TableRead::storage_id) == 0) {
-    dependencies.reads.push_back({scan->storage_id, list_read_replicas(plan, *scan, node_index)});
+  if (is_local && scan != nullptr) {
+    dependencies.scanned_storage_ids.push_back(scan->storage_id);
+    const std::vector<ShardReplica> replicas = list_read_replicas(plan, *scan, node_index);
+    for (const StorageId storage_id : list_storage_ids(*scan)) {
+      if (std::ranges::count(dependencies.reads, storage_id, &TableRead::storage_id) == 0) {
+        dependencies.reads.push_back({storage_id, replicas});
+      }
+    }
   }
   for (const PlanNode& child : node.children) {
     collect_dependencies(plan, child, node_index, is_local, dependencies);
@@ -284,6 +289,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   // Called with mutex_ held.
   void create_runtime() {
     try {
+      add_partitioned_tables(*plan_, tables_);
       for (const StorageId storage_id : scanned_storage_ids_) {
         const auto table = tables_.find(storage_id);
         // The scan reports a missing table.

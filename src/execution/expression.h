@@ -1,7 +1,9 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "common/types.h"
@@ -60,7 +62,19 @@ struct Expression {
   bool is_volatile = false;
   std::vector<Expression> arguments;
 
-  bool operator==(const Expression&) const = default;
+  // Floats are compared by their bits, so that NaN equals itself and 0 differs from -0.
+  bool operator==(const Expression& other) const {
+    const auto list_fields = [](const Expression& node) {
+      return std::tie(node.kind, node.type, node.column_id, node.comparison, node.text,
+                      node.is_coordinator_only, node.is_volatile, node.arguments);
+    };
+    const auto* number = std::get_if<double>(&value);
+    const auto* other_number = std::get_if<double>(&other.value);
+    return (number != nullptr && other_number != nullptr
+                ? std::bit_cast<uint64_t>(*number) == std::bit_cast<uint64_t>(*other_number)
+                : value == other.value) &&
+           list_fields(*this) == list_fields(other);
+  }
 };
 
 inline Expression make_column(ColumnId column_id, Type type) {

@@ -39,6 +39,9 @@ struct ScanOperator {
   std::vector<Expression> filters;
   // Each row is read with this probability (for ANALYZE).
   double sample_fraction = 1;
+  // If there are any, the scan reads these partitions, and `storage_id` only identifies their
+  // union.
+  std::vector<StorageId> partition_storage_ids;
   // Reads the replicated shard instead.
   bool is_replicated = false;
   // Emits the DistinctSample of each column, possibly several times, instead of rows (for ANALYZE).
@@ -116,6 +119,8 @@ struct JoinOperator {
   std::optional<std::pair<ColumnId, ColumnId>> in_columns;
 };
 
+inline constexpr int kMaxSampledKeyCount = 1023;
+
 enum class AggregateFunction : uint8_t {
   kCountRows,  // No argument.
   kCount,
@@ -123,6 +128,11 @@ enum class AggregateFunction : uint8_t {
   kMin,  // Any comparable type.
   kMax,
   kAnyValue,  // Any type.
+  // Floats, or pairs of them; see expression/moments.h. The result is an encoded state.
+  kMoments,
+  // Up to kMaxSampledKeyCount distinct kInt64 values, as the bytes of a sorted array. Only in an
+  // aggregation without keys.
+  kKeySample,
   // Non-empty strings, in an order that is arbitrary but the same for all aggregates of a group.
   // Not a window function.
   kConcatenate,
@@ -138,6 +148,10 @@ struct Aggregate {
   std::optional<ColumnId> filter;
   // Only in the optimizer's input, which rewrites it as nested aggregation.
   bool is_distinct = false;
+  // With is_distinct: rows are duplicates only if they are also equal in these columns.
+  std::vector<ColumnId> distinct_fields;
+
+  bool operator==(const Aggregate&) const = default;
 };
 
 // Emits the keys and the aggregates. Without keys it emits exactly one row.
@@ -277,7 +291,19 @@ struct ExchangeOperator {
   // kRepartition: the one key is a row locator, which names the shard. A row with a NULL goes to
   // any shard.
   bool is_keyed_by_locator = false;
+  // kRepartition of a join's input: the hashes of keys with too many rows for one receiver.
+  // Such rows stay on their node, or with `are_frequent_rows_copied` go to every receiver.
+  std::vector<uint64_t> frequent_key_hashes;
+  bool are_frequent_rows_copied = false;
+  // Unless 0, a sender with more rows raises one of the errors below; see
+  // planner/exchange_limits.h.
+  uint64_t max_row_count = 0;
 };
+
+namespace sqlstate {
+inline constexpr std::string_view kGatherLimitExceeded = "54M01";
+inline constexpr std::string_view kBroadcastLimitExceeded = "54M02";
+}  // namespace sqlstate
 
 // No children. Data nodes only; never in the optimizer's input. Emits the rows of a COPY input that
 // it can convert, and sends the session a ChunkReport for every chunk.

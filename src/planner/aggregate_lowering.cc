@@ -12,38 +12,28 @@ bool is_count(const Aggregate& aggregate) {
          aggregate.function == AggregateFunction::kCount;
 }
 
-// As split_aggregate(), for a combining aggregation whose groups may have no partial count. Adds
-// the expression that turns its NULL into 0 to `corrections`.
-Aggregate split_nullable_aggregate(QueryPlan& plan, Aggregate& aggregate,
-                                   std::vector<NamedExpression>& corrections) {
-  const Aggregate partial = split_aggregate(plan, aggregate);
-  if (is_count(partial)) {
-    const Type type = plan.column_types[aggregate.column_id];
-    const ColumnId result = std::exchange(aggregate.column_id, plan.add_column(type));
-    corrections.push_back({result, make_operation(ExpressionKind::kCoalesce, type,
-                                                  {make_column(aggregate.column_id, type),
-                                                   make_constant(int64_t{0}, type)})});
+// Returns the columns that DISTINCT compares, which are NULL unless the aggregate's filter is true.
+// The first is its argument.
+std::vector<ColumnId> define_distinct_columns(QueryPlan& plan, const Aggregate& aggregate,
+                                              std::vector<NamedExpression>& projection) {
+  std::vector<ColumnId> columns{*aggregate.argument};
+  for (const ColumnId field : aggregate.distinct_fields) append_unique(columns, field);
+  if (!aggregate.filter) return columns;
+  for (ColumnId& column_id : columns) {
+    const Expression value = make_column(plan, column_id);
+    column_id = define_column(plan,
+                              make_operation(ExpressionKind::kCase, value.type,
+                                             {make_column(plan, *aggregate.filter), value,
+                                              make_constant({}, value.type)}),
+                              projection);
   }
-  return partial;
-}
-
-// Returns a column that is the aggregate's argument where its filter is true, else NULL.
-ColumnId define_filtered_argument(QueryPlan& plan, const Aggregate& aggregate,
-                                  std::vector<NamedExpression>& projection) {
-  if (!aggregate.filter) return *aggregate.argument;
-  const Expression argument = make_column(plan, *aggregate.argument);
-  return define_column(plan,
-                       make_operation(ExpressionKind::kCase, argument.type,
-                                      {make_column(plan, *aggregate.filter), argument,
-                                       make_constant({}, argument.type)}),
-                       projection);
+  return columns;
 }
 
 // Emits each row once per distinct argument, and once more for the other aggregates, so that one
 // aggregation can deduplicate all arguments.
 PlanNode expand_distinct_arguments(QueryPlan& plan, PlanNode input, ExpandOperator& expand,
                                    AggregateOperator& inner) {
-  for (const ColumnId argument : expand.keys) expand.sets.push_back({argument});
   expand.set_index_column = plan.add_column(kSetIndexType);
   inner.keys.push_back(expand.set_index_column);
   const Expression is_plain_copy =
@@ -68,31 +58,47 @@ PlanNode lower_distinct(QueryPlan& plan, AggregateOperator outer, PlanNode input
   }
   AggregateOperator inner{.keys = outer.keys};
   ExpandOperator expand;
+  absl::flat_hash_map<ColumnId, int64_t> set_indexes;
   std::vector<NamedExpression> arguments;
   std::vector<NamedExpression> corrections;
   for (Aggregate& aggregate : outer.aggregates) {
     if (aggregate.is_distinct) {
-      aggregate.argument = define_filtered_argument(plan, aggregate, arguments);
+      const std::vector<ColumnId> columns = define_distinct_columns(plan, aggregate, arguments);
+      aggregate.argument = columns[0];
       aggregate.filter.reset();
-      append_unique(expand.keys, *aggregate.argument);
+      aggregate.distinct_fields.clear();
+      for (const ColumnId column_id : columns) append_unique(expand.keys, column_id);
+      append_unique(expand.sets, columns);
+      set_indexes[aggregate.column_id] =
+          std::ranges::find(expand.sets, columns) - expand.sets.begin();
     } else {
       inner.aggregates.push_back(split_nullable_aggregate(plan, aggregate, corrections));
     }
   }
   input = add_projection(std::move(input), std::move(arguments));
   expand.set_keys = expand.keys;
-  if (expand.keys.size() > 1) {
+  if (expand.sets.size() > 1) {
     for (ColumnId& key : expand.set_keys) key = plan.add_column(plan.column_types[key]);
     input = expand_distinct_arguments(plan, std::move(input), expand, inner);
   }
   for (const ColumnId key : expand.set_keys) append_unique(inner.keys, key);
+  std::vector<NamedExpression> filters;
   for (Aggregate& aggregate : outer.aggregates) {
     if (!std::exchange(aggregate.is_distinct, false)) continue;
+    // The argument is NULL in the rows of the other sets, unless it is also one of their columns.
+    const auto has_argument = [&](const auto& set) { return contains(set, *aggregate.argument); };
+    if (std::ranges::count_if(expand.sets, has_argument) > 1) {
+      aggregate.filter = define_column(
+          plan,
+          make_comparison(Comparison::kEqual, make_column(plan, expand.set_index_column),
+                          make_constant(set_indexes.at(aggregate.column_id), kSetIndexType)),
+          filters);
+    }
     aggregate.argument =
         expand.set_keys[std::ranges::find(expand.keys, *aggregate.argument) - expand.keys.begin()];
   }
-  return add_projection(make_node(std::move(outer), make_node(std::move(inner), std::move(input))),
-                        std::move(corrections));
+  input = add_projection(make_node(std::move(inner), std::move(input)), std::move(filters));
+  return add_projection(make_node(std::move(outer), std::move(input)), std::move(corrections));
 }
 
 // An empty grouping set has a row even if the input has none. `input` emits `append.child_columns`,
@@ -159,13 +165,30 @@ Aggregate split_aggregate(QueryPlan& plan, Aggregate& aggregate) {
   return partial;
 }
 
+Aggregate split_nullable_aggregate(QueryPlan& plan, Aggregate& aggregate,
+                                   std::vector<NamedExpression>& corrections) {
+  const Aggregate partial = split_aggregate(plan, aggregate);
+  if (is_count(partial)) {
+    const Type type = plan.column_types[aggregate.column_id];
+    const ColumnId result = std::exchange(aggregate.column_id, plan.add_column(type));
+    corrections.push_back({result, make_operation(ExpressionKind::kCoalesce, type,
+                                                  {make_column(aggregate.column_id, type),
+                                                   make_constant(int64_t{0}, type)})});
+  }
+  return partial;
+}
+
+bool depends_on_duplicates(AggregateFunction function) {
+  return function == AggregateFunction::kCount || function == AggregateFunction::kSum ||
+         function == AggregateFunction::kMoments;
+}
+
 void lower_aggregates(QueryPlan& plan, PlanNode& node) {
   for (PlanNode& child : node.children) lower_aggregates(plan, child);
   auto* grouping = get_operator<AggregateOperator>(node);
   if (grouping == nullptr) return;
   for (Aggregate& aggregate : grouping->aggregates) {
-    aggregate.is_distinct &= aggregate.function == AggregateFunction::kCount ||
-                             aggregate.function == AggregateFunction::kSum;
+    aggregate.is_distinct &= depends_on_duplicates(aggregate.function);
   }
   const auto lower = grouping->grouping_sets.empty() ? lower_distinct : lower_grouping_sets;
   node = lower(plan, std::move(*grouping), std::move(node.children[0]));

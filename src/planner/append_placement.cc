@@ -1,5 +1,6 @@
 #include "planner/append_placement.h"
 
+#include "planner/exchange_limits.h"
 #include "planner/plan_tree.h"
 
 namespace mpp {
@@ -73,7 +74,9 @@ Subplan place_append(PlanNode node, std::vector<Subplan> children, CardinalityEs
     Subplan& child = children[index];
     row_count += child.get_row_count();
     if (!distribution.is_partitioned()) {
+      const bool is_gathered = child.distribution.is_partitioned();
       exchanges.broadcast_rows(child, distribution);
+      if (is_gathered) propose_row_limit(child.node);
     } else if (!child.distribution.is_partitioned()) {
       exchanges.repartition_rows(child, {});
     }

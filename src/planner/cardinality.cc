@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "common/hash.h"
 #include "planner/plan_tree.h"
 #include "planner/predicates.h"
 
@@ -54,7 +55,7 @@ double CardinalityEstimator::describe_scan(const ScanOperator& scan) {
   const double table_row_count = std::max(table.row_count, 1.0);
   for (const auto& [column_id, schema] : scan.columns) {
     ColumnEstimate& column = get_column(column_id);
-    column.table_index = scan.table_index;
+    column.statistics_table_index = column.table_index = scan.table_index;
     column.column_number = schema.column_number;
     // Without statistics, a column is assumed to refer to a much smaller table.
     column.distinct_count = std::max(kDefaultDistinctCount, std::sqrt(table_row_count));
@@ -96,6 +97,7 @@ double CardinalityEstimator::describe_scan(const ScanOperator& scan) {
 void CardinalityEstimator::describe_expression(ColumnId column_id, const Expression& expression,
                                                double row_count) {
   describe_column(column_id, std::min(estimate_distinct_count(expression), row_count));
+  get_column(column_id).is_computed = true;
 }
 
 void CardinalityEstimator::describe_column(ColumnId column_id, double distinct_count) {
@@ -108,6 +110,7 @@ double CardinalityEstimator::estimate_distinct_count(const Expression& expressio
   }
   if (expression.kind == ExpressionKind::kConstant) return 1;
   if (expression.type.id == TypeId::kBool) return 2;
+  if (expression.text == "find_key_range") return kMaxSampledKeyCount;
   const bool is_choice =
       expression.kind == ExpressionKind::kCase || expression.kind == ExpressionKind::kCoalesce;
   double count = is_choice ? 0 : 1;
@@ -220,6 +223,8 @@ double CardinalityEstimator::estimate_shared_domain(ColumnId left, ColumnId righ
   ColumnEstimate narrow = get_column(left);
   ColumnEstimate wide = get_column(right);
   if (narrow.distinct_count > wide.distinct_count) std::swap(narrow, wide);
+  // An expression, such as the date of a timestamp, is taken to yield the keys of the other side.
+  if (wide.is_computed && narrow.table_index) return narrow.distinct_count;
   // A calendar can span centuries while the facts span years. A filter that leaves few of its rows
   // is taken to select keys that are in use.
   const bool is_filtered_to_used_keys = wide.table_index &&
@@ -251,6 +256,21 @@ double CardinalityEstimator::estimate_row_bytes(std::span<const ColumnId> column
   double byte_count = 0;
   for (const ColumnId column_id : columns) byte_count += get_column(column_id).byte_count;
   return byte_count;
+}
+
+std::vector<uint64_t> CardinalityEstimator::hash_frequent_values(ColumnId column_id,
+                                                                 double min_fraction) {
+  const auto [entry, is_new] = frequent_hashes_.try_emplace(column_id);
+  const ColumnEstimate& column = get_column(column_id);
+  if (is_new && column.statistics_table_index && input_.estimator != nullptr) {
+    const Vector values =
+        make_vector(plan_.column_types[column_id].id,
+                    input_.estimator->list_frequent_values(*column.statistics_table_index,
+                                                           column.column_number, min_fraction));
+    entry->second.resize(values.row_count);
+    hash_keys({&values, 1}, entry->second);
+  }
+  return entry->second;
 }
 
 }  // namespace mpp

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "planner/optimizer.h"
+#include "planner/optimizer_input.h"
 
 namespace mpp {
 
@@ -19,7 +19,11 @@ struct ColumnEstimate {
   double byte_count = 4;
   // Set for a column of a scan.
   std::optional<uint32_t> table_index;
+  // The scan whose statistics describe the column. For an append it is that of one child.
+  std::optional<uint32_t> statistics_table_index;
   ColumnNumber column_number = 0;
+  // The distinct count is only a bound, derived from the operands of an expression.
+  bool is_computed = false;
 };
 
 // Estimates row counts. Operators must be described bottom-up, before their columns are used.
@@ -41,6 +45,9 @@ class CardinalityEstimator {
   double estimate_shared_domain(ColumnId left, ColumnId right);
   double estimate_group_count(std::span<const ColumnId> keys, double row_count);
   double estimate_row_bytes(std::span<const ColumnId> columns);
+  // Returns the hash_keys() of the values that at least `min_fraction` of the rows have. Every call
+  // for one column gets the result of the first, so that both inputs of a join agree.
+  std::vector<uint64_t> hash_frequent_values(ColumnId column_id, double min_fraction);
 
  private:
   double estimate_comparison(const Expression& operand, Comparison comparison,
@@ -49,6 +56,7 @@ class CardinalityEstimator {
   const QueryPlan& plan_;
   const OptimizerInput& input_;
   std::vector<ColumnEstimate> columns_;
+  std::map<ColumnId, std::vector<uint64_t>> frequent_hashes_;
   // After the scan's filters; indexed by table_index.
   std::vector<double> scan_row_counts_;
 };

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "planner/optimizer.h"
+#include "planner/optimizer_input.h"
 
 namespace mpp {
 

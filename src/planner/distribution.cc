@@ -75,8 +75,9 @@ bool CostModel::is_gather_cheaper(RowVolume rows) const {
   // Only a repartition's fixed cost is worth saving: all queries share the coordinator, so it must
   // not take on work that grows with the data. It has more cores than a data node.
   constexpr double kCoordinatorWeight = 0.25;
-  return (get_transfer_cost(rows) + kGroupRowCost * rows.row_count) * kCoordinatorWeight <
-         kStreamCost * node_count_;
+  return !options_.avoids_gathers &&
+         (get_transfer_cost(rows) + kGroupRowCost * rows.row_count) * kCoordinatorWeight <
+             kStreamCost * node_count_;
 }
 
 double CostModel::get_join_cost(double probe_rows, RowVolume build, double output_rows,

@@ -6,7 +6,7 @@
 
 #include <span>
 
-#include "execution/plan.h"
+#include "planner/optimizer_input.h"
 
 namespace mpp {
 
@@ -65,7 +65,11 @@ class CostModel {
   // two ends' cores together.
   static constexpr double kStreamCost = 120'000;
 
-  explicit CostModel(uint32_t node_count) : node_count_(node_count) {}
+  explicit CostModel(const OptimizerInput& input)
+      : node_count_(input.node_count), options_(input.options) {}
+
+  [[nodiscard]] double get_node_count() const { return node_count_; }
+  [[nodiscard]] const OptimizerOptions& get_options() const { return options_; }
 
   // Returns the rows that one process holds.
   [[nodiscard]] double get_local_rows(double row_count, const Distribution& distribution) const {
@@ -84,6 +88,7 @@ class CostModel {
 
  private:
   double node_count_;
+  OptimizerOptions options_;
 };
 
 // Adds exchanges. Their receivers are set last, by assign_receivers(), because a replicated slice

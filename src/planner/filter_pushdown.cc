@@ -3,6 +3,8 @@
 #include <array>
 
 #include "execution/expression_evaluator.h"
+#include "planner/disjunctions.h"
+#include "planner/expression_constructors.h"
 #include "planner/plan_tree.h"
 #include "planner/predicates.h"
 #include "planner/value_identity.h"
@@ -47,13 +49,6 @@ bool can_pass_barrier(const Expression& filter) {
   return !has_host_call && !can_raise_error(filter) && !distinguishes_equal_values(filter);
 }
 
-PlanNode make_empty_node(const PlanNode& replaced) {
-  const ColumnSet columns = get_available_columns(replaced);
-  ValuesOperator values{{columns.begin(), columns.end()}};
-  std::ranges::sort(values.columns);
-  return {std::move(values)};
-}
-
 bool is_empty(PlanNode& node) {
   if (get_operator<ProjectOperator>(node) != nullptr) return is_empty(node.children[0]);
   const auto* values = get_operator<ValuesOperator>(node);
@@ -68,11 +63,12 @@ bool has_single_row(PlanNode& node) {
 
 class FilterPushdown {
  public:
-  explicit FilterPushdown(const QueryPlan& plan) : plan_(plan) {}
+  explicit FilterPushdown(QueryPlan& plan) : plan_(plan) {}
 
   // Returns the rows of `node` that pass `filters`, which are split into conjuncts.
   PlanNode push_filters(PlanNode node, Filters filters) {
-    if (std::ranges::any_of(filters, is_never_true)) return make_empty_node(node);
+    if (std::ranges::any_of(filters, is_never_true))
+      return {ValuesOperator{list_available_columns(node)}};
     if (auto* filter = get_operator<FilterOperator>(node)) {
       Filters own_filters = std::exchange(filter->filters, {});
       if (!filter->is_barrier) {
@@ -91,6 +87,7 @@ class FilterPushdown {
     if (auto* scan = get_operator<ScanOperator>(node)) {
       filters = merge_filters(std::move(scan->filters), std::move(filters));
       scan->filters = extract_filters(filters, std::not_fn(is_coordinator_only));
+      node = rewrite_disjunctions(plan_, std::move(node));
     } else if (auto* append = get_operator<AppendOperator>(node)) {
       push_into_append(node, *append, extract_filters(filters, std::not_fn(is_coordinator_only)));
     } else if (!node.children.empty()) {
@@ -214,6 +211,33 @@ class FilterPushdown {
     if (!implied.empty()) filters = merge_filters(std::move(filters), std::move(implied));
   }
 
+  // A condition on the rows that an outer join preserves stays in the join. If the join has no
+  // other key, that condition becomes one, which is true on the other side. It is then evaluated
+  // once per row instead of once per pair.
+  void convert_conditions_to_keys(PlanNode& node, const std::array<ColumnSet, 2>& columns) {
+    Filters& conditions = std::get<JoinOperator>(node.operation).conditions;
+    if (std::ranges::any_of(conditions, [&](const Expression& condition) {
+          return reads_any(condition, columns[0]) && reads_any(condition, columns[1]);
+        })) {
+      return;
+    }
+    Filters keys;
+    for (const size_t side : {0, 1}) {
+      Filters own_conditions = extract_node_filters_on(conditions, columns[side]);
+      if (own_conditions.empty()) continue;
+      const auto project = [&](size_t index, Expression value) {
+        const ColumnId column_id = plan_.add_column(kBoolType);
+        node.children[index] =
+            add_projection(std::move(node.children[index]), {{column_id, std::move(value)}});
+        return make_column(plan_, column_id);
+      };
+      Expression key = project(side, make_and(std::move(own_conditions)));
+      keys.push_back(make_comparison(Comparison::kEqual, std::move(key),
+                                     project(1 - side, make_boolean(true))));
+    }
+    std::ranges::move(keys, std::back_inserter(conditions));
+  }
+
   PlanNode push_into_join(PlanNode node, Filters filters) {
     using enum JoinKind;
     auto& join = std::get<JoinOperator>(node.operation);
@@ -250,16 +274,17 @@ class FilterPushdown {
     for (const size_t side : {0, 1}) {
       node.children[side] = push_filters(std::move(node.children[side]), std::move(pushed[side]));
     }
+    if (join.kind != kInner) convert_conditions_to_keys(node, columns);
     return add_filter(std::move(node), std::move(filters));
   }
 
   static constexpr size_t kMaxSubstitutedNodeCount = 1000;
-  const QueryPlan& plan_;
+  QueryPlan& plan_;
 };
 
 }  // namespace
 
-PlanNode push_down_filters(const QueryPlan& plan, PlanNode root) {
+PlanNode push_down_filters(QueryPlan& plan, PlanNode root) {
   return FilterPushdown(plan).push_filters(std::move(root), {});
 }
 

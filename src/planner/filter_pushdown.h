@@ -7,6 +7,6 @@ namespace mpp {
 // Moves every filter as close to the scans as its meaning allows, and simplifies the outer and mark
 // joins that a filter restricts. Afterwards no join is of a right kind. Filters that meet in one
 // list are ordered innermost first, and none passes a LimitOperator.
-PlanNode push_down_filters(const QueryPlan& plan, PlanNode root);
+PlanNode push_down_filters(QueryPlan& plan, PlanNode root);
 
 }  // namespace mpp

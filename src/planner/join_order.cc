@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "common/error.h"
+#include "planner/exchange_limits.h"
 #include "planner/join_placement.h"
 #include "planner/join_step.h"
 
@@ -20,6 +21,8 @@ constexpr size_t kMaxCandidateCount = 3;
 constexpr double kLaterRowCost = 10;
 // The nodes cache join tables only for tables of at most about this size.
 constexpr double kMaxCachedRowCount = 4e6;
+
+constexpr double kBroadcastTolerance = 4;
 
 // One way to compute a set of relations.
 struct Candidate {
@@ -117,9 +120,16 @@ class JoinOrderSearch {
                       choose_keys(step, side, distribution)};
       if (input.inputs[0] == nullptr) {
         const Subplan& subplan = graph_.relations[std::countr_zero(input.relations)].subplan;
-        result.is_cacheable = std::holds_alternative<ScanOperator>(subplan.node.operation) &&
-                              subplan.domain_row_count <= kMaxCachedRowCount &&
+        const bool is_scan = std::holds_alternative<ScanOperator>(subplan.node.operation);
+        if (is_scan) result.max_row_count = subplan.domain_row_count;
+        result.is_cacheable = is_scan && subplan.domain_row_count <= kMaxCachedRowCount &&
                               subplan.is_unique_in(result.keys);
+      }
+      if (result.keys.size() == 1 && distribution.is_partitioned()) {
+        const ColumnEstimate& key = estimator_.get_column(result.keys[0]);
+        if (key.statistics_table_index) {
+          result.max_key_frequency = std::max(key.max_frequency, key.null_fraction);
+        }
       }
       return result;
     };
@@ -228,6 +238,16 @@ class JoinOrderSearch {
     input.node.estimated_row_count = output_row_count;
   }
 
+  void set_frequent_keys(ExchangeOperator& exchange, const JoinPlacement& placement,
+                         const Motion& motion) {
+    for (const Motion& skewed : placement.motions) {
+      if (!skewed.spreads_frequent_keys) continue;
+      exchange.frequent_key_hashes = estimator_.hash_frequent_values(
+          skewed.keys[0], kFrequentKeyShare / 2 / costs_.get_node_count());
+      exchange.are_frequent_rows_copied = &motion != &skewed;
+    }
+  }
+
   Subplan build_subplan(const Candidate& candidate) {
     if (candidate.inputs[0] == nullptr) {
       return std::move(graph_.relations[std::countr_zero(candidate.relations)].subplan);
@@ -261,11 +281,21 @@ class JoinOrderSearch {
         remove_repeated_keys(step, keys, input);
       }
       if (motion.kind == Motion::Kind::kBroadcast) {
+        const bool was_partitioned = input.distribution.is_partitioned();
         exchanges_.broadcast_rows(input, candidate.placement.distribution);
+        // From about that many rows on, repartitioning both sides would be faster.
+        const double other_row_count =
+            groups_[candidate.inputs[1 - side]->relations].rows.row_count;
+        if (was_partitioned && !step.keys.empty()) {
+          propose_row_limit(input.node,
+                            kBroadcastTolerance * other_row_count / costs_.get_node_count());
+        }
       }
       input.node = add_projection(std::move(input.node), std::move(projection));
-      if (motion.kind == Motion::Kind::kRepartition)
+      if (motion.kind == Motion::Kind::kRepartition) {
         exchanges_.repartition_rows(input, motion.keys);
+        set_frequent_keys(*get_operator<ExchangeOperator>(input.node), candidate.placement, motion);
+      }
       children[child_index] = std::move(input.node);
     }
     PlanNode node = make_node(std::move(join), std::move(children[0]), std::move(children[1]));

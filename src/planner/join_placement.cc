@@ -29,6 +29,7 @@ class PlacementEnumerator {
       for (const size_t side : {0, 1}) {
         broadcast_side(side);
         repartition_side(side);
+        if (get_side(side).max_key_frequency > 0) spread_side(side);
       }
       repartition_both_sides();
     }
@@ -105,19 +106,50 @@ class PlacementEnumerator {
                    get_partitioned_result(0, make_hash_distribution(get_side(0).keys)));
   }
 
+  void spread_side(size_t side) {
+    // If the other side need not move otherwise, its exchange costs more than moderate skew does.
+    constexpr double kMinShareForExtraExchange = 4;
+    const double min_share =
+        match_hash_keys(1 - side).empty() ? kFrequentKeyShare : kMinShareForExtraExchange;
+    if (get_side(side).max_key_frequency * costs_.get_node_count() < min_share ||
+        !can_copy_side(join_.kind, 1 - side)) {
+      return;
+    }
+    emit_placement({Motion{Motion::Kind::kRepartition, get_side(0).keys, side == 0},
+                    Motion{Motion::Kind::kRepartition, get_side(1).keys, side == 1}},
+                   {Locus::kPartitioned});
+  }
+
+  [[nodiscard]] double get_broadcast_cost(const JoinSide& side, const Distribution& target) const {
+    const OptimizerOptions& options = costs_.get_options();
+    const bool is_avoided =
+        target.locus == Locus::kSingle ? options.avoids_gathers : options.avoids_broadcasts;
+    RowVolume rows = side.rows;
+    if (is_avoided && side.distribution.is_partitioned()) rows.row_count = side.max_row_count;
+    return costs_.get_broadcast_cost(rows, side.distribution, target);
+  }
+
   void emit_placement(const std::array<Motion, 2>& motions, Distribution distribution) {
     double cost = 0;
     std::array<RowVolume, 2> local_rows;
     for (const size_t side : {0, 1}) {
-      const auto& [source, rows, keys, is_cacheable] = get_side(side);
+      const JoinSide& input = get_side(side);
+      const RowVolume rows = input.rows;
       local_rows[side] = rows;
       if (motions[side].kind == Motion::Kind::kBroadcast) {
-        cost += costs_.get_broadcast_cost(rows, source, distribution);
+        cost += get_broadcast_cost(input, distribution);
         continue;
       }
       local_rows[side].row_count = costs_.get_local_rows(rows.row_count, distribution);
       if (motions[side].kind == Motion::Kind::kRepartition) {
-        cost += costs_.get_repartition_cost(rows, source);
+        cost += costs_.get_repartition_cost(rows, input.distribution);
+        if (motions[side].spreads_frequent_keys ||
+            input.max_key_frequency * costs_.get_node_count() < kFrequentKeyShare) {
+          continue;
+        }
+        const double frequent_row_count = rows.row_count * input.max_key_frequency;
+        cost += CostModel::get_transfer_cost({frequent_row_count, rows.row_bytes});
+        local_rows[side].row_count += frequent_row_count;
       }
     }
     cost += CostModel::get_join_cost(local_rows[0].row_count, local_rows[1],

@@ -8,6 +8,9 @@
 
 namespace mpp {
 
+// A key is frequent if it has more than this part of one node's share of the rows.
+inline constexpr double kFrequentKeyShare = 0.5;
+
 struct JoinSide {
   const Distribution& distribution;
   RowVolume rows;
@@ -15,6 +18,10 @@ struct JoinSide {
   ColumnList keys;
   // Whether the side is a scan with unique keys, whose join table the nodes can cache.
   bool is_cacheable = false;
+  // A bound that holds however wrong the estimate is.
+  double max_row_count = 1e15;
+  // The fraction of the rows that have the most frequent key, or 0 if unknown.
+  double max_key_frequency = 0;
 };
 
 struct JoinInput {
@@ -30,6 +37,8 @@ struct Motion {
   enum class Kind : uint8_t { kNone, kBroadcast, kRepartition };
   Kind kind = Kind::kNone;
   ColumnList keys;
+  // kRepartition: the rows of frequent keys are spread, and those of the other side are copied.
+  bool spreads_frequent_keys = false;
 };
 
 struct JoinPlacement {

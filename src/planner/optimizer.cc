@@ -4,6 +4,7 @@
 #include "planner/column_pruning.h"
 #include "planner/common_subplans.h"
 #include "planner/eager_aggregation.h"
+#include "planner/exchange_limits.h"
 #include "planner/filter_pushdown.h"
 #include "planner/physical_planner.h"
 #include "planner/plan_tree.h"
@@ -74,6 +75,7 @@ QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input) {
     consolidate_slices(plan, root, input);
     assign_node_ids(root, next_id);
   });
+  finish_row_limits(plan, input);
   return plan;
 }
 

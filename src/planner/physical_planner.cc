@@ -5,7 +5,9 @@
 #include "common/error.h"
 #include "planner/aggregate_lowering.h"
 #include "planner/append_placement.h"
+#include "planner/exchange_limits.h"
 #include "planner/join_order.h"
+#include "planner/range_windows.h"
 #include "planner/rollup_cascade.h"
 #include "planner/scan_placement.h"
 #include "planner/shared_plans.h"
@@ -24,6 +26,8 @@ struct Requirement {
   std::optional<int64_t> row_limit;
   // The consumer needs no exchange if the rows are partitioned by one of these columns.
   std::vector<ColumnId> grouping_keys;
+  // All rows go to the coordinator, sorted by these keys.
+  std::vector<SortKey> merge_keys;
 };
 
 // The columns of a scan, which a unique key among them determines.
@@ -38,7 +42,7 @@ class PhysicalPlanner {
       : plan_(plan),
         input_(input),
         estimator_(plan, input),
-        costs_(input.node_count),
+        costs_(input),
         exchanges_(input.node_count) {}
 
   PlanNode plan_root(PlanNode root) {
@@ -187,8 +191,10 @@ class PhysicalPlanner {
   void group_rows(Subplan& subplan, std::span<const ColumnId> keys, double row_bytes,
                   std::span<const ColumnId> preferred_keys = {}) {
     if (subplan.distribution.is_grouped_by(keys)) return;
-    if (keys.empty() || costs_.is_gather_cheaper({subplan.get_row_count(), row_bytes})) {
-      return exchanges_.gather_to_coordinator(subplan);
+    if (keys.empty()) return exchanges_.gather_to_coordinator(subplan);
+    if (costs_.is_gather_cheaper({subplan.get_row_count(), row_bytes})) {
+      exchanges_.gather_to_coordinator(subplan);
+      return propose_row_limit(subplan.node);
     }
     // One key with enough values spreads the rows, is cheaper to hash, and suits later operators.
     const auto get_rank = [&](ColumnId key) {
@@ -254,6 +260,8 @@ class PhysicalPlanner {
       add_operator(subplan, std::move(partial), partial_count);
       group_rows(subplan, grouping.keys, row_bytes, requirement.grouping_keys);
     }
+    for (const ColumnId key : grouping.keys)
+      estimator_.get_column(key).statistics_table_index.reset();
     subplan.unique_keys = {grouping.keys};
     subplan.domain_row_count = group_count;
     add_operator(subplan, std::move(grouping), group_count);
@@ -308,7 +316,12 @@ class PhysicalPlanner {
   }
 
   Subplan plan_operator(SortOperator& sort, PlanNode& node, Requirement requirement) {
-    Subplan subplan = plan_node(std::move(node.children[0]));
+    Requirement input_requirement;
+    if (requirement.is_order_preserved && !requirement.row_limit &&
+        !input_.options.is_result_stored) {
+      input_requirement.merge_keys = sort.keys;
+    }
+    Subplan subplan = plan_node(std::move(node.children[0]), std::move(input_requirement));
     const bool is_sorted =
         subplan.distribution.is_on_coordinator() && is_sorted_by_window(subplan.node, sort.keys);
     if ((is_sorted || !requirement.is_order_preserved) && !sort.row_limit) return subplan;
@@ -359,16 +372,26 @@ class PhysicalPlanner {
         kept_count);
   }
 
-  Subplan plan_operator(WindowOperator& window, PlanNode& node, Requirement /*requirement*/) {
+  Subplan plan_operator(WindowOperator& window, PlanNode& node, Requirement requirement) {
+    // The coordinator evaluates fewer rows in the time that the extra slices take.
+    constexpr double kMinRangePartitionedRowCount = 300'000;
+    std::optional<int64_t> reach;
+    if (!window.rank_limit && !is_sorted_by_window(node, requirement.merge_keys)) {
+      reach = find_window_reach(plan_, window, node.children[0]);
+    }
     Subplan subplan = plan_node(std::move(node.children[0]));
     exchanges_.restrict_to_one_node(subplan);
     const double row_bytes = estimator_.estimate_row_bytes(subplan.node.output_columns);
-    if (is_total_window(window) && subplan.distribution.is_partitioned() &&
-        subplan.get_row_count() >= kMinParallelSortRowCount) {
+    const double min_row_count = reach ? kMinRangePartitionedRowCount : kMinParallelSortRowCount;
+    const bool can_stay_on_nodes =
+        (reach || is_total_window(window)) && subplan.distribution.is_partitioned();
+    if (can_stay_on_nodes &&
+        (subplan.get_row_count() >= min_row_count || input_.options.avoids_gathers)) {
       const std::vector<ColumnId> columns = subplan.node.output_columns;
-      const uint32_t plan_index = add_shared_plan(std::move(subplan));
+      const SharedScanOperator rows{add_shared_plan(std::move(subplan)), columns, columns};
       return plan_node(
-          join_window_totals(plan_, window, {plan_index, columns, columns}, node.output_columns));
+          reach ? partition_window_by_range(plan_, window, *reach, rows, node.output_columns)
+                : join_window_totals(plan_, window, rows, node.output_columns));
     }
     add_rank_filter(subplan, window);
     if (window.partition_keys.empty() && !window.order_keys.empty()) {
@@ -379,6 +402,7 @@ class PhysicalPlanner {
       group_rows(subplan, window.partition_keys, row_bytes);
       add_rank_filter(subplan, window);
     }
+    if (can_stay_on_nodes) propose_row_limit(subplan.node, 2 * min_row_count);
     add_operator(subplan, std::move(window), subplan.get_row_count());
     return subplan;
   }

@@ -23,7 +23,9 @@ class ReferenceVisitor {
   }
   void visit(NamedExpression& named) { visit(named.expression); }
   void visit(SortKey& key) { visit(key.column_id); }
-  void visit(Aggregate& aggregate) { visit_all(aggregate.argument, aggregate.filter); }
+  void visit(Aggregate& aggregate) {
+    visit_all(aggregate.argument, aggregate.filter, aggregate.distinct_fields);
+  }
   void visit(WindowFunction& function) { visit_all(function.arguments, function.filter); }
   void visit(std::pair<ColumnId, ColumnId>& pair) { visit_all(pair.first, pair.second); }
   template <typename T>
@@ -41,7 +43,8 @@ class ReferenceVisitor {
 void collect_available_columns(const PlanNode& node, ColumnSet& columns) {
   poll_interrupts();
   for (const ColumnId column_id : get_defined_columns(node.operation)) columns.insert(column_id);
-  if (const auto* aggregate = std::get_if<AggregateOperator>(&node.operation)) {
+  if (const auto* aggregate = std::get_if<AggregateOperator>(&node.operation);
+      aggregate != nullptr && aggregate->grouping_sets.empty()) {
     columns.insert(aggregate->keys.begin(), aggregate->keys.end());
   }
   for (size_t index = 0; index < node.children.size(); ++index) {
@@ -249,6 +252,34 @@ void substitute_columns(Expression& expression, const ColumnDefinitions& definit
     // A reference carries the host type that its consumer expects, such as text for a varchar.
     if (expression.kind == ExpressionKind::kColumn) expression.type = type;
   }
+}
+
+void rename_column(ColumnId& column_id, const ColumnMap& columns) {
+  if (const auto entry = columns.find(column_id); entry != columns.end()) column_id = entry->second;
+}
+
+void rename_columns(PlanNode& node, const ColumnMap& columns) {
+  const auto rename = [&](ColumnId& column_id) { rename_column(column_id, columns); };
+  visit_plan(node, [&](PlanNode& part) {
+    visit_column_definitions(part.operation, rename);
+    visit_column_references(part.operation, rename);
+    if (auto* grouping = get_operator<AggregateOperator>(part)) {
+      for (std::vector<ColumnId>& set : grouping->grouping_sets) std::ranges::for_each(set, rename);
+    }
+  });
+}
+
+void rename_columns(Expression& expression, const ColumnMap& columns) {
+  visit_expression(expression, [&](Expression& part) {
+    if (part.kind == ExpressionKind::kColumn) rename_column(part.column_id, columns);
+  });
+}
+
+std::vector<ColumnId> list_available_columns(const PlanNode& node) {
+  const ColumnSet columns = get_available_columns(node);
+  std::vector<ColumnId> list(columns.begin(), columns.end());
+  std::ranges::sort(list);
+  return list;
 }
 
 std::optional<JoinKind> get_swapped_kind(JoinKind kind) {

@@ -16,6 +16,7 @@
 namespace mpp {
 
 using ColumnSet = absl::flat_hash_set<ColumnId>;
+using ColumnMap = absl::flat_hash_map<ColumnId, ColumnId>;
 using ColumnDefinitions = absl::flat_hash_map<ColumnId, Expression>;
 
 inline constexpr Type kBoolType{TypeId::kBool};
@@ -71,6 +72,8 @@ std::vector<ColumnId> get_defined_columns(const Operator& operation);
 bool passes_child_columns(const Operator& operation, size_t child_index);
 // Returns every column that `node` can emit.
 ColumnSet get_available_columns(const PlanNode& node);
+// The same, in ascending order.
+std::vector<ColumnId> list_available_columns(const PlanNode& node);
 
 template <typename Predicate>
 bool has_subexpression(const Expression& expression, Predicate predicate) {
@@ -87,6 +90,11 @@ bool is_volatile(const Expression& expression);
 bool is_coordinator_only(const Expression& expression);
 // Replaces the references to the defined columns by their definitions.
 void substitute_columns(Expression& expression, const ColumnDefinitions& definitions);
+
+// Replaces the definitions of the mapped columns and the references to them.
+void rename_columns(PlanNode& node, const ColumnMap& columns);
+void rename_columns(Expression& expression, const ColumnMap& columns);
+void rename_column(ColumnId& column_id, const ColumnMap& columns);
 
 // Returns the kind that gives the same rows with the children swapped, or nullopt if there is none.
 std::optional<JoinKind> get_swapped_kind(JoinKind kind);

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "planner/distribution.h"
+#include "planner/exchange_limits.h"
 #include "planner/node_placeholders.h"
 #include "planner/plan_tree.h"
 
@@ -12,6 +13,8 @@ namespace {
 // These two bound a node's excess load if the rows are underestimated.
 constexpr uint32_t kMaxNodesPerProcess = 8;
 constexpr uint32_t kMinProcessCount = 4;
+// The fewest processes handle this many rows in about 100 ms, so a restart could save little.
+constexpr double kMinRowLimit = 1e7;
 // Allows for the queries that start while this one runs.
 constexpr double kMinRunningQueryCount = 4;
 // Nanoseconds.
@@ -36,6 +39,7 @@ class SliceProfile {
     if (!is_movable_ || repartition_count_ == 0) return 0;
     if (const uint32_t count = input_.consolidated_node_count)
       return count < input_.node_count ? count : 0;
+    if (input_.options.avoids_gathers) return 0;
     const double node_count = input_.node_count;
     const double stream_cost = CostModel::kStreamCost * repartition_count_;
     // Minimizes the total wait: this query's for work / k, and each running query's for k streams.
@@ -50,7 +54,11 @@ class SliceProfile {
   }
 
   void move_inputs(NodeIndex group) const {
-    for (ExchangeOperator* exchange : exchanges_) exchange->receivers = {group};
+    for (PlanNode* node : exchanges_) {
+      auto* exchange = get_operator<ExchangeOperator>(*node);
+      exchange->receivers = {group};
+      if (exchange->kind == ExchangeKind::kRepartition) propose_row_limit(*node, kMinRowLimit);
+    }
     for (PlanNode* scan : partitioned_scans_) {
       std::vector<ColumnId> columns = scan->output_columns;
       *scan = make_node(ExchangeOperator{ExchangeKind::kConsolidate, {}, {kShardNodes}, {group}},
@@ -63,7 +71,7 @@ class SliceProfile {
   // Remote filters leave `fraction` of the node's estimated rows.
   void add_node(PlanNode& node, double fraction) {
     if (auto* exchange = get_operator<ExchangeOperator>(node)) {
-      exchanges_.push_back(exchange);
+      exchanges_.push_back(&node);
       if (exchange->kind != ExchangeKind::kRepartition) return;
       if (exchange->senders.front() == kShardNodes) ++repartition_count_;
       work_ += fraction *
@@ -87,7 +95,7 @@ class SliceProfile {
   }
 
   const OptimizerInput& input_;
-  std::vector<ExchangeOperator*> exchanges_;
+  std::vector<PlanNode*> exchanges_;
   std::vector<PlanNode*> partitioned_scans_;
   uint32_t repartition_count_ = 0;
   double work_ = 0;

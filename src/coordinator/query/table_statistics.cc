@@ -1,5 +1,7 @@
 #include "coordinator/query/table_statistics.h"
 
+#include <numeric>
+
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/catalog/table_size.h"
 #include "coordinator/cluster/admission.h"
@@ -15,10 +17,13 @@ extern "C" {
 #include "access/htup_details.h"
 #include "catalog/pg_statistic.h"
 #include "catalog/pg_type.h"
+#include "commands/vacuum.h"
 #include "miscadmin.h"
+#include "optimizer/optimizer.h"
 #include "optimizer/plancat.h"
 #include "utils/acl.h"
 #include "utils/lsyscache.h"
+#include "utils/partcache.h"
 #include "utils/rls.h"
 #include "utils/selfuncs.h"
 #include "utils/syscache.h"
@@ -59,25 +64,42 @@ double get_histogram_width(HeapTuple statistics) {
   return width;
 }
 
+struct CommonValues {
+  int count = 0;
+  double max_frequency = 0;
+  double total_frequency = 0;
+};
+
 // Host code.
-double read_max_frequency(HeapTuple statistics) {
+CommonValues read_common_values(HeapTuple statistics) {
   AttStatsSlot slot;
   if (!get_attstatsslot(&slot, statistics, STATISTIC_KIND_MCV, InvalidOid, ATTSTATSSLOT_NUMBERS)) {
-    return 0;
+    return {};
   }
-  const double frequency = slot.nnumbers > 0 ? slot.numbers[0] : 0;
+  const CommonValues values{slot.nnumbers, slot.nnumbers > 0 ? slot.numbers[0] : 0,
+                            std::accumulate(slot.numbers, slot.numbers + slot.nnumbers, 0.0)};
   free_attstatsslot(&slot);
-  return frequency;
+  return values;
 }
 
 // Host code. When most values of a sample occur once, ANALYZE underestimates a skewed column's
 // distinct count by orders of magnitude. Integer keys are usually dense, so their range is better.
-double estimate_distinct_count(HeapTuple statistics, double row_count) {
+double estimate_distinct_count(HeapTuple statistics, const CommonValues& common, double row_count) {
+  constexpr double kMinRareFraction = 0.01;
+  constexpr double kSampledRowsPerTarget = 300;
   constexpr double kMaxReliableCount = 10'000;
   constexpr double kMaxCorrection = 100;
   const double sampled = as<FormData_pg_statistic>(GETSTRUCT(statistics))->stadistinct;
   // A negative stadistinct is a fraction of the row count.
   if (sampled < 0) return -sampled * row_count;
+  // If the rows without a common value were all different in the sample, they may well be in the
+  // table.
+  const double rare_fraction =
+      1 - as<FormData_pg_statistic>(GETSTRUCT(statistics))->stanullfrac - common.total_frequency;
+  if (common.total_frequency > rare_fraction && rare_fraction > kMinRareFraction &&
+      sampled - common.count >= rare_fraction * kSampledRowsPerTarget * default_statistics_target) {
+    return std::max(sampled, std::min(rare_fraction * row_count, sampled * kMaxCorrection));
+  }
   if (sampled <= kMaxReliableCount) return sampled;
   const double width = get_histogram_width(statistics);
   return width <= std::min(row_count, sampled * kMaxCorrection) ? std::max(sampled, width)
@@ -109,16 +131,55 @@ TableInfo describe_scanned_table(Relation relation, const BoundTable& table, boo
     }
   }
   for (const ColumnNumber column : table.columns) {
-    HeapTuple tuple = call_host([&] { return search_statistics(table.relation_oid, column); });
+    HeapTuple tuple =
+        call_host([&] { return search_statistics(RelationGetRelid(relation), column); });
     if (tuple == nullptr) continue;
     const FormData_pg_statistic statistics = *as<FormData_pg_statistic>(GETSTRUCT(tuple));
+    const CommonValues common = call_host([&] { return read_common_values(tuple); });
     const double distinct_count =
-        call_host([&] { return estimate_distinct_count(tuple, info.row_count); });
-    const double max_frequency = call_host([&] { return read_max_frequency(tuple); });
+        call_host([&] { return estimate_distinct_count(tuple, common, info.row_count); });
     ReleaseSysCache(tuple);
     info.column_statistics[column] = {statistics.stanullfrac, distinct_count,
-                                      static_cast<double>(statistics.stawidth), max_frequency};
+                                      static_cast<double>(statistics.stawidth),
+                                      common.max_frequency};
   }
+  return info;
+}
+
+// Reduces table.partition_oids to a few that stand for equal shares of the rows, and makes the
+// middle one table.relation_oid.
+TableInfo describe_partitions(BoundTable& table, Snapshot snapshot) {
+  constexpr int kSampleCount = 7;
+  std::vector<double> cumulative_counts;
+  double row_count = 0;
+  for (const Oid partition_oid : table.partition_oids) {
+    const OpenRelation partition(partition_oid, NoLock);
+    check_storage_is_visible(partition.get(), snapshot);
+    cumulative_counts.push_back(row_count += estimate_table_rows(partition.get()));
+  }
+  std::vector<Oid> sample;
+  for (int index = 0; index < kSampleCount; ++index) {
+    const auto count =
+        std::ranges::lower_bound(cumulative_counts, (index + 0.5) / kSampleCount * row_count);
+    sample.push_back(table.partition_oids[count - cumulative_counts.begin()]);
+  }
+  table.relation_oid = sample[kSampleCount / 2];
+  table.partition_oids = std::move(sample);
+  const OpenRelation partition(table.relation_oid, NoLock);
+  TableInfo info = describe_scanned_table(partition.get(), table, false);
+  // The partitions have different values in the columns of their bounds.
+  Bitmapset* key_columns = nullptr;
+  call_host(
+      [&] { pull_varattnos(as_node(RelationGetPartitionQual(partition.get())), 1, &key_columns); });
+  for (auto& [column, statistics] : info.column_statistics) {
+    if (bms_is_member(column - FirstLowInvalidHeapAttributeNumber, key_columns) ||
+        statistics.distinct_count > info.row_count / 2) {
+      statistics.distinct_count *= row_count / std::max(info.row_count, 1.0);
+      statistics.max_frequency = 0;
+    }
+  }
+  info.row_count = row_count;
+  info.unique_keys.clear();
   return info;
 }
 
@@ -154,7 +215,21 @@ class HostSelectivityEstimator final : public SelectivityEstimator {
   double estimate_comparison(uint32_t table_index, ColumnNumber column, Comparison comparison,
                              const Expression& value) override {
     if (!infos_[table_index].column_statistics.contains(column)) return -1;
-    const Oid relation_oid = tables_[table_index].relation_oid;
+    const BoundTable& table = tables_[table_index];
+    double total = estimate_in_relation(table_index, table.relation_oid, column, comparison, value);
+    if (total < 0) return total;
+    int count = 1;
+    for (const Oid partition_oid : table.partition_oids) {
+      const double fraction =
+          estimate_in_relation(table_index, partition_oid, column, comparison, value);
+      total += std::max(fraction, 0.0);
+      count += fraction >= 0;
+    }
+    return total / count;
+  }
+
+  double estimate_in_relation(uint32_t table_index, Oid relation_oid, ColumnNumber column,
+                              Comparison comparison, const Expression& value) {
     // Without acl_ok, PostgreSQL applies only leakproof operators to the values in pg_statistic.
     VariableStatData variable{.acl_ok = !tables_[table_index].has_hidden_rows};
     Oid collation_oid = InvalidOid;
@@ -187,6 +262,27 @@ class HostSelectivityEstimator final : public SelectivityEstimator {
     });
   }
 
+  std::vector<Value> list_frequent_values(uint32_t table_index, ColumnNumber column,
+                                          double min_fraction) override {
+    std::vector<Value> values;
+    AttStatsSlot slot{};
+    const double null_fraction = call_host([&] {
+      HeapTuple tuple = search_statistics(tables_[table_index].relation_oid, column);
+      if (tuple == nullptr) return 0.0F;
+      get_attstatsslot(&slot, tuple, STATISTIC_KIND_MCV, InvalidOid,
+                       ATTSTATSSLOT_VALUES | ATTSTATSSLOT_NUMBERS);
+      const float fraction = as<FormData_pg_statistic>(GETSTRUCT(tuple))->stanullfrac;
+      ReleaseSysCache(tuple);
+      return fraction;
+    });
+    if (null_fraction >= min_fraction) values.emplace_back();
+    for (int index = 0; index < slot.nvalues && slot.numbers[index] >= min_fraction; ++index) {
+      values.push_back(
+          DatumConverter(get_engine_type(slot.valuetype, -1)).to_value(slot.values[index], false));
+    }
+    return values;
+  }
+
  private:
   const std::vector<BoundTable>& tables_;
   const std::vector<TableInfo>& infos_;
@@ -205,8 +301,9 @@ double estimate_table_rows(Relation relation) {
   });
 }
 
-void optimize_bound_query(BoundQuery& bound, Snapshot snapshot) {
+void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions options) {
   OptimizerInput input{
+      .options = options,
       .node_count = get_node_count(),
       .is_replicated_shard_written = find_written_leader(kReplicatedShardId).has_value(),
       .running_query_count = estimate_running_query_count(),
@@ -219,10 +316,13 @@ void optimize_bound_query(BoundQuery& bound, Snapshot snapshot) {
   });
   for (BoundTable& table : bound.tables) {
     const OpenRelation relation(table.relation_oid);
-    table.has_hidden_rows =
-        call_host([&] { return has_hidden_rows(relation.get(), bound.has_security_barrier_view); });
+    const OpenRelation named_table(table.named_oid);
+    table.has_hidden_rows = call_host(
+        [&] { return has_hidden_rows(named_table.get(), bound.has_security_barrier_view); });
     check_storage_is_visible(relation.get(), snapshot);
-    input.tables.push_back(describe_scanned_table(relation.get(), table, is_joined));
+    input.tables.push_back(table.partition_oids.empty()
+                               ? describe_scanned_table(relation.get(), table, is_joined)
+                               : describe_partitions(table, snapshot));
   }
   HostSelectivityEstimator estimator(bound.tables, input.tables);
   input.estimator = &estimator;

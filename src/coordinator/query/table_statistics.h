@@ -3,6 +3,7 @@
 // The optimizer's view of the host's statistics. All functions throw Error or HostError.
 
 #include "coordinator/query/binder/bound_query.h"
+#include "planner/optimizer_input.h"
 
 extern "C" {
 #include "utils/rel.h"
@@ -14,6 +15,6 @@ namespace mpp {
 double estimate_table_rows(Relation relation);
 
 // Replaces bound.plan by the executable plan. Throws if `snapshot` cannot read one of the tables.
-void optimize_bound_query(BoundQuery& bound, Snapshot snapshot);
+void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions options = {});
 
 }  // namespace mpp

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "common/vector_builder.h"
+#include "execution/aggregate/statistics_accumulators.h"
 #include "execution/expression/float_arithmetic.h"
 #include "execution/expression/interval_arithmetic.h"
 
@@ -210,6 +211,7 @@ Vector AggregateDefinition::aggregate_single_rows(const Batch& batch) const {
                    : make_constant_vector(result_type, int64_t{1}, batch.row_count);
   }
   Vector values = flatten_vector(batch.columns[*argument_index]);
+  if (function == AggregateFunction::kMoments) values = encode_single_moments(values);
   values.type_id = result_type;
   values.nulls = skipped;
   return values;
@@ -237,6 +239,10 @@ std::unique_ptr<Accumulator> make_accumulator(const AggregateDefinition& call,
       return make_exact_sum(call, counters);
     case AggregateFunction::kAnyValue:
       return std::make_unique<AnyValueAccumulator>(call);
+    case AggregateFunction::kMoments:
+      return make_moments(call);
+    case AggregateFunction::kKeySample:
+      return make_key_sample(call);
     case AggregateFunction::kConcatenate:
       return make_concatenation(call);
     default:

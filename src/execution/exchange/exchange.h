@@ -41,8 +41,10 @@ std::span<const NodeIndex> get_receivers(const ExchangeOperator& exchange, NodeI
 std::span<const NodeIndex> get_senders(const ExchangeOperator& exchange, NodeIndex receiver);
 
 // Groups the rows of a repartition by the position of their receiver.
+// The rows of frequent keys that are not copied go to the receiver at `own_position`.
 RowPartitions partition_by_receiver(const ShardAssignment& shards, const ExchangeOperator& exchange,
-                                    const Batch& rows, std::span<const size_t> key_indexes);
+                                    const Batch& rows, std::span<const size_t> key_indexes,
+                                    size_t own_position = 0);
 
 inline bool is_partitioned_by(const ExchangeOperator& exchange, ColumnId column_id) {
   return exchange.kind == ExchangeKind::kRepartition && exchange.keys == std::vector{column_id};

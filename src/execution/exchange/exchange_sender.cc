@@ -1,3 +1,5 @@
+#include <absl/hash/hash.h>
+
 #include <chrono>
 #include <list>
 #include <mutex>
@@ -43,12 +45,19 @@ struct SenderState {
   std::shared_ptr<LocalQueue> local_queue;
   // The position of this process among `receivers`, or SIZE_MAX.
   size_t local_index = SIZE_MAX;
+  std::atomic<uint64_t> row_count = 0;
 
   // The rows that finished writers had not sent. They are merged into the last messages.
   std::mutex mutex;
   BatchBuffer remainder;
   std::vector<EncodedRows> encoded_remainders;
 
+  void count_rows(uint32_t added_count) {
+    if (exchange.max_row_count == 0 || (row_count += added_count) <= exchange.max_row_count) return;
+    throw_error(exchange.kind == ExchangeKind::kBroadcast ? sqlstate::kBroadcastLimitExceeded
+                                                          : sqlstate::kGatherLimitExceeded,
+                "an exchange has more than max_row_count ({}) rows", exchange.max_row_count);
+  }
   [[nodiscard]] size_t get_stream_index(size_t receiver_index) const {
     return receiver_index - (receiver_index > local_index ? 1 : 0);
   }
@@ -81,6 +90,7 @@ class ExchangeWriter final : public PipelineWriter {
       deferred_batches_.push_back(slice_rows(batch, row_count, batch.row_count - row_count));
       batch = slice_rows(batch, 0, row_count);
     }
+    state_.count_rows(batch.row_count);
     if (buffer_.get_row_count() == 0) first_write_time_ = std::chrono::steady_clock::now();
     buffer_.append_batch(std::move(batch));
     if (buffer_.get_byte_count() >= buffer_limit_bytes_) queue_buffer();
@@ -166,8 +176,12 @@ class ExchangeWriter final : public PipelineWriter {
       rows.columns.resize(state_.sent_column_count);
       return add_rows(std::move(rows), 0);
     }
-    const RowPartitions partitions =
-        partition_by_receiver(state_.shards, state_.exchange, rows, state_.key_indexes);
+    // A sender that is no receiver picks one for each buffer.
+    const size_t own_position = state_.local_index != SIZE_MAX
+                                    ? state_.local_index
+                                    : absl::HashOf(this, ++buffer_count_) % partition_count_;
+    const RowPartitions partitions = partition_by_receiver(state_.shards, state_.exchange, rows,
+                                                           state_.key_indexes, own_position);
     rows.columns.resize(state_.sent_column_count);
     std::vector<Batch> parts = split_rows(rows, partitions);
     for (size_t index = 0; index < partition_count_; ++index) {
@@ -210,6 +224,7 @@ class ExchangeWriter final : public PipelineWriter {
 
   SenderState& state_;
   const bool is_last_;
+  size_t buffer_count_ = 0;
   const uint32_t partition_count_;
   const size_t buffer_limit_bytes_;
   const size_t min_message_bytes_;

@@ -47,6 +47,31 @@ std::vector<uint64_t> find_locator_shards(const ShardAssignment& shards, const V
   return positions;
 }
 
+RowPartitions partition_skewed_rows(const ExchangeOperator& exchange, std::vector<uint64_t> hashes,
+                                    size_t own_position, auto get_position) {
+  const size_t receiver_count = exchange.receivers.size();
+  // The rows that are copied form one more partition.
+  const bool is_copied = exchange.are_frequent_rows_copied;
+  const size_t frequent_position = is_copied ? receiver_count : own_position;
+  RowPartitions partitions =
+      partition_rows(std::move(hashes), receiver_count + is_copied, [&](uint64_t hash) {
+        size_t is_frequent = 0;
+        for (const uint64_t frequent_hash : exchange.frequent_key_hashes) {
+          is_frequent |= static_cast<size_t>(hash == frequent_hash);
+        }
+        const size_t position = get_position(hash);
+        return position + is_frequent * (frequent_position - position);
+      });
+  if (!is_copied) return partitions;
+  RowPartitions result{.offsets = {0}};
+  for (size_t index = 0; index < receiver_count; ++index) {
+    std::ranges::merge(partitions.get_rows(index), partitions.get_rows(receiver_count),
+                       std::back_inserter(result.row_indexes));
+    result.offsets.push_back(result.row_indexes.size());
+  }
+  return result;
+}
+
 }  // namespace
 
 std::span<const NodeIndex> get_receivers(const ExchangeOperator& exchange, NodeIndex sender) {
@@ -67,7 +92,8 @@ std::span<const NodeIndex> get_senders(const ExchangeOperator& exchange, NodeInd
 }
 
 RowPartitions partition_by_receiver(const ShardAssignment& shards, const ExchangeOperator& exchange,
-                                    const Batch& rows, std::span<const size_t> key_indexes) {
+                                    const Batch& rows, std::span<const size_t> key_indexes,
+                                    size_t own_position) {
   const std::vector<uint32_t> positions = list_receiver_positions(shards, exchange);
   if (exchange.is_keyed_by_locator) {
     return partition_rows(find_locator_shards(shards, rows.columns[key_indexes[0]]),
@@ -75,8 +101,11 @@ RowPartitions partition_by_receiver(const ShardAssignment& shards, const Exchang
                           [&](uint64_t shard_position) { return positions[shard_position]; });
   }
   const BucketIndex buckets(shards);
-  return partition_rows(hash_batch(rows, key_indexes), exchange.receivers.size(),
-                        [&](uint64_t hash) { return positions[buckets.find_position(hash)]; });
+  const auto get_position = [&](uint64_t hash) { return positions[buckets.find_position(hash)]; };
+  std::vector<uint64_t> hashes = hash_batch(rows, key_indexes);
+  return exchange.frequent_key_hashes.empty()
+             ? partition_rows(std::move(hashes), exchange.receivers.size(), get_position)
+             : partition_skewed_rows(exchange, std::move(hashes), own_position, get_position);
 }
 
 std::vector<Address> get_remote_addresses(const QueryEnvironment& environment,

@@ -1,5 +1,7 @@
 #include "execution/expression/kernel.h"
 
+#include "execution/expression/statistics_kernels.h"
+
 #include <absl/strings/match.h>
 
 #include <algorithm>
@@ -54,6 +56,7 @@ const KernelEntry* KernelRegistry::find_entry(const Expression& call) {
     register_string_kernels(*instance);
     register_like_kernels(*instance);
     register_list_kernels(*instance);
+    register_statistics_kernels(*instance);
     register_equality_key_kernels(*instance);
     return instance;
   }();

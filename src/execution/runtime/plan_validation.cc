@@ -294,7 +294,7 @@ class NodeValidator {
             "a window over sorted input has partition keys");
     for (const WindowFunction& function : window.functions) {
       require(function.kind <= WindowFunctionKind::kNthValue &&
-                  function.aggregate_function <= AggregateFunction::kAnyValue &&
+                  function.aggregate_function <= AggregateFunction::kMoments &&
                   function.frame_part <= (function.kind == WindowFunctionKind::kAggregate
                                               ? FramePart::kRow
                                               : FramePart::kAll),

@@ -8,6 +8,7 @@
 #include "execution/expression/big_numeric.h"
 #include "execution/expression/float_arithmetic.h"
 #include "execution/expression/interval_arithmetic.h"
+#include "execution/expression/moments.h"
 #include "execution/expression/vector_operations.h"
 #include "execution/sort/row_order.h"
 #include "execution/window/window_functions.h"
@@ -180,6 +181,24 @@ Vector sum_frames(const WindowCall& call, const IncludedRows& is_included) {
       append_big_numeric);
 }
 
+Vector compute_moments(const WindowCall& call, const IncludedRows& is_included) {
+  return visit_moment_arguments(call.arguments[0], [&](const auto* values) {
+    const auto get_term = [&](uint32_t row) {
+      Moments term;
+      term.add(values[row]);
+      return term;
+    };
+    const auto add = [](Moments sum, const Moments& term) {
+      sum.add(term.encode(sizeof term));
+      return sum;
+    };
+    return sum_in_order<Moments>(
+        call, is_included, get_term, add, [&](VectorBuilder& result, const Moments& sum) {
+          result.append_string(sum.encode(Moments::get_state_size(values[0])));
+        });
+  });
+}
+
 }  // namespace
 
 Vector evaluate_window_aggregate(const WindowCall& call) {
@@ -190,6 +209,8 @@ Vector evaluate_window_aggregate(const WindowCall& call) {
       return count_rows(call, is_included);
     case AggregateFunction::kSum:
       return sum_frames(call, is_included);
+    case AggregateFunction::kMoments:
+      return compute_moments(call, is_included);
     default:
       return find_extremes(call, is_included);
   }

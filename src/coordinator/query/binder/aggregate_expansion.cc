@@ -43,9 +43,10 @@ class AggregateExpander {
       return apply(F_INTERVAL_DIV, sum, calls_.cast_to_float64(add_count(value)));
     }
     if (is_integer(type_id) || is_float(type_id) || type_id == TypeId::kNumeric) {
-      if (name == "sum") return add(AggregateFunction::kSum, value, call_.result_type);
+      if (name == "sum") return expand_sum(value);
       if (name == "avg") return expand_average(value);
-      if (!call_.is_distinct && (name.starts_with("var") || name.starts_with("stddev"))) {
+      if ((!call_.is_distinct || is_float(type_id)) &&
+          (name.starts_with("var") || name.starts_with("stddev"))) {
         const bool is_sample = !name.ends_with("_pop");
         const bool is_root = name.starts_with("stddev");
         return is_float(type_id) ? expand_float_variance(value, is_sample, is_root)
@@ -83,9 +84,22 @@ class AggregateExpander {
   static Expression divide(Expression left, Expression right) {
     return make_function("divide_moments", kFloat64Type, {std::move(left), std::move(right)});
   }
-  static Expression require_count(const Expression& count, bool is_sample, Expression result) {
-    return make_conditional(make_comparison(Comparison::kGreater, count, make_int64(is_sample)),
-                            std::move(result));
+
+  // sum(x + k) is sum(x) + k * count(x), so the sums with different constants share two primitives.
+  // The extreme value of x is the first for which the addition overflows.
+  Expression expand_sum(const Expression& value) {
+    const bool is_offset = value.kind == ExpressionKind::kFunction &&
+                           (value.text == "int4pl" || value.text == "int24pl") &&
+                           value.arguments[1].kind == ExpressionKind::kConstant;
+    const auto* offset = is_offset ? std::get_if<int64_t>(&value.arguments[1].value) : nullptr;
+    if (offset == nullptr) return add(AggregateFunction::kSum, value, call_.result_type);
+    const Expression& operand = value.arguments[0];
+    Expression extreme_term = value;
+    extreme_term.arguments[0] =
+        add(*offset < 0 ? AggregateFunction::kMin : AggregateFunction::kMax, operand, operand.type);
+    return make_conditional(make_not(make_is_null(std::move(extreme_term))),
+                            apply(F_INT8PL, add(AggregateFunction::kSum, operand, kInt64Type),
+                                  apply(F_INT8MUL, add_count(operand), make_int64(*offset))));
   }
 
   // The sum of no rows is NULL, so the division never sees a count of 0.
@@ -107,56 +121,43 @@ class AggregateExpander {
          add_numeric_sum(make_function("numeric_square", kNumericType, {number}))});
   }
 
-  Expression center(const Expression& value) {
-    return apply(F_FLOAT8MI, value, primitives_.get_pivot(value));
+  static Expression read_moment(const char* name, const Expression& moments) {
+    return make_function(fmt::format("moments_{}", name), kFloat64Type, {moments});
   }
 
-  // Returns sum((x - mean(x)) * (y - mean(y))). Raw sums of squares would cancel catastrophically,
-  // so `x` and `y` are already near their means, and the rest is corrected for.
-  Expression add_comoment(const Expression& x, const Expression& y, const Expression& count) {
-    const Expression correction =
-        divide(multiply(add_float_sum(x), add_float_sum(y)), calls_.cast_to_float64(count));
-    Expression moment = apply(F_FLOAT8MI, add_float_sum(multiply(x, y)), correction);
-    if (x != y) return moment;
-    return make_conditional(make_comparison(Comparison::kLess, moment, make_float64(0)),
-                            make_float64(0), moment);
-  }
-
-  Expression divide_by_count(Expression moment, const Expression& count, bool is_sample) {
-    return require_count(count, is_sample,
-                         divide(std::move(moment), apply(F_FLOAT8MI, calls_.cast_to_float64(count),
-                                                         make_float64(is_sample))));
+  Expression divide_by_count(Expression sum, const Expression& moments, bool is_sample) {
+    const Expression count = read_moment("count", moments);
+    if (!is_sample) return divide(std::move(sum), count);
+    return make_conditional(make_comparison(Comparison::kGreater, count, make_float64(1)),
+                            divide(std::move(sum), apply(F_FLOAT8MI, count, make_float64(1))));
   }
 
   Expression expand_float_variance(const Expression& value, bool is_sample, bool is_root) {
-    const Expression count = add_count(value);
-    const Expression deviation = center(calls_.cast_to_float64(value));
-    Expression result =
-        divide_by_count(add_comoment(deviation, deviation, count), count, is_sample);
+    const Expression moments = add(AggregateFunction::kMoments, value, kTextType);
+    Expression result = divide_by_count(read_moment("sxx", moments), moments, is_sample);
     return is_root ? calls_.make_call(F_DSQRT, {std::move(result)}) : result;
   }
 
   // The arguments are (y, x). Only rows in which neither is NULL count.
   Expression expand_regression(std::string_view name) {
-    const auto pair_with = [&](size_t index) {
-      return make_conditional(make_not(make_is_null(call_.arguments[1 - index])),
-                              call_.arguments[index]);
+    const auto add_paired_sum = [&](size_t index) {
+      return add_float_sum(make_conditional(make_not(make_is_null(call_.arguments[1 - index])),
+                                            call_.arguments[index]));
     };
-    const Expression y = pair_with(0);
-    const Expression x = pair_with(1);
-    const Expression count = add_count(x);
-    if (name == "regr_count") return count;
-    if (name == "regr_avgx") return divide_by_count(add_float_sum(x), count, false);
-    if (name == "regr_avgy") return divide_by_count(add_float_sum(y), count, false);
-    const Expression dx = center(x);
-    const Expression dy = center(y);
-    const Expression sxx = add_comoment(dx, dx, count);
-    const Expression syy = add_comoment(dy, dy, count);
-    const Expression sxy = add_comoment(dx, dy, count);
+    // Any type with 128 bits can hold the pair.
+    const Expression pair =
+        make_function("pair_values", {TypeId::kUuid}, {call_.arguments[1], call_.arguments[0]});
+    if (name == "regr_count") return add_count(pair);
+    const Expression moments = add(AggregateFunction::kMoments, pair, kTextType);
+    if (name == "regr_avgx") return divide_by_count(add_paired_sum(1), moments, false);
+    if (name == "regr_avgy") return divide_by_count(add_paired_sum(0), moments, false);
+    const Expression sxx = read_moment("sxx", moments);
+    const Expression syy = read_moment("syy", moments);
+    const Expression sxy = read_moment("sxy", moments);
     if (name == "regr_sxx") return sxx;
     if (name == "regr_syy") return syy;
     if (name == "regr_sxy") return sxy;
-    if (name.starts_with("covar_")) return divide_by_count(sxy, count, name == "covar_samp");
+    if (name.starts_with("covar_")) return divide_by_count(sxy, moments, name == "covar_samp");
     const auto is_nonzero = [](const Expression& moment) {
       return make_comparison(Comparison::kNotEqual, moment, make_float64(0));
     };
@@ -168,8 +169,8 @@ class AggregateExpander {
       result =
           make_conditional(is_nonzero(syy), divide(multiply(sxy, sxy), product), make_float64(1));
     } else if (name == "regr_intercept") {
-      const Expression slope_term = divide(multiply(add_float_sum(x), sxy), sxx);
-      result = divide_by_count(apply(F_FLOAT8MI, add_float_sum(y), slope_term), count, false);
+      const Expression slope_term = divide(multiply(add_paired_sum(1), sxy), sxx);
+      result = divide_by_count(apply(F_FLOAT8MI, add_paired_sum(0), slope_term), moments, false);
     }
     return make_conditional(is_nonzero(sxx), std::move(result));
   }

@@ -16,9 +16,6 @@ class PrimitiveBuilder {
   // Returns the primitive's result. `argument` is absent only for kCountRows.
   virtual Expression add_primitive(AggregateFunction function, std::optional<Expression> argument,
                                    Type result_type) = 0;
-  // Returns an expression, evaluated per input row, that is constant within a group and near the
-  // mean of the float8 `value`. Throws UnsupportedQuery if there is none.
-  virtual Expression get_pivot(const Expression& value) = 0;
 };
 
 struct HostAggregateCall {

@@ -2,11 +2,11 @@
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/list_aggregates.h"
 #include "coordinator/query/binder/opaque_types.h"
-#include "coordinator/query/binder/plan_copy.h"
+#include "coordinator/query/binder/ranked_aggregates.h"
 #include "host/datum_conversion.h"
+#include "planner/aggregate_lowering.h"
 
 extern "C" {
-#include "catalog/pg_aggregate.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/tlist.h"
 #include "parser/parse_agg.h"
@@ -53,96 +53,47 @@ class GroupPrimitiveBuilder final : public PrimitiveBuilder {
  public:
   using DefineColumn = absl::FunctionRef<ColumnId(Expression, std::vector<NamedExpression>&)>;
 
-  GroupPrimitiveBuilder(QueryPlan& plan, const CallBuilder& calls, PlanNode& input,
-                        AggregateOperator& grouping, DefineColumn define)
-      : plan_(plan), calls_(calls), input_(input), grouping_(grouping), define_(define) {}
+  GroupPrimitiveBuilder(QueryPlan& plan, PlanNode& input, AggregateOperator& grouping,
+                        DefineColumn define)
+      : plan_(plan), input_(input), grouping_(grouping), define_(define) {}
 
-  void start_call(std::optional<Expression> filter, bool is_distinct) {
+  void start_call(std::optional<Expression> filter, bool is_distinct,
+                  std::vector<Expression> distinct_fields = {}) {
     filter_ = std::move(filter);
+    distinct_fields_ = std::move(distinct_fields);
     is_distinct_ = is_distinct;
   }
 
   Expression add_primitive(AggregateFunction function, std::optional<Expression> argument,
                            Type result_type) override {
-    const bool are_duplicates_counted =
-        function == AggregateFunction::kCount || function == AggregateFunction::kSum;
     Aggregate aggregate{.function = function,
-                        .is_distinct = is_distinct_ && are_duplicates_counted};
-    if (argument) {
-      if (can_raise_error(*argument)) argument = apply_filter(std::move(*argument));
-      aggregate.argument = define_(std::move(*argument), projection_);
+                        .is_distinct = is_distinct_ && depends_on_duplicates(function)};
+    if (argument) aggregate.argument = define_argument(std::move(*argument));
+    for (const Expression& field : distinct_fields_) {
+      aggregate.distinct_fields.push_back(define_argument(field));
     }
     if (filter_) aggregate.filter = define_(*filter_, projection_);
     return make_column(plan_, add_unique_aggregate(plan_, grouping_, aggregate, result_type));
   }
 
-  // The pivots come from a first aggregation of a copy of the input.
-  Expression get_pivot(const Expression& value) override {
-    if (!grouping_.grouping_sets.empty()) {
-      throw UnsupportedQuery("a float variance or regression with grouping sets");
-    }
-    NamedExpression pivot{.expression = apply_filter(value)};
-    const auto existing =
-        std::ranges::find(pivots_, pivot.expression, &NamedExpression::expression);
-    if (existing != pivots_.end()) return make_column(plan_, existing->column_id);
-    pivot.column_id = plan_.add_column(kFloat64Type);
-    pivots_.push_back(std::move(pivot));
-    return make_column(plan_, pivots_.back().column_id);
-  }
-
   void add_arguments_to_input() {
-    if (!pivots_.empty()) join_pivots();
     input_ = add_projection(std::move(input_), std::move(projection_));
   }
 
  private:
-  [[nodiscard]] Expression apply_filter(Expression value) const {
-    return filter_ ? make_conditional(*filter_, std::move(value)) : value;
-  }
-
-  void join_pivots() {
-    ColumnMap copied_columns;
-    PlanNode copy = copy_rows(plan_, input_, copied_columns);
-    AggregateOperator means;
-    JoinOperator join;
-    for (const ColumnId key : grouping_.keys) {
-      means.keys.push_back(copied_columns.at(key));
-      std::ranges::move(
-          make_null_safe_equalities(make_column(plan_, key), make_column(plan_, means.keys.back())),
-          std::back_inserter(join.conditions));
-    }
-    std::vector<NamedExpression> arguments;
-    for (NamedExpression& pivot : pivots_) {
-      rename_columns(pivot.expression, copied_columns);
-      const ColumnId argument = define_(std::move(pivot.expression), arguments);
-      const auto add = [&](AggregateFunction function, Type type) {
-        return make_column(plan_,
-                           add_unique_aggregate(plan_, means, {0, function, argument}, type));
-      };
-      // Clamping the rounded mean to the range makes the variance of equal values exactly 0.
-      Expression mean = calls_.make_call(
-          F_FLOAT8DIV, {add(AggregateFunction::kSum, kFloat64Type),
-                        calls_.cast_to_float64(add(AggregateFunction::kCount, kInt64Type))});
-      mean = make_operation(ExpressionKind::kLeast, kFloat64Type,
-                            {mean, add(AggregateFunction::kMax, kFloat64Type)});
-      pivot.expression = make_operation(ExpressionKind::kGreatest, kFloat64Type,
-                                        {mean, add(AggregateFunction::kMin, kFloat64Type)});
-    }
-    copy = make_node(std::move(means), add_projection(std::move(copy), std::move(arguments)));
-    input_ = make_node(std::move(join), std::move(input_),
-                       add_projection(std::move(copy), std::move(pivots_)));
+  ColumnId define_argument(Expression value) {
+    if (filter_ && can_raise_error(value)) value = make_conditional(*filter_, std::move(value));
+    return define_(std::move(value), projection_);
   }
 
   QueryPlan& plan_;
-  const CallBuilder& calls_;
   PlanNode& input_;
   AggregateOperator& grouping_;
   DefineColumn define_;
   std::optional<Expression> filter_;
   bool is_distinct_ = false;
+  std::vector<Expression> distinct_fields_;
   std::vector<NamedExpression> projection_;
-  // Until join_pivots(), each expression is the value that the pivot is for.
-  std::vector<NamedExpression> pivots_;
 };
 
 // `sets` lists the tleSortGroupRefs of each grouping set.
@@ -161,6 +112,15 @@ Expression make_grouping_mask(const GroupingFunc& function, List* sets,
   }
   result.arguments.push_back(make_null(kInt32Type));
   return result;
+}
+
+bool has_same_input(const Aggref& left, const Aggref& right) {
+  return call_host([&] {
+    return left.aggorder != NIL && equal(left.args, right.args) &&
+           equal(left.aggorder, right.aggorder) && equal(left.aggfilter, right.aggfilter) &&
+           !contain_volatile_functions(as_node(left.args)) &&
+           !contain_volatile_functions(as_node(left.aggfilter));
+  });
 }
 
 // Returns whether the result of `call`, which is no list aggregate, depends on the order of its
@@ -205,6 +165,50 @@ std::optional<Expression> Binder::bind_call_arguments(const List* arguments, Exp
   foreach_ptr(Node, argument, arguments) values.push_back(bind_single_evaluation(argument, scope));
   if (filter) scope.guards.pop_back();
   return filter;
+}
+
+List* Binder::list_counted_fields(const Aggref& aggregate, Scope& scope) {
+  if (aggregate.aggfnoid != F_COUNT_ANY || aggregate.aggdistinct == NIL) return NIL;
+  return list_key_fields(as_node(linitial_node(TargetEntry, aggregate.args)->expr), scope);
+}
+
+RankedCall Binder::bind_ranked_call(Aggref* aggregate, std::span<const RankedCall> earlier_calls,
+                                    Scope& scope) {
+  for (const RankedCall& earlier : earlier_calls) {
+    if (has_same_input(*earlier.aggregate, *aggregate)) {
+      return {aggregate, earlier.value_column, earlier.order};
+    }
+  }
+  std::vector<Expression> values;
+  List* arguments = call_host([&] { return get_tlist_exprs(aggregate->args, true); });
+  const std::optional<Expression> filter =
+      bind_call_arguments(arguments, aggregate->aggfilter, values, scope);
+  std::vector<NamedExpression> projection;
+  std::vector<ColumnId> columns;
+  for (Expression& value : values) {
+    if (filter) value = make_conditional(*filter, std::move(value));
+    columns.push_back(define_local_column(scope, std::move(value), projection));
+  }
+  scope.node = add_projection(std::move(scope.node), std::move(projection));
+  RankedCall call{aggregate, columns[0]};
+  foreach_node(SortGroupClause, clause, aggregate->aggorder) {
+    const TargetEntry* key =
+        call_host([&] { return get_sortgroupclause_tle(clause, aggregate->args); });
+    call.order.push_back(
+        make_sort_key(plan_, scope.node, *clause, as_node(key->expr), columns[key->resno - 1]));
+  }
+  if (call.order.empty()) {
+    call.order = {make_sort_key(plan_, scope.node, get_extremum_order(*aggregate),
+                                as_node(linitial(arguments)), columns[0])};
+  }
+  if (columns.size() == 1) {
+    call.order[0].are_nulls_first = false;
+  } else {
+    const Expression is_absent = make_is_null(make_column(plan_, columns[0]));
+    call.order.insert(call.order.begin(),
+                      SortKey{project_expression(plan_, scope.node, is_absent)});
+  }
+  return call;
 }
 
 void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
@@ -253,11 +257,11 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
   for (List* expressions : {targets, having}) {
     if (expressions != NIL) collect_references(as_node(expressions), 0, query, references);
   }
-  GroupPrimitiveBuilder primitives(plan_, calls_, scope.node, grouping, define);
+  GroupPrimitiveBuilder primitives(plan_, scope.node, grouping, define);
   // A parameter's value can change the plan's shape, but must not change whether it is supported.
   const bool is_input_ordered = is_analyzing() && has_implied_order(scope.node);
   std::vector<std::pair<Node*, Expression>> values;
-  std::vector<RankedInput> ranked_inputs;
+  std::vector<RankedCall> ranked_calls;
   for (Node* function : references.functions) {
     if (IsA(function, GroupingFunc)) {
       const Expression set_index = make_column(grouping.set_index_column, kInt32Type);
@@ -266,9 +270,18 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
       continue;
     }
     auto* aggregate = as<Aggref>(function);
-    if (aggregate->aggkind != AGGKIND_NORMAL) {
-      values.emplace_back(function,
-                          bind_ordered_set_aggregate(aggregate, grouping, ranked_inputs, scope));
+    if (is_ranked_aggregate(*aggregate)) {
+      ranked_calls.push_back(bind_ranked_call(aggregate, ranked_calls, scope));
+      continue;
+    }
+    if (List* fields = list_counted_fields(*aggregate, scope)) {
+      std::vector<Expression> keys;
+      std::optional<Expression> filter =
+          bind_call_arguments(fields, aggregate->aggfilter, keys, scope);
+      std::ranges::transform(keys, keys.begin(), get_grouping_key);
+      primitives.start_call(std::move(filter), true, std::move(keys));
+      values.emplace_back(function, primitives.add_primitive(AggregateFunction::kCount,
+                                                             make_boolean(true), kInt64Type));
       continue;
     }
     HostAggregateCall call{aggregate->aggfnoid, aggregate->inputcollid,
@@ -279,7 +292,8 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
       (call.function_oid == F_COUNT_ANY ? require_grouping_key : require_native_equality)(
           *clause, exprType(argument), exprCollation(argument));
     }
-    const List* arguments = call_host([&] { return get_tlist_exprs(aggregate->args, false); });
+    List* arguments = call_host([&] { return get_tlist_exprs(aggregate->args, false); });
+    convert_row_to_json(call, arguments);
     std::optional<Expression> filter =
         bind_call_arguments(arguments, aggregate->aggfilter, call.arguments, scope);
     if ((aggregate->aggorder != NIL || has_sorted_input(query)) && depends_on_order(call)) {
@@ -316,7 +330,11 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
         sets != NIL ? grouping.set_keys[index] : key_values[index];
   }
   primitives.add_arguments_to_input();
-  scope.node = make_node(std::move(grouping), std::move(scope.node));
+  const std::vector<Expression> ranked_values =
+      add_aggregation(plan_, calls_, scope.node, std::move(grouping), ranked_calls);
+  for (size_t index = 0; index < ranked_calls.size(); ++index) {
+    values.emplace_back(as_node(ranked_calls[index].aggregate), ranked_values[index]);
+  }
   scope.columns = std::move(grouped_columns);
   scope.computed_values = std::move(values);
 }
@@ -326,7 +344,7 @@ Expression Binder::bind_list_position(Aggref* aggregate, const AggregateOperator
   // The DISTINCT list starts with the ORDER BY keys.
   List* clauses = aggregate->aggdistinct != NIL ? aggregate->aggdistinct : aggregate->aggorder;
   if (clauses == NIL) return make_int64(0);
-  if (!grouping.grouping_sets.empty() ||
+  if ((!grouping.grouping_sets.empty() && aggregate->aggdistinct != NIL) ||
       call_host([&] { return contain_volatile_functions(as_node(aggregate->args)); })) {
     refuse_aggregate(aggregate->aggfnoid);
   }
@@ -346,8 +364,13 @@ Expression Binder::bind_list_position(Aggref* aggregate, const AggregateOperator
     const ColumnId column_id = add_key_column(std::move(value));
     order.push_back(make_sort_key(plan_, scope.node, *clause, key, column_id));
   }
+  // Positions must be comparable within every group of every grouping set.
+  std::vector<ColumnId> common_keys = grouping.keys;
+  for (const std::vector<ColumnId>& set : grouping.grouping_sets) {
+    std::erase_if(common_keys, [&](ColumnId key) { return !contains(set, key); });
+  }
   const auto add_rank = [&](WindowFunctionKind kind) {
-    return add_shared_ranking(plan_, scope.node, kind, grouping.keys, order);
+    return add_shared_ranking(plan_, scope.node, kind, common_keys, order);
   };
   Expression position = add_rank(WindowFunctionKind::kRowNumber);
   if (aggregate->aggdistinct != NIL) {

@@ -4,6 +4,7 @@
 #include "host/datum_conversion.h"
 
 extern "C" {
+#include "access/sysattr.h"
 #include "catalog/pg_type.h"
 #include "datatype/timestamp.h"
 #include "optimizer/optimizer.h"
@@ -203,6 +204,7 @@ Expression Binder::bind_expression(Node* node, Scope& scope) {
 }
 
 Expression Binder::bind_node(Node* node, Scope& scope) {
+  if (anonymize_row_arguments(node, scope) != node) return bind_host_call(node, scope);
   switch (nodeTag(node)) {
     case T_Var:
       return bind_variable(as<Var>(node), scope);
@@ -251,7 +253,8 @@ Expression Binder::bind_node(Node* node, Scope& scope) {
       Node* argument = as_node(as<RelabelType>(node)->arg);
       const Type from = get_type(argument);
       const Type to = get_type(node);
-      if (from.id == TypeId::kText && to.id == TypeId::kBpchar)
+      if ((from.id == TypeId::kText && to.id == TypeId::kBpchar) ||
+          (from.host_oid == OIDOID && to.host_oid == REGCLASSOID))
         return make_relabel(bind_expression(argument, scope), to);
       if (from.id != to.id || (from.id == TypeId::kOpaque && from.host_oid != to.host_oid)) break;
       return bind_expression(argument, scope);
@@ -309,14 +312,17 @@ Expression Binder::bind_single_evaluation(Node* node, Scope& scope) {
 Expression Binder::bind_variable(Var* variable, Scope& scope) {
   Scope* owner = &scope;
   for (Index level = 0; level < variable->varlevelsup; ++level) owner = owner->parent;
-  const auto entry = owner->columns.find({variable->varno, variable->varattno});
-  if (entry != owner->columns.end() && (variable->varattno > 0 || variable->vartype == INT8OID)) {
+  const bool is_integer_oid =
+      variable->varattno == TableOidAttributeNumber && variable->vartype == INT8OID;
+  const auto entry = owner->columns.find(
+      {variable->varno, is_integer_oid ? kIntegerTableOidAttribute : variable->varattno});
+  if (entry != owner->columns.end() &&
+      (variable->varattno != SelfItemPointerAttributeNumber || variable->vartype == INT8OID)) {
     if (!host_sources_.empty()) referenced_columns_.insert(entry->second);
     return make_column(plan_, entry->second);
   }
-  if (variable->varattno <= 0) {
-    throw UnsupportedQuery(variable->varattno == 0 ? "a whole-row reference" : "a system column");
-  }
+  if (variable->varattno < 0) throw UnsupportedQuery("a system column");
+  if (variable->varattno == 0) return bind_host_call(as_node(variable), scope);
   const auto* join = list_nth_node(RangeTblEntry, owner->query->rtable, variable->varno - 1);
   if (join->rtekind != RTE_JOIN) {
     // The action of a rule can refer to a FROM item that comes after it.
@@ -514,6 +520,7 @@ Expression Binder::bind_host_call(Node* node, Scope& scope) {
         IsA(part, CurrentOfExpr) || IsA(part, MergeSupportFunc) || IsA(part, ReturningExpr)) {
       throw UnsupportedQuery("an expression that depends on the state of the host executor");
     }
+    part = anonymize_row_arguments(expand_whole_row(part, scope), scope);
     if (!is_engine_value(part)) {
       const NestingGuard guard(*this);
       return transform_children(part, [&](Node* child) { return self(self, child); });

@@ -86,7 +86,16 @@ bool may_be_unbounded(const CommonTableExpr& cte, const Scope& reader) {
 
 PlanNode Binder::bind_from_item(Node* item, Scope& scope) {
   const NestingGuard guard(*this);
-  if (IsA(item, RangeTblRef)) return bind_range_entry(as<RangeTblRef>(item)->rtindex, scope);
+  if (IsA(item, RangeTblRef)) {
+    const int index = as<RangeTblRef>(item)->rtindex;
+    PlanNode node = bind_range_entry(index, scope);
+    if (contains(scope.system_attributes, std::pair(index, 0)) &&
+        get_entry(scope, index)->rtekind != RTE_FUNCTION) {
+      scope.columns[{index, kPresenceAttribute}] =
+          project_expression(plan_, node, make_boolean(true));
+    }
+    return node;
+  }
   if (IsA(item, JoinExpr)) return bind_join(as<JoinExpr>(item), scope);
   const auto* from = as<FromExpr>(item);
   if (list_length(from->fromlist) > kMaxNestingDepth) {
@@ -287,12 +296,19 @@ BoundSelect Binder::bind_cte(RangeTblEntry* entry, Scope& scope) {
     for (ColumnId& column_id : select.columns) column_id = copied_columns.at(column_id);
     return select;
   }
+  if (cte->cterefcount > 1) ++cte_reference_count_;
   try {
     if (cte->cterecursive) throw UnsupportedQuery("a recursive CTE");
+    const int first_reference_count = cte_reference_count_;
     BoundSelect select = bind_select(as<Query>(cte->ctequery), owner);
+    // Copies of CTEs that themselves have copies make the plan grow exponentially.
+    constexpr int kMaxCopiedReferenceCount = 4;
+    const bool is_too_large =
+        cte_reference_count_ - first_reference_count > kMaxCopiedReferenceCount &&
+        is_self_contained(select.node);
     // A single reference inside another CTE is evaluated as often as that one, which is checked
     // too.
-    if (cte->cterefcount > 1 && !is_repeatable(plan_, select.node)) {
+    if (cte->cterefcount > 1 && (is_too_large || !is_repeatable(plan_, select.node))) {
       const bool is_shareable = is_self_contained(select.node);
       if (is_analyzing() && (!is_shareable || has_volatile_expression(select.node))) {
         throw UnsupportedQuery("a CTE with several references that cannot be computed twice");

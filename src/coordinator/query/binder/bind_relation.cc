@@ -1,31 +1,55 @@
+#include <numeric>
+
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/binder/binder.h"
+#include "coordinator/query/binder/partition_pruning.h"
 #include "host/datum_conversion.h"
 #include "host/host_objects.h"
 
 extern "C" {
 #include "access/attmap.h"
 #include "access/sysattr.h"
-#include "catalog/partition.h"
 #include "catalog/pg_inherits.h"
+#include "common/pg_prng.h"
 #include "optimizer/optimizer.h"
 #include "rewrite/rewriteHandler.h"
 #include "rewrite/rewriteManip.h"
-#include "utils/partcache.h"
+#include "utils/fmgroids.h"
+#include "utils/fmgrprotos.h"
 }
 
 namespace mpp {
 namespace {
 
-// Returns whether no row of `partition` can satisfy `restrictions`, whose Vars are of `parent`.
-bool is_partition_pruned(Relation partition, Relation parent, List* restrictions) {
-  if (restrictions == NIL || !partition->rd_rel->relispartition) return false;
-  return call_host([&] {
-    List* bounds =
-        map_partition_varattnos(RelationGetPartitionQual(partition), 1, parent, partition);
-    return predicate_refuted_by(as<List>(eval_const_expressions(nullptr, as_node(bounds))),
-                                restrictions, false);
-  });
+// Fewer partitions keep scans of their own, each with its own statistics.
+constexpr int kMinMergedPartitionCount = 8;
+
+// Returns null if each column of `parent` has the same number in `member`, which has no others.
+const AttrMap* map_attributes(Relation member, Relation parent) {
+  if (member == parent) return nullptr;
+  const AttrMap* map =
+      call_host([&] { return build_attrmap_by_name(member->rd_att, parent->rd_att, false); });
+  for (int index = 0; index < map->maplen; ++index) {
+    if (map->attnums[index] != InvalidAttrNumber && map->attnums[index] != index + 1) return map;
+  }
+  return member->rd_rel->relispartition && map->maplen == member->rd_att->natts ? nullptr : map;
+}
+
+bool has_same_layout(const TableDescriptor& left, const TableDescriptor& right) {
+  const auto list_fields = [](const ColumnSchema& column) {
+    return std::tie(column.column_number, column.type, column.missing_value);
+  };
+  return left.placement == right.placement &&
+         left.distribution_columns == right.distribution_columns &&
+         std::ranges::equal(left.schema.columns, right.schema.columns, {}, list_fields,
+                            list_fields);
+}
+
+bool has_distributed_table(List* relation_oids) {
+  foreach_oid(relation_oid, relation_oids) {
+    if (is_distributed_table(OpenRelation(relation_oid).get())) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -36,7 +60,7 @@ PlanNode Binder::bind_stored_table(Relation relation, const char* alias,
   check_plan_size(plan_);
   const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
   ScanOperator scan{table->schema.storage_id, static_cast<uint32_t>(bound_.tables.size())};
-  bound_.tables.push_back({RelationGetRelid(relation), alias});
+  bound_.tables.push_back({RelationGetRelid(relation), RelationGetRelid(relation), alias});
   columns.assign(RelationGetNumberOfAttributes(relation), kUnboundColumn);
   scan.columns.reserve(table->schema.columns.size() + 1);
   for (const ColumnSchema& column : table->schema.columns) {
@@ -54,6 +78,38 @@ ColumnId Binder::add_row_locator(PlanNode& node) {
       add_column(kInt64Type, bound_.tables[scan.table_index].alias.c_str(), "ctid");
   scan.columns.push_back({column_id, {kRowLocatorColumn, kInt64Type}});
   return column_id;
+}
+
+// Selects the rows that the host's BERNOULLI method would. SYSTEM does the same, with each row as a
+// block of its own.
+Expression Binder::bind_sample_filter(TableSampleClause* sample, ColumnId locator_column) {
+  if (sample->tsmhandler != F_BERNOULLI && sample->tsmhandler != F_SYSTEM) {
+    throw UnsupportedQuery("a user-defined TABLESAMPLE method");
+  }
+  const auto* percentage = as<Const>(folder_.fold_expression(linitial(sample->args)));
+  const auto* seed = as<Const>(folder_.fold_expression(sample->repeatable));
+  if (!IsA(percentage, Const) || (seed != nullptr && !IsA(seed, Const))) {
+    throw UnsupportedQuery("TABLESAMPLE with a subquery or an outer column");
+  }
+  if (is_analyzing()) return make_boolean(true);
+  if (percentage->constisnull) throw Error("2202H", "TABLESAMPLE parameter cannot be null");
+  if (seed != nullptr && seed->constisnull) {
+    throw Error("2202G", "TABLESAMPLE REPEATABLE parameter cannot be null");
+  }
+  const double percent = DatumGetFloat4(percentage->constvalue);
+  if (!(percent >= 0 && percent <= 100)) {
+    throw Error("2202H", "sample percentage must be between 0 and 100");
+  }
+  const uint32_t new_seed = call_host([&] {
+    return seed != nullptr ? DatumGetUInt32(DirectFunctionCall1(hashfloat8, seed->constvalue))
+                           : pg_prng_uint32(&pg_global_prng_state);
+  });
+  Expression hash =
+      make_function("hash_sampled_row", kInt64Type,
+                    {make_column(plan_, locator_column),
+                     make_int64(sample_seeds_.try_emplace(sample, new_seed).first->second)});
+  return make_comparison(Comparison::kLess, std::move(hash),
+                         make_int64(std::llrint(0x1p32 * percent / 100)));
 }
 
 PlanNode Binder::bind_virtual_columns(Relation relation, int index, PlanNode node, Scope& scope) {
@@ -75,52 +131,101 @@ PlanNode Binder::bind_virtual_columns(Relation relation, int index, PlanNode nod
   return add_projection(std::move(node), std::move(projection));
 }
 
+void Binder::add_system_columns(PlanNode& scan, const RangeTblEntry& entry, bool has_table_oid,
+                                std::vector<ColumnId>& columns) {
+  const Oid table_oid = bound_.tables[get_operator<ScanOperator>(scan)->table_index].relation_oid;
+  columns.push_back(add_row_locator(scan));
+  if (entry.tablesample != nullptr) {
+    scan = add_filter(std::move(scan), {bind_sample_filter(entry.tablesample, columns.back())});
+  }
+  if (!has_table_oid) return;
+  const Type type = get_engine_type(OIDOID, -1);
+  const Value datum = DatumConverter(type).to_value(ObjectIdGetDatum(table_oid), false);
+  columns.push_back(project_expression(plan_, scan, make_constant(datum, type)));
+  columns.push_back(project_expression(plan_, scan, make_int64(table_oid)));
+}
+
+void Binder::add_partition(ScanOperator& scan, Oid relation_oid, StorageId storage_id) {
+  // No real storage id has this bit.
+  constexpr StorageId kUnionFlag = StorageId{1} << 63;
+  BoundTable& table = bound_.tables[scan.table_index];
+  if (scan.partition_storage_ids.empty()) {
+    scan.partition_storage_ids = {scan.storage_id};
+    table.partition_oids = {table.relation_oid};
+  }
+  scan.partition_storage_ids.push_back(storage_id);
+  table.partition_oids.push_back(relation_oid);
+  scan.storage_id = absl::HashOf(scan.storage_id, storage_id) | kUnionFlag;
+}
+
+List* Binder::list_members(Relation parent, int index, const Scope& scope) {
+  const auto* entry = list_nth_node(RangeTblEntry, scope.query->rtable, index - 1);
+  if (!entry->inh || !parent->rd_rel->relhassubclass) {
+    return call_host([&] { return lappend_oid(NIL, entry->relid); });
+  }
+  if (parent->rd_rel->relkind != RELKIND_PARTITIONED_TABLE) {
+    return call_host([&] { return find_all_inheritors(entry->relid, AccessShareLock, nullptr); });
+  }
+  // The analysis must cover every execution, so it prunes by immutable values only.
+  Node* filter = copy_restrictions(scope.query, index);
+  List* member_oids = list_matching_partitions(
+      parent, is_analyzing() ? folder_.simplify_predicate(filter) : folder_.fold_predicate(filter));
+  if (has_distributed_table(member_oids)) return member_oids;
+  // One scan remains in any case, because it defines the columns.
+  foreach_oid(member_oid, list_matching_partitions(parent, NIL)) {
+    if (!is_distributed_table(OpenRelation(member_oid).get())) continue;
+    return call_host([&] { return lappend_oid(member_oids, member_oid); });
+  }
+  return member_oids;
+}
+
 // Returns nullopt if none of the relation's rows are on the data nodes.
 std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
   const auto* entry = list_nth_node(RangeTblEntry, scope.query->rtable, index - 1);
   const OpenRelation parent(entry->relid);
   const char* alias = entry->eref->aliasname;
-  List* member_oids = call_host([&] {
-    return entry->inh && parent->rd_rel->relhassubclass
-               ? find_all_inheritors(entry->relid, AccessShareLock, nullptr)
-               : lappend_oid(NIL, entry->relid);
-  });
+  List* member_oids = list_members(parent.get(), index, scope);
+  const bool reads_table_oid =
+      contains(scope.system_attributes, std::pair(index, TableOidAttributeNumber));
+  const bool can_merge = !reads_table_oid && list_length(member_oids) > kMinMergedPartitionCount;
+  // The members with the parent's column numbers and the layout of this table share its scan.
+  std::shared_ptr<const TableDescriptor> merged_table;
+  size_t merged_index = 0;
 
   const int attribute_count = RelationGetNumberOfAttributes(parent.get());
   AppendOperator append;
   std::vector<PlanNode> scans;
   std::vector<ColumnId> columns;
   bool has_local_member = false;
-  List* restrictions = !is_analyzing() && list_length(member_oids) > 1
-                           ? folder_.fold_predicate(copy_restrictions(scope.query, index))
-                           : NIL;
-  bool is_first_scan_pruned = false;
   foreach_oid(member_oid, member_oids) {
     const OpenRelation member(member_oid);
     if (RELATION_IS_OTHER_TEMP(member.get()) && member_oid != entry->relid) continue;
     if (is_analyzing()) {
-      relation_oids_ =
-          call_host([&] { return list_append_unique_oid(relation_oids_, member_oid); });
+      relation_oids_ = call_host([&] { return lappend_oid(relation_oids_, member_oid); });
     }
     if (member->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) continue;
     if (!is_distributed_table(member.get())) {
       has_local_member = true;
       continue;
     }
-    // One scan remains in any case, because it defines the columns.
-    const bool is_pruned = is_partition_pruned(member.get(), parent.get(), restrictions);
-    if (is_pruned && !scans.empty()) continue;
-    if (std::exchange(is_first_scan_pruned, is_pruned)) {
-      scans.clear();
-      append.child_columns.clear();
+    const AttrMap* map = map_attributes(member.get(), parent.get());
+    if (can_merge && map == nullptr) {
+      const std::shared_ptr<const TableDescriptor> table = describe_table(member.get());
+      if (!merged_table) {
+        merged_table = table;
+        merged_index = scans.size();
+      } else if (has_same_layout(*merged_table, *table)) {
+        add_partition(*get_operator<ScanOperator>(scans[merged_index]), member_oid,
+                      table->schema.storage_id);
+        continue;
+      }
     }
     scans.push_back(bind_stored_table(member.get(), alias, columns));
-    if (member_oid == entry->relid) {
+    bound_.tables.back().named_oid = entry->relid;
+    if (map == nullptr) {
       append.child_columns.push_back(columns);
       continue;
     }
-    const AttrMap* map =
-        call_host([&] { return build_attrmap_by_name(member->rd_att, parent->rd_att, false); });
     std::vector<ColumnId>& mapped = append.child_columns.emplace_back();
     for (const AttrNumber number : std::span(map->attnums, attribute_count)) {
       mapped.push_back(number == InvalidAttrNumber ? kUnboundColumn : columns[number - 1]);
@@ -128,27 +233,29 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
   }
   if (scans.empty()) return std::nullopt;
   if (has_local_member) throw UnsupportedQuery("a table with distributed and local partitions");
-  if (entry->tablesample != nullptr) throw UnsupportedQuery("TABLESAMPLE");
-
+  std::vector<int> numbers(attribute_count);
+  std::iota(numbers.begin(), numbers.end(), 1);
+  numbers.insert(numbers.end(), {SelfItemPointerAttributeNumber, TableOidAttributeNumber,
+                                 kIntegerTableOidAttribute});
+  for (size_t child = 0; child < scans.size(); ++child) {
+    add_system_columns(scans[child], *entry, reads_table_oid, append.child_columns[child]);
+  }
   columns = append.child_columns[0];
-  PlanNode node;
-  if (scans.size() == 1) {
-    node = std::move(scans[0]);
-    scope.columns[{index, SelfItemPointerAttributeNumber}] = add_row_locator(node);
-  } else {
-    for (int position = 0; position < attribute_count; ++position) {
-      if (columns[position] == kUnboundColumn) continue;
-      columns[position] = add_column(plan_.column_types[columns[position]], alias,
-                                     NameStr(TupleDescAttr(parent->rd_att, position)->attname));
-      append.columns.push_back(columns[position]);
+  for (int position = 0; position < std::ssize(columns); ++position) {
+    ColumnId column_id = columns[position];
+    if (column_id == kUnboundColumn) continue;
+    if (scans.size() > 1) {
+      const char* name = position == attribute_count ? "ctid" : "tableoid";
+      if (position < attribute_count)
+        name = NameStr(TupleDescAttr(parent->rd_att, position)->attname);
+      column_id =
+          append.columns.emplace_back(add_column(plan_.column_types[column_id], alias, name));
     }
-    for (std::vector<ColumnId>& child : append.child_columns) std::erase(child, kUnboundColumn);
-    node = {std::move(append), std::move(scans)};
+    scope.columns[{index, numbers[position]}] = column_id;
   }
-  for (int position = 0; position < attribute_count; ++position) {
-    if (columns[position] != kUnboundColumn)
-      scope.columns[{index, position + 1}] = columns[position];
-  }
+  for (std::vector<ColumnId>& child : append.child_columns) std::erase(child, kUnboundColumn);
+  PlanNode node =
+      scans.size() == 1 ? std::move(scans[0]) : PlanNode{std::move(append), std::move(scans)};
   scope.node = bind_virtual_columns(parent.get(), index, std::move(node), scope);
   foreach_ptr(Node, policy, entry->securityQuals) {
     bind_filter(folder_.fold_predicate(policy), scope);

@@ -124,6 +124,7 @@ BoundSelect Binder::bind_select(Query* query, Scope* parent) {
   if (query->hasTargetSRFs) check_target_set_functions(query);
   check_plan_size(plan_);
   Scope scope{query, parent, static_cast<ColumnId>(plan_.column_types.size())};
+  scope.system_attributes = list_system_attributes(query);
   List* targets = folder_.fold_targets(resolve_grouping_targets(*query));
   if (query->setOperations != nullptr) {
     BoundSelect rows = bind_set_operation(query->setOperations, scope);
@@ -185,6 +186,18 @@ std::optional<int64_t> Binder::bind_row_count(Node* expression, const char* clau
   return count;
 }
 
+std::vector<ColumnId> Binder::bind_field_columns(Node* key, Scope& scope) {
+  std::vector<ColumnId> columns;
+  foreach_ptr(Node, field, list_key_fields(key, scope)) {
+    if (IsA(field, Const)) continue;
+    if (!IsA(field, Var) || as<Var>(field)->varlevelsup > 0) return {};
+    const Expression value = bind_variable(as<Var>(field), scope);
+    if (value.kind != ExpressionKind::kColumn || has_grouping_key(value.type)) return {};
+    columns.push_back(value.column_id);
+  }
+  return columns;
+}
+
 BoundSelect Binder::bind_output(List* targets, Scope& scope) {
   const Query& query = *scope.query;
   const bool has_limit = query.limitCount != nullptr || query.limitOffset != nullptr;
@@ -193,6 +206,7 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
   // Columns that no clause needs are computed last, and only for the rows within the limit.
   std::vector<NamedExpression> projection;
   std::vector<NamedExpression> final_projection;
+  std::vector<ColumnId> distinct_keys;
   foreach_node(TargetEntry, target, targets) {
     const auto is_key_of = [&](List* clauses) {
       return target->ressortgroupref != 0 &&
@@ -200,6 +214,16 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
     };
     const bool is_key = is_key_of(query.sortClause) || is_key_of(query.distinctClause);
     if (target->resjunk && !is_key) continue;
+    if (is_key && !query.hasDistinctOn && !is_key_of(query.sortClause)) {
+      // A row of plain columns is deduplicated by those, and constructed afterwards.
+      const std::vector<ColumnId> fields = bind_field_columns(as_node(target->expr), scope);
+      for (const ColumnId field : fields) append_unique(distinct_keys, field);
+      if (!fields.empty()) {
+        select.columns.push_back(
+            define_column(plan_, bind_expression(as_node(target->expr), scope), final_projection));
+        continue;
+      }
+    }
     const ColumnId column_id =
         define_local_column(scope, bind_expression(as_node(target->expr), scope),
                             has_limit && !is_key ? final_projection : projection);
@@ -208,8 +232,8 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
   }
   PlanNode node = add_projection(std::move(scope.node), std::move(projection));
 
-  std::vector<ColumnId> distinct_keys;
   foreach_node(SortGroupClause, clause, query.distinctClause) {
+    if (!column_by_reference.contains(clause->tleSortGroupRef)) continue;
     Node* expression = get_clause_expression(*clause, targets);
     require_grouping_key(*clause, exprType(expression), exprCollation(expression));
     append_unique(distinct_keys, column_by_reference.at(clause->tleSortGroupRef));
@@ -218,7 +242,8 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
     AggregateOperator grouping{distinct_keys};
     const std::vector<ColumnId> values = replace_grouping_keys(plan_, node, grouping);
     for (ColumnId& column_id : select.columns) {
-      column_id = values[std::ranges::find(distinct_keys, column_id) - distinct_keys.begin()];
+      const auto key = std::ranges::find(distinct_keys, column_id);
+      if (key != distinct_keys.end()) column_id = values[key - distinct_keys.begin()];
     }
     node = make_node(std::move(grouping), std::move(node));
   }

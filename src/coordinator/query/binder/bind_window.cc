@@ -29,13 +29,6 @@ constexpr std::pair<std::string_view, WindowFunctionKind> kWindowFunctions[] = {
     {"last_value", WindowFunctionKind::kLastValue},
     {"nth_value", WindowFunctionKind::kNthValue}};
 
-// By the type of a sum or count.
-constexpr std::pair<TypeId, Oid> kAdditions[] = {{TypeId::kInt64, F_INT8PL},
-                                                 {TypeId::kNumeric, F_NUMERIC_ADD},
-                                                 {TypeId::kFloat32, F_FLOAT4PL},
-                                                 {TypeId::kFloat64, F_FLOAT8PL},
-                                                 {TypeId::kInterval, F_INTERVAL_PL}};
-
 // Returns the parts of the frame that EXCLUDE leaves, in row order.
 std::vector<FramePart> list_frame_parts(const WindowClause& clause) {
   using enum FramePart;
@@ -55,18 +48,15 @@ class WindowPrimitiveBuilder final : public PrimitiveBuilder {
  public:
   using DefineColumn = absl::FunctionRef<ColumnId(Expression)>;
 
-  WindowPrimitiveBuilder(QueryPlan& plan, const CallBuilder& calls, WindowOperator& window,
-                         std::span<const FramePart> parts, std::optional<Expression> filter,
-                         DefineColumn define)
-      : plan_(plan),
-        calls_(calls),
-        window_(window),
-        parts_(parts),
-        filter_(std::move(filter)),
-        define_(define) {}
+  WindowPrimitiveBuilder(QueryPlan& plan, WindowOperator& window, std::span<const FramePart> parts,
+                         std::optional<Expression> filter, DefineColumn define)
+      : plan_(plan), window_(window), parts_(parts), filter_(std::move(filter)), define_(define) {}
 
   Expression add_primitive(AggregateFunction function, std::optional<Expression> argument,
                            Type result_type) override {
+    if (function == AggregateFunction::kMoments && parts_.size() > 1) {
+      throw UnsupportedQuery("a float variance of a frame with EXCLUDE");
+    }
     WindowFunction primitive{.kind = WindowFunctionKind::kAggregate,
                              .aggregate_function = function};
     if (argument) {
@@ -80,34 +70,13 @@ class WindowPrimitiveBuilder final : public PrimitiveBuilder {
       primitive.frame_part = part;
       window_.functions.push_back(primitive);
       Expression value = make_column(plan_, primitive.column_id);
-      result = &part == &parts_.front() ? value : combine_parts(function, result, value);
+      result = &part == &parts_.front() ? value : combine_aggregates(function, result, value);
     }
     return result;
   }
 
-  Expression get_pivot(const Expression& /*value*/) override {
-    throw UnsupportedQuery("a float variance or regression as a window function");
-  }
-
  private:
-  // The aggregate of an empty part is NULL, or 0 for a count.
-  [[nodiscard]] Expression combine_parts(AggregateFunction function, const Expression& left,
-                                         const Expression& right) const {
-    using enum AggregateFunction;
-    if (function == kAnyValue) return make_coalesce(left, right);
-    if (function == kMin || function == kMax) {
-      // Of equal values, such as 1.0 and 1.00, the host's aggregate keeps the later one.
-      return make_operation(function == kMin ? ExpressionKind::kLeast : ExpressionKind::kGreatest,
-                            left.type, {right, left});
-    }
-    const auto* addition =
-        std::ranges::find(kAdditions, left.type.id, &std::pair<TypeId, Oid>::first);
-    return make_operation(ExpressionKind::kCoalesce, left.type,
-                          {calls_.make_call(addition->second, {left, right}), left, right});
-  }
-
   QueryPlan& plan_;
-  const CallBuilder& calls_;
   WindowOperator& window_;
   std::span<const FramePart> parts_;
   std::optional<Expression> filter_;
@@ -241,7 +210,7 @@ void Binder::bind_windows(List* targets, Scope& scope) {
       std::optional<Expression> filter =
           bind_call_arguments(function->args, function->aggfilter, call.arguments, scope);
       if (function->winagg) {
-        WindowPrimitiveBuilder primitives(plan_, calls_, window, parts, std::move(filter), define);
+        WindowPrimitiveBuilder primitives(plan_, window, parts, std::move(filter), define);
         scope.computed_values.emplace_back(as_node(function),
                                            expand_aggregate(call, calls_, primitives));
         continue;

@@ -108,6 +108,10 @@ QueryAnalysis Binder::finish_analysis(BoundSelect select) {
     }
   });
   if (!has_table_scan) throw UnsupportedQuery("");
+  call_host([&] {
+    list_sort(relation_oids_, list_oid_cmp);
+    list_deduplicate_oid(relation_oids_);
+  });
   QueryAnalysis analysis{.relation_oids = relation_oids_,
                          .invalidation_items = folder_.get_invalidation_items()};
   for (size_t index = 0; index < host_sources_.size(); ++index) {
@@ -119,6 +123,9 @@ QueryAnalysis Binder::finish_analysis(BoundSelect select) {
 }
 
 BoundQuery Binder::finish_query(BoundSelect select) {
+  if (root_ != nullptr && allows_deduplication(*root_) && !select.columns.empty()) {
+    remove_identical_rows(plan_, select.node, select.columns, true);
+  }
   plan_.root = std::move(select.node);
   plan_.root.output_columns = std::move(select.columns);
   const ColumnSet used_columns = collect_used_columns(plan_);

@@ -9,8 +9,10 @@
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/binder/constant_folder.h"
 #include "coordinator/query/binder/plan_builder.h"
+#include "coordinator/query/binder/ranked_aggregates.h"
 
 extern "C" {
+#include "access/htup_details.h"
 #include "utils/rel.h"
 }
 
@@ -21,6 +23,9 @@ inline constexpr int kMaxNestingDepth = 400;
 
 // In BoundSelect::columns of a host source: the column is dropped, or the query does not use it.
 inline constexpr ColumnId kUnboundColumn = UINT32_MAX;
+
+// In Scope::columns: tableoid as a bigint; see bind_query().
+inline constexpr int kIntegerTableOidAttribute = -100;
 
 struct BoundSelect {
   PlanNode node;
@@ -36,15 +41,6 @@ struct AttachedFunction {
   JoinType join_type = JOIN_INNER;
 };
 
-// The input of an ordered-set aggregate, numbered within each group by a window.
-struct RankedInput {
-  Aggref* aggregate = nullptr;
-  ColumnId value_column = 0;
-  // For the mode it is the frequency of the row's value, else the number of values in the group.
-  ColumnId count_column = 0;
-  Expression row_number;
-};
-
 // One Query while it is being bound.
 struct Scope {
   Query* query = nullptr;
@@ -53,6 +49,8 @@ struct Scope {
   ColumnId first_column_id = 0;
   // By range table index and attribute number.
   absl::flat_hash_map<std::pair<int, int>, ColumnId> columns;
+  // See list_system_attributes().
+  std::vector<std::pair<int, int>> system_attributes;
   std::vector<AttachedFunction> attached_functions;
   // The values of the Aggrefs, GroupingFuncs and WindowFuncs.
   std::vector<std::pair<Node*, Expression>> computed_values;
@@ -151,6 +149,13 @@ class Binder {
   std::optional<PlanNode> bind_relation(int index, Scope& scope);
   PlanNode bind_stored_table(Relation relation, const char* alias, std::vector<ColumnId>& columns);
 
+  // Returns the relation of range table entry `index`, and the descendants that the query reads.
+  List* list_members(Relation parent, int index, const Scope& scope);
+  // Appends the locator and both forms of tableoid to `columns`, and applies TABLESAMPLE.
+  void add_system_columns(PlanNode& scan, const RangeTblEntry& entry, bool has_table_oid,
+                          std::vector<ColumnId>& columns);
+  void add_partition(ScanOperator& scan, Oid relation_oid, StorageId storage_id);
+  Expression bind_sample_filter(TableSampleClause* sample, ColumnId locator_column);
   ColumnId add_row_locator(PlanNode& scan);
   PlanNode bind_virtual_columns(Relation relation, int index, PlanNode node, Scope& scope);
 
@@ -179,11 +184,10 @@ class Binder {
   // `filter`.
   Expression bind_list_position(Aggref* aggregate, const AggregateOperator& grouping,
                                 std::optional<Expression>& filter, Scope& scope);
-
-  // bind_ordered_set.cc. `ranked_inputs` has those of the query's earlier percentiles.
-  Expression bind_ordered_set_aggregate(Aggref* aggregate, AggregateOperator& grouping,
-                                        std::vector<RankedInput>& ranked_inputs, Scope& scope);
-  RankedInput bind_ranked_input(Aggref* aggregate, const AggregateOperator& grouping, Scope& scope);
+  RankedCall bind_ranked_call(Aggref* aggregate, std::span<const RankedCall> earlier_calls,
+                              Scope& scope);
+  // Returns the fields of the row in count(DISTINCT row), else NIL.
+  static List* list_counted_fields(const Aggref& aggregate, Scope& scope);
 
   // bind_window.cc.
   void bind_windows(List* targets, Scope& scope);
@@ -194,6 +198,8 @@ class Binder {
   // Sets scope.row_order for the set operation in scope.node.
   void define_branch_order(Scope& scope);
   std::optional<int64_t> bind_row_count(Node* expression, const char* clause_name);
+  // Returns nothing unless `key` is a row of columns that are their own grouping keys.
+  std::vector<ColumnId> bind_field_columns(Node* key, Scope& scope);
   BoundSelect bind_output(List* targets, Scope& scope);
 
   Query* root_;
@@ -209,7 +215,10 @@ class Binder {
   absl::flat_hash_map<CommonTableExpr*, BoundSelect> shared_ctes_;
   // The columns that a Var refers to, even if no operator reads them in the end.
   ColumnSet referenced_columns_;
+  // All references to a CTE with a TABLESAMPLE clause must get the same rows.
+  absl::flat_hash_map<TableSampleClause*, uint32_t> sample_seeds_;
   List* relation_oids_ = NIL;
+  int cte_reference_count_ = 0;
   int nesting_depth_ = 0;
   size_t expression_node_count_ = 0;
 };
@@ -225,6 +234,20 @@ std::vector<ColumnId> replace_grouping_keys(QueryPlan& plan, PlanNode& input,
 // Returns the key that sorts the column of `expression` as `clause` does. May extend `node`.
 SortKey make_sort_key(QueryPlan& plan, PlanNode& node, const SortGroupClause& clause,
                       Node* expression, ColumnId column_id);
+
+// row_values.cc.
+// In Scope::columns: a column that is NULL only where an outer join has no row of the entry.
+inline constexpr int kPresenceAttribute = MaxHeapAttributeNumber + 100;
+// Returns the range table index and attribute number of the whole-row and system Vars of `query`.
+std::vector<std::pair<int, int>> list_system_attributes(Query* query);
+// Returns a row constructor for a whole-row Var, and any other `node` as it is.
+Node* expand_whole_row(Node* node, const Scope& scope);
+// If `node` only formats a row argument, as to_jsonb() does, returns a copy in which that is an
+// anonymous row, which the data nodes can construct. Otherwise returns `node`.
+Node* anonymize_row_arguments(Node* node, const Scope& scope);
+// Returns the fields of `key` if it is a row that is never NULL, else NIL. Throws UnsupportedQuery
+// unless the engine can group by each of them.
+List* list_key_fields(Node* key, const Scope& scope);
 
 // Returns whether `entry` is a function of other FROM items that an UnnestOperator can run.
 bool is_unnested_function(const RangeTblEntry* entry);

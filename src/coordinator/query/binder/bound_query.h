@@ -40,6 +40,13 @@ struct QueryAnalysis {
   List* invalidation_items = NIL;
 };
 
+// Lets the engine drop any row of the SELECT `query` that is identical to another. The mark is in a
+// field that only INSERT uses.
+inline void allow_deduplication(Query& query) { query.override = OVERRIDING_USER_VALUE; }
+inline bool allows_deduplication(const Query& query) {
+  return query.override == OVERRIDING_USER_VALUE;
+}
+
 // Throws UnsupportedQuery if the engine cannot run `query`, or if it would scan no table.
 QueryAnalysis analyze_query(Query* query);
 
@@ -49,8 +56,12 @@ bool can_filter_on_nodes(Oid relation_oid, Node* filter, bool is_error_allowed =
 
 struct BoundTable {
   Oid relation_oid = InvalidOid;
+  // The table that the query names, whose privileges and policies apply: that one or an ancestor.
+  Oid named_oid = InvalidOid;
   std::string alias;
   std::vector<ColumnNumber> columns;
+  // If the scan reads several partitions: all of them, including `relation_oid`.
+  std::vector<Oid> partition_oids;
   // Whether row security or a security_barrier view may hide rows of the table from the current
   // user. Set by optimize_bound_query().
   bool has_hidden_rows = false;
@@ -74,7 +85,7 @@ struct ExecutionBinding {
   bool are_names_requested = false;
 };
 
-// A Var of ctid with type bigint stands for the row locator of a table without children.
+// A Var of ctid with type bigint stands for the row locator. tableoid may have that type too.
 // `host_sources` are those of analyze_query(), with their estimated row counts.
 BoundQuery bind_query(Query* query, const std::vector<HostSource>& host_sources,
                       const std::vector<double>& source_row_counts, ExecutionBinding execution);

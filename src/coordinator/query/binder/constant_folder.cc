@@ -96,12 +96,16 @@ List* ConstantFolder::fold_targets(List* targets) {
   return as<List>(fold_stable_parts(simplify(as_node(targets)), true));
 }
 
-List* ConstantFolder::fold_predicate(Node* predicate) {
+List* ConstantFolder::simplify_predicate(Node* predicate) {
   if (predicate == nullptr) return NIL;
   Node* simplified = simplify(predicate);
   // This also moves the conjuncts that all arms of an OR have in common out of it.
-  List* conjuncts =
-      call_host([&] { return make_ands_implicit(canonicalize_qual(as<Expr>(simplified), false)); });
+  return call_host(
+      [&] { return make_ands_implicit(canonicalize_qual(as<Expr>(simplified), false)); });
+}
+
+List* ConstantFolder::fold_predicate(Node* predicate) {
+  List* conjuncts = simplify_predicate(predicate);
   foreach_ptr(Node, conjunct, conjuncts) {
     const int index = foreach_current_index(conjunct);
     list_nth_cell(conjuncts, index)->ptr_value = fold_stable_parts(conjunct, false);

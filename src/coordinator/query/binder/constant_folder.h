@@ -24,6 +24,8 @@ class ConstantFolder {
   List* fold_targets(List* targets);
   // Returns the conjuncts of the folded `predicate`.
   List* fold_predicate(Node* predicate);
+  // The same, but stable expressions and parameters without a value remain.
+  List* simplify_predicate(Node* predicate);
 
   [[nodiscard]] List* get_invalidation_items() const { return global_.invalItems; }
 

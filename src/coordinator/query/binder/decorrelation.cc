@@ -40,6 +40,22 @@ bool may_reject_input(const Expression& expression) {
   });
 }
 
+// If `grouping` computes only one minimum or maximum, returns the key that sorts it first.
+std::optional<SortKey> get_extremum_key(const AggregateOperator& grouping) {
+  if (grouping.aggregates.size() != 1 || grouping.aggregates[0].filter) return std::nullopt;
+  const Aggregate& aggregate = grouping.aggregates[0];
+  const bool is_max = aggregate.function == AggregateFunction::kMax;
+  if (!is_max && aggregate.function != AggregateFunction::kMin) return std::nullopt;
+  return SortKey{*aggregate.argument, is_max};
+}
+
+// Returns a value of `type` that no other exceeds, or that exceeds no other; NULL if none is known.
+Value get_extreme_value(Type type, bool is_greatest) {
+  if (is_float(type.id)) return is_greatest ? double{NAN} : -double{INFINITY};
+  if (type.id == TypeId::kNumeric || get_physical_type(type.id) != PhysicalType::kInt64) return {};
+  return is_greatest ? INT64_MAX : INT64_MIN;
+}
+
 class Decorrelator {
  public:
   Decorrelator(QueryPlan& plan, PlanNode& outer, PlanNode& inner)
@@ -158,6 +174,15 @@ class Decorrelator {
   void attach_aggregate(PlanNode node) {
     auto& grouping = std::get<AggregateOperator>(node.operation);
     UnnestedPlan input = unnest(std::move(node.children[0]));
+    if (const std::optional<SortKey> order = get_extremum_key(grouping);
+        order && keep_nearest_match(input, {*order})) {
+      const NamedExpression result{grouping.aggregates[0].column_id,
+                                   make_column(plan_, order->column_id)};
+      outer_ = make_node(
+          JoinOperator{.kind = JoinKind::kLeft, .conditions = std::move(input.conditions)},
+          std::move(outer_), add_projection(std::move(input.node), {result}));
+      return;
+    }
     grouping.keys = extract_keys(input);
     std::vector<NamedExpression> counts;
     for (Aggregate& aggregate : grouping.aggregates) {
@@ -208,6 +233,9 @@ class Decorrelator {
       partition_keys = extract_keys(input);
       for (const ColumnId key : partition_keys) append_unique(window->partition_keys, key);
     } else if (auto* limit = get_operator<LimitOperator>(node)) {
+      if (limit->row_limit == 1 && limit->offset == 0 && keep_nearest_match(input, order)) {
+        return input;
+      }
       partition_keys = extract_keys(input);
       const Expression rank =
           add_ranking(plan_, input.node, WindowFunctionKind::kRowNumber, partition_keys, order);
@@ -221,6 +249,48 @@ class Decorrelator {
     input.node = make_node(std::move(node.operation), std::move(input.node));
     protect_partitions(plan_, input.node, partition_keys);
     return input;
+  }
+
+  // The as-of join. If the conditions are equalities and one bound on the first key of `order`,
+  // then a row is the first match of an outer row exactly if it meets the bound and its predecessor
+  // does not. Adds that condition, or returns false with no effect.
+  bool keep_nearest_match(UnnestedPlan& input, const std::vector<SortKey>& order) {
+    if (order.empty() || order[0].collation) return false;
+    const auto is_bound = [&](Expression& condition) { return !is_key_condition(condition); };
+    if (std::ranges::count_if(input.conditions, is_bound) != 1) return false;
+    const auto position = std::ranges::find_if(input.conditions, is_bound);
+    const Expression key = make_column(plan_, order[0].column_id);
+    if (position->kind != ExpressionKind::kCompare || !contains(position->arguments, key)) {
+      return false;
+    }
+    const bool is_key_first = position->arguments[0] == key;
+    const Expression limit = position->arguments[is_key_first];
+    const Comparison comparison =
+        is_key_first ? position->comparison : commute_comparison(position->comparison);
+    const bool is_descending = order[0].is_descending;
+    if (reads_inner(limit) || comparison < Comparison::kLess ||
+        is_descending != (comparison <= Comparison::kLessEqual)) {
+      return false;
+    }
+    input.conditions.erase(position);
+    input.node = add_filter(std::move(input.node), {make_not(make_is_null(key))});
+    const Expression predecessor = make_column(plan_, plan_.add_column(key.type));
+    WindowOperator window{.partition_keys = extract_keys(input), .order_keys = order};
+    window.functions = {{.column_id = predecessor.column_id,
+                         .kind = WindowFunctionKind::kLag,
+                         .arguments = {key.column_id}}};
+    input.node = make_node(window, std::move(input.node));
+    protect_partitions(plan_, input.node, window.partition_keys);
+    input.conditions.push_back(make_comparison(comparison, key, limit));
+    if (const Value extreme = get_extreme_value(key.type, is_descending); !is_null(extreme)) {
+      // This follows from the next condition, and lets the join search an index of intervals.
+      input.conditions.push_back(
+          make_comparison(is_descending ? Comparison::kGreaterEqual : Comparison::kLessEqual,
+                          make_coalesce(predecessor, make_constant(extreme, key.type)), limit));
+    }
+    input.conditions.push_back(make_coalesce(
+        make_not(make_comparison(comparison, predecessor, limit)), make_boolean(true)));
+    return true;
   }
 
   void pull_correlated(std::vector<Expression>& conjuncts, std::vector<Expression>& conditions) {
@@ -296,10 +366,10 @@ class Decorrelator {
   // Returns the columns by which `input` must be partitioned, so that the rows for one outer row
   // are exactly one partition. Afterwards its conditions read no other inner column.
   std::vector<ColumnId> extract_keys(UnnestedPlan& input) {
-    const auto is_key_condition = [&](Expression& condition) {
-      return !reads_inner(condition) || find_inner_operand(condition) != nullptr;
-    };
-    if (!std::ranges::all_of(input.conditions, is_key_condition)) join_domain(input);
+    if (!std::ranges::all_of(input.conditions,
+                             [&](Expression& condition) { return is_key_condition(condition); })) {
+      join_domain(input);
+    }
     std::vector<ColumnId> keys;
     std::vector<NamedExpression> projection;
     for (Expression& condition : input.conditions) {
@@ -310,6 +380,10 @@ class Decorrelator {
     }
     input.node = add_projection(std::move(input.node), std::move(projection));
     return keys;
+  }
+
+  bool is_key_condition(Expression& condition) const {
+    return !reads_inner(condition) || find_inner_operand(condition) != nullptr;
   }
 
   [[nodiscard]] bool reads_inner(const Expression& expression) const {
@@ -339,14 +413,12 @@ class Decorrelator {
   PlanNode make_domain(ColumnMap& domain_columns) {
     ColumnMap copied_columns;
     PlanNode copy = copy_rows(plan_, outer_, copied_columns);
-    AggregateOperator distinct;
+    std::vector<ColumnId> columns;
     for (const ColumnId column_id : correlated_columns_) {
-      const ColumnId value = domain_columns[column_id] = copied_columns.at(column_id);
-      distinct.keys.push_back(value);
-      append_unique(distinct.keys,
-                    project_expression(plan_, copy, get_identity_key(make_column(plan_, value))));
+      columns.push_back(domain_columns[column_id] = copied_columns.at(column_id));
     }
-    return make_node(std::move(distinct), std::move(copy));
+    remove_identical_rows(plan_, copy, columns, false);
+    return copy;
   }
 
   [[nodiscard]] std::vector<Expression> make_domain_conditions(

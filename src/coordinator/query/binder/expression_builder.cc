@@ -23,40 +23,7 @@ Expression make_zero(Type type) {
   });
 }
 
-template <typename... Arguments>
-Expression make_moved_operation(ExpressionKind kind, Type type, Arguments&... arguments) {
-  Expression operation = make_operation(kind, type, {});
-  (operation.arguments.push_back(std::move(arguments)), ...);
-  return operation;
-}
-
 }  // namespace
-
-Expression make_not(Expression argument) {
-  return make_moved_operation(ExpressionKind::kNot, kBoolType, argument);
-}
-
-Expression make_is_null(Expression argument) {
-  return make_moved_operation(ExpressionKind::kIsNull, kBoolType, argument);
-}
-
-Expression make_and(std::vector<Expression> conjuncts) {
-  if (conjuncts.empty()) return make_boolean(true);
-  if (conjuncts.size() == 1) return std::move(conjuncts[0]);
-  return make_operation(ExpressionKind::kAnd, kBoolType, std::move(conjuncts));
-}
-
-Expression make_coalesce(Expression first, Expression second) {
-  const Type type{first.type.id, -1, first.type.host_oid};
-  return make_moved_operation(ExpressionKind::kCoalesce, type, first, second);
-}
-
-Expression make_conditional(Expression condition, Expression result,
-                            std::optional<Expression> otherwise) {
-  const Type type{result.type.id, -1, result.type.host_oid};
-  if (!otherwise) otherwise = make_null(type);
-  return make_moved_operation(ExpressionKind::kCase, type, condition, result, *otherwise);
-}
 
 Expression make_relabel(Expression value, Type type) {
   if (value.kind == ExpressionKind::kConstant) return make_constant(std::move(value.value), type);

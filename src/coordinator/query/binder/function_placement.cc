@@ -39,10 +39,11 @@ constexpr Oid kDateTimeTypes[] = {DATEOID,        TIMEOID,      TIMETZOID,  TIME
 // Stable functions that read only forwarded settings, if all types involved are portable. Those
 // that parse dates are absent, because "now" and "today" read the start time of the transaction.
 constexpr std::string_view kPortableStablePrefixes[] = {
-    "timestamp",      "date_",          "extract_",      "interval_",    "to_date",
-    "to_timestamp",   "make_timestamp", "numeric_to_",   "int4_to_char", "int8_to_char",
-    "float4_to_char", "float8_to_char", "text_concat",   "text_format",  "to_json",
-    "json_build_",    "jsonb_build_",   "array_to_text", "cash_numeric", "numeric_cash"};
+    "timestamp",      "date_",          "extract_",     "interval_",     "to_date",
+    "to_timestamp",   "make_timestamp", "numeric_to_",  "int4_to_char",  "int8_to_char",
+    "float4_to_char", "float8_to_char", "text_concat",  "text_format",   "to_json",
+    "row_to_json",    "json_build_",    "jsonb_build_", "array_to_text", "cash_numeric",
+    "numeric_cash"};
 
 constexpr std::string_view kRandomValueFunctions[] = {
     "drandom", "drandom_normal", "int4random", "int8random", "numeric_random", "gen_random_uuid"};
@@ -104,6 +105,18 @@ bool is_portable_collation(Oid collation_oid) {
 }
 
 bool is_portable_node(Node* node) {
+  // An anonymous row needs no catalog, but its value has a meaning only in the process that built
+  // it.
+  if (IsA(node, RowExpr)) {
+    foreach_ptr(Node, field, as<RowExpr>(node)->args) {
+      if (!is_portable_collation(exprCollation(field))) return false;
+    }
+    return exprType(node) == RECORDOID;
+  }
+  if ((IsA(node, CaseExpr) || (IsA(node, Const) && as<Const>(node)->constisnull)) &&
+      exprType(node) == RECORDOID) {
+    return true;
+  }
   switch (nodeTag(node)) {
     case T_List:
     case T_CaseWhen:
@@ -224,6 +237,7 @@ bool is_collation_native(std::string_view symbol, Oid collation_oid) {
 }
 
 bool can_evaluate_on_nodes(Node* expression) {
+  if (exprType(expression) == RECORDOID && !is_set_function(expression)) return false;
   return GetDatabaseEncoding() == PG_UTF8 &&
          !has_descendant(expression, [](Node* node, Index) { return !is_portable_node(node); });
 }

@@ -14,6 +14,10 @@ extern "C" {
 namespace mpp {
 namespace {
 
+bool is_row_type(Oid type_oid) {
+  return call_host([&] { return type_is_rowtype(type_oid); });
+}
+
 Expression make_text(std::string text) { return make_constant(std::move(text), kTextType); }
 
 Expression encode_element(const Expression& position, Expression prefix, Expression bytes) {
@@ -60,7 +64,7 @@ Expression expand_array_aggregate(const HostAggregateCall& call, const Expressio
   const Oid array_oid = is_numeric ? TEXTARRAYOID : call.result_type.host_oid;
   const Oid element_oid = call_host([&] { return get_element_type(array_oid); });
   const auto [length, alignment] = get_element_layout(element_oid);
-  if (length < -1 || call_host([&] { return type_is_rowtype(element_oid); }) ||
+  if (length < -1 || is_row_type(element_oid) ||
       (is_numeric && call.result_type.host_oid != NUMERICARRAYOID)) {
     refuse_aggregate(call.function_oid);
   }
@@ -97,14 +101,18 @@ const JsonAggregate* find_json_aggregate(Oid function_oid) {
 }
 
 Expression format_json_member(const HostAggregateCall& call, const JsonAggregate& aggregate) {
-  if (call.function_oid == F_JSON_AGG && linitial_oid(call.argument_types) == JSONOID) {
+  const Oid value_oid = is_row_type(llast_oid(call.argument_types))
+                            ? call.result_type.host_oid
+                            : llast_oid(call.argument_types);
+  if (call.function_oid == F_JSON_AGG && value_oid == JSONOID) {
     return make_coalesce(get_equality_key(call.arguments[0]), make_text("null"));
   }
   List* parameters = NIL;
   foreach_oid(type_oid, call.argument_types) {
-    if (call_host([&] { return type_is_rowtype(type_oid); })) refuse_aggregate(call.function_oid);
-    Node* parameter =
-        make_argument_parameter(foreach_current_index(type_oid), type_oid, InvalidOid);
+    const int index = foreach_current_index(type_oid);
+    const bool is_value = index + 1 == list_length(call.argument_types);
+    if (!is_value && is_row_type(type_oid)) refuse_aggregate(call.function_oid);
+    Node* parameter = make_argument_parameter(index, is_value ? value_oid : type_oid, InvalidOid);
     parameters = call_host([&] { return lappend(parameters, parameter); });
   }
   FuncExpr* builder = call_host([&] {
@@ -119,7 +127,8 @@ Expression expand_json_aggregate(const HostAggregateCall& call, const JsonAggreg
                                  const Expression& position, PrimitiveBuilder& primitives) {
   Expression delimiter = make_text(", ");
   if (call.function_oid == F_JSON_AGG &&
-      call_host([&] { return type_is_array_domain(linitial_oid(call.argument_types)); })) {
+      (is_row_type(linitial_oid(call.argument_types)) ||
+       call_host([&] { return type_is_array_domain(linitial_oid(call.argument_types)); }))) {
     delimiter = make_conditional(make_is_null(call.arguments[0]), delimiter, make_text(", \n "));
   }
   Expression list = primitives.add_primitive(
@@ -138,6 +147,19 @@ Expression expand_json_aggregate(const HostAggregateCall& call, const JsonAggreg
 bool is_list_aggregate(Oid function_oid) {
   return function_oid == F_ARRAY_AGG_ANYNONARRAY || function_oid == F_STRING_AGG_TEXT_TEXT ||
          function_oid == F_STRING_AGG_BYTEA_BYTEA || find_json_aggregate(function_oid) != nullptr;
+}
+
+void convert_row_to_json(const HostAggregateCall& call, List* arguments) {
+  if (find_json_aggregate(call.function_oid) == nullptr ||
+      !is_row_type(exprType(as_node(llast(arguments))))) {
+    return;
+  }
+  const Oid type_oid = call.result_type.host_oid;
+  llast(arguments) = call_host([&] {
+    return makeFuncExpr(type_oid == JSONOID ? F_TO_JSON : F_TO_JSONB, type_oid,
+                        lappend(NIL, llast(arguments)), InvalidOid, InvalidOid,
+                        COERCE_EXPLICIT_CALL);
+  });
 }
 
 bool has_implied_order(PlanNode& node) {

@@ -9,6 +9,9 @@ namespace mpp {
 
 bool is_list_aggregate(Oid function_oid);
 
+// If `call` is a JSON aggregate of rows, replaces the last of its `arguments` by that row as JSON.
+void convert_row_to_json(const HostAggregateCall& call, List* arguments);
+
 // Returns whether SQL users rely on the order of the rows of `node`, which the engine does not
 // preserve: it has a sorted subquery, a window, constant rows, a function, or stored rows.
 bool has_implied_order(PlanNode& node);

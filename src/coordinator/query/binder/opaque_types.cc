@@ -15,8 +15,9 @@ extern "C" {
 namespace mpp {
 namespace {
 
-constexpr Oid kBinaryEqualityTypes[] = {BYTEAOID, CHAROID,     OIDOID,   MACADDROID,
-                                        MONEYOID, MACADDR8OID, PG_LSNOID};
+constexpr Oid kBinaryEqualityTypes[] = {BYTEAOID, CHAROID,     OIDOID,    MACADDROID,
+                                        MONEYOID, MACADDR8OID, PG_LSNOID, REGCLASSOID,
+                                        INETOID,  CIDROID,     BITOID,    VARBITOID};
 constexpr Oid kBinaryEqualityElementTypes[] = {BOOLOID, INT2OID,      INT4OID,        INT8OID,
                                                TEXTOID, VARCHAROID,   BYTEAOID,       DATEOID,
                                                TIMEOID, TIMESTAMPOID, TIMESTAMPTZOID, UUIDOID};

@@ -4,13 +4,6 @@
 #include "planner/value_identity.h"
 
 namespace mpp {
-namespace {
-
-void rename_column(ColumnId& column_id, const ColumnMap& columns) {
-  if (const auto entry = columns.find(column_id); entry != columns.end()) column_id = entry->second;
-}
-
-}  // namespace
 
 void check_plan_size(const QueryPlan& plan) {
   if (plan.column_types.size() > kMaxPlanColumnCount) {
@@ -58,23 +51,6 @@ bool is_self_contained(PlanNode& node) {
   return result;
 }
 
-void rename_columns(PlanNode& node, const ColumnMap& columns) {
-  const auto rename = [&](ColumnId& column_id) { rename_column(column_id, columns); };
-  visit_plan(node, [&](PlanNode& part) {
-    visit_column_definitions(part.operation, rename);
-    visit_column_references(part.operation, rename);
-    if (auto* grouping = get_operator<AggregateOperator>(part)) {
-      for (std::vector<ColumnId>& set : grouping->grouping_sets) std::ranges::for_each(set, rename);
-    }
-  });
-}
-
-void rename_columns(Expression& expression, const ColumnMap& columns) {
-  visit_expression(expression, [&](Expression& part) {
-    if (part.kind == ExpressionKind::kColumn) rename_column(part.column_id, columns);
-  });
-}
-
 ColumnId project_expression(QueryPlan& plan, PlanNode& node, Expression expression) {
   std::vector<NamedExpression> projection;
   const ColumnId column_id = define_column(plan, std::move(expression), projection);
@@ -85,10 +61,8 @@ ColumnId project_expression(QueryPlan& plan, PlanNode& node, Expression expressi
 ColumnId add_unique_aggregate(QueryPlan& plan, AggregateOperator& grouping, Aggregate aggregate,
                               Type type) {
   for (const Aggregate& other : grouping.aggregates) {
-    if (std::tie(other.function, other.argument, other.filter, other.is_distinct) ==
-        std::tie(aggregate.function, aggregate.argument, aggregate.filter, aggregate.is_distinct)) {
-      return other.column_id;
-    }
+    aggregate.column_id = other.column_id;
+    if (aggregate == other) return other.column_id;
   }
   aggregate.column_id = plan.add_column(type);
   grouping.aggregates.push_back(aggregate);
@@ -126,6 +100,18 @@ void protect_partitions(const QueryPlan& plan, PlanNode& node, std::span<const C
           keys, [&](ColumnId key) { return has_distinguishable_equals(plan.column_types[key]); })) {
     add_barrier(node);
   }
+}
+
+void remove_identical_rows(QueryPlan& plan, PlanNode& node, std::span<const ColumnId> columns,
+                           bool is_partial) {
+  AggregateOperator distinct{.is_partial = is_partial};
+  std::vector<NamedExpression> keys;
+  for (const ColumnId column_id : columns) {
+    append_unique(distinct.keys, column_id);
+    append_unique(distinct.keys,
+                  define_column(plan, get_identity_key(make_column(plan, column_id)), keys));
+  }
+  node = make_node(std::move(distinct), add_projection(std::move(node), std::move(keys)));
 }
 
 }  // namespace mpp

@@ -9,8 +9,6 @@
 
 namespace mpp {
 
-using ColumnMap = absl::flat_hash_map<ColumnId, ColumnId>;
-
 // Bounds the time and memory of a query whose CTEs or correlated subqueries multiply its plan.
 inline constexpr size_t kMaxPlanColumnCount = 100'000;
 
@@ -26,10 +24,6 @@ ColumnSet collect_defined_columns(PlanNode& node);
 bool reads_any(PlanNode& node, const ColumnSet& columns);
 // Returns whether `node` reads no column of an enclosing query.
 bool is_self_contained(PlanNode& node);
-
-// Replaces the definitions of the mapped columns and the references to them.
-void rename_columns(PlanNode& node, const ColumnMap& columns);
-void rename_columns(Expression& expression, const ColumnMap& columns);
 
 // Returns the column that holds `expression`, after adding a projection to `node` if needed.
 ColumnId project_expression(QueryPlan& plan, PlanNode& node, Expression expression);
@@ -50,5 +44,9 @@ void add_barrier(PlanNode& node);
 // For a `node` that partitions its rows by `keys` where the host's plan does not. Keeps out the
 // filters that could remove only part of a partition, because they distinguish equal keys.
 void protect_partitions(const QueryPlan& plan, PlanNode& node, std::span<const ColumnId> keys);
+
+// Groups the rows of `node` that are identical in `columns`. See AggregateOperator::is_partial.
+void remove_identical_rows(QueryPlan& plan, PlanNode& node, std::span<const ColumnId> columns,
+                           bool is_partial);
 
 }  // namespace mpp

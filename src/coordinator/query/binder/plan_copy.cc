@@ -81,13 +81,7 @@ bool is_repeatable(const QueryPlan& plan, PlanNode& node) {
 }
 
 void share_rows(QueryPlan& plan, PlanNode& node) {
-  ColumnSet available_columns = get_available_columns(node);
-  if (const auto* grouping = get_operator<AggregateOperator>(node);
-      grouping != nullptr && !grouping->grouping_sets.empty()) {
-    for (const ColumnId key : grouping->keys) available_columns.erase(key);
-  }
-  std::vector<ColumnId> columns(available_columns.begin(), available_columns.end());
-  std::ranges::sort(columns);
+  std::vector<ColumnId> columns = list_available_columns(node);
   const std::vector<SortKey> order = get_output_order(node);
   const SharedScanOperator scan{static_cast<uint32_t>(plan.shared_plans.size()), columns, columns};
   node.output_columns = std::move(columns);

@@ -14,12 +14,14 @@
 #include "coordinator/write/transaction_writes.h"
 #include "host/host_objects.h"
 #include "host/subtransaction.h"
+#include "planner/exchange_limits.h"
 #include "planner/plan_tree.h"
 #include "planner/speculation.h"
 
 extern "C" {
 #include "access/sysattr.h"
 #include "executor/executor.h"
+#include "optimizer/optimizer.h"
 #include "utils/memutils.h"
 }
 
@@ -106,9 +108,21 @@ void EngineScan::prepare_plan() {
   const MemoryContextScope scope(memory_);
   bound_ = bind_plan();
   add_locator_filter();
-  optimize_bound_query(bound_, state_->ss.ps.state->es_snapshot);
-  has_speculative_errors_ = has_speculative_errors(bound_.plan);
-  if (destination_ && !destination_->redirect_plan(bound_.plan)) destination_.reset();
+  if (unused_destination_) destination_ = std::move(unused_destination_);
+  options_.is_result_stored = destination_ != nullptr;
+  // A second run would repeat the side effects of a host source.
+  options_.can_restart =
+      query_fields_ != NIL &&
+      (bound_.host_source_indexes.empty() || !call_host([&] {
+         return contain_volatile_functions(get_field<Node>(query_fields_, kQueryField));
+       }));
+  optimize_bound_query(bound_, state_->ss.ps.state->es_snapshot, options_);
+  has_row_limits_ = has_row_limits(bound_.plan);
+  // The filters of a plain table scan run in the host's order.
+  has_speculative_errors_ = query_fields_ != NIL && has_speculative_errors(bound_.plan);
+  if (destination_ && !destination_->redirect_plan(bound_.plan)) {
+    unused_destination_ = std::move(destination_);
+  }
   plan_ = std::make_shared<const QueryPlan>(std::move(bound_.plan));
   optimization_milliseconds_ +=
       std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start_time)
@@ -131,19 +145,31 @@ void EngineScan::finish_host_statements() {
 }
 
 void EngineScan::start_query() {
+  while (true) {
+    try {
+      return start_attempt();
+    } catch (const Error& error) {
+      const std::string& code = error.get_info().sqlstate;
+      const bool is_broadcast = code == sqlstate::kBroadcastLimitExceeded;
+      bool& is_avoided = is_broadcast ? options_.avoids_broadcasts : options_.avoids_gathers;
+      if ((!is_broadcast && code != sqlstate::kGatherLimitExceeded) ||
+          dynamic_cast<const HostError*>(&error) != nullptr || std::exchange(is_avoided, true)) {
+        throw;
+      }
+    }
+    held_batches_.clear();
+    plan_.reset();
+  }
+}
+
+void EngineScan::start_attempt() {
   prepare_plan();
   start_host_statements();
-  // The filters of a plain table scan run in the host's order.
-  if (query_fields_ == NIL || !has_speculative_errors_) return start_engine_query();
+  if (!has_speculative_errors_) return start_engine_query();
   // The writes of an enclosing statement must not be rolled back.
   get_write_buffers().flush_all();
   try {
-    run_in_subtransaction([&] {
-      absl::Cleanup cancel_query = [&] { query_.reset(); };
-      start_engine_query();
-      if (query_) hold_back_batches();
-      std::move(cancel_query).Cancel();
-    });
+    run_in_subtransaction([&] { start_engine_query(); });
   } catch (const Error& error) {
     if (!is_evaluation_error(error)) throw;
     repeat_in_host(error);
@@ -151,11 +177,13 @@ void EngineScan::start_query() {
 }
 
 void EngineScan::hold_back_batches() {
+  absl::Cleanup cancel_query = [&] { query_.reset(); };
   Batch batch;
   for (size_t byte_count = 0; byte_count < kMaxHeldBytes && query_->fetch_batch(batch);) {
     byte_count += batch.get_byte_count() + batch.row_count;
     held_batches_.push_back(std::exchange(batch, {}));
   }
+  std::move(cancel_query).Cancel();
 }
 
 void EngineScan::repeat_in_host(const Error& error) {
@@ -194,6 +222,7 @@ void EngineScan::start_engine_query() {
   }
   query_ = DistributedQuery::start(plan_, state_->ss.ps.state->es_snapshot, std::move(sources),
                                    state_->ss.ps.instrument != nullptr);
+  if (has_speculative_errors_ || has_row_limits_) hold_back_batches();
 }
 
 void EngineScan::stop_query() {

@@ -9,6 +9,7 @@
 #include "coordinator/query/distributed_query.h"
 #include "coordinator/query/executor/host_statement.h"
 #include "host/datum_conversion.h"
+#include "planner/optimizer_input.h"
 
 namespace mpp {
 
@@ -33,7 +34,8 @@ class RowDestination {
 //
 // The engine's errors are not final if has_speculative_errors() holds for the plan. The scan then
 // holds back its rows, and after an evaluation error it repeats the query with the host's executor,
-// which either returns the rows or raises the error itself.
+// which either returns the rows or raises the error itself. If an exchange exceeds its row limit,
+// the scan optimizes the query again.
 class EngineScan {
  public:
   explicit EngineScan(CustomScanState* state);
@@ -73,6 +75,7 @@ class EngineScan {
   void start_host_statements();
   void finish_host_statements();
   void start_query();
+  void start_attempt();
   void start_engine_query();
   void hold_back_batches();
   void repeat_in_host(const Error& error);
@@ -97,9 +100,12 @@ class EngineScan {
   // Its plan is moved to `plan_`.
   BoundQuery bound_;
   std::shared_ptr<const QueryPlan> plan_;
+  OptimizerOptions options_;
   bool has_speculative_errors_ = false;
-  // Reset if it does not redirect the plan.
+  bool has_row_limits_ = false;
+  // It moves to `unused_destination_` if it does not redirect the plan.
   std::unique_ptr<RowDestination> destination_;
+  std::unique_ptr<RowDestination> unused_destination_;
   double optimization_milliseconds_ = 0;
   std::vector<std::unique_ptr<HostStatement>> host_statements_;
   std::unique_ptr<DistributedQuery> query_;

@@ -24,8 +24,8 @@ constexpr size_t kMaxColumnNameLength = 200;
 constexpr size_t kMaxListedValueCount = 20;
 
 constexpr const char* kComparisonNames[] = {"=", "<>", "<", "<=", ">", ">="};
-constexpr const char* kAggregateNames[] = {"count", "count",     "sum", "min",
-                                           "max",   "any_value", "list"};
+constexpr const char* kAggregateNames[] = {"count",     "count",   "sum",        "min", "max",
+                                           "any_value", "moments", "key_sample", "list"};
 constexpr const char* kJoinNames[] = {
     "Join",      "Left Join",       "Right Join",      "Full Join",   "Semi Join",
     "Anti Join", "Right Semi Join", "Right Anti Join", "Single Join", "Mark Join"};
@@ -247,10 +247,14 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
       absl::Overload{
           [&](const ScanOperator& scan) -> Description {
             const BoundTable& table = bound_.tables[scan.table_index];
+            const size_t count = scan.partition_storage_ids.size();
             return {"Scan",
-                    call_host([&] { return get_rel_name(table.relation_oid); }),
+                    call_host([&] {
+                      return get_rel_name(count > 0 ? table.named_oid : table.relation_oid);
+                    }),
                     table.alias,
-                    {{"Filter", format_conjunction(scan.filters)}}};
+                    {{"Partitions", count > 0 ? std::to_string(count) : ""},
+                     {"Filter", format_conjunction(scan.filters)}}};
           },
           [&](const CopyScanOperator&) -> Description { return {"Copy Scan"}; },
           [&](const ClaimOperator&) -> Description { return {"Claim Rows"}; },
@@ -312,6 +316,10 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
           [&](const ExchangeOperator& exchange) -> Description {
             return {.name = get_name(kExchangeNames, exchange.kind),
                     .details = {{"Hash Key", format_columns(exchange.keys)},
+                                {exchange.are_frequent_rows_copied ? "Copied Keys" : "Spread Keys",
+                                 exchange.frequent_key_hashes.empty()
+                                     ? ""
+                                     : std::to_string(exchange.frequent_key_hashes.size())},
                                 {"Merge Key", format_sort_keys(exchange.merge_keys)}}};
           }},
       node.operation);

@@ -1,5 +1,6 @@
 #include "coordinator/query/planning/query_splitter.h"
 
+#include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/planning/scan_reduction.h"
 
@@ -142,6 +143,22 @@ List* remove_unsupported_conjuncts(Query* lower, Node** predicate, SplitResult& 
   return unsupported;
 }
 
+// Returns whether the result of `upper` is the same without the duplicates among its input rows.
+bool ignores_duplicates(Query* upper) {
+  constexpr std::string_view kIdempotentAggregates[] = {"min",     "max",    "bool_and", "bool_or",
+                                                        "bit_and", "bit_or", "every"};
+  const bool merges_rows =
+      is_aggregated(*upper) ||
+      (upper->distinctClause != NIL && !upper->hasDistinctOn && !upper->hasWindowFuncs);
+  return merges_rows && !contain_volatile_functions(as_node(upper)) && !call_cpp([&] {
+           return has_descendant(upper, [&](Node* node, Index) {
+             const auto* aggregate = as<Aggref>(node);
+             return IsA(node, Aggref) && aggregate->aggdistinct == NIL &&
+                    !contains(kIdempotentAggregates, get_builtin_name(aggregate->aggfnoid));
+           });
+         });
+}
+
 bool try_split(Query* query, SplitPoint point, SplitResult& result) {
   if (is_degenerate_grouping(*query) || (query->hasRecursive && can_stop_early(*query))) {
     return false;
@@ -193,6 +210,7 @@ bool try_split(Query* query, SplitPoint point, SplitResult& result) {
              as<RangeTblEntry>(node)->ctelevelsup + 1 == depth;
     });
   });
+  if (point == SplitPoint::kJoin && ignores_duplicates(upper)) allow_deduplication(*lower);
   DistributedSubplan* subplan = uses_cte ? nullptr : try_distribute(lower, &result.fallback_reason);
   if (subplan == nullptr) return false;
   result.subplans = lappend(result.subplans, subplan);

@@ -17,6 +17,7 @@ extern "C" {
 #include "optimizer/planner.h"
 #include "optimizer/restrictinfo.h"
 #include "parser/parsetree.h"
+#include "utils/fmgroids.h"
 }
 
 namespace mpp {
@@ -155,6 +156,12 @@ bool is_plain_table_scan(const RelOptInfo& relation, const RangeTblEntry& entry)
 
 void set_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* entry,
                      const char* fallback_reason) {
+  if (entry->tablesample != nullptr && entry->tablesample->tsmhandler == F_SYSTEM &&
+      call_cpp([&] { return is_distributed_table(OpenRelation(entry->relid).get()); })) {
+    // A distributed table has no blocks, so each row is sampled by itself.
+    entry->tablesample = copy_node(entry->tablesample);
+    entry->tablesample->tsmhandler = F_BERNOULLI;
+  }
   List* subplan_fields = get_placeholder_fields(*entry);
   if (IS_DUMMY_REL(relation) ||
       (subplan_fields == NIL && !is_plain_table_scan(*relation, *entry))) {

@@ -1,0 +1,18 @@
+#pragma once
+
+// Scans with ScanOperator::partition_storage_ids.
+
+#include "execution/query_execution.h"
+
+namespace mpp {
+
+// Returns the storages that must be captured for `scan`.
+inline std::span<const StorageId> list_storage_ids(const ScanOperator& scan) {
+  if (scan.partition_storage_ids.empty()) return {&scan.storage_id, 1};
+  return scan.partition_storage_ids;
+}
+
+// Adds the union of the partitions of each such scan to `tables`, if they were captured.
+void add_partitioned_tables(const QueryPlan& plan, decltype(QueryEnvironment::tables)& tables);
+
+}  // namespace mpp

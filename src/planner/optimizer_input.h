@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "execution/plan.h"
+
+namespace mpp {
+
+enum class Placement : uint8_t { kHash, kRoundRobin, kReplicated };
+
+// The host's pg_statistic entry of a column.
+struct ColumnStatistics {
+  double null_fraction = 0;
+  // 0 if unknown.
+  double distinct_count = 0;
+  double average_byte_count = 8;
+  // Of the most common value, or 0 if unknown.
+  double max_frequency = 0;
+};
+
+// The input of one ScanOperator, indexed by its table_index. A table that a query reads twice has
+// two entries.
+struct TableInfo {
+  Placement placement = Placement::kRoundRobin;
+  // kHash: hash_keys() of these columns selects a row's shard.
+  std::vector<ColumnNumber> distribution_columns;
+  // Enforced keys whose columns are all NOT NULL.
+  std::vector<std::vector<ColumnNumber>> unique_keys;
+  double row_count = 0;
+  std::map<ColumnNumber, ColumnStatistics> column_statistics;
+};
+
+// Estimates from the host's statistics.
+class SelectivityEstimator {
+ public:
+  virtual ~SelectivityEstimator() = default;
+  // Returns the fraction of the table's rows with `column` `comparison` `value`, or a negative
+  // number if that is unknown. `value` is not NULL, and its type is comparable with the column's.
+  virtual double estimate_comparison(uint32_t table_index, ColumnNumber column,
+                                     Comparison comparison, const Expression& value) = 0;
+  // Returns the values of `column`, including NULL, that at least `min_fraction` of the rows have.
+  virtual std::vector<Value> list_frequent_values(uint32_t table_index, ColumnNumber column,
+                                                  double min_fraction) = 0;
+};
+
+struct OptimizerOptions {
+  // The caller starts again if an exchange exceeds its row limit; see exchange_limits.h.
+  bool can_restart = false;
+  // Set after that has happened. Estimates then no longer justify a gather or a consolidation, or
+  // the broadcast of rows that the size of a table does not bound.
+  bool avoids_gathers = false;
+  bool avoids_broadcasts = false;
+  // The result is written to a distributed table, which keeps no order.
+  bool is_result_stored = false;
+};
+
+struct OptimizerInput {
+  OptimizerOptions options;
+  std::vector<TableInfo> tables;
+  uint32_t node_count = 1;
+  // The transaction has written replicated tables, so only their leader can read them.
+  bool is_replicated_shard_written = false;
+  // Other queries that use the data nodes now.
+  uint32_t running_query_count = 0;
+  // Unless 0, replaces the cost-based number of nodes for each slice that need not run on all.
+  uint32_t consolidated_node_count = 0;
+  SelectivityEstimator* estimator = nullptr;
+};
+
+}  // namespace mpp
