@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "common/fault_point.h"
-#include "common/serialization.h"
+#include "engine/plan_codec.h"
 #include "engine/protocol.h"
 #include "execution/join/join_table_cache.h"
 #include "execution/runtime/executor_pool.h"
@@ -14,6 +14,7 @@
 #include "execution/runtime/query_runtime.h"
 #include "execution/scan/partitioned_tables.h"
 #include "execution/scan/segment_loader.h"
+#include "network/send_delay.h"
 #include "storage/io/segment_cache.h"
 
 namespace mpp {
@@ -183,6 +184,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
     }
     if (state_ != State::kRunning) return false;
     lock.unlock();
+    const SendDelay::SessionScope delay_scope(request_.shares_packets);
     const bool is_ready = runtime_->run_tasks(deadline);
     manager_.resize_segment_cache();
     return is_ready;
@@ -242,7 +244,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
 
   void decode_plan_and_capture() {
     hit_fault_point("query_start");
-    plan_ = std::make_shared<QueryPlan>(deserialize<QueryPlan>(std::exchange(request_.plan, {})));
+    plan_ = std::make_shared<QueryPlan>(decode_plan(std::exchange(request_.plan, {})));
     validate_plan(*plan_, manager_.data_nodes_.size());
     QueryDependencies dependencies{.is_peer = std::vector<bool>(manager_.data_nodes_.size())};
     for (const SharedPlan& shared : plan_->shared_plans) {

@@ -10,7 +10,7 @@
 #include <deque>
 #include <set>
 
-#include "common/serialization.h"
+#include "engine/plan_codec.h"
 #include "engine/protocol.h"
 #include "execution/runtime/test_plans.h"
 
@@ -110,7 +110,7 @@ class QueryManagerTest : public testing::Test {
     const QueryId id{kSessionId, ++last_sequence_};
     for (const NodeIndex index : all_nodes_) {
       session_mesh_.send(encode_control_message(
-          {index}, {.body = StartQuery{.query_id = id, .plan = serialize(*plan)}}));
+          {index}, {.body = StartQuery{.query_id = id, .plan = encode_plan(*plan)}}));
     }
     return {id, RootExecution::create(plan, {.query_id = id,
                                              .streams = session_streams_.get(),
@@ -438,7 +438,7 @@ TEST_F(QueryManagerTest, ReportsRowsThatWereLostAfterTheSenderFinished) {
 
 TEST_F(QueryManagerTest, ReportsMalformedPlans) {
   start_cluster(1);
-  const std::string plan = serialize(*builder_.finish(make_gather(make_scan(99))));
+  const std::string plan = encode_plan(*builder_.finish(make_gather(make_scan(99))));
   for (const std::string& bytes : {plan, plan.substr(0, plan.size() / 2), std::string()}) {
     const Query query{{kSessionId, ++last_sequence_}};
     managers_[0]->start_query({.query_id = query.id, .plan = bytes});

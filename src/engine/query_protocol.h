@@ -16,13 +16,15 @@ namespace mpp {
 struct StartQuery {
   QueryId query_id;
   TransactionContext transaction;
-  // serialize(QueryPlan).
+  // See encode_plan().
   std::string plan;
   SessionSettings settings;
   // Requests OperatorStatistics.
   bool is_analyzed = false;
   // Of the session; identifies the query in QueryProgress.
   int32_t pid = 0;
+  // The rows for the session, and QueryFinished, may wait for those of other queries.
+  bool shares_packets = false;
 };
 
 // Session or dispatcher to data node. Stops the query, which still sends its QueryFinished.

@@ -150,9 +150,9 @@ void Connection::send(const FrameHeader& header, std::string payload) {
     send_activity_.has_sent_frame = true;
     send_activity_.has_carried_message |= header.kind != FrameKind::kHeartbeat;
     if (is_write_blocked_) return;
-    const bool has_rows_for_data_node =
-        header.kind == FrameKind::kStreamData && header.session_id == 0;
-    if (has_rows_for_data_node && unflushed_byte_count_ < kMaxDelayedBytes &&
+    const bool is_delayable = header.session_id == 0 ? header.kind == FrameKind::kStreamData
+                                                     : SendDelay::SessionScope::is_active();
+    if (is_delayable && unflushed_byte_count_ < kMaxDelayedBytes &&
         SendDelay::try_delay_flush(weak_from_this())) {
       return;
     }

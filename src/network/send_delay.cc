@@ -8,8 +8,15 @@ namespace mpp {
 namespace {
 
 thread_local SendDelay* thread_instance = nullptr;
+thread_local bool is_session_scope_active = false;
 
 }  // namespace
+
+SendDelay::SessionScope::SessionScope(bool is_enabled) { is_session_scope_active = is_enabled; }
+
+SendDelay::SessionScope::~SessionScope() { is_session_scope_active = false; }
+
+bool SendDelay::SessionScope::is_active() { return is_session_scope_active; }
 
 void SendDelay::attach_thread(SendDelay* delay) { thread_instance = delay; }
 

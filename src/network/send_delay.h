@@ -19,6 +19,17 @@ class SendDelay {
  public:
   using Clock = std::chrono::steady_clock;
 
+  // While an enabled instance exists, the calling thread's frames for sessions are delayed too.
+  class SessionScope {
+   public:
+    explicit SessionScope(bool is_enabled);
+    SessionScope(const SessionScope&) = delete;
+    SessionScope& operator=(const SessionScope&) = delete;
+    ~SessionScope();
+
+    [[nodiscard]] static bool is_active();
+  };
+
   // Applies `delay`, which may be null, to the frames that the calling thread sends from now on.
   static void attach_thread(SendDelay* delay);
   // Returns true if the calling thread's instance will flush `connection` later.

@@ -84,7 +84,7 @@ void DispatcherLink::disconnect() noexcept {
   ++disconnect_count_;
 }
 
-void DispatcherLink::queue_message(std::span<const NodeRoute> routes, Channel channel,
+void DispatcherLink::queue_message(std::span<const NodeRoute> routes, FrameKind kind,
                                    std::string_view payload) {
   if (!socket_.is_open() || routes.empty()) return;
   std::string& output = socket_.get_output();
@@ -92,7 +92,7 @@ void DispatcherLink::queue_message(std::span<const NodeRoute> routes, Channel ch
   try {
     append_frame(output, {.kind = FrameKind::kRoute, .session_id = session_id_},
                  serialize(std::vector(routes.begin(), routes.end())));
-    append_frame(output, {.kind = get_frame_kind(channel), .session_id = session_id_}, payload);
+    append_frame(output, {.kind = kind, .session_id = session_id_}, payload);
   } catch (...) {
     output.resize(previous_size);
     throw;

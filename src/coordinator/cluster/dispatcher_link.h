@@ -28,7 +28,7 @@ class DispatcherLink {
   NodeRoute get_route(NodeIndex node_index);
 
   // Does no I/O. Drops the message if there is no connection, since its routes are stale then.
-  void queue_message(std::span<const NodeRoute> routes, Channel channel, std::string_view payload);
+  void queue_message(std::span<const NodeRoute> routes, FrameKind kind, std::string_view payload);
   [[nodiscard]] size_t get_queued_bytes() const { return socket_.get_queued_bytes(); }
   // Writes all queued messages; interruptible.
   void flush();

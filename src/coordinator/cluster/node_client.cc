@@ -63,14 +63,16 @@ class Session : public Transport {
         std::holds_alternative<AppendBufferedRows>(control.body)) {
       count_written_bytes(payload.size());
     }
-    link.queue_message(dependency.routes, Channel::kControl, payload);
+    link.queue_message(dependency.routes, FrameKind::kControl, payload);
     if (link.get_queued_bytes() >= kFlushBytes) link.flush();
     return dependency;
   }
 
-  void queue_notification(std::span<const NodeRoute> routes, ControlBody notification) {
-    link.queue_message(routes, Channel::kControl,
-                       encode_control_message({}, {.body = std::move(notification)}).payload);
+  void queue_notification(std::span<const NodeRoute> routes, ControlBody notification,
+                          Urgency urgency) {
+    link.queue_message(
+        routes, urgency == Urgency::kDelayable ? FrameKind::kDelayableControl : FrameKind::kControl,
+        encode_control_message({}, {.body = std::move(notification)}).payload);
   }
 
   void count_written_bytes(size_t byte_count) {
@@ -85,7 +87,7 @@ class Session : public Transport {
   void send(Message message) override {
     const NodeIndex node_index = message.destination.node_index;
     const NodeRoute route{node_index, get_node_status(node_index).get_generation()};
-    link.queue_message({&route, 1}, message.channel, message.payload);
+    link.queue_message({&route, 1}, get_frame_kind(message.channel), message.payload);
     if (message.channel == Channel::kStreamCredit || link.get_queued_bytes() >= kFlushBytes) {
       link.try_flush();
     }
@@ -215,9 +217,11 @@ void count_written_bytes(size_t byte_count) { get_session().count_written_bytes(
 
 void send_queued_requests() { get_session().link.flush(); }
 
-void notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notification) {
+void notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notification,
+                  Urgency urgency) {
   Session& session = get_session();
-  session.queue_notification(session.make_dependency(node_indexes).routes, std::move(notification));
+  session.queue_notification(session.make_dependency(node_indexes).routes, std::move(notification),
+                             urgency);
   session.link.flush();
 }
 
@@ -229,14 +233,14 @@ void try_notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notif
       const uint32_t generation = get_node_status(index).get_generation();
       if (get_node_status(index).is_reachable(generation)) routes.push_back({index, generation});
     }
-    get_session().queue_notification(routes, std::move(notification));
+    get_session().queue_notification(routes, std::move(notification), Urgency::kImmediate);
     get_session().link.try_flush();
   } catch (const std::bad_alloc&) {
     // Equivalent to the loss of the message.
   }
 }
 
-QueryRegistration::QueryRegistration(std::vector<NodeIndex> node_indexes) {
+QueryRegistration::QueryRegistration(std::span<const NodeIndex> node_indexes) {
   Session& session = get_session();
   const Dependency dependency = session.make_dependency(node_indexes);
   query_id_ = {session.link.get_session_id(), session.next_sequence++};

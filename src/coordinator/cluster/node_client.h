@@ -46,8 +46,13 @@ void count_written_bytes(size_t byte_count);
 // Small requests are otherwise sent by the next wait.
 void send_queued_requests();
 
+// A delayable message may wait some tens of milliseconds to share packets with those of other
+// sessions.
+enum class Urgency : uint8_t { kImmediate, kDelayable };
+
 // Sends one notification to each of the nodes. Throws if one of them is down.
-void notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notification);
+void notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notification,
+                  Urgency urgency = Urgency::kImmediate);
 
 // As notify_nodes, but skips the nodes that are down, and neither throws nor waits for long. For
 // notifications whose loss the resolver repairs.
@@ -57,7 +62,7 @@ void try_notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notif
 // the nodes that have not finished and closes the query's streams; it does not throw or wait.
 class QueryRegistration {
  public:
-  explicit QueryRegistration(std::vector<NodeIndex> node_indexes);
+  explicit QueryRegistration(std::span<const NodeIndex> node_indexes);
   QueryRegistration(const QueryRegistration&) = delete;
   QueryRegistration& operator=(const QueryRegistration&) = delete;
   ~QueryRegistration();

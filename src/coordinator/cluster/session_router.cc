@@ -10,6 +10,7 @@
 #include "common/log.h"
 #include "common/serialization.h"
 #include "common/thread.h"
+#include "coordinator/cluster/admission.h"
 #include "coordinator/cluster/outcome_queue.h"
 #include "engine/protocol.h"
 
@@ -17,6 +18,12 @@ namespace mpp {
 namespace {
 
 using asio::local::stream_protocol;
+
+// Delayable messages leave together, in one packet per node, once there is one for this many
+// running queries. That bounds the share of the admitted queries that the delay keeps from the
+// nodes.
+constexpr size_t kRunningQueriesPerDelayedMessage = 8;
+constexpr std::chrono::milliseconds kMaxMessageDelay{60};
 
 void wake_session(Connection& connection) { connection.send({.kind = FrameKind::kHeartbeat}, {}); }
 
@@ -104,8 +111,41 @@ void SessionRouter::handle_frame(Session& session, const FrameHeader& header, st
     ByteReader(payload).read_into(session.routes);
     return;
   }
+  if (header.kind == FrameKind::kDelayableControl)
+    return delay_message({&session, session.routes, std::move(payload)});
+  send_earlier_messages(session);
+  forward_to_nodes(session, session.routes, get_channel(header.kind), std::move(payload));
+}
+
+void SessionRouter::delay_message(DelayedMessage message) {
+  delayed_messages_.push_back(std::move(message));
+  if (delayed_messages_.size() * kRunningQueriesPerDelayedMessage >=
+      estimate_running_query_count()) {
+    return send_delayed_messages();
+  }
+  if (delayed_messages_.size() > 1) return;
+  delay_timer_.expires_after(kMaxMessageDelay);
+  delay_timer_.async_wait([this](const asio::error_code& error) {
+    if (!error) send_delayed_messages();
+  });
+}
+
+void SessionRouter::send_delayed_messages() {
+  const SendBatch batch;
+  for (auto& [session, routes, payload] : std::exchange(delayed_messages_, {})) {
+    forward_to_nodes(*session, routes, Channel::kControl, std::move(payload));
+  }
+}
+
+void SessionRouter::send_earlier_messages(const Session& session) {
+  if (std::ranges::count(delayed_messages_, &session, &DelayedMessage::session) > 0)
+    send_delayed_messages();
+}
+
+void SessionRouter::forward_to_nodes(Session& session, std::span<const NodeRoute> routes,
+                                     Channel channel, std::string payload) {
   bool is_message_dropped = false;
-  for (const NodeRoute& route : session.routes) {
+  for (const NodeRoute& route : routes) {
     // Set first, so that the loss of the node either drops the message or wakes the session.
     session.has_used_node.at(route.node_index) = true;
     send_queued_outcomes_to_node(mesh_, route.node_index);
@@ -113,13 +153,14 @@ void SessionRouter::handle_frame(Session& session, const FrameHeader& header, st
         mesh_, route,
         {.source = {kCoordinatorIndex, session.id},
          .destination = {route.node_index},
-         .channel = get_channel(header.kind),
-         .payload = &route == &session.routes.back() ? std::exchange(payload, {}) : payload});
+         .channel = channel,
+         .payload = &route == &routes.back() ? std::exchange(payload, {}) : payload});
   }
   if (is_message_dropped) wake_session(*session.connection);
 }
 
 void SessionRouter::remove_session(std::list<Session>::iterator session) {
+  send_earlier_messages(*session);
   for (NodeIndex index = 0; index < node_count_; ++index) {
     if (!session->has_used_node[index]) continue;
     Message message = encode_control_message({index}, {.body = CancelQuery{{session->id, 0}}});

@@ -2,10 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <asio/local/stream_protocol.hpp>
+#include <asio/steady_timer.hpp>
 
 #include <list>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -48,9 +50,21 @@ class SessionRouter {
     std::vector<std::atomic<bool>> has_used_node;
   };
 
+  struct DelayedMessage {
+    Session* session = nullptr;
+    std::vector<NodeRoute> routes;
+    std::string payload;
+  };
+
   asio::awaitable<void> accept_sessions();
   void add_session(asio::local::stream_protocol::socket socket);
   void handle_frame(Session& session, const FrameHeader& header, std::string payload);
+  void forward_to_nodes(Session& session, std::span<const NodeRoute> routes, Channel channel,
+                        std::string payload);
+  void delay_message(DelayedMessage message);
+  void send_delayed_messages();
+  // Keeps the messages of one session in order.
+  void send_earlier_messages(const Session& session);
   void remove_session(std::list<Session>::iterator session);
 
   TcpMesh& mesh_;
@@ -58,6 +72,8 @@ class SessionRouter {
   const size_t max_session_count_;
   asio::io_context io_context_{1};
   asio::local::stream_protocol::acceptor acceptor_;
+  std::vector<DelayedMessage> delayed_messages_;
+  asio::steady_timer delay_timer_{io_context_};
   // Only the router's thread changes the two containers, with this mutex.
   std::mutex mutex_;
   std::list<Session> sessions_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "common/serialization.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/admission.h"
 #include "coordinator/cluster/node_client.h"
@@ -13,6 +12,7 @@
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/session_memory.h"
 #include "coordinator/query/source_recorder.h"
+#include "engine/plan_codec.h"
 #include "execution/operators/returned_rows.h"
 #include "execution/spill_file.h"
 #include "host/error_boundary.h"
@@ -31,6 +31,8 @@ namespace {
 // The server removes the files of this directory at startup, and base backups skip it.
 constexpr const char* kSpillDirectory = "base/pgsql_tmp";
 
+// With fewer running queries, the nodes have idle time, and a delay would only add latency.
+constexpr uint32_t kMinSharingQueryCount = 16;
 // Without spare replicas, only a refusal is repeated, and that comes within the first rows.
 constexpr size_t kMaxUnreplicatedHistoryBytes = size_t{1} << 20;
 
@@ -50,15 +52,21 @@ AdmissionRequest make_admission_request(const QueryPlan& plan) {
 class RunningQuery final : public DistributedQuery {
  public:
   RunningQuery(std::shared_ptr<const QueryPlan> plan, TransactionContext transaction,
-               std::vector<ExternalSource> external_sources, bool is_analyzed)
+               std::vector<ExternalSource> external_sources, bool is_analyzed, bool is_read_only)
       : is_analyzed_(is_analyzed) {
     grant_.emplace(make_admission_request(*plan));
     node_indexes_ = list_participants(*plan);
+    const bool shares_packets = is_read_only &&
+                                node_indexes_.size() >= get_packet_sharing_node_count() &&
+                                estimate_running_query_count() >= kMinSharingQueryCount;
+    const Urgency urgency = shares_packets ? Urgency::kDelayable : Urgency::kImmediate;
     registration_.emplace(node_indexes_);
     SessionSettings settings = capture_session_settings();
     if (!node_indexes_.empty()) {
-      notify_nodes(node_indexes_, StartQuery{registration_->get_query_id(), std::move(transaction),
-                                             serialize(*plan), settings, is_analyzed, MyProcPid});
+      notify_nodes(node_indexes_,
+                   StartQuery{registration_->get_query_id(), std::move(transaction),
+                              encode_plan(*plan), settings, is_analyzed, MyProcPid, shares_packets},
+                   urgency);
     }
     execution_ =
         RootExecution::create(std::move(plan), {.query_id = registration_->get_query_id(),
@@ -213,7 +221,8 @@ class RetryingQuery final : public DistributedQuery {
     held_rows_.reset();
     returned_rows_.start_matching();
     retry_.start_attempt();
-    attempt_.emplace(place_plan(), transaction_, sources_.create_readers(), is_analyzed_);
+    attempt_.emplace(place_plan(), transaction_, sources_.create_readers(), is_analyzed_,
+                     /*is_read_only=*/true);
   }
 
   bool fetch_from_any_attempt(Batch& batch) {
@@ -262,7 +271,8 @@ std::unique_ptr<DistributedQuery> DistributedQuery::start(
                                            std::move(external_sources), is_analyzed);
   }
   return std::make_unique<RunningQuery>(std::move(plan), std::move(transaction),
-                                        std::move(external_sources), is_analyzed);
+                                        std::move(external_sources), is_analyzed,
+                                        /*is_read_only=*/false);
 }
 
 std::unique_ptr<DistributedQuery> DistributedQuery::start_table_scan(

@@ -30,6 +30,7 @@ constexpr const char* kForwardedSettings[] = {"TimeZone",
 bool enable_query_pushdown = true;
 int session_memory_limit_kb;
 int consolidated_node_count;
+int packet_sharing_node_count;
 
 void invalidate_cached_plans(bool new_value, void* /*extra*/) {
   if (new_value != enable_query_pushdown) ResetPlanCache();
@@ -47,11 +48,18 @@ void define_query_settings() {
       "Memory for the joins, aggregates and sorts of a query on the coordinator.",
       "mpp.memory_limit applies if it is lower.", &session_memory_limit_kb, 64 << 10, 64, INT_MAX,
       PGC_USERSET, GUC_UNIT_KB, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable(
+      "mpp.packet_sharing_node_count",
+      "Data nodes from which concurrent queries share the coordinator's packets.",
+      "Their plans and results then wait briefly for those of other queries.",
+      &packet_sharing_node_count, 16, 1, INT_MAX, PGC_USERSET, 0, nullptr, nullptr, nullptr);
   DefineCustomIntVariable("mpp.consolidated_node_count",
                           "Data nodes that run a slice above a repartition.",
                           "0 lets the optimizer choose for each slice.", &consolidated_node_count,
                           0, 0, kMaxNodeCount, PGC_USERSET, GUC_EXPLAIN, nullptr, nullptr, nullptr);
 }
+
+uint32_t get_packet_sharing_node_count() { return packet_sharing_node_count; }
 
 uint32_t get_consolidated_node_count() { return consolidated_node_count; }
 

@@ -12,6 +12,8 @@ void define_query_settings();
 // mpp.enable_query_pushdown: whether joins, aggregates and sorts may run in the engine.
 bool is_query_pushdown_enabled();
 
+// mpp.packet_sharing_node_count.
+uint32_t get_packet_sharing_node_count();
 // mpp.consolidated_node_count: see OptimizerInput.
 uint32_t get_consolidated_node_count();
 
