@@ -22,6 +22,10 @@ constexpr int kMaxConnectionFailureCount = 6;
 // A refusal costs the nodes almost nothing. These last for 25 s, in which a node that has returned
 // can catch up with the replicated tables.
 constexpr int kMaxRefusalCount = 10;
+// A node that finds a damaged file reports it, and the next map omits that replica.
+constexpr int kMaxDamageCount = 3;
+constexpr std::chrono::seconds kMapChangeTimeout{10};
+constexpr int kMapPollMilliseconds = 20;
 constexpr int kMaxMoveCount = 2;
 // An attempt that is older moves only after a delay of this fraction of its excess age, so that a
 // short silence does not discard much work.
@@ -37,6 +41,16 @@ bool is_any_shard_down() {
       return get_node_status(replica.node_index).get_state() == NodeState::kUp;
     });
   });
+}
+
+// Returns false after kMapChangeTimeout.
+bool wait_for_newer_map(ReplicaId version) {
+  const Clock::time_point deadline = Clock::now() + kMapChangeTimeout;
+  while (get_shard_map()->version == version) {
+    if (Clock::now() > deadline) return false;
+    wait_for_latch_or_socket(0, PGINVALID_SOCKET, kMapPollMilliseconds);
+  }
+  return true;
 }
 
 void wait_before_retry(int retry_number) {
@@ -56,6 +70,7 @@ ReadRetry::ReadRetry()
 
 void ReadRetry::start_attempt() {
   seen_avoidance_count_ = get_read_routing().avoidance_count;
+  map_version_ = get_shard_map()->version;
   start_time_ = Clock::now();
 }
 
@@ -66,6 +81,11 @@ bool ReadRetry::should_retry(const Error& error) {
     if (++refusal_count_ > kMaxRefusalCount) return false;
     wait_before_retry(refusal_count_);
     return true;
+  }
+  if (const std::string& code = error.get_info().sqlstate;
+      code == sqlstate::kDataCorrupted || code == sqlstate::kIoError) {
+    return has_spare_replicas_ && ++damage_count_ <= kMaxDamageCount &&
+           wait_for_newer_map(map_version_);
   }
   const bool is_dispatcher_stalled =
       get_shared_state().stalled_heartbeat == get_shared_state().dispatcher_heartbeat;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/error.h"
-#include "common/types.h"
+#include "common/shard.h"
 
 namespace mpp {
 
@@ -30,9 +30,11 @@ class ReadRetry {
  private:
   int connection_failure_count_ = 0;
   int refusal_count_ = 0;
+  int damage_count_ = 0;
   int move_count_ = 0;
   // Determined at the start, because the map may lose a failed replica during the read.
   const bool has_spare_replicas_;
+  ReplicaId map_version_ = 0;
   uint64_t seen_avoidance_count_ = 0;
   std::chrono::steady_clock::time_point start_time_;
 };
