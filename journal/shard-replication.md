@@ -44,6 +44,26 @@ years, in each table and shard.
 are hashed. They load as one hidden replica, and one request with that part of the catalog turns it into
 two real ones, with the code that installs a copy. No segment is read.
 
+## One mutex, not one per shard
+
+A lock per shard was planned. Before building it, the store's mutex was measured with a preloaded
+wrapper of `pthread_mutex_lock`, on one node with 8 executor threads, 4 shards and 10 million rows. The
+machine had a load average of 60 to 80 on 32 cores, so preemption inflates all hold times.
+
+| Work | Wall time | Mutex held | Summed waits |
+|---|---|---|---|
+| `UPDATE` and `DELETE` of all rows; two runs | 2.4 s, 2.7 s | 1.40 s, 1.65 s | 11.3 s, 13.2 s |
+| The same, with claims decided outside the lock; one run | 1.9 s | 0.08 s | 0.6 s |
+| 32 clients with two-row transfers; two runs | 8 s | 1.8 s | 1.1 s, 1.3 s |
+
+The contention came from one loop, which decided each row of a bulk modification under the lock. Four
+locks could have divided that by four at most. The loop now runs unlocked on the assumption that nothing
+conflicts, and set operations under the lock test it. That divided the hold time by 18.
+
+Shard locks would not help the transfers, whose requests mostly run on the one network thread. They
+would also cost two simple rules: a vote is one atomic change of the records across all shards, and a
+replica is checked and used under one hold of one lock. So the store keeps its single mutex.
+
 ## The simulation
 
 The simulation now runs the real shard controller, write sets, copies, splits and adoption on three
