@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+
 from harness.shards import list_segment_files, wait_for_balance, wait_for_removal
 from harness.waiting import wait_until
 
