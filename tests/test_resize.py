@@ -4,7 +4,8 @@ import subprocess
 
 import pytest
 
-from harness import run_mppctl, wait_until
+from harness import wait_until
+from harness.hosts import Hosts
 from harness.paths import BIN_DIRECTORY
 from harness.shards import list_copy_counts, list_segment_files, list_shards
 from harness.transfers import TransferWorkload
@@ -107,12 +108,32 @@ def test_impossible_targets_are_refused_before_anything_moves(start_cluster):
     assert cluster.nodes[-1].get_pid() is None
 
 
-def test_promoted_standby_knows_the_added_nodes(start_cluster):
-    cluster = start_cluster(1, max_node_count=2)
-    standby = cluster.add_standby()
-    cluster.execute(TABLES)
-    rows = cluster.execute(REPORT)
-    cluster.resize(2)
-    cluster.coordinator.kill()
-    run_mppctl("promote", "--dir", cluster.directory)
-    assert cluster.execute(REPORT, standby) == rows
+def test_hosts_are_added_drained_and_removed(tmp_path):
+    with Hosts(tmp_path / "hosts", has_mirrors=True) as hosts:
+        hosts.start()
+        hosts.execute(TABLES)
+        rows = hosts.execute(REPORT)
+        hosts.set_data_nodes(4)
+        refusal = hosts.run("resize", hosts.coordinator, "--timeout=1", check=False)
+        assert "is down" in refusal.stderr
+        for node in hosts.data_nodes[2:]:
+            hosts.run("start", node)
+        hosts.run("resize", hosts.coordinator)
+        assert list_copy_counts(hosts) == [2] * 16
+
+        # The standby was started with a list of two data nodes.
+        hosts.coordinator.kill()
+        hosts.promote()
+        assert hosts.execute(REPORT) == rows
+        hosts.run("attach-standby", hosts.standby)
+        hosts.start()
+
+        lost, removed = hosts.data_nodes[0], hosts.data_nodes[3]
+        lost.kill()
+        hosts.set_data_nodes(3, drained_index=0)
+        hosts.run("resize", hosts.coordinator)
+        assert not list_segment_files(removed)
+        hosts.run("stop", removed)
+        assert list_copy_counts(hosts) == [2] * 16
+        hosts.data_nodes[1].kill()
+        assert hosts.execute(REPORT) == rows

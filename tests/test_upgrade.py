@@ -13,6 +13,8 @@ import psycopg
 import pytest
 
 from harness import Cluster, run_mppctl, wait_until
+from harness.accounts import create_accounts
+from harness.hosts import Hosts
 from harness.node import Node
 from harness.paths import BIN_DIRECTORY
 from harness.shards import list_copy_counts
@@ -45,9 +47,18 @@ def make_server(cluster, name):
     return Node(name, 0, cluster.directory / name, cluster.directory / "logs" / f"{name}.log")
 
 
-def run_previous_mppctl(cluster, command, *arguments):
-    program = Path(os.environ["MPP_PREVIOUS_BIN_DIRECTORY"]) / "mppctl"
-    subprocess.run([program, command, "--dir", cluster.directory, *arguments], check=True)
+def get_previous_bin_directory():
+    return Path(os.environ["MPP_PREVIOUS_BIN_DIRECTORY"])
+
+
+def run_previous_mppctl(cluster, *arguments):
+    run_mppctl(*arguments, "--dir", cluster.directory, bin_directory=get_previous_bin_directory())
+
+
+def fail_over_first_node(cluster):
+    cluster.data_nodes[0].kill()
+    query = "SELECT state FROM mpp.nodes WHERE primary_name = 'mirror0'"
+    wait_until(lambda: cluster.execute(query) == [("up",)], ignored_errors=(psycopg.Error,))
 
 
 def start_previous_release(cluster, *arguments):
@@ -107,9 +118,7 @@ def test_cluster_is_upgraded(upgraded, options, is_crashed):
 def test_interrupted_upgrade_after_a_failover(upgraded, former_primary):
     start_previous_release(upgraded, "--mirrors")
     node = upgraded.data_nodes[0]
-    node.kill()
-    query = "SELECT state FROM mpp.nodes WHERE primary_name = 'mirror0'"
-    wait_until(lambda: upgraded.execute(query) == [("up",)], ignored_errors=(psycopg.Error,))
+    fail_over_first_node(upgraded)
     if former_primary == "synchronized":
         run_previous_mppctl(upgraded, "start", "--node", node.name)
     elif former_primary == "destroyed":
@@ -132,3 +141,23 @@ def test_interrupted_upgrade_after_a_failover(upgraded, former_primary):
     assert {path.parent.name for path in upgraded.directory.glob("*/PG_VERSION")} == {
         node.name for node in upgraded.nodes
     }
+
+
+@pytest.mark.previous_release
+def test_several_hosts_are_upgraded_after_a_failover(tmp_path):
+    with Hosts(tmp_path / "hosts", has_mirrors=True) as hosts:
+        hosts.bin_directory = get_previous_bin_directory()
+        try:
+            hosts.start()
+            fail_over_first_node(hosts)
+            create_accounts(hosts)
+        finally:
+            for node in hosts.nodes:
+                hosts.run("stop", node)
+        hosts.bin_directory = BIN_DIRECTORY
+        hosts.start()
+        assert not list(tmp_path.glob("hosts/*/mirror*"))
+        hosts.coordinator.kill()
+        hosts.promote()
+        hosts.data_nodes[1].kill()
+        assert hosts.fetch_balance() == 0

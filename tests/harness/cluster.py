@@ -23,8 +23,10 @@ TEST_SETTINGS = {
 }
 
 
-def run_mppctl(*arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
-    command = [str(argument) for argument in (BIN_DIRECTORY / "mppctl", *arguments)]
+def run_mppctl(
+    *arguments: object, check: bool = True, bin_directory: Path = BIN_DIRECTORY
+) -> subprocess.CompletedProcess[str]:
+    command = [str(argument) for argument in (bin_directory / "mppctl", *arguments)]
     result = subprocess.run(command, capture_output=True, text=True, timeout=300)
     if check and result.returncode != 0:
         raise RuntimeError(f"{' '.join(command)} failed:\n{result.stderr}")

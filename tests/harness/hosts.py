@@ -13,6 +13,7 @@ from psycopg.rows import TupleRow
 from harness.accounts import make_balance_query, run_in_background
 from harness.cluster import TEST_SETTINGS, run_mppctl
 from harness.node import Node
+from harness.paths import BIN_DIRECTORY
 from harness.ports import PortReservation
 from harness.waiting import wait_until
 
@@ -40,11 +41,10 @@ class Hosts:
         self.nodes: list[Node] = []
         self.coordinator = self._add_node("[coordinator]", "coordinator", 1, 0)
         self.standby = self._add_node("[standby]", "standby", 2, 1)
-        self.data_nodes = [
-            self._add_node("[[data]]", f"data{index}", 3 + index, 2 + 2 * index)
-            for index in range(node_count)
-        ]
-        self._config_path.write_text("\n".join(self._lines))
+        self.bin_directory = BIN_DIRECTORY
+        self._first_data_line_index = len(self._lines)
+        self.data_nodes: list[Node] = []
+        self.set_data_nodes(node_count)
         self._config_path.chmod(0o600)
 
     def __enter__(self) -> "Hosts":
@@ -59,13 +59,23 @@ class Hosts:
             assert "PANIC" not in node.read_log()
             assert "Segmentation fault" not in node.read_log()
 
+    def set_data_nodes(self, node_count: int, drained_index: int | None = None) -> None:
+        """Rewrites the [[data]] entries of the configuration file."""
+        del self._lines[self._first_data_line_index :]
+        self.data_nodes.clear()
+        for index in range(node_count):
+            header = "[[data]]" + ("\ndrained = true" if index == drained_index else "")
+            self.data_nodes.append(self._add_node(header, f"data{index}", 3 + index, 2 + 2 * index))
+        self._config_path.write_text("\n".join(self._lines))
+
     def start(self, command: str = "start", *arguments: object) -> None:
         """Runs the command on all hosts at once."""
         nodes = [self.coordinator, self.standby, *self.data_nodes]
         runs = [run_in_background(self.run, command, node, *arguments) for node in nodes]
         errors = [str(error) for run in runs if (error := run.exception())]
         assert not errors
-        self.wait_for_attachment()
+        if self.bin_directory == BIN_DIRECTORY:
+            self.wait_for_attachment()
 
     def run(
         self, command: str, node: Node, *arguments: object, check: bool = True
@@ -73,7 +83,9 @@ class Hosts:
         """Runs mppctl on the host of `node`."""
         directory = node.data_directory.parent
         layout = ("--dir", directory, "--config", self._config_path, "--host", directory.name)
-        return run_mppctl(command, *layout, *arguments, check=check)
+        return run_mppctl(
+            command, *layout, *arguments, check=check, bin_directory=self.bin_directory
+        )
 
     def wait_for_attachment(self) -> None:
         """Waits until the standby has an election record with the current data nodes."""

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -15,8 +16,16 @@
 namespace mppctl {
 namespace {
 
+// Waits for an initdb that an interrupted command has left running beside `directory`.
+FileDescriptor lock_staging_area(const fs::path& directory) {
+  FileDescriptor parent(directory.parent_path(), O_RDONLY);
+  check_system_call(flock(parent.get(), LOCK_EX), "lock", directory.parent_path());
+  return parent;
+}
+
 void run_initdb(const fs::path& directory, const LaunchContext& context,
                 const std::string& password) {
+  const FileDescriptor lock = lock_staging_area(directory);
   fs::remove_all(directory);
   fs::create_directory(directory);
   set_owner(directory, context.account);
@@ -26,6 +35,7 @@ void run_initdb(const fs::path& directory, const LaunchContext& context,
       {"--username=postgres", "--auth=scram-sha-256", "--pwfile=/dev/stdin", "--encoding=UTF8",
        "--locale=C.UTF-8", "--locale-provider=builtin", "--no-sync", "--no-instructions"});
   command.input = password + "\n";
+  command.lock = &lock;
   const CommandResult result = run_command(command);
   if (!result.is_success) throw_error("initdb failed:\n{}", result.output);
   const auto append_line = [&](const char* file_name, std::string_view line) {

@@ -83,11 +83,13 @@ pid_t spawn_process(const Command& command, const FileDescriptor& output) {
   dup2(input.get(), STDIN_FILENO);
   dup2(output.get(), STDOUT_FILENO);
   dup2(output.get(), STDERR_FILENO);
+  const int last_descriptor = STDERR_FILENO + (command.lock != nullptr ? 1 : 0);
+  if (command.lock != nullptr) fcntl(dup2(command.lock->get(), last_descriptor), F_SETFD, 0);
   // The list lacks the files that other threads have opened since, and a server would keep their
   // file system busy. It serves only kernels before 5.9.
-  if (syscall(kCloseRangeSystemCall, STDERR_FILENO + 1, ~0U, 0) != 0) {
+  if (syscall(kCloseRangeSystemCall, last_descriptor + 1, ~0U, 0) != 0) {
     for (const int descriptor : descriptors) {
-      if (descriptor > STDERR_FILENO) close(descriptor);
+      if (descriptor > last_descriptor) close(descriptor);
     }
   }
   if (setsid() >= 0 && chdir(command.working_directory.c_str()) == 0 &&

@@ -19,6 +19,9 @@ struct Command {
   fs::path working_directory = "/";
   std::optional<Account> account;
   std::string input;
+  // A locked file that the process and its children keep open, so that the lock outlives a killed
+  // caller.
+  const FileDescriptor* lock = nullptr;
 };
 
 struct CommandResult {

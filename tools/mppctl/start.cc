@@ -65,7 +65,8 @@ ClusterConfig resolve_config(const Options& options, const std::optional<Cluster
       config.settings = stored->settings;
     }
   }
-  if (options.has_mirrors) config.mirror_count = std::max<size_t>(config.mirror_count, 1);
+  if (options.has_mirrors || (stored && stored->mirror_count > 0))
+    config.mirror_count = std::max<size_t>(config.mirror_count, 1);
   config.former_mirrors = stored ? stored->former_mirrors : std::vector<NodeConfig>();
   validate_config(config);
   if (options.has_standby) add_local_standby(config);
@@ -110,6 +111,16 @@ void store_config(const ClusterConfig& config, const fs::path& directory) {
   write_file(directory / kRootCertificateName, issue_certificates(config.secret, {}).authority,
              0644);
   write_file(directory / kConfigFileName, serialize_config(config));
+}
+
+// Omits the other hosts' data nodes, which a resize changes while this host's servers run.
+std::string describe_local_servers(ClusterConfig config) {
+  std::erase_if(config.nodes, [&](const NodeConfig& node) {
+    return !node.is_coordinator() && node.host != config.local_host;
+  });
+  for (NodeConfig& node : config.nodes) node.is_drained = false;
+  config.former_mirrors.clear();
+  return serialize_config(config);
 }
 
 std::optional<Account> resolve_account(const std::vector<Server>& servers,
@@ -225,7 +236,9 @@ void start_cluster(const Options& options) {
   std::vector<Server> stopped_servers = servers;
   std::erase_if(stopped_servers, is_started);
   const bool has_changed = !stored || serialize_config(*stored) != serialize_config(config);
-  if (stored && has_changed && options.node_names.empty() &&
+  const bool needs_restart =
+      !stored || describe_local_servers(*stored) != describe_local_servers(config);
+  if (stored && needs_restart && options.node_names.empty() &&
       std::ranges::any_of(local_servers, is_started)) {
     throw_error("the cluster is running with other ports or settings; stop it first");
   }
@@ -238,7 +251,7 @@ void start_cluster(const Options& options) {
   const bool is_durable = !config.settings.contains("fsync") || config.settings["fsync"] != "off";
   create_data_directories(stopped_servers, context, config.password, is_durable);
   if (has_changed) {
-    if (!has_stopped_server && !standby)
+    if (needs_restart && !has_stopped_server && !standby)
       throw_error("the node is running; stop it to change settings");
     for (const Server& server : stopped_servers) {
       if (&server != &stopped_servers[0] && server.get_node().settings.empty()) continue;

@@ -178,6 +178,13 @@ void finish_upgrade(ClusterConfig config, const fs::path& directory, const Optio
   fmt::print(
       stderr,
       "Replacing the mirror servers by replicas of shards. Clients can connect meanwhile.\n");
+  const NodeConfig& first_node = config.get_data_nodes()[0];
+  if (get_zone(config, first_node).empty() && config.former_mirrors[0].host != first_node.host) {
+    fmt::print(stderr,
+               "Warning: all copies are now on host \"{}\". Add data nodes on host \"{}\" with "
+               "\"mppctl resize\".\n",
+               first_node.host, config.former_mirrors[0].host);
+  }
   wait_for_balance(config, timeout);
   for (const Server& mirror : mirrors)
     remove_directory(fs::weakly_canonical(mirror.get_data_directory()));

@@ -72,6 +72,7 @@ void Resolver::synchronize_node(NodeIndex node_index, bool is_round_due) {
     }
     return;
   }
+  if (is_new_connection) get_node_status(node_index).flush_latency = std::chrono::milliseconds();
   node.unanswered_time = {};
   node.request_time = std::chrono::steady_clock::now();
   node.request_id = supervisor_.allocate_request_id();
@@ -93,8 +94,10 @@ void Resolver::handle_message(const NodeMessage& message) {
   }
   if (node.request_id == 0 || message.control.request_id != node.request_id) return;
   node.request_id = 0;
-  get_node_status(message.node_index).flush_latency = std::chrono::ceil<std::chrono::milliseconds>(
-      std::chrono::steady_clock::now() - node.request_time);
+  const auto elapsed = std::chrono::steady_clock::now() - node.request_time;
+  get_node_status(message.node_index).flush_latency =
+      std::min(std::chrono::ceil<std::chrono::milliseconds>(elapsed),
+               node.unanswered_time + round_interval_);
   if (const auto* error = std::get_if<ErrorInfo>(&message.control.body)) {
     write_log(fmt::format("could not synchronize data node \"{}\": {}",
                           get_data_nodes()[message.node_index].name, error->message));

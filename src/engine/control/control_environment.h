@@ -44,6 +44,8 @@ struct ControlOptions {
   ControlTime repair_delay{60000};
   // The flush latency from which a node can count as slow; 0 if none does.
   ControlTime slow_flush_latency{80};
+  // The flush latency from which a slow node's replicas are removed without a handover.
+  ControlTime stall_timeout{5000};
 
   bool operator==(const ControlOptions&) const = default;
 };

@@ -75,11 +75,13 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
   if (latencies.empty()) return;
   may_evict &= latencies.size() > options.copy_count;
   std::ranges::sort(latencies);
-  const ControlTime limit =
-      std::max(options.slow_flush_latency, kSlowLatencyFactor * latencies[latencies.size() / 2]);
+  const ControlTime limit = std::max(options.slow_flush_latency,
+                                     kSlowLatencyFactor * latencies[(latencies.size() - 1) / 2]);
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     Node& node = nodes_[index];
     LatencyHistory& history = latency_histories_[index];
+    node.is_stalled = node.is_answering() &&
+                      node.connection.flush_latency > std::max(limit, options.stall_timeout);
     const bool is_slow =
         node.is_answering() && node.connection.flush_latency > limit && !is_transferring(index);
     history.slow_time = std::clamp(history.slow_time + (is_slow ? 1 : -2) * elapsed_, ControlTime(),

@@ -26,8 +26,12 @@ class NodeMonitor {
     ControlTime repair_timer{};
     // Every commit would wait for the node's slow disk or link, so it gives up its replicas.
     bool is_evicted = false;
+    // The node answers, but its disk hangs, so its transactions cannot end.
+    bool is_stalled = false;
 
-    [[nodiscard]] bool is_leaving() const { return connection.is_stopping || is_evicted; }
+    [[nodiscard]] bool is_leaving() const {
+      return connection.is_stopping || is_evicted || is_stalled;
+    }
     [[nodiscard]] bool is_answering() const { return report_time.has_value(); }
     // Returns null if `report` has no replica of the shard.
     [[nodiscard]] const ReplicaStatus* find_replica(ShardId shard_id) const;

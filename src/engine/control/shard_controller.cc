@@ -182,8 +182,8 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
         return has_answered_since(other.node_index, node.down_time) && status != nullptr &&
                status->is_complete && status->replica.replica_id == other.replica_id;
       });
-    } else if (node.is_answering() && is_damaged(shard.id, replica)) {
-      remove_if_other("it is damaged",
+    } else if (node.is_stalled || (node.is_answering() && is_damaged(shard.id, replica))) {
+      remove_if_other(node.is_stalled ? "its disk hangs" : "it is damaged",
                       [&](ReplicaLocation other) { return is_healthy(shard.id, other); });
     } else if (const auto vote =
                    missing_votes_.find({replica.node_index, {shard.id, replica.replica_id}});
@@ -192,6 +192,7 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
                has_answered_since(shard.get_leader_node(), vote->second)) {
       // Without the leader's answer, the cause may be the loss of the leader.
       remove_replica(shard, replica.node_index, "it did not vote");
+      unreachable_followers_.emplace(replica.node_index, shard.id);
     }
   }
 }
@@ -257,6 +258,7 @@ void ShardController::start_split(const Shard& shard) {
 
 void ShardController::start_copies(const Shard& shard) {
   for (const NodeIndex target : get_targets(editor_.get_next(), shard)) {
+    if (shard.find_replica(target) != nullptr) unreachable_followers_.erase({target, shard.id});
     if (shard.find_replica(target) != nullptr || !is_node_usable(target) ||
         !jobs_.may_start(JobKind::kCopy, shard.id, target) ||
         jobs_.count_transfers(target) >= kMaxTransferCount ||
@@ -264,10 +266,12 @@ void ShardController::start_copies(const Shard& shard) {
         jobs_.has_job(JobKind::kSplit, shard.id)) {
       continue;
     }
+    const bool needs_leader = unreachable_followers_.contains({target, shard.id});
     // A damaged source suffices if the target has an intact copy of the damaged file.
     const ReplicaLocation source =
         std::ranges::min(shard.replicas, {}, [&](ReplicaLocation replica) {
-          return std::tuple(!monitor_.get_node(replica.node_index).is_answering(),
+          return std::tuple(needs_leader && replica != shard.replicas[0],
+                            !monitor_.get_node(replica.node_index).is_answering(),
                             !is_healthy(shard.id, replica),
                             jobs_.count_transfers(replica.node_index));
         });

@@ -82,6 +82,9 @@ class ShardController {
   size_t planned_shard_count_ = 0;
   // When each missing vote was first reported.
   std::map<std::pair<NodeIndex, ShardReplica>, ControlTime> missing_votes_;
+  // The replicas that were removed for a missing vote. They are copied only from the leader, since
+  // a follower that cannot reach it would stall the next commit again.
+  std::set<std::pair<NodeIndex, ShardId>> unreachable_followers_;
   std::map<std::pair<NodeIndex, ShardId>, UnlistedReplica> unlisted_replicas_;
 };
 

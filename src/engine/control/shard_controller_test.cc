@@ -267,6 +267,16 @@ TEST(ShardControllerTest, OneSlowNodeIsEvictedUntilItRecovers) {
   cluster.expect_balanced();
 }
 
+TEST(ShardControllerTest, HangingDiskIsRemovedUnlessAllDisksHang) {
+  ModelCluster cluster(2, 2);
+  for (ModelCluster::Node& node : cluster.nodes) node.connection.flush_latency = 6s;
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.count_replicas(0) + cluster.count_replicas(1), 16);
+  cluster.nodes[1].connection.flush_latency = 5ms;
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.count_replicas(0), 0);
+}
+
 TEST(ShardControllerTest, CutOffCoordinatorRemovesNothing) {
   ModelCluster cluster(8, 2);
   const ShardMap map = cluster.layout.map;
