@@ -471,7 +471,7 @@ def test_contended_rows_in_partitions(connect, has_deadlock):
 
 
 def test_update_of_a_partition_key_locks_for_deletion(connect):
-    """With the weaker lock of other updates, each moved row would need a request of its own."""
+    """With the weaker lock of other updates, the coordinator would lock each moved row again."""
     writer, reader = connect(), connect()
     writer.execute("""
         CREATE TABLE plays (id int, day int) PARTITION BY RANGE (day);
@@ -479,7 +479,7 @@ def test_update_of_a_partition_key_locks_for_deletion(connect):
         CREATE TABLE late PARTITION OF plays DEFAULT;
         INSERT INTO plays SELECT n, n % 10 FROM generate_series(1, 1000) n""")
     with writer.transaction():
-        writer.execute("UPDATE plays SET day = day + 5")
+        writer.execute("SET mpp.bulk_modification_rows = -1; UPDATE plays SET day = day + 5")
         assert reader.execute("SELECT id FROM plays FOR KEY SHARE SKIP LOCKED").fetchall() == []
     assert writer.execute("SELECT count(*), min(day) FROM late").fetchone() == (500, 10)
 

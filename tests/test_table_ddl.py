@@ -35,7 +35,8 @@ def assert_same_outcomes(oracle, table, statements):
         ),
         ("t WITH (mpp.distributed_by = 'a') AS SELECT 1 AS a", ("hash", ["a"], None)),
         ("t (a int PRIMARY KEY) USING heap", None),
-        ("pg_temp.t (a int PRIMARY KEY)", None),
+        ("pg_temp.t (a int PRIMARY KEY)", ("hash", ["a"], None)),
+        ("pg_temp.t (a int PRIMARY KEY) ON COMMIT DELETE ROWS", None),
     ],
 )
 def test_placement_follows_the_definition(connection, definition, expected):
@@ -53,7 +54,7 @@ def test_placement_follows_the_definition(connection, definition, expected):
         ("CREATE TABLE u (a int) WITH (mpp.distributed_by = 'a', mpp.replicated)", "22023"),
         ("CREATE TABLE u (a int) USING heap WITH (mpp.replicated)", "42809"),
         ("CREATE TABLE u (a jsonb) WITH (mpp.distributed_by = 'a')", "0A000"),
-        ("CREATE TEMPORARY TABLE u (a int) WITH (mpp.replicated)", "0A000"),
+        ("CREATE TEMP TABLE u (a int) WITH (mpp.replicated) ON COMMIT DELETE ROWS", "0A000"),
         ("CREATE TABLE u (a int PRIMARY KEY, b int UNIQUE)", "0A000"),
         ("CREATE TABLE u (a int PRIMARY KEY DEFERRABLE)", "0A000"),
         ("CREATE TABLE u (a int4range, EXCLUDE USING gist (a WITH &&))", "0A000"),

@@ -342,3 +342,16 @@ def test_cursor_updates_its_current_row(accounts):
             "COMMIT",
         ],
     )
+
+
+def test_repeated_updates_of_a_row_follow_savepoints(oracle):
+    oracle.execute(
+        """CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (0, 0), (1, 0);
+        DO $$ BEGIN FOR i IN 1..150 LOOP BEGIN
+            UPDATE t SET v = v + i WHERE id = i % 2;
+            IF i % 10 = 0 THEN DELETE FROM t WHERE id = 1; END IF;
+            IF i % 10 = 4 THEN INSERT INTO t VALUES (1, i) ON CONFLICT DO NOTHING; END IF;
+            PERFORM 1 / (i % 7);
+        EXCEPTION WHEN division_by_zero THEN END; END LOOP; END $$"""
+    )
+    oracle.assert_same_result("TABLE t")

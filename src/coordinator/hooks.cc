@@ -11,7 +11,9 @@
 #include "coordinator/cluster/snapshot_registry.h"
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/coordinator.h"
+#include "coordinator/ddl/concurrent_refresh.h"
 #include "coordinator/ddl/dump_restore.h"
+#include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/ddl/utility_statement.h"
 #include "coordinator/load/copy_statement.h"
 #include "coordinator/load/insert_select.h"
@@ -69,6 +71,7 @@ PlannedStmt* run_postgres_planner(PlannerCall call) {
 
 PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_options,
                             ParamListInfo parameters) {
+  query = simplify_concurrent_refresh(query);
   push_down_target_list(query);
   return plan_modification({query, query_text, cursor_options, parameters}, [](PlannerCall call) {
     return plan_distributed_query(call, run_postgres_planner);
@@ -95,26 +98,46 @@ void start_executor(QueryDesc* query, int flags) {
   redirect_stored_rows(query);
 }
 
+bool is_modification(const QueryDesc* query) {
+  return query->operation != CMD_SELECT || query->plannedstmt->hasModifyingCTE;
+}
+
+// After an error, the end of the subtransaction removes the entry.
+void run_as_modification(const QueryDesc* query, absl::FunctionRef<void()> run) {
+  if (!is_modification(query)) return run();
+  call_cpp([] {
+    get_transaction_writes().running_modifications.push_back(GetCurrentSubTransactionId());
+  });
+  run();
+  get_transaction_writes().running_modifications.pop_back();
+}
+
 void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
   if (row_limit != 0) apply_row_limit(query->planstate);
   install_row_prefetch(query, row_limit == 0);
   run_with_statement_snapshot([&] {
-    get_hook_or(previous_hooks.run_executor, standard_ExecutorRun)(query, direction, row_limit);
+    run_as_modification(query, [&] {
+      get_hook_or(previous_hooks.run_executor, standard_ExecutorRun)(query, direction, row_limit);
+    });
   });
 }
 
 // A query that a function runs for each row of an outer INSERT leaves that statement's buffer
 // alone.
 void complete_statement_writes(const QueryDesc* query) {
-  if (query->operation == CMD_SELECT && !query->plannedstmt->hasModifyingCTE) return;
-  call_cpp([&] { get_write_buffers().complete_statement(query->estate->es_output_cid); });
+  if (!is_modification(query)) return;
+  const std::vector<SubTransactionId>& running = get_transaction_writes().running_modifications;
+  const bool is_nested = !running.empty() && running.back() == GetCurrentSubTransactionId();
+  call_cpp(
+      [&] { get_write_buffers().complete_statement(query->estate->es_output_cid, is_nested); });
 }
 
 // Conflicts are reported before AFTER triggers run, and again after PostgreSQL has completed the
 // statement's WITH queries.
 void finish_executor(QueryDesc* query) {
   complete_statement_writes(query);
-  get_hook_or(previous_hooks.finish_executor, standard_ExecutorFinish)(query);
+  run_as_modification(
+      query, [&] { get_hook_or(previous_hooks.finish_executor, standard_ExecutorFinish)(query); });
   complete_statement_writes(query);
 }
 
@@ -139,11 +162,15 @@ void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_onl
                      ::QueryEnvironment* environment, DestReceiver* receiver,
                      QueryCompletion* completion) {
   request_utility_confirmation(plan);
+  call_cpp(prepare_for_utility_statement);
   adapt_restored_statement(
       {plan, query_text, is_read_only_tree, context, parameters, environment, receiver, completion},
       [](UtilityCall adapted_call) {
-        run_copy_statement(adapted_call,
-                           [](UtilityCall call) { run_ddl_statement(call, run_postgres_utility); });
+        run_copy_statement(adapted_call, [](UtilityCall call) {
+          adapt_temporary_table_statement(call, [](UtilityCall ddl_call) {
+            run_ddl_statement(ddl_call, run_postgres_utility);
+          });
+        });
       });
 }
 

@@ -335,13 +335,17 @@ struct ClaimOperator {
   // takes an exclusive lock; with `is_exclusive`, every claim does.
   std::vector<std::pair<ColumnId, ColumnId>> assigned_keys;
   bool is_exclusive = false;
-  // The new version's distribution key; empty if updated rows stay on their node.
+  // The new version's distribution key; empty if updated rows stay in their shard.
   std::vector<ColumnId> distribution_key;
-  uint32_t node_count = 1;
   // RowClaim::outcome, or the action if that needs no claim.
   ColumnId outcome_column = 0;
-  // The origin of the new version; kInvalidRowId if it is new on its node.
+  // The row locator of the new version's origin; kInvalidRowId if the row is new in its shard.
   ColumnId origin_column = 0;
+  // Only for a partitioned table: the storage of each partition, ascending by OID, and the columns
+  // with the OIDs of the old and the new version's partitions.
+  std::vector<std::pair<uint32_t, StorageId>> partition_storage_ids;
+  ColumnId old_partition_column = 0;
+  ColumnId new_partition_column = 0;
 };
 
 // How a WriteOperator treats the rows of a ClaimOperator. It writes those with a new version.
@@ -356,14 +360,13 @@ struct ClaimedInput {
   std::vector<ColumnId> changed_columns;
 };
 
-// Data nodes only; never in the optimizer's input. Adds its child's rows to this node's buffer for
-// the table, which the session flushes afterwards. Emits no rows, and sends the session
-// WriteReports.
+// Data nodes only; never in the optimizer's input. Adds its child's rows to the table's buffers in
+// the shards that this node leads, which the session flushes afterwards. Emits no rows, and sends
+// the session WriteReports.
 struct WriteOperator {
   TransactionContext transaction;
   TableSchema schema;
-  // The copies must agree on row ids, which node 0 assigns to the session. So all rows are
-  // returned.
+  // Writes the replicated shard, of which this node is the leader.
   bool is_replicated = false;
   // One for each of schema.columns.
   std::vector<ColumnId> columns;
@@ -371,29 +374,14 @@ struct WriteOperator {
   std::vector<Expression> violations;
   // If set, `columns` may be empty, and then nothing is written.
   std::optional<ClaimedInput> claimed_input;
-  // If there are any, each row is instead written by partitions[partition_column], which has no
-  // partitions of its own, and the same `columns`.
-  std::vector<WriteOperator> partitions;
-  ColumnId partition_column = 0;
+  // For a partitioned table: the OID of each row's partition, for which the session then supplies
+  // another WriteOperator.
+  std::optional<ColumnId> partition_column;
+  // Lists of indexes in `columns`. For each list, the session is sent at least one written row
+  // with each combination of values, so that it can check a foreign key.
+  std::vector<std::vector<uint32_t>> foreign_keys;
   // Repeated in the reports.
   uint32_t relation_oid = 0;
-};
-
-struct WriteReport {
-  // The table of the rows below.
-  uint32_t relation_oid = 0;
-  // Only in a node's last report: the relation and the row count of each partition that got rows.
-  std::vector<std::pair<uint32_t, uint64_t>> partition_row_counts;
-  // Only in a node's last report: all its rows, written or not, indexed by RowAction. Rows without
-  // an outcome count as kInsert.
-  std::vector<uint64_t> row_counts;
-  // Empty, or encode_batch() of the columns that ClaimedInput lists.
-  std::string deferred_rows;
-  std::string changed_rows;
-  // Empty, or encode_batch() of rows that met a constraint or a key conflict. The session raises
-  // the error, or waits for the other transaction and writes them.
-  std::string unwritten_rows;
-  bool has_violation = false;
 };
 
 using Operator = std::variant<ScanOperator, ValuesOperator, ExternalScanOperator, FilterOperator,

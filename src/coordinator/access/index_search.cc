@@ -5,7 +5,6 @@
 #include <span>
 
 #include "coordinator/write/key_lookup.h"
-#include "coordinator/write/shard_routing.h"
 #include "host/datum_conversion.h"
 #include "host/host_objects.h"
 
@@ -49,8 +48,7 @@ std::vector<ItemPointerData> search_unique_key(IndexScanDesc scan, const TableDe
     DatumConverter(type).append_datum(builder, scan_key.sk_argument, is_null_key(scan_key));
     keys.columns.push_back(builder.finish());
   }
-  const std::optional<int64_t> locator =
-      find_key_holders(table, key, route_keys(table, key, keys).front(), keys).front();
+  const std::optional<int64_t> locator = find_key_holders(table, key, keys).front();
   if (!locator) return {};
   return {make_item_pointer(*locator)};
 }

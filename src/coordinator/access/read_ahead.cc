@@ -102,8 +102,9 @@ class ReadAhead {
     tuples_.clear();
     next_index_ = 0;
     call_cpp([&] { prefetcher_->start_batch(); });
+    const size_t max_row_count = std::min(kMaxBatchRowCount, prefetcher_->get_max_batch_size());
     size_t byte_count = 0;
-    while (!is_exhausted_ && tuples_.size() < kMaxBatchRowCount && byte_count < kMaxBatchBytes) {
+    while (!is_exhausted_ && tuples_.size() < max_row_count && byte_count < kMaxBatchBytes) {
       TupleTableSlot* slot = read_row();
       is_exhausted_ = TupIsNull(slot);
       if (is_exhausted_) break;

@@ -21,6 +21,8 @@ class Prefetcher {
   // Called first. Returns true after storing the only row that the source, a scan, would find in
   // its scan slot, which stays empty if there is none. The source is then not run.
   virtual bool find_only_row() { return false; }
+  // Limits the next batch to the rows that the host is certain to read.
+  [[nodiscard]] virtual size_t get_max_batch_size() const { return SIZE_MAX; }
   // Forgets the rows of the previous batch.
   virtual void start_batch() = 0;
   virtual void add_row(TupleTableSlot* slot) = 0;

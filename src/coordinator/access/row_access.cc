@@ -6,6 +6,7 @@
 #include "coordinator/access/index_interception.h"
 #include "coordinator/access/upsert_prefetch.h"
 #include "coordinator/cluster/transaction.h"
+#include "coordinator/write/foreign_key_checks.h"
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/transaction_writes.h"
 #include "host/error_boundary.h"
@@ -181,15 +182,11 @@ void describe_new_row(Relation relation, TupleTableSlot* slot, TransactionId xma
 
 // AFTER triggers fetch a statement's new rows in the order in which they were written.
 void read_new_rows_ahead(RowCache& cache, const ItemPointerData& item_pointer) {
-  constexpr size_t kRowCount = 256;
-  std::vector<int64_t> locators;
-  for (const int64_t locator :
-       get_write_buffers().list_following_locators(cache.get_table(), item_pointer)) {
-    if (locators.empty() || get_locator_shard(locator) == get_locator_shard(locators.front()))
-      locators.push_back(locator);
-    if (locators.size() == kRowCount) break;
-  }
-  if (!locators.empty()) cache.request_rows(locators, {});
+  constexpr size_t kRowCount = 1024;
+  const std::span<const int64_t> locators =
+      get_write_buffers().list_following_locators(cache.get_table(), item_pointer);
+  if (!locators.empty())
+    cache.request_rows(locators.first(std::min(locators.size(), kRowCount)), {});
 }
 
 bool fetch_row_version(Relation relation, ItemPointer item_pointer, Snapshot snapshot,
@@ -211,6 +208,8 @@ bool fetch_row_version(Relation relation, ItemPointer item_pointer, Snapshot sna
 }
 
 bool satisfies_snapshot(Relation relation, TupleTableSlot* slot, Snapshot snapshot) {
+  // See run_foreign_key_trigger().
+  if (!ItemPointerIsValid(&slot->tts_tid)) return true;
   return call_cpp([&] {
     RowCache& cache = get_row_cache(relation);
     const int64_t locator =
@@ -247,7 +246,10 @@ void insert_row(Relation relation, TupleTableSlot* slot, CommandId command_id, i
                 BulkInsertStateData* /*state*/) {
   intercept_indexes(relation);
   describe_new_row(relation, slot, InvalidTransactionId);
-  call_cpp([&] { get_write_buffers().buffer_row(relation, command_id, slot); });
+  call_cpp([&] {
+    get_write_buffers().buffer_row(relation, command_id, slot);
+    note_pending_references(relation, slot);
+  });
   pgstat_count_heap_insert(relation, 1);
 }
 
@@ -262,6 +264,7 @@ void insert_rows(Relation relation, TupleTableSlot** slots, int slot_count, Comm
     for (TupleTableSlot* slot : std::span(slots, slot_count)) {
       slot->tts_tableOid = RelationGetRelid(relation);
       get_write_buffers().buffer_row(relation, command_id, slot);
+      note_pending_references(relation, slot);
     }
   });
   pgstat_count_heap_insert(relation, slot_count);

@@ -8,6 +8,7 @@
 #include "coordinator/access/read_ahead.h"
 #include "coordinator/access/upsert_prefetch.h"
 #include "coordinator/query/executor/unique_key_filter.h"
+#include "coordinator/write/foreign_key_checks.h"
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/transaction_writes.h"
 #include "host/error_boundary.h"
@@ -49,6 +50,8 @@ struct LockPlan {
   TupleTableSlot* scan_slot = nullptr;
   // The query returns no column of the row, like the check of a foreign key.
   bool is_existence_test = false;
+  // The number of further rows that the query is certain to consume, if they exist.
+  size_t consumed_row_count = SIZE_MAX;
 };
 
 class RowLockPrefetcher : public Prefetcher {
@@ -59,6 +62,8 @@ class RowLockPrefetcher : public Prefetcher {
   bool find_only_row() override {
     if (!plan_.key_condition) return false;
     const LockTarget& target = plan_.targets.begin()->second;
+    get_write_buffers().flush_new_keys(*describe_table(target.relation));
+    if (plan_.is_existence_test) lock_pending_references();
     RowCache& cache = get_row_cache(target.relation);
     note_row_lock_request(*target.request.mode, 1);
     RowRequest request = target.request;
@@ -71,6 +76,10 @@ class RowLockPrefetcher : public Prefetcher {
       ExecClearTuple(plan_.scan_slot);
     }
     return locator || is_absent;
+  }
+
+  [[nodiscard]] size_t get_max_batch_size() const override {
+    return std::max<size_t>(plan_.consumed_row_count, 1);
   }
 
   void start_batch() override {
@@ -103,40 +112,40 @@ class RowLockPrefetcher : public Prefetcher {
     ItemPointerData item_pointer{};
   };
 
-  // Requests the next rows that are in one shard. Locks are taken in the order of the rows, and
+  // Requests the next rows of one table. Locks are taken in the order of the rows, and
   // none beyond a conflict, for which the host waits when it reaches that row.
   void request_next_rows(size_t first_index) {
     const LockTarget* target = rows_[first_index].target;
-    RowCache& cache = get_row_cache(target->relation);
+    const std::shared_ptr<const TableDescriptor> table = describe_table(target->relation);
+    // Below a limit, only the rows up to the limit are certain to be consumed.
+    const size_t max_row_count = std::clamp<size_t>(plan_.consumed_row_count, 1, window_row_count_);
     std::vector<int64_t> locators;
     for (const PendingRow& row : std::span(rows_).subspan(first_index)) {
-      if (row.target != target || locators.size() == window_row_count_) break;
-      const int64_t locator =
-          get_write_buffers().resolve_item_pointer(cache.get_table(), row.item_pointer);
-      if (!locators.empty() && get_locator_shard(locator) != get_locator_shard(locators[0])) break;
-      locators.push_back(locator);
+      if (row.target != target || locators.size() == max_row_count) break;
+      locators.push_back(get_write_buffers().resolve_item_pointer(*table, row.item_pointer));
     }
     note_row_lock_request(*target->request.mode, locators.size());
-    const size_t blocked_index = cache.request_rows(locators, target->request);
-    const bool is_stopped = target->request.stops_at_conflict && blocked_index < locators.size();
-    prefetched_count_ = first_index + (is_stopped ? blocked_index + 1 : locators.size());
+    const size_t requested_count = lock_next_rows(target->relation, locators, target->request);
+    prefetched_count_ = first_index + requested_count;
+    plan_.consumed_row_count -= std::min(plan_.consumed_row_count, requested_count);
     // The rows after a conflict are requested again, so frequent conflicts shrink the requests.
-    window_row_count_ = std::clamp(2 * (is_stopped ? blocked_index : window_row_count_),
-                                   kMinWindowRowCount, kMaxWindowRowCount);
+    window_row_count_ =
+        std::clamp(2 * (requested_count < locators.size() ? requested_count : window_row_count_),
+                   kMinWindowRowCount, kMaxWindowRowCount);
   }
 
-  // MERGE keeps the order of its source, in which the shards alternate.
+  // MERGE keeps the order of its source, in which the tables alternate.
   void request_merged_rows(size_t first_index) {
     prefetched_count_ = rows_.size();
-    std::map<std::pair<const LockTarget*, ShardId>, std::vector<int64_t>> groups;
+    std::map<const LockTarget*, std::vector<int64_t>> groups;
     for (const PendingRow& row : std::span(rows_).subspan(first_index)) {
       if (row.target == nullptr) continue;
       const int64_t locator = get_write_buffers().resolve_item_pointer(
           *describe_table(row.target->relation), row.item_pointer);
-      groups[{row.target, get_locator_shard(locator)}].push_back(locator);
+      groups[row.target].push_back(locator);
     }
     for (auto& [group, locators] : groups) {
-      const LockTarget& target = *group.first;
+      const LockTarget& target = *group;
       if (matched_count_ < kMinMergeLockRowCount) {
         get_row_cache(target.relation).request_rows(locators, {});
       } else {
@@ -209,21 +218,41 @@ void prefetch_for_modification(ModifyTableState* node) {
 }
 
 // Locking ahead in one of several tables would change the order of the locks.
-void prefetch_for_locks(LockRowsState* node, bool is_run_to_completion) {
+void prefetch_for_locks(LockRowsState* node, size_t consumed_row_count) {
   if (list_length(node->lr_arowMarks) != 1) return;
   const auto* mark = static_cast<ExecAuxRowMark*>(linitial(node->lr_arowMarks));
   const ExecRowMark& row_mark = *mark->rowmark;
   if (!is_distributed_table(row_mark.relation)) return;
   // RowMarkType lists the modes from the strongest to the weakest.
   const auto mode = static_cast<RowLockMode>(ROW_MARK_KEYSHARE - row_mark.markType);
-  LockPlan plan{.ctid_column = mark->ctidAttNo, .table_oid_column = mark->toidAttNo};
+  LockPlan plan{.ctid_column = mark->ctidAttNo,
+                .table_oid_column = mark->toidAttNo,
+                .consumed_row_count = consumed_row_count};
   plan.targets[row_mark.relid] = {
       row_mark.relation, make_request(node->ps.state, mode, row_mark.waitPolicy != LockWaitSkip)};
   find_key_condition(outerPlanState(node), plan);
-  // Below a limit or in a cursor, rows are locked only as they are consumed.
-  if (!is_run_to_completion && !plan.key_condition) return;
+  // In a cursor, rows are locked only as they are consumed.
+  if (consumed_row_count == 0 && !plan.key_condition) return;
   plan.is_existence_test = has_only_constants(outerPlan(node->ps.plan)->targetlist);
   install_read_ahead(outerPlanState(node), std::make_unique<RowLockPrefetcher>(std::move(plan)));
+}
+
+// Finds a LockRows node below the nodes whose demand for rows is known.
+void prefetch_for_query(PlanState* node, size_t consumed_row_count) {
+  if (IsA(node, LockRowsState)) {
+    prefetch_for_locks(castNode(LockRowsState, node), consumed_row_count);
+  } else if (consumed_row_count == 0) {
+    return;
+  } else if (IsA(node, SubqueryScanState)) {
+    prefetch_for_query(castNode(SubqueryScanState, node)->subplan, consumed_row_count);
+  } else if (IsA(node, SortState) || (IsA(node, AggState) && consumed_row_count == SIZE_MAX)) {
+    prefetch_for_query(outerPlanState(node), SIZE_MAX);
+  } else if (IsA(node, LimitState) && castNode(Limit, node->plan)->limitCount != nullptr) {
+    const int64 limit =
+        DatumGetInt64(evaluate_constant(node, castNode(Limit, node->plan)->limitCount).value_or(0));
+    if (limit > 1)
+      prefetch_for_query(outerPlanState(node), std::min<size_t>(consumed_row_count, limit));
+  }
 }
 
 bool is_volatile_user_function(Oid function_oid, void* /*context*/) {
@@ -270,8 +299,8 @@ void install_row_prefetch(QueryDesc* query, bool is_run_to_completion) {
   MemoryContext previous_context = MemoryContextSwitchTo(query->estate->es_query_cxt);
   PlanState* root = query->planstate;
   if (IsA(root, ModifyTableState)) install_modification_prefetch(root);
-  if (IsA(root, LockRowsState) && !query->already_executed) {
-    call_cpp([&] { prefetch_for_locks(castNode(LockRowsState, root), is_run_to_completion); });
+  if (query->plannedstmt->rowMarks != NIL && !query->already_executed) {
+    call_cpp([&] { prefetch_for_query(root, is_run_to_completion ? SIZE_MAX : 0); });
   }
   const List* modifications = query->estate->es_auxmodifytables;
   for (int index = 0; index < list_length(modifications); ++index) {

@@ -64,7 +64,8 @@ void drop_storages(const std::vector<StorageId>& storage_ids, bool is_replicated
 // `target` has the columns of `source`.
 double copy_rows(const TableDescriptor& source, double estimated_row_count, Relation target) {
   QueryPlan plan;
-  ScanOperator scan{.storage_id = source.schema.storage_id};
+  ScanOperator scan{.storage_id = source.schema.storage_id,
+                    .is_replicated = source.placement == Placement::kReplicated};
   std::vector<ColumnId> columns;
   for (const ColumnSchema& column : source.schema.columns) {
     scan.columns.push_back({columns.emplace_back(plan.add_column(column.type)), column});
@@ -73,7 +74,7 @@ double copy_rows(const TableDescriptor& source, double estimated_row_count, Rela
                  {source.placement == Placement::kReplicated ? kAnyNode : kShardNodes}, target,
                  {columns.begin(), columns.end()}, /*is_rewrite=*/true);
   const LatestSnapshot snapshot;
-  DistributedLoad load(std::move(plan), target, call_host([] { return GetCurrentCommandId(true); }),
+  DistributedLoad load(std::move(plan), call_host([] { return GetCurrentCommandId(true); }),
                        snapshot.get(), {}, false, DuplicateKeyAction::kReportIndexBuild);
   return static_cast<double>(load.finish());
 }
@@ -85,8 +86,9 @@ void create_storage(Relation relation, const RelFileLocator* locator, char persi
   call_cpp([&] {
     if (!RelFileLocatorEquals(*locator, relation->rd_locator)) {
       drop_table_storage(relation);
+      release_storage_file(relation);
     }
-    create_storage_file(*locator, persistence, allocate_storage_id());
+    create_storage_file(relation, *locator, persistence, allocate_storage_id());
   });
 }
 
@@ -103,7 +105,9 @@ void truncate_new_storage(Relation relation) {
 // SET TABLESPACE moves only the coordinator's page.
 void move_storage_file(Relation relation, const RelFileLocator* locator) {
   call_cpp([&] {
-    create_storage_file(*locator, relation->rd_rel->relpersistence, read_storage_id(relation));
+    create_storage_file(relation, *locator, relation->rd_rel->relpersistence,
+                        read_storage_id(relation));
+    release_storage_file(relation);
   });
   RelationDropStorage(relation);
 }

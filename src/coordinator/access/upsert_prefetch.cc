@@ -14,6 +14,7 @@
 #include "coordinator/write/transaction_writes.h"
 #include "host/error_boundary.h"
 #include "host/host_objects.h"
+#include "host/subtransaction.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -28,6 +29,8 @@ namespace {
 
 // Smaller statements take their keys in the order of their rows, as on a heap.
 constexpr uint32_t kMinBatchRowCount = 64;
+// From this many shards on, asking them at once is worth a subtransaction.
+constexpr size_t kMinParallelShardCount = 8;
 // With several unique keys, rows can conflict in a chain, or in a key that is no arbiter. The host
 // processes those that remain after this many lookups.
 constexpr int kMaxLookupRoundCount = 8;
@@ -121,44 +124,69 @@ class UpsertTarget {
     return arbiters;
   }
 
-  // Visiting the shards in order keeps two such statements from deadlocking.
   void prepare_batch(const Batch& rows, Preparation preparation) {
     const std::vector<KeyValues> arbiters = extract_arbiter_keys(rows);
     if (arbiters.empty()) return;
-    // One shard decides all keys of a row.
-    const std::vector<ShardId> shard_ids =
-        route_keys(*table_, *arbiters[0].key, arbiters[0].values);
-    std::map<ShardId, std::vector<uint32_t>> shard_rows;
+    std::vector<uint32_t> pending_rows;
     for (uint32_t row = 0; row < rows.row_count; ++row) {
       // The host does not look up a key with a NULL. No later row may take the row's other keys.
       if (std::ranges::none_of(arbiters, [&](const KeyValues& key) { return key.has_null(row); })) {
-        shard_rows[shard_ids[row]].push_back(row);
+        pending_rows.push_back(row);
       } else if (arbiters.size() > 1) {
         break;
       }
     }
+    // One shard decides all keys of a row.
+    const std::vector<ShardId> shard_ids =
+        route_keys(*table_, *arbiters[0].key, arbiters[0].values);
+    std::map<ShardId, std::vector<uint32_t>> shard_rows;
+    for (const uint32_t row : pending_rows) shard_rows[shard_ids[row]].push_back(row);
+    if (shard_rows.size() >= kMinParallelShardCount) {
+      if (try_without_deadlock([&] { prepare_rows(rows, arbiters, pending_rows, preparation); }))
+        return;
+      prepared_rows_.assign(rows.row_count, std::nullopt);
+    }
+    // Visiting the shards in order keeps two such statements from deadlocking.
+    for (const auto& [shard_id, row_indexes] : shard_rows)
+      prepare_rows(rows, arbiters, row_indexes, preparation);
+  }
+
+  // Returns false, with nothing locked or written, if one of the waits of `function` would
+  // deadlock.
+  static bool try_without_deadlock(absl::FunctionRef<void()> function) {
+    get_write_buffers().flush_all();
+    try {
+      const DeadlockVictimScope scope;
+      run_in_subtransaction(function);
+      return true;
+    } catch (const HostError& error) {
+      if (error.get_info().sqlstate != kDeadlockDetected) throw;
+      return false;
+    }
+  }
+
+  void prepare_rows(const Batch& rows, const std::vector<KeyValues>& arbiters,
+                    std::vector<uint32_t> pending_rows, Preparation preparation) {
     const bool has_one_key = table_->schema.unique_keys.size() == 1;
-    for (auto& [shard_id, pending_rows] : shard_rows) {
-      for (int round = 0; !pending_rows.empty() && (has_one_key || round < kMaxLookupRoundCount);
-           ++round) {
-        const KeyHolders holders = find_first_holders(arbiters, shard_id, pending_rows);
-        if (!lock_holders(holders)) continue;
-        for (size_t index = 0; index < holders.size(); ++index) {
-          if (holders[index]) prepared_rows_[pending_rows[index]] = {.locator = *holders[index]};
-        }
-        if (preparation == Preparation::kLockHolders) break;
-        pending_rows = insert_free_keys(rows, arbiters, pending_rows, holders);
+    for (int round = 0; !pending_rows.empty() && (has_one_key || round < kMaxLookupRoundCount);
+         ++round) {
+      const KeyHolders holders = find_first_holders(arbiters, pending_rows);
+      if (!lock_holders(holders)) continue;
+      for (size_t index = 0; index < holders.size(); ++index) {
+        if (holders[index]) prepared_rows_[pending_rows[index]] = {.locator = *holders[index]};
       }
+      if (preparation == Preparation::kLockHolders) break;
+      pending_rows = insert_free_keys(rows, arbiters, pending_rows, holders);
     }
   }
 
   // Returns, for each row, the holder of the first of its keys that has one.
-  KeyHolders find_first_holders(const std::vector<KeyValues>& arbiters, ShardId shard_id,
+  KeyHolders find_first_holders(const std::vector<KeyValues>& arbiters,
                                 const std::vector<uint32_t>& rows) {
     KeyHolders first_holders(rows.size());
     for (const KeyValues& arbiter : arbiters) {
       const KeyHolders holders =
-          find_key_holders(*table_, *arbiter.key, shard_id, select_rows(arbiter.values, rows));
+          find_key_holders(*table_, *arbiter.key, select_rows(arbiter.values, rows));
       for (size_t index = 0; index < rows.size(); ++index) {
         if (!first_holders[index]) first_holders[index] = holders[index];
       }

@@ -9,8 +9,10 @@
 extern "C" {
 #include "access/xact.h"
 #include "access/xloginsert.h"
+#include "catalog/pg_namespace_d.h"
 #include "catalog/storage.h"
 #include "catalog/storage_xlog.h"
+#include "commands/seclabel.h"
 #include "storage/bufmgr.h"
 #include "storage/smgr.h"
 }
@@ -64,6 +66,40 @@ void write_forks(SMgrRelation file, char persistence, StorageId storage_id) {
   if (persistence == RELPERSISTENCE_UNLOGGED) write_page(file, INIT_FORKNUM, true, storage_id);
 }
 
+// A temporary table's file does not survive a crash, and no other process can read it, but whoever
+// drops an orphaned table needs its storage id. That id is therefore a security label of the
+// temporary schema, whose provider name contains the file's number.
+class TemporaryStorageLabel {
+ public:
+  TemporaryStorageLabel(Relation relation, RelFileNumber file_number)
+      : schema_{NamespaceRelationId, RelationGetNamespace(relation), 0},
+        provider_(fmt::format("mpp_storage_{}", file_number)) {}
+
+  [[nodiscard]] std::optional<StorageId> read_id() const {
+    const char* text = call_host([&] { return GetSecurityLabel(&schema_, provider_.c_str()); });
+    return text != nullptr ? std::optional<StorageId>(std::stoull(text)) : std::nullopt;
+  }
+
+  // `text` is null to remove the label.
+  void write_text(const char* text) const {
+    call_host([&] { SetSecurityLabel(&schema_, provider_.c_str(), text); });
+  }
+
+ private:
+  ObjectAddress schema_;
+  std::string provider_;
+};
+
+std::optional<StorageId> read_page(Relation relation) {
+  return call_host([&] {
+    const Buffer buffer = ReadBuffer(relation, 0);
+    LockBuffer(buffer, BUFFER_LOCK_SHARE);
+    const std::optional<StorageId> parsed_id = parse_page(BufferGetPage(buffer), MyDatabaseId);
+    UnlockReleaseBuffer(buffer);
+    return parsed_id;
+  });
+}
+
 void list_directory_storages(const fs::path& directory, Oid database_oid,
                              std::vector<StorageId>& storage_ids) {
   std::error_code error;
@@ -93,7 +129,11 @@ StorageId allocate_storage_id() {
 
 Gxid get_creator_gxid(StorageId storage_id) { return storage_id >> kCounterBits; }
 
-void create_storage_file(const RelFileLocator& locator, char persistence, StorageId storage_id) {
+void create_storage_file(Relation relation, const RelFileLocator& locator, char persistence,
+                         StorageId storage_id) {
+  if (persistence == RELPERSISTENCE_TEMP)
+    TemporaryStorageLabel(relation, locator.relNumber)
+        .write_text(std::to_string(storage_id).c_str());
   call_host([&] {
     SMgrRelation file = RelationCreateStorage(locator, persistence, true);
     if (persistence == RELPERSISTENCE_UNLOGGED) {
@@ -105,7 +145,16 @@ void create_storage_file(const RelFileLocator& locator, char persistence, Storag
   });
 }
 
+void release_storage_file(Relation relation) {
+  if (RelationUsesLocalBuffers(relation))
+    TemporaryStorageLabel(relation, relation->rd_locator.relNumber).write_text(nullptr);
+}
+
 void overwrite_storage_file(Relation relation, StorageId storage_id) {
+  if (RelationUsesLocalBuffers(relation)) {
+    return TemporaryStorageLabel(relation, relation->rd_locator.relNumber)
+        .write_text(std::to_string(storage_id).c_str());
+  }
   call_host([&] {
     RelationTruncate(relation, 0);
     write_forks(RelationGetSmgr(relation), relation->rd_rel->relpersistence, storage_id);
@@ -113,13 +162,10 @@ void overwrite_storage_file(Relation relation, StorageId storage_id) {
 }
 
 StorageId read_storage_id(Relation relation) {
-  const std::optional<StorageId> storage_id = call_host([&] {
-    const Buffer buffer = ReadBuffer(relation, 0);
-    LockBuffer(buffer, BUFFER_LOCK_SHARE);
-    const std::optional<StorageId> parsed_id = parse_page(BufferGetPage(buffer), MyDatabaseId);
-    UnlockReleaseBuffer(buffer);
-    return parsed_id;
-  });
+  const std::optional<StorageId> storage_id =
+      RelationUsesLocalBuffers(relation)
+          ? TemporaryStorageLabel(relation, relation->rd_locator.relNumber).read_id()
+          : read_page(relation);
   if (!storage_id) {
     throw_error(sqlstate::kDataCorrupted,
                 "the file of distributed table \"{}\" has no storage id for this database",

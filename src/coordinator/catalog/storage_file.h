@@ -20,7 +20,10 @@ namespace mpp {
 StorageId allocate_storage_id();
 Gxid get_creator_gxid(StorageId storage_id);
 
-void create_storage_file(const RelFileLocator& locator, char persistence, StorageId storage_id);
+void create_storage_file(Relation relation, const RelFileLocator& locator, char persistence,
+                         StorageId storage_id);
+// Called when the relation's current file is dropped or replaced.
+void release_storage_file(Relation relation);
 // Not transactional. Precondition: the file was created in the current subtransaction.
 void overwrite_storage_file(Relation relation, StorageId storage_id);
 StorageId read_storage_id(Relation relation);

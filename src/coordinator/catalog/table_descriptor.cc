@@ -64,16 +64,13 @@ TableDescriptor build_descriptor(Relation relation) {
   const OpenRelation original(table.relation_oid, NoLock);
   PlacementLabels labels =
       read_placement_labels(table.relation_oid, RelationGetNumberOfAttributes(relation));
-  table.schema.storage_id = read_storage_id(relation);
+  if (RELKIND_HAS_STORAGE(relation->rd_rel->relkind))
+    table.schema.storage_id = read_storage_id(relation);
   table.schema.columns = describe_columns(RelationGetDescr(relation));
   table.schema.order_by = std::move(labels.order_by);
-  if (labels.is_replicated) {
-    table.placement = Placement::kReplicated;
-  } else if (!labels.distribution_columns.empty()) {
-    table.placement = Placement::kHash;
-    table.schema.distribution_columns = labels.distribution_columns;
-    table.distribution_columns = std::move(labels.distribution_columns);
-  }
+  table.placement = choose_placement(labels.is_replicated, labels.distribution_columns);
+  if (!labels.is_replicated)
+    table.schema.distribution_columns = table.distribution_columns = labels.distribution_columns;
   List* index_oids = call_host([&] { return RelationGetIndexList(original.get()); });
   for (int index = 0; index < list_length(index_oids); ++index) {
     if (auto key = describe_unique_key(list_nth_oid(index_oids, index))) {

@@ -30,6 +30,12 @@ struct TableDescriptor {
   [[nodiscard]] size_t get_column_index(ColumnNumber column_number) const;
 };
 
+inline Placement choose_placement(bool is_replicated,
+                                  const std::vector<ColumnNumber>& distribution_columns) {
+  if (is_replicated) return Placement::kReplicated;
+  return distribution_columns.empty() ? Placement::kRoundRobin : Placement::kHash;
+}
+
 // The `mpp` access method.
 const TableAmRoutine* get_access_method();
 
@@ -40,7 +46,8 @@ bool is_distributed_table(Relation relation);
 // distributed. `table_oid` may be invalid. Throws HostError.
 bool may_be_distributed(Oid table_oid, bool includes_children);
 
-// Cached until the relation's relcache entry is invalidated. Throws Error or HostError.
+// A partitioned table has no storage id. Cached until the relation's relcache entry is invalidated.
+// Throws Error or HostError.
 std::shared_ptr<const TableDescriptor> describe_table(Relation relation);
 
 // Returns the columns that are neither dropped nor virtual. Throws Error or HostError.

@@ -4,6 +4,7 @@
 
 #include "coordinator/access/table_storage.h"
 #include "coordinator/catalog/logical_decoding.h"
+#include "coordinator/catalog/storage_file.h"
 #include "coordinator/ddl/column_type_change.h"
 #include "coordinator/ddl/placement_rules.h"
 #include "host/host_objects.h"
@@ -237,7 +238,9 @@ void prepare_object_drop(const ObjectAddress& object) {
   }
   const OpenRelation table(object.objectId, NoLock);
   if (object.objectSubId == 0) {
-    if (is_distributed_table(table.get())) drop_table_storage(table.get());
+    if (!is_distributed_table(table.get())) return;
+    drop_table_storage(table.get());
+    release_storage_file(table.get());
   } else if (is_distributed_table(table.get()) || is_partitioned(table.get())) {
     prepare_column_drop(table.get(), static_cast<ColumnNumber>(object.objectSubId));
   }

@@ -6,8 +6,7 @@
 #include "coordinator/catalog/extension.h"
 #include "coordinator/catalog/placement_labels.h"
 #include "coordinator/catalog/table_descriptor.h"
-#include "host/error_boundary.h"
-#include "host/subtransaction.h"
+#include "coordinator/ddl/statement_attempt.h"
 
 extern "C" {
 #include "access/relation.h"
@@ -17,7 +16,6 @@ extern "C" {
 #include "catalog/pg_am_d.h"
 #include "commands/extension.h"
 #include "commands/seclabel.h"
-#include "executor/spi.h"
 #include "mb/pg_wchar.h"
 #include "nodes/makefuncs.h"
 #include "tcop/utility.h"
@@ -69,38 +67,6 @@ void set_or_clear_local_label(Relation table) {
   } else if (label != nullptr && std::string_view(label) == kLocalLabel) {
     SetSecurityLabel(&address, kLabelProvider, nullptr);
   }
-}
-
-// `action` is SQL text. The host checks that the user owns the table.
-void alter_table(Oid table_oid, const char* action) {
-  const char* name = quote_qualified_identifier(get_namespace_name(get_rel_namespace(table_oid)),
-                                                get_rel_name(table_oid));
-  const char* kind = get_rel_relkind(table_oid) == RELKIND_MATVIEW ? "MATERIALIZED VIEW" : "TABLE";
-  const char* statement = psprintf("ALTER %s %s %s", kind, name, action);
-  SPI_connect();
-  if (SPI_execute(statement, false, 0) != SPI_OK_UTILITY) elog(ERROR, "%s failed", statement);
-  SPI_finish();
-}
-
-// Returns the error message, with nothing changed, if distributed tables do not support the
-// statement. `action` may be null.
-const char* try_statement(UtilityCall call, UtilityStage next_stage, Oid table_oid,
-                          const char* action) {
-  call.is_read_only_tree = true;
-  return call_cpp([&]() -> const char* {
-    try {
-      run_in_subtransaction([&] {
-        call_host([&] {
-          if (action != nullptr) alter_table(table_oid, action);
-          next_stage(call);
-        });
-      });
-      return nullptr;
-    } catch (const HostError& error) {
-      if (error.get_info().sqlstate != sqlstate::kFeatureNotSupported) throw;
-      return call_host([&] { return pstrdup(error.get_info().message.c_str()); });
-    }
-  });
 }
 
 // A restore must not lose a constraint because its table has become a distributed one.

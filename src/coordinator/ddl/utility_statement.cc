@@ -11,6 +11,7 @@
 
 extern "C" {
 #include "access/tableam.h"
+#include "access/xact.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
 #include "commands/dbcommands.h"
@@ -18,6 +19,7 @@ extern "C" {
 #include "commands/extension.h"
 #include "commands/seclabel.h"
 #include "commands/tablecmds.h"
+#include "mb/pg_wchar.h"
 #include "tcop/utility.h"
 #include "utils/lsyscache.h"
 }
@@ -52,9 +54,17 @@ IntoClause* find_into_clause(Node* statement) {
   return castNode(CreateTableAsStmt, statement)->into;
 }
 
-// Temporary tables and those of other extensions are local unless they ask otherwise.
+// Returns whether a temporary table without options can do all that it could as a heap table.
+// PostgreSQL's own table for the difference of a concurrent refresh has the prefix pg_temp_.
+bool can_distribute_temporary_table(const RangeVar* name) {
+  return !IsolationIsSerializable() && DefaultXactIsoLevel != XACT_SERIALIZABLE &&
+         GetDatabaseEncoding() == PG_UTF8 && is_extension_installed() &&
+         !std::string_view(name->relname).starts_with("pg_temp_");
+}
+
+// The tables of other extensions are local unless they ask otherwise.
 void prepare_table_creation(RangeVar* name, List*& definitions, char*& access_method,
-                            Oid source_oid, bool is_partitioned) {
+                            Oid source_oid, bool is_partitioned, OnCommitAction commit_action) {
   PlacementOptions options;
   extract_placement_options(definitions, false, options);
   const bool is_requested = access_method != nullptr
@@ -66,13 +76,17 @@ void prepare_table_creation(RangeVar* name, List*& definitions, char*& access_me
     if (!is_requested && !is_default) return;
     const bool is_temporary = name->relpersistence == RELPERSISTENCE_TEMP ||
                               isAnyTempNamespace(RangeVarGetCreationNamespace(name));
-    if (is_temporary && is_requested) {
-      ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-              errmsg("temporary table \"%s\" cannot be distributed", name->relname),
-              errhint("Remove the mpp options to keep it on the coordinator, or use a permanent "
-                      "table."));
+    // PostgreSQL empties such a table after the data nodes have voted.
+    const bool is_emptied_at_commit = is_temporary && commit_action == ONCOMMIT_DELETE_ROWS;
+    if (is_emptied_at_commit && is_requested) {
+      ereport(
+          ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+          errmsg("table \"%s\" cannot be distributed, because it has ON COMMIT DELETE ROWS",
+                 name->relname),
+          errhint("Remove the mpp options to keep it on the coordinator, or use ON COMMIT DROP."));
     }
-    if (!is_requested && (is_temporary || creating_extension)) {
+    if (!is_requested && (creating_extension || is_emptied_at_commit ||
+                          (is_temporary && !can_distribute_temporary_table(name)))) {
       if (!is_partitioned) access_method = pstrdup(DEFAULT_TABLE_ACCESS_METHOD);
       return;
     }
@@ -146,9 +160,11 @@ PlacementOptions prepare_statement(Node* statement) {
     auto* create = castNode(CreateStmt, statement);
 
     prepare_table_creation(create->relation, create->options, create->accessMethod,
-                           find_placement_source(create), create->partspec != nullptr);
+                           find_placement_source(create), create->partspec != nullptr,
+                           create->oncommit);
   } else if (IntoClause* into = find_into_clause(statement)) {
-    prepare_table_creation(into->rel, into->options, into->accessMethod, InvalidOid, false);
+    prepare_table_creation(into->rel, into->options, into->accessMethod, InvalidOid, false,
+                           into->onCommit);
   } else if (IsA(statement, AlterTableStmt)) {
     prepare_alter_table(castNode(AlterTableStmt, statement), options);
   } else if (IsA(statement, IndexStmt)) {

@@ -150,7 +150,7 @@ Value evaluate_default(CopyFromState state, const ColumnSchema& column) {
 // Fills the fields of `scan`, and returns the source of each column of the table.
 std::optional<std::vector<ColumnSource>> describe_copy_columns(CopyFromState state, QueryPlan& plan,
                                                                CopyScanOperator& scan) {
-  const std::shared_ptr<const TableDescriptor> table = describe_stored_relation(state->rel);
+  const std::shared_ptr<const TableDescriptor> table = describe_written_table(state->rel);
   const std::vector<ColumnSchema>& columns = table->schema.columns;
   std::vector<ColumnSource> sources(columns.size());
   foreach_int(column_number, state->attnumlist) {

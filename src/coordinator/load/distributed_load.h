@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "coordinator/load/write_execution.h"
@@ -13,7 +12,7 @@ namespace mpp {
 class DistributedLoad {
  public:
   // With kReportIndexBuild the load is a rewrite, whose rows do not count as inserted.
-  DistributedLoad(QueryPlan plan, Relation relation, CommandId command_id, Snapshot snapshot,
+  DistributedLoad(QueryPlan plan, CommandId command_id, Snapshot snapshot,
                   std::vector<ExternalSource> external_sources = {}, bool is_analyzed = false,
                   DuplicateKeyAction duplicate_key_action = DuplicateKeyAction::kReportViolation);
 
@@ -29,20 +28,9 @@ class DistributedLoad {
   std::vector<OperatorStatistics> collect_statistics() { return execution_.collect_statistics(); }
 
  private:
-  // The table, or one of its partitions.
-  struct Target {
-    TableWriter writer;
-    uint64_t row_count = 0;
-  };
-
-  Target& get_target(Oid relation_oid);
   void write_returned_rows(const WriteReport& report);
 
-  Relation relation_;
-  CommandId command_id_;
-  DuplicateKeyAction duplicate_key_action_;
   WriteExecution execution_;
-  std::map<Oid, Target> targets_;
 };
 
 }  // namespace mpp

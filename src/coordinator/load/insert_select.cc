@@ -68,6 +68,8 @@ class TableDestination final : public RowDestination {
   bool redirect_plan(QueryPlan& plan) override {
     Relation relation = get_relation();
     if (relation == nullptr || !can_write_on_nodes(relation)) return false;
+    // The WITH query may yet insert the rows that a foreign key references.
+    if (relation->trigdesc != nullptr && query_->plannedstmt->hasModifyingCTE) return false;
     const std::optional<std::vector<ColumnSource>> columns = find_columns(plan, relation);
     PlanNode input = plan.root;
     const std::optional<std::vector<NodeIndex>> senders = remove_gather(input);
@@ -85,8 +87,8 @@ class TableDestination final : public RowDestination {
     EState& executor = *query_->estate;
     const CommandId command_id =
         is_insert() ? executor.es_output_cid : call_host([] { return GetCurrentCommandId(true); });
-    DistributedLoad load(std::move(plan), get_relation(), command_id, executor.es_snapshot,
-                         std::move(sources), is_analyzed);
+    DistributedLoad load(std::move(plan), command_id, executor.es_snapshot, std::move(sources),
+                         is_analyzed);
     const uint64_t row_count = load.finish();
     if (!is_insert() || as<ModifyTableState>(query_->planstate)->canSetTag) {
       executor.es_processed += row_count;
@@ -105,7 +107,7 @@ class TableDestination final : public RowDestination {
   std::optional<std::vector<ColumnSource>> find_columns(const QueryPlan& plan,
                                                         Relation relation) const {
     std::vector<ColumnSource> sources;
-    const std::shared_ptr<const TableDescriptor> table = describe_stored_relation(relation);
+    const std::shared_ptr<const TableDescriptor> table = describe_written_table(relation);
     for (const ColumnSchema& column : table->schema.columns) {
       Expr* expression = trace_column(source_, column.column_number - 1);
       if (expression == nullptr) return std::nullopt;

@@ -42,7 +42,7 @@ ParallelCopy::ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input
   if (input != nullptr) chunker_.emplace(scan.format, scan.chunk_bytes, std::move(prefix));
   if (!scan.default_columns.empty()) defaults_.emplace(state);
   const CommandId command_id = call_host([] { return GetCurrentCommandId(true); });
-  load_.emplace(std::move(plan), state->rel, command_id, GetActiveSnapshot());
+  load_.emplace(std::move(plan), command_id, GetActiveSnapshot());
   const QueryId query_id = load_->get_query_id();
   const std::vector<Address> nodes = get_node_addresses(load_->get_leaf_nodes());
   reports_ = get_session_streams().open_receiver({query_id, scan_id}, nodes, [] {});

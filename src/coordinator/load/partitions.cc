@@ -1,39 +1,56 @@
 #include "coordinator/load/partitions.h"
 
+#include <algorithm>
+
+#include "coordinator/catalog/placement_labels.h"
 #include "host/host_objects.h"
 
 extern "C" {
-#include "access/attmap.h"
 #include "catalog/pg_inherits.h"
 #include "utils/lsyscache.h"
 }
 
 namespace mpp {
 
-std::vector<Oid> list_stored_relations(Relation relation) {
-  const Oid table_oid = RelationGetRelid(relation);
-  if (relation->rd_rel->relkind != RELKIND_PARTITIONED_TABLE) return {table_oid};
-  List* member_oids =
-      call_host([&] { return find_all_inheritors(table_oid, RowExclusiveLock, nullptr); });
+std::vector<Oid> list_leaf_partitions(Relation table) {
   std::vector<Oid> leaf_oids;
-  foreach_oid(member_oid, member_oids) {
-    if (call_host([&] { return get_rel_relkind(member_oid); }) != RELKIND_PARTITIONED_TABLE) {
-      leaf_oids.push_back(member_oid);
+  call_host([&] {
+    foreach_oid(member_oid, find_all_inheritors(RelationGetRelid(table), NoLock, nullptr)) {
+      if (get_rel_relkind(member_oid) != RELKIND_PARTITIONED_TABLE) leaf_oids.push_back(member_oid);
     }
-  }
+  });
   return leaf_oids;
 }
 
-bool is_interchangeable_partition(Relation table, Relation partition) {
-  return is_distributed_table(partition) && call_host([&] {
-           return build_attrmap_by_name_if_req(RelationGetDescr(table), RelationGetDescr(partition),
-                                               false) == nullptr;
-         });
+ColumnNumber map_column(Oid source_oid, ColumnNumber column, Oid target_oid) {
+  return call_host([&] { return get_attnum(target_oid, get_attname(source_oid, column, false)); });
 }
 
-std::shared_ptr<const TableDescriptor> describe_stored_relation(Relation relation) {
-  if (is_distributed_table(relation)) return describe_table(relation);
-  return describe_table(OpenRelation(list_stored_relations(relation).at(0), NoLock).get());
+std::shared_ptr<const TableDescriptor> describe_written_table(Relation relation) {
+  if (!is_partitioned_table(relation)) return describe_table(relation);
+  auto table = std::make_shared<TableDescriptor>(*describe_table(relation));
+  const std::vector<Oid> leaf_oids = list_leaf_partitions(relation);
+  if (leaf_oids.empty()) return table;
+  ColumnNumber last_column = 0;
+  for (const ColumnSchema& column : table->schema.columns) {
+    last_column =
+        std::max(last_column, map_column(table->relation_oid, column.column_number, leaf_oids[0]));
+  }
+  PlacementLabels labels = read_placement_labels(leaf_oids[0], last_column);
+  for (ColumnNumber& column : labels.distribution_columns) {
+    column = map_column(leaf_oids[0], column, table->relation_oid);
+  }
+  table->placement = choose_placement(labels.is_replicated, labels.distribution_columns);
+  table->schema.distribution_columns = table->distribution_columns = labels.distribution_columns;
+  return table;
+}
+
+bool has_same_placement(const TableDescriptor& table, const TableDescriptor& partition) {
+  return table.placement == partition.placement &&
+         std::ranges::equal(table.distribution_columns, partition.distribution_columns, {},
+                            [&](ColumnNumber column) {
+                              return map_column(table.relation_oid, column, partition.relation_oid);
+                            });
 }
 
 }  // namespace mpp

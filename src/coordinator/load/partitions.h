@@ -1,6 +1,6 @@
 #pragma once
 
-// The tables that store the rows of a write. Functions throw Error or HostError.
+// The leaf partitions of a table that a plan writes. Functions throw Error or HostError.
 
 #include <vector>
 
@@ -8,18 +8,22 @@
 
 namespace mpp {
 
-// Each has an entry in every plan, and a write buffer on every node.
-inline constexpr int kMaxWrittenPartitionCount = 256;
+inline bool is_partitioned_table(Relation relation) {
+  return relation->rd_rel->relkind == RELKIND_PARTITIONED_TABLE;
+}
 
-// Returns the leaf partitions of a partitioned table, which it locks for writing, or else the
-// table.
-std::vector<Oid> list_stored_relations(Relation relation);
+// Locks none of them, so their properties may change at any time.
+std::vector<Oid> list_leaf_partitions(Relation table);
 
-// Returns whether `partition` is distributed, and has the attribute numbers of `table`.
-bool is_interchangeable_partition(Relation table, Relation partition);
+// Returns the number that a column of `source_oid` has in `target_oid`, which is another member of
+// the same partitioned table.
+ColumnNumber map_column(Oid source_oid, ColumnNumber column, Oid target_oid);
 
-// Describes the first of list_stored_relations(), whose columns and placement stand for all.
-// Precondition: can_write_on_nodes().
-std::shared_ptr<const TableDescriptor> describe_stored_relation(Relation relation);
+// As describe_table(). A partitioned table gets the placement of its first leaf partition, by which
+// a plan sends all new rows to their nodes. Locks no partition.
+std::shared_ptr<const TableDescriptor> describe_written_table(Relation relation);
+
+// `table` is a result of describe_written_table().
+bool has_same_placement(const TableDescriptor& table, const TableDescriptor& partition);
 
 }  // namespace mpp

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/load/partition_route.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "execution/runtime/columns.h"
@@ -71,7 +72,7 @@ Node* get_partition_constraint(Relation relation) {
 bool can_check_on_nodes(Relation relation, List* violations) {
   foreach_ptr(Node, violation, violations) {
     if (call_host([&] { return contain_volatile_functions(violation); }) ||
-        !can_filter_on_nodes(list_stored_relations(relation).at(0), violation)) {
+        !can_filter_on_nodes(RelationGetRelid(relation), violation)) {
       return false;
     }
   }
@@ -88,8 +89,7 @@ Expression make_source_expression(const ColumnSource& source, Type type) {
 Expression bind_predicate(Relation relation, const TableDescriptor& table, Node* predicate,
                           const std::vector<ColumnSource>& sources) {
   List* filters = call_host([&] { return lappend(NIL, predicate); });
-  PlanNode node =
-      bind_table_scan(list_stored_relations(relation).at(0), NIL, filters, {}).plan.root;
+  PlanNode node = bind_table_scan(RelationGetRelid(relation), NIL, filters, {}).plan.root;
   const auto* filter = std::get_if<FilterOperator>(&node.operation);
   Expression conjunction = make_operation(ExpressionKind::kAnd, {TypeId::kBool},
                                           {make_constant(int64_t{1}, {TypeId::kBool})});
@@ -147,7 +147,7 @@ std::vector<Expression> bind_violations(Relation relation, const TableDescriptor
 std::optional<Expression> bind_row_predicate(Relation relation, Node* predicate,
                                              const std::vector<ColumnSource>& sources) {
   if (!can_check_on_nodes(relation, call_host([&] { return lappend(NIL, predicate); }))) return {};
-  return bind_predicate(relation, *describe_stored_relation(relation), predicate, sources);
+  return bind_predicate(relation, *describe_written_table(relation), predicate, sources);
 }
 
 bool can_check_domains_on_nodes(Relation relation) {
@@ -158,12 +158,28 @@ bool can_check_constraints_on_nodes(Relation relation) {
   return can_check_on_nodes(relation, list_violations(relation));
 }
 
-std::optional<Expression> bind_partition_constraint(Relation partition,
-                                                    const TableDescriptor& table,
-                                                    const std::vector<ColumnSource>& sources) {
-  Node* constraint = call_host([&] { return get_partition_constraint(partition); });
-  if (constraint == nullptr) return std::nullopt;
-  return bind_predicate(partition, table, constraint, sources);
+bool can_route_on_nodes(Relation table) {
+  List* tests = call_host([&] {
+    Node* route = make_partition_route(table);
+    return route != nullptr ? lappend(NIL, make_null_test(route, IS_NULL)) : NIL;
+  });
+  return tests != NIL && can_check_on_nodes(table, tests);
+}
+
+// Binds it as the operand of a predicate.
+Expression bind_partition_route(Relation relation, const TableDescriptor& table,
+                                const std::vector<ColumnSource>& sources) {
+  Node* route =
+      call_host([&] { return eval_const_expressions(nullptr, make_partition_route(relation)); });
+  if (route == nullptr) {
+    throw_error(sqlstate::kSerializationFailure,
+                "a partition was attached to table \"{}\" during the statement",
+                RelationGetRelationName(relation));
+  }
+  if (IsA(route, Const))
+    return make_constant(DatumGetInt64(as<Const>(route)->constvalue), {TypeId::kInt64});
+  Node* test = call_host([&] { return make_null_test(route, IS_NULL); });
+  return std::move(bind_predicate(relation, table, test, sources).arguments.at(0).arguments.at(0));
 }
 
 void check_constraints(Relation relation, const Batch& rows) {

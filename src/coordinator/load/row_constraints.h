@@ -34,10 +34,10 @@ std::vector<Expression> bind_violations(Relation relation, const TableDescriptor
                                         const std::vector<ColumnSource>& sources,
                                         bool checks_domains = false);
 
-// Returns the condition that the partition's rows meet, or nullopt if it may hold any row.
-std::optional<Expression> bind_partition_constraint(Relation partition,
-                                                    const TableDescriptor& table,
-                                                    const std::vector<ColumnSource>& sources);
+// Returns whether the nodes can evaluate make_partition_route(), and binds it to `sources`.
+bool can_route_on_nodes(Relation table);
+Expression bind_partition_route(Relation relation, const TableDescriptor& table,
+                                const std::vector<ColumnSource>& sources);
 
 // Lets the host raise its own error for the first row that violates a constraint, if one does.
 // `rows` has the columns of the table's schema.

@@ -1,14 +1,20 @@
 #include "coordinator/load/write_execution.h"
 
+#include "common/batch_codec.h"
 #include "common/serialization.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/transaction.h"
+#include "coordinator/load/partitions.h"
+#include "coordinator/load/write_plan.h"
 #include "coordinator/query/plan_placement.h"
+#include "coordinator/write/foreign_key_checks.h"
 #include "coordinator/write/shard_routing.h"
 #include "host/error_boundary.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "access/xact.h"
+#include "pgstat.h"
 }
 
 namespace mpp {
@@ -16,10 +22,7 @@ namespace {
 
 // The operators that write are in a chain of single children below the root.
 void set_transaction(PlanNode& node, const TransactionContext& transaction) {
-  if (auto* write = std::get_if<WriteOperator>(&node.operation)) {
-    write->transaction = transaction;
-    for (WriteOperator& partition : write->partitions) partition.transaction = transaction;
-  }
+  if (auto* write = std::get_if<WriteOperator>(&node.operation)) write->transaction = transaction;
   if (auto* claim = std::get_if<ClaimOperator>(&node.operation)) claim->transaction = transaction;
   if (node.children.size() == 1) set_transaction(node.children[0], transaction);
 }
@@ -30,10 +33,25 @@ std::vector<NodeIndex> find_leaf_nodes(const PlanNode& node, const std::vector<N
   return find_leaf_nodes(node.children[0], exchange != nullptr ? exchange->senders : nodes);
 }
 
+void count_changed_rows(Oid relation_oid, std::span<const uint64_t> row_counts) {
+  const auto get_count = [&](RowAction action) {
+    return static_cast<PgStat_Counter>(row_counts[static_cast<size_t>(action)]);
+  };
+  const OpenRelation relation(relation_oid, NoLock);
+  // This creates the counters of the subtransaction, unless the table has no statistics.
+  call_host([&] { pgstat_count_heap_insert(relation.get(), get_count(RowAction::kInsert)); });
+  if (const PgStat_TableStatus* status = relation->pgstat_info) {
+    status->trans->tuples_updated += get_count(RowAction::kUpdate);
+    status->trans->tuples_deleted += get_count(RowAction::kDelete);
+  }
+}
+
 }  // namespace
 
 WriteExecution::WriteExecution(QueryPlan plan, CommandId command_id, Snapshot snapshot,
-                               std::vector<ExternalSource> external_sources, bool is_analyzed) {
+                               std::vector<ExternalSource> external_sources, bool is_analyzed,
+                               DuplicateKeyAction duplicate_key_action)
+    : command_id_(command_id), duplicate_key_action_(duplicate_key_action) {
   if (const auto* write = std::get_if<WriteOperator>(&plan.root.children.at(0).operation)) {
     for (const ShardId shard_id : list_table_shards(write->is_replicated))
       register_written_shard(shard_id);
@@ -44,8 +62,8 @@ WriteExecution::WriteExecution(QueryPlan plan, CommandId command_id, Snapshot sn
   const uint32_t plan_node_id = node.id;
   if (const auto* write = std::get_if<WriteOperator>(&node.operation)) {
     written_nodes_ = std::get<ExchangeOperator>(plan.root.operation).senders;
-    column_count_ = std::max<size_t>(write->columns.size(), 1);
     set_transaction(node, make_write_context(command_id, GetCurrentSubTransactionId()));
+    write_ = *write;
   }
   query_ = DistributedQuery::start(std::make_shared<const QueryPlan>(std::move(plan)), snapshot,
                                    std::move(external_sources), is_analyzed);
@@ -53,6 +71,87 @@ WriteExecution::WriteExecution(QueryPlan plan, CommandId command_id, Snapshot sn
     reports_ = get_session_streams().open_receiver({get_query_id(), plan_node_id},
                                                    get_node_addresses(written_nodes_), [] {});
   }
+  if (write_.partition_column) {
+    partition_stream_ =
+        get_session_streams().open_sender({get_query_id(), get_partition_stream_id(plan_node_id)},
+                                          get_node_addresses(written_nodes_), [] {});
+  }
+}
+
+WriteExecution::Target& WriteExecution::get_target(Oid relation_oid) {
+  if (const auto entry = targets_.find(relation_oid); entry != targets_.end()) return entry->second;
+  Target target{{describe_table(OpenRelation(relation_oid, NoLock).get()), command_id_,
+                 duplicate_key_action_}};
+  return targets_.emplace(relation_oid, std::move(target)).first->second;
+}
+
+uint64_t WriteExecution::get_row_count(RowAction outcome) const {
+  uint64_t row_count = 0;
+  for (const auto& [relation_oid, target] : targets_)
+    row_count += target.row_counts[static_cast<size_t>(outcome)];
+  return row_count;
+}
+
+void WriteExecution::lock_references(const WriteReport& report) {
+  Target& target = get_target(report.relation_oid);
+  if (target.foreign_keys.empty())
+    target.foreign_keys = list_foreign_keys(OpenRelation(report.relation_oid, NoLock).get());
+  for (size_t index = 0; index < target.foreign_keys.size(); ++index) {
+    Batch values = lock_referenced_rows(target.foreign_keys[index],
+                                        decode_batch(report.foreign_key_values.at(index)));
+    if (values.row_count > 0) target.unchecked_references.emplace_back(index, std::move(values));
+  }
+}
+
+void WriteExecution::check_foreign_keys() {
+  for (const auto& [relation_oid, target] : targets_) {
+    for (const auto& [index, values] : target.unchecked_references) {
+      run_foreign_key_trigger(OpenRelation(relation_oid, NoLock).get(), target.foreign_keys[index],
+                              values);
+    }
+  }
+}
+
+void WriteExecution::accept_report(const WriteReport& report) {
+  if (!report.foreign_key_values.empty()) lock_references(report);
+  for (const auto& [relation_oid, row_counts] : report.relations) {
+    Target& target = get_target(relation_oid);
+    for (size_t index = 0; index < row_counts.size(); ++index) {
+      target.row_counts.at(index) += row_counts[index];
+      count_written_bytes(row_counts[index] * std::max<size_t>(write_.columns.size(), 1) *
+                          sizeof(int64_t));
+      if (row_counts[index] > 0 && has_new_version(static_cast<RowAction>(index))) {
+        target.buffering_nodes.push_back(report.node_index);
+      }
+    }
+  }
+  for (const Oid partition_oid : report.requested_partition_oids) {
+    if (!partition_writes_.contains(partition_oid)) {
+      partition_writes_[partition_oid] = serialize(make_partition_write(write_, partition_oid));
+    }
+    partition_requests_.emplace_back(
+        std::ranges::find(written_nodes_, report.node_index) - written_nodes_.begin(),
+        partition_oid);
+  }
+}
+
+bool WriteExecution::send_partition_writes() {
+  return std::erase_if(partition_requests_, [&](const std::pair<size_t, Oid>& request) {
+           std::string payload = partition_writes_.at(request.second);
+           return partition_stream_->send(request.first, payload, 1) != SendResult::kBlocked;
+         }) > 0;
+}
+
+bool WriteExecution::flush_buffered_rows() {
+  for (auto& [relation_oid, target] : targets_) target.writer.start_flush(target.buffering_nodes);
+  for (auto& [relation_oid, target] : targets_) {
+    target.writer.finish();
+    if (target.writer.get_duplicate_key()) return false;
+    // The rows of a rewrite do not count as inserted.
+    if (duplicate_key_action_ != DuplicateKeyAction::kReportIndexBuild)
+      count_changed_rows(relation_oid, target.row_counts);
+  }
+  return true;
 }
 
 bool WriteExecution::make_progress(ReportHandler handle_report) {
@@ -67,13 +166,10 @@ bool WriteExecution::make_progress(ReportHandler handle_report) {
   if (received == ReceiveResult::kFinished) reports_.reset();
   if (received == ReceiveResult::kPayload) {
     const auto report = deserialize<WriteReport>(payload);
-    for (size_t index = 0; index < report.row_counts.size(); ++index) {
-      row_counts_.at(index) += report.row_counts[index];
-      count_written_bytes(report.row_counts[index] * column_count_ * sizeof(int64_t));
-    }
+    accept_report(report);
     handle_report(report);
   }
-  return has_progress || received != ReceiveResult::kBlocked;
+  return send_partition_writes() || has_progress || received != ReceiveResult::kBlocked;
 }
 
 std::vector<Address> get_node_addresses(const std::vector<NodeIndex>& node_indexes) {

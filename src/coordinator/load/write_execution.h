@@ -2,11 +2,16 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/catalog/triggers.h"
 #include "coordinator/query/distributed_query.h"
+#include "coordinator/write/table_writer.h"
+#include "execution/load/write_report.h"
 
 namespace mpp {
 
@@ -18,31 +23,61 @@ class WriteExecution {
   using ReportHandler = absl::FunctionRef<void(const WriteReport&)>;
 
   WriteExecution(QueryPlan plan, CommandId command_id, Snapshot snapshot,
-                 std::vector<ExternalSource> external_sources, bool is_analyzed);
+                 std::vector<ExternalSource> external_sources, bool is_analyzed,
+                 DuplicateKeyAction duplicate_key_action);
 
   [[nodiscard]] QueryId get_query_id() const { return query_->get_query_id(); }
-  // Those that run the WriteOperator; empty if there is none.
-  [[nodiscard]] const std::vector<NodeIndex>& get_written_nodes() const { return written_nodes_; }
   // Those that run the plan's first leaf.
   [[nodiscard]] const std::vector<NodeIndex>& get_leaf_nodes() const { return leaf_nodes_; }
   // Of the nodes that have finished.
-  [[nodiscard]] uint64_t get_row_count(RowAction outcome) const {
-    return row_counts_[static_cast<size_t>(outcome)];
-  }
+  [[nodiscard]] uint64_t get_row_count(RowAction outcome) const;
   [[nodiscard]] bool is_finished() const { return is_plan_finished_ && !reports_; }
   // Handles what has arrived. If it returns false, there is nothing to do until the next message.
   bool make_progress(ReportHandler handle_report);
   std::vector<OperatorStatistics> collect_statistics() { return query_->collect_statistics(); }
 
+  // Returns the writer for the rows of a table or partition that the nodes have returned.
+  TableWriter& get_writer(Oid relation_oid) { return get_target(relation_oid).writer; }
+  // Inserts the rows that the nodes have buffered, and updates the tables' statistics. Returns
+  // false if DuplicateKeyAction::kRecord has recorded a duplicate key. Precondition: is_finished().
+  bool flush_buffered_rows();
+  // Raises the error for a new row that violates a foreign key. May wait for other transactions.
+  void check_foreign_keys();
+
  private:
+  // The table, or one of its partitions.
+  struct Target {
+    TableWriter writer;
+    std::array<uint64_t, kRowActionCount> row_counts{};
+    // The nodes on which the plan has buffered new rows.
+    std::vector<NodeIndex> buffering_nodes;
+    std::vector<ForeignKey> foreign_keys;
+    // An index in `foreign_keys`, and values whose referenced rows are not yet locked.
+    std::vector<std::pair<size_t, Batch>> unchecked_references;
+  };
+
+  Target& get_target(Oid relation_oid);
+  void lock_references(const WriteReport& report);
+  void accept_report(const WriteReport& report);
+  bool send_partition_writes();
+
+  CommandId command_id_;
+  DuplicateKeyAction duplicate_key_action_;
+  WriteOperator write_;
+  std::map<Oid, Target> targets_;
   std::vector<NodeIndex> written_nodes_;
   std::vector<NodeIndex> leaf_nodes_;
-  size_t column_count_ = 0;
   std::unique_ptr<DistributedQuery> query_;
   // Reset after the last report.
   std::unique_ptr<StreamReceiver> reports_;
   bool is_plan_finished_ = false;
-  std::array<uint64_t, kRowActionCount> row_counts_{};
+
+  // The remaining members serve a partitioned table.
+  std::unique_ptr<StreamSender> partition_stream_;
+  // Serialized WriteOperators, by partition.
+  std::map<Oid, std::string> partition_writes_;
+  // The position of a node in `written_nodes_`, and a partition that it has yet to be sent.
+  std::deque<std::pair<size_t, Oid>> partition_requests_;
 };
 
 // The addresses of the engines of these nodes.

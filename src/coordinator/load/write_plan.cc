@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/catalog/triggers.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/plan_stack.h"
@@ -10,63 +11,75 @@
 #include "host/host_objects.h"
 
 extern "C" {
-#include "partitioning/partdesc.h"
+#include "catalog/pg_inherits.h"
+#include "commands/defrem.h"
+#include "utils/lsyscache.h"
 }
 
 namespace mpp {
-namespace {
 
-// One exchange must serve all partitions.
-bool can_route_on_nodes(Relation relation) {
-  // Listing the partitions locks them all, which thousands of them would make expensive.
-  if (call_host([&] { return RelationGetPartitionDesc(relation, true); })->nparts >
-      kMaxWrittenPartitionCount) {
-    return false;
-  }
-  const std::vector<Oid> leaf_oids = list_stored_relations(relation);
-  if (relation->trigdesc != nullptr || leaf_oids.empty() ||
-      leaf_oids.size() > kMaxWrittenPartitionCount) {
-    return false;
-  }
-  std::shared_ptr<const TableDescriptor> first_table;
-  return std::ranges::all_of(leaf_oids, [&](Oid leaf_oid) {
-    const OpenRelation leaf(leaf_oid, NoLock);
-    if (!is_interchangeable_partition(relation, leaf.get()) || !can_write_on_nodes(leaf.get())) {
+bool has_plain_partitions(Relation table) {
+  const Oid access_method_oid = call_host([] { return get_table_am_oid(kAccessMethodName, true); });
+  bool has_leaf = false;
+  foreach_oid(member_oid, call_host([&] {
+                return find_all_inheritors(RelationGetRelid(table), NoLock, nullptr);
+              })) {
+    if (member_oid == RelationGetRelid(table)) continue;
+    if (has_own_triggers(member_oid)) return false;
+    const char kind = call_host([&] { return get_rel_relkind(member_oid); });
+    if (kind == RELKIND_PARTITIONED_TABLE) continue;
+    if (kind != RELKIND_RELATION ||
+        call_host([&] { return get_rel_relam(member_oid); }) != access_method_oid)
       return false;
-    }
-    const std::shared_ptr<const TableDescriptor> table = describe_table(leaf.get());
-    if (!first_table) first_table = table;
-    return table->placement == first_table->placement &&
-           table->distribution_columns == first_table->distribution_columns;
-  });
-}
-
-// Fills write.partitions, and returns the index of a row's partition. The last entry is the table
-// itself, for the rows that have none; the session raises the error for them.
-Expression add_partitions(Relation relation, const std::vector<ColumnSource>& sources,
-                          WriteOperator& write) {
-  constexpr Type kIndexType{TypeId::kInt32};
-  const Expression always = make_constant(int64_t{1}, {TypeId::kBool});
-  WriteOperator unrouted = write;
-  unrouted.violations = {always};
-  Expression route = make_operation(ExpressionKind::kCase, kIndexType, {});
-  for (const Oid leaf_oid : list_stored_relations(relation)) {
-    const OpenRelation leaf(leaf_oid, NoLock);
-    const std::shared_ptr<const TableDescriptor> table = describe_table(leaf.get());
-    route.arguments.push_back(
-        bind_partition_constraint(leaf.get(), *table, sources).value_or(always));
-    route.arguments.push_back(make_constant(std::ssize(write.partitions), kIndexType));
-    WriteOperator& partition = write.partitions.emplace_back(unrouted);
-    partition.schema = table->schema;
-    partition.violations = bind_violations(leaf.get(), *table, sources);
-    partition.relation_oid = leaf_oid;
+    has_leaf = true;
   }
-  route.arguments.push_back(make_constant(std::ssize(write.partitions), kIndexType));
-  write.partitions.push_back(std::move(unrouted));
-  return route;
+  return has_leaf;
 }
 
-}  // namespace
+void add_foreign_keys(Relation relation, WriteOperator& write) {
+  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
+  for (const ForeignKey& key : list_foreign_keys(relation)) {
+    std::vector<uint32_t>& indexes = write.foreign_keys.emplace_back();
+    for (const ColumnNumber column : key.columns)
+      indexes.push_back(table->get_column_index(column));
+  }
+}
+
+WriteOperator make_partition_write(const WriteOperator& table_write, Oid partition_oid) {
+  const std::vector<ColumnNumber>& key_columns = table_write.schema.distribution_columns;
+  const TableDescriptor table{table_write.schema,
+                              choose_placement(table_write.is_replicated, key_columns), key_columns,
+                              table_write.relation_oid};
+  const Expression always = make_constant(int64_t{1}, {TypeId::kBool});
+  WriteOperator write = table_write;
+  write.partition_column.reset();
+  write.relation_oid = partition_oid;
+  const OpenRelation relation(partition_oid, RowExclusiveLock);
+  if (write.columns.empty()) return write;
+  // The nodes return such rows to the session, which raises the error for a row without a
+  // partition.
+  write.violations = {always};
+  if (partition_oid == table.relation_oid) return write;
+  if (!is_distributed_table(relation.get()) || has_own_triggers(partition_oid)) {
+    throw_error(sqlstate::kSerializationFailure,
+                "partition \"{}\" was attached or altered during the statement",
+                RelationGetRelationName(relation.get()));
+  }
+  const std::shared_ptr<const TableDescriptor> partition = describe_table(relation.get());
+  write.schema = partition->schema;
+  for (size_t index = 0; index < write.columns.size(); ++index) {
+    const ColumnNumber column =
+        map_column(partition_oid, write.schema.columns.at(index).column_number, table.relation_oid);
+    write.columns[index] = table_write.columns[table.get_column_index(column)];
+  }
+  if (!std::exchange(write.foreign_keys, {}).empty()) add_foreign_keys(relation.get(), write);
+  // Otherwise the session checks and writes the rows of this partition.
+  if (has_same_placement(table, *partition) && can_check_constraints_on_nodes(relation.get())) {
+    write.violations =
+        bind_violations(relation.get(), *partition, {write.columns.begin(), write.columns.end()});
+  }
+  return write;
+}
 
 std::vector<ColumnId> select_distribution_key(const TableDescriptor& table,
                                               const std::vector<ColumnId>& columns) {
@@ -77,8 +90,9 @@ std::vector<ColumnId> select_distribution_key(const TableDescriptor& table,
   return keys;
 }
 
-const char* find_unsupported_table_property(Relation relation) {
-  if (relation->trigdesc != nullptr) return "a table with triggers or foreign keys";
+const char* find_unsupported_table_property(Relation relation, const TriggerEvents& events) {
+  if (may_fire_triggers(relation, events)) return "a table with triggers or foreign keys";
+  if (!events.has_insert && events.updated_columns == nullptr) return nullptr;
   const TupleConstr* constraints = RelationGetDescr(relation)->constr;
   if (constraints != nullptr && constraints->has_generated_virtual) {
     return "a virtual generated column";
@@ -90,9 +104,11 @@ const char* find_unsupported_table_property(Relation relation) {
 }
 
 bool can_write_on_nodes(Relation relation) {
-  if (relation->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) return can_route_on_nodes(relation);
   const TupleConstr* constraints = RelationGetDescr(relation)->constr;
-  return is_distributed_table(relation) && find_unsupported_table_property(relation) == nullptr &&
+  return (is_partitioned_table(relation)
+              ? has_plain_partitions(relation) && can_route_on_nodes(relation)
+              : is_distributed_table(relation)) &&
+         find_unsupported_table_property(relation, {.has_insert = true}) == nullptr &&
          (constraints == nullptr || !constraints->has_generated_stored);
 }
 
@@ -104,7 +120,7 @@ bool references_columns(const Expression& expression, std::span<const ColumnId> 
 
 void set_write_root(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> input_nodes,
                     Relation relation, const std::vector<ColumnSource>& sources, bool is_rewrite) {
-  const std::shared_ptr<const TableDescriptor> table = describe_stored_relation(relation);
+  const std::shared_ptr<const TableDescriptor> table = describe_written_table(relation);
   PlanStack stack(plan, std::move(input), std::move(input_nodes));
   WriteOperator write{.schema = table->schema,
                       .is_replicated = table->placement == Placement::kReplicated,
@@ -123,12 +139,14 @@ void set_write_root(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> inpu
   // A COPY scan leaves a violating line to the host, whose error then names the line.
   auto* copy_scan = std::get_if<CopyScanOperator>(&stack.get_top().operation);
   if (!is_rewrite) {
+    add_foreign_keys(relation, write);
     violations = bind_violations(relation, *table, sources, copy_scan != nullptr);
   }
   std::optional<Expression> route;
   if (!is_distributed_table(relation)) {
-    route = add_partitions(relation, sources, write);
-    violations.push_back(make_comparison(Comparison::kEqual, *route, route->arguments.back()));
+    route = bind_partition_route(relation, *table, sources);
+    violations.push_back(make_comparison(Comparison::kEqual, *route,
+                                         make_constant(int64_t{write.relation_oid}, route->type)));
   }
   for (Expression& violation : violations) {
     const bool is_checked_by_scan =
@@ -155,7 +173,7 @@ void set_write_root(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> inpu
   if (write.is_replicated) stack.send_to_replicated_leader(columns);
   if (route) {
     write.partition_column = columns.emplace_back(plan.add_column(route->type));
-    stack.add_operator(ProjectOperator{{{write.partition_column, std::move(*route)}}}, columns);
+    stack.add_operator(ProjectOperator{{{*write.partition_column, std::move(*route)}}}, columns);
   }
   stack.finish_with_write(std::move(write));
 }

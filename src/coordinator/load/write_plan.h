@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/catalog/triggers.h"
 #include "coordinator/load/row_constraints.h"
 #include "execution/plan.h"
 
@@ -13,9 +14,18 @@ namespace mpp {
 
 // Returns the property of the distributed table for which the host must see every new row, or null.
 // The caller has to compute stored generated columns.
-const char* find_unsupported_table_property(Relation relation);
+const char* find_unsupported_table_property(Relation relation, const TriggerEvents& events);
 // Returns whether the table has no property that needs the host to see every new row.
 bool can_write_on_nodes(Relation relation);
+
+// Returns whether all partitions are distributed, and have only the table's triggers. Locks none.
+bool has_plain_partitions(Relation table);
+
+// Makes the nodes report the values of list_foreign_keys().
+void add_foreign_keys(Relation relation, WriteOperator& write);
+
+// Locks a partition for which a node has rows, and returns the operator that writes them.
+WriteOperator make_partition_write(const WriteOperator& table_write, Oid partition_oid);
 
 bool references_columns(const Expression& expression, std::span<const ColumnId> columns);
 

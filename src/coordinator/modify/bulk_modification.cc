@@ -5,6 +5,7 @@
 
 #include "common/batch_codec.h"
 #include "common/fault_point.h"
+#include "coordinator/load/partitions.h"
 #include "coordinator/load/row_constraints.h"
 #include "coordinator/load/write_execution.h"
 #include "coordinator/modify/change_plan.h"
@@ -26,7 +27,7 @@ namespace {
 constexpr size_t kMaxDeferredRowCount = 1 << 20;
 // Each request returns its rows to the session.
 constexpr size_t kLockRequestRowCount = 8192;
-constexpr std::string_view kDeadlockDetected = "40P01";
+constexpr std::string_view kForeignKeyViolation = "23503";
 constexpr char kKeyConflictReason[] = "a conflict in a unique key";
 
 // Ends the attempt.
@@ -37,17 +38,13 @@ struct RollbackRequest {
 class NodeAttempt {
  public:
   NodeAttempt(const AttemptInput& input, AttemptResult& result)
-      : input_(input),
-        layout_(input.layout),
-        table_(describe_table(input.target)),
-        writer_(table_, input.executor->es_output_cid, DuplicateKeyAction::kRecord),
-        result_(result) {}
+      : input_(input), layout_(input.layout), result_(result) {}
 
   void run(QueryPlan plan, std::vector<ExternalSource> sources, bool is_analyzed) {
-    std::vector<NodeIndex> buffering_nodes;
     {
       WriteExecution execution(std::move(plan), input_.executor->es_output_cid,
-                               input_.executor->es_snapshot, std::move(sources), is_analyzed);
+                               input_.executor->es_snapshot, std::move(sources), is_analyzed,
+                               DuplicateKeyAction::kRecord);
       while (!execution.is_finished()) {
         if (!execution.make_progress(
                 [this](const WriteReport& report) { handle_report(report); })) {
@@ -56,10 +53,14 @@ class NodeAttempt {
       }
       if (is_analyzed) result_.statistics = execution.collect_statistics();
       count_rows(execution);
-      if (layout_.has_new_rows) buffering_nodes = execution.get_written_nodes();
+      hit_fault_point("modification_after_plan");
+      wait_or_roll_back([&] {
+        // Whether a duplicate is an error can depend on the order of the rows, or on a deferred
+        // row.
+        if (!execution.flush_buffered_rows()) throw RollbackRequest{kKeyConflictReason};
+        execution.check_foreign_keys();
+      });
     }
-    hit_fault_point("modification_after_plan");
-    write_or_roll_back([&] { writer_.finish_plan_writes(buffering_nodes); });
     if (!deferred_rows_.empty()) wait_or_roll_back([this] { lock_deferred_rows(); });
   }
 
@@ -71,21 +72,24 @@ class NodeAttempt {
       const DeadlockVictimScope scope;
       wait();
     } catch (const HostError& error) {
+      // Unlike the nodes, the host does not check a foreign key whose value an update keeps.
+      if (error.get_info().sqlstate == kForeignKeyViolation)
+        throw RollbackRequest{"a row without a referenced row"};
       if (error.get_info().sqlstate != kDeadlockDetected) throw;
       throw RollbackRequest{"a transaction that holds some of the rows waits for others"};
     }
   }
 
-  // Whether a duplicate is an error can depend on the order of the rows, or on a deferred row.
-  void write_or_roll_back(absl::FunctionRef<void()> write) {
-    wait_or_roll_back(write);
-    if (writer_.get_duplicate_key()) throw RollbackRequest{kKeyConflictReason};
-  }
-
   void handle_report(const WriteReport& report) {
     if (!report.unwritten_rows.empty()) {
-      if (report.has_violation)
-        check_constraints(input_.target, decode_batch(report.unwritten_rows));
+      if (report.has_violation) {
+        // An upsert has an error of its own for a row that would leave its partition.
+        if (!layout_.is_upsert || !is_partitioned_table(input_.target)) {
+          check_constraints(OpenRelation(report.relation_oid, NoLock).get(),
+                            decode_batch(report.unwritten_rows));
+        }
+        throw RollbackRequest{"a row that the data nodes cannot write to its partition"};
+      }
       throw RollbackRequest{kKeyConflictReason};
     }
     if (!report.deferred_rows.empty()) add_deferred_rows(decode_batch(report.deferred_rows));
@@ -99,13 +103,15 @@ class NodeAttempt {
     if (layout_.is_upsert ? IsolationUsesXactSnapshot() : !layout_.is_repeatable) {
       throw RollbackRequest{"a concurrent change of a row, which cannot be processed separately"};
     }
-    if ((deferred_row_count_ += rows.row_count) > kMaxDeferredRowCount) {
+    if ((result_.deferred_row_count += rows.row_count) > kMaxDeferredRowCount) {
       throw RollbackRequest{"concurrent changes of too many rows"};
     }
     for (uint32_t row = 0; row < rows.row_count; ++row) {
       const int64_t locator = read_integer(rows.columns[kDeferredLocator], row);
       const auto action = static_cast<RowAction>(read_integer(rows.columns[kDeferredAction], row));
-      deferred_rows_[{get_locator_shard(locator), action}].push_back(locator);
+      const auto relation_oid =
+          static_cast<Oid>(read_integer(rows.columns[kDeferredRelation], row));
+      deferred_rows_[{relation_oid, get_locator_shard(locator), action}].push_back(locator);
     }
     if (layout_.is_upsert) {
       input_.proposed_rows->append_rows(std::span(rows.columns).subspan(kDeferredColumnCount));
@@ -126,25 +132,18 @@ class NodeAttempt {
                     "Ensure that not more than one source row matches any one target row.");
       }
     }
-    const auto inserted_count = static_cast<int64_t>(execution.get_row_count(RowAction::kInsert));
-    const auto updated_count = static_cast<int64_t>(execution.get_row_count(RowAction::kUpdate));
-    const auto deleted_count = static_cast<int64_t>(execution.get_row_count(RowAction::kDelete));
-    result_.row_count = inserted_count + updated_count + deleted_count;
-    note_row_lock_request(RowLockMode::kNoKeyExclusive, updated_count + deleted_count);
-    // This creates the counters of the subtransaction, unless the table has no statistics.
-    call_host([&] { pgstat_count_heap_insert(input_.target, inserted_count); });
-    if (const PgStat_TableStatus* status = input_.target->pgstat_info) {
-      status->trans->tuples_updated += updated_count;
-      status->trans->tuples_deleted += deleted_count;
-    }
+    const uint64_t removed_count =
+        execution.get_row_count(RowAction::kUpdate) + execution.get_row_count(RowAction::kDelete);
+    result_.row_count = execution.get_row_count(RowAction::kInsert) + removed_count;
+    note_row_lock_request(RowLockMode::kNoKeyExclusive, removed_count);
   }
 
   void lock_deferred_rows() {
     for (auto& [group, locators] : deferred_rows_) {
-      const RowAction action = group.second;
+      const auto [relation_oid, shard_id, action] = group;
+      const OpenRelation relation(relation_oid, RowExclusiveLock);
       std::ranges::sort(locators);
-      result_.deferred_locators.insert(result_.deferred_locators.end(), locators.begin(),
-                                       locators.end());
+      std::ranges::copy(locators, std::back_inserter(result_.deferred_locators[relation_oid]));
       // That action is the plan's own, for a row on which the host will raise an error.
       if (action == RowAction::kDefer) continue;
       RowRequest request{.command_id = input_.executor->es_output_cid,
@@ -155,20 +154,17 @@ class NodeAttempt {
       }
       for (std::span<const int64_t> rest = locators; !rest.empty();) {
         const auto part = rest.first(std::min(rest.size(), kLockRequestRowCount));
-        lock_rows_in_order(input_.target, {part.begin(), part.end()}, request);
+        lock_rows_in_order(relation.get(), {part.begin(), part.end()}, request);
         rest = rest.subspan(part.size());
       }
     }
-    std::ranges::sort(result_.deferred_locators);
+    for (auto& [relation_oid, locators] : result_.deferred_locators) std::ranges::sort(locators);
   }
 
   const AttemptInput& input_;
   const ChangeLayout& layout_;
-  const std::shared_ptr<const TableDescriptor> table_;
-  TableWriter writer_;
   AttemptResult& result_;
-  std::map<std::pair<ShardId, RowAction>, std::vector<int64_t>> deferred_rows_;
-  size_t deferred_row_count_ = 0;
+  std::map<std::tuple<Oid, ShardId, RowAction>, std::vector<int64_t>> deferred_rows_;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 // Applies a statement's changes on the data nodes, in a subtransaction that either commits or
 // leaves no trace. Functions throw Error or HostError.
 
+#include <map>
 #include <vector>
 
 #include "coordinator/modify/change_query.h"
@@ -27,9 +28,10 @@ struct AttemptResult {
   const char* rollback_reason = nullptr;
   // The rows that were inserted, updated or deleted.
   uint64_t row_count = 0;
-  // Ascending. The host executor must still process these rows. The transaction has waited for
-  // them, and holds the locks that their actions need.
-  std::vector<int64_t> deferred_locators;
+  // By table or partition, ascending. The host executor must still process these rows. The
+  // transaction has waited for them, and holds the locks that their actions need.
+  std::map<Oid, std::vector<int64_t>> deferred_locators;
+  uint64_t deferred_row_count = 0;
   // Only if `is_analyzed`, and the plan ran to its end.
   std::vector<OperatorStatistics> statistics;
 };

@@ -17,14 +17,6 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Evaluates `expression`, whose Vars are columns of the target, for `row`.
-Node* substitute_row(Node* expression, List* row) {
-  return replace_values(expression, [&](Node* column) {
-    const AttrNumber number = as<Var>(column)->varattno;
-    return number > 0 ? as_node(list_nth(row, number - 1)) : column;
-  });
-}
-
 Node* make_join(JoinType type, Node* left, Node* right, Node* condition) {
   JoinExpr* join = makeNode(JoinExpr);
   join->jointype = type;
@@ -220,6 +212,8 @@ class ActionLister {
       if (foreach_current_index(entry) + 1 == statement_.resultRelation) continue;
       *entry = {.type = T_RangeTblEntry, .eref = entry->eref, .rtekind = RTE_RESULT};
     }
+    rt_fetch(statement_.resultRelation, join->rtable)->inh =
+        target_->rd_rel->relkind == RELKIND_PARTITIONED_TABLE;
     RangeTblEntry* proposals = nest_query(make_proposal_query(arbiter_columns), join);
     int index = clause.exclRelIndex;
     if (index == 0) {
@@ -263,6 +257,13 @@ class ActionLister {
 
 ChangeActions list_change_actions(const Query& statement, Relation target, List* arbiter_columns) {
   return ActionLister(statement, target).list_actions(arbiter_columns);
+}
+
+Node* substitute_row(Node* expression, List* row) {
+  return replace_values(expression, [&](Node* column) {
+    const AttrNumber number = as<Var>(column)->varattno;
+    return number > 0 ? as_node(list_nth(row, number - 1)) : column;
+  });
 }
 
 bool has_distributed_source(const Query& insert) {

@@ -46,6 +46,9 @@ ChangeActions list_change_actions(const Query& statement, Relation target, List*
 bool has_distributed_source(const Query& insert);
 bool has_ordered_source(const Query& insert);
 
+// Evaluates `expression`, whose Vars are columns of the target, for `row`.
+Node* substitute_row(Node* expression, List* row);
+
 // Returns `row` with the expressions of its stored generated columns.
 List* add_generated_columns(Relation target, List* row);
 

@@ -1,9 +1,15 @@
 #include "coordinator/modify/change_plan.h"
 
 #include "coordinator/cluster/node_client.h"
+#include "coordinator/load/partitions.h"
 #include "coordinator/load/plan_stack.h"
 #include "coordinator/load/write_plan.h"
 #include "execution/operators/operators.h"
+#include "host/host_objects.h"
+
+extern "C" {
+#include "storage/lmgr.h"
+}
 
 namespace mpp {
 namespace {
@@ -17,6 +23,8 @@ struct ChangeColumns {
     };
     locator = take_columns(1)[0];
     action = take_columns(1)[0];
+    old_relation = take_columns(1)[0];
+    new_relation = take_columns(1)[0];
     new_row = take_columns(layout.has_new_rows ? row_width : 0);
     old_keys = take_columns(list_length(layout.assigned_key_columns));
     proposed_row = take_columns(layout.is_upsert ? row_width : 0);
@@ -25,6 +33,8 @@ struct ChangeColumns {
 
   ColumnId locator;
   ColumnId action;
+  ColumnId old_relation;
+  ColumnId new_relation;
   std::vector<ColumnId> new_row;
   std::vector<ColumnId> old_keys;
   std::vector<ColumnId> proposed_row;
@@ -35,6 +45,14 @@ struct ChangeColumns {
 bool is_scanned_in_slice(const PlanNode& node, ColumnId column_id) {
   if (std::holds_alternative<ScanOperator>(node.operation)) return true;
   if (std::holds_alternative<ExchangeOperator>(node.operation)) return false;
+  if (const auto* append = std::get_if<AppendOperator>(&node.operation)) {
+    const size_t position = std::ranges::find(append->columns, column_id) - append->columns.begin();
+    for (size_t index = 0; index < node.children.size(); ++index) {
+      if (!is_scanned_in_slice(node.children[index], append->child_columns[index].at(position)))
+        return false;
+    }
+    return true;
+  }
   if (const auto* project = std::get_if<ProjectOperator>(&node.operation)) {
     const std::optional<ColumnId> source = find_projected_column(*project, column_id);
     if (!source) return false;
@@ -66,7 +84,6 @@ ClaimOperator make_claim(QueryPlan& plan, const TableDescriptor& table, const Ch
                       .action_column = columns.action,
                       // ON CONFLICT chooses its lock before it knows the new values.
                       .is_exclusive = layout.is_upsert && layout.assigned_key_columns != NIL,
-                      .node_count = get_node_count(),
                       .outcome_column = plan.add_column({TypeId::kInt32}),
                       .origin_column = plan.add_column({TypeId::kInt64})};
   foreach_int(number, layout.assigned_key_columns) {
@@ -80,6 +97,20 @@ ClaimOperator make_claim(QueryPlan& plan, const TableDescriptor& table, const Ch
   return claim;
 }
 
+// The binder has locked every partition that the plan scans.
+void add_partitions(Relation target, const ChangeColumns& columns, ClaimOperator& claim) {
+  claim.old_partition_column = columns.old_relation;
+  claim.new_partition_column = columns.new_relation;
+  for (const Oid leaf_oid : list_leaf_partitions(target)) {
+    if (!CheckRelationOidLockedByMe(leaf_oid, AccessShareLock, true)) continue;
+    const OpenRelation leaf(leaf_oid, NoLock);
+    if (!is_distributed_table(leaf.get())) continue;
+    claim.partition_storage_ids.emplace_back(leaf_oid,
+                                             describe_table(leaf.get())->schema.storage_id);
+  }
+  std::ranges::sort(claim.partition_storage_ids);
+}
+
 void append_columns(std::vector<ColumnId>& columns, std::span<const ColumnId> added_columns) {
   columns.insert(columns.end(), added_columns.begin(), added_columns.end());
 }
@@ -90,13 +121,18 @@ WriteOperator make_write(Relation target, const TableDescriptor& table, const Ch
       .outcome_column = claim.outcome_column,
       .origin_column = claim.origin_column,
       .are_keys_unchanged = !layout.has_inserts && layout.assigned_key_columns == NIL,
-      .deferred_columns = {columns.locator, columns.action}};
+      .deferred_columns = {columns.locator, columns.action, columns.old_relation}};
   append_columns(input.deferred_columns, columns.proposed_row);
   WriteOperator write{.is_replicated = table.placement == Placement::kReplicated,
                       .relation_oid = RelationGetRelid(target)};
   if (layout.has_new_rows) {
     write.schema = table.schema;
     write.columns = columns.new_row;
+    if (layout.checks_foreign_keys) add_foreign_keys(target, write);
+  }
+  if (is_partitioned_table(target)) {
+    write.partition_column = columns.new_relation;
+  } else if (layout.has_new_rows) {
     write.violations = bind_violations(target, table, {write.columns.begin(), write.columns.end()});
   }
   append_columns(input.changed_columns, columns.returned);
@@ -107,7 +143,7 @@ WriteOperator make_write(Relation target, const TableDescriptor& table, const Ch
 }  // namespace
 
 void set_change_root(QueryPlan& plan, Relation target, const ChangeLayout& layout) {
-  const std::shared_ptr<const TableDescriptor> table = describe_table(target);
+  const std::shared_ptr<const TableDescriptor> table = describe_written_table(target);
   const ChangeColumns columns(plan.root.output_columns, layout, table->schema.columns.size());
   std::vector<ColumnId> input_columns;
   add_columns(input_columns, plan.root.output_columns);
@@ -121,9 +157,11 @@ void set_change_root(QueryPlan& plan, Relation target, const ChangeLayout& layou
   }
 
   ClaimOperator claim = make_claim(plan, *table, layout, columns);
+  if (is_partitioned_table(target)) add_partitions(target, columns, claim);
   WriteOperator write = make_write(target, *table, layout, columns, claim);
   std::vector<ColumnId> claimed_columns = {claim.outcome_column, claim.origin_column};
   add_columns(claimed_columns, write.columns);
+  if (write.partition_column) add_columns(claimed_columns, {&columns.new_relation, 1});
   add_columns(claimed_columns, write.claimed_input->deferred_columns);
   add_columns(claimed_columns, write.claimed_input->changed_columns);
   stack.add_operator(std::move(claim), claimed_columns);

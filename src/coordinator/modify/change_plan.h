@@ -6,7 +6,7 @@
 namespace mpp {
 
 // The columns of ClaimedInput::deferred_columns; the proposed row of an upsert follows them.
-enum DeferredColumn { kDeferredLocator, kDeferredAction, kDeferredColumnCount };
+enum DeferredColumn { kDeferredLocator, kDeferredAction, kDeferredRelation, kDeferredColumnCount };
 
 // Turns the optimized plan of a change query into one that applies its rows to `target`:
 //

@@ -3,11 +3,15 @@
 #include <algorithm>
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/catalog/triggers.h"
+#include "coordinator/load/partition_route.h"
+#include "coordinator/load/partitions.h"
 #include "coordinator/modify/query_layers.h"
 #include "coordinator/query/planning/scan_reduction.h"
 #include "coordinator/query/scan_plan.h"
 
 extern "C" {
+#include "access/sysattr.h"
 #include "catalog/pg_collation.h"
 #include "catalog/pg_type.h"
 #include "utils/builtins.h"
@@ -20,10 +24,12 @@ namespace {
 // computes the assigned values, and the third the generated columns and the RETURNING list.
 class ChangeQueryBuilder {
  public:
-  ChangeQueryBuilder(const Query& statement, Relation target, List* arbiter_columns)
+  ChangeQueryBuilder(const Query& statement, const ChangeTarget& target)
       : statement_(statement),
-        target_(target),
-        changes_(list_change_actions(statement, target, arbiter_columns)),
+        target_(target.relation),
+        key_columns_(target.key_columns),
+        is_partition_key_assigned_(target.is_partition_key_assigned),
+        changes_(list_change_actions(statement, target_, target.arbiter_columns)),
         values_(make_outer_query(statement.hasSubLinks)),
         output_(make_outer_query(statement.hasSubLinks)) {}
 
@@ -36,6 +42,7 @@ class ChangeQueryBuilder {
     append_target(output_, pass_through(changes_.locator));
     append_target(output_, action_);
     if (layout.has_new_rows) new_row_ = compute_new_row();
+    append_relation_oids();
     foreach_ptr(Node, value, new_row_) {
       if (value != nullptr) append_target(output_, value);
     }
@@ -65,24 +72,46 @@ class ChangeQueryBuilder {
     ChangeLayout layout{
         .has_old_rows = changes_.has_old_rows,
         .has_new_rows = has_action(RowAction::kInsert) || has_action(RowAction::kUpdate),
-        .has_inserts = has_action(RowAction::kInsert),
+        .has_inserts = has_action(RowAction::kInsert) || is_partition_key_assigned_,
         .is_upsert = statement_.onConflict != nullptr};
     call_cpp([&] {
-      const std::shared_ptr<const TableDescriptor> table = describe_table(target_);
+      const std::shared_ptr<const TableDescriptor> table = describe_written_table(target_);
       const auto is_assigned = [&](ColumnNumber number) {
         return bms_is_member(number, changes_.assigned_columns);
       };
       layout.is_distribution_key_assigned =
           std::ranges::any_of(table->distribution_columns, is_assigned);
-      for (const UniqueKey& key : table->schema.unique_keys) {
-        for (const ColumnNumber number : key.columns) {
-          if (!is_assigned(number)) continue;
-          layout.assigned_key_columns = call_host(
-              [&] { return list_append_unique_int(layout.assigned_key_columns, number); });
-        }
+      for (const ForeignKey& key : list_foreign_keys(target_)) {
+        layout.checks_foreign_keys |=
+            layout.has_inserts || std::ranges::any_of(key.columns, is_assigned);
       }
     });
+    for (int number = -1; (number = bms_next_member(key_columns_, number)) >= 0;) {
+      if (!bms_is_member(number, changes_.assigned_columns)) continue;
+      layout.assigned_key_columns = lappend_int(layout.assigned_key_columns, number);
+    }
     return layout;
+  }
+
+  void append_relation_oids() {
+    Node* old_oid = as_node(makeConst(INT8OID, -1, InvalidOid, sizeof(int64),
+                                      Int64GetDatum(RelationGetRelid(target_)), false, true));
+    if (is_partitioned_table(target_) && changes_.has_old_rows) {
+      old_oid = pass_through(as_node(
+          makeVar(statement_.resultRelation, TableOidAttributeNumber, INT8OID, -1, InvalidOid, 0)));
+    }
+    append_target(output_, old_oid);
+    if (!is_partitioned_table(target_) ||
+        !(has_action(RowAction::kInsert) || is_partition_key_assigned_)) {
+      return append_target(output_, old_oid);
+    }
+    List* tests = make_list({test_action(RowAction::kInsert)});
+    tests = lappend(tests, is_partition_key_assigned_ ? test_action(RowAction::kUpdate)
+                                                      : makeBoolConst(false, false));
+    CaseExpr* new_oid = add_case_branch(nullptr, as_node(make_orclause(tests)),
+                                        substitute_row(make_partition_route(target_), new_row_));
+    new_oid->defresult = as<Expr>(old_oid);
+    append_target(output_, as_node(new_oid));
   }
 
   // Sets `action_index_`, and removes the rows that take no action.
@@ -200,6 +229,8 @@ class ChangeQueryBuilder {
 
   const Query& statement_;
   Relation target_;
+  const Bitmapset* key_columns_;
+  bool is_partition_key_assigned_;
   ChangeActions changes_;
   Query* values_;
   Query* output_;
@@ -215,7 +246,7 @@ class ChangeQueryBuilder {
 List* ChangeLayout::encode_fields() const {
   List* fields = NIL;
   for (const bool flag : {has_old_rows, has_new_rows, has_inserts, is_upsert,
-                          is_distribution_key_assigned, is_repeatable}) {
+                          is_distribution_key_assigned, is_repeatable, checks_foreign_keys}) {
     fields = lappend(fields, makeBoolean(flag));
   }
   return lappend(fields, assigned_key_columns);
@@ -223,17 +254,12 @@ List* ChangeLayout::encode_fields() const {
 
 ChangeLayout ChangeLayout::decode_fields(List* fields) {
   const auto get_flag = [&](int index) { return boolVal(list_nth(fields, index)); };
-  return {get_flag(0),
-          get_flag(1),
-          get_flag(2),
-          get_flag(3),
-          get_flag(4),
-          get_flag(5),
-          as<List>(llast(fields))};
+  return {get_flag(0), get_flag(1), get_flag(2), get_flag(3),
+          get_flag(4), get_flag(5), get_flag(6), as<List>(llast(fields))};
 }
 
-ChangeQuery make_change_query(const Query& statement, Relation target, List* arbiter_columns) {
-  return ChangeQueryBuilder(statement, target, arbiter_columns).build_query();
+ChangeQuery make_change_query(const Query& statement, const ChangeTarget& target) {
+  return ChangeQueryBuilder(statement, target).build_query();
 }
 
 }  // namespace mpp

@@ -8,6 +8,7 @@ namespace mpp {
 
 // The query emits, in this order:
 // - the row locator of the old version, and the RowAction;
+// - as bigints, the OID of the old version's table or partition, and that of the new version's;
 // - with `has_new_rows`, the columns of the target's schema for the new version;
 // - the old values of `assigned_key_columns`;
 // - with `is_upsert`, the columns of the schema for the proposed row;
@@ -15,11 +16,14 @@ namespace mpp {
 struct ChangeLayout {
   bool has_old_rows = false;
   bool has_new_rows = false;
+  // Also set if an update may move a row to another partition.
   bool has_inserts = false;
   bool is_upsert = false;
   bool is_distribution_key_assigned = false;
   // A second evaluation with the same snapshot gives each old version the same action and values.
   bool is_repeatable = false;
+  // A new version may have a foreign key value that its old version did not have.
+  bool checks_foreign_keys = false;
   // The attribute numbers in unique keys that an update may change.
   List* assigned_key_columns = NIL;
 
@@ -33,6 +37,15 @@ struct ChangeQuery {
   ChangeLayout layout;
 };
 
-ChangeQuery make_change_query(const Query& statement, Relation target, List* arbiter_columns);
+struct ChangeTarget {
+  Relation relation = nullptr;
+  // See list_change_actions().
+  List* arbiter_columns = NIL;
+  // The attribute numbers that are in a unique key of the table or of one of its partitions.
+  Bitmapset* key_columns = nullptr;
+  bool is_partition_key_assigned = false;
+};
+
+ChangeQuery make_change_query(const Query& statement, const ChangeTarget& target);
 
 }  // namespace mpp

@@ -1,5 +1,7 @@
 #include "coordinator/modify/modify_planner.h"
 
+#include <algorithm>
+
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/modify/change_query.h"
@@ -8,13 +10,22 @@
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/table_statistics.h"
+#include "host/host_objects.h"
 
 extern "C" {
+#include "access/sysattr.h"
 #include "access/table.h"
+#include "catalog/partition.h"
 #include "commands/explain.h"
 #include "commands/explain_format.h"
+#include "optimizer/optimizer.h"
+#include "parser/parse_relation.h"
 #include "parser/parsetree.h"
+#include "pgstat.h"
+#include "rewrite/rewriteHandler.h"
+#include "utils/fmgroids.h"
 #include "utils/guc.h"
+#include "utils/lsyscache.h"
 #include "utils/plancache.h"
 }
 
@@ -23,6 +34,7 @@ namespace {
 
 // The host looks up one key of an upsert in the time in which the nodes scan this many.
 constexpr double kScannedRowsPerLookup = 2000;
+constexpr double kToleratedEstimateError = 10;
 
 int min_row_count;
 
@@ -30,9 +42,9 @@ int min_row_count;
 bool is_candidate(const Query& statement, Relation target) {
   if (min_row_count < 0 || !is_query_pushdown_enabled() || !statement.canSetTag) return false;
   if (!is_distributed_table(target)) {
-    return target->rd_rel->relkind == RELKIND_PARTITIONED_TABLE &&
-           statement.commandType != CMD_INSERT &&
-           reads_distributed_table(rt_fetch(statement.resultRelation, statement.rtable));
+    if (!is_partitioned_table(target)) return false;
+    if (statement.commandType != CMD_INSERT)
+      return reads_distributed_table(rt_fetch(statement.resultRelation, statement.rtable));
   }
   return statement.commandType != CMD_INSERT || statement.onConflict != nullptr ||
          (has_distributed_source(statement) && (statement.returningList != NIL || !call_cpp([&] {
@@ -40,11 +52,36 @@ bool is_candidate(const Query& statement, Relation target) {
                                                 })));
 }
 
-const char* find_fallback_reason(Query* statement, Relation target, const ModifyTable& plan) {
-  if (statement->commandType != CMD_DELETE || target->trigdesc != nullptr) {
-    if (const char* property = call_cpp([&] { return find_unsupported_table_property(target); }))
-      return property;
+TriggerEvents list_trigger_events(const Query& statement, const ChangeTarget& target) {
+  // A row that moves to another partition is deleted and inserted.
+  TriggerEvents events{
+      .has_insert = statement.commandType == CMD_INSERT || target.is_partition_key_assigned,
+      .has_delete = statement.commandType == CMD_DELETE || target.is_partition_key_assigned};
+  foreach_node(MergeAction, action, statement.mergeActionList) {
+    events.has_insert |= action->commandType == CMD_INSERT;
+    events.has_delete |= action->commandType == CMD_DELETE;
   }
+  const Bitmapset* assigned_columns =
+      getRTEPermissionInfo(statement.rteperminfos,
+                           rt_fetch(statement.resultRelation, statement.rtable))
+          ->updatedCols;
+  Bitmapset* updated_columns = nullptr;
+  for (int number = 1;
+       assigned_columns != nullptr && number <= RelationGetNumberOfAttributes(target.relation);
+       ++number) {
+    if (bms_is_member(number - FirstLowInvalidHeapAttributeNumber, assigned_columns) ||
+        TupleDescAttr(target.relation->rd_att, number - 1)->attgenerated != '\0') {
+      updated_columns = bms_add_member(updated_columns, number);
+    }
+  }
+  events.updated_columns = updated_columns;
+  return events;
+}
+
+const char* find_fallback_reason(Query* statement, Relation target, const TriggerEvents& events) {
+  if (const char* property =
+          call_cpp([&] { return find_unsupported_table_property(target, events); }))
+    return property;
   if (statement->withCheckOptions != NIL) return "a row security policy or a view's CHECK OPTION";
   if (statement->hasModifyingCTE) return "a data-modifying CTE";
   if (const char* name = call_cpp([&] { return find_side_effect(as_node(statement)); })) {
@@ -54,11 +91,6 @@ const char* find_fallback_reason(Query* statement, Relation target, const Modify
   // Clients match such rows with their input by position.
   if (statement->returningList != NIL && has_ordered_source(*statement)) {
     return "RETURNING for a source that has an order";
-  }
-  if (statement->onConflict != nullptr && min_row_count > 0 &&
-      outerPlan(&plan)->plan_rows * kScannedRowsPerLookup <
-          call_cpp([&] { return estimate_table_rows(target); })) {
-    return "few rows for the size of the table";
   }
   return nullptr;
 }
@@ -79,11 +111,12 @@ List* find_arbiter_columns(Relation target, const ModifyTable& plan) {
   });
 }
 
-Plan* make_modify_scan(List* change_scans, List* layouts, Plan* host_plan) {
+Plan* make_modify_scan(Plan* change_scan, const ChangeLayout& layout, int max_session_row_count,
+                       Plan* host_plan) {
   CustomScan* scan = makeNode(CustomScan);
   scan->methods = &kModifyScanMethods;
-  scan->custom_plans = change_scans;
-  scan->custom_private = layouts;
+  scan->custom_plans = make_list({change_scan});
+  scan->custom_private = make_list({layout.encode_fields(), makeInteger(max_session_row_count)});
   Plan* plan = &scan->scan.plan;
   innerPlan(plan) = host_plan;
   plan->plan_rows = host_plan->plan_rows;
@@ -95,73 +128,153 @@ Plan* make_modify_scan(List* change_scans, List* layouts, Plan* host_plan) {
   return plan;
 }
 
-// Returns the same statement for one partition of its target. The host's plan checks the
-// privileges.
-Query* retarget_statement(const Query* statement, Relation partition) {
-  Query* copy = copy_node(statement);
-  RangeTblEntry* entry = rt_fetch(copy->resultRelation, copy->rtable);
-  entry->relid = RelationGetRelid(partition);
-  entry->relkind = partition->rd_rel->relkind;
-  entry->perminfoindex = 0;
-  return copy;
+bool has_same_generated_columns(Relation table, Relation partition) {
+  for (AttrNumber number = 1; number <= RelationGetNumberOfAttributes(table); ++number) {
+    if (TupleDescAttr(table->rd_att, number - 1)->attgenerated == '\0') continue;
+    Node* expression = build_column_default(
+        partition, call_cpp([&] { return map_column(table->rd_id, number, partition->rd_id); }));
+    if (!equal(linitial(map_partition_varattnos(make_list({expression}), 1, table, partition)),
+               build_column_default(table, number)))
+      return false;
+  }
+  return true;
 }
 
-struct TargetPlans {
-  // Of DistributedSubplan, and of encoded ChangeLayouts.
-  List* subplans = NIL;
-  List* layouts = NIL;
-};
+int count_constraints(Relation relation) {
+  int count = relation->rd_rel->relchecks;
+  for (int index = 0; index < RelationGetNumberOfAttributes(relation); ++index) {
+    count += TupleDescAttr(relation->rd_att, index)->attnotnull ? 1 : 0;
+  }
+  return count;
+}
 
-// This and the next function return null, or else why the host executor runs the statement.
-const char* add_target_plan(Query* statement, Relation table, Relation target,
-                            const ModifyTable& plan, TargetPlans& plans) {
-  if (target != table) {
-    if (!call_cpp([&] { return is_interchangeable_partition(table, target); })) {
-      return "a partition that is local, or has other column numbers";
+// Throws Error or HostError.
+void add_key_columns(Relation member, ChangeTarget& target) {
+  const std::shared_ptr<const TableDescriptor> table = describe_table(member);
+  for (const UniqueKey& key : table->schema.unique_keys) {
+    for (const ColumnNumber column : key.columns) {
+      const ColumnNumber number = map_column(member->rd_id, column, target.relation->rd_id);
+      target.key_columns = call_host([&] { return bms_add_member(target.key_columns, number); });
     }
-    statement = retarget_statement(statement, target);
   }
-  const char* reason = find_fallback_reason(statement, target, plan);
-  if (reason != nullptr) return reason;
-  List* arbiter_columns = find_arbiter_columns(target, plan);
-  if (statement->onConflict != nullptr && arbiter_columns == NIL) return "no unique key";
-  const ChangeQuery changes = make_change_query(*statement, target, arbiter_columns);
-  if (target != table && (changes.layout.has_inserts || plan.partColsUpdated)) {
-    return "new rows that must be routed to partitions";
+}
+
+// Inspects the partitions that can hold old versions, and throws Error or HostError. This function
+// and plan_on_nodes() return null, or else why the host executor runs the statement.
+const char* inspect_partitions(const Query& statement, const PlannedStmt& planned,
+                               const TriggerEvents& events, ChangeTarget& target) {
+  if (!has_plain_partitions(target.relation))
+    return "a partition that is local, or has its own triggers";
+  const bool is_upsert = statement.onConflict != nullptr;
+  std::vector<Oid> leaf_oids;
+  if (is_upsert) leaf_oids = list_leaf_partitions(target.relation);
+  foreach_int(index, statement.commandType != CMD_INSERT
+                         ? as<ModifyTable>(planned.planTree)->resultRelations
+                         : NIL) {
+    leaf_oids.push_back(rt_fetch(index, planned.rtable)->relid);
   }
-  if (list_length(plan.resultRelations) > 1 && !changes.layout.is_repeatable) {
-    return "a source that cannot be evaluated once for each partition";
+  const std::shared_ptr<const TableDescriptor> table = describe_written_table(target.relation);
+  for (const Oid leaf_oid : leaf_oids) {
+    const OpenRelation leaf(leaf_oid);
+    if (leaf.get() == target.relation) return "no partition";
+    if (!is_distributed_table(leaf.get()) ||
+        !has_same_placement(*table, *describe_table(leaf.get()))) {
+      return "partitions with different placements";
+    }
+    if (statement.commandType != CMD_DELETE && !can_check_constraints_on_nodes(leaf.get())) {
+      return "a partition constraint that only the coordinator can evaluate";
+    }
+    // An upsert checks the table's constraints for a proposed row that it does not insert.
+    if ((is_upsert && count_constraints(leaf.get()) != count_constraints(target.relation)) ||
+        !call_host([&] { return has_same_generated_columns(target.relation, leaf.get()); })) {
+      return "a partition with its own constraint or generation expression";
+    }
+    add_key_columns(leaf.get(), target);
   }
-  DistributedSubplan* subplan = try_distribute(changes.query, &reason);
-  if (subplan == nullptr) return reason != nullptr ? reason : "a source on the coordinator";
-  plans.subplans = lappend(plans.subplans, subplan);
-  plans.layouts = lappend(plans.layouts, changes.layout.encode_fields());
-  return nullptr;
+  return events.has_insert && !can_route_on_nodes(target.relation)
+             ? "new rows that only the coordinator can route to partitions"
+             : nullptr;
+}
+
+// Returns whether `source` scans the target for one value of each column of a unique key.
+bool is_key_lookup(const Plan& source, const ModifyTable& plan, Relation target) {
+  const auto& scan = reinterpret_cast<const CustomScan&>(source);
+  if (!IsA(&source, CustomScan) ||
+      !std::cmp_equal(scan.scan.scanrelid, linitial_int(plan.resultRelations)))
+    return false;
+  Bitmapset* columns = nullptr;
+  foreach_ptr(OpExpr, filter, scan.custom_exprs) {
+    if (!IsA(filter, OpExpr) || get_oprrest(filter->opno) != F_EQSEL) continue;
+    foreach_ptr(Node, operand, filter->args) {
+      Node* value = strip_implicit_coercions(operand);
+      if (IsA(value, Var) && list_length(pull_var_clause(as_node(filter), 0)) == 1) {
+        columns = bms_add_member(columns, as<Var>(value)->varattno);
+      }
+    }
+  }
+  return call_cpp([&] {
+    return std::ranges::any_of(
+        describe_table(target)->schema.unique_keys, [&](const UniqueKey& key) {
+          return std::ranges::all_of(key.columns,
+                                     [&](int number) { return bms_is_member(number, columns); });
+        });
+  });
+}
+
+// Throws Error or HostError. Reads the statistics of partitions without locking them.
+double estimate_target_rows(Relation table) {
+  if (!is_partitioned_table(table)) return estimate_table_rows(table);
+  double row_count = 0;
+  for (const Oid leaf_oid : list_leaf_partitions(table)) {
+    const PgStat_StatTabEntry* entry =
+        call_host([&] { return pgstat_fetch_stat_tabentry(leaf_oid); });
+    if (entry != nullptr) row_count += static_cast<double>(entry->live_tuples);
+  }
+  return row_count;
+}
+
+// Returns 0 if the statement is estimated to be large. Otherwise returns the number of rows that
+// its scans may send to the session before the statement is given to the data nodes anyway.
+int choose_max_session_row_count(const Query& statement, Relation table, const ModifyTable& plan) {
+  double row_count = min_row_count;
+  if (statement.onConflict != nullptr && min_row_count > 0 &&
+      (outerPlan(&plan)->plan_rows >= min_row_count || has_distributed_source(statement))) {
+    row_count = std::max(
+        row_count, call_cpp([&] { return estimate_target_rows(table); }) / kScannedRowsPerLookup);
+  }
+  if (outerPlan(&plan)->plan_rows >= row_count) return 0;
+  return static_cast<int>(std::min<double>(kToleratedEstimateError * row_count, INT_MAX));
 }
 
 const char* plan_on_nodes(Query* statement, Relation table, PlannedStmt* planned) {
   const ModifyTable& plan = *as<ModifyTable>(planned->planTree);
-  if (outerPlan(&plan)->plan_rows < min_row_count) return "few rows";
-  if (table->trigdesc != nullptr) return "a table with triggers or foreign keys";
-  if (list_length(plan.resultRelations) > kMaxWrittenPartitionCount) return "too many partitions";
+  const int max_session_row_count = choose_max_session_row_count(*statement, table, plan);
+  if (max_session_row_count > 0 &&
+      (statement->commandType == CMD_INSERT ? !has_distributed_source(*statement)
+                                            : is_key_lookup(*outerPlan(&plan), plan, table))) {
+    return outerPlan(&plan)->plan_rows < min_row_count ? "few rows"
+                                                       : "few rows for the size of the table";
+  }
   if (is_distributed_table(table) && table->rd_rel->relhassubclass &&
       rt_fetch(statement->resultRelation, statement->rtable)->inh) {
     return "a table with children";
   }
-  TargetPlans plans;
-  foreach_int(index, plan.resultRelations) {
-    Relation target = table_open(rt_fetch(index, planned->rtable)->relid, NoLock);
-    const char* reason = is_distributed_table(target) || target != table
-                             ? add_target_plan(statement, table, target, plan, plans)
-                             : "no partition";
-    table_close(target, NoLock);
-    if (reason != nullptr) return reason;
+  ChangeTarget target{.relation = table,
+                      .arbiter_columns = find_arbiter_columns(table, plan),
+                      .is_partition_key_assigned = plan.partColsUpdated};
+  call_cpp([&] { add_key_columns(table, target); });
+  const TriggerEvents events = list_trigger_events(*statement, target);
+  const char* reason = find_fallback_reason(statement, table, events);
+  if (reason == nullptr && is_partitioned_table(table)) {
+    reason = call_cpp([&] { return inspect_partitions(*statement, *planned, events, target); });
   }
-  List* change_scans = NIL;
-  foreach_ptr(DistributedSubplan, subplan, plans.subplans) {
-    change_scans = lappend(change_scans, add_query_scan(planned, *subplan));
-  }
-  planned->planTree = make_modify_scan(change_scans, plans.layouts, planned->planTree);
+  if (reason != nullptr) return reason;
+  if (statement->onConflict != nullptr && target.arbiter_columns == NIL) return "no unique key";
+  const ChangeQuery changes = make_change_query(*statement, target);
+  const DistributedSubplan* subplan = try_distribute(changes.query, &reason);
+  if (subplan == nullptr) return reason != nullptr ? reason : "a source on the coordinator";
+  planned->planTree = make_modify_scan(add_query_scan(planned, *subplan), changes.layout,
+                                       max_session_row_count, planned->planTree);
   return nullptr;
 }
 

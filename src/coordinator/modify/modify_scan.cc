@@ -30,7 +30,6 @@ class Modification;
 // By the plan node below ModifyTable, while that emits only the deferred rows.
 absl::flat_hash_map<PlanState*, Modification*> restricted_sources;
 
-// The table, or one of its partitions.
 class ModifiedTable final : public RowDestination {
  public:
   bool redirect_plan(QueryPlan& plan) override {
@@ -41,7 +40,6 @@ class ModifiedTable final : public RowDestination {
   std::vector<OperatorStatistics> run_plan(QueryPlan plan, std::vector<ExternalSource> sources,
                                            bool is_analyzed) override {
     result = attempt_on_nodes(input, std::move(plan), std::move(sources), is_analyzed);
-    is_applied = result.rollback_reason == nullptr;
     return std::move(result.statistics);
   }
 
@@ -50,12 +48,8 @@ class ModifiedTable final : public RowDestination {
     return true;
   }
 
-  PlanState* change_scan = nullptr;
-  Index range_table_index = 0;
   AttemptInput input;
   AttemptResult result;
-  // If not, the host executor processes all its rows.
-  bool is_applied = false;
 };
 
 // The methods other than the constructor are host code.
@@ -70,10 +64,7 @@ class Modification {
       std::iota(indexes.begin(), indexes.end(), 0);
       returned_rows_.emplace(root->ss.ps.state, root->ss.ps.ps_ResultTupleDesc, indexes);
     }
-    // The host has left out the partitions that the parameters exclude.
-    for (const ResultRelInfo& table : std::span(host_node_->resultRelInfo, host_node_->mt_nrels)) {
-      add_table(table, flags);
-    }
+    start_change_scan(flags);
   }
   Modification(const Modification&) = delete;
   ~Modification() { restricted_sources.erase(host_source_); }
@@ -85,7 +76,8 @@ class Modification {
   }
 
   void leave_to_host() {
-    if (!std::exchange(has_started_, true)) rollback_reason_ = "the caller limits the row count";
+    if (!std::exchange(has_started_, true))
+      table_->result.rollback_reason = "the caller limits the row count";
   }
 
   void release() {
@@ -103,68 +95,91 @@ class Modification {
                         RelationGetRelationName(host_node_->rootResultRelInfo->ri_RelationDesc),
                         explain);
     // The host prints the children next, and its own plan matters only after a conflict.
-    innerPlanState(root_) = explain->verbose || needs_host() ? &host_node_->ps : nullptr;
+    innerPlanState(root_) =
+        explain->verbose || needs_host() || (!explain->analyze && get_max_session_row_count() > 0)
+            ? &host_node_->ps
+            : nullptr;
+    if (const int row_count = get_max_session_row_count()) {
+      ExplainPropertyInteger("Minimum Rows for Data Nodes", nullptr, row_count, explain);
+    }
     if (!explain->analyze) return;
-    ExplainPropertyUInteger("Rows Changed on Data Nodes", nullptr, changed_row_count_, explain);
-    ExplainPropertyUInteger("Rows Deferred to Coordinator", nullptr, deferred_row_count_, explain);
-    if (rollback_reason_ != nullptr) {
-      ExplainPropertyText("Repeated on Coordinator", rollback_reason_, explain);
+    const AttemptResult& result = table_->result;
+    ExplainPropertyUInteger("Rows Changed on Data Nodes", nullptr, result.row_count, explain);
+    ExplainPropertyUInteger("Rows Deferred to Coordinator", nullptr, result.deferred_row_count,
+                            explain);
+    if (has_few_rows_) ExplainPropertyText("Runs on Coordinator", "few rows", explain);
+    if (result.rollback_reason != nullptr) {
+      ExplainPropertyText("Repeated on Coordinator", result.rollback_reason, explain);
     }
   }
 
  private:
-  void add_table(const ResultRelInfo& relation, int flags) {
+  [[nodiscard]] const CustomScan& get_plan() const { return *as<CustomScan>(root_->ss.ps.plan); }
+  [[nodiscard]] int get_max_session_row_count() const {
+    return intVal(lsecond(get_plan().custom_private));
+  }
+
+  void start_change_scan(int flags) {
     EState* executor = root_->ss.ps.state;
-    const auto* plan = as<CustomScan>(root_->ss.ps.plan);
-    int position = 0;
-    foreach_int(index, as<ModifyTable>(host_node_->ps.plan)->resultRelations) {
-      if (std::cmp_equal(index, relation.ri_RangeTableIndex))
-        position = foreach_current_index(index);
-    }
+    Relation target = host_node_->rootResultRelInfo->ri_RelationDesc;
     auto table = std::make_unique<ModifiedTable>();
-    table->range_table_index = relation.ri_RangeTableIndex;
-    table->input = {executor, host_node_->operation, relation.ri_RelationDesc,
-                    ChangeLayout::decode_fields(get_field<List>(plan->custom_private, position)),
+    table->input = {executor, host_node_->operation, target,
+                    ChangeLayout::decode_fields(get_field<List>(get_plan().custom_private, 0)),
                     returned_rows_ ? &*returned_rows_ : nullptr};
     if (table->input.layout.is_upsert) {
       std::vector<int> indexes;
-      for (const ColumnSchema& column : describe_table(relation.ri_RelationDesc)->schema.columns) {
+      const std::shared_ptr<const TableDescriptor> descriptor = describe_table(target);
+      for (const ColumnSchema& column : descriptor->schema.columns)
         indexes.push_back(column.column_number - 1);
-      }
       table->input.proposed_rows =
           &proposed_rows_.emplace(executor, host_source_->ps_ResultTupleDesc, indexes);
     }
     call_host([&] {
-      table->change_scan =
-          ExecInitNode(get_field<Plan>(plan->custom_plans, position), executor, flags);
-      root_->custom_ps = lappend(root_->custom_ps, table->change_scan);
+      change_scan_ = ExecInitNode(get_field<Plan>(get_plan().custom_plans, 0), executor, flags);
+      root_->custom_ps = lappend(NIL, change_scan_);
     });
-    tables_[RelationGetRelid(relation.ri_RelationDesc)] = table.get();
-    EngineScan* scan = find_engine_scan(table->change_scan);
-    scan->set_destination(std::move(table));
+    table_ = table.get();
+    find_engine_scan(change_scan_)->set_destination(std::move(table));
   }
 
   [[nodiscard]] bool needs_host() const {
-    return rollback_reason_ != nullptr || deferred_row_count_ > 0;
+    return has_few_rows_ || table_->result.rollback_reason != nullptr ||
+           table_->result.deferred_row_count > 0;
   }
 
-  // The host locks tables in the order of their OIDs. After a rollback, the later tables are left
-  // to it too, so that it never waits while the statement holds their rows.
-  void apply_on_nodes() {
-    for (const auto& [relation_oid, table] : tables_) {
-      const uint64_t returned_count = returned_rows_ ? returned_rows_->get_row_count() : 0;
-      ExecProcNode(table->change_scan);
-      changed_row_count_ += table->result.row_count;
-      deferred_row_count_ += table->result.deferred_locators.size();
-      if (table->is_applied) continue;
-      rollback_reason_ = table->result.rollback_reason;
-      if (returned_rows_) returned_rows_->truncate_rows(returned_count);
-      break;
+  // Lets the scans below `node` fetch their rows ahead, and returns false as soon as they have
+  // `remaining_row_count` in total. Skips the scans that depend on a row or on a condition.
+  static bool prefetch_scans(PlanState* node, int64_t& remaining_row_count) {
+    if (node == nullptr) return true;
+    if (EngineScan* scan = find_engine_scan(node)) {
+      return call_cpp([&] { return scan->prefetch_rows(remaining_row_count); });
     }
-    root_->ss.ps.state->es_processed += changed_row_count_;
-    if (!needs_host()) return;
-    if (tables_.begin()->second->is_applied) restrict_host_source();
-    install_modification_prefetch(&host_node_->ps);
+    const auto prefetch_child = [&](PlanState* child) {
+      return prefetch_scans(child, remaining_row_count);
+    };
+    if (IsA(node, AppendState)) {
+      return std::ranges::all_of(
+          std::span(as<AppendState>(node)->appendplans, as<AppendState>(node)->as_nplans),
+          prefetch_child);
+    }
+    if (IsA(node, SubqueryScanState)) return prefetch_child(as<SubqueryScanState>(node)->subplan);
+    if (IsA(node, CteScanState)) return prefetch_child(as<CteScanState>(node)->cteplanstate);
+    if (IsA(node, ResultState) && as<ResultState>(node)->resconstantqual != nullptr) return true;
+    const bool has_inner_parameters =
+        IsA(node, NestLoopState) && as<NestLoop>(node->plan)->nestParams != NIL;
+    return prefetch_child(outerPlanState(node)) &&
+           (has_inner_parameters || prefetch_child(innerPlanState(node)));
+  }
+
+  void apply_on_nodes() {
+    int64_t remaining_row_count = get_max_session_row_count();
+    has_few_rows_ = remaining_row_count > 0 && prefetch_scans(host_source_, remaining_row_count);
+    if (!has_few_rows_) ExecProcNode(change_scan_);
+    const AttemptResult& result = table_->result;
+    if (result.rollback_reason != nullptr && returned_rows_) returned_rows_->truncate_rows(0);
+    root_->ss.ps.state->es_processed += result.row_count;
+    if (result.deferred_row_count > 0) restrict_host_source();
+    if (needs_host()) install_modification_prefetch(&host_node_->ps);
   }
 
   // The host's plan has the statement's snapshot and command id, so it sees none of the changes.
@@ -181,13 +196,12 @@ class Modification {
 
   // Returns the condition on the target's row locator that the deferred rows meet, if there is one.
   [[nodiscard]] Node* make_source_filter() const {
-    const ModifiedTable& table = *tables_.begin()->second;
-    const std::vector<int64_t>& locators = table.result.deferred_locators;
+    const std::vector<int64_t>& locators = table_->result.deferred_locators.begin()->second;
     if (host_node_->rootResultRelInfo != host_node_->resultRelInfo ||
-        locators.size() > kMaxFilterLocatorCount) {
+        locators.size() > kMaxFilterLocatorCount)
       return nullptr;
-    }
-    return make_locator_filter(static_cast<int>(table.range_table_index), locators);
+    return make_locator_filter(static_cast<int>(host_node_->resultRelInfo->ri_RangeTableIndex),
+                               locators);
   }
 
   static bool restrict_scans(PlanState* node, void* context) {
@@ -197,16 +211,15 @@ class Modification {
     if (self.source_filter_ != nullptr) {
       call_cpp([&] { scan->restrict_reduction(self.source_filter_); });
     }
-    for (const auto& [relation_oid, table] : self.tables_) {
-      const std::vector<int64_t>& locators = table->result.deferred_locators;
-      if (table->range_table_index != as<Scan>(node->plan)->scanrelid || !table->is_applied ||
-          locators.size() > kMaxFilterLocatorCount) {
-        continue;
-      }
-      call_cpp([&] {
-        scan->restrict_to_rows(locators.empty() ? std::vector{kInvalidRowId} : locators);
-      });
-    }
+    if (!list_member_int(as<ModifyTable>(self.host_node_->ps.plan)->resultRelations,
+                         static_cast<int>(as<Scan>(node->plan)->scanrelid)))
+      return false;
+    call_cpp([&] {
+      const std::vector<int64_t>& locators =
+          self.table_->result.deferred_locators[as<ScanState>(node)->ss_currentRelation->rd_id];
+      if (locators.size() > kMaxFilterLocatorCount) return;
+      scan->restrict_to_rows(locators.empty() ? std::vector{kInvalidRowId} : locators);
+    });
     return false;
   }
 
@@ -215,13 +228,13 @@ class Modification {
     const Datum ctid = slot_getattr(row, host_node_->resultRelInfo->ri_RowIdAttNo, &is_null);
     // The nodes have inserted the rows without a match.
     if (is_null) return false;
-    auto entry = tables_.begin();
-    if (const int column = host_node_->mt_resultOidAttno; column != InvalidAttrNumber) {
-      entry = tables_.find(DatumGetObjectId(slot_getattr(row, column, &is_null)));
-    }
-    return entry == tables_.end() || !entry->second->is_applied ||
-           std::ranges::binary_search(entry->second->result.deferred_locators,
-                                      get_row_locator(*DatumGetItemPointer(ctid)));
+    const int column = host_node_->mt_resultOidAttno;
+    const auto& locators = table_->result.deferred_locators;
+    const auto entry = locators.find(column != InvalidAttrNumber
+                                         ? DatumGetObjectId(slot_getattr(row, column, &is_null))
+                                         : host_node_->resultRelInfo->ri_RelationDesc->rd_id);
+    return entry != locators.end() &&
+           std::ranges::binary_search(entry->second, get_row_locator(*DatumGetItemPointer(ctid)));
   }
 
   TupleTableSlot* fetch_remaining_row() {
@@ -235,15 +248,14 @@ class Modification {
   ModifyTableState* host_node_;
   PlanState* host_source_;
   ExecProcNodeMtd read_host_source_ = nullptr;
-  // Each is owned by its change scan.
-  std::map<Oid, ModifiedTable*> tables_;
+  PlanState* change_scan_ = nullptr;
+  // Owned by the change scan.
+  ModifiedTable* table_ = nullptr;
   std::optional<RowStore> returned_rows_;
   std::optional<RowStore> proposed_rows_;
   Node* source_filter_ = nullptr;
   bool has_started_ = false;
-  uint64_t changed_row_count_ = 0;
-  uint64_t deferred_row_count_ = 0;
-  const char* rollback_reason_ = nullptr;
+  bool has_few_rows_ = false;
 };
 
 struct ModifyScanState {

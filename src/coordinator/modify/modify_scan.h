@@ -1,8 +1,8 @@
 #pragma once
 
-// The root of a statement that the data nodes apply. Its inner child is the host's ModifyTable. For
-// each of that node's result relations, custom_plans has the MppQuery scan of a change query, and
-// custom_private its ChangeLayout.
+// The root of a statement that the data nodes apply. Its inner child is the host's ModifyTable.
+// custom_plans has the MppQuery scan of the change query. custom_private has its ChangeLayout, and
+// a row count: if the scans of the host's plan return fewer rows, that plan runs the statement.
 
 #include "coordinator/query/scan_plan.h"
 

@@ -1,36 +1,50 @@
 #include "coordinator/write/key_lookup.h"
 
 #include <algorithm>
+#include <map>
 
 #include "common/batch_codec.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/transaction.h"
+#include "coordinator/write/shard_routing.h"
 #include "coordinator/write/writer_wait.h"
 #include "host/host_objects.h"
 
 namespace mpp {
 
 std::vector<std::optional<int64_t>> find_key_holders(const TableDescriptor& table,
-                                                     const UniqueKey& key, ShardId shard_id,
-                                                     const Batch& keys) {
-  const ShardRoute leader = lock_shard_leader(shard_id);
-  FindKeys request{.replica = leader.replica, .schema = table.schema, .key_id = key.key_id};
-  encode_batch(keys, request.keys);
-  for (;;) {
-    request.transaction = make_lookup_context();
-    const auto rows = PendingReply(leader.node_index, request).await<FindKeysReply>().results;
-    const auto blocked_row = std::ranges::find(rows, RowStatus::kBlocked, &RowResult::status);
-    if (blocked_row != rows.end()) {
-      wait_for_writer(blocked_row->gxid, leader.node_index);
-      continue;
+                                                     const UniqueKey& key, const Batch& keys,
+                                                     UndecidedKeyAction action) {
+  struct ShardLookup {
+    std::vector<uint32_t> rows;
+    std::optional<PendingReply> reply;
+  };
+  std::map<ShardId, ShardLookup> lookups;
+  const std::vector<ShardId> shard_ids = route_keys(table, key, keys);
+  for (uint32_t row = 0; row < keys.row_count; ++row) lookups[shard_ids[row]].rows.push_back(row);
+  const auto send_request = [&](ShardId shard_id, ShardLookup& lookup) {
+    const ShardRoute leader = lock_shard_leader(shard_id);
+    FindKeys request{make_lookup_context(), leader.replica, table.schema, key.key_id};
+    encode_batch(lookups.size() == 1 ? keys : select_rows(keys, lookup.rows), request.keys);
+    lookup.reply.emplace(leader.node_index, std::move(request));
+  };
+  for (auto& [shard_id, lookup] : lookups) send_request(shard_id, lookup);
+
+  std::vector<std::optional<int64_t>> holders(keys.row_count);
+  for (auto& [shard_id, lookup] : lookups) {
+    std::vector<RowResult> results;
+    for (;; send_request(shard_id, lookup)) {
+      results = lookup.reply->await<FindKeysReply>().results;
+      const auto blocked = std::ranges::find(results, RowStatus::kBlocked, &RowResult::status);
+      if (blocked == results.end() || action == UndecidedKeyAction::kSkip) break;
+      wait_for_writer(blocked->gxid, lock_shard_leader(shard_id).node_index);
     }
-    std::vector<std::optional<int64_t>> holders(keys.row_count);
-    for (size_t index = 0; index < holders.size(); ++index) {
-      if (rows.at(index).status != RowStatus::kOk) continue;
-      holders[index] = make_row_locator(shard_id, rows[index].row_id);
+    for (size_t index = 0; index < lookup.rows.size(); ++index) {
+      if (results.at(index).status != RowStatus::kOk) continue;
+      holders[lookup.rows[index]] = make_row_locator(shard_id, results[index].row_id);
     }
-    return holders;
   }
+  return holders;
 }
 
 TransactionContext make_lookup_context() {

@@ -1,8 +1,12 @@
 #include "coordinator/write/row_cache.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
 #include <map>
 
 #include "common/batch_codec.h"
+#include "common/serialization.h"
 #include "coordinator/cluster/node_client.h"
 #include "coordinator/cluster/transaction.h"
 #include "coordinator/write/key_lookup.h"
@@ -18,6 +22,13 @@ namespace mpp {
 namespace {
 
 constexpr size_t kMaxCacheBytes = size_t{32} << 20;
+
+std::pair<uint32_t, std::string> make_holder_key(const UniqueKey& key, const Batch& keys,
+                                                 uint32_t row) {
+  std::string bytes;
+  for (const Vector& column : keys.columns) bytes += serialize(column.get_value(row));
+  return {key.key_id, std::move(bytes)};
+}
 
 }  // namespace
 
@@ -60,7 +71,8 @@ std::pair<ShardRoute, TransactionContext> RowCache::prepare_request(ShardId shar
           make_write_context(request.command_id, GetCurrentSubTransactionId())};
 }
 
-size_t RowCache::request_rows(std::span<const int64_t> locators, const RowRequest& request) {
+PendingReply RowCache::send_row_request(std::span<const int64_t> locators,
+                                        const RowRequest& request) {
   auto [leader, transaction] = prepare_request(get_locator_shard(locators.front()), request);
   std::vector<RowId> row_ids(locators.size());
   std::ranges::transform(locators, row_ids.begin(), get_locator_row_id);
@@ -78,14 +90,78 @@ size_t RowCache::request_rows(std::span<const int64_t> locators, const RowReques
     message = ReadRowVersions{std::move(transaction), leader.replica, table_->schema,
                               std::move(row_ids), request.is_newest_version_requested};
   }
-  return store_reply(PendingReply(leader.node_index, std::move(message)).await<RowVersionsReply>(),
-                     locators, request);
+  return {leader.node_index, std::move(message)};
+}
+
+size_t RowCache::request_rows(std::span<const int64_t> locators, const RowRequest& request) {
+  struct ShardRequest {
+    std::vector<int64_t> locators;
+    std::vector<size_t> indexes;
+    std::optional<PendingReply> reply;
+  };
+  std::map<ShardId, ShardRequest> shards;
+  for (size_t index = 0; index < locators.size(); ++index) {
+    ShardRequest& shard = shards[get_locator_shard(locators[index])];
+    shard.locators.push_back(locators[index]);
+    shard.indexes.push_back(index);
+  }
+  for (auto& [shard_id, shard] : shards) shard.reply = send_row_request(shard.locators, request);
+  size_t first_blocked_index = locators.size();
+  for (auto& [shard_id, shard] : shards) {
+    const size_t index =
+        store_reply(shard.reply->await<RowVersionsReply>(), shard.locators, request);
+    if (index < shard.indexes.size())
+      first_blocked_index = std::min(first_blocked_index, shard.indexes[index]);
+  }
+  return first_blocked_index;
+}
+
+bool RowCache::has_locked_key(const UniqueKey& unique_key, const Batch& keys, uint32_t row) const {
+  const auto holder = key_holders_.find(make_holder_key(unique_key, keys, row));
+  if (holder == key_holders_.end()) return false;
+  const CachedRow& cached = rows_.at(holder->second);
+  return cached.result.status == RowStatus::kOk && cached.held_mode;
+}
+
+std::vector<uint32_t> RowCache::lock_referenced_keys(const UniqueKey& unique_key,
+                                                     const Batch& keys) {
+  absl::flat_hash_set<std::pair<uint32_t, std::string>> distinct_keys;
+  std::vector<uint32_t> new_rows;
+  for (uint32_t row = 0; row < keys.row_count; ++row) {
+    if (distinct_keys.insert(make_holder_key(unique_key, keys, row)).second &&
+        !has_locked_key(unique_key, keys, row)) {
+      new_rows.push_back(row);
+    }
+  }
+  if (new_rows.empty()) return {};
+  const std::vector<std::optional<int64_t>> holders =
+      find_key_holders(*table_, unique_key, select_rows(keys, new_rows), UndecidedKeyAction::kSkip);
+  std::vector<int64_t> locators;
+  for (const std::optional<int64_t>& holder : holders) {
+    if (holder) locators.push_back(*holder);
+  }
+  request_rows(locators, {.mode = RowLockMode::kKeyShare,
+                          .command_id = call_host([] { return GetCurrentCommandId(true); }),
+                          .stops_at_conflict = false,
+                          .may_be_removed = true});
+  // At REPEATABLE READ, a foreign key can only reference a row that the snapshot sees.
+  Snapshot snapshot = IsolationUsesXactSnapshot() ? call_host(GetTransactionSnapshot) : nullptr;
+  std::vector<uint32_t> unlocked_rows;
+  for (size_t index = 0; index < new_rows.size(); ++index) {
+    const CachedRow* row = holders[index] ? find_row(*holders[index]) : nullptr;
+    if (row != nullptr && row->result.status == RowStatus::kOk &&
+        (snapshot == nullptr || is_finished_in_snapshot(row->result.creator_gxid, snapshot))) {
+      key_holders_[make_holder_key(unique_key, keys, new_rows[index])] = *holders[index];
+    } else {
+      unlocked_rows.push_back(new_rows[index]);
+    }
+  }
+  return unlocked_rows;
 }
 
 KeyLookup RowCache::request_key(const UniqueKey& unique_key, const Batch& values,
                                 const RowRequest& request, bool may_be_stale) {
-  std::pair<uint32_t, std::string> key(unique_key.key_id, "");
-  encode_batch(values, key.second);
+  std::pair<uint32_t, std::string> key = make_holder_key(unique_key, values, 0);
   if (const auto holder = key_holders_.find(key); may_be_stale && holder != key_holders_.end()) {
     const CachedRow& row = rows_.at(holder->second);
     if (row.result.status == RowStatus::kOk && row.held_mode >= request.mode)
@@ -98,8 +174,9 @@ KeyLookup RowCache::request_key(const UniqueKey& unique_key, const Batch& values
       leader.replica,
       table_->schema,
       key.first,
-      key.second,
+      {},
       {.mode = request.mode.value(), .has_update_intent = request.has_update_intent}};
+  encode_batch(values, message.key);
   const auto reply = PendingReply(leader.node_index, std::move(message)).await<RowVersionsReply>();
   if (reply.results.empty()) return {.is_absent = reply.is_key_absent};
   const RowResult& result = reply.results.front();

@@ -48,6 +48,7 @@ struct KeyLookup {
   bool is_absent = false;
 };
 
+class PendingReply;
 class RowCaches;
 class WriteBuffers;
 
@@ -64,13 +65,20 @@ class RowCache {
   // The result is valid until the next request.
   CachedRow* find_row(int64_t locator);
   // One round trip. Returns the index of the first blocked row, or else the row count.
-  // Precondition: the rows are in one shard.
+  // The shards are asked in parallel, so `stops_at_conflict` applies within each of them.
   size_t request_rows(std::span<const int64_t> locators, const RowRequest& request);
   // One round trip. Returns the row with the key that the active snapshot sees. With
   // `may_be_stale`, a row that is already locked needs no round trip, but may have been updated
   // since.
   KeyLookup request_key(const UniqueKey& unique_key, const Batch& values, const RowRequest& request,
                         bool may_be_stale);
+  // Locks the rows with these keys in kKeyShare mode, as the check of a foreign key does, in two
+  // round trips and without waiting. Returns the indexes of the keys that it could not lock for any
+  // reason.
+  std::vector<uint32_t> lock_referenced_keys(const UniqueKey& unique_key, const Batch& keys);
+  // Returns whether request_key() would need no round trip to lock the row in kKeyShare mode.
+  [[nodiscard]] bool has_locked_key(const UniqueKey& unique_key, const Batch& keys,
+                                    uint32_t row) const;
   // Returns the version with its content, reading it if necessary.
   CachedRow load_row(int64_t locator);
   // The slot owns the datums afterwards.
@@ -80,6 +88,8 @@ class RowCache {
   // Returns the shard's leader, and the context of a request to it.
   std::pair<ShardRoute, TransactionContext> prepare_request(ShardId shard_id,
                                                             const RowRequest& request);
+  // Precondition: the rows are in one shard.
+  PendingReply send_row_request(std::span<const int64_t> locators, const RowRequest& request);
   size_t store_reply(const RowVersionsReply& reply, std::span<const int64_t> locators,
                      const RowRequest& request);
 
@@ -87,7 +97,7 @@ class RowCache {
   std::shared_ptr<const TableDescriptor> table_;
   RowConverter converter_;
   absl::flat_hash_map<int64_t, CachedRow> rows_;
-  // By key id and encoded key.
+  // By key id and serialized values.
   absl::flat_hash_map<std::pair<uint32_t, std::string>, int64_t> key_holders_;
 };
 

@@ -10,6 +10,7 @@
 #include "coordinator/write/transaction_writes.h"
 #include "coordinator/write/writer_wait.h"
 #include "host/error_boundary.h"
+#include "host/subtransaction.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -23,6 +24,8 @@ extern "C" {
 namespace mpp {
 namespace {
 
+// A parallel attempt costs a subtransaction, so it must save this many round trips.
+constexpr size_t kMinParallelRunCount = 16;
 constexpr size_t kBulkRowCount = 1000;
 // The host aborts whichever waiter checks for a deadlock first. Those who wait for a bulk writer
 // check after every deadlock_timeout, and the bulk writer only after this many.
@@ -60,6 +63,34 @@ bool can_queue(RowLockMode mode) {
          (get_transaction_writes().requested_lock_modes.to_ulong() & weaker_modes) == 0;
 }
 
+// Returns the number of round trips that locking the rows shard by shard would take.
+size_t count_shard_runs(std::span<const int64_t> locators) {
+  size_t run_count = 1;
+  for (size_t index = 1; index < locators.size(); ++index) {
+    run_count +=
+        get_locator_shard(locators[index]) != get_locator_shard(locators[index - 1]) ? 1 : 0;
+  }
+  return run_count;
+}
+
+// Locks all rows and returns their count, or locks none and returns the index of a blocked row.
+size_t try_lock_in_parallel(Relation relation, std::span<const int64_t> locators,
+                            const RowRequest& request) {
+  struct Conflict {
+    size_t row_index;
+  };
+  if (!request.mode) return get_row_cache(relation).request_rows(locators, request);
+  try {
+    run_in_subtransaction([&] {
+      const size_t blocked_index = get_row_cache(relation).request_rows(locators, request);
+      if (blocked_index < locators.size()) throw Conflict{blocked_index};
+    });
+  } catch (const Conflict& conflict) {
+    return conflict.row_index;
+  }
+  return locators.size();
+}
+
 }  // namespace
 
 void note_row_lock_request(RowLockMode mode, size_t row_count) {
@@ -76,21 +107,40 @@ void note_row_lock_request(RowLockMode mode, size_t row_count) {
   });
 }
 
+size_t lock_next_rows(Relation relation, std::span<const int64_t> locators,
+                      const RowRequest& request) {
+  if (!request.stops_at_conflict) {
+    get_row_cache(relation).request_rows(locators, request);
+    return locators.size();
+  }
+  while (count_shard_runs(locators) >= kMinParallelRunCount) {
+    const size_t blocked_index = try_lock_in_parallel(relation, locators, request);
+    if (blocked_index == locators.size()) return blocked_index;
+    locators = locators.first(std::max<size_t>(blocked_index, 1));
+  }
+  const auto last = std::ranges::adjacent_find(locators, std::not_equal_to(), get_locator_shard);
+  if (last != locators.end()) locators = {locators.begin(), last + 1};
+  return std::min(get_row_cache(relation).request_rows(locators, request) + 1, locators.size());
+}
+
 void lock_rows_in_order(Relation relation, std::vector<int64_t> locators,
                         const RowRequest& request) {
   std::ranges::sort(locators);
   if (request.mode) note_row_lock_request(*request.mode, locators.size());
-  RowCache& cache = get_row_cache(relation);
   std::optional<RowWaiter> waiter;
   for (std::span<const int64_t> remaining = locators; !remaining.empty();) {
-    const size_t blocked_index = cache.request_rows(remaining, request);
-    remaining = remaining.subspan(blocked_index);
-    if (remaining.empty()) break;
-    if (blocked_index != 0 || !waiter) {
-      waiter.emplace(relation, request.mode.value_or(RowLockMode::kKeyShare));
+    const size_t requested_count = lock_next_rows(relation, remaining, request);
+    RowCache& cache = get_row_cache(relation);
+    const CachedRow* row = cache.find_row(remaining[requested_count - 1]);
+    if (row->successor_locator != 0 && row->result.status == RowStatus::kUpdated &&
+        request.is_newest_version_requested) {
+      row = cache.find_row(row->successor_locator);
     }
-    const CachedRow* row = cache.find_row(remaining.front());
-    if (row->result.status != RowStatus::kBlocked) row = cache.find_row(row->successor_locator);
+    const bool is_blocked = row->result.status == RowStatus::kBlocked;
+    if (!is_blocked || requested_count > 1) waiter.reset();
+    remaining = remaining.subspan(is_blocked ? requested_count - 1 : requested_count);
+    if (!is_blocked) continue;
+    if (!waiter) waiter.emplace(relation, request.mode.value_or(RowLockMode::kKeyShare));
     waiter->wait_for_holder(get_locator_shard(remaining.front()), RowResult(row->result));
   }
 }

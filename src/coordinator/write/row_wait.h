@@ -16,10 +16,18 @@ namespace mpp {
 // is not chosen as the victim of a deadlock with a smaller transaction.
 void note_row_lock_request(RowLockMode mode, size_t row_count);
 
-// Locks rows of one shard in ascending order, waiting for each conflict. Skips rows that are gone.
+// Requests the locks of a non-empty prefix of the rows, and returns its length. Only the last row
+// of the prefix can be blocked, and no later row is left locked, so the caller may wait for it
+// without breaking the order of `locators`. Invalidates references to the row cache.
+size_t lock_next_rows(Relation relation, std::span<const int64_t> locators,
+                      const RowRequest& request);
+
+// Locks rows in ascending order, waiting for each conflict. Skips rows that are gone.
 // Without a mode, only waits for the transactions that are changing the rows.
 void lock_rows_in_order(Relation relation, std::vector<int64_t> locators,
                         const RowRequest& request);
+
+inline constexpr std::string_view kDeadlockDetected = "40P01";
 
 // While it exists, the session checks for a deadlock long before any other waiter does, so that it
 // is the one whose wait fails. Does not nest.

@@ -97,20 +97,19 @@ void TableWriter::write(RowChanges changes) {
   }
 }
 
-void TableWriter::finish() {
+void TableWriter::start_flush(std::span<const NodeIndex> node_indexes) {
   for (auto& [shard_id, write] : last_writes_) await_reply(write);
   last_writes_.clear();
-  std::vector<PendingWrite> flushes;
+  buffering_nodes_.insert(node_indexes.begin(), node_indexes.end());
   for (const NodeIndex node_index : std::exchange(buffering_nodes_, {})) {
-    flushes.push_back({node_index, FlushBufferedRows{.storage_id = table_->schema.storage_id}});
-    send_request(flushes.back());
+    flushes_.push_back({node_index, FlushBufferedRows{.storage_id = table_->schema.storage_id}});
+    send_request(flushes_.back());
   }
-  for (PendingWrite& flush : flushes) await_reply(flush);
 }
 
-void TableWriter::finish_plan_writes(std::span<const NodeIndex> node_indexes) {
-  buffering_nodes_.insert(node_indexes.begin(), node_indexes.end());
-  finish();
+void TableWriter::finish() {
+  start_flush({});
+  for (PendingWrite& flush : std::exchange(flushes_, {})) await_reply(flush);
 }
 
 void TableWriter::send_request(PendingWrite& write) const {

@@ -54,13 +54,15 @@ class TableWriter {
   TableWriter(std::shared_ptr<const TableDescriptor> table, CommandId command_id,
               DuplicateKeyAction duplicate_key_action = DuplicateKeyAction::kReportViolation);
 
+  // Precondition: all earlier changes are finished.
+  void set_command_id(CommandId command_id) { command_id_ = command_id; }
   // Returns without waiting for the reply; may report a conflict of earlier changes.
   void write(RowChanges changes);
   // Waits until the nodes have applied all changes.
   void finish();
-  // As finish(), and also inserts the rows that the command's WriteOperator has buffered on these
-  // nodes.
-  void finish_plan_writes(std::span<const NodeIndex> node_indexes);
+  // Starts to insert the rows that this writer, and the command's WriteOperator on `node_indexes`,
+  // have buffered on the nodes. finish() must be called next.
+  void start_flush(std::span<const NodeIndex> node_indexes);
   // Returns whether finish() has a request to send.
   [[nodiscard]] bool has_node_buffers() const { return !buffering_nodes_.empty(); }
 
@@ -95,6 +97,7 @@ class TableWriter {
   std::map<ShardId, PendingWrite> last_writes_;
   // The nodes that hold rows of the command in their buffers.
   std::set<NodeIndex> buffering_nodes_;
+  std::vector<PendingWrite> flushes_;
   std::optional<DuplicateKey> duplicate_key_;
 };
 

@@ -4,15 +4,27 @@
 #include <optional>
 
 #include "coordinator/catalog/table_size.h"
+#include "coordinator/catalog/triggers.h"
 #include "coordinator/write/row_cache.h"
 #include "coordinator/write/write_buffer.h"
 
 namespace mpp {
 
+// The values that the new rows of a running statement have in a foreign key.
+struct PendingReferences {
+  ForeignKey key;
+  RowConverter converter;
+  BatchBuilder values;
+};
+
 // All that the session keeps about rows of distributed tables during one transaction.
 struct TransactionWrites {
   WriteBuffers buffers;
   RowCaches row_caches{buffers};
+  // By referencing table. Cleared before each utility statement, which may change the keys.
+  std::map<Oid, std::vector<PendingReferences>> pending_references;
+  // The subtransaction of each data-modifying statement that is running, from the outermost on.
+  std::vector<SubTransactionId> running_modifications;
 
   // The row locks that the transaction has requested. The modes are indexed by RowLockMode.
   size_t requested_lock_count = 0;
@@ -34,10 +46,12 @@ struct TransactionWrites {
   TableSize last_table_size;
 };
 
-// The result is valid until the transaction ends. None of these functions throws.
+// The result is valid until the transaction ends.
 TransactionWrites& get_transaction_writes();
 inline WriteBuffers& get_write_buffers() { return get_transaction_writes().buffers; }
 
+// Called before a statement that may change the definition of a table. Throws Error or HostError.
+void prepare_for_utility_statement();
 // Called when the transaction ends.
 void discard_transaction_writes();
 // Called when a subtransaction is rolled back.

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "coordinator/cluster/held_snapshots.h"
 #include "host/error_boundary.h"
 
 extern "C" {
@@ -60,6 +61,18 @@ class WriteBuffer {
     return removed_locators_.contains(static_cast<uint64_t>(locator));
   }
 
+  // Returns whether the inserts of a later command may join the buffered rows.
+  [[nodiscard]] bool can_continue() const { return can_continue_ && !failure_; }
+
+  void defer_completion() {
+    can_continue_ = !is_tracked() && removed_locators_.isEmpty() && !has_sent_request_;
+  }
+
+  void continue_with_command(CommandId command_id) {
+    earlier_commands_.push_back({std::exchange(command_id_, command_id), builder_.get_row_count()});
+    can_continue_ = false;
+  }
+
   void add_row(TupleTableSlot* slot, RowVersion replaced_version, size_t max_byte_count) {
     slot->tts_tid = make_item_pointer(make_provisional_locator());
     may_conflict_ |= !replaced_version.has_same_keys;
@@ -93,9 +106,11 @@ class WriteBuffer {
     try {
       RowChanges changes = std::exchange(changes_, {});
       changes.rows = builder_.finish();
-      if (!changes.replaced_versions.empty()) {
+      if (!changes.replaced_versions.empty())
         changes.replaced_versions.resize(changes.rows.row_count);
-      }
+      has_sent_request_ = true;
+      can_continue_ = false;
+      if (!earlier_commands_.empty()) write_earlier_commands(changes);
       changes.has_more_rows = !is_last && removed_locators_.isEmpty();
       next_measured_row_count_ = 0;
       writer_.write(std::move(changes));
@@ -107,6 +122,37 @@ class WriteBuffer {
   }
 
  private:
+  struct CommandRows {
+    CommandId command_id;
+    // The end of the command's rows in `builder_`.
+    uint32_t end_row;
+  };
+
+  // Writes and removes the leading rows of `changes`. Consecutive commands share a request, with
+  // the id of the last one, unless a snapshot lies between them. Later snapshots see all of them
+  // anyway.
+  void write_earlier_commands(RowChanges& changes) {
+    std::set<CommandId> snapshot_command_ids;
+    visit_held_snapshots([&](Snapshot snapshot) { snapshot_command_ids.insert(snapshot->curcid); });
+    const std::vector<CommandRows> commands = std::exchange(earlier_commands_, {});
+    uint32_t first_row = 0;
+    for (size_t index = 0; index < commands.size(); ++index) {
+      const auto [command_id, end_row] = commands[index];
+      const auto reader = snapshot_command_ids.upper_bound(command_id);
+      if (index + 1 < commands.size() &&
+          (reader == snapshot_command_ids.end() || *reader > commands[index + 1].command_id))
+        continue;
+      writer_.set_command_id(command_id);
+      writer_.write({.rows = slice_rows(changes.rows, first_row, end_row - first_row)});
+      writer_.finish();
+      first_row = end_row;
+    }
+    writer_.set_command_id(command_id_);
+    changes.rows = slice_rows(changes.rows, first_row, changes.rows.row_count - first_row);
+    std::vector<RowVersion>& versions = changes.replaced_versions;
+    if (!versions.empty()) versions.erase(versions.begin(), versions.begin() + first_row);
+  }
+
   int64_t make_provisional_locator() {
     if (!is_tracked()) return kUntrackedLocator;
     if (!changes_.new_locators) {
@@ -129,6 +175,10 @@ class WriteBuffer {
   roaring::Roaring64Map removed_locators_;
   int64_t first_provisional_locator_ = 0;
   size_t next_measured_row_count_ = 0;
+  // The commands before `command_id_` whose inserts are still in `builder_`.
+  std::vector<CommandRows> earlier_commands_;
+  bool can_continue_ = false;
+  bool has_sent_request_ = false;
   bool may_conflict_ = false;
   bool has_only_intended_updates_ = true;
   std::optional<ErrorInfo> failure_;
@@ -155,9 +205,14 @@ WriteBuffer& WriteBuffers::get_buffer(Relation relation, CommandId command_id) {
   const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
   const StorageId storage_id = table->schema.storage_id;
   const auto found = buffers_.find(storage_id);
-  if (found != buffers_.end() && found->second->get_command_id() == command_id &&
+  const bool is_tracked =
+      relation->trigdesc != nullptr || commands_with_final_ctids_.contains(command_id);
+  if (found != buffers_.end() &&
       found->second->get_subtransaction_id() == GetCurrentSubTransactionId()) {
-    return *found->second;
+    WriteBuffer& buffer = *found->second;
+    if (buffer.can_continue() && !is_tracked && buffer.get_command_id() < command_id)
+      buffer.continue_with_command(command_id);
+    if (buffer.get_command_id() == command_id) return buffer;
   }
   if (unacknowledged_buffers_.size() >= kMaxUnacknowledgedBufferCount) await_acknowledgements();
   if (found != buffers_.end() && found->second->has_sent_last_request() &&
@@ -166,8 +221,6 @@ WriteBuffer& WriteBuffers::get_buffer(Relation relation, CommandId command_id) {
     buffers_.erase(found);
   }
   flush_storage(storage_id);
-  const bool is_tracked =
-      relation->trigdesc != nullptr || commands_with_final_ctids_.contains(command_id);
   auto buffer = std::make_unique<WriteBuffer>(relation, table, command_id,
                                               is_tracked ? &provisional_locators_ : nullptr);
   return *(buffers_[storage_id] = std::move(buffer));
@@ -236,6 +289,12 @@ std::span<const int64_t> WriteBuffers::list_following_locators(
   throw_error(sqlstate::kInternalError, "the ctid of a buffered row cannot be resolved");
 }
 
+void WriteBuffers::flush_new_keys(const TableDescriptor& table) {
+  const auto found = buffers_.find(table.schema.storage_id);
+  if (found != buffers_.end() && !found->second->has_sent_last_request())
+    flush_storage(found->first);
+}
+
 void WriteBuffers::flush_all() {
   await_acknowledgements();
   while (!buffers_.empty()) flush_storage(buffers_.begin()->first);
@@ -248,11 +307,13 @@ void WriteBuffers::send_final_requests() {
   }
 }
 
-void WriteBuffers::complete_statement(CommandId command_id) {
+void WriteBuffers::complete_statement(CommandId command_id, bool is_nested) {
   bool has_urgent_writes = false;
   for (auto entry = buffers_.begin(); entry != buffers_.end();) {
     auto& [storage_id, buffer] = *entry++;
     if (buffer->get_command_id() < command_id) continue;
+    if (is_nested) buffer->defer_completion();
+    if (is_nested && buffer->can_continue()) continue;
     if (buffer->may_conflict()) {
       flush_storage(storage_id);
     } else {

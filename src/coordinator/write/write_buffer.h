@@ -50,6 +50,8 @@ class WriteBuffers {
   std::span<const int64_t> list_following_locators(const TableDescriptor& table,
                                                    const ItemPointerData& item_pointer);
 
+  // Returns once the nodes have all rows that a lookup by key in the table could find.
+  void flush_new_keys(const TableDescriptor& table);
   // Returns once the nodes have applied all writes.
   void flush_all();
   // As flush_all(), but does not wait for replies that cannot require another request.
@@ -58,7 +60,11 @@ class WriteBuffers {
   // The others can fail only with their node, which the next flush or the commit reports.
   // Updates whose locks had an update intent are only queued, and are sent with the next request to
   // their node.
-  void complete_statement(CommandId command_id);
+  //
+  // `is_nested` means that the statement runs, for example in a trigger, within another
+  // modification in the same subtransaction. Its error would abort that one too, so its plain
+  // inserts stay buffered until the outer statement completes.
+  void complete_statement(CommandId command_id, bool is_nested);
 
   // Forgets the writes of this subtransaction and its descendants. Does not throw.
   void discard_subtransaction(SubTransactionId subtransaction_id);

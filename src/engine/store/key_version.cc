@@ -1,5 +1,7 @@
 #include "engine/store/key_version.h"
 
+#include <ranges>
+
 #include "engine/store/key_checks.h"
 #include "storage/table/key_probe.h"
 
@@ -49,6 +51,33 @@ KeyVersion search_versions(NodeStore& store, NodeStore::Lock& lock, const LockRo
   return {.is_absent = is_absent};
 }
 
+// Each update of a transaction adds a small segment, which cannot be merged before the commit. If
+// it updates one row repeatedly, the newest of those segments with the key has the visible version.
+std::optional<StoredVersion> find_own_recent_version(NodeStore& store, const LockRowByKey& request,
+                                                     const UniqueKeySet& key_set) {
+  // These bound the work under the store's lock.
+  constexpr size_t kMaxSegmentCount = 64;
+  constexpr uint32_t kMaxRowCount = 16;
+  store.check_replica(request.replica);
+  const Table* table = store.find_table({request.replica, request.schema.storage_id});
+  if (table == nullptr) return std::nullopt;
+  const Gxid gxid = request.transaction.gxid;
+  for (const auto& [segment_id, segment] :
+       table->get_segments() | std::views::reverse | std::views::take(kMaxSegmentCount)) {
+    if (segment.versions.get_owner() != gxid || segment.stored->metadata.row_count > kMaxRowCount)
+      continue;
+    const std::vector<UniqueKeySet::Match> matches = key_set.find_matches(*segment.stored, nullptr);
+    if (matches.empty()) continue;
+    const std::vector<StoredVersion> versions = describe_versions(
+        segment, read_identities(*segment.stored, {&matches.back().position, 1}), gxid);
+    if (versions.empty() || segment.versions.is_dead(matches.back().position) ||
+        get_visibility(versions[0], request.transaction) != Visibility::kVisible)
+      break;
+    return versions[0];
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 KeyVersion find_key_version(NodeStore& store, NodeStore::Lock& lock, const LockRowByKey& request) {
@@ -57,6 +86,8 @@ KeyVersion find_key_version(NodeStore& store, NodeStore::Lock& lock, const LockR
     throw_error(sqlstate::kProtocolViolation, "a lock request has {} keys instead of 1",
                 key_set.get_row_count());
   }
+  if (const auto version = find_own_recent_version(store, request, key_set))
+    return {.version = version};
   // A frequently updated row has many deleted versions, which a recent snapshot seldom sees.
   KeyVersion live = search_versions(store, lock, request, key_set, KeyProbe::Versions::kUndeleted);
   if (!live.is_absent) return live;

@@ -54,12 +54,32 @@ class ClaimTransform final : public Transform {
     std::vector<ResultFields> results;
   };
 
+  // By partition OID, which is 0 for an unpartitioned table, and by shard.
+  using ClaimGroups = std::map<std::pair<uint32_t, ShardId>, ShardClaims>;
+
   static bool needs_claim(RowAction action) {
     return action != RowAction::kInsert && action < RowAction::kDefer;
   }
 
   [[nodiscard]] const Vector& get_column(const Batch& batch, ColumnId column_id) const {
     return batch.columns[find_column_index(input_columns_, column_id)];
+  }
+
+  [[nodiscard]] Vector read_partitions(const Batch& batch, ColumnId column_id) const {
+    return claim_.partition_storage_ids.empty() ? Vector{}
+                                                : flatten_vector(get_column(batch, column_id));
+  }
+
+  [[nodiscard]] StorageId get_storage_id(uint32_t partition_oid) const {
+    const auto& storage_ids = claim_.partition_storage_ids;
+    if (storage_ids.empty()) return claim_.storage_id;
+    const auto entry =
+        std::ranges::lower_bound(storage_ids, std::pair(partition_oid, StorageId{0}));
+    if (entry == storage_ids.end() || entry->first != partition_oid) {
+      throw_error(sqlstate::kInternalError, "the plan has no storage id for partition {}",
+                  partition_oid);
+    }
+    return entry->second;
   }
 
   bool emit_batch(Batch& output) {
@@ -83,7 +103,7 @@ class ClaimTransform final : public Transform {
   }
 
   // Appends the batch's outcome and origin columns, and adds the claims that will fill them.
-  void collect_claims(Batch& batch, std::map<ShardId, ShardClaims>& shard_claims) const {
+  void collect_claims(Batch& batch, ClaimGroups& shard_claims) const {
     const Vector locators = flatten_vector(get_column(batch, claim_.locator_column));
     const Vector actions = flatten_vector(get_column(batch, claim_.action_column));
     const std::vector<bool> is_key_changed = find_key_changes(batch);
@@ -91,6 +111,8 @@ class ClaimTransform final : public Transform {
     if (!claim_.distribution_key.empty()) {
       hashes = hash_batch(batch, find_column_indexes(input_columns_, claim_.distribution_key));
     }
+    const Vector old_partitions = read_partitions(batch, claim_.old_partition_column);
+    const Vector new_partitions = read_partitions(batch, claim_.new_partition_column);
     auto* outcomes = batch.columns.emplace_back(make_flat_vector(TypeId::kInt32, batch.row_count))
                          .get_values<int64_t>();
     auto* origins = batch.columns.emplace_back(make_flat_vector(TypeId::kInt64, batch.row_count))
@@ -103,23 +125,31 @@ class ClaimTransform final : public Transform {
       const bool is_update = action == RowAction::kUpdate;
       const int64_t locator = locators.get_values<int64_t>()[row];
       const ShardId shard_id = get_locator_shard(locator);
-      ShardClaims& shard = shard_claims[shard_id];
-      shard.claims.push_back(
-          {.row_id = get_locator_row_id(locator),
-           .action = action,
-           .is_exclusive = claim_.is_exclusive || action == RowAction::kDelete ||
-                           (is_update && is_key_changed[row]),
-           .is_moved = is_update && !hashes.empty() &&
-                       shards_.find_index_for_hash(hashes[row]) != shards_.find_index(shard_id)});
+      const bool is_partitioned = !claim_.partition_storage_ids.empty();
+      const int64_t partition_oid = is_partitioned ? old_partitions.get_values<int64_t>()[row] : 0;
+      const bool changes_partition =
+          is_update && is_partitioned && new_partitions.get_values<int64_t>()[row] != partition_oid;
+      const bool changes_shard =
+          is_update && !hashes.empty() &&
+          shards_.find_index_for_hash(hashes[row]) != shards_.find_index(shard_id);
+      ShardClaims& shard = shard_claims[{partition_oid, shard_id}];
+      shard.claims.push_back({.row_id = get_locator_row_id(locator),
+                              .action = action,
+                              .is_exclusive = claim_.is_exclusive || action == RowAction::kDelete ||
+                                              changes_partition ||
+                                              (is_update && is_key_changed[row]),
+                              .is_moved = changes_partition || changes_shard});
       shard.results.push_back({&outcomes[row], &origins[row]});
     }
   }
 
   void claim_pending_rows() {
-    std::map<ShardId, ShardClaims> shard_claims;
+    ClaimGroups shard_claims;
     for (Batch& batch : pending_batches_) collect_claims(batch, shard_claims);
-    for (auto& [shard_id, shard] : shard_claims) {
-      environment_.claim_rows(claim_, shards_.get_locator_replica(shard_id), shard.claims);
+    for (auto& [group, shard] : shard_claims) {
+      const auto [partition_oid, shard_id] = group;
+      const ClaimOperator table_claim{claim_.transaction, get_storage_id(partition_oid)};
+      environment_.claim_rows(table_claim, shards_.get_locator_replica(shard_id), shard.claims);
       for (size_t index = 0; index < shard.claims.size(); ++index) {
         const RowClaim& claim = shard.claims[index];
         *shard.results[index].outcome = static_cast<int64_t>(claim.outcome);

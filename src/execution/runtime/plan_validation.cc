@@ -205,12 +205,7 @@ class NodeValidator {
       check_columns(claimed->deferred_columns);
       check_columns(claimed->changed_columns);
     }
-    for (const WriteOperator& partition : write.partitions) {
-      require(partition.columns == write.columns, "a partition has other columns than its table");
-      check_integer_columns({write.partition_column});
-      NodeValidator validator = *this;
-      validator.check_operator(partition);
-    }
+    if (write.partition_column) check_integer_columns({*write.partition_column});
     check_columns(write.columns);
     available_columns_ = {write.columns.begin(), write.columns.end()};
     check_predicates(write.violations);

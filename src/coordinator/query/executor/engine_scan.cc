@@ -294,6 +294,22 @@ void EngineScan::fetch_row(TupleTableSlot* slot) {
   ExecStoreVirtualTuple(slot);
 }
 
+bool EngineScan::prefetch_rows(int64_t& remaining_row_count) {
+  if (cached_batches_) return true;
+  cached_batches_.emplace();
+  while (cached_batches_ && remaining_row_count > 0 && fetch_batch())
+    remaining_row_count -= batch_.row_count;
+  batch_ = {};
+  next_row_index_ = 0;
+  next_cached_index_ = 0;
+  if (is_key_read_ || (cached_batches_ && remaining_row_count > 0)) return true;
+  stop_query();
+  cached_batches_.reset();
+  cached_byte_count_ = 0;
+  plan_.reset();
+  return false;
+}
+
 void EngineScan::restart(bool have_parameters_changed) {
   batch_ = {};
   next_row_index_ = 0;

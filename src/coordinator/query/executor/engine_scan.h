@@ -52,6 +52,9 @@ class EngineScan {
   // If this is a reduced table scan, adds `filter` to the join that selects its rows.
   // Precondition: no row was fetched.
   void restrict_reduction(Node* filter);
+  // Fetches all rows into memory, and subtracts their number from `remaining_row_count`. Returns
+  // false, and keeps none, if that count would not stay positive. Precondition: no row was fetched.
+  bool prefetch_rows(int64_t& remaining_row_count);
   void restart(bool have_parameters_changed);
   // Stops the query and releases the host's resources.
   void finish();

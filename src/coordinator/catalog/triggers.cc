@@ -1,0 +1,122 @@
+#include "coordinator/catalog/triggers.h"
+
+#include <algorithm>
+#include <optional>
+#include <span>
+
+#include "host/host_objects.h"
+
+extern "C" {
+#include "access/genam.h"
+#include "access/htup_details.h"
+#include "catalog/partition.h"
+#include "catalog/pg_constraint.h"
+#include "catalog/pg_trigger.h"
+#include "commands/trigger.h"
+#include "utils/fmgroids.h"
+#include "utils/syscache.h"
+}
+
+namespace mpp {
+namespace {
+
+std::span<const Trigger> get_triggers(Relation relation) {
+  if (relation->trigdesc == nullptr) return {};
+  return {relation->trigdesc->triggers, static_cast<size_t>(relation->trigdesc->numtriggers)};
+}
+
+// A catalog lookup may rebuild the relcache entry, and free its triggers.
+std::vector<Trigger> copy_enabled_triggers(Relation relation) {
+  const char active_mode = SessionReplicationRole == SESSION_REPLICATION_ROLE_REPLICA
+                               ? TRIGGER_FIRES_ON_REPLICA
+                               : TRIGGER_FIRES_ON_ORIGIN;
+  std::vector<Trigger> triggers;
+  for (const Trigger& trigger : get_triggers(relation)) {
+    if (trigger.tgenabled == active_mode || trigger.tgenabled == TRIGGER_FIRES_ALWAYS)
+      triggers.push_back(trigger);
+  }
+  return triggers;
+}
+
+// `trigger` belongs to either side of a foreign key.
+ForeignKey describe_foreign_key(const Trigger& trigger) {
+  ForeignKey key{.trigger_oid = trigger.tgoid};
+  int column_count = 0;
+  AttrNumber columns[INDEX_MAX_KEYS];
+  AttrNumber referenced_columns[INDEX_MAX_KEYS];
+  call_host([&] {
+    HeapTuple tuple = SearchSysCache1(CONSTROID, ObjectIdGetDatum(trigger.tgconstraint));
+    if (!HeapTupleIsValid(tuple))
+      elog(ERROR, "cache lookup failed for constraint %u", trigger.tgconstraint);
+    key.referenced_table_oid = reinterpret_cast<Form_pg_constraint>(GETSTRUCT(tuple))->confrelid;
+    DeconstructFkConstraintRow(tuple, &column_count, columns, referenced_columns, nullptr, nullptr,
+                               nullptr, nullptr, nullptr);
+    ReleaseSysCache(tuple);
+  });
+  key.columns.assign(columns, columns + column_count);
+  key.referenced_columns.assign(referenced_columns, referenced_columns + column_count);
+  return key;
+}
+
+// A table that references itself needs the checks to see all rows of the statement.
+bool can_check_in_bulk(Relation relation, const Trigger& trigger) {
+  return !trigger.tgdeferrable && trigger.tgconstrrelid != RelationGetRelid(relation) &&
+         (!relation->rd_rel->relispartition || !call_host([&] {
+           return list_member_oid(get_partition_ancestors(RelationGetRelid(relation)),
+                                  trigger.tgconstrrelid);
+         }));
+}
+
+bool may_fire(Relation relation, const Trigger& trigger, const TriggerEvents& events) {
+  const int side = RI_FKey_trigger_type(trigger.tgfoid);
+  if (side == RI_TRIGGER_FK && can_check_in_bulk(relation, trigger)) return false;
+  if ((events.has_insert && TRIGGER_FOR_INSERT(trigger.tgtype)) ||
+      (events.has_delete && TRIGGER_FOR_DELETE(trigger.tgtype)))
+    return true;
+  if (events.updated_columns == nullptr || !TRIGGER_FOR_UPDATE(trigger.tgtype)) return false;
+  return side != RI_TRIGGER_PK ||
+         std::ranges::any_of(describe_foreign_key(trigger).referenced_columns, [&](int column) {
+           return bms_is_member(column, events.updated_columns);
+         });
+}
+
+}  // namespace
+
+std::vector<ForeignKey> list_foreign_keys(Relation relation) {
+  std::vector<ForeignKey> keys;
+  for (const Trigger& trigger : copy_enabled_triggers(relation)) {
+    if (trigger.tgfoid == F_RI_FKEY_CHECK_INS && can_check_in_bulk(relation, trigger))
+      keys.push_back(describe_foreign_key(trigger));
+  }
+  return keys;
+}
+
+bool may_fire_triggers(Relation relation, const TriggerEvents& events) {
+  return std::ranges::any_of(copy_enabled_triggers(relation), [&](const Trigger& trigger) {
+    return may_fire(relation, trigger, events);
+  });
+}
+
+bool has_own_triggers(Oid partition_oid) {
+  return call_host([&] {
+    HeapTuple entry = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(partition_oid));
+    if (entry == nullptr || !reinterpret_cast<Form_pg_class>(GETSTRUCT(entry))->relhastriggers)
+      return false;
+    ScanKeyData key;
+    ScanKeyInit(&key, Anum_pg_trigger_tgrelid, BTEqualStrategyNumber, F_OIDEQ,
+                ObjectIdGetDatum(partition_oid));
+    Relation catalog = table_open(TriggerRelationId, AccessShareLock);
+    SysScanDesc scan = systable_beginscan(catalog, TriggerRelidNameIndexId, true, nullptr, 1, &key);
+    bool has_own_trigger = false;
+    while (HeapTuple tuple = systable_getnext(scan)) {
+      const auto* trigger = reinterpret_cast<Form_pg_trigger>(GETSTRUCT(tuple));
+      has_own_trigger |=
+          trigger->tgparentid == InvalidOid || trigger->tgenabled != TRIGGER_FIRES_ON_ORIGIN;
+    }
+    systable_endscan(scan);
+    table_close(catalog, AccessShareLock);
+    return has_own_trigger;
+  });
+}
+
+}  // namespace mpp

@@ -1,0 +1,39 @@
+#pragma once
+
+// Which triggers and foreign keys of a table a statement activates. Functions throw HostError.
+
+#include <vector>
+
+#include "coordinator/catalog/table_descriptor.h"
+
+namespace mpp {
+
+// The kinds of change that a statement may make.
+struct TriggerEvents {
+  bool has_insert = false;
+  bool has_delete = false;
+  // The attribute numbers that an update may change. Null if the statement updates no row.
+  const Bitmapset* updated_columns = nullptr;
+};
+
+// An immediate foreign key to another table.
+struct ForeignKey {
+  // The trigger that checks a new row of the referencing table.
+  Oid trigger_oid = InvalidOid;
+  std::vector<ColumnNumber> columns;
+  Oid referenced_table_oid = InvalidOid;
+  std::vector<ColumnNumber> referenced_columns;
+};
+
+// Returns those whose triggers are enabled.
+std::vector<ForeignKey> list_foreign_keys(Relation relation);
+
+// Returns whether the events may fire a trigger other than the checks of list_foreign_keys(). Only
+// PostgreSQL's executor can fire such a trigger.
+bool may_fire_triggers(Relation relation, const TriggerEvents& events);
+
+// Returns whether a partition has a trigger that is not an enabled copy of its parent's. Does not
+// lock the partition.
+bool has_own_triggers(Oid partition_oid);
+
+}  // namespace mpp

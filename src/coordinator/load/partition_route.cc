@@ -1,0 +1,154 @@
+#include "coordinator/load/partition_route.h"
+
+extern "C" {
+#include "access/stratnum.h"
+#include "access/table.h"
+#include "access/xact.h"
+#include "catalog/pg_type.h"
+#include "partitioning/partbounds.h"
+#include "partitioning/partdesc.h"
+#include "utils/datum.h"
+#include "utils/lsyscache.h"
+#include "utils/partcache.h"
+}
+
+namespace mpp {
+namespace {
+
+// Builds the route for one partitioned table, which may be a partition of the root.
+class RouteBuilder {
+ public:
+  RouteBuilder(Oid root_oid, Relation table, bool& has_hash_level)
+      : root_oid_(root_oid),
+        key_(*RelationGetPartitionKey(table)),
+        partitions_(*RelationGetPartitionDesc(table, !IsolationUsesXactSnapshot())),
+        bounds_(partitions_.boundinfo),
+        has_hash_level_(has_hash_level) {}
+
+  Node* make_route() {
+    has_hash_level_ |= key_.strategy == PARTITION_STRATEGY_HASH;
+    if (has_hash_level_ || partitions_.nparts == 0) return make_oid(root_oid_);
+    List* null_tests = NIL;
+    for (int position = 0; position < key_.partnatts; ++position) {
+      null_tests = lappend(null_tests, make_null_test(make_key_value(position), IS_NULL));
+    }
+    Node* route = make_choice(make_disjunction(null_tests), make_partition(bounds_->null_index),
+                              search_bounds(0, bounds_->ndatums));
+    // The default partition may have a large route of its own, which must appear only once.
+    CoalesceExpr* coalesce = makeNode(CoalesceExpr);
+    coalesce->coalescetype = INT8OID;
+    coalesce->args = lappend(lappend(NIL, route), bounds_->default_index >= 0
+                                                      ? make_partition(bounds_->default_index)
+                                                      : make_oid(root_oid_));
+    return as_node(coalesce);
+  }
+
+ private:
+  static Node* make_oid(Oid relation_oid) {
+    return as_node(makeConst(INT8OID, -1, InvalidOid, sizeof(int64), Int64GetDatum(relation_oid),
+                             false, true));
+  }
+
+  static Node* make_disjunction(List* conditions) {
+    return as_node(list_length(conditions) == 1 ? linitial(conditions) : make_orclause(conditions));
+  }
+
+  static Node* make_choice(Node* condition, Node* if_true, Node* otherwise) {
+    CaseWhen* branch = makeNode(CaseWhen);
+    branch->expr = as<Expr>(condition);
+    branch->result = as<Expr>(if_true);
+    CaseExpr* choice = makeNode(CaseExpr);
+    choice->casetype = INT8OID;
+    choice->args = lappend(NIL, branch);
+    choice->defresult = as<Expr>(otherwise);
+    return as_node(choice);
+  }
+
+  // Returns NULL for a negative index.
+  Node* make_partition(int partition_index) {
+    if (partition_index < 0) return as_node(makeNullConst(INT8OID, -1, InvalidOid));
+    if (partitions_.is_leaf[partition_index]) return make_oid(partitions_.oids[partition_index]);
+    check_stack_depth();
+    Relation table = table_open(partitions_.oids[partition_index], RowExclusiveLock);
+    Node* route = RouteBuilder(root_oid_, table, has_hash_level_).make_route();
+    table_close(table, NoLock);
+    return route;
+  }
+
+  [[nodiscard]] Node* make_key_value(int position) const {
+    if (key_.partattrs[position] != InvalidAttrNumber) {
+      return as_node(makeVar(1, key_.partattrs[position], key_.parttypid[position],
+                             key_.parttypmod[position], key_.parttypcoll[position], 0));
+    }
+    int expression_index = 0;
+    for (int earlier = 0; earlier < position; ++earlier) {
+      expression_index += key_.partattrs[earlier] == InvalidAttrNumber ? 1 : 0;
+    }
+    return copy_node(as_node(list_nth(key_.partexprs, expression_index)));
+  }
+
+  [[nodiscard]] Node* compare_with_bound(int bound_index, int position, int16 strategy) const {
+    const Oid input_type = key_.partopcintype[position];
+    const auto make_operand = [&](Node* value) {
+      if (exprType(value) == input_type || input_type == RECORDOID || IsPolymorphicType(input_type))
+        return as<Expr>(value);
+      return as<Expr>(makeRelabelType(as<Expr>(value), input_type, -1, key_.partcollation[position],
+                                      COERCE_EXPLICIT_CAST));
+    };
+    Const* bound = makeConst(key_.parttypid[position], key_.parttypmod[position],
+                             key_.parttypcoll[position], key_.parttyplen[position],
+                             datumCopy(bounds_->datums[bound_index][position],
+                                       key_.parttypbyval[position], key_.parttyplen[position]),
+                             false, key_.parttypbyval[position]);
+    Expr* comparison = make_opclause(
+        get_opfamily_member(key_.partopfamily[position], input_type, input_type, strategy), BOOLOID,
+        false, make_operand(make_key_value(position)), make_operand(as_node(bound)), InvalidOid,
+        key_.partcollation[position]);
+    set_opfuncid(as<OpExpr>(comparison));
+    return as_node(comparison);
+  }
+
+  // Compares the key columns from `position` on.
+  [[nodiscard]] Node* test_is_below_bound(int bound_index, int position) const {
+    if (bounds_->kind != nullptr &&
+        bounds_->kind[bound_index][position] != PARTITION_RANGE_DATUM_VALUE) {
+      return makeBoolConst(bounds_->kind[bound_index][position] == PARTITION_RANGE_DATUM_MAXVALUE,
+                           false);
+    }
+    Node* is_less = compare_with_bound(bound_index, position, BTLessStrategyNumber);
+    if (position + 1 == key_.partnatts) return is_less;
+    Node* is_rest_less =
+        make_and_qual(compare_with_bound(bound_index, position, BTEqualStrategyNumber),
+                      test_is_below_bound(bound_index, position + 1));
+    return make_disjunction(lappend(lappend(NIL, is_less), is_rest_less));
+  }
+
+  // For a key that is at or above all bounds before `begin`, and below all from `end` on.
+  Node* search_bounds(int begin, int end) {
+    if (begin < end) {
+      const int middle = begin + (end - begin) / 2;
+      return make_choice(test_is_below_bound(middle, 0), search_bounds(begin, middle),
+                         search_bounds(middle + 1, end));
+    }
+    if (key_.strategy == PARTITION_STRATEGY_RANGE) return make_partition(bounds_->indexes[begin]);
+    if (begin == 0) return make_partition(-1);
+    return make_choice(compare_with_bound(begin - 1, 0, BTEqualStrategyNumber),
+                       make_partition(bounds_->indexes[begin - 1]), make_partition(-1));
+  }
+
+  Oid root_oid_;
+  const PartitionKeyData& key_;
+  const PartitionDescData& partitions_;
+  const PartitionBoundInfoData* bounds_;
+  bool& has_hash_level_;
+};
+
+}  // namespace
+
+Node* make_partition_route(Relation table) {
+  bool has_hash_level = false;
+  Node* route = RouteBuilder(RelationGetRelid(table), table, has_hash_level).make_route();
+  return has_hash_level ? nullptr : route;
+}
+
+}  // namespace mpp
