@@ -16,6 +16,8 @@ namespace {
 constexpr double kMinIdleFraction = 0.02;
 // A slower node is idle because it reads few shards, and would delay any other work that it got.
 constexpr double kMaxRelativeCost = 2;
+// Covers the time until the map omits a damaged replica.
+constexpr std::chrono::seconds kDamageAvoidanceTime{2};
 
 // Returns a random key. The nodes with the lowest keys are a sample that is weighted by the square
 // of their spare capacity. A deterministic choice would send all queries between two measurements
@@ -47,7 +49,9 @@ ReplicaChooser::ReplicaChooser(bool needs_replicated_shard, size_t phase)
 ReplicaChooser::Availability ReplicaChooser::get_availability(NodeIndex node_index) const {
   if (get_node_status(node_index).get_state() != NodeState::kUp) return Availability::kDown;
   if (!has_needed_replicas_[node_index]) return Availability::kLacksReplicatedShard;
-  const AvoidanceReason reason = get_read_routing().nodes[node_index].avoidance_reason;
+  const ReadRouting::Node& node = get_read_routing().nodes[node_index];
+  if (start_time_ < node.damage_time.load() + kDamageAvoidanceTime) return Availability::kDamaged;
+  const AvoidanceReason reason = node.avoidance_reason;
   if (reason == AvoidanceReason::kNone) return Availability::kHealthy;
   return reason == AvoidanceReason::kSilent ? Availability::kSilent : Availability::kAvoided;
 }

@@ -2,6 +2,7 @@
 
 // The choice of data nodes for work that several of them can do.
 
+#include <chrono>
 #include <memory>
 #include <span>
 #include <vector>
@@ -28,13 +29,21 @@ class ReplicaChooser {
                                                   uint32_t count);
 
  private:
-  enum class Availability : uint8_t { kHealthy, kAvoided, kSilent, kLacksReplicatedShard, kDown };
+  enum class Availability : uint8_t {
+    kHealthy,
+    kAvoided,
+    kSilent,
+    kDamaged,
+    kLacksReplicatedShard,
+    kDown
+  };
 
   [[nodiscard]] Availability get_availability(NodeIndex node_index) const;
   [[nodiscard]] ReplicaLocation choose_unwritten_replica(const Shard& shard) const;
 
   const std::shared_ptr<const ShardMap> map_;
   const size_t phase_;
+  const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   // Both are indexed by node.
   std::vector<bool> has_needed_replicas_;
   std::vector<uint32_t> chosen_shard_counts_;

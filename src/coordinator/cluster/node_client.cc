@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "coordinator/cluster/dispatcher_link.h"
+#include "coordinator/cluster/read_routing.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
 
@@ -35,6 +36,11 @@ struct Query {
   std::optional<ErrorInfo> error;
   std::vector<OperatorStatistics> statistics;
 };
+
+void note_node_error(NodeIndex node_index, const ErrorInfo& error) {
+  if (!is_damage_error(error)) return;
+  get_read_routing().nodes.at(node_index).damage_time = std::chrono::steady_clock::now();
+}
 
 class Session : public Transport {
  public:
@@ -130,6 +136,8 @@ class Session : public Transport {
     if (auto* finished = std::get_if<QueryFinished>(&control.body)) {
       handle_query_finished(message.source.node_index, std::move(*finished));
     } else {
+      if (const auto* error = std::get_if<ErrorInfo>(&control.body))
+        note_node_error(message.source.node_index, *error);
       store_reply(std::move(control));
     }
   }
@@ -140,6 +148,7 @@ class Session : public Transport {
     Query& query = entry->second;
     std::erase_if(query.unfinished_routes,
                   [&](const NodeRoute& route) { return route.node_index == node_index; });
+    if (finished.error) note_node_error(node_index, *finished.error);
     if (!query.error) query.error = std::move(finished.error);
     std::ranges::copy(finished.statistics, std::back_inserter(query.statistics));
   }

@@ -22,8 +22,9 @@ constexpr int kMaxConnectionFailureCount = 6;
 // A refusal costs the nodes almost nothing. These last for 25 s, in which a node that has returned
 // can catch up with the replicated tables.
 constexpr int kMaxRefusalCount = 10;
-// A node that finds a damaged file reports it, and the next map omits that replica.
-constexpr int kMaxDamageCount = 3;
+// After a damaged file, the first repetition avoids that node. Each later one waits for a new map,
+// which should omit another damaged replica.
+constexpr int kMaxDamageCount = 8;
 constexpr std::chrono::seconds kMapChangeTimeout{10};
 constexpr int kMapPollMilliseconds = 20;
 constexpr int kMaxMoveCount = 2;
@@ -82,10 +83,9 @@ bool ReadRetry::should_retry(const Error& error) {
     wait_before_retry(refusal_count_);
     return true;
   }
-  if (const std::string& code = error.get_info().sqlstate;
-      code == sqlstate::kDataCorrupted || code == sqlstate::kIoError) {
-    return has_spare_replicas_ && ++damage_count_ <= kMaxDamageCount &&
-           wait_for_newer_map(map_version_);
+  if (is_damage_error(error.get_info())) {
+    if (!has_spare_replicas_ || ++damage_count_ > kMaxDamageCount) return false;
+    return damage_count_ == 1 || wait_for_newer_map(map_version_);
   }
   const bool is_dispatcher_stalled =
       get_shared_state().stalled_heartbeat == get_shared_state().dispatcher_heartbeat;

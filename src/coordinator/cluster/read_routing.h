@@ -7,6 +7,7 @@
 #include <atomic>
 #include <chrono>
 
+#include "common/error.h"
 #include "common/shard.h"
 #include "engine/balance/read_advice.h"
 
@@ -16,6 +17,8 @@ struct ReadRouting {
   struct Node {
     std::atomic<AvoidanceReason> avoidance_reason = AvoidanceReason::kNone;
     std::atomic<std::chrono::steady_clock::time_point> avoided_since;
+    // When a read last failed on a damaged file of the node. Written by the sessions.
+    std::atomic<std::chrono::steady_clock::time_point> damage_time;
     // The time that the node needs for a read, relative to the median node.
     std::atomic<double> relative_cost = 1;
     std::atomic<double> busy_fraction = 0;
@@ -32,6 +35,10 @@ struct ReadRouting {
 };
 
 ReadRouting& get_read_routing();
+
+inline bool is_damage_error(const ErrorInfo& error) {
+  return error.sqlstate == sqlstate::kDataCorrupted || error.sqlstate == sqlstate::kIoError;
+}
 
 // Called from _PG_init.
 void initialize_read_routing();
