@@ -82,7 +82,8 @@ def test_nested_query_uses_the_grant_of_its_session(cluster):
 
 def test_queue_order_overtaking_and_cancellation(cluster):
     with cluster.data_nodes[0].pause():
-        futures = [start_query(cluster, LARGE_QUERY, "running")[1]]
+        # Each query that turns out to be long lets one more start, up to four times the limit.
+        futures = [start_query(cluster, LARGE_QUERY, "running")[1] for _ in range(4)]
         first, first_future = start_query(cluster, LARGE_QUERY, "queued")
         canceled, canceled_future = start_query(cluster, LARGE_QUERY, "queued")
         terminated, _ = start_query(cluster, LARGE_QUERY, "queued")
@@ -104,6 +105,22 @@ def test_queue_order_overtaking_and_cancellation(cluster):
     for future in [*futures, first_future, urgent_future]:
         assert future.result() == (LARGE_ROW_COUNT,)
     assert cluster.execute("TABLE mpp.queries") == []
+
+
+def test_load_does_not_wait_behind_queries(cluster):
+    cluster.execute("CREATE TABLE loaded (body text)")
+    endless_join = "SELECT count(*) FROM large a, large b WHERE a.md5 || b.md5 = ''"
+    sessions = [start_query(cluster, endless_join, "running")]
+    # This one takes the grant for overtaking.
+    sessions.append(start_query(cluster, endless_join, "running", options="-c mpp.priority=1"))
+    sessions.append(start_query(cluster, endless_join, "queued"))
+    with cluster.connect().cursor().copy("COPY loaded FROM STDIN") as copy:
+        copy.write(("x" * 1000 + "\n") * 3000)
+    assert cluster.fetch_value("SELECT count(*) FROM loaded") == 3000
+    assert cluster.fetch_value(LARGE_QUERY) == LARGE_ROW_COUNT
+    for connection, future in sessions:
+        connection.cancel_safe()
+        assert isinstance(future.exception(), psycopg.errors.QueryCanceled)
 
 
 def test_role_limit_and_hidden_query_text(cluster):

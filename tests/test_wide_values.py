@@ -67,6 +67,7 @@ def assert_memory_is_bounded(cluster, connection):
         assert int(peak_kb) >> 10 < MAX_PROCESS_MEMORY_MB
 
 
+@pytest.mark.needs_release_build
 @pytest.mark.parametrize("name", QUERIES)
 def test_wide_values_are_processed_a_few_at_a_time(cluster, name):
     query, expected = QUERIES[name]
@@ -75,6 +76,7 @@ def test_wide_values_are_processed_a_few_at_a_time(cluster, name):
     assert_memory_is_bounded(cluster, connection)
 
 
+@pytest.mark.needs_release_build
 @pytest.mark.parametrize(
     "query",
     [

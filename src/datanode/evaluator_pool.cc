@@ -1,15 +1,21 @@
 #include "datanode/evaluator_pool.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <poll.h>
 
 #include "common/batch_codec.h"
 #include "common/serialization.h"
 #include "common/vector_builder.h"
+#include "execution/time_slice.h"
 
 namespace mpp {
 namespace {
 
-constexpr std::chrono::milliseconds kCancelCheckInterval{10};
+using enum BlockingScope::Accounting;
+
+// An evaluator works in the time slice of the calling thread for this long. The thread then lets
+// other queries run, and from then on checks for cancellation at this interval.
+constexpr std::chrono::milliseconds kMaxWaitTime = 2 * kEvaluatorTimeSlice;
 
 void check_cancellation(const EvaluationContext& context) {
   if (context.is_cancelled) throw Error(sqlstate::kQueryCanceled, "the query was cancelled");
@@ -22,60 +28,107 @@ Vector EvaluatorPool::evaluate(const Expression& call, const Batch& arguments,
   VectorBuilder results(call.type.id);
   uint32_t max_row_count = arguments.row_count;
   while (const uint32_t remaining_count = arguments.row_count - results.get_row_count()) {
+    yield_time_slice();
+    check_cancellation(context);
     const Batch rows =
         slice_rows(arguments, results.get_row_count(), std::min(remaining_count, max_row_count));
-    std::optional<Vector> part = evaluate_prefix(call, rows, context);
-    if (!part) continue;
-    if (part->row_count == arguments.row_count &&
-        (part->physical_type != PhysicalType::kString || part->layout == Layout::kConstant)) {
-      return std::move(*part);
+    std::optional<EvaluationReply> reply = send_request(call, rows, context);
+    if (!reply) continue;
+    if (auto* error = std::get_if<ErrorInfo>(&*reply)) throw Error(std::move(*error));
+    if (std::holds_alternative<RowTooSlow>(*reply)) context.has_slow_rows = true;
+    if (!std::holds_alternative<std::string>(*reply)) continue;
+    Vector part = decode_batch(std::get<std::string>(*std::exchange(reply, {}))).columns.at(0);
+    if (part.row_count == arguments.row_count &&
+        (part.physical_type != PhysicalType::kString || part.layout == Layout::kConstant)) {
+      return part;
     }
     // The copy counts toward the caller's StringAllocationLimit.
-    results.append_vector(*part);
-    max_row_count = 2 * part->row_count;
+    results.append_vector(part);
+    max_row_count = 2 * part.row_count;
   }
   return results.finish();
 }
 
-std::optional<Vector> EvaluatorPool::evaluate_prefix(const Expression& call, const Batch& arguments,
-                                                     const EvaluationContext& context) {
+std::optional<EvaluationReply> EvaluatorPool::send_request(const Expression& call,
+                                                           const Batch& arguments,
+                                                           const EvaluationContext& context) {
+  // It ends after the evaluator is idle again, so that a query that waits for its turn holds none.
+  std::optional<BlockingScope> blocking_scope;
+  const bool is_slow = context.has_slow_rows;
+  IdleEvaluators& evaluators = is_slow ? background_evaluators_ : foreground_evaluators_;
+  if (is_slow) blocking_scope.emplace(kUncharged);
+  std::optional<EvaluatorSocket> connection =
+      is_slow ? evaluators.take_connection_in_order(context) : evaluators.take_connection();
+  if (!connection) {
+    blocking_scope.emplace(kUncharged);
+    evaluators.wait_for_connection();
+    return std::nullopt;
+  }
   EvaluationRequest request{call.text, std::get<std::string>(call.value), context.settings};
   encode_batch(arguments, request.arguments);
+  // An exception closes the connection, which cancels the evaluation.
   const auto wait = [&](int descriptor, bool is_writing) {
     pollfd events{.fd = descriptor, .events = static_cast<short>(is_writing ? POLLOUT : POLLIN)};
-    poll(&events, 1, kCancelCheckInterval.count());
+    if (poll(&events, 1, kMaxWaitTime.count()) == 0 && !blocking_scope)
+      blocking_scope.emplace(kCharged);
     check_cancellation(context);
   };
-  // An exception closes the connection, which cancels the evaluation.
-  EvaluatorSocket connection = acquire_connection(context);
   std::optional<std::string> frame;
-  if (connection.send_frame(serialize(request), wait)) frame = connection.receive_frame(wait);
+  if (connection->send_frame(serialize(request), wait)) frame = connection->receive_frame(wait);
   if (!frame) throw Error(sqlstate::kConnectionFailure, "an evaluator process exited");
-  auto reply = deserialize<EvaluationReply>(*std::exchange(frame, {}));
-  if (std::holds_alternative<EvaluatorOutdated>(reply)) return std::nullopt;
-  {
-    const std::lock_guard lock(mutex_);
-    idle_connections_.push_back(std::move(connection));
-  }
-  connection_released_.notify_one();
-  if (auto* error = std::get_if<ErrorInfo>(&reply)) throw Error(std::move(*error));
-  return decode_batch(std::get<std::string>(reply)).columns.at(0);
+  auto reply = deserialize<EvaluationReply>(*frame);
+  if (!std::holds_alternative<EvaluatorOutdated>(reply))
+    evaluators.add_connection(std::move(*connection));
+  return reply;
 }
 
-EvaluatorSocket EvaluatorPool::acquire_connection(const EvaluationContext& context) {
+std::optional<EvaluatorSocket> EvaluatorPool::IdleEvaluators::take_connection() {
+  const std::lock_guard lock(mutex_);
+  return pop_connection();
+}
+
+std::optional<EvaluatorSocket> EvaluatorPool::IdleEvaluators::pop_connection() {
+  while (true) {
+    if (connections_.empty()) {
+      std::optional<EvaluatorSocket> accepted = listener_.accept_evaluator();
+      if (!accepted) return std::nullopt;
+      connections_.push_back(std::move(*accepted));
+    }
+    EvaluatorSocket connection = std::move(connections_.back());
+    connections_.pop_back();
+    if (!connection.is_peer_closed()) return connection;
+  }
+}
+
+EvaluatorSocket EvaluatorPool::IdleEvaluators::take_connection_in_order(
+    const EvaluationContext& context) {
   std::unique_lock lock(mutex_);
+  const auto position = waiters_.insert(waiters_.end(), &context);
+  const absl::Cleanup leave = [&] {
+    waiters_.erase(position);
+    connection_added_.notify_all();
+  };
   while (true) {
     check_cancellation(context);
-    if (!idle_connections_.empty()) {
-      EvaluatorSocket connection = std::move(idle_connections_.back());
-      idle_connections_.pop_back();
-      if (!connection.is_peer_closed()) return connection;
-    } else if (std::optional<EvaluatorSocket> connection = listener_.accept_evaluator()) {
-      idle_connections_.push_back(std::move(*connection));
-    } else {
-      connection_released_.wait_for(lock, kCancelCheckInterval);
+    if (position == waiters_.begin()) {
+      if (std::optional<EvaluatorSocket> connection = pop_connection())
+        return std::move(*connection);
     }
+    connection_added_.wait_for(lock, kMaxWaitTime);
   }
+}
+
+void EvaluatorPool::IdleEvaluators::wait_for_connection() {
+  std::unique_lock lock(mutex_);
+  connection_added_.wait_for(lock, kMaxWaitTime, [this] { return !connections_.empty(); });
+}
+
+void EvaluatorPool::IdleEvaluators::add_connection(EvaluatorSocket connection) {
+  {
+    const std::lock_guard lock(mutex_);
+    connections_.push_back(std::move(connection));
+  }
+  connection_added_.notify_all();
 }
 
 }  // namespace mpp

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <list>
 #include <mutex>
 #include <vector>
 
@@ -15,15 +16,36 @@ class EvaluatorPool final : public HostEvaluator {
                   const EvaluationContext& context) override;
 
  private:
-  // Returns the results of at least one row, or nullopt if the request must be repeated.
-  std::optional<Vector> evaluate_prefix(const Expression& call, const Batch& arguments,
-                                        const EvaluationContext& context);
-  EvaluatorSocket acquire_connection(const EvaluationContext& context);
+  // The evaluators of one kind that serve no request.
+  class IdleEvaluators {
+   public:
+    explicit IdleEvaluators(EvaluatorKind kind) : listener_(EvaluatorSocket::open_listener(kind)) {}
 
-  const EvaluatorSocket listener_ = EvaluatorSocket::open_listener();
-  std::mutex mutex_;
-  std::condition_variable connection_released_;
-  std::vector<EvaluatorSocket> idle_connections_;
+    // Returns nullopt if none is idle.
+    std::optional<EvaluatorSocket> take_connection();
+    // Waits behind the earlier callers of this method. Throws if the query is cancelled.
+    EvaluatorSocket take_connection_in_order(const EvaluationContext& context);
+    // Returns when one may be idle, and at the latest after a few milliseconds.
+    void wait_for_connection();
+    void add_connection(EvaluatorSocket connection);
+
+   private:
+    // Requires mutex_.
+    std::optional<EvaluatorSocket> pop_connection();
+
+    const EvaluatorSocket listener_;
+    std::mutex mutex_;
+    std::condition_variable connection_added_;
+    std::vector<EvaluatorSocket> connections_;
+    std::list<const EvaluationContext*> waiters_;
+  };
+
+  // Returns nullopt, after a wait, if no evaluator was idle.
+  std::optional<EvaluationReply> send_request(const Expression& call, const Batch& arguments,
+                                              const EvaluationContext& context);
+
+  IdleEvaluators foreground_evaluators_{EvaluatorKind::kForeground};
+  IdleEvaluators background_evaluators_{EvaluatorKind::kBackground};
 };
 
 }  // namespace mpp

@@ -15,9 +15,9 @@ namespace {
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 
 // Only the server's user can enter the data directory, so peers need no authentication.
-sockaddr_un get_engine_address() {
+sockaddr_un get_engine_address(EvaluatorKind kind) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(address.sun_path, "{}/evaluators", kTemporaryDirectory);
+  fmt::format_to(address.sun_path, "{}/evaluators{}", kTemporaryDirectory, static_cast<int>(kind));
   return address;
 }
 
@@ -34,9 +34,9 @@ EvaluatorSocket EvaluatorSocket::create_socket() {
   return EvaluatorSocket(descriptor);
 }
 
-EvaluatorSocket EvaluatorSocket::open_listener() {
+EvaluatorSocket EvaluatorSocket::open_listener(EvaluatorKind kind) {
   EvaluatorSocket listener = create_socket();
-  sockaddr_un address = get_engine_address();
+  sockaddr_un address = get_engine_address(kind);
   if (bind(listener.descriptor_, reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
       listen(listener.descriptor_, SOMAXCONN) != 0) {
     throw_socket_error("listen on");
@@ -44,9 +44,9 @@ EvaluatorSocket EvaluatorSocket::open_listener() {
   return listener;
 }
 
-std::optional<EvaluatorSocket> EvaluatorSocket::connect_to_engine() {
+std::optional<EvaluatorSocket> EvaluatorSocket::connect_to_engine(EvaluatorKind kind) {
   EvaluatorSocket connection = create_socket();
-  sockaddr_un address = get_engine_address();
+  sockaddr_un address = get_engine_address(kind);
   if (connect(connection.descriptor_, reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
     return std::nullopt;
   }

@@ -5,6 +5,7 @@
 // request by closing the connection.
 
 #include <absl/functional/function_ref.h>
+#include <chrono>
 
 #include <optional>
 #include <string>
@@ -15,6 +16,12 @@
 #include "execution/expression_evaluator.h"
 
 namespace mpp {
+
+// A foreground evaluator returns within a time slice, or abandons the row that it cannot finish.
+// A background evaluator finishes any row, at a low priority of the operating system.
+enum class EvaluatorKind : uint8_t { kForeground, kBackground };
+
+inline constexpr std::chrono::milliseconds kEvaluatorTimeSlice{4};
 
 struct EvaluationRequest {
   std::string expression_text;
@@ -27,9 +34,11 @@ struct EvaluationRequest {
 
 // The evaluator exits to discard its cached time zones. Another one must serve the request.
 struct EvaluatorOutdated {};
+// A background evaluator must serve the request.
+struct RowTooSlow {};
 
 // encode_batch() of the results for a prefix of the rows, or the host's error.
-using EvaluationReply = std::variant<std::string, ErrorInfo, EvaluatorOutdated>;
+using EvaluationReply = std::variant<std::string, ErrorInfo, EvaluatorOutdated, RowTooSlow>;
 
 // A non-blocking Unix socket that carries length-prefixed frames.
 class EvaluatorSocket {
@@ -37,9 +46,9 @@ class EvaluatorSocket {
   // Blocks until `descriptor` may be readable or writable. May throw to abandon the transfer.
   using WaitFunction = absl::FunctionRef<void(int descriptor, bool is_writing)>;
 
-  static EvaluatorSocket open_listener();
+  static EvaluatorSocket open_listener(EvaluatorKind kind);
   // These two return nullopt if there is no peer.
-  static std::optional<EvaluatorSocket> connect_to_engine();
+  static std::optional<EvaluatorSocket> connect_to_engine(EvaluatorKind kind);
   [[nodiscard]] std::optional<EvaluatorSocket> accept_evaluator() const;
 
   EvaluatorSocket(EvaluatorSocket&& other) noexcept

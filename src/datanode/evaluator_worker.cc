@@ -9,6 +9,7 @@
 #include "common/fault_point.h"
 #include "common/serialization.h"
 #include "common/string_arena.h"
+#include "common/thread.h"
 #include "datanode/evaluator_socket.h"
 #include "datanode/worker.h"
 #include "host/call_requirements.h"
@@ -32,21 +33,40 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kCancelCheckIntervalMs = 20;
+// The processor time after which a foreground evaluator abandons a request.
+constexpr std::chrono::nanoseconds kMaxForegroundTime = 50ms;
 
-// Set while a request is being evaluated.
-std::atomic<const EvaluatorSocket*> active_connection;
+// The state of the current request, which the timer's signal handler shares.
+struct ActiveRequest {
+  // Null between requests.
+  std::atomic<const EvaluatorSocket*> connection;
+  std::atomic<std::chrono::nanoseconds> max_processor_time;
+  std::atomic<bool> is_time_slice_over;
+  std::atomic<bool> is_too_slow;
+} active_request;
+
+// Async-signal-safe.
+std::chrono::nanoseconds get_processor_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 // Runs in a signal handler. Unlike a signal from the engine, it cannot hit a later request.
-void cancel_if_disconnected() {
-  const EvaluatorSocket* connection = active_connection;
-  if (connection == nullptr || !connection->is_peer_closed()) return;
+void handle_timer() {
+  const EvaluatorSocket* connection = active_request.connection;
+  if (connection == nullptr) return;
+  active_request.is_time_slice_over = true;
+  active_request.is_too_slow = get_processor_time() > active_request.max_processor_time.load();
+  if (!active_request.is_too_slow && !connection->is_peer_closed()) return;
   QueryCancelPending = true;
   InterruptPending = true;
 }
 
 class RequestHandler {
  public:
+  explicit RequestHandler(EvaluatorKind kind) : kind_(kind) {}
+
   void serve_connection(const EvaluatorSocket& connection) {
     const auto wait = [](int descriptor, bool is_writing) {
       wait_for_event(1h, descriptor, is_writing ? WL_SOCKET_WRITEABLE : WL_SOCKET_READABLE);
@@ -62,11 +82,16 @@ class RequestHandler {
 
  private:
   EvaluationReply handle_request(std::string_view frame, const EvaluatorSocket& connection) {
-    active_connection = &connection;
-    enable_timeout_every(timeout_id_, GetCurrentTimestamp() + kCancelCheckIntervalMs * 1000,
-                         kCancelCheckIntervalMs);
-    const absl::Cleanup stop_cancel_checks = [this] {
-      active_connection = nullptr;
+    active_request.max_processor_time = kind_ == EvaluatorKind::kForeground
+                                            ? get_processor_time() + kMaxForegroundTime
+                                            : std::chrono::nanoseconds::max();
+    active_request.is_time_slice_over = active_request.is_too_slow = false;
+    active_request.connection = &connection;
+    constexpr int kIntervalMs = kEvaluatorTimeSlice.count();
+    enable_timeout_every(
+        timeout_id_, TimestampTzPlusMilliseconds(GetCurrentTimestamp(), kIntervalMs), kIntervalMs);
+    const absl::Cleanup stop_timer = [this] {
+      active_request.connection = nullptr;
       disable_timeout(timeout_id_, false);
       QueryCancelPending = false;
     };
@@ -78,6 +103,7 @@ class RequestHandler {
       if (is_outdated_) return EvaluatorOutdated();
       return evaluate_request(request);
     } catch (...) {
+      if (active_request.is_too_slow) return RowTooSlow();
       return describe_current_exception();
     }
   }
@@ -122,7 +148,8 @@ class RequestHandler {
       const size_t max_value_bytes = get_max_value_bytes(get_memory_limit_bytes());
       try {
         const StringAllocationLimit limit(max_value_bytes + 2 * kMaxBatchStringBytes);
-        const Vector column = evaluate_host_prefix(request.expression_text, arguments);
+        const Vector column = evaluate_host_prefix(request.expression_text, arguments,
+                                                   active_request.is_time_slice_over);
         encode_batch({{column}, column.row_count}, result);
       } catch (const StringAllocationError&) {
         throw_value_too_large("the value of an expression", max_value_bytes);
@@ -132,16 +159,19 @@ class RequestHandler {
     return result;
   }
 
-  const TimeoutId timeout_id_ = RegisterTimeout(USER_TIMEOUT, cancel_if_disconnected);
+  const EvaluatorKind kind_;
+  const TimeoutId timeout_id_ = RegisterTimeout(USER_TIMEOUT, handle_timer);
   SessionSettings applied_settings_;
   const uint64_t initial_files_hash_ = hash_time_zone_files(true);
   bool is_outdated_ = false;
 };
 
-[[noreturn]] void run_evaluator() {
-  RequestHandler handler;
+[[noreturn]] void run_evaluator(EvaluatorKind kind) {
+  if (kind == EvaluatorKind::kBackground) lower_thread_priority();
+  RequestHandler handler(kind);
   for (auto retry_delay = 5ms;; retry_delay = std::min(retry_delay * 2, 200ms)) {
-    if (const std::optional<EvaluatorSocket> connection = EvaluatorSocket::connect_to_engine()) {
+    if (const std::optional<EvaluatorSocket> connection =
+            EvaluatorSocket::connect_to_engine(kind)) {
       handler.serve_connection(*connection);
       retry_delay = 1ms;
     }
@@ -149,11 +179,19 @@ class RequestHandler {
   }
 }
 
+void start_evaluator(EvaluatorKind kind) {
+  pqsignal(SIGTERM, die);
+  connect_worker();
+  call_cpp([=] { run_evaluator(kind); });
+}
+
 }  // namespace
 }  // namespace mpp
 
 extern "C" PGDLLEXPORT void mpp_run_evaluator_worker(Datum /*argument*/) {
-  pqsignal(SIGTERM, die);
-  mpp::connect_worker();
-  mpp::call_cpp(mpp::run_evaluator);
+  mpp::start_evaluator(mpp::EvaluatorKind::kForeground);
+}
+
+extern "C" PGDLLEXPORT void mpp_run_background_evaluator_worker(Datum /*argument*/) {
+  mpp::start_evaluator(mpp::EvaluatorKind::kBackground);
 }

@@ -33,8 +33,9 @@ struct EvaluationContext;
 class HostEvaluator {
  public:
   virtual ~HostEvaluator() = default;
-  // Returns one row per row of `arguments`, whose columns are the values of call.arguments. Blocks.
-  // Throws the host's error, or kQueryCanceled soon after the context is cancelled.
+  // Returns one row per row of `arguments`, whose columns are the values of call.arguments. May
+  // yield the time slice. Throws the host's error, or kQueryCanceled soon after the context is
+  // cancelled.
   virtual Vector evaluate(const Expression& call, const Batch& arguments,
                           const EvaluationContext& context) = 0;
 };
@@ -43,6 +44,8 @@ struct EvaluationContext {
   HostEvaluator* host_evaluator = nullptr;
   SessionSettings settings;
   std::atomic<bool> is_cancelled = false;
+  // Set by the HostEvaluator when one row has taken very long.
+  mutable std::atomic<bool> has_slow_rows = false;
   size_t max_value_bytes = get_max_value_bytes(SIZE_MAX);
 };
 

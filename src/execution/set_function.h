@@ -9,8 +9,8 @@
 namespace mpp {
 
 struct SetFunctionResult {
-  // If false, the last argument row in `rows` may have more results, and later ones were not used.
-  bool is_complete = false;
+  // The argument rows whose results are complete. `rows` may have some results of the next one.
+  uint32_t finished_row_count = 0;
   // encode_batch() of the function's columns, followed by the index of the argument row (kInt64).
   std::string rows;
 };

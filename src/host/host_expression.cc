@@ -68,12 +68,12 @@ class CompiledCall {
     result_converter_.emplace(result_type_);
   }
 
-  // Stops after the row with which the results reach `max_byte_count`.
-  Vector evaluate(const Batch& arguments, size_t max_byte_count = SIZE_MAX) {
+  // Evaluates all rows if `should_stop` is null; otherwise see evaluate_host_prefix().
+  Vector evaluate(const Batch& arguments, const std::atomic<bool>* should_stop = nullptr) {
     if (set_function_ != nullptr) {
       return evaluate_set_function(
           set_function_, context_->ecxt_param_list_info, arguments,
-          [&](uint32_t row_index) { bind_arguments(arguments, row_index); });
+          [&](uint32_t row_index) { bind_arguments(arguments, row_index); }, should_stop);
     }
     VectorBuilder builder(result_type_.id);
     MemoryContext caller_context = CurrentMemoryContext;
@@ -86,7 +86,9 @@ class CompiledCall {
         bool is_null = false;
         const Datum result = ExecEvalExpr(state_, context_, &is_null);
         result_converter_->append_datum(builder, result, is_null);
-        if (builder.get_byte_count() >= max_byte_count) break;
+        if (should_stop != nullptr &&
+            (*should_stop || builder.get_byte_count() >= kMaxBatchStringBytes))
+          break;
       }
       MemoryContextSwitchTo(caller_context);
     });
@@ -131,10 +133,11 @@ class LocalHostEvaluator final : public HostEvaluator {
 
 }  // namespace
 
-Vector evaluate_host_prefix(const std::string& text, const Batch& arguments) {
+Vector evaluate_host_prefix(const std::string& text, const Batch& arguments,
+                            const std::atomic<bool>& should_stop) {
   std::optional<CompiledCall> call;
   const MemoryContextScope scope(CurrentMemoryContext);
-  return call.emplace(text, arguments.columns.size()).evaluate(arguments, kMaxBatchStringBytes);
+  return call.emplace(text, arguments.columns.size()).evaluate(arguments, &should_stop);
 }
 
 std::unique_ptr<HostEvaluator> make_local_host_evaluator() {

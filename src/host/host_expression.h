@@ -14,7 +14,9 @@ namespace mpp {
 // a call, ignores the context, and caches compiled expressions until it is destroyed.
 std::unique_ptr<HostEvaluator> make_local_host_evaluator();
 
-// As that evaluator, but stops early if the results are large. Returns at least one row.
-Vector evaluate_host_prefix(const std::string& text, const Batch& arguments);
+// As that evaluator, but stops early if the results are large or `should_stop` is set. Returns at
+// least one row.
+Vector evaluate_host_prefix(const std::string& text, const Batch& arguments,
+                            const std::atomic<bool>& should_stop);
 
 }  // namespace mpp

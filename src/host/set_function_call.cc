@@ -77,12 +77,12 @@ class ResultBuilder {
 }  // namespace
 
 Vector evaluate_set_function(Expr* function, ParamListInfo parameters, const Batch& arguments,
-                             BindArguments bind_arguments) {
+                             BindArguments bind_arguments, const std::atomic<bool>* should_stop) {
   const int64_t skipped_row_count = std::get<int64_t>(arguments.columns.back().get_value(0));
   EState* executor = call_host(CreateExecutorState);
   MemoryContext caller_context = MemoryContextSwitchTo(executor->es_query_cxt);
   ResultBuilder builder(function);
-  const bool is_complete = call_host([&] {
+  const uint32_t finished_row_count = call_host([&] {
     executor->es_param_list_info = parameters;
     ExprContext* context = CreateExprContext(executor);
     SetExprState* state = ExecInitFunctionResultSet(function, context, nullptr);
@@ -103,17 +103,18 @@ Vector evaluate_set_function(Expr* function, ParamListInfo parameters, const Bat
             ExecMakeFunctionResultSet(state, context, argument_memory, &is_null, &status);
         if (status == ExprEndResult || (row == 0 && count < skipped_row_count)) continue;
         builder.append_result(result, is_null, row);
-        if (builder.is_full(skipped_row_count)) return false;
+        if (builder.is_full(skipped_row_count)) return row;
       }
+      if (should_stop != nullptr && *should_stop) return row + 1;
     }
-    return true;
+    return arguments.row_count;
   });
   MemoryContextSwitchTo(caller_context);
   // This also shuts down a function that has further results.
   call_host([&] { FreeExecutorState(executor); });
-  return make_constant_vector(TypeId::kText,
-                              serialize(SetFunctionResult{is_complete, builder.encode_rows()}),
-                              arguments.row_count);
+  return make_constant_vector(
+      TypeId::kText, serialize(SetFunctionResult{finished_row_count, builder.encode_rows()}),
+      arguments.row_count);
 }
 
 }  // namespace mpp

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <atomic>
 
 #include "common/vector.h"
 #include "host/server.h"
@@ -17,6 +18,6 @@ using BindArguments = absl::FunctionRef<void(uint32_t row_index)>;
 // Runs the set-returning `function` for the rows of `arguments`, as execution/set_function.h
 // describes. `parameters` are those that `bind_arguments` sets.
 Vector evaluate_set_function(Expr* function, ParamListInfo parameters, const Batch& arguments,
-                             BindArguments bind_arguments);
+                             BindArguments bind_arguments, const std::atomic<bool>* should_stop);
 
 }  // namespace mpp

@@ -1,6 +1,7 @@
 #include "coordinator/cluster/admission.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <span>
@@ -38,11 +39,30 @@ constexpr int64_t kMaxDelay = 10 * kSecond;
 constexpr int64_t kLocalWorkTimeout = 100 * kMillisecond;
 // A holder that waits for the nodes renews its activity every second, unless it is paused.
 constexpr int64_t kNodeWaitTimeout = 3 * kSecond;
-// Queries that are much cheaper than a long-running holder have a second, smaller set of grants.
-constexpr int64_t kLongRunTime = 500 * kMillisecond;
+// A query may overtake a holder that has run for kOvertakingDelay and costs this many times more.
 constexpr double kOvertakingCostRatio = 8;
+constexpr int64_t kOvertakingDelay = 500 * kMillisecond;
+// A holder is long once it has used this much of the cluster's time, whatever its estimate was.
+constexpr int64_t kMaxShortUsedTime = 125 * kMillisecond;
+// Per executor thread. A query with more estimated rows is not expected to be short.
+constexpr double kMaxShortRowCount = 100e6;
+// Bounds the queries that were expected to be short, in multiples of mpp.max_running_queries.
+constexpr size_t kShortGrantFactor = 3;
+constexpr int kLoadPriorityIncrease = 3;
 
-enum class GrantState : uint8_t { kNone, kQueued, kGranted, kGrantedToOvertake };
+// Each kind of grant has its own capacity, so the holders of one kind cannot block another kind.
+enum class GrantState : uint8_t {
+  kNone,
+  kQueued,
+  // In the order of the queue.
+  kGranted,
+  // For a query that is expected to be short, while long holders or a lack of memory block the
+  // queue.
+  kGrantedAsShort,
+  // For a query that is much cheaper than a holder, or has a higher priority.
+  kGrantedToOvertake,
+  kGrantedAsLoad,
+};
 
 // One session's request. Only the atomic fields are accessed without Queue::lock.
 struct Slot {
@@ -53,6 +73,8 @@ struct Slot {
   TimestampTz queued_at;
   TimestampTz admitted_at;
   TimestampTz deadline;
+  // Elapsed time is divided equally among the holders that are active.
+  int64_t used_time;
   int priority;
   Oid role_id;
   int role_max_query_count;
@@ -64,6 +86,8 @@ struct Queue {
   LWLock lock;
   std::atomic<int> member_count;
   std::atomic<int> queued_count;
+  // The holders have been charged for the time before this.
+  TimestampTz charged_until;
 };
 
 Queue* queue;
@@ -97,69 +121,122 @@ bool is_active(int process_number, TimestampTz now) {
          wait_class != PG_WAIT_TIMEOUT && inactive_time < kLocalWorkTimeout;
 }
 
-// Returns whether `candidate` fits beside the `holders` for which `is_counted` holds. One query
-// always fits, whatever its memory.
-bool fits(const Slot& candidate, std::span<const Slot* const> holders, size_t max_count,
-          size_t max_memory_bytes, auto is_counted) {
-  size_t count = 0;
-  size_t memory_bytes = candidate.request.memory_bytes;
-  for (const Slot* holder : holders) {
-    if (!is_counted(*holder)) continue;
-    ++count;
-    memory_bytes += holder->request.memory_bytes;
+struct Usage {
+  size_t query_count = 0;
+  size_t memory_bytes = 0;
+
+  void add_query(const Slot& slot) {
+    ++query_count;
+    memory_bytes += slot.request.memory_bytes;
   }
-  return count == 0 || (count < max_count && memory_bytes <= max_memory_bytes);
-}
+  // One query always fits, whatever its memory.
+  [[nodiscard]] bool has_room(const Slot& candidate, size_t max_count, size_t max_bytes) const {
+    return query_count == 0 ||
+           (query_count < max_count && memory_bytes + candidate.request.memory_bytes <= max_bytes);
+  }
+};
 
-bool fits_role_limits(const Slot& candidate, std::span<const Slot* const> holders) {
-  if (candidate.role_max_query_count == 0 && candidate.role_memory_bytes == 0) return true;
-  return fits(candidate, holders,
-              candidate.role_max_query_count > 0 ? candidate.role_max_query_count : SIZE_MAX,
-              candidate.role_memory_bytes > 0 ? candidate.role_memory_bytes : SIZE_MAX,
-              [&](const Slot& holder) { return holder.role_id == candidate.role_id; });
-}
+// Decides which grant a queued query can get beside the active holders.
+class GrantChooser {
+ public:
+  explicit GrantChooser(TimestampTz now) : now_(now) {}
 
-bool may_overtake(const Slot& candidate, std::span<const Slot* const> holders, TimestampTz now) {
-  return std::ranges::any_of(
-             holders,
-             [&](const Slot* holder) {
-               return now - holder->admitted_at > kLongRunTime &&
-                      (holder->priority < candidate.priority ||
-                       holder->request.cost > kOvertakingCostRatio * candidate.request.cost);
-             }) &&
-         fits(candidate, holders, (get_max_running_query_count() + 1) / 2,
-              get_memory_limit_bytes() / 4,
-              [](const Slot& holder) { return holder.state == GrantState::kGrantedToOvertake; });
+  void add_holder(const Slot& holder) {
+    usage_by_role_[holder.role_id].add_query(holder);
+    usage_by_state_[holder.state].add_query(holder);
+    if (holder.used_time <= kMaxShortUsedTime && holder.state != GrantState::kGrantedAsLoad) {
+      ++short_holder_count_;
+      if (holder.state == GrantState::kGrantedAsShort)
+        short_grant_bytes_ += holder.request.memory_bytes;
+    }
+    if (now_ - holder.admitted_at > kOvertakingDelay) {
+      max_overtaken_cost_ = std::max(max_overtaken_cost_, holder.request.cost);
+      min_overtaken_priority_ = std::min(min_overtaken_priority_, holder.priority);
+    }
+  }
+
+  // Called for the queued queries in order. Returns kQueued if `candidate` must wait.
+  GrantState choose_grant(const Slot& candidate) {
+    using enum GrantState;
+    if (!fits_role_limits(candidate)) return kQueued;
+    if (candidate.request.is_load && has_reserved_room(kGrantedAsLoad, candidate))
+      return kGrantedAsLoad;
+    // Once a query does not fit, no later one may take the capacity that it waits for.
+    is_full_ = is_full_ || !usage_by_state_[kGranted].has_room(candidate, max_count_, max_bytes_);
+    if (!is_full_) return kGranted;
+    if (may_run_as_short(candidate)) return kGrantedAsShort;
+    const bool may_overtake = candidate.priority > min_overtaken_priority_ ||
+                              kOvertakingCostRatio * candidate.request.cost < max_overtaken_cost_;
+    return may_overtake && has_reserved_room(kGrantedToOvertake, candidate) ? kGrantedToOvertake
+                                                                            : kQueued;
+  }
+
+ private:
+  bool fits_role_limits(const Slot& candidate) {
+    if (candidate.role_max_query_count == 0 && candidate.role_memory_bytes == 0) return true;
+    return usage_by_role_[candidate.role_id].has_room(
+        candidate, candidate.role_max_query_count > 0 ? candidate.role_max_query_count : SIZE_MAX,
+        candidate.role_memory_bytes > 0 ? candidate.role_memory_bytes : SIZE_MAX);
+  }
+
+  bool has_reserved_room(GrantState state, const Slot& candidate) {
+    return usage_by_state_[state].has_room(candidate, (max_count_ + 1) / 2, max_bytes_ / 4);
+  }
+
+  bool may_run_as_short(const Slot& candidate) {
+    return short_holder_count_ < max_count_ && !candidate.request.is_load &&
+           candidate.request.cost <= max_short_cost_ &&
+           short_grant_bytes_ + candidate.request.memory_bytes <= max_bytes_ / 4 &&
+           usage_by_state_[GrantState::kGrantedAsShort].has_room(
+               candidate, kShortGrantFactor * max_count_, max_bytes_);
+  }
+
+  const TimestampTz now_;
+  const size_t max_count_ = get_max_running_query_count();
+  const size_t max_bytes_ = get_memory_limit_bytes();
+  const double max_short_cost_ =
+      kMaxShortRowCount * static_cast<double>(get_node_count() * get_executor_thread_count());
+  absl::flat_hash_map<Oid, Usage> usage_by_role_;
+  absl::flat_hash_map<GrantState, Usage> usage_by_state_;
+  // Of the holders that are not yet long: all of them, and the memory of those with
+  // kGrantedAsShort.
+  size_t short_holder_count_ = 0;
+  size_t short_grant_bytes_ = 0;
+  double max_overtaken_cost_ = 0;
+  int min_overtaken_priority_ = INT_MAX;
+  bool is_full_ = false;
+};
+
+// Requires the lock. Returns the active holders.
+std::vector<Slot*> charge_holders(TimestampTz now) {
+  std::vector<Slot*> holders;
+  for (const int member : get_members()) {
+    if (slots[member].state != GrantState::kQueued && is_active(member, now))
+      holders.push_back(&slots[member]);
+  }
+  const int64_t elapsed_time = std::max<int64_t>(now - std::exchange(queue->charged_until, now), 0);
+  for (Slot* holder : holders) holder->used_time += elapsed_time / std::ssize(holders);
+  return holders;
 }
 
 // Requires the lock. Returns the process numbers that it admitted.
 std::vector<int> grant_requests() {
+  const TimestampTz now = GetCurrentTimestamp();
+  const std::vector<Slot*> holders = charge_holders(now);
   std::vector<int> admitted;
   if (queue->queued_count == 0) return admitted;
-  const TimestampTz now = GetCurrentTimestamp();
-  std::vector<const Slot*> holders;
-  for (const int member : get_members()) {
-    if (slots[member].state != GrantState::kQueued && is_active(member, now)) {
-      holders.push_back(&slots[member]);
-    }
-  }
-  // Once a query does not fit, no later one may take the capacity that it waits for.
-  bool is_full = false;
-  const bool has_long_running_holder = std::ranges::any_of(
-      holders, [&](const Slot* holder) { return now - holder->admitted_at > kLongRunTime; });
+  GrantChooser chooser(now);
+  for (const Slot* holder : holders) chooser.add_holder(*holder);
   for (const int member : get_members()) {
     Slot& slot = slots[member];
-    if (slot.state != GrantState::kQueued || !fits_role_limits(slot, holders)) continue;
-    is_full =
-        is_full || !fits(slot, holders, get_max_running_query_count(), get_memory_limit_bytes(),
-                         [](const Slot& holder) { return holder.state == GrantState::kGranted; });
-    if (is_full && !has_long_running_holder) break;
-    if (is_full && !may_overtake(slot, holders, now)) continue;
-    holders.push_back(&slot);
+    if (slot.state != GrantState::kQueued) continue;
+    const GrantState state = chooser.choose_grant(slot);
+    if (state == GrantState::kQueued) continue;
     admitted.push_back(member);
     slot.last_activity_time = slot.admitted_at = now;
-    slot.state = is_full ? GrantState::kGrantedToOvertake : GrantState::kGranted;
+    slot.state = state;
     --queue->queued_count;
+    chooser.add_holder(slot);
   }
   return admitted;
 }
@@ -201,7 +278,7 @@ void enter_queue(AdmissionRequest request) {
     request.memory_bytes = std::min(request.memory_bytes, get_memory_limit_bytes() / 2);
     slot.request = request;
     slot.queued_at = now;
-    slot.admitted_at = 0;
+    slot.admitted_at = slot.used_time = 0;
     slot.deadline = now +
                     static_cast<int64_t>(std::min<double>(kMaxDelay, row_count * kDelayPerRow)) -
                     query_priority * kMaxDelay;
@@ -241,6 +318,10 @@ void wait_for_grant() {
 }
 
 }  // namespace
+
+int get_node_priority(const AdmissionRequest& request) {
+  return query_priority + (request.is_load ? kLoadPriorityIncrease : 0);
+}
 
 AdmissionGrant::AdmissionGrant(AdmissionRequest request) {
   const bool is_trivial = request.cost < kTrivialRowCount * get_node_count() &&
@@ -299,11 +380,13 @@ bool admit_queued_queries() {
 
 void initialize_admission() {
   DefineCustomIntVariable("mpp.max_running_queries", "Queries that may use the data nodes at once.",
-                          "0 means 10 plus twice mpp.executor_threads.", &max_running_query_count,
-                          0, 0, INT_MAX, PGC_SIGHUP, 0, nullptr, nullptr, nullptr);
-  DefineCustomIntVariable("mpp.priority", "Queries of higher priority are admitted first.",
-                          "Each level is worth 10 seconds of waiting.", &query_priority, 0, -100,
-                          100, PGC_SUSET, 0, nullptr, nullptr, nullptr);
+                          "0 derives it from mpp.executor_threads and the node count.",
+                          &max_running_query_count, 0, 0, INT_MAX, PGC_SIGHUP, 0, nullptr, nullptr,
+                          nullptr);
+  DefineCustomIntVariable(
+      "mpp.priority", "Queries of higher priority are admitted first.",
+      "Each level is worth 10 seconds of waiting, and doubles the share of processor time.",
+      &query_priority, 0, -100, 100, PGC_SUSET, 0, nullptr, nullptr, nullptr);
   DefineCustomIntVariable("mpp.role_max_running_queries",
                           "Queries of the session's login role that may run at once.",
                           "0 means no limit.", &role_max_query_count, 0, 0, INT_MAX, PGC_SUSET, 0,

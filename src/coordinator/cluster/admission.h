@@ -11,7 +11,12 @@ struct AdmissionRequest {
   size_t memory_bytes = 0;
   // Rows that the query is estimated to process; cheaper queries overtake others.
   double cost = 0;
+  // A COPY, whose cost is unknown.
+  bool is_load = false;
 };
+
+// Returns the priority with which the data nodes schedule the query; see JobQueue.
+int get_node_priority(const AdmissionRequest& request);
 
 // The right to run a query. The constructor waits, interruptibly, unless the session already holds
 // a grant or the query is trivial. A grant stops counting against other sessions while its holder

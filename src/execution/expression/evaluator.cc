@@ -5,6 +5,7 @@
 #include "execution/expression/evaluation_slicer.h"
 #include "execution/expression/kernel.h"
 #include "execution/expression/node.h"
+#include "execution/time_slice.h"
 
 namespace mpp {
 namespace {
@@ -74,6 +75,7 @@ class KernelNode final : public ExpressionNode {
     VectorBuilder builder(type_id_);
     std::vector<Vector> row_arguments(arguments.size());
     for (uint32_t row = 0; row < arguments[0].row_count; ++row) {
+      yield_time_slice();
       if (context_.is_cancelled) throw Error(sqlstate::kQueryCanceled, "the query was cancelled");
       std::ranges::transform(arguments, row_arguments.begin(),
                              [=](const Vector& argument) { return slice_rows(argument, row, 1); });
@@ -201,6 +203,7 @@ class CompiledExpression final : public ExpressionEvaluator {
     if (slicer_.evaluate_prefix(input, 0, evaluate_part) == input.row_count) return part;
     VectorBuilder builder(type_id_);
     for (builder.append_vector(part); builder.get_row_count() < input.row_count;) {
+      yield_time_slice();
       slicer_.evaluate_prefix(input, builder.get_row_count(), evaluate_part);
       builder.append_vector(part);
     }

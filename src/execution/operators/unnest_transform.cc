@@ -27,7 +27,7 @@ class UnnestTransform final : public Transform {
 
   TransformResult transform(Batch& input, Batch& output) override {
     if (input_row_ == end_row_) evaluate_arguments(input);
-    if (result_offset_ == results_.row_count && !is_call_complete_) call_function();
+    if (result_offset_ == results_.row_count && input_row_ >= finished_end_row_) call_function();
     std::vector<uint32_t> input_rows;
     std::vector<uint32_t> result_rows;
     VectorBuilder ordinals(TypeId::kInt64);
@@ -37,7 +37,7 @@ class UnnestTransform final : public Transform {
     };
     while (input_rows.size() < kBatchRowCount && input_row_ < end_row_) {
       const bool has_result = result_offset_ < results_.row_count;
-      if (!has_result && !is_call_complete_) break;
+      if (!has_result && input_row_ >= finished_end_row_) break;
       if (has_result && first_row_ + get_argument_row(result_offset_) == input_row_) {
         add_row(result_offset_++);
         ordinals.append_int64(++ordinal_);
@@ -82,7 +82,7 @@ class UnnestTransform final : public Transform {
     });
     ordinal_ = 0;
     result_offset_ = results_.row_count;
-    is_call_complete_ = false;
+    finished_end_row_ = input_row_;
   }
 
   void call_function() {
@@ -93,7 +93,7 @@ class UnnestTransform final : public Transform {
         make_constant_vector(TypeId::kInt64, ordinal_, arguments.row_count));
     const Vector reply = evaluation_.host_evaluator->evaluate(unnest_.call, arguments, evaluation_);
     const auto result = deserialize<SetFunctionResult>(std::get<std::string>(reply.get_value(0)));
-    is_call_complete_ = result.is_complete;
+    finished_end_row_ = first_row_ + result.finished_row_count;
     results_ = decode_batch(result.rows);
     results_.columns.back() = flatten_vector(results_.columns.back());
     result_offset_ = 0;
@@ -124,7 +124,8 @@ class UnnestTransform final : public Transform {
 
   // The last call, whose arguments started at input row `first_row_`.
   uint32_t first_row_ = 0;
-  bool is_call_complete_ = false;
+  // The call has returned all results of the input rows before this one.
+  uint32_t finished_end_row_ = 0;
   Batch results_;
   // The function's columns in `results_`; an outer unnest has one more row, of NULLs.
   std::vector<Vector> values_;

@@ -14,13 +14,28 @@ namespace {
 constexpr TaskClock::duration kTimeSlice = std::chrono::milliseconds(4);
 constexpr std::chrono::duration<double> kIdleAveragingTime{4};
 
+std::chrono::nanoseconds get_processor_time(std::thread& thread) {
+  clockid_t clock{};
+  timespec time{};
+  if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 }  // namespace
+
+constinit thread_local ExecutorPool::Worker* ExecutorPool::current_worker_ = nullptr;
 
 ExecutorPool::ExecutorPool(size_t thread_count)
     : queue_(thread_count), thread_count_(thread_count) {
-  while (threads_.size() < thread_count) {
-    threads_.push_back(start_thread("mpp executor", [this] { run_jobs(); }));
-  }
+  const std::lock_guard lock(mutex_);
+  while (workers_.size() < thread_count) start_worker();
+}
+
+void ExecutorPool::start_worker() {
+  std::list<Worker> added;
+  const auto worker = added.emplace(added.end(), *this);
+  worker->thread = start_thread("mpp executor", [this, worker] { run_jobs(worker); });
+  workers_.splice(workers_.end(), added);
 }
 
 void ExecutorPool::stop() {
@@ -29,16 +44,20 @@ void ExecutorPool::stop() {
     const std::lock_guard lock(mutex_);
     is_stopped_ = true;
     std::swap(dropped_jobs, queue_);
+    for (Worker& worker : workers_) worker.resumed.notify_one();
   }
   queue_changed_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
-  threads_.clear();
+  // No worker starts or is removed once is_stopped_ is set.
+  for (Worker& worker : workers_) worker.thread.join();
+  workers_.clear();
+  if (exited_thread_.joinable()) exited_thread_.join();
 }
 
 void ExecutorPool::schedule(const std::shared_ptr<Job>& job, bool is_urgent) {
   {
     const std::lock_guard lock(mutex_);
     if (is_stopped_ || !queue_.push_job(job, is_urgent, TaskClock::now())) return;
+    if (busy_thread_count_ == thread_count_) return;
   }
   queue_changed_.notify_one();
 }
@@ -48,13 +67,8 @@ ExecutorPool::WorkTimes ExecutorPool::get_work_times() {
   update_idle_fraction(TaskClock::now());
   WorkTimes times{.busy_time = busy_time_};
   if (is_stopped_) return times;
-  for (std::thread& thread : threads_) {
-    clockid_t clock{};
-    timespec time{};
-    if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
-    times.processor_time +=
-        std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-  }
+  times.processor_time = exited_processor_time_;
+  for (Worker& worker : workers_) times.processor_time += get_processor_time(worker.thread);
   return times;
 }
 
@@ -72,30 +86,111 @@ void ExecutorPool::update_idle_fraction(TaskClock::time_point now) {
   idle_fraction_ = std::lerp(current, idle_fraction_, weight);
 }
 
-void ExecutorPool::run_jobs() {
-  std::unique_lock lock(mutex_);
-  while (true) {
-    queue_changed_.wait(lock, [this] { return is_stopped_ || !queue_.is_empty(); });
-    if (is_stopped_) return;
-    std::shared_ptr<Job> job = queue_.pop_job();
-    const TaskClock::time_point start = TaskClock::now();
-    update_idle_fraction(start);
-    ++busy_thread_count_;
-    lock.unlock();
-    const bool is_ready = job->run(start + kTimeSlice);
-    lock.lock();
-    update_idle_fraction(TaskClock::now());
-    --busy_thread_count_;
-    queue_.add_run_time(*job, update_time_ - start);
-    if (is_ready && !is_stopped_) {
-      queue_.push_job(std::move(job), false, update_time_);
-      continue;
+void ExecutorPool::run_jobs(std::list<Worker>::iterator worker) {
+  Lock lock(mutex_);
+  // Spare threads are kept up to this number, so that most suspensions start no thread.
+  const size_t max_active_count = 2 * thread_count_ + 2;
+  while (!is_stopped_ && workers_.size() - suspended_worker_count_ <= max_active_count) {
+    if (queue_.is_empty() || busy_thread_count_ == thread_count_) {
+      queue_changed_.wait(lock);
+    } else {
+      run_next_job(*worker, lock);
     }
-    // This may be the last reference, and the job's destructor may schedule other jobs.
-    lock.unlock();
-    job.reset();
-    lock.lock();
   }
+  if (is_stopped_) return;
+  exited_processor_time_ += get_processor_time(worker->thread);
+  std::thread predecessor = std::exchange(exited_thread_, std::move(worker->thread));
+  workers_.erase(worker);
+  queue_changed_.notify_one();
+  lock.unlock();
+  if (predecessor.joinable()) predecessor.join();
+}
+
+void ExecutorPool::run_next_job(Worker& worker, Lock& lock) {
+  std::shared_ptr<Job> job = queue_.pop_job();
+  update_idle_fraction(TaskClock::now());
+  ++busy_thread_count_;
+  if (const auto entry = waiting_workers_.lower_bound(job.get());
+      entry != waiting_workers_.end() && entry->first == job.get()) {
+    entry->second->is_resumed = true;
+    entry->second->resumed.notify_one();
+    waiting_workers_.erase(entry);
+    // The job may have other work, or other waiting workers.
+    queue_.push_job(std::move(job), false, update_time_);
+    return;
+  }
+  worker.job = std::move(job);
+  worker.slice_start = update_time_;
+  lock.unlock();
+  current_worker_ = &worker;
+  const bool is_ready = worker.job->run(worker.slice_start + kTimeSlice);
+  current_worker_ = nullptr;
+  lock.lock();
+  end_time_slice(worker);
+  if (is_ready && !is_stopped_) {
+    queue_.push_job(std::move(worker.job), false, update_time_);
+    return;
+  }
+  // This may be the last reference, and the job's destructor may schedule other jobs.
+  lock.unlock();
+  worker.job.reset();
+  lock.lock();
+}
+
+void ExecutorPool::end_time_slice(Worker& worker) {
+  update_idle_fraction(TaskClock::now());
+  --busy_thread_count_;
+  queue_.add_run_time(*worker.job, update_time_ - std::exchange(worker.slice_start, update_time_));
+}
+
+void ExecutorPool::suspend_worker(Worker& worker) {
+  if (!is_stopped_ && workers_.size() - suspended_worker_count_ <= thread_count_) start_worker();
+  ++suspended_worker_count_;
+  end_time_slice(worker);
+  queue_changed_.notify_one();
+}
+
+void ExecutorPool::wait_for_turn(Worker& worker, Lock& lock) {
+  if (!is_stopped_ && (!queue_.is_empty() || busy_thread_count_ == thread_count_)) {
+    waiting_workers_.emplace(worker.job.get(), &worker);
+    queue_.push_job(worker.job, false, TaskClock::now());
+    queue_changed_.notify_one();
+    worker.resumed.wait(lock, [&] { return worker.is_resumed || is_stopped_; });
+  }
+  update_idle_fraction(worker.slice_start = TaskClock::now());
+  if (!std::exchange(worker.is_resumed, false)) ++busy_thread_count_;
+  --suspended_worker_count_;
+}
+
+void yield_time_slice() {
+  ExecutorPool::Worker* worker = ExecutorPool::current_worker_;
+  if (worker == nullptr || TaskClock::now() < worker->slice_start + kTimeSlice) return;
+  ExecutorPool& pool = worker->pool;
+  ExecutorPool::Lock lock(pool.mutex_);
+  if (pool.queue_.is_empty()) {
+    pool.end_time_slice(*worker);
+    ++pool.busy_thread_count_;
+    return;
+  }
+  pool.suspend_worker(*worker);
+  pool.wait_for_turn(*worker, lock);
+}
+
+BlockingScope::BlockingScope(Accounting accounting) : accounting_(accounting) {
+  if (ExecutorPool::Worker* worker = ExecutorPool::current_worker_) {
+    const std::lock_guard lock(worker->pool.mutex_);
+    worker->pool.suspend_worker(*worker);
+  }
+}
+
+BlockingScope::~BlockingScope() {
+  ExecutorPool::Worker* worker = ExecutorPool::current_worker_;
+  if (worker == nullptr) return;
+  ExecutorPool::Lock lock(worker->pool.mutex_);
+  if (accounting_ == Accounting::kCharged) {
+    worker->pool.queue_.add_run_time(*worker->job, TaskClock::now() - worker->slice_start);
+  }
+  worker->pool.wait_for_turn(*worker, lock);
 }
 
 }  // namespace mpp

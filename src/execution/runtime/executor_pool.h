@@ -1,17 +1,20 @@
 #pragma once
 
 #include <condition_variable>
+#include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <thread>
-#include <vector>
 
 #include "execution/runtime/job_queue.h"
+#include "execution/time_slice.h"
 
 namespace mpp {
 
 // The executor threads of a data node. They run jobs in time slices, in the order of a JobQueue.
-// Thread-safe.
+// At most `thread_count` threads run jobs at a time. A thread that is suspended inside a job (see
+// time_slice.h) does not count, and a spare thread takes its place. Thread-safe.
 class ExecutorPool {
  public:
   using Job = JobQueue::Job;
@@ -34,9 +37,31 @@ class ExecutorPool {
   [[nodiscard]] double get_idle_fraction();
 
  private:
-  void run_jobs();
-  // Requires mutex_.
+  friend class BlockingScope;
+  friend void yield_time_slice();
+
+  struct Worker {
+    ExecutorPool& pool;
+    std::thread thread;
+    std::shared_ptr<Job> job;
+    // The job has been charged for the time before this.
+    TaskClock::time_point slice_start;
+    std::condition_variable resumed;
+    bool is_resumed = false;
+  };
+  using Lock = std::unique_lock<std::mutex>;
+
+  void run_jobs(std::list<Worker>::iterator worker);
+  // The remaining methods require mutex_.
+  void start_worker();
+  void run_next_job(Worker& worker, Lock& lock);
+  void end_time_slice(Worker& worker);
+  void suspend_worker(Worker& worker);
+  void wait_for_turn(Worker& worker, Lock& lock);
   void update_idle_fraction(TaskClock::time_point now);
+
+  // Set while the thread runs a job.
+  static constinit thread_local Worker* current_worker_;
 
   std::mutex mutex_;
   std::condition_variable queue_changed_;
@@ -48,7 +73,13 @@ class ExecutorPool {
   // An exponential moving average up to update_time_.
   double idle_fraction_ = 1;
   TaskClock::time_point update_time_ = TaskClock::now();
-  std::vector<std::thread> threads_;
+  std::list<Worker> workers_;
+  size_t suspended_worker_count_ = 0;
+  // The suspended workers that are ready to continue. Their jobs are in queue_.
+  std::multimap<const Job*, Worker*> waiting_workers_;
+  // The spare thread that exited last. It joins its predecessor.
+  std::thread exited_thread_;
+  std::chrono::nanoseconds exited_processor_time_{};
 };
 
 }  // namespace mpp

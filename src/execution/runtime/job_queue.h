@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <memory>
@@ -14,17 +15,23 @@ namespace mpp {
 //
 // - Short jobs run in the order of their ready time plus their run time.
 // - Medium jobs run oldest first. All nodes then work on the same queries, which end sooner than if
-//   they took turns.
+//   they took turns. A job that approaches the long level gradually loses its seniority, so that
+//   several runaway queries do not delay the others one after another.
 // - Long jobs take turns.
+//
+// Each priority has its own three levels, whose weights double from one priority to the next.
 //
 // Not thread-safe.
 class JobQueue {
  public:
+  static constexpr int kMaxPriority = 4;
+
   class Job;
   using Jobs = std::multimap<TaskClock::time_point, std::shared_ptr<Job>>;
 
   class Job {
    public:
+    explicit Job(int priority = 0) : priority_(std::clamp(priority, -kMaxPriority, kMaxPriority)) {}
     virtual ~Job() = default;
     // Works until `deadline`, and returns whether more work is ready. Must not throw. Runs on
     // several threads at once if the job is scheduled while it runs.
@@ -32,6 +39,7 @@ class JobQueue {
 
    private:
     friend class JobQueue;
+    const int priority_;
     const TaskClock::time_point start_time_ = TaskClock::now();
     // Divided by the thread count.
     TaskClock::duration used_time_{};
@@ -46,7 +54,7 @@ class JobQueue {
   // Precondition: the queue is not empty.
   std::shared_ptr<Job> pop_job();
   void add_run_time(Job& job, TaskClock::duration run_time);
-  [[nodiscard]] bool is_empty() const;
+  [[nodiscard]] bool is_empty() const { return job_count_ == 0; }
 
  private:
   struct Level {
@@ -55,8 +63,12 @@ class JobQueue {
     TaskClock::duration virtual_time{};
   };
 
+  [[nodiscard]] static size_t get_level_index(const Job& job);
+
   size_t thread_count_;
-  std::array<Level, 3> levels_;
+  // By descending priority.
+  std::array<Level, size_t{3} * (2 * kMaxPriority + 1)> levels_;
+  size_t job_count_ = 0;
   // Of the level that was chosen last.
   TaskClock::duration virtual_time_{};
 };

@@ -8,14 +8,15 @@ namespace {
 using std::chrono::milliseconds;
 
 struct CountingJob final : JobQueue::Job {
+  using Job::Job;
   bool run(TaskClock::time_point /*deadline*/) override { return ++run_count > 0; }
   int run_count = 0;
 };
 
 class JobQueueTest : public testing::Test {
  protected:
-  std::shared_ptr<CountingJob> add_job(milliseconds used_time) {
-    auto job = std::make_shared<CountingJob>();
+  std::shared_ptr<CountingJob> add_job(milliseconds used_time, int priority = 0) {
+    auto job = std::make_shared<CountingJob>(priority);
     queue_.add_run_time(*job, used_time);
     queue_.push_job(job, false, now_);
     return job;
@@ -35,11 +36,28 @@ class JobQueueTest : public testing::Test {
 };
 
 TEST_F(JobQueueTest, MediumJobsRunOldestFirst) {
-  const auto older = add_job(milliseconds(200));
+  const auto older = add_job(milliseconds(100));
   const auto newer = add_job(milliseconds(20));
-  run_jobs(50, milliseconds(4));
+  run_jobs(50, milliseconds(2));
   EXPECT_EQ(older->run_count, 50);
   EXPECT_EQ(newer->run_count, 0);
+}
+
+TEST_F(JobQueueTest, RunawayJobLosesItsSeniority) {
+  const auto older = add_job(milliseconds(450));
+  const auto newer = add_job(milliseconds(20));
+  run_jobs(10, milliseconds(4));
+  EXPECT_EQ(newer->run_count, 10);
+}
+
+TEST_F(JobQueueTest, EachPriorityDoublesTheShare) {
+  const auto low = add_job(milliseconds(600), -1);
+  const auto normal = add_job(milliseconds(600));
+  const auto highest = add_job(milliseconds(600), 100);
+  run_jobs(350, milliseconds(1));
+  EXPECT_NEAR(low->run_count, 10, 1);
+  EXPECT_NEAR(normal->run_count, 20, 1);
+  EXPECT_NEAR(highest->run_count, 320, 2);
 }
 
 TEST_F(JobQueueTest, LongJobsTakeTurnsAndKeepTheirShare) {

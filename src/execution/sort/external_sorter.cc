@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "common/vector_builder.h"
 #include "execution/runtime/columns.h"
+#include "execution/time_slice.h"
 
 namespace mpp {
 namespace {
@@ -92,6 +93,7 @@ class ExternalSorter::Writer final : public SinkWriter {
     for (const std::unique_ptr<SortedRun>& run : memory_runs_) {
       std::unique_ptr<SpillFile> file = SpillFile::create(sorter_.context_.spill_directory);
       for (Batch batch; run->read_batch(batch);) {
+        yield_time_slice();
         if (sorter_.context_.evaluation.is_cancelled) {
           throw_error(sqlstate::kQueryCanceled, "canceling statement during a sort");
         }

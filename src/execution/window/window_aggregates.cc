@@ -11,6 +11,7 @@
 #include "execution/expression/moments.h"
 #include "execution/expression/vector_operations.h"
 #include "execution/sort/row_order.h"
+#include "execution/time_slice.h"
 #include "execution/window/window_functions.h"
 
 namespace mpp {
@@ -144,6 +145,7 @@ Vector sum_in_order(const WindowCall& call, const IncludedRows& is_included, Get
   std::optional<Sum> sum;
   for (const RowRange frame : call.frames) {
     if (frame.begin != summed.begin) {
+      if (summed.end - summed.begin > kBatchRowCount) yield_time_slice();
       if (call.is_cancelled) {
         throw_error(sqlstate::kQueryCanceled, "canceling statement during a window function");
       }

@@ -1,0 +1,65 @@
+#include "execution/runtime/executor_pool.h"
+
+#include <gtest/gtest.h>
+
+#include <latch>
+
+namespace mpp {
+namespace {
+
+using enum BlockingScope::Accounting;
+
+struct FunctionJob final : ExecutorPool::Job {
+  explicit FunctionJob(std::function<void()> body) : function(std::move(body)) {}
+  bool run(TaskClock::time_point /*deadline*/) override {
+    if (!is_started.exchange(true)) function();
+    return false;
+  }
+
+  std::function<void()> function;
+  std::atomic<bool> is_started = false;
+};
+
+TEST(ExecutorPool, YieldingJobLetsAnotherRunOnTheOnlyThread) {
+  std::atomic<bool> has_other_run = false;
+  std::latch finished(1);
+  ExecutorPool pool(1);
+  pool.schedule(std::make_shared<FunctionJob>([&] {
+                  pool.schedule(std::make_shared<FunctionJob>([&] { has_other_run = true; }),
+                                false);
+                  while (!has_other_run) yield_time_slice();
+                  finished.count_down();
+                }),
+                false);
+  finished.wait();
+  EXPECT_TRUE(has_other_run);
+}
+
+TEST(ExecutorPool, BlockedJobsDoNotCountTowardTheThreadLimit) {
+  constexpr int kJobCount = 40;
+  constexpr int kThreadCount = 2;
+  std::atomic<int> running_count = 0;
+  std::latch blocked(kJobCount);
+  std::latch finished(kJobCount);
+  const auto do_work = [&] {
+    EXPECT_LE(++running_count, kThreadCount);
+    std::this_thread::yield();
+    --running_count;
+  };
+  ExecutorPool pool(kThreadCount);
+  for (int index = 0; index < kJobCount; ++index) {
+    pool.schedule(std::make_shared<FunctionJob>([&] {
+                    for (int round = 0; round < 20; ++round) {
+                      do_work();
+                      const BlockingScope scope(round % 2 == 0 ? kCharged : kUncharged);
+                      if (round == 0) blocked.arrive_and_wait();
+                    }
+                    finished.count_down();
+                  }),
+                  false);
+  }
+  finished.wait();
+}
+
+}  // namespace
+}  // namespace mpp

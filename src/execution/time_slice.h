@@ -1,0 +1,28 @@
+#pragma once
+
+// Lets an operator give up its share of the processor in the middle of a batch. The thread keeps
+// its stack and waits, while the ExecutorPool runs other queries on another thread. The caller must
+// hold no mutex. On a thread that is not running a job of a pool, nothing here has an effect.
+
+namespace mpp {
+
+// If the job's time slice has ended, waits until the job is chosen again.
+void yield_time_slice();
+
+// Marks a wait for another process. The destructor waits until the job is chosen again.
+class BlockingScope {
+ public:
+  // Whether the duration of the scope counts as run time of the job.
+  enum class Accounting : bool { kUncharged, kCharged };
+
+  // Precondition: the thread has no other BlockingScope.
+  explicit BlockingScope(Accounting accounting);
+  BlockingScope(const BlockingScope&) = delete;
+  BlockingScope& operator=(const BlockingScope&) = delete;
+  ~BlockingScope();
+
+ private:
+  const Accounting accounting_;
+};
+
+}  // namespace mpp
