@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "execution/expression/regex_translation.h"
 #include "execution/expression_evaluator.h"
 #include "host/time_zone_data.h"
 
@@ -9,6 +10,7 @@
 
 extern "C" {
 #include "common/unicode_case.h"
+#include "common/unicode_category.h"
 #include "mb/pg_wchar.h"
 }
 
@@ -39,6 +41,17 @@ CaseMapping list_case_mapping(pg_wchar (*convert)(pg_wchar)) {
 void share_locale_data() {
   // Child processes inherit the result, and need not read the files again.
   hash_time_zone_files();
+  // These functions only search constant tables, so any thread may call them.
+  set_character_class("alpha", pg_u_isalpha);
+  set_character_class("lower", pg_u_islower);
+  set_character_class("upper", pg_u_isupper);
+  set_character_class("space", pg_u_isspace);
+  set_character_class("digit", [](pg_wchar code_point) { return pg_u_isdigit(code_point, true); });
+  set_character_class("alnum", [](pg_wchar code_point) { return pg_u_isalnum(code_point, true); });
+  set_character_class("punct", [](pg_wchar code_point) { return pg_u_ispunct(code_point, true); });
+  set_character_class("word", [](pg_wchar code_point) {
+    return code_point == '_' || pg_u_isalnum(code_point, true);
+  });
   set_case_mappings(list_case_mapping(unicode_lowercase_simple),
                     list_case_mapping(unicode_uppercase_simple));
 }

@@ -2,8 +2,8 @@
 
 namespace mpp {
 
-// Gives the native kernels the host's Unicode case mappings, so that both use the same version.
-// Call it from _PG_init.
+// Gives the native kernels the host's Unicode case mappings and character classes, so that both use
+// the same version. Call it from _PG_init.
 void share_locale_data();
 
 }  // namespace mpp

@@ -2,6 +2,7 @@
 
 #include <absl/hash/hash.h>
 #include "execution/expression_evaluator.h"
+#include "planner/datetime_ranges.h"
 #include "planner/year_ranges.h"
 
 namespace mpp {
@@ -126,6 +127,7 @@ void append_conjuncts(Expression filter, std::vector<Expression>& conjuncts) {
       filter.comparison = commute_comparison(filter.comparison);
     }
     std::vector<Expression> parts = convert_year_comparison(filter);
+    if (parts.empty()) parts = convert_datetime_comparison(filter);
     if (parts.empty()) parts.push_back(std::move(filter));
     std::ranges::move(parts, std::back_inserter(conjuncts));
   }

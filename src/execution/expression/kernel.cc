@@ -55,6 +55,7 @@ const KernelEntry* KernelRegistry::find_entry(const Expression& call) {
     register_datetime_field_kernels(*instance);
     register_string_kernels(*instance);
     register_like_kernels(*instance);
+    register_regex_kernels(*instance);
     register_list_kernels(*instance);
     register_statistics_kernels(*instance);
     register_equality_key_kernels(*instance);

@@ -160,6 +160,7 @@ void register_datetime_kernels(KernelRegistry& registry);
 void register_datetime_field_kernels(KernelRegistry& registry);
 void register_string_kernels(KernelRegistry& registry);
 void register_like_kernels(KernelRegistry& registry);
+void register_regex_kernels(KernelRegistry& registry);
 void register_list_kernels(KernelRegistry& registry);
 void register_equality_key_kernels(KernelRegistry& registry);
 

@@ -119,6 +119,12 @@ std::optional<Vector> TimeZone::compute_dates(const Vector& timestamps) const {
   return dates;
 }
 
+bool TimeZone::has_constant_offset(int64_t instant) const {
+  constexpr int64_t kMargin = 3 * kSecondsPerDay;
+  const int64_t seconds = divide_down(instant, kMicrosecondsPerSecond);
+  return !table_ || table_->find_next_transition(seconds - kMargin).instant > seconds + kMargin;
+}
+
 int64_t TimeZone::look_up_offset(int64_t instant) const {
   return table_->find_next_transition(divide_down(instant, kMicrosecondsPerSecond)).old_offset *
          kMicrosecondsPerSecond;
