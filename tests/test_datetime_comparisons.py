@@ -16,7 +16,7 @@ def create_events(execute):
         CREATE TABLE events AS
             SELECT time::date AS day, time AS local_time, time AT TIME ZONE 'UTC' AS instant
             FROM (SELECT generate_series(timestamp '2011-02-01', '2012-01-10', '30 minutes')
-                  UNION ALL SELECT unnest('{infinity,-infinity,NULL}'::timestamp[])) times (time)""")
+                  UNION ALL SELECT unnest('{infinity,-infinity,NULL}'::timestamp[])) t (time)""")
 
 
 @pytest.mark.parametrize("zone", ["UTC", "America/Sao_Paulo", "Pacific/Apia"])

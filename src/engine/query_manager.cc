@@ -166,7 +166,8 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
                                       public std::enable_shared_from_this<Query> {
  public:
   Query(NodeQueryManager& manager, StartQuery request)
-      : manager_(manager),
+      : Job(request.priority),
+        manager_(manager),
         pool_(manager.pool_),
         request_(std::move(request)),
         memory_budget_(manager.memory_budget_.get_limit_bytes(), &manager.memory_budget_) {}

@@ -25,6 +25,8 @@ struct StartQuery {
   int32_t pid = 0;
   // The rows for the session, and QueryFinished, may wait for those of other queries.
   bool shares_packets = false;
+  // See JobQueue.
+  int32_t priority = 0;
 };
 
 // Session or dispatcher to data node. Stops the query, which still sends its QueryFinished.

@@ -319,11 +319,8 @@ void wait_for_grant() {
 
 }  // namespace
 
-int get_node_priority(const AdmissionRequest& request) {
-  return query_priority + (request.is_load ? kLoadPriorityIncrease : 0);
-}
-
-AdmissionGrant::AdmissionGrant(AdmissionRequest request) {
+AdmissionGrant::AdmissionGrant(AdmissionRequest request)
+    : node_priority_(query_priority + (request.is_load ? kLoadPriorityIncrease : 0)) {
   const bool is_trivial = request.cost < kTrivialRowCount * get_node_count() &&
                           request.memory_bytes <= kTrivialMemoryBytes;
   if (!is_trivial && slots[MyProcNumber].state == GrantState::kNone) {

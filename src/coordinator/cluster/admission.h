@@ -15,9 +15,6 @@ struct AdmissionRequest {
   bool is_load = false;
 };
 
-// Returns the priority with which the data nodes schedule the query; see JobQueue.
-int get_node_priority(const AdmissionRequest& request);
-
 // The right to run a query. The constructor waits, interruptibly, unless the session already holds
 // a grant or the query is trivial. A grant stops counting against other sessions while its holder
 // is idle, waits for a lock or is stalled by its client. The destructor does not throw.
@@ -27,6 +24,12 @@ class AdmissionGrant {
   AdmissionGrant(const AdmissionGrant&) = delete;
   AdmissionGrant& operator=(const AdmissionGrant&) = delete;
   ~AdmissionGrant();
+
+  // Returns the priority with which the data nodes schedule the query; see JobQueue.
+  [[nodiscard]] int get_node_priority() const { return node_priority_; }
+
+ private:
+  const int node_priority_;
 };
 
 // Marks the session as waiting for the data nodes, which is when its grant always counts.

@@ -42,10 +42,15 @@ double sum_estimated_rows(const PlanNode& node) {
   return row_count;
 }
 
+bool has_copy_scan(const PlanNode& node) {
+  return std::holds_alternative<CopyScanOperator>(node.operation) ||
+         std::ranges::any_of(node.children, has_copy_scan);
+}
+
 AdmissionRequest make_admission_request(const QueryPlan& plan) {
   double row_count = 0;
   visit_roots(plan, [&](const PlanNode& root) { row_count += sum_estimated_rows(root); });
-  return {estimate_node_memory(plan), row_count};
+  return {estimate_node_memory(plan), row_count, has_copy_scan(plan.root)};
 }
 
 // One attempt to run a plan whose nodes have been chosen.
@@ -63,10 +68,11 @@ class RunningQuery final : public DistributedQuery {
     registration_.emplace(node_indexes_);
     SessionSettings settings = capture_session_settings();
     if (!node_indexes_.empty()) {
-      notify_nodes(node_indexes_,
-                   StartQuery{registration_->get_query_id(), std::move(transaction),
-                              encode_plan(*plan), settings, is_analyzed, MyProcPid, shares_packets},
-                   urgency);
+      notify_nodes(
+          node_indexes_,
+          StartQuery{registration_->get_query_id(), std::move(transaction), encode_plan(*plan),
+                     settings, is_analyzed, MyProcPid, shares_packets, grant_->get_node_priority()},
+          urgency);
     }
     execution_ =
         RootExecution::create(std::move(plan), {.query_id = registration_->get_query_id(),
