@@ -124,6 +124,35 @@ def test_paused_node_is_removed_and_receives_only_what_it_lacks(
     assert cluster.fetch_value(BULK_SUM) == bulk_sum
 
 
+def test_node_whose_disk_hangs_is_removed(cluster, workload):
+    hanging, other = cluster.data_nodes
+    hanging.arm_fault("vote_before_flush", "pause")
+    wait_for_removal(cluster, hanging)
+    assert "because its disk hangs" in cluster.coordinator.read_log()
+    workload.wait_for_progress()
+    hanging.disarm_fault("vote_before_flush")
+    wait_for_balance(cluster)
+    other.kill()
+    workload.finish()
+    assert workload.report_errors == []
+
+
+@pytest.mark.parametrize("action", ["pause", "error", "crash"])
+def test_failed_last_round_resumes_commits_and_lists_no_replica(cluster, workload, action):
+    target, source = cluster.data_nodes
+    with target.pause():
+        wait_for_removal(cluster, target)
+        target.arm_fault("replica_before_install", action)
+    target.wait_for_fault("replica_before_install")
+    workload.wait_for_progress()
+    # The other actions happen only once.
+    assert action != "pause" or not list_shards(cluster, target)
+    target.disarm_fault("replica_before_install")
+    wait_for_balance(cluster)
+    destroy_disk(source)
+    workload.finish()
+
+
 def test_planned_restarts_fail_no_transaction(cluster, workload):
     for node in cluster.data_nodes:
         cluster.stop(node)
@@ -212,13 +241,11 @@ def test_damaged_file_is_repaired(cluster):
     cluster.stop()
     for path in list_segment_files(damaged):
         flip_middle_bit(path)
+    # Queries prefer the leaders, so only the scrubber reads the followers.
+    cluster.settings["mpp.scrub_pause"] = "3s"
     cluster.start()
-    wait_until(
-        lambda: (
-            cluster.fetch_value(BULK_SUM) != bulk_sum
-            or cluster.coordinator.read_log().count("because it is damaged") >= 8
-        )
-    )
+    assert cluster.fetch_value(BULK_SUM) == bulk_sum
+    wait_until(lambda: cluster.coordinator.read_log().count("because it is damaged") >= 8)
     wait_for_balance(cluster)
     destroy_disk(other)
     assert cluster.fetch_value(BULK_SUM) == bulk_sum

@@ -82,8 +82,9 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
     LatencyHistory& history = latency_histories_[index];
     node.is_stalled = node.is_answering() &&
                       node.connection.flush_latency > std::max(limit, options.stall_timeout);
-    const bool is_slow =
-        node.is_answering() && node.connection.flush_latency > limit && !is_transferring(index);
+    // A node that is only paused must be able to catch up at once when it continues.
+    const bool is_slow = node.report_time >= now_ - 2 * kPollInterval &&
+                         node.connection.flush_latency > limit && !is_transferring(index);
     history.slow_time = std::clamp(history.slow_time + (is_slow ? 1 : -2) * elapsed_, ControlTime(),
                                    kEvictionDelay);
     if (history.slow_time == kEvictionDelay && !node.is_evicted &&

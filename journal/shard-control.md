@@ -1,0 +1,70 @@
+# The control plane of shards
+
+## Problem
+
+With mirrors, a lost copy stayed lost until an operator ran `mppctl start`, a power cut made 10 and 17 of
+64 pairs fail over and be copied in full, and the node count was fixed. `mppctl` also decided which
+directory to overwrite, which is how a two-site partition and a damaged mirror had destroyed good copies.
+
+## Decisions
+
+**One plan instead of procedures.** The coordinator stores the map and, beside it, the nodes that should
+hold each shard. One loop copies, transfers leadership, removes and drops until the two agree. Separate
+procedures for catch-up, repair, rebalancing and resizing were the alternative. Each would have needed its
+own durable progress to survive a restart or a promotion; the difference between map and plan is that
+progress. `mppctl rebalance` therefore only waits, and `resize` only changes the node list.
+
+**The plan is durable.** Computing it from the map at each start would give the shards of two absent nodes
+to the wrong one of the two, and copy them in full.
+
+**The node list is in the layout, not in a setting.** A reloaded setting reaches a session only between
+statements, so a session could see a map with a node that it does not know. A standby whose file was not
+updated would also be promoted with too few nodes. The setting now only supplies addresses, and a list
+that a resize has replaced is recognized by its hash and ignored.
+
+**Locks in shared memory, not in PostgreSQL's lock manager.** The dispatcher would block while it waits
+for a commit that in turn waits for the dispatcher to remove a follower. The price is that the deadlock
+detector does not see these waits. Transactions that began before the request therefore pass it, and every
+attempt has a timeout.
+
+**Removal needs a new answer from the survivor.** When the coordinator is cut off, its connections time out
+up to 625 ms apart. "Node A is down and node B is up" is then true for a moment, although B is as silent as
+A. The same rule keeps a follower that reports the loss of its leader from being removed for it.
+
+**A ring for new clusters, a greedy planner afterwards.** The first version also placed a new cluster
+greedily, by load and then by shared shards. At 301 nodes that gave some nodes 3 peers with two copies, and
+up to 15 with three. The ring gives 4 and 6. After growing from 8 to 32 nodes and shrinking to 24, the greedy
+planner left 5 to 8 peers per node.
+
+**Slow nodes give up their replicas.** Reads can avoid a slow disk, but every commit that touches the node
+waits for it. Eviction trades one copy, for up to `mpp.repair_delay` and the copy's duration, for commit
+latency, so only one node is evicted, and only while all others are up. The first version also evicted a
+paused node, whose latency passed 4 s before the 5 s timeout closed its connection. It then waited 30 s for
+readmission instead of catching up. A node now counts as slow only while it answers other requests.
+
+**The upgrade copies a promoted mirror back.** Serving the node from the mirror's machine would have changed
+the meaning of the user's `[[data]]` entries. The coordinator's check of vote numbers decides whether the
+copy is needed, and whether it is complete.
+
+## Measurements
+
+One run each, on one 32-core machine at a load average of 65 to 95, with 4 million shipments, mirrors, the
+main job's writes, and 8 analysts with 1 s think time. No report or transaction failed, and the totals
+reconciled. The times include the 3 s before obsolete replicas are dropped.
+
+| Step | Time | Worst 5 s: report p99, commit p99 (before) |
+|---|---|---|
+| 2 to 8 nodes | 11.6 s | 63 ms, 131 ms (24 ms, 74 ms) |
+| 8 to 6 nodes | 3.7 s | |
+| 8 to 32 nodes | 10.9 s | 400 ms, 227 ms (42 ms, 61 ms), while 24 servers were created on the same machine |
+| 32 to 24 nodes | 3.9 s | |
+| `stop`, then `start` of one of 24 nodes | 0.5 s, 0.6 s | |
+
+The second run made 292 copies, which is the minimum: 192 and 24 of the replicated shard for growing, 64 for
+shrinking, and 12 for the restart. The dispatcher's idle main thread used 0.9% of a core at 24 nodes.
+
+## Not done
+
+- If every replica of a shard is damaged, in different files, none is repaired, because each repair begins
+  with a removal.
+- Shards are never merged, so a cluster that has shrunk keeps more than four per node.
