@@ -244,8 +244,12 @@ def test_damaged_file_is_repaired(cluster):
     # Queries prefer the leaders, so only the scrubber reads the followers.
     cluster.settings["mpp.scrub_pause"] = "3s"
     cluster.start()
-    assert cluster.fetch_value(BULK_SUM) == bulk_sum
-    wait_until(lambda: cluster.coordinator.read_log().count("because it is damaged") >= 8)
+
+    def are_all_replicas_removed():
+        assert cluster.fetch_value(BULK_SUM) == bulk_sum
+        return cluster.coordinator.read_log().count("because it is damaged") >= 8
+
+    wait_until(are_all_replicas_removed)
     wait_for_balance(cluster)
     destroy_disk(other)
     assert cluster.fetch_value(BULK_SUM) == bulk_sum
@@ -297,13 +301,16 @@ def test_promoted_standby_knows_the_shard_map(cluster):
     assert cluster.fetch_value(BALANCE, standby) == 1
 
 
-def test_commit_waits_for_the_follower(start_cluster):
+@pytest.mark.parametrize("placement", ["mpp.replicated", "mpp.distributed_by = 'id'"])
+def test_commit_waits_for_the_follower(start_cluster, placement):
     settings = {"mpp.failover_delay": "60s", "mpp.peer_timeout": "60s"}
     cluster = start_cluster(2, settings, has_mirrors=True)
-    cluster.execute("CREATE TABLE rates WITH (mpp.replicated) AS SELECT 0 AS rate")
     leader, follower = cluster.data_nodes
+    cluster.execute(f"CREATE TABLE rates WITH ({placement}) AS SELECT 0 AS id, 0 AS rate")
+    cluster.execute("ANALYZE rates")
     with follower.pause():
-        commit = run_in_background(cluster.execute, "INSERT INTO rates VALUES (1)")
+        # The key 0 has the hash 0, so it is in the first shard, which the first node leads.
+        commit = run_in_background(cluster.execute, "INSERT INTO rates VALUES (0, 1)")
         wait_until(lambda: cluster.execute("TABLE mpp.prepared_transactions", leader))
         for _ in range(50):
             assert cluster.fetch_value("SELECT sum(rate) FROM rates") == 0
@@ -354,7 +361,8 @@ def test_read_is_retried_on_its_snapshot_without_repeating_host_functions(cluste
         assert [read.result(60).fetchone() for read in key_reads] == [
             (key, 0) for key in range(1, 9)
         ]
-    # The writes that were not prepared are lost with the primary.
+        wait_for_removal(cluster, cluster.data_nodes[1])
+    # The writes that were not prepared are lost with the leader.
     with pytest.raises(psycopg.OperationalError):
         writer.execute("COMMIT")
     assert cluster.fetch_value(make_balance_query()) == 0

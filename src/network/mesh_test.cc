@@ -377,18 +377,18 @@ TEST_P(MeshTest, RandomAndSilentClientsGetNothingAndBlockNobody) {
   std::mt19937_64 random(1);
   for (int iteration = 0; iteration < 50; ++iteration) {
     tcp::socket socket = connect_raw_socket();
-    std::string bytes(65, '\0');
+    std::string bytes(55, '\0');
     asio::read(socket, asio::buffer(bytes));
     // A valid greeting of the coordinator, followed by a random proof.
     bytes[8] = bytes[9] = '\xFF';
     for (int index = 0; index < 32; ++index) bytes += static_cast<char>(random());
-    if (iteration % 2 == 0) bytes[random() % 13] = static_cast<char>(random());
+    if (iteration % 2 == 0) bytes[random() % 11] = static_cast<char>(random());
     asio::write(socket, asio::buffer(bytes));
     EXPECT_EQ(read_until_closed(socket).find_first_not_of('\0'), std::string::npos);
   }
   std::vector<tcp::socket> silent_sockets;
   for (int index = 0; index < 100; ++index) silent_sockets.push_back(connect_raw_socket());
-  EXPECT_LE(read_until_closed(silent_sockets.front()).size(), 65);
+  EXPECT_LE(read_until_closed(silent_sockets.front()).size(), 55);
 
   TestNode coordinator(make_options(kCoordinatorIndex));
   EXPECT_THAT(node.wait_for(&TestNode::connections), testing::ElementsAre(kCoordinatorIndex));

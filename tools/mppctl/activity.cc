@@ -29,6 +29,11 @@ constexpr char kSummaryQuery[] = R"(
            coalesce(', oldest ' || date_trunc('second', clock_timestamp() - min(prepared_at)), '')
     FROM mpp.prepared_transactions
     UNION ALL
+    SELECT format('Replicas: %s synchronized, %s behind or damaged',
+                  count(*) FILTER (WHERE state = 'synchronized'),
+                  count(*) FILTER (WHERE state NOT IN ('synchronized', 'obsolete')))
+    FROM mpp.shards
+    UNION ALL
     SELECT 'Sessions with snapshots: ' || count(DISTINCT pid) ||
            coalesce(', oldest ' || date_trunc('second', clock_timestamp() - min(xact_start)) ||
                     ' (pid ' || (array_agg(pid ORDER BY xact_start))[1] || ')', '')

@@ -15,6 +15,7 @@ constexpr int kMinorityDelayFactor = 15;
 // kEvictionDelay.
 constexpr int kSlowLatencyFactor = 5;
 constexpr ControlTime kEvictionDelay{4000};
+constexpr ControlTime kMaxMedianLatency{100};
 // An idle node can seem fast, so this time doubles with each of its evictions.
 constexpr ControlTime kMinReadmissionDelay{30000};
 constexpr int kMaxReadmissionDoublingCount = 6;
@@ -75,8 +76,11 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
   if (latencies.empty()) return;
   may_evict &= latencies.size() > options.copy_count;
   std::ranges::sort(latencies);
-  const ControlTime limit = std::max(options.slow_flush_latency,
-                                     kSlowLatencyFactor * latencies[(latencies.size() - 1) / 2]);
+  const ControlTime median = latencies[(latencies.size() - 1) / 2];
+  // If most nodes flush slowly, as in a bulk load, the cause is the workload and not one machine.
+  const ControlTime limit = median > kMaxMedianLatency
+                                ? ControlTime::max()
+                                : std::max(options.slow_flush_latency, kSlowLatencyFactor * median);
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     Node& node = nodes_[index];
     LatencyHistory& history = latency_histories_[index];
