@@ -62,6 +62,7 @@ def test_any_mix_of_aggregates(events, subtests):
         "count(DISTINCT (amount, label)), count(DISTINCT (amount, level)) FILTER (WHERE id > 99),"
         " count(DISTINCT events), stddev(DISTINCT reading)::real",
         "corr(reading, amount)::real, regr_intercept(reading, amount)::real, regr_count(1, amount)",
+        'max(chr(90 + amount) COLLATE "unicode"), min(chr(85 + amount)::char(3) COLLATE "unicode")',
         "sum(amount + 1), sum(amount + -7) FILTER (WHERE id < 9), sum(DISTINCT amount + 2)",
     ]:
         for grouping in ["kind", "ROLLUP (kind), label"]:
@@ -162,6 +163,20 @@ def test_chained_ctes_have_a_linear_plan(events):
     assert assert_stays_on_nodes(events, query).count("Join") < 100
 
 
+def test_shared_cte_computes_only_the_rows_that_a_reference_needs(events):
+    plan = assert_stays_on_nodes(
+        events,
+        "WITH totals AS (SELECT kind, label, sum(reading) FROM events GROUP BY 1, 2)"
+        " SELECT * FROM totals a JOIN totals b USING (label) WHERE a.kind = 1 AND b.kind = 2",
+    )
+    assert re.findall(r"Scan on events.*actual.* rows=(\d+)", plan) == ["8572"]
+
+
+def test_ordered_union_stops_at_its_limit(events):
+    query = "SELECT * FROM (SELECT 1 FROM events UNION ALL SELECT 2) s LIMIT 3"
+    assert assert_stays_on_nodes(events, query, 10).count("Limit") > 2
+
+
 @pytest.mark.parametrize("pair_count", [5, 200])
 def test_disjunctions_of_pairs(events, pair_count):
     pairs = ", ".join(f"({n % 29}, 'Label {n % 13}')" for n in range(pair_count))
@@ -193,7 +208,9 @@ def test_underestimated_rows_are_not_gathered_or_broadcast(misestimated, subtest
         "SELECT sum(a.id + b.id) FROM visits a JOIN visits b ON a.page = b.session",
     ]:
         with subtests.test(query):
-            assert "Broadcast" not in assert_stays_on_nodes(misestimated, query, 100)
+            plan = assert_stays_on_nodes(misestimated, query, 100)
+            assert "Replanned" in plan
+            assert "Broadcast" not in plan
     for statement in [
         "CREATE TABLE totals AS SELECT session, sum(id) AS n FROM visits GROUP BY 1",
         "INSERT INTO totals SELECT a.id, b.id FROM visits a JOIN visits b ON a.page = b.session",

@@ -150,6 +150,8 @@ struct Aggregate {
   bool is_distinct = false;
   // With is_distinct: rows are duplicates only if they are also equal in these columns.
   std::vector<ColumnId> distinct_fields;
+  // kMin and kMax: without one, strings compare by their bytes.
+  std::optional<Collation> collation;
 
   bool operator==(const Aggregate&) const = default;
 };

@@ -161,7 +161,8 @@ Aggregate split_aggregate(QueryPlan& plan, Aggregate& aggregate) {
   partial.column_id = plan.add_column(plan.column_types[aggregate.column_id]);
   aggregate = {.column_id = aggregate.column_id,
                .function = is_count(partial) ? AggregateFunction::kSum : partial.function,
-               .argument = partial.column_id};
+               .argument = partial.column_id,
+               .collation = partial.collation};
   return partial;
 }
 

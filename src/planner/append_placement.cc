@@ -86,4 +86,23 @@ Subplan place_append(PlanNode node, std::vector<Subplan> children, CardinalityEs
   return {std::move(node), std::move(distribution), {}, row_count};
 }
 
+void limit_unsorted_branches(PlanNode& node, std::span<const SortKey> keys, int64_t row_limit) {
+  // An inner sort has no effect.
+  if (get_operator<ProjectOperator>(node) || get_operator<SortOperator>(node)) {
+    return limit_unsorted_branches(node.children[0], keys, row_limit);
+  }
+  const auto* append = get_operator<AppendOperator>(node);
+  for (size_t index = 0; append != nullptr && index < node.children.size(); ++index) {
+    PlanNode& branch = node.children[index];
+    const auto is_constant = [&](const SortKey& key) {
+      const auto column = std::ranges::find(append->columns, key.column_id);
+      return column != append->columns.end() &&
+             find_constant(branch, append->child_columns[index][column - append->columns.begin()]);
+    };
+    if (!std::ranges::all_of(keys, is_constant)) continue;
+    branch = make_node(LimitOperator{row_limit}, std::move(branch));
+    branch.output_columns = branch.children[0].output_columns;
+  }
+}
+
 }  // namespace mpp

@@ -10,4 +10,9 @@ namespace mpp {
 Subplan place_append(PlanNode node, std::vector<Subplan> children, CardinalityEstimator& estimator,
                      const CostModel& costs, const ExchangeBuilder& exchanges);
 
+// `node` is the input of a sort by `keys`, of which only `row_limit` rows are read. If it is an
+// append, limits the branches in which all keys are constant, so that they are not read to their
+// end.
+void limit_unsorted_branches(PlanNode& node, std::span<const SortKey> keys, int64_t row_limit);
+
 }  // namespace mpp

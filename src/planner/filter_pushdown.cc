@@ -288,4 +288,32 @@ PlanNode push_down_filters(QueryPlan& plan, PlanNode root) {
   return FilterPushdown(plan).push_filters(std::move(root), {});
 }
 
+void restrict_shared_plan(QueryPlan& plan, uint32_t plan_index) {
+  size_t scan_count = 0;
+  Filters branches;
+  const auto add_branch = [&](PlanNode& node) {
+    const auto* filter = get_operator<FilterOperator>(node);
+    const auto* scan =
+        get_operator<SharedScanOperator>(filter != nullptr ? node.children[0] : node);
+    if (scan == nullptr || scan->plan_index != plan_index) return;
+    if (filter == nullptr) {
+      ++scan_count;
+      return;
+    }
+    Filters conjuncts;
+    std::ranges::copy_if(filter->filters, std::back_inserter(conjuncts), can_pass_barrier);
+    ColumnMap source_columns;
+    for (size_t index = 0; index < scan->columns.size(); ++index) {
+      source_columns[scan->columns[index]] = scan->source_columns[index];
+    }
+    rename_columns(branches.emplace_back(make_and(std::move(conjuncts))), source_columns);
+  };
+  visit_roots(plan, [&](PlanNode& root) { visit_plan(root, add_branch); });
+  if (branches.empty() || branches.size() < scan_count) return;
+  PlanNode& root = plan.shared_plans[plan_index].root;
+  root = add_filter(std::move(root),
+                    {make_operation(ExpressionKind::kOr, kBoolType, std::move(branches))});
+  root.output_columns = root.children[0].output_columns;
+}
+
 }  // namespace mpp

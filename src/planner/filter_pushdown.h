@@ -9,4 +9,8 @@ namespace mpp {
 // list are ordered innermost first, and none passes a LimitOperator.
 PlanNode push_down_filters(QueryPlan& plan, PlanNode root);
 
+// Adds a filter to shared plan `plan_index` that keeps the rows which some scan of it needs.
+// Precondition: push_down_filters() has run for all trees that scan it.
+void restrict_shared_plan(QueryPlan& plan, uint32_t plan_index);
+
 }  // namespace mpp

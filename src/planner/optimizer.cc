@@ -56,14 +56,17 @@ std::vector<ColumnId> rewrite_tree(QueryPlan& plan, PlanNode& root, const Optimi
 
 QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input) {
   plan.node_count = input.node_count;
-  for (SharedPlan& shared : plan.shared_plans) {
-    const std::vector<ColumnId> expected_columns = shared.root.output_columns;
-    const std::vector<ColumnId> columns = rewrite_tree(plan, shared.root, input);
-    shared.root.output_columns = columns;
-    shared.root = restore_output_columns(plan, std::move(shared.root), expected_columns, columns);
-  }
   const std::vector<ColumnId> expected_columns = plan.root.output_columns;
   const std::vector<ColumnId> columns = rewrite_tree(plan, plan.root, input);
+  // The binder's shared plans scan only earlier ones.
+  for (auto index = static_cast<uint32_t>(plan.shared_plans.size()); index-- > 0;) {
+    restrict_shared_plan(plan, index);
+    SharedPlan& shared = plan.shared_plans[index];
+    const std::vector<ColumnId> shared_columns = shared.root.output_columns;
+    const std::vector<ColumnId> equivalents = rewrite_tree(plan, shared.root, input);
+    shared.root.output_columns = equivalents;
+    shared.root = restore_output_columns(plan, std::move(shared.root), shared_columns, equivalents);
+  }
   share_common_subplans(plan, input);
   prune_plan(plan, remove_duplicates(columns));
   plan.root = distribute_plan(plan, std::move(plan.root), input);

@@ -316,6 +316,9 @@ class PhysicalPlanner {
   }
 
   Subplan plan_operator(SortOperator& sort, PlanNode& node, Requirement requirement) {
+    if (requirement.row_limit) {
+      limit_unsorted_branches(node.children[0], sort.keys, *requirement.row_limit);
+    }
     Requirement input_requirement;
     if (requirement.is_order_preserved && !requirement.row_limit &&
         !input_.options.is_result_stored) {

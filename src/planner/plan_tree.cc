@@ -282,6 +282,19 @@ std::vector<ColumnId> list_available_columns(const PlanNode& node) {
   return list;
 }
 
+const Value* find_constant(PlanNode& node, ColumnId column_id) {
+  if (const auto* project = get_operator<ProjectOperator>(node)) {
+    for (const auto& [defined_id, expression] : project->expressions) {
+      if (defined_id == column_id && expression.kind == ExpressionKind::kConstant) {
+        return &expression.value;
+      }
+    }
+  } else if (!get_operator<WindowOperator>(node)) {
+    return nullptr;
+  }
+  return find_constant(node.children[0], column_id);
+}
+
 std::optional<JoinKind> get_swapped_kind(JoinKind kind) {
   using enum JoinKind;
   constexpr std::pair<JoinKind, JoinKind> kPairs[] = {

@@ -96,6 +96,9 @@ void rename_columns(PlanNode& node, const ColumnMap& columns);
 void rename_columns(Expression& expression, const ColumnMap& columns);
 void rename_column(ColumnId& column_id, const ColumnMap& columns);
 
+// Returns the value of `column_id` if a projection near the top of `node` defines it as a constant.
+const Value* find_constant(PlanNode& node, ColumnId column_id);
+
 // Returns the kind that gives the same rows with the children swapped, or nullopt if there is none.
 std::optional<JoinKind> get_swapped_kind(JoinKind kind);
 

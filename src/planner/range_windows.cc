@@ -28,14 +28,8 @@ bool is_cumulative(const QueryPlan& plan, const WindowOperator& window,
 }
 
 std::optional<int64_t> find_integer_constant(PlanNode& node, ColumnId column_id) {
-  const auto* project = get_operator<ProjectOperator>(node);
-  if (project == nullptr && !get_operator<WindowOperator>(node)) return std::nullopt;
-  for (size_t index = 0; project != nullptr && index < project->expressions.size(); ++index) {
-    const NamedExpression& named = project->expressions[index];
-    const auto* value = std::get_if<int64_t>(&named.expression.value);
-    if (named.column_id == column_id && value != nullptr) return *value;
-  }
-  return find_integer_constant(node.children[0], column_id);
+  const auto* value = std::get_if<int64_t>(find_constant(node, column_id));
+  return value != nullptr ? std::optional(*value) : std::nullopt;
 }
 
 Expression compute(const char* function, Expression left, Expression right) {

@@ -32,6 +32,10 @@ class HazardGenerator(QueryGenerator):
                 self.draw_first_element,
                 self.draw_order_dependent_aggregates,
                 self.draw_repeated_grouping_key,
+                self.draw_nearest_match,
+                self.draw_ranked_aggregates,
+                self.draw_neighbor_window,
+                self.draw_long_disjunction,
             ]
         )
         return draw_hazard(depth)
@@ -179,3 +183,68 @@ class HazardGenerator(QueryGenerator):
         return make_select(
             [key, key, Operand("count(*)", "int")], f"{source} GROUP BY {sets} OFFSET 0"
         )
+
+    def draw_nearest_match(self, depth):
+        rng = self.rng
+        source, columns, outer = self.draw_source(depth)
+        inner_source, inner_columns, _ = self.draw_source(depth)
+        key, value = rng.choice(inner_columns), canonicalize(rng.choice(inner_columns))
+        conditions = [self.draw_equality(inner_columns, columns) for _ in range(rng.randrange(2))]
+        bound = outer.draw_expression(key.type_class, 1)
+        conditions.append(f" {rng.choice(COMPARISONS[3:])} ".join(rng.sample([key.sql, bound], 2)))
+        body = f"FROM {inner_source} WHERE {' AND '.join(conditions)}"
+        order = f"ORDER BY {key.sql}{rng.choice(DIRECTIONS)}, 1 LIMIT 1"
+        match = Operand(f"(SELECT {value.sql} {body} {order})", value.type_class)
+        if rng.random() < 0.3:
+            extremum = f"(SELECT {rng.choice(['min', 'max'])}({key.sql}) {body})"
+            match = canonicalize(Operand(extremum, key.type_class))
+        return make_select([rng.choice(columns), match], source)
+
+    def draw_ranked_aggregates(self, depth):
+        rng = self.rng
+        source, columns, expressions = self.draw_source(depth)
+        outputs, grouping = self.draw_grouping(columns)
+        for _ in range(rng.randint(1, 2)):
+            value = canonicalize(expressions.draw_operand())
+            function = rng.choice(["mode()", f"percentile_disc({rng.choice([0, 0.3, 0.5, 1])})"])
+            sql, type_class = rng.choice(
+                [
+                    (
+                        f"{function} WITHIN GROUP (ORDER BY {self.draw_sort_key(value)})",
+                        value.type_class,
+                    ),
+                    (f"count(DISTINCT ({value.sql}, {rng.choice(columns).sql}))", "int"),
+                ]
+            )
+            if rng.random() < 0.3:
+                sql += f" FILTER (WHERE {expressions.draw_expression('bool', 1)})"
+            outputs.append(Operand(sql, type_class))
+        return make_select(outputs, source + grouping)
+
+    def draw_neighbor_window(self, depth):
+        rng = self.rng
+        source, _, expressions = self.draw_source(depth)
+        key, value = (canonicalize(expressions.draw_operand()) for _ in range(2))
+        order = f"ORDER BY {self.draw_sort_key(key)}, {self.draw_sort_key(value)}"
+        start = rng.choice(["UNBOUNDED PRECEDING", "2 PRECEDING", "CURRENT ROW"])
+        end = rng.choice(["UNBOUNDED FOLLOWING", "1 FOLLOWING", "CURRENT ROW"])
+        calls = [
+            (f"{rng.choice(['lag', 'lead'])}({value.sql}, {rng.randint(-1, 3)})", value.type_class),
+            (f"{rng.choice(['first_value', 'last_value'])}({value.sql})", value.type_class),
+            (f"count({value.sql})", "int"),
+            (f"ntile({rng.randint(1, 30)})", "int"),
+        ]
+        outputs = [
+            Operand(f"{call} OVER ({order} ROWS BETWEEN {start} AND {end})", type_class)
+            for call, type_class in rng.sample(calls, 2)
+        ]
+        return make_select([key, value, *outputs], source)
+
+    def draw_long_disjunction(self, depth):
+        source, columns, expressions = self.draw_source(depth)
+        keys = self.rng.choices(columns, k=2)
+        branches = [
+            " AND ".join(f"{key.sql} = {expressions.draw_constant(key.type_class)}" for key in keys)
+            for _ in range(self.rng.choice([4, 40]))
+        ]
+        return make_select(keys, f"{source} WHERE {' OR '.join(branches)}")

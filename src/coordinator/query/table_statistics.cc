@@ -296,7 +296,10 @@ double estimate_table_rows(Relation relation) {
     BlockNumber page_count = 0;
     double row_count = 0;
     double visible_fraction = 0;
-    estimate_rel_size(relation, nullptr, &page_count, &row_count, &visible_fraction);
+    // Only the row count is used. Known widths spare a catalog lookup per column.
+    int32 widths[MaxHeapAttributeNumber + 1];
+    std::fill_n(widths, RelationGetNumberOfAttributes(relation) + 1, 1);
+    estimate_rel_size(relation, widths, &page_count, &row_count, &visible_fraction);
     return row_count;
   });
 }
@@ -308,6 +311,7 @@ void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions
       .is_replicated_shard_written = find_written_leader(kReplicatedShardId).has_value(),
       .running_query_count = estimate_running_query_count(),
       .consolidated_node_count = get_consolidated_node_count()};
+  bound.is_replanned = options.avoids_gathers || options.avoids_broadcasts;
   bool is_joined = false;
   visit_roots(bound.plan, [&](PlanNode& root) {
     visit_plan(root, [&](PlanNode& node) {

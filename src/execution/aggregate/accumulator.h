@@ -14,6 +14,7 @@ struct AggregateDefinition {
   TypeId result_type = TypeId::kInt64;
   std::optional<size_t> argument_index;
   std::optional<size_t> filter_index;
+  const Collator* collator = nullptr;
   size_t max_value_bytes = SIZE_MAX;
 
   // Returns the rows whose argument is NULL or whose filter is not true, or null if there are none.

@@ -17,6 +17,7 @@ Aggregation::Aggregation(const OperatorContext& context, std::span<const ColumnI
   for (const Aggregate& aggregate : operation.aggregates) {
     AggregateDefinition& call = calls.emplace_back();
     call.function = aggregate.function;
+    call.collator = find_collator(aggregate.collation);
     call.max_value_bytes = context.evaluation.max_value_bytes;
     call.result_type = context.plan.column_types.at(aggregate.column_id).id;
     if (aggregate.argument)

@@ -99,6 +99,12 @@ class ExtremumAccumulator final : public Accumulator {
     replaced_byte_count_ = 0;
   }
 
+  [[nodiscard]] bool is_collated_before(std::string_view left, std::string_view right) const {
+    return call_.result_type == TypeId::kBpchar
+               ? call_.collator->compare(trim_padding(left), trim_padding(right)) < 0
+               : call_.collator->compare(left, right) < 0;
+  }
+
   template <typename Order, bool kIsMin>
   void update_groups(const Vector& input, const Mask& skipped, const GroupedRows& rows) {
     using T = Order::Operand;
@@ -106,7 +112,13 @@ class ExtremumAccumulator final : public Accumulator {
     T* extrema = state_.get_values<T>();
     uint8_t* is_empty = state_.nulls.get();
     uint8_t* display_scales = state_.display_scales.get();
-    const auto is_better = [](T candidate, T current) {
+    const auto is_better = [&](T candidate, T current) {
+      if constexpr (std::is_same_v<T, std::string_view>) {
+        if (call_.collator != nullptr) {
+          return kIsMin ? is_collated_before(candidate, current)
+                        : is_collated_before(current, candidate);
+        }
+      }
       return kIsMin ? Order::is_less(candidate, current) : Order::is_less(current, candidate);
     };
     if constexpr (std::is_same_v<T, int64_t>) {

@@ -28,14 +28,13 @@ class AggregateExpander {
     const TypeId type_id = value.type.id;
     if (name == "count") return add_count(value);
     if (name == "any_value") return add(AggregateFunction::kAnyValue, value, call_.result_type);
-    if (type_id != TypeId::kOpaque && has_bytewise_order(call_.collation_oid) &&
-        !is_collation_indeterminate(call_.result_type.host_oid, call_.collation_oid)) {
-      if (name == "min" || name == "bool_and" || name == "every") {
-        return add(AggregateFunction::kMin, value, call_.result_type);
-      }
-      if (name == "max" || name == "bool_or") {
-        return add(AggregateFunction::kMax, value, call_.result_type);
-      }
+    const bool is_min = name == "min" || name == "bool_and" || name == "every";
+    if ((is_min || name == "max" || name == "bool_or") && type_id != TypeId::kOpaque &&
+        !is_collation_indeterminate(call_.result_type.host_oid, call_.collation_oid) &&
+        (has_bytewise_order(call_.collation_oid) ||
+         primitives_.set_collation(call_.collation_oid))) {
+      return add(is_min ? AggregateFunction::kMin : AggregateFunction::kMax, value,
+                 call_.result_type);
     }
     if (type_id == TypeId::kInterval && (name == "sum" || name == "avg")) {
       const Expression sum = add(AggregateFunction::kSum, value, call_.result_type);

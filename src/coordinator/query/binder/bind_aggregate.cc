@@ -1,10 +1,12 @@
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
+#include "coordinator/query/binder/function_placement.h"
 #include "coordinator/query/binder/list_aggregates.h"
 #include "coordinator/query/binder/opaque_types.h"
 #include "coordinator/query/binder/ranked_aggregates.h"
 #include "host/datum_conversion.h"
 #include "planner/aggregate_lowering.h"
+#include "planner/value_identity.h"
 
 extern "C" {
 #include "optimizer/optimizer.h"
@@ -68,12 +70,18 @@ class GroupPrimitiveBuilder final : public PrimitiveBuilder {
                            Type result_type) override {
     Aggregate aggregate{.function = function,
                         .is_distinct = is_distinct_ && depends_on_duplicates(function)};
+    aggregate.collation = std::exchange(collation_, std::nullopt);
     if (argument) aggregate.argument = define_argument(std::move(*argument));
     for (const Expression& field : distinct_fields_) {
       aggregate.distinct_fields.push_back(define_argument(field));
     }
     if (filter_) aggregate.filter = define_(*filter_, projection_);
     return make_column(plan_, add_unique_aggregate(plan_, grouping_, aggregate, result_type));
+  }
+
+  bool set_collation(Oid collation_oid) override {
+    collation_ = find_linguistic_collation(collation_oid);
+    return collation_.has_value();
   }
 
   void add_arguments_to_input() {
@@ -92,6 +100,7 @@ class GroupPrimitiveBuilder final : public PrimitiveBuilder {
   DefineColumn define_;
   std::optional<Expression> filter_;
   bool is_distinct_ = false;
+  std::optional<Collation> collation_;
   std::vector<Expression> distinct_fields_;
   std::vector<NamedExpression> projection_;
 };
@@ -125,10 +134,12 @@ bool has_same_input(const Aggref& left, const Aggref& right) {
 
 // Returns whether the result of `call`, which is no list aggregate, depends on the order of its
 // input. The engine's aggregation has no order.
-bool depends_on_order(const HostAggregateCall& call) {
+bool depends_on_order(const HostAggregateCall& call, bool has_order_clause) {
   if (call.arguments.empty() || is_list_aggregate(call.function_oid)) return false;
   const std::string_view name = get_builtin_name(call.function_oid);
-  if (name == "min" || name == "max") return call.result_type.id == TypeId::kInterval;
+  if (name == "min" || name == "max") {
+    return has_order_clause && has_distinguishable_equals(call.arguments[0].type);
+  }
   return name == "any_value" || is_float(call.result_type.id);
 }
 
@@ -139,9 +150,14 @@ bool has_sorted_input(const Query& query) {
   if (list_length(items) != 1 || !IsA(linitial(items), RangeTblRef)) return false;
   const auto* entry =
       list_nth_node(RangeTblEntry, query.rtable, linitial_node(RangeTblRef, items)->rtindex - 1);
-  return entry->rtekind == RTE_SUBQUERY && !OidIsValid(entry->relid) &&
-         entry->subquery->sortClause != NIL && entry->subquery->limitCount == nullptr &&
-         !entry->subquery->hasDistinctOn;
+  const Query* input = OidIsValid(entry->relid) ? nullptr : entry->subquery;
+  foreach_node(CommonTableExpr, cte, query.cteList) {
+    if (entry->rtekind == RTE_CTE && std::string_view(cte->ctename) == entry->ctename) {
+      input = as<Query>(cte->ctequery);
+    }
+  }
+  return input != nullptr && input->sortClause != NIL && input->limitCount == nullptr &&
+         !input->hasDistinctOn;
 }
 
 // Returns the range table index of the grouping expressions, or 0.
@@ -174,6 +190,8 @@ List* Binder::list_counted_fields(const Aggref& aggregate, Scope& scope) {
 
 RankedCall Binder::bind_ranked_call(Aggref* aggregate, std::span<const RankedCall> earlier_calls,
                                     Scope& scope) {
+  // The fractions must be constants, so an error in them cannot wait for a row.
+  folder_.fold_expression(aggregate->aggdirectargs);
   for (const RankedCall& earlier : earlier_calls) {
     if (has_same_input(*earlier.aggregate, *aggregate)) {
       return {aggregate, earlier.value_column, earlier.order};
@@ -225,7 +243,7 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
     Node* expression = as_node(list_nth(expressions, foreach_current_index(clause)));
     (query.groupingSets == NIL ? require_grouping_key : require_native_equality)(
         *clause, exprType(expression), exprCollation(expression));
-    Expression value = bind_expression(folder_.fold_expression(expression), scope);
+    Expression value = bind_expression(folder_.fold_row_expression(expression), scope);
     ColumnId key = define(value, key_projection);
     if (contains(grouping.keys, key)) {
       key = plan_.add_column(value.type);
@@ -296,7 +314,8 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
     convert_row_to_json(call, arguments);
     std::optional<Expression> filter =
         bind_call_arguments(arguments, aggregate->aggfilter, call.arguments, scope);
-    if ((aggregate->aggorder != NIL || has_sorted_input(query)) && depends_on_order(call)) {
+    if ((aggregate->aggorder != NIL || has_sorted_input(query)) &&
+        depends_on_order(call, aggregate->aggorder != NIL)) {
       throw UnsupportedQuery("an aggregate whose result depends on the order of its input");
     }
     if (call.is_distinct && call.function_oid == F_COUNT_ANY) {

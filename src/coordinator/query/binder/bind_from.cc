@@ -60,7 +60,7 @@ Node* get_subquery_context(Node* conjunct) {
 }
 
 // Returns the orders of FROM that the rest of `query` could lose, and that its result shows.
-std::optional<OrderLevel> get_visible_order_level(const Query& query) {
+std::optional<OrderLevel> get_visible_order_level(const Query& query, PlanNode& rows) {
   if (query.hasAggs || query.groupClause != NIL ||
       (query.sortClause != NIL && !query.hasWindowFuncs)) {
     return std::nullopt;
@@ -68,6 +68,11 @@ std::optional<OrderLevel> get_visible_order_level(const Query& query) {
   foreach_node(RangeTblEntry, entry, query.rtable) {
     if (entry->lateral && entry->rtekind != RTE_FUNCTION) return OrderLevel::kJoins;
   }
+  PlanNode* first_item = &rows;
+  while (get_operator<JoinOperator>(*first_item) || get_operator<FilterOperator>(*first_item)) {
+    first_item = &first_item->children[0];
+  }
+  if (can_stop_early(query) && !get_output_order(*first_item).empty()) return OrderLevel::kJoins;
   return query.hasSubLinks ? OrderLevel::kSources : OrderLevel::kSorts;
 }
 
@@ -110,9 +115,9 @@ PlanNode Binder::bind_from_item(Node* item, Scope& scope) {
                : join_from_items(std::move(node), std::move(right), {}, child, scope);
   }
   scope.node = std::move(node);
-  if (const std::optional<OrderLevel> level = get_visible_order_level(*scope.query)) {
-    scope.row_order = define_row_order(plan_, scope.node, *level);
-  }
+  const std::optional<OrderLevel> level = get_visible_order_level(*scope.query, scope.node);
+  scope.row_order =
+      level ? define_row_order(plan_, scope.node, *level) : get_output_order(scope.node);
   bind_filter(folder_.fold_predicate(from->quals), scope);
   return std::move(scope.node);
 }
@@ -318,7 +323,17 @@ BoundSelect Binder::bind_cte(RangeTblEntry* entry, Scope& scope) {
         return shared_ctes_[cte] = select;
       }
     }
-    if (cte->ctematerialized == CTEMaterializeAlways) add_barrier(select.node);
+    if (cte->ctematerialized == CTEMaterializeAlways) {
+      add_barrier(select.node);
+    } else if (cte->ctematerialized == CTEMaterializeDefault && cte->cterefcount > 1) {
+      // The host computes such a CTE once, without the filters of any reference.
+      std::vector<ColumnId> keys;
+      visit_plan(select.node, [&](PlanNode& part) {
+        const auto* window = get_operator<WindowOperator>(part);
+        if (window != nullptr) std::ranges::copy(window->partition_keys, std::back_inserter(keys));
+      });
+      protect_partitions(plan_, select.node, keys);
+    }
     return select;
   } catch (const UnsupportedQuery&) {
     const std::optional<size_t> source_index =

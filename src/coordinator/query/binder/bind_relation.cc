@@ -69,7 +69,8 @@ PlanNode Binder::bind_stored_table(Relation relation, const char* alias,
         add_column(column.type, alias, NameStr(TupleDescAttr(relation->rd_att, position)->attname));
     scan.columns.push_back({columns[position], column});
   }
-  return {std::move(scan)};
+  // The count is negative if the table was never analyzed. The optimizer makes its own estimate.
+  return {.operation = std::move(scan), .estimated_row_count = relation->rd_rel->reltuples};
 }
 
 ColumnId Binder::add_row_locator(PlanNode& node) {

@@ -125,11 +125,14 @@ BoundSelect Binder::bind_select(Query* query, Scope* parent) {
   check_plan_size(plan_);
   Scope scope{query, parent, static_cast<ColumnId>(plan_.column_types.size())};
   scope.system_attributes = list_system_attributes(query);
-  List* targets = folder_.fold_targets(resolve_grouping_targets(*query));
+  List* targets = as<List>(folder_.fold_row_expression(resolve_grouping_targets(*query)));
   if (query->setOperations != nullptr) {
     BoundSelect rows = bind_set_operation(query->setOperations, scope);
     scope.node = std::move(rows.node);
-    if (query->sortClause == NIL) define_branch_order(scope);
+    if (query->sortClause == NIL) {
+      scope.row_order = define_row_order(
+          plan_, scope.node, query->limitCount != nullptr ? OrderLevel::kAll : OrderLevel::kSorts);
+    }
     // The targets are the columns of the result, written as Vars of the leftmost operand.
     foreach_node(TargetEntry, target, targets) {
       const auto* variable = as<Var>(target->expr);
@@ -150,25 +153,6 @@ BoundSelect Binder::bind_select(Query* query, Scope* parent) {
   }
   if (query->hasWindowFuncs) bind_windows(targets, scope);
   return bind_output(targets, scope);
-}
-
-void Binder::define_branch_order(Scope& scope) {
-  const bool is_limited_union =
-      get_operator<AppendOperator>(scope.node) && scope.query->limitCount != nullptr;
-  if (is_limited_union) {
-    // Without a limit of its own, each branch would be read to its end for the sort.
-    const std::optional<int64_t> count = bind_row_count(scope.query->limitCount, "LIMIT");
-    const int64_t offset = bind_row_count(scope.query->limitOffset, "OFFSET").value_or(0);
-    LimitOperator limit;
-    if (count >= 0 && offset <= INT64_MAX - *count) limit.row_limit = *count + offset;
-    for (PlanNode& branch : scope.node.children) {
-      if (!is_self_contained(branch)) continue;
-      restore_order(branch, define_row_order(plan_, branch, OrderLevel::kSorts));
-      branch = make_node(limit, std::move(branch));
-    }
-  }
-  scope.row_order =
-      define_row_order(plan_, scope.node, is_limited_union ? OrderLevel::kAll : OrderLevel::kSorts);
 }
 
 std::optional<int64_t> Binder::bind_row_count(Node* expression, const char* clause_name) {
@@ -251,6 +235,12 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
   foreach_node(SortGroupClause, clause, query.sortClause) {
     order.push_back(make_sort_key(plan_, node, *clause, get_clause_expression(*clause, targets),
                                   column_by_reference.at(clause->tleSortGroupRef)));
+  }
+  // The host does not sort rows that are sorted already, so their ties keep their order.
+  if (!order.empty() && (query.hasDistinctOn || distinct_keys.empty()) &&
+      query.limitOption != LIMIT_OPTION_WITH_TIES &&
+      std::ranges::mismatch(order, scope.row_order).in1 == order.end()) {
+    order = scope.row_order;
   }
   if (query.hasDistinctOn) {
     // Without ORDER BY, the host keeps the first rows of a sorted subquery.

@@ -195,8 +195,6 @@ class Binder {
   FrameBound bind_frame_bound(const WindowClause& clause, bool is_start, Type order_type);
 
   // bind_select.cc.
-  // Sets scope.row_order for the set operation in scope.node.
-  void define_branch_order(Scope& scope);
   std::optional<int64_t> bind_row_count(Node* expression, const char* clause_name);
   // Returns nothing unless `key` is a row of columns that are their own grouping keys.
   std::vector<ColumnId> bind_field_columns(Node* key, Scope& scope);

@@ -76,6 +76,8 @@ struct BoundQuery {
   std::vector<size_t> host_source_indexes;
   // Indexed by ColumnId; empty for a computed column. Set only if names were requested.
   std::vector<std::string> column_names;
+  // An exchange of an earlier plan has exceeded its row limit.
+  bool is_replanned = false;
   bool has_security_barrier_view = false;
 };
 

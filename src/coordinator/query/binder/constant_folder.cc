@@ -91,9 +91,8 @@ Node* ConstantFolder::fold_expression(void* expression) {
   return fold_stable_parts(simplify(node), false);
 }
 
-List* ConstantFolder::fold_targets(List* targets) {
-  if (targets == NIL) return NIL;
-  return as<List>(fold_stable_parts(simplify(as_node(targets)), true));
+Node* ConstantFolder::fold_row_expression(void* expression) {
+  return expression == nullptr ? nullptr : fold_stable_parts(simplify(as_node(expression)), true);
 }
 
 List* ConstantFolder::simplify_predicate(Node* predicate) {

@@ -21,7 +21,7 @@ class ConstantFolder {
   // `expression` may be null or a list. An execution also checks the privileges on its functions.
   Node* fold_expression(void* expression);
   // As fold_expression(), but a stable part raises its error only when it is evaluated for a row.
-  List* fold_targets(List* targets);
+  Node* fold_row_expression(void* expression);
   // Returns the conjuncts of the folded `predicate`.
   List* fold_predicate(Node* predicate);
   // The same, but stable expressions and parameters without a value remain.

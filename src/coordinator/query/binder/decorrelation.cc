@@ -56,6 +56,22 @@ Value get_extreme_value(Type type, bool is_greatest) {
   return is_greatest ? INT64_MAX : INT64_MIN;
 }
 
+// Returns whether a rewrite that is only an optimization may copy the outer plan `node`. Each
+// subquery's copy includes those of the subqueries before it.
+bool can_copy_optionally(const QueryPlan& plan, PlanNode& node) {
+  constexpr size_t kMaxCopiedColumnCount = 2000;
+  return is_repeatable(plan, node) && is_self_contained(node) &&
+         collect_defined_columns(node).size() <= kMaxCopiedColumnCount;
+}
+
+bool has_large_table(PlanNode& node) {
+  constexpr double kMaxSmallRowCount = 200'000;
+  const auto* scan = get_operator<ScanOperator>(node);
+  if (scan == nullptr) return std::ranges::any_of(node.children, has_large_table);
+  return !scan->partition_storage_ids.empty() || node.estimated_row_count < 0 ||
+         node.estimated_row_count > kMaxSmallRowCount;
+}
+
 class Decorrelator {
  public:
   Decorrelator(QueryPlan& plan, PlanNode& outer, PlanNode& inner)
@@ -276,6 +292,7 @@ class Decorrelator {
     input.node = add_filter(std::move(input.node), {make_not(make_is_null(key))});
     const Expression predecessor = make_column(plan_, plan_.add_column(key.type));
     WindowOperator window{.partition_keys = extract_keys(input), .order_keys = order};
+    if (!window.partition_keys.empty() && has_large_table(input.node)) keep_needed_keys(input);
     window.functions = {{.column_id = predecessor.column_id,
                          .kind = WindowFunctionKind::kLag,
                          .arguments = {key.column_id}}};
@@ -291,6 +308,16 @@ class Decorrelator {
     input.conditions.push_back(make_coalesce(
         make_not(make_comparison(comparison, predecessor, limit)), make_boolean(true)));
     return true;
+  }
+
+  // Removes the rows of `input` that match no outer row, if the outer plan is cheap to copy.
+  void keep_needed_keys(UnnestedPlan& input) {
+    if (!can_copy_optionally(plan_, outer_)) return;
+    ColumnMap copied_columns;
+    PlanNode copy = copy_rows(plan_, outer_, copied_columns);
+    JoinOperator join{.kind = JoinKind::kSemi, .conditions = input.conditions};
+    for (Expression& condition : join.conditions) rename_columns(condition, copied_columns);
+    input.node = make_node(std::move(join), std::move(input.node), std::move(copy));
   }
 
   void pull_correlated(std::vector<Expression>& conjuncts, std::vector<Expression>& conditions) {
@@ -468,20 +495,15 @@ void gate_inputs(QueryPlan& plan, PlanNode& node, PlanNode& demand) {
 // The host runs an uncorrelated subquery only when a row first needs it.
 void guard_uncorrelated_plan(QueryPlan& plan, PlanNode& outer, PlanNode& inner,
                              const Expression& guard) {
-  // Every guarded subquery copies those before it.
-  constexpr size_t kMaxCopiedColumnCount = 2000;
   PlanNode* rows = &inner;
   // attach_row() guards the expressions above a single row.
   while (has_single_row_source(*rows) && !rows->children.empty() &&
          !get_operator<AggregateOperator>(*rows)) {
     rows = &rows->children[0];
   }
-  if (!has_expression(*rows, may_reject_input) || !is_repeatable(plan, outer)) return;
+  if (!has_expression(*rows, may_reject_input)) return;
   PlanNode demand = add_filter(outer, {guard});
-  if (!is_self_contained(demand) ||
-      collect_defined_columns(demand).size() > kMaxCopiedColumnCount) {
-    return;
-  }
+  if (!can_copy_optionally(plan, demand)) return;
   const ColumnId marker = project_expression(plan, demand, make_boolean(true));
   demand = make_node(AggregateOperator{{marker}}, std::move(demand));
   gate_inputs(plan, *rows, demand);

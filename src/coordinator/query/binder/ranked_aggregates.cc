@@ -2,7 +2,6 @@
 
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/bound_query.h"
-#include "coordinator/query/binder/function_placement.h"
 #include "coordinator/query/binder/list_aggregates.h"
 #include "host/datum_conversion.h"
 #include "planner/aggregate_lowering.h"
@@ -275,8 +274,7 @@ bool is_ranked_aggregate(const Aggref& aggregate) {
   }
   if (aggregate.aggorder != NIL) return name == "any_value";
   return (name == "min" || name == "max") &&
-         (get_engine_type(aggregate.aggtype, -1).id == TypeId::kOpaque ||
-          !has_bytewise_order(aggregate.inputcollid));
+         get_engine_type(aggregate.aggtype, -1).id == TypeId::kOpaque;
 }
 
 SortGroupClause get_extremum_order(const Aggref& aggregate) {

@@ -47,6 +47,9 @@ class PlanPrinter {
                              explain_);
       });
     }
+    if (are_counters_printed_ && scan_.get_explained_query().is_replanned) {
+      call_host([&] { ExplainPropertyText("Replanned", "rows were underestimated", explain_); });
+    }
     print_node(scan_.get_plan().root, {}, "Distributed Plan");
   }
 
