@@ -108,3 +108,22 @@ def test_prepared_insert_in_function(oracle):
     )
     oracle.assert_same_result("SELECT add_rows(n * 100) FROM generate_series(0, 9) n")
     oracle.assert_same_result("SELECT * FROM t")
+
+
+@pytest.mark.parametrize("placement", ["", "WITH (mpp.replicated)"])
+def test_sequences_number_batches_in_the_order_of_the_query(oracle, placement):
+    oracle.execute(
+        f"""CREATE TABLE numbers AS SELECT n, n % 7 AS m FROM generate_series(1, 30000) n;
+        CREATE TABLE kinds WITH (mpp.replicated) AS SELECT generate_series(0, 6) AS m;
+        CREATE TABLE numbered (
+            a serial PRIMARY KEY, n numeric(6, 1) CHECK (n > 0), m int, m2 int, note text DEFAULT 'x',
+            b bigint GENERATED ALWAYS AS IDENTITY (INCREMENT -3)) {placement}"""
+    )
+    insert = "INSERT INTO numbered (n, m, m2) SELECT {}, m, m FROM numbers NATURAL JOIN kinds"
+    insert += " ORDER BY 2, 1 DESC"
+    oracle.assert_same_result(insert.format("n"))
+    oracle.assert_same_result(insert.format("n") + " LIMIT 20000")
+    oracle.assert_same_result("INSERT INTO numbered SELECT FROM numbers")
+    oracle.assert_same_result("SELECT currval('numbered_a_seq'), lastval()")
+    oracle.assert_same_error(insert.format("n - 1"))
+    oracle.assert_same_result("TABLE numbered")

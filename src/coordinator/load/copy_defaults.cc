@@ -1,13 +1,11 @@
 #include "coordinator/load/copy_defaults.h"
 
-#include "coordinator/load/sequence_values.h"
 #include "host/host_objects.h"
 
 extern "C" {
 #include "access/htup_details.h"
 #include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
-#include "catalog/pg_sequence.h"
 #include "executor/executor.h"
 #include "nodes/nodeFuncs.h"
 #include "optimizer/optimizer.h"
@@ -19,7 +17,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Host code, as are the two functions below. The built-in functions that run queries are marked as
+// Host code, as is the function below. The built-in functions that run queries are marked as
 // parallel unsafe.
 bool may_function_read_table(Oid function_oid, void* /*context*/) {
   if (function_oid == F_NEXTVAL || func_volatile(function_oid) != PROVOLATILE_VOLATILE)
@@ -36,18 +34,6 @@ bool may_function_read_table(Oid function_oid, void* /*context*/) {
 bool may_read_table(Node* node, void* context) {
   return node != nullptr && (check_functions_in_node(node, may_function_read_table, context) ||
                              expression_tree_walker_impl(node, may_read_table, context));
-}
-
-bool fits_type(Oid sequence_oid, TypeId type_id) {
-  HeapTuple tuple = SearchSysCache1(SEQRELID, ObjectIdGetDatum(sequence_oid));
-  if (!HeapTupleIsValid(tuple)) return false;
-  const auto* sequence = reinterpret_cast<Form_pg_sequence>(GETSTRUCT(tuple));
-  const int64_t limit = type_id == TypeId::kInt16   ? INT16_MAX
-                        : type_id == TypeId::kInt32 ? INT32_MAX
-                                                    : INT64_MAX;
-  const bool result = sequence->seqmax <= limit && sequence->seqmin >= -limit - 1;
-  ReleaseSysCache(tuple);
-  return result;
 }
 
 }  // namespace
@@ -75,42 +61,13 @@ CopyDefaults::CopyDefaults(CopyFromState state) : context_(call_host(CreateStand
     columns_.push_back({state->defexprs[index], DatumConverter(type)});
     type_ids.push_back(type.id);
   }
-  if (columns_.size() == 1) sequence_ = match_sequence(columns_[0].expression->expr, type_ids[0]);
+  if (columns_.size() == 1)
+    sequence_ = match_sequence_default(columns_[0].expression->expr, type_ids[0]);
   rows_.emplace(type_ids);
 }
 
-std::optional<CopyDefaults::Sequence> CopyDefaults::match_sequence(Expr* expression,
-                                                                   TypeId type_id) {
-  if (IsA(expression, NextValueExpr)) {
-    return Sequence{castNode(NextValueExpr, expression)->seqid, false, type_id};
-  }
-  // Returns the argument if `node` calls the function, else null.
-  const auto match_call = [](Expr* node, Oid function_oid) {
-    return IsA(node, FuncExpr) && castNode(FuncExpr, node)->funcid == function_oid
-               ? static_cast<Expr*>(linitial(castNode(FuncExpr, node)->args))
-               : nullptr;
-  };
-  for (const Oid cast_oid : {F_INT2_INT8, F_INT4_INT8}) {
-    if (Expr* argument = match_call(expression, cast_oid)) expression = argument;
-  }
-  Expr* name = match_call(expression, F_NEXTVAL);
-  if (name == nullptr || !IsA(name, Const) || castNode(Const, name)->constisnull) return {};
-  const Oid sequence_oid = DatumGetObjectId(castNode(Const, name)->constvalue);
-  // The lock keeps the limits of the sequence from changing.
-  const OpenRelation lock(sequence_oid, RowExclusiveLock);
-  if (!is_integer(type_id) || !call_host([&] { return fits_type(sequence_oid, type_id); })) {
-    return {};
-  }
-  return Sequence{sequence_oid, true, type_id};
-}
-
 void CopyDefaults::append_rows(uint32_t row_count) {
-  if (sequence_) {
-    const Vector values = make_flat_vector(sequence_->type_id, row_count);
-    reserve_sequence_values(sequence_->oid, {values.get_values<int64_t>(), row_count},
-                            sequence_->checks_privilege);
-    return rows_->append_batch({{values}, row_count});
-  }
+  if (sequence_) return rows_->append_batch({{generate_values(*sequence_, row_count)}, row_count});
   const MemoryContextScope scope(context_->ecxt_per_tuple_memory);
   for (uint32_t row = 0; row < row_count; ++row) {
     for (size_t index = 0; index < columns_.size(); ++index) {

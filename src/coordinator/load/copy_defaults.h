@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "coordinator/load/copy_input.h"
+#include "coordinator/load/sequence_values.h"
 #include "host/datum_conversion.h"
 
 namespace mpp {
@@ -28,17 +29,10 @@ class CopyDefaults {
     ExprState* expression;
     DatumConverter converter;
   };
-  struct Sequence {
-    Oid oid;
-    bool checks_privilege;
-    TypeId type_id;
-  };
-
-  static std::optional<Sequence> match_sequence(Expr* expression, TypeId type_id);
 
   std::vector<Column> columns_;
   // Set if the only column takes the values of a sequence unchanged.
-  std::optional<Sequence> sequence_;
+  std::optional<SequenceDefault> sequence_;
   ExprContext* context_;
   std::optional<BatchBuilder> rows_;
 };

@@ -5,16 +5,20 @@
 #include "coordinator/load/distributed_load.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/plan_stack.h"
+#include "coordinator/load/sequence_values.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/planning/query_splitter.h"
 #include "coordinator/query/scan_plan.h"
+#include "coordinator/write/transaction_writes.h"
 #include "execution/runtime/columns.h"
+#include "host/subtransaction.h"
 
 extern "C" {
 #include "access/xact.h"
 #include "executor/executor.h"
 #include "nodes/makefuncs.h"
+#include "nodes/nodeFuncs.h"
 #include "optimizer/optimizer.h"
 #include "parser/parsetree.h"
 #include "rewrite/rewriteManip.h"
@@ -25,6 +29,9 @@ namespace {
 
 // Fewer rows from one node go through the session, which involves only the nodes that store them.
 constexpr double kMinRedistributedRowCount = 10000;
+
+// Stands for a column whose values come from a sequence.
+constexpr ColumnId kSequenceColumn = std::numeric_limits<ColumnId>::max();
 
 // The leading fields of the host's private DR_intorel and DR_transientrel.
 struct NewTableReceiver {
@@ -70,7 +77,14 @@ class TableDestination final : public RowDestination {
     if (relation == nullptr || !can_write_on_nodes(relation)) return false;
     // The WITH query may yet insert the rows that a foreign key references.
     if (relation->trigdesc != nullptr && query_->plannedstmt->hasModifyingCTE) return false;
+    sequences_.clear();
     const std::optional<std::vector<ColumnSource>> columns = find_columns(plan, relation);
+    if (columns && !sequences_.empty()) {
+      numbered_columns_ = *columns;
+      PlanNode input = plan.root;
+      return input.estimated_row_count >= kMinRedistributedRowCount ||
+             remove_gather(input) == std::vector{kShardNodes};
+    }
     PlanNode input = plan.root;
     const std::optional<std::vector<NodeIndex>> senders = remove_gather(input);
     if (!columns || !senders || senders->front() == kCoordinatorIndex ||
@@ -84,6 +98,32 @@ class TableDestination final : public RowDestination {
 
   std::vector<OperatorStatistics> run_plan(QueryPlan plan, std::vector<ExternalSource> sources,
                                            bool is_analyzed) override {
+    if (sequences_.empty()) return run_load(std::move(plan), std::move(sources), is_analyzed);
+    // The query may exceed an estimate, and be planned again, after some of its rows were written.
+    get_write_buffers().flush_all();
+    std::vector<OperatorStatistics> statistics;
+    run_in_subtransaction([&] {
+      const auto source_plan = std::make_shared<const QueryPlan>(std::move(plan));
+      const std::unique_ptr<DistributedQuery> source_query = DistributedQuery::start(
+          source_plan, query_->estate->es_snapshot, std::move(sources), is_analyzed);
+      // The query chooses its replicas before the load makes the transaction a writer of any shard.
+      std::optional<Batch> first_batch = Batch();
+      if (fetch_numbered_batch(*source_query, *first_batch)) {
+        const auto read_batch = [&](Batch& batch) {
+          if (!first_batch) return fetch_numbered_batch(*source_query, batch);
+          batch = *std::exchange(first_batch, std::nullopt);
+          return true;
+        };
+        run_load(plan_numbered_load(*source_plan), {read_batch}, false);
+      }
+      statistics = source_query->collect_statistics();
+    });
+    return statistics;
+  }
+
+ private:
+  std::vector<OperatorStatistics> run_load(QueryPlan plan, std::vector<ExternalSource> sources,
+                                           bool is_analyzed) {
     EState& executor = *query_->estate;
     const CommandId command_id =
         is_insert() ? executor.es_output_cid : call_host([] { return GetCurrentCommandId(true); });
@@ -96,7 +136,6 @@ class TableDestination final : public RowDestination {
     return load.collect_statistics();
   }
 
- private:
   [[nodiscard]] bool is_insert() const { return query_->operation == CMD_INSERT; }
 
   [[nodiscard]] Relation get_relation() const {
@@ -104,13 +143,63 @@ class TableDestination final : public RowDestination {
                        : reinterpret_cast<NewTableReceiver*>(query_->dest)->relation;
   }
 
-  std::optional<std::vector<ColumnSource>> find_columns(const QueryPlan& plan,
-                                                        Relation relation) const {
+  // Only the session can advance a sequence. The query's batches pass through it, in their order,
+  // and it adds the values as further columns.
+  bool fetch_numbered_batch(DistributedQuery& source_query, Batch& batch) const {
+    if (!source_query.fetch_batch(batch)) return false;
+    for (const SequenceDefault& sequence : sequences_)
+      batch.columns.push_back(generate_values(sequence, batch.row_count));
+    return true;
+  }
+
+  [[nodiscard]] QueryPlan plan_numbered_load(const QueryPlan& source_plan) const {
+    QueryPlan plan;
+    const std::vector<ColumnId>& source_columns = source_plan.root.output_columns;
+    std::vector<ColumnId> columns;
+    for (const ColumnId column_id : source_columns)
+      columns.push_back(plan.add_column(source_plan.column_types[column_id]));
+    for (const SequenceDefault& sequence : sequences_)
+      columns.push_back(plan.add_column({sequence.type_id}));
+    std::vector<ColumnSource> sources = numbered_columns_;
+    size_t next_sequence_index = source_columns.size();
+    for (ColumnSource& source : sources) {
+      auto* column_id = std::get_if<ColumnId>(&source);
+      if (column_id == nullptr) continue;
+      *column_id =
+          columns[*column_id == kSequenceColumn ? next_sequence_index++
+                                                : find_column_index(source_columns, *column_id)];
+    }
+    set_write_root(
+        plan,
+        {ExternalScanOperator{0, columns}, {}, columns, 0, source_plan.root.estimated_row_count},
+        {kCoordinatorIndex}, get_relation(), sources);
+    return plan;
+  }
+
+  // Returns whether the statement itself computes the column, from a sequence that no other column
+  // uses.
+  bool add_sequence_column(const ColumnSchema& column) {
+    Expr* expression =
+        list_nth_node(TargetEntry, source_->plan->targetlist, column.column_number - 1)->expr;
+    const std::optional<SequenceDefault> sequence =
+        match_sequence_default(expression, column.type.id);
+    if (!sequence ||
+        std::ranges::count(sequences_, sequence->sequence_oid, &SequenceDefault::sequence_oid) > 0)
+      return false;
+    sequences_.push_back(*sequence);
+    return true;
+  }
+
+  std::optional<std::vector<ColumnSource>> find_columns(const QueryPlan& plan, Relation relation) {
     std::vector<ColumnSource> sources;
     const std::shared_ptr<const TableDescriptor> table = describe_written_table(relation);
     for (const ColumnSchema& column : table->schema.columns) {
       Expr* expression = trace_column(source_, column.column_number - 1);
-      if (expression == nullptr) return std::nullopt;
+      if (expression == nullptr) {
+        if (!add_sequence_column(column)) return std::nullopt;
+        sources.emplace_back(kSequenceColumn);
+        continue;
+      }
       if (IsA(expression, Const)) {
         const Const& constant = *as<Const>(expression);
         sources.emplace_back(
@@ -126,6 +215,10 @@ class TableDestination final : public RowDestination {
 
   QueryDesc* query_;
   PlanState* source_;
+  // In the order of their columns. If there are any, `numbered_columns_` is the result of
+  // find_columns().
+  std::vector<SequenceDefault> sequences_;
+  std::vector<ColumnSource> numbered_columns_;
 };
 
 // Host code, as are the functions below. Returns the node whose rows the statement only stores.
@@ -163,9 +256,16 @@ void push_down_target_list(Query* insert) {
     return;
   }
   RangeTblEntry* source = rt_fetch(kSourceIndex, insert->rtable);
-  if (source->rtekind != RTE_SUBQUERY || contain_volatile_functions(as_node(insert->targetList)) ||
-      !reads_distributed_table(insert)) {
+  if (source->rtekind != RTE_SUBQUERY || !reads_distributed_table(insert)) {
     return;
+  }
+  List* moved_targets = NIL;
+  foreach_node(TargetEntry, entry, insert->targetList) {
+    if (!contain_volatile_functions(as_node(entry->expr))) {
+      moved_targets = lappend(moved_targets, entry);
+    } else if (contain_var_clause(as_node(entry->expr))) {
+      return;
+    }
   }
   Query* select = makeNode(Query);
   select->commandType = CMD_SELECT;
@@ -176,7 +276,7 @@ void push_down_target_list(Query* insert) {
   select->jointree = makeFromExpr(lappend(NIL, make_table_reference(1)), nullptr);
   source->subquery = select;
   source->eref = makeAlias(source->eref->aliasname, NIL);
-  foreach_node(TargetEntry, entry, insert->targetList) {
+  foreach_node(TargetEntry, entry, moved_targets) {
     Expr* expression = copy_node(entry->expr);
     ChangeVarNodes(as_node(expression), kSourceIndex, 1, 0);
     TargetEntry* column =

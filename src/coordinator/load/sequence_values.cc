@@ -4,6 +4,7 @@
 
 #include "common/types.h"
 #include "host/error_boundary.h"
+#include "host/host_objects.h"
 
 extern "C" {
 #include "access/htup_details.h"
@@ -12,6 +13,7 @@ extern "C" {
 #include "catalog/pg_sequence.h"
 #include "commands/sequence.h"
 #include "storage/bufmgr.h"
+#include "utils/fmgroids.h"
 #include "utils/rel.h"
 #include "utils/syscache.h"
 }
@@ -56,8 +58,6 @@ size_t advance_sequence(const FormData_pg_sequence& definition, std::span<int64_
   return value_count;
 }
 
-}  // namespace
-
 void reserve_sequence_values(Oid sequence_oid, std::span<int64_t> values, bool checks_privilege) {
   // Each advance costs a WAL record, which nextval() writes once in this many calls.
   constexpr size_t kMinAdvanceCount = 32;
@@ -73,6 +73,52 @@ void reserve_sequence_values(Oid sequence_oid, std::span<int64_t> values, bool c
       values[index] = nextval_internal(sequence_oid, false);
     }
   });
+}
+
+// Host code.
+bool fits_type(Oid sequence_oid, TypeId type_id) {
+  HeapTuple tuple = SearchSysCache1(SEQRELID, ObjectIdGetDatum(sequence_oid));
+  if (!HeapTupleIsValid(tuple)) return false;
+  const auto* sequence = reinterpret_cast<Form_pg_sequence>(GETSTRUCT(tuple));
+  const int64_t limit = type_id == TypeId::kInt16   ? INT16_MAX
+                        : type_id == TypeId::kInt32 ? INT32_MAX
+                                                    : INT64_MAX;
+  const bool result = sequence->seqmax <= limit && sequence->seqmin >= -limit - 1;
+  ReleaseSysCache(tuple);
+  return result;
+}
+
+}  // namespace
+
+std::optional<SequenceDefault> match_sequence_default(Expr* expression, TypeId type_id) {
+  if (IsA(expression, NextValueExpr)) {
+    return SequenceDefault{castNode(NextValueExpr, expression)->seqid, false, type_id};
+  }
+  // Returns the argument if `node` calls the function, else null.
+  const auto match_call = [](Expr* node, Oid function_oid) {
+    return IsA(node, FuncExpr) && castNode(FuncExpr, node)->funcid == function_oid
+               ? static_cast<Expr*>(linitial(castNode(FuncExpr, node)->args))
+               : nullptr;
+  };
+  for (const Oid cast_oid : {F_INT2_INT8, F_INT4_INT8}) {
+    if (Expr* argument = match_call(expression, cast_oid)) expression = argument;
+  }
+  Expr* name = match_call(expression, F_NEXTVAL);
+  if (name == nullptr || !IsA(name, Const) || castNode(Const, name)->constisnull) return {};
+  const Oid sequence_oid = DatumGetObjectId(castNode(Const, name)->constvalue);
+  // The lock keeps the limits of the sequence from changing.
+  const OpenRelation lock(sequence_oid, RowExclusiveLock);
+  if (!is_integer(type_id) || !call_host([&] { return fits_type(sequence_oid, type_id); })) {
+    return {};
+  }
+  return SequenceDefault{sequence_oid, true, type_id};
+}
+
+Vector generate_values(const SequenceDefault& sequence, uint32_t row_count) {
+  Vector values = make_flat_vector(sequence.type_id, row_count);
+  reserve_sequence_values(sequence.sequence_oid, {values.get_values<int64_t>(), row_count},
+                          sequence.checks_privilege);
+  return values;
 }
 
 }  // namespace mpp

@@ -23,8 +23,7 @@ struct ChangeColumns {
     };
     locator = take_columns(1)[0];
     action = take_columns(1)[0];
-    old_relation = take_columns(1)[0];
-    new_relation = take_columns(1)[0];
+    new_relation = old_relation = take_columns(1)[0];
     new_row = take_columns(layout.has_new_rows ? row_width : 0);
     old_keys = take_columns(list_length(layout.assigned_key_columns));
     proposed_row = take_columns(layout.is_upsert ? row_width : 0);
@@ -34,6 +33,7 @@ struct ChangeColumns {
   ColumnId locator;
   ColumnId action;
   ColumnId old_relation;
+  // Differs from `old_relation` if new rows are routed to partitions.
   ColumnId new_relation;
   std::vector<ColumnId> new_row;
   std::vector<ColumnId> old_keys;
@@ -65,10 +65,10 @@ bool is_scanned_in_slice(const PlanNode& node, ColumnId column_id) {
 }
 
 void send_to_old_versions(PlanStack& stack, const TableDescriptor& table, ColumnId locator,
-                          const std::vector<ColumnId>& columns) {
+                          const std::vector<ColumnId>& columns, bool is_exchange_forced) {
   if (table.placement == Placement::kReplicated) {
     stack.send_to_replicated_leader(columns);
-  } else if (!is_scanned_in_slice(stack.get_top(), locator)) {
+  } else if (is_exchange_forced || !is_scanned_in_slice(stack.get_top(), locator)) {
     stack.add_exchange({.kind = ExchangeKind::kRepartition,
                         .keys = {locator},
                         .receivers = {kShardNodes},
@@ -95,6 +95,21 @@ ClaimOperator make_claim(QueryPlan& plan, const TableDescriptor& table, const Ch
     claim.distribution_key = select_distribution_key(table, columns.new_row);
   }
   return claim;
+}
+
+// Returns the OID of the new version's partition, or else of the old version's.
+Expression make_new_relation(const QueryPlan& plan, Relation target, const TableDescriptor& table,
+                             const ChangeLayout& layout, const ChangeColumns& columns) {
+  // An upsert may not move a row, so its updates must meet the constraint of the old partition.
+  const RowAction first_unrouted_action =
+      layout.is_upsert ? RowAction::kUpdate : RowAction::kDelete;
+  const Type action_type = plan.column_types[columns.action];
+  return make_operation(
+      ExpressionKind::kCase, {TypeId::kInt64},
+      {make_comparison(Comparison::kLess, make_column(columns.action, action_type),
+                       make_constant(static_cast<int64_t>(first_unrouted_action), action_type)),
+       bind_partition_route(target, table, {columns.new_row.begin(), columns.new_row.end()}),
+       make_column(columns.old_relation, {TypeId::kInt64})});
 }
 
 // The binder has locked every partition that the plan scans.
@@ -144,16 +159,26 @@ WriteOperator make_write(Relation target, const TableDescriptor& table, const Ch
 
 void set_change_root(QueryPlan& plan, Relation target, const ChangeLayout& layout) {
   const std::shared_ptr<const TableDescriptor> table = describe_written_table(target);
-  const ChangeColumns columns(plan.root.output_columns, layout, table->schema.columns.size());
+  ChangeColumns columns(plan.root.output_columns, layout, table->schema.columns.size());
   std::vector<ColumnId> input_columns;
   add_columns(input_columns, plan.root.output_columns);
   PlanNode input = std::move(plan.root);
   std::vector<NodeIndex> nodes = remove_gather(input).value_or(std::vector{kCoordinatorIndex});
   PlanStack stack(plan, std::move(input), std::move(nodes));
+  // Each partition's scan is a pipeline of its own, which would compile the whole route again. The
+  // rows after an exchange are in one pipeline.
+  const bool needs_route = is_partitioned_table(target) && layout.has_inserts;
   // A plain INSERT has no old versions, so its rows can be claimed on any data node.
   if (layout.has_old_rows || table->placement == Placement::kReplicated ||
       stack.get_nodes() != std::vector{kShardNodes}) {
-    send_to_old_versions(stack, *table, columns.locator, input_columns);
+    send_to_old_versions(stack, *table, columns.locator, input_columns, needs_route);
+  }
+  if (needs_route) {
+    columns.new_relation = input_columns.emplace_back(plan.add_column({TypeId::kInt64}));
+    stack.add_operator(
+        ProjectOperator{
+            {{columns.new_relation, make_new_relation(plan, target, *table, layout, columns)}}},
+        input_columns);
   }
 
   ClaimOperator claim = make_claim(plan, *table, layout, columns);

@@ -4,7 +4,6 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/catalog/triggers.h"
-#include "coordinator/load/partition_route.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/modify/query_layers.h"
 #include "coordinator/query/planning/scan_reduction.h"
@@ -42,7 +41,7 @@ class ChangeQueryBuilder {
     append_target(output_, pass_through(changes_.locator));
     append_target(output_, action_);
     if (layout.has_new_rows) new_row_ = compute_new_row();
-    append_relation_oids();
+    append_relation_oid();
     foreach_ptr(Node, value, new_row_) {
       if (value != nullptr) append_target(output_, value);
     }
@@ -93,7 +92,7 @@ class ChangeQueryBuilder {
     return layout;
   }
 
-  void append_relation_oids() {
+  void append_relation_oid() {
     Node* old_oid = as_node(makeConst(INT8OID, -1, InvalidOid, sizeof(int64),
                                       Int64GetDatum(RelationGetRelid(target_)), false, true));
     if (is_partitioned_table(target_) && changes_.has_old_rows) {
@@ -101,17 +100,6 @@ class ChangeQueryBuilder {
           makeVar(statement_.resultRelation, TableOidAttributeNumber, INT8OID, -1, InvalidOid, 0)));
     }
     append_target(output_, old_oid);
-    if (!is_partitioned_table(target_) ||
-        !(has_action(RowAction::kInsert) || is_partition_key_assigned_)) {
-      return append_target(output_, old_oid);
-    }
-    List* tests = make_list({test_action(RowAction::kInsert)});
-    tests = lappend(tests, is_partition_key_assigned_ ? test_action(RowAction::kUpdate)
-                                                      : makeBoolConst(false, false));
-    CaseExpr* new_oid = add_case_branch(nullptr, as_node(make_orclause(tests)),
-                                        substitute_row(make_partition_route(target_), new_row_));
-    new_oid->defresult = as<Expr>(old_oid);
-    append_target(output_, as_node(new_oid));
   }
 
   // Sets `action_index_`, and removes the rows that take no action.

@@ -8,7 +8,7 @@ namespace mpp {
 
 // The query emits, in this order:
 // - the row locator of the old version, and the RowAction;
-// - as bigints, the OID of the old version's table or partition, and that of the new version's;
+// - as a bigint, the OID of the old version's table or partition;
 // - with `has_new_rows`, the columns of the target's schema for the new version;
 // - the old values of `assigned_key_columns`;
 // - with `is_upsert`, the columns of the schema for the proposed row;

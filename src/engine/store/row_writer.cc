@@ -39,7 +39,7 @@ RowWriter::RowWriter(WriteEnvironment& environment) : environment_(environment) 
 RowWriter::~RowWriter() = default;
 
 void RowWriter::roll_back(const TransactionContext& transaction) {
-  if (buffers_.empty()) return;
+  if (buffers_.empty() || transaction.aborted_subtransactions.empty()) return;
   AbortedSubtransactions aborted;
   aborted.add_ranges(transaction.aborted_subtransactions);
   std::erase_if(buffers_, [&](const auto& buffer) { return buffer->roll_back(aborted); });
