@@ -116,7 +116,8 @@ def test_sequences_number_batches_in_the_order_of_the_query(oracle, placement):
         f"""CREATE TABLE numbers AS SELECT n, n % 7 AS m FROM generate_series(1, 30000) n;
         CREATE TABLE kinds WITH (mpp.replicated) AS SELECT generate_series(0, 6) AS m;
         CREATE TABLE numbered (
-            a serial PRIMARY KEY, n numeric(6, 1) CHECK (n > 0), m int, m2 int, note text DEFAULT 'x',
+            a serial PRIMARY KEY, n numeric(6, 1) CHECK (n > 0), m int, m2 int,
+            note text DEFAULT 'x',
             b bigint GENERATED ALWAYS AS IDENTITY (INCREMENT -3)) {placement}"""
     )
     insert = "INSERT INTO numbered (n, m, m2) SELECT {}, m, m FROM numbers NATURAL JOIN kinds"

@@ -1,0 +1,83 @@
+# Writes that fell onto the coordinator
+
+## Measurements
+
+4 nodes with one executor thread each, on a machine at a load average of 90 to 120. The fact table has
+3 million rows in two partitions. Milliseconds, as the range of three alternating runs. Each row
+exercises one change, but the newer build also has shards and a newer optimizer.
+
+| Statement | 7d6d4fd | Now |
+|---|---|---|
+| MERGE of 500 rows into the partitioned table | 437 to 560 | 24 to 48 |
+| Upsert of 50,000 rows into it | 229 to 325 | 59 to 81 |
+| `UPDATE ... FROM` of 2 rows | 324 to 403 | 15 to 16 |
+| `UPDATE ... FROM` of 50,000 rows, underestimated | 1,297 to 1,800 | 35 to 51 |
+| `INSERT ... SELECT` of 10,000 rows with a foreign key | 961 to 1,184 | 42 to 52 |
+| The same from `generate_series` | 444 to 767 | 112 to 130 |
+| UPDATE of 10,000 rows with an audit trigger | 2,903 to 3,562 | 108 to 146 |
+| `FOR UPDATE` of 100,000 rows in key order | 5,823 to 6,915 | 234 to 324 |
+| 1,000 updates of one row in a transaction | 383 to 805 | 188 to 240 |
+| 4,000 such updates | 5,383 to 6,533 | 778 to 1,003 |
+| `CREATE TEMP TABLE AS` of 2 million rows | 724 to 831 | 71 to 82 |
+| `INSERT ... SELECT` of 3 million rows with a serial key | 2,627 to 3,078 | 152 to 243 |
+| `REFRESH ... CONCURRENTLY` of 1 million rows | 12,095 to 16,079 | 408 to 494 |
+
+## Partitions
+
+A modification used to have one plan per partition, each of which evaluated the source again, so it could
+not insert or move rows. One plan now carries each row's partition as a column.
+
+| Way to lock only the written partitions | Assessment |
+|---|---|
+| Lock all that are free, and release the unwritten ones afterwards | Still blocks a TRUNCATE for the whole load |
+| Describe all without locks, and verify at the end | A concurrent TRUNCATE fails the load, where PostgreSQL waits |
+| A node asks the session for a partition at its first row (chosen) | One round trip per node and partition, and no limit on their number |
+
+The route is a binary search in nested CASE expressions. It was first part of the change query, where each
+partition's scan compiled it again: a MERGE of 500 rows into 1,001 partitions took 7.5 s. Behind an exchange
+it takes 0.8 s. Single runs, in milliseconds:
+
+| Partitions | Load of 3 million rows | MERGE of 500 | Upsert of 500 | UPDATE of 50,000 | DELETE of 500 |
+|---|---|---|---|---|---|
+| 1 | 148 | 20 | 24 | 36 | 20 |
+| 37 | 256 | 53 to 70 | 44 | 91 | 49 |
+| 1,001 | 1,058 | 726 to 834 | 51 | 2,108 | 753 |
+
+What remains is planning, and one scan operator per partition, because scans that read `tableoid` are not
+merged. The UPDATE also makes a segment for each partition and shard.
+
+## Wrong estimates
+
+| Option | Assessment |
+|---|---|
+| Always use the nodes unless a unique key limits the statement | Small statements on hot rows would lose their lock order, and commit on all nodes |
+| Abandon PostgreSQL's plan when a scan returns too much | Its state is needed afterwards for contended rows |
+| Let the plan's scans fetch up to 1,000 rows first (chosen) | A small statement reuses those rows; a large one wastes the start of a scan |
+
+The cost is that every small modification without a key condition also plans its change query.
+
+## Row locks
+
+Locks in the order of a result alternate between shards, which meant one round trip per row. Locking
+shard by shard would break the order on which `ORDER BY ... FOR UPDATE` relies to avoid deadlocks. A batch
+is now requested from all shards at once in a subtransaction. At a conflict that is rolled back, and only
+the rows before the conflict are requested again.
+
+## Triggers and foreign keys
+
+The nodes report the values of a foreign key, and the session locks the referenced rows in batches. Any
+value that this does not settle goes to PostgreSQL's own trigger, so waits, NULL rules and messages are not
+implemented twice.
+
+The inserts of nested statements share a buffer. Rows of several commands get the last one's id unless a
+snapshot lies between them. The first version lost an UPDATE by key of a row that was still buffered,
+because only scans flushed the buffers.
+
+## Temporary tables and concurrent refresh
+
+A temporary table's file is deleted after a crash, before anything could read its storage id. A sweep for
+unreferenced storages would delete data on the basis of an absence, so the id is stored in the catalog, and
+PostgreSQL's own removal of orphaned tables drops it. `DROP DATABASE` before that removal leaks the rows.
+
+A concurrent refresh deletes and inserts all rows. Computing the difference would write less for a view
+that rarely changes, but needs a bytewise comparison of every type on the nodes; it was not built.
