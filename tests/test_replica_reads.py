@@ -16,7 +16,7 @@ from harness.accounts import run_in_background
 from harness.explain import explain, find_nodes, set_estimated_row_counts
 from harness.node import send_signal
 from harness.relay import Relay
-from harness.shards import list_copy_counts, wait_for_balance
+from harness.shards import list_copy_counts, list_shards, wait_for_balance
 
 ROW_COUNT = 300_000
 ENGINE = "pg_mpp engine"
@@ -255,3 +255,29 @@ def test_concurrent_queries_share_packets(start_cluster):
     for node in cluster.data_nodes:
         node.disarm_fault("query_start")
     assert {result.result() for result in results} == {10 * ROW_COUNT}
+
+
+def test_join_of_unanalyzed_tables_is_planned_without_a_paused_node(cluster):
+    cluster.execute(
+        "CREATE TABLE unanalyzed WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 99) n"
+    )
+    connection = cluster.connect(options="-c statement_timeout=60s")
+    with cluster.data_nodes[0].pause():
+        query = "SELECT count(*) FROM unanalyzed a JOIN unanalyzed b USING (n)"
+        assert connection.execute(query).fetchall() == [(99,)]
+
+
+def test_node_that_lacks_the_replicated_tables_receives_their_rows(start_cluster):
+    cluster = start_cluster(2, {"mpp.failover_delay": "100ms"})
+    cluster.execute(SCHEMA)
+    node = cluster.data_nodes[1]
+    node.kill()
+    wait_until(lambda: -1 not in list_shards(cluster, node))
+    cluster.execute("DELETE FROM digits WHERE digit > 0")
+    node.arm_fault("replica_before_install", "pause")
+    run_in_background(cluster.start, node)
+    cluster.wait_until_available()
+    assert cluster.fetch_value(JOIN_QUERY) == ROW_COUNT // 10
+    cursor = cluster.connect().execute("DELETE FROM links USING digits WHERE digit = id % 10")
+    assert cursor.rowcount == ROW_COUNT // 10
+    assert -1 not in list_shards(cluster, node)

@@ -27,6 +27,18 @@ void visit_operators(Plan& plan, const Visitor& visit) {
   visit_roots(plan, [&](auto& root) { visit_subtree(visit_subtree, root); });
 }
 
+// `processes` run `node`.
+void add_replicated_table_readers(const PlanNode& node, std::span<const NodeIndex> processes,
+                                  std::vector<NodeIndex>& readers) {
+  const auto* scan = std::get_if<ScanOperator>(&node.operation);
+  if (scan != nullptr && scan->is_replicated)
+    readers.insert(readers.end(), processes.begin(), processes.end());
+  if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation))
+    processes = exchange->senders;
+  for (const PlanNode& child : node.children)
+    add_replicated_table_readers(child, processes, readers);
+}
+
 }  // namespace
 
 NodeIndex add_node_group(QueryPlan& plan, const NodeGroup& group) {
@@ -67,11 +79,13 @@ std::vector<NodeIndex> list_participants(const QueryPlan& plan) {
   return participants;
 }
 
-bool scans_replicated_table(const QueryPlan& plan) {
-  bool is_found = false;
-  visit_operators<ScanOperator>(plan,
-                                [&](const ScanOperator& scan) { is_found |= scan.is_replicated; });
-  return is_found;
+std::vector<NodeIndex> list_replicated_table_readers(const QueryPlan& plan) {
+  std::vector<NodeIndex> readers;
+  for (const SharedPlan& shared : plan.shared_plans)
+    add_replicated_table_readers(shared.root, shared.processes, readers);
+  add_replicated_table_readers(plan.root, {}, readers);
+  sort_and_deduplicate(readers);
+  return readers;
 }
 
 void replace_placeholders(QueryPlan& plan,

@@ -19,7 +19,8 @@ uint32_t count_processes(const QueryPlan& plan, std::span<const NodeIndex> proce
 
 // Returns the data nodes and the placeholders that run any slice, in ascending order.
 std::vector<NodeIndex> list_participants(const QueryPlan& plan);
-bool scans_replicated_table(const QueryPlan& plan);
+// Returns the data nodes and the placeholders that scan a replicated table, in ascending order.
+std::vector<NodeIndex> list_replicated_table_readers(const QueryPlan& plan);
 
 // Replaces each placeholder by the nodes that `choose_nodes` returns for it. Calls it once for each
 // placeholder.

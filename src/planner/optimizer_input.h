@@ -59,8 +59,8 @@ struct OptimizerInput {
   OptimizerOptions options;
   std::vector<TableInfo> tables;
   uint32_t node_count = 1;
-  // The transaction has written replicated tables, so only their leader can read them.
-  bool is_replicated_shard_written = false;
+  // Otherwise one node reads them, and sends their rows to the others.
+  bool can_all_nodes_read_replicated_tables = true;
   // Other queries that use the data nodes now.
   uint32_t running_query_count = 0;
   // Unless 0, replaces the cost-based number of nodes for each slice that need not run on all.

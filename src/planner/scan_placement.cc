@@ -50,8 +50,9 @@ Subplan place_scan(QueryPlan& plan, ScanOperator scan, const OptimizerInput& inp
   if (input.node_count == 1) {
     subplan.distribution = make_single_distribution(kShardNodes);
   } else if (scan.is_replicated) {
-    subplan.distribution = input.is_replicated_shard_written ? make_single_distribution(kAnyNode)
-                                                             : Distribution{Locus::kReplicated};
+    subplan.distribution = input.can_all_nodes_read_replicated_tables
+                               ? Distribution{Locus::kReplicated}
+                               : make_single_distribution(kAnyNode);
   } else if (table.placement == Placement::kHash) {
     const std::optional<uint64_t> key_hash = find_key_hash(scan, key);
     subplan.distribution = key_hash ? make_single_distribution(add_node_group(plan, {key_hash}))

@@ -5,6 +5,7 @@
 #include "coordinator/cluster/current_shard_map.h"
 #include "coordinator/cluster/node_requests.h"
 #include "coordinator/cluster/read_retry.h"
+#include "coordinator/cluster/read_routing.h"
 
 namespace mpp {
 
@@ -19,7 +20,7 @@ std::span<const Shard> get_table_shards(const ShardMap& map, const TableDescript
 
 std::map<NodeIndex, StorageSize> measure_node_sizes(const TableDescriptor& table,
                                                     ReplicaSelection selection) {
-  const auto replies = read_with_retry([&] {
+  const auto replies = read_with_retry<GetStorageSizesReply>([&] {
     std::map<NodeIndex, GetStorageSizes> requests;
     const std::shared_ptr<const ShardMap> map = get_shard_map();
     for (const Shard& shard : get_table_shards(*map, table)) {
@@ -28,13 +29,18 @@ std::map<NodeIndex, StorageSize> measure_node_sizes(const TableDescriptor& table
         if (is_node_up(node_index)) node_indexes.push_back(node_index);
       }
       if (node_indexes.empty()) node_indexes.push_back(shard.get_leader_node());
-      if (selection == ReplicaSelection::kOnePerShard) node_indexes.resize(1);
+      if (selection == ReplicaSelection::kOnePerShard) {
+        node_indexes = {std::ranges::min(node_indexes, {}, [](NodeIndex index) {
+          const AvoidanceReason reason = get_read_routing().nodes[index].avoidance_reason;
+          return reason == AvoidanceReason::kSilent || reason == AvoidanceReason::kSlowNetwork;
+        })};
+      }
       for (const NodeIndex node_index : node_indexes) {
         requests[node_index].storage_ids = {table.schema.storage_id};
         requests[node_index].shard_ids.push_back(shard.id);
       }
     }
-    return request_from_nodes<GetStorageSizesReply>(requests);
+    return requests;
   });
   std::map<NodeIndex, StorageSize> sizes;
   for (const auto& [node_index, reply] : replies) {

@@ -21,7 +21,7 @@ struct TableSize {
 };
 
 enum class ReplicaSelection : uint8_t {
-  // The leader, or a follower while the leader is down.
+  // The leader, or a follower while the leader is down or answers slowly.
   kOnePerShard,
   // All replicas on nodes that are up.
   kAll

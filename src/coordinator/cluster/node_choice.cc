@@ -93,9 +93,21 @@ std::vector<NodeIndex> ReplicaChooser::choose_idle_nodes(std::span<const NodeInd
   return {nodes.begin(), nodes.end()};
 }
 
-NodeIndex choose_available_node() {
-  ReplicaChooser chooser(true);
-  return chooser.choose_replica(chooser.get_map().replicated_shard).node_index;
+bool can_all_nodes_read_replicated_tables() {
+  if (find_written_leader(kReplicatedShardId)) return false;
+  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  std::vector<bool> has_replica(kMaxNodeCount);
+  for (const auto& [node_index, replica_id] : map->replicated_shard.replicas)
+    has_replica[node_index] = true;
+  // Writes need a shard's leader. If that is down, the next replica that is up takes over.
+  return std::ranges::all_of(map->shards, [&](const Shard& shard) {
+    const auto replica =
+        std::ranges::find(shard.replicas, NodeState::kUp, [](const ReplicaLocation& location) {
+          return get_node_status(location.node_index).get_state();
+        });
+    return has_replica[replica == shard.replicas.end() ? shard.get_leader_node()
+                                                       : replica->node_index];
+  });
 }
 
 }  // namespace mpp

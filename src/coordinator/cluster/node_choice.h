@@ -49,7 +49,9 @@ class ReplicaChooser {
   std::vector<uint32_t> chosen_shard_counts_;
 };
 
-// Returns a node that is up, if any is; the choice varies between calls.
-[[nodiscard]] NodeIndex choose_available_node();
+// Returns false if a statement may need a node on which it cannot read the replicated tables,
+// because the node lacks them or the transaction has written them. The plan must then send their
+// rows.
+[[nodiscard]] bool can_all_nodes_read_replicated_tables();
 
 }  // namespace mpp

@@ -19,9 +19,9 @@ using Clock = std::chrono::steady_clock;
 // dispatcher may not yet know of a loss that another node has reported.
 constexpr std::chrono::milliseconds kSecondRetryDelay{50};
 constexpr int kMaxConnectionFailureCount = 6;
-// A refusal costs the nodes almost nothing. These last for 25 s, in which a node that has returned
-// can catch up with the replicated tables.
-constexpr int kMaxRefusalCount = 10;
+// A refusal means that the map has changed since the attempt read it. It recurs only if the plan
+// needs the replicated tables on a node that has lost them, and is then reported after 1.5 s.
+constexpr int kMaxRefusalCount = 6;
 // After a damaged file, the first repetition avoids that node. Each later one waits for a new map,
 // which should omit another damaged replica.
 constexpr int kMaxDamageCount = 8;

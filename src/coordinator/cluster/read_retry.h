@@ -3,11 +3,14 @@
 #include <absl/functional/function_ref.h>
 
 #include <chrono>
+#include <map>
+#include <ranges>
 #include <span>
 #include <vector>
 
 #include "common/error.h"
 #include "common/shard.h"
+#include "coordinator/cluster/node_client.h"
 
 namespace mpp {
 
@@ -39,13 +42,33 @@ class ReadRetry {
   std::chrono::steady_clock::time_point start_time_;
 };
 
-// Returns the result of `read`, which must have no side effect.
-template <typename Read>
-auto read_with_retry(Read read) {
+// Sends requests without side effects, and returns the replies by node. `make_requests` chooses the
+// nodes of an attempt, and returns a std::map from each to its request.
+template <typename Reply, typename MakeRequests>
+std::map<NodeIndex, Reply> read_with_retry(const MakeRequests& make_requests) {
+  const auto list_nodes = [](const auto& values_by_node) {
+    const auto nodes = std::views::keys(values_by_node);
+    return std::vector<NodeIndex>(nodes.begin(), nodes.end());
+  };
   for (ReadRetry retry;;) {
+    retry.start_attempt();
     try {
-      retry.start_attempt();
-      return read();
+      std::map<NodeIndex, PendingReply> pending;
+      for (auto& [node_index, request] : make_requests()) {
+        pending.try_emplace(node_index, node_index, std::move(request));
+      }
+      std::map<NodeIndex, Reply> replies;
+      while (!pending.empty()) {
+        if (auto& [node_index, reply] = *pending.begin(); reply.is_ready()) {
+          replies.emplace(node_index, reply.template await<Reply>());
+          pending.erase(pending.begin());
+          continue;
+        }
+        wait_for_messages();
+        if (retry.should_move(list_nodes(pending), [&] { return list_nodes(make_requests()); }))
+          break;
+      }
+      if (pending.empty()) return replies;
     } catch (const Error& error) {
       if (!retry.should_retry(error)) throw;
     }

@@ -43,8 +43,8 @@ void assign_nodes(QueryPlan& plan, const ShardMap& map,
 }  // namespace
 
 void place_plan_on_replicas(QueryPlan& plan) {
-  const bool needs_replicated_shard = scans_replicated_table(plan);
-  ReplicaChooser chooser(needs_replicated_shard);
+  const std::vector<NodeIndex> readers = list_replicated_table_readers(plan);
+  ReplicaChooser chooser(!readers.empty() && readers != std::vector{kAnyNode});
   const ShardMap& map = chooser.get_map();
   if (std::ranges::binary_search(list_participants(plan), kShardNodes)) {
     for (const Shard& shard : map.shards) plan.shards.push_back(chooser.choose_replica(shard));
@@ -56,7 +56,7 @@ void place_plan_on_replicas(QueryPlan& plan) {
       plan.shards.push_back(chooser.choose_replica(shard));
     }
   }
-  if (needs_replicated_shard)
+  if (!readers.empty())
     plan.replicated_replica_ids = list_replica_ids_by_node(map.replicated_shard);
   assign_nodes(plan, map, [&] { return chooser.choose_replica(map.replicated_shard).node_index; });
 }

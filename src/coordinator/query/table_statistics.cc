@@ -5,8 +5,8 @@
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/catalog/table_size.h"
 #include "coordinator/cluster/admission.h"
+#include "coordinator/cluster/node_choice.h"
 #include "coordinator/cluster/node_client.h"
-#include "coordinator/cluster/transaction.h"
 #include "coordinator/query/binder/plan_builder.h"
 #include "coordinator/query/query_settings.h"
 #include "host/datum_conversion.h"
@@ -308,7 +308,7 @@ void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions
   OptimizerInput input{
       .options = options,
       .node_count = get_node_count(),
-      .is_replicated_shard_written = find_written_leader(kReplicatedShardId).has_value(),
+      .can_all_nodes_read_replicated_tables = can_all_nodes_read_replicated_tables(),
       .running_query_count = estimate_running_query_count(),
       .consolidated_node_count = get_consolidated_node_count()};
   bound.is_replanned = options.avoids_gathers || options.avoids_broadcasts;

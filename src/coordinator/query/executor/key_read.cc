@@ -59,27 +59,17 @@ uint64_t hash_distribution_key(const TableDescriptor& table, const UniqueKeyFilt
 
 // Reads from the shard of `key_hash`, or from the replicated shard if there is none.
 ReadByKeyReply read_from_any_replica(ReadByKey request, std::optional<uint64_t> key_hash) {
-  const auto choose_route = [&] {
+  auto replies = read_with_retry<ReadByKeyReply>([&] {
     ReplicaChooser chooser(false);
     const ShardMap& map = chooser.get_map();
-    return chooser.choose_replica(key_hash ? map.get_shard_for_hash(*key_hash)
-                                           : map.replicated_shard);
-  };
-  for (ReadRetry retry;;) {
-    retry.start_attempt();
-    try {
-      const ShardRoute route = choose_route();
-      request.replica = route.replica;
-      PendingReply reply(route.node_index, request);
-      do {
-        if (reply.is_ready()) return reply.await<ReadByKeyReply>();
-        wait_for_messages();
-      } while (!retry.should_move({&route.node_index, 1},
-                                  [&] { return std::vector{choose_route().node_index}; }));
-    } catch (const Error& error) {
-      if (!retry.should_retry(error)) throw;
-    }
-  }
+    const ShardRoute route =
+        chooser.choose_replica(key_hash ? map.get_shard_for_hash(*key_hash) : map.replicated_shard);
+    request.replica = route.replica;
+    std::map<NodeIndex, ReadByKey> requests;
+    requests.emplace(route.node_index, request);
+    return requests;
+  });
+  return std::move(replies.begin()->second);
 }
 
 }  // namespace
