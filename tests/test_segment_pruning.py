@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
-from harness.explain import count_row_groups
+from harness.explain import count_row_groups, explain
 
 BATCH_ROW_COUNT = 20_000
 BATCH_COUNT = 12
@@ -88,3 +88,29 @@ def test_key_directory_is_stored_used_by_scans_and_rebuilt_after_damage(cluster,
     assert "a key directory will be rebuilt" in node.read_log()
     connect().execute("DROP TABLE events")
     wait_until(lambda: not list(directory.iterdir()))
+
+
+def test_analyze_counts_the_distinct_values_of_skewed_columns(connection):
+    connection.execute("""CREATE TABLE visits AS
+        SELECT n * 1000003 AS visitor, 'page ' || n AS page, n AS fixed
+        FROM generate_series(1, 2000000::bigint) i,
+             LATERAL (SELECT CASE WHEN i % 10 = 0 THEN i / 10 ELSE i % 2000 END AS n) skewed""")
+    connection.execute("ALTER TABLE visits ALTER fixed SET (n_distinct = 42)")
+    connection.execute("ANALYZE visits")
+    counts = dict(
+        connection.execute("""SELECT attname, greatest(n_distinct, n_distinct * -2000000)
+        FROM pg_stats WHERE tablename = 'visits' AND schemaname = current_schema""").fetchall()
+    )
+    assert counts == pytest.approx({"visitor": 200_000, "page": 200_000, "fixed": 42}, rel=0.1)
+
+
+def test_estimates_include_the_dates_that_were_loaded_after_analyze(connection):
+    insert = "INSERT INTO sales SELECT date '2020-01-01' + i / 100 FROM generate_series({}, {}) i"
+    connection.execute(
+        "CREATE TABLE sales (day date) WITH (mpp.order_by = day, autovacuum_enabled = off)"
+    )
+    connection.execute(f"{insert.format(0, 99_999)}; SELECT pg_stat_force_next_flush()")
+    connection.execute("ANALYZE sales")
+    connection.execute(f"{insert.format(100_000, 108_999)}; SELECT pg_stat_force_next_flush()")
+    query = "SELECT * FROM sales WHERE day >= date '2020-01-01' + 1060"
+    wait_until(lambda: explain(connection, query)["Plan Rows"] == pytest.approx(3000, rel=0.2))

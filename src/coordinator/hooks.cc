@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "coordinator/access/distinct_counts.h"
 #include "coordinator/access/path_restriction.h"
 #include "coordinator/access/row_prefetch.h"
 #include "coordinator/access/size_functions.h"
@@ -189,6 +190,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
     case XACT_EVENT_PRE_COMMIT:
       await_confirmation_before_commit();
       return call_cpp([] {
+        store_distinct_counts();
         log_undecodable_changes();
         prepare_commit();
       });
@@ -199,6 +201,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
     default:
       if (event == XACT_EVENT_COMMIT) note_confirmed_commit();
       discard_transaction_writes();
+      discard_distinct_counts();
       end_transaction(event == XACT_EVENT_COMMIT);
       unregister_transaction_snapshots();
   }
@@ -206,7 +209,10 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
 
 void observe_subtransaction(SubXactEvent event, SubTransactionId subtransaction_id,
                             SubTransactionId /*parent_id*/, void* /*argument*/) {
-  if (event == SUBXACT_EVENT_ABORT_SUB) discard_subtransaction_writes(subtransaction_id);
+  if (event == SUBXACT_EVENT_ABORT_SUB) {
+    discard_subtransaction_writes(subtransaction_id);
+    discard_distinct_counts();
+  }
   call_cpp([&] { handle_subtransaction_event(event, subtransaction_id); });
 }
 

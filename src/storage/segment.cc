@@ -46,7 +46,13 @@ class SegmentHeader : public CachedObject {
     file.require(covered.byte_count <= byte_count - covered.offset, "it is truncated");
     // The columns of a small segment have no checksums, so they must not be read again.
     if (covered.offset + covered.byte_count == byte_count) hold_whole_segment(byte_count);
-    const SharedBytes bytes = source_->read_range(covered);
+    // The checksum must cover the very bytes that a small segment keeps in memory.
+    const bool is_in_prefix =
+        !source_->is_in_memory() && covered.byte_count <= file.get_remaining_bytes().size();
+    const SharedBytes bytes =
+        is_in_prefix
+            ? SharedBytes{{prefix.data, file.get_remaining_bytes().data()}, covered.byte_count}
+            : source_->read_range(covered);
     CompactReader header(bytes.get_view(), source_->get_name());
     header.require(compute_checksum(bytes.get_view()) == checksum,
                    "checksum mismatch in the header");

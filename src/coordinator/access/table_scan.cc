@@ -1,6 +1,7 @@
 #include "coordinator/access/table_scan.h"
 
 #include "common/hash.h"
+#include "coordinator/access/distinct_counts.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/catalog/table_size.h"
 #include "coordinator/query/distributed_query.h"
@@ -22,6 +23,8 @@ namespace {
 constexpr double kSampleRowsPerTarget = 300;
 // The nodes return a little more than the host keeps, because their sample size is random.
 constexpr double kSampleSurplus = 1.2;
+// A smaller sample cannot tell the number of distinct values.
+constexpr double kMinReliableSampleFraction = 0.1;
 
 // The host's scan descriptor is the first member, so that the two pointers are interchangeable.
 struct ScanHandle {
@@ -51,6 +54,7 @@ class TableScan {
         return false;
       }
       row_index_ = 0;
+      if (distinct_counter_) distinct_counter_->add_sampled_rows(batch_);
     }
     MemoryContextReset(row_context_);
     const MemoryContextScope scope(row_context_);
@@ -88,6 +92,9 @@ class TableScan {
     sample_fraction_ = std::min(1.0, kSampleSurplus * sample_row_count / row_count);
     block_fraction_ = static_cast<double>(sampled_block_count) / size.get_block_count();
     committed_row_count_ = static_cast<double>(size.row_count);
+    if (sample_fraction_ < kMinReliableSampleFraction) {
+      distinct_counter_.emplace(describe_columns(RelationGetDescr(relation_)));
+    }
     return true;
   }
 
@@ -96,6 +103,9 @@ class TableScan {
     // The nodes' row count is exact, but omits the rows of this transaction.
     if (sample_fraction_ == 1 && has_row) live_row_count += block_fraction_;
     if (sample_fraction_ < 1 && !has_row) live_row_count += committed_row_count_ * block_fraction_;
+    if (distinct_counter_ && !has_row) {
+      distinct_counter_->count_values(relation_, snapshot_, committed_row_count_);
+    }
     return has_row;
   }
 
@@ -129,6 +139,7 @@ class TableScan {
   MemoryContext row_context_;
   std::optional<RowConverter> converter_;
   std::unique_ptr<DistributedQuery> query_;
+  std::optional<DistinctCounter> distinct_counter_;
   Batch batch_;
   uint32_t row_index_ = 0;
   double sample_fraction_ = 1;

@@ -39,6 +39,7 @@ double NodeProber::advance_clock() {
 void NodeProber::handle_reply(NodeIndex node_index, const ProbeNodeReply& reply) {
   detector_.handle_reply(node_index, reply, advance_clock());
   balancer_.add_activity(node_index, reply.activity);
+  get_read_routing().nodes[node_index].waiting_scan_count = reply.activity.waiting_scan_count;
 }
 
 void NodeProber::schedule_tick() {
@@ -101,11 +102,17 @@ bool NodeProber::detect_failures(double now) {
 void NodeProber::balance_reads(const std::shared_ptr<const ShardMap>& map) {
   balancer_.rebalance(map, usable_nodes_);
   ReadRouting& routing = get_read_routing();
+  uint32_t max_waiting_count = 0;
   for (size_t index = 0; index < inputs_.size(); ++index) {
     routing.nodes[index].relative_cost = balancer_.get_relative_cost(index);
     routing.nodes[index].busy_fraction = std::min(balancer_.get_busy_fraction(index), 1.0);
     inputs_[index].is_irreplaceable = false;
+    if (usable_nodes_[index]) {
+      max_waiting_count =
+          std::max<uint32_t>(max_waiting_count, routing.nodes[index].waiting_scan_count);
+    }
   }
+  routing.max_waiting_scan_count = max_waiting_count;
   for (size_t position = 0; position < map->shards.size(); ++position) {
     const Shard& shard = map->shards[position];
     inputs_[shard.get_leader_node()].is_irreplaceable |= shard.replicas.size() == 1;

@@ -26,7 +26,8 @@ class DistributedQuery {
   // Reads `columns`, which may include kRowLocatorColumn, of about `sample_fraction` of the rows.
   static std::unique_ptr<DistributedQuery> start_table_scan(Relation relation, Snapshot snapshot,
                                                             std::vector<ColumnSchema> columns,
-                                                            double sample_fraction = 1);
+                                                            double sample_fraction = 1,
+                                                            bool emits_distinct_samples = false);
   virtual ~DistributedQuery() = default;
 
   // Returns false after the last row of a complete result.

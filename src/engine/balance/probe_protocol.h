@@ -23,6 +23,8 @@ struct NodeActivity {
   double busy_seconds = 0;
   // The part of the busy time in which the thread was not running on a processor.
   double stalled_seconds = 0;
+  // The scans that are waiting for their turn at the disk now.
+  uint32_t waiting_scan_count = 0;
 };
 
 struct ProbeNodeReply {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
+#include <map>
 #include <memory>
 
 #include "execution/operator.h"
@@ -22,7 +21,7 @@ class DistinctSample {
   [[nodiscard]] double estimate_distinct_count() const;
 
  private:
-  absl::btree_map<uint64_t, Value> values_by_hash_;
+  std::map<uint64_t, Value> values_by_hash_;
   // No value with a higher hash can enter the sample.
   uint64_t max_hash_ = UINT64_MAX;
 };

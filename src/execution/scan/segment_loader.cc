@@ -102,6 +102,13 @@ bool SegmentLoader::is_reading() const {
   return worker_count_ > 0;
 }
 
+uint32_t SegmentLoader::count_waiting_scans() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::count_if(clients_, [](const auto& client) {
+    return client->waiting_count > 0 && client->finished_loads.empty();
+  });
+}
+
 void SegmentLoader::stop() { threads_.stop(); }
 
 void SegmentLoader::start_worker() {

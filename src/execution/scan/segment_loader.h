@@ -58,6 +58,8 @@ class SegmentLoader {
   [[nodiscard]] bool is_segment_requested(const Segment& segment) const;
   [[nodiscard]] bool has_requests() const;
   [[nodiscard]] bool is_reading() const;
+  // Returns the number of scans that wait for a load and have no finished one.
+  [[nodiscard]] uint32_t count_waiting_scans() const;
   // Drops the queued loads, and waits for the running ones.
   void stop();
 

@@ -1,0 +1,78 @@
+# Tables that grow and age
+
+All times are from one data node on a machine at a load average of 40 to 100, so they are the engine's
+CPU time unless stated, and each is from one run.
+
+## Cost per segment
+
+Captures, lookups, cleanup and merge planning visited every segment, and scans opened each one.
+
+Records now store bounds, and `SegmentTree` unites them in a copy-on-write B-tree by segment id. A capture
+copies its root and corrects the few segments with recent stamps. One tree by id serves all columns,
+because dates, ascending keys and row ids all follow the order of insertion. An interval index per
+column would prune rewritten segments better, but each would need its own snapshots; it was not built.
+
+`bench growth` with `mpp.write_buffer = 64kB`, in ms per statement:
+
+| Build | Segments | One day | Lookup | Five keys | `max` | COPY | UPDATE | Idle, per second |
+|---|---|---|---|---|---|---|---|---|
+| Before, one shard | 24,607 | 8.97 | 3.25 | 11.5 | 89 | 1.94 | 5.66 | 16 |
+| After, one shard | 24,607 | 0.22 | 0.13 | 0.30 | 15 | 1.42 | 1.61 | 1.3 |
+| After, four shards | 220 | 0.16 | 0.04 | 0.20 | 0.11 | 8.0 | 2.8 | 1.7 |
+| After, four shards | 102,670 | 0.57 | 0.22 | 1.45 | 0.23 | 5.0 | 1.9 | 4.4 |
+
+`max` first sorted all segments by their bounds; in the last two rows the tree prunes them. At 102,670
+segments nearly every random read is the first of its file, while 220 are all cached. COPY writes a file
+per shard in this configuration.
+
+## Clustering
+
+A merge now writes outliers to a second segment, and segments with similar ranges are merged. Folding
+outliers into the full segments of their dates was rejected: every segment's row ids would then span from
+its load to the present, and each lookup by row id would search half of the table.
+
+`bench aging` with 20 million rows:
+
+| Build | Row groups for an old day, aged and fresh | CPU per report, aged and fresh | Files written by merges |
+|---|---|---|---|
+| Before, one shard | 32 and 2.9 | 10.0 and 8.6 ms | 452 MB |
+| After, four shards | 23.5 and 6.4 | 11.4 and 9.9 ms | 997 MB |
+
+The excess per shard fell from 29 row groups to 4.3, and now grows with the logarithm of the outliers
+until they fill a segment. The goal of twice a fresh load is missed for a day as small as this one.
+Fewer wide segments would need a rewrite of thousands of rows for every few corrected ones.
+
+The year added about 170 MB, so merges wrote at most 5.9 times that; the figure includes the merges
+after three bulk loads. The engine's main thread wrote 1.3 GB of WAL and records.
+
+The loss of 13% in speed hardly changed, so the guess that row groups caused it was wrong. In a profile
+it is spread over the 3.3% of deleted rows, which turn dense decoding into selective decoding, and the
+cache misses of opening small segments. Rewriting at a tenth of dead rows instead of a quarter would
+triple those rewrites, and was not tried.
+
+A load whose parts cover distant dates leaves full segments that all overlap. One merge now divides up
+to eight segments' worth of rows by rank, and builds one output at a time. The outputs' row ids overlap,
+so a lookup by row id searches each of them.
+
+## Key directories
+
+Counting overlaps let two wide segments get a whole table hashed. A segment is now hashed if its range
+contains the midpoints of more than two, which holds for wide segments and random keys only.
+
+Hash tables had 16-bit entries, at most 255 segments and 7% of false positives each, and were rebuilt
+after each restart. They now keep 40 bits of the hash in pages by hash range, at 4.3 bytes per row
+instead of 2.5. So they merge without reading segments, are written sequentially, and are read through
+the segment cache. At 100 million uuids the files had 422 MB, and the first lookup after a restart took
+12 ms of wall time. Three alternating loads of 2 million rows, in ns per row with background work:
+
+| Table | First | Second | Third |
+|---|---|---|---|
+| 10 million rows | 146 | 249 | 234 |
+| 100 million rows | 913, which reads the files | 239 | 342 |
+
+## Distinct counts
+
+Sketches in each segment would cost a hash per value in every load and merge, ignore deletes and not
+exist for old files. Instead ANALYZE scans the columns that have many values in its sample, and the nodes
+return the 1,024 values with the lowest hashes. A skewed column with 200,000 values had been estimated at
+5,248.
