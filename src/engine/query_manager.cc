@@ -419,7 +419,8 @@ NodeActivity NodeQueryManager::take_activity() {
                            : Seconds(work_times_.busy_time - previous.busy_time) / thread_count;
   const Seconds running =
       Seconds(work_times_.processor_time - previous.processor_time) / thread_count;
-  return {elapsed.count(), busy.count(), std::max((busy - running).count(), 0.0)};
+  return {elapsed.count(), busy.count(), std::max((busy - running).count(), 0.0),
+          segment_loader_.count_waiting_scans()};
 }
 
 void NodeQueryManager::handle_disconnect(NodeIndex node_index, const std::string& reason) {

@@ -8,6 +8,7 @@
 
 #include "coordinator/cluster/current_shard_map.h"
 #include "coordinator/cluster/dispatcher_watchdog.h"
+#include "coordinator/cluster/read_routing.h"
 #include "coordinator/cluster/shared_state.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
@@ -106,7 +107,10 @@ std::span<int> get_members() { return {members, static_cast<size_t>(queue->membe
 size_t get_max_running_query_count() {
   if (max_running_query_count > 0) return max_running_query_count;
   // A query waits for its slowest node, so more nodes need more queries to keep the others busy.
-  return 12 + 2 * get_executor_thread_count() + std::min<size_t>(get_node_count(), 64) / 4;
+  const size_t count =
+      12 + 2 * get_executor_thread_count() + std::min<size_t>(get_node_count(), 64) / 4;
+  // A query that waits for a disk uses no processor, and the more wait, the more share each read.
+  return count + std::min<size_t>(get_read_routing().max_waiting_scan_count, 100);
 }
 
 // Returns whether a holder uses the nodes. The others must not count: the host's deadlock detector

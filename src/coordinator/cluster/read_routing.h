@@ -22,6 +22,8 @@ struct ReadRouting {
     // The time that the node needs for a read, relative to the median node.
     std::atomic<double> relative_cost = 1;
     std::atomic<double> busy_fraction = 0;
+    // See NodeActivity.
+    std::atomic<uint32_t> waiting_scan_count = 0;
     std::atomic<double> round_trip_seconds = 0;
   };
 
@@ -29,6 +31,8 @@ struct ReadRouting {
   std::atomic<uint64_t> avoidance_count = 0;
   // Increased by each read; selects its phase.
   std::atomic<uint32_t> read_count = 0;
+  // Over the nodes that reads use.
+  std::atomic<uint32_t> max_waiting_scan_count = 0;
   std::array<Node, kMaxNodeCount> nodes;
   // By phase and shard id: the preferred node's index plus 1, or 0 for the leader.
   std::array<std::array<std::atomic<NodeIndex>, kInvalidShardId>, kReadPhaseCount> preferences{};

@@ -184,7 +184,9 @@ void ReplicaService::copy_replica(const Requester& requester, const CopyReplica&
     });
     if (!entry) return nullptr;
     // Equal bytes in two tables may come with different designs.
-    auto stored = std::make_shared<StoredSegment>(*entry->front().stored);
+    const StoredSegment& staged = *entry->front().stored;
+    auto stored =
+        std::make_shared<StoredSegment>(staged.metadata, staged.segment, staged.record_bytes);
     stored->metadata.design = reference.metadata.design;
     return stored;
   };

@@ -113,7 +113,8 @@ UpgradedImages upgrade_image(ReplicaImage source, std::span<const StorageDistrib
   for (TableImage& table : source.tables) {
     const StorageDistribution& distribution = distributions[table.record.table_id.storage_id];
     for (SegmentImage& segment : table.segments) {
-      auto stored = std::make_shared<StoredSegment>(*segment.stored);
+      auto stored = std::make_shared<StoredSegment>(
+          segment.stored->metadata, segment.stored->segment, segment.stored->record_bytes);
       stored->metadata.design.distribution_columns = distribution.distribution_columns;
       segment.stored = std::move(stored);
     }

@@ -37,6 +37,13 @@ std::vector<uint32_t> RowIdSet::find_by_row_id(const StoredSegment& stored) cons
   const SegmentMetadata& metadata = stored.metadata;
   const std::span<const RowId> row_ids = select_range(metadata.min_row_id, metadata.max_row_id);
   if (!metadata.has_consecutive_row_ids && !row_ids.empty()) {
+    // Fewer rows are searched as quickly without the runs.
+    constexpr uint32_t kMinIndexedRowCount = 1 << 15;
+    if (metadata.row_count >= kMinIndexedRowCount) {
+      const auto runs = stored.row_id_runs.get_or_create(
+          [&] { return std::make_shared<RowIdRuns>(*stored.segment); });
+      if (runs->is_usable()) return runs->find_positions(row_ids);
+    }
     return stored.segment->find_rows(get_hidden_column(kRowIdColumn), make_row_id_vector(row_ids));
   }
   std::vector<uint32_t> positions;

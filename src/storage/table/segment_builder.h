@@ -8,6 +8,7 @@
 #include "storage/segment.h"
 #include "storage/table/compact_rows.h"
 #include "storage/table/records.h"
+#include "storage/table/row_id_runs.h"
 #include "storage/table/segment_files.h"
 
 namespace mpp {
@@ -18,6 +19,7 @@ struct StoredSegment {
   std::shared_ptr<const Segment> segment;
   // Set for a segment without a file.
   std::string record_bytes;
+  CacheSlot<RowIdRuns> row_id_runs;
 };
 
 // Returns a name that the segment's copies on all nodes share. Segments with equal keys have the
