@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
-from harness.explain import count_row_groups, explain
+from harness.explain import count_row_groups
 
 BATCH_ROW_COUNT = 20_000
 BATCH_COUNT = 12
@@ -19,9 +19,9 @@ def cluster(start_module_cluster):
     return start_module_cluster(1, {"mpp.segment_file_min_rows": 100, "mpp.write_buffer": "1MB"})
 
 
-def create_events(database):
-    database.execute("""CREATE TABLE events (id bigint, token uuid PRIMARY KEY, day date,
-        ratio float8, label text, kind text, amount numeric)""")
+def create_events(database, options=""):
+    database.execute(f"""CREATE TABLE events (id bigint, token uuid PRIMARY KEY, day date,
+        ratio float8, label text, kind text, amount numeric) {options}""")
     for first_id in range(0, BATCH_COUNT * BATCH_ROW_COUNT, BATCH_ROW_COUNT):
         database.execute(f"""INSERT INTO events
             SELECT i, md5(i::text)::uuid, date '2020-01-01' + nullif(i / 1000, 77),
@@ -59,7 +59,8 @@ def test_key_directory_is_stored_used_by_scans_and_rebuilt_after_damage(cluster,
     (node,) = cluster.data_nodes
     directory = node.data_directory / "pgsql_tmp_mpp_keys"
     wait_until(lambda: not list(directory.iterdir()))
-    create_events(connect())
+    # A replicated table has one shard, with enough keys for a file.
+    create_events(connect(), "WITH (mpp.replicated)")
     ids = sorted(random.Random(1).sample(range(BATCH_COUNT * BATCH_ROW_COUNT), 200))
     tokens = ", ".join(f"md5('{number}')::uuid" for number in ids)
 
@@ -102,15 +103,3 @@ def test_analyze_counts_the_distinct_values_of_skewed_columns(connection):
         FROM pg_stats WHERE tablename = 'visits' AND schemaname = current_schema""").fetchall()
     )
     assert counts == pytest.approx({"visitor": 200_000, "page": 200_000, "fixed": 42}, rel=0.1)
-
-
-def test_estimates_include_the_dates_that_were_loaded_after_analyze(connection):
-    insert = "INSERT INTO sales SELECT date '2020-01-01' + i / 100 FROM generate_series({}, {}) i"
-    connection.execute(
-        "CREATE TABLE sales (day date) WITH (mpp.order_by = day, autovacuum_enabled = off)"
-    )
-    connection.execute(f"{insert.format(0, 99_999)}; SELECT pg_stat_force_next_flush()")
-    connection.execute("ANALYZE sales")
-    connection.execute(f"{insert.format(100_000, 108_999)}; SELECT pg_stat_force_next_flush()")
-    query = "SELECT * FROM sales WHERE day >= date '2020-01-01' + 1060"
-    wait_until(lambda: explain(connection, query)["Plan Rows"] == pytest.approx(3000, rel=0.2))

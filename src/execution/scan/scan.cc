@@ -74,11 +74,13 @@ class ScanReader final : public SourceReader {
     return ReadResult::kBatch;
   }
 
-  // Small segments share batches. A large one starts its own, to keep its dictionaries.
+  // Small segments share batches. A large one starts its own, to keep its dictionaries, and
+  // thresholds learn only from finished batches.
   bool needs_new_batch() {
     if (selector_.get_segment_index() == batch_segment_index_) return false;
     const bool is_large = selector_.get_cursor().get_row_count() >= kRowGroupRowCount;
-    if (row_count_ > 0 && (is_large || is_batch_segment_large_)) return true;
+    if (row_count_ > 0 && (is_large || is_batch_segment_large_ || !state_.thresholds.empty()))
+      return true;
     batch_segment_index_ = selector_.get_segment_index();
     is_batch_segment_large_ = is_large;
     encoded_bytes_per_row_ = 1;
