@@ -64,6 +64,40 @@ Shard locks would not help the transfers, whose requests mostly run on the one n
 would also cost two simple rules: a vote is one atomic change of the records across all shards, and a
 replica is checked and used under one hold of one lock. So the store keeps its single mutex.
 
+## What shards cost
+
+Two data nodes with one executor thread each, the Jarrow schema, and a load average of 60 to 110 on 32
+cores. Release 0.1.0 ran at the same time as the new build, which also has the segment cache and other
+changes. The figures are the CPU milliseconds of all data servers, for 6 million shipments; the median
+and the range of three runs.
+
+| Operation | 0.1.0 | 4 shards per node | 0.1.0, mirrors | 4 shards, 2 replicas |
+|---|---|---|---|---|
+| The whole load | 6,670 (6,070-7,580) | 7,070 (5,560-7,370) | 8,670 (8,030-10,430) | 8,130 (7,830-8,770) |
+| `COPY` of 32 rows | 1.7 (1.2-1.9) | 2.8 (2.2-2.9) | 4.1 (2.9-4.3) | 3.7 (3.4-3.8) |
+| `COPY` of 1,000 rows | 4.6 (3.7-6.0) | 6.3 (4.6-6.3) | 8.9 (8.0-9.7) | 8.8 (7.1-9.5) |
+| Two-row transfer | 1.8 (1.6-2.0) | 2.3 (2.0-2.6) | 3.3 (2.9-3.6) | 3.3 (2.4-3.3) |
+
+A stand-in with eight partitions had predicted a load 1.9 times as slow. It is not, because rows are
+split by shard once per megabyte, and all shards of a node share one vote and one flush. A small batch
+makes four segments per node instead of one, which costs 0.6 ms per node to encode and merge. With
+copies, that is offset by the WAL streaming that is gone. It remains without them.
+
+For reports, separate runs showed the new build 15% to 50% slower, with the same profile. Larger segments
+changed nothing. Page faults were prominent, but another eviction policy for the block cache did not
+reduce them, and it was dropped. Most of the gap was the machine. With both clusters' executor threads
+on the same cores and the queries alternating, on 20 million rows and with 30 draws per report:
+
+| Report | 0.1.0, ms | Shards, ms | Ratio |
+|---|---|---|---|
+| The weighted mix | 10.8 | 11.1 | 1.03 |
+| `monthly_revenue` | 6.7 | 7.5 | 1.12 |
+| `customer_statement` (1.27 over 1,000 draws) | 2.4 | 3.8 | 1.62 |
+| `trial_balance` | 55.6 | 56.1 | 1.01 |
+
+What remains is up to 0.7 ms per node and report. One part is inherent: each shard has its own partly
+matching row groups at the ends of a date range, which made 135 scanned groups of 123 in one report.
+
 ## The simulation
 
 The simulation now runs the real shard controller, write sets, copies, splits and adoption on three
