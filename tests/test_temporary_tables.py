@@ -1,5 +1,6 @@
 """Temporary tables and the transient tables of a concurrent refresh are on the data nodes."""
 
+import psycopg
 import pytest
 
 from harness import wait_until
@@ -17,6 +18,7 @@ def test_temporary_table_follows_its_transactions(oracle):
         "ALTER TABLE t ADD PRIMARY KEY (id)",
         "BEGIN READ ONLY; UPDATE t SET code = 'x' WHERE id % 3 = 0; COMMIT",
         "BEGIN; TRUNCATE t; INSERT INTO t VALUES (1); TRUNCATE t; ROLLBACK",
+        "BEGIN ISOLATION LEVEL SERIALIZABLE; DELETE FROM t WHERE id % 5 = 0; COMMIT",
         "ALTER TABLE t ALTER id TYPE bigint",
         "VACUUM FULL t",
         "BEGIN; CREATE TEMP TABLE u ON COMMIT DROP AS TABLE t; TRUNCATE t, u; "
@@ -47,6 +49,16 @@ def test_temporary_table_becomes_local_for_a_constraint(oracle, statement):
     oracle.assert_same_result(ACCESS_METHOD)
     oracle.assert_same_error("INSERT INTO t SELECT * FROM t WHERE id = 9")
     oracle.assert_same_result("TABLE t")
+
+
+def test_serializable_is_still_refused_for_a_permanent_table(connection):
+    connection.execute(f"CREATE TEMP TABLE t AS {ROWS}; CREATE TABLE shared (id int PRIMARY KEY)")
+    connection.execute("PREPARE lookup AS SELECT id FROM shared WHERE id = 1; EXECUTE lookup")
+    for statement in ("EXECUTE lookup", "TABLE shared", "INSERT INTO shared SELECT id FROM t"):
+        connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE t")
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="SERIALIZABLE"):
+            connection.execute(statement)
+        connection.execute("ROLLBACK")
 
 
 def test_rows_are_removed_after_the_session_ends_or_crashes(start_cluster):

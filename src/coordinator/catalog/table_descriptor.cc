@@ -6,6 +6,7 @@
 
 #include "coordinator/catalog/placement_labels.h"
 #include "coordinator/catalog/storage_file.h"
+#include "coordinator/cluster/transaction.h"
 #include "host/datum_conversion.h"
 #include "host/host_objects.h"
 #include "storage/locator_dictionary.h"
@@ -99,6 +100,8 @@ bool may_be_distributed(Oid table_oid, bool includes_children) {
 }
 
 std::shared_ptr<const TableDescriptor> describe_table(Relation relation) {
+  // Every read and write of a table needs its description.
+  if (!RelationUsesLocalBuffers(relation)) note_shared_table_use();
   if (const auto found = descriptors.find(relation->rd_id); found != descriptors.end()) {
     return found->second;
   }

@@ -41,6 +41,7 @@ struct TransactionState {
   SubTransactionId last_started_subtransaction_id = TopSubTransactionId;
   // The highest id with writes that are not rolled back, or a bound above it.
   SubTransactionId last_written_subtransaction_id = InvalidSubTransactionId;
+  bool has_used_shared_table = false;
   bool has_voted = false;
 };
 
@@ -49,7 +50,7 @@ void (*flush_writes)() = [] {};
 void (*send_final_writes)() = [] {};
 
 void check_transaction_is_supported() {
-  if (IsolationIsSerializable()) {
+  if (IsolationIsSerializable() && state.has_used_shared_table) {
     throw Error(sqlstate::kFeatureNotSupported,
                 "isolation level SERIALIZABLE is not supported for distributed tables", {},
                 "Use REPEATABLE READ, with SELECT ... FOR UPDATE or LOCK TABLE where needed.");
@@ -252,6 +253,8 @@ ShardRoute register_written_shard(ShardId shard_id) {
   state.written_shards.emplace(shard_id, shard);
   return make_route(shard_id, shard.leader);
 }
+
+void note_shared_table_use() { state.has_used_shared_table = true; }
 
 TransactionContext make_read_context(Snapshot snapshot) {
   check_transaction_is_supported();

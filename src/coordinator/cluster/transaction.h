@@ -20,8 +20,12 @@ namespace mpp {
 // Returns the leader on which the transaction has written or locked rows of the shard, if it has.
 std::optional<ReplicaLocation> find_written_leader(ShardId shard_id);
 
+// Called before each use of a distributed table that is not temporary. SERIALIZABLE is refused from
+// then on; a temporary table has no concurrent writers, so every isolation level holds for it.
+void note_shared_table_use();
+
 // Returns the context for reading at the MVCC `snapshot`, which stays protected from cleanup for as
-// long as the host keeps it registered or active. Refuses SERIALIZABLE.
+// long as the host keeps it registered or active.
 TransactionContext make_read_context(Snapshot snapshot);
 
 // Returns the shard's leader, after taking the shard's write lock, which defers a planned change of

@@ -11,7 +11,6 @@
 
 extern "C" {
 #include "access/tableam.h"
-#include "access/xact.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
 #include "commands/dbcommands.h"
@@ -57,8 +56,7 @@ IntoClause* find_into_clause(Node* statement) {
 // Returns whether a temporary table without options can do all that it could as a heap table.
 // PostgreSQL's own table for the difference of a concurrent refresh has the prefix pg_temp_.
 bool can_distribute_temporary_table(const RangeVar* name) {
-  return !IsolationIsSerializable() && DefaultXactIsoLevel != XACT_SERIALIZABLE &&
-         GetDatabaseEncoding() == PG_UTF8 && is_extension_installed() &&
+  return GetDatabaseEncoding() == PG_UTF8 && is_extension_installed() &&
          !std::string_view(name->relname).starts_with("pg_temp_");
 }
 
