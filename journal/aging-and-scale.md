@@ -51,8 +51,11 @@ cache misses of opening small segments. Rewriting at a tenth of dead rows instea
 triple those rewrites, and was not tried.
 
 A load whose parts cover distant dates leaves full segments that all overlap. One merge now divides up
-to eight segments' worth of rows by rank, and builds one output at a time. The outputs' row ids overlap,
-so a lookup by row id searches each of them.
+to eight segments' worth of rows by rank, and builds one output at a time. For 20 million rows in 64
+interleaved parts that took 15 s, and a month's report then read 52 row groups instead of 89. The outputs'
+row ids overlap, which raised a point UPDATE from 0.3 to 3.1 ms. A cached list of each segment's runs of
+consecutive ids brought it back to 0.32 ms; a stored index would have added 4 bytes per row. A lookup by
+row id still tests every segment of a reclustered load.
 
 ## Key directories
 

@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
-from harness.explain import count_row_groups
+from harness.explain import count_row_groups, explain, iterate_nodes
 
 BATCH_ROW_COUNT = 20_000
 BATCH_COUNT = 12
@@ -103,3 +103,19 @@ def test_analyze_counts_the_distinct_values_of_skewed_columns(connection):
         FROM pg_stats WHERE tablename = 'visits' AND schemaname = current_schema""").fetchall()
     )
     assert counts == pytest.approx({"visitor": 200_000, "page": 200_000, "fixed": 42}, rel=0.1)
+
+
+def test_estimates_include_the_dates_that_were_loaded_after_analyze(connection):
+    insert = "INSERT INTO sales SELECT date '2020-01-01' + i / 100 FROM generate_series({}, {}) i"
+    connection.execute(
+        "CREATE TABLE sales (day date) WITH (mpp.order_by = day, autovacuum_enabled = off)"
+    )
+    connection.execute(f"{insert.format(0, 99_999)}; SELECT pg_stat_force_next_flush()")
+    connection.execute("ANALYZE sales")
+    connection.execute(f"{insert.format(100_000, 108_999)}; SELECT pg_stat_force_next_flush()")
+    query = "SELECT * FROM sales WHERE day >= date '2020-01-01' + 1060"
+
+    def estimate_rows():
+        return max(node["Plan Rows"] for node in iterate_nodes(explain(connection, query)))
+
+    wait_until(lambda: estimate_rows() == pytest.approx(3000, rel=0.2))

@@ -48,20 +48,35 @@ HeapTuple search_statistics(Oid relation_oid, ColumnNumber column) {
                          BoolGetDatum(false));
 }
 
-// Host code. Returns the width of the histogram of an integer or bigint column, or 0.
-double get_histogram_width(HeapTuple statistics) {
+// Host code. Returns the first and last bound of the histogram of an integer, date or timestamp
+// column, or two zeros.
+std::pair<double, double> read_histogram_range(HeapTuple statistics) {
   AttStatsSlot slot;
   if (!get_attstatsslot(&slot, statistics, STATISTIC_KIND_HISTOGRAM, InvalidOid,
                         ATTSTATSSLOT_VALUES)) {
-    return 0;
+    return {};
   }
-  const auto get_bound = [&](int index) {
-    if (slot.valuetype == INT4OID) return static_cast<double>(DatumGetInt32(slot.values[index]));
-    return slot.valuetype == INT8OID ? static_cast<double>(DatumGetInt64(slot.values[index])) : 0;
+  const auto get_bound = [&, type = slot.valuetype](int index) -> double {
+    if (type == INT4OID || type == DATEOID) return DatumGetInt32(slot.values[index]);
+    const bool is_int64 = type == INT8OID || type == TIMESTAMPOID || type == TIMESTAMPTZOID;
+    return is_int64 ? static_cast<double>(DatumGetInt64(slot.values[index])) : 0;
   };
-  const double width = get_bound(slot.nvalues - 1) - get_bound(0);
+  const std::pair range(get_bound(0), get_bound(slot.nvalues - 1));
   free_attstatsslot(&slot);
-  return width;
+  return range;
+}
+
+// Host code. Corrects the `selectivity` of an inequality on a table's first sort column. The rows
+// that were added since ANALYZE, `growth` times the analyzed ones, are taken to continue the
+// histogram at its mean density. Otherwise the newest dates would seem to have no rows.
+double include_appended_rows(double selectivity, HeapTuple statistics, Comparison comparison,
+                             int64_t value, double growth) {
+  const auto [min, max] = read_histogram_range(statistics);
+  if (max <= min) return selectivity;
+  const double fraction_below =
+      std::clamp((static_cast<double>(value) - max) / ((max - min) * growth), 0.0, 1.0);
+  const double fraction = comparison >= Comparison::kGreater ? 1 - fraction_below : fraction_below;
+  return (selectivity + growth * fraction) / (1 + growth);
 }
 
 struct CommonValues {
@@ -101,7 +116,8 @@ double estimate_distinct_count(HeapTuple statistics, const CommonValues& common,
     return std::max(sampled, std::min(rare_fraction * row_count, sampled * kMaxCorrection));
   }
   if (sampled <= kMaxReliableCount) return sampled;
-  const double width = get_histogram_width(statistics);
+  const auto [min, max] = read_histogram_range(statistics);
+  const double width = max - min;
   return width <= std::min(row_count, sampled * kMaxCorrection) ? std::max(sampled, width)
                                                                 : sampled;
 }
@@ -243,6 +259,15 @@ class HostSelectivityEstimator final : public SelectivityEstimator {
     if (is_integer(value.type.id)) value_type_oid = INT8OID;
     if (is_float(value.type.id)) value_type_oid = FLOAT8OID;
     const Datum datum = DatumConverter(get_engine_type(value_type_oid, -1)).to_datum(value.value);
+    const OpenRelation table(relation_oid);
+    const std::vector<ColumnNumber> order_by = describe_table(table.get())->schema.order_by;
+    const double analyzed_count = table.get()->rd_rel->reltuples;
+    const bool is_appended_column =
+        !order_by.empty() && order_by.front() == column && analyzed_count > 0 && variable.acl_ok &&
+        comparison != Comparison::kEqual && comparison != Comparison::kNotEqual &&
+        std::holds_alternative<int64_t>(value.value);
+    const double growth =
+        is_appended_column ? infos_[table_index].row_count / analyzed_count - 1 : 0;
     constexpr int16 kStrategies[] = {BTEqualStrategyNumber,   BTEqualStrategyNumber,
                                      BTLessStrategyNumber,    BTLessEqualStrategyNumber,
                                      BTGreaterStrategyNumber, BTGreaterEqualStrategyNumber};
@@ -255,8 +280,12 @@ class HostSelectivityEstimator final : public SelectivityEstimator {
       if (variable.statsTuple == nullptr) return -1.0;
       RelOptInfo relation{.type = T_RelOptInfo, .tuples = infos_[table_index].row_count};
       variable.rel = &relation;
-      const double selectivity = estimate_from_statistics(variable, operator_oid, collation_oid,
-                                                          comparison, datum, value_type_oid);
+      double selectivity = estimate_from_statistics(variable, operator_oid, collation_oid,
+                                                    comparison, datum, value_type_oid);
+      if (growth > 0) {
+        selectivity = include_appended_rows(selectivity, variable.statsTuple, comparison,
+                                            std::get<int64_t>(value.value), growth);
+      }
       ReleaseSysCache(variable.statsTuple);
       return selectivity;
     });
