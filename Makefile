@@ -6,7 +6,7 @@ export TSAN_OPTIONS := suppressions='$(CURDIR)/tools/tsan_suppressions.txt'
 
 CORE_COUNT := $(shell nproc)
 # Each pytest process runs whole clusters.
-PYTEST_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 4 ? 2 : $(CORE_COUNT) > 24 ? 12 : $(CORE_COUNT) / 2 )))
+PYTEST_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 4 ? 2 : $(CORE_COUNT) > 32 ? 16 : $(CORE_COUNT) / 2 )))
 VERSION := $(shell awk '/^project/ { print $$3 }' CMakeLists.txt)
 PACKAGE := pg_mpp-$(VERSION)
 CPP_FILES = $(shell find src tools bench -name '*.cc' -o -name '*.h')

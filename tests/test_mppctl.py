@@ -172,6 +172,7 @@ def test_bad_config_is_refused(directory, port):
     assert "must be 0600" in get_config_error(path)
 
 
+@pytest.mark.needs_release_build
 def test_moved_runtime_needs_no_other_file(directory, port):
     run_mppctl("copy-runtime", directory / "built")
     mppctl = (directory / "built").rename(directory / "moved") / "bin" / "mppctl"

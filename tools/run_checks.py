@@ -19,6 +19,8 @@ LOG_DIRECTORY = Path("build/logs")
 # These stages start servers whose timeouts are real, so they get the processor first.
 SERVER_STAGES = ["unit-test", "integration-test"]
 COMPILER_STAGES = ["lint", "sanitize-address", "sanitize-thread"]
+# This stage runs last and alone, because it uses the build of sanitize-address.
+SANITIZED_SERVER_STAGE = "sanitize-integration"
 MIN_CONCURRENT_CORE_COUNT = 8
 # A third build of the engine costs 25 CPU-minutes.
 MIN_THREAD_SANITIZER_CORE_COUNT = 4
@@ -74,19 +76,27 @@ def kill_processes(temporary_directory: str) -> None:
                 os.kill(int(process.name), signal.SIGKILL)
 
 
+def report_skipped_stage(name: str, core_count: int) -> None:
+    print(f"{name}: skipped on {core_count} cores; `make {name}` runs it")
+
+
 def run_all_stages() -> list[StageResult]:
     core_count = len(os.sched_getaffinity(0))
     worker_count = 2 if core_count >= MIN_CONCURRENT_CORE_COUNT else 1
     compiler_stages = list(COMPILER_STAGES)
     if core_count < MIN_THREAD_SANITIZER_CORE_COUNT:
         compiler_stages.remove("sanitize-thread")
-        print(f"sanitize-thread: skipped on {core_count} cores; `make sanitize-thread` runs it")
+        report_skipped_stage("sanitize-thread", core_count)
     with tempfile.TemporaryDirectory(prefix="pg_mpp_", ignore_cleanup_errors=True) as directory:
         # If the tests run as root, the servers run as another user.
         os.chmod(directory, 0o1777)
         os.environ["TMPDIR"] = directory
         try:
             groups = ThreadPool(worker_count).map(run_stages, [compiler_stages, SERVER_STAGES])
+            if core_count >= MIN_CONCURRENT_CORE_COUNT:
+                groups.append(run_stages([SANITIZED_SERVER_STAGE]))
+            else:
+                report_skipped_stage(SANITIZED_SERVER_STAGE, core_count)
             return [result for group in groups for result in group]
         finally:
             kill_processes(directory)
