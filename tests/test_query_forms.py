@@ -491,11 +491,12 @@ def test_only_portable_functions_run_on_the_nodes(tables):
         "to_char(day, 'YY') = '25'",
         "day > now()",
         "tags[1] = 1",
+        "triple(id) = 3",
     ]:
         assert get_filter_location(condition) == "3 data nodes", condition
     for condition in [
         "to_jsonb(state) = '1'",
-        "triple(id) = 3",
+        "count_orders(id) = 3",
         "note::date > day",
         "to_tsvector('english', note) @@ 'sea'",
         "id::regclass::text = ''",

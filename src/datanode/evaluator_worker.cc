@@ -19,6 +19,7 @@
 #include "host/time_zone_data.h"
 
 extern "C" {
+#include "catalog/pg_authid.h"
 #include "storage/ipc.h"
 #include "storage/latch.h"
 #include "tcop/tcopprot.h"
@@ -99,9 +100,10 @@ class RequestHandler {
       hit_fault_point("evaluator_request");
       const auto request = deserialize<EvaluationRequest>(frame);
       apply_settings(request.settings);
-      check_time_zones(deserialize<CallRequirements>(request.requirements));
+      const auto requirements = deserialize<CallRequirements>(request.requirements);
+      check_time_zones(requirements);
       if (is_outdated_) return EvaluatorOutdated();
-      return evaluate_request(request);
+      return evaluate_request(request, requirements.routines);
     } catch (...) {
       if (active_request.is_too_slow) return RowTooSlow();
       return describe_current_exception();
@@ -125,7 +127,7 @@ class RequestHandler {
 
   // Sets is_outdated_ if a new process may have the session's rules, and throws if it would not.
   void check_time_zones(const CallRequirements& requirements) {
-    const auto& [zone_hash, files_hash] = requirements;
+    const auto& [zone_hash, files_hash, routines] = requirements;
     if ((!zone_hash || zone_hash == hash_session_time_zone()) &&
         (!files_hash ||
          (files_hash == initial_files_hash_ && files_hash == hash_time_zone_files()))) {
@@ -139,21 +141,27 @@ class RequestHandler {
                 "the default time zone have changed, also restart the cluster.");
   }
 
-  static std::string evaluate_request(const EvaluationRequest& request) {
+  static std::string evaluate_request(const EvaluationRequest& request,
+                                      std::span<const Routine> routines) {
     const Batch arguments = decode_batch(request.arguments);
     std::string result;
     run_in_transaction([&] {
       // Built-in functions that are written in SQL need an active snapshot.
       call_host([] { PushActiveSnapshot(GetTransactionSnapshot()); });
+      // This predefined role has no privilege on any object. An abort restores the worker's own.
+      SetUserIdAndSecContext(ROLE_PG_USE_RESERVED_CONNECTIONS, SECURITY_RESTRICTED_OPERATION);
       const size_t max_value_bytes = get_max_value_bytes(get_memory_limit_bytes());
       try {
         const StringAllocationLimit limit(max_value_bytes + 2 * kMaxBatchStringBytes);
-        const Vector column = evaluate_host_prefix(request.expression_text, arguments,
-                                                   active_request.is_time_slice_over);
+        const std::atomic<bool>& should_stop = active_request.is_time_slice_over;
+        const Vector column =
+            routines.empty() ? evaluate_host_prefix(request.expression_text, arguments, should_stop)
+                             : evaluate_routine_prefix(routines, arguments, should_stop);
         encode_batch({{column}, column.row_count}, result);
       } catch (const StringAllocationError&) {
         throw_value_too_large("the value of an expression", max_value_bytes);
       }
+      SetUserIdAndSecContext(GetOuterUserId(), 0);
       call_host(PopActiveSnapshot);
     });
     return result;

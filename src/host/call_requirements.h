@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "host/routine.h"
+
 namespace mpp {
 
 // What an evaluator process needs, besides the forwarded settings, to give the session's results
@@ -12,6 +14,8 @@ struct CallRequirements {
   std::optional<uint64_t> session_time_zone_hash;
   // hash_time_zone_files(), if its arguments may name other zones.
   std::optional<uint64_t> time_zone_files_hash;
+  // If there are any, the last one replaces the `text` of the call.
+  std::vector<Routine> routines;
 };
 
 }  // namespace mpp

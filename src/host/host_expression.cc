@@ -9,6 +9,7 @@
 #include "host/datum_conversion.h"
 #include "host/error_boundary.h"
 #include "host/host_objects.h"
+#include "host/routine_interpreter.h"
 #include "host/set_function_call.h"
 
 extern "C" {
@@ -33,6 +34,30 @@ bool collect_parameters(Node* node, void* parameters) {
 struct MemoryContextDeleter {
   void operator()(MemoryContext context) const { MemoryContextDelete(context); }
 };
+
+using Converters = std::vector<std::optional<DatumConverter>>;
+
+// `evaluate_row` is host code, and runs in `row_memory`. All rows are evaluated if `should_stop` is
+// null; otherwise see evaluate_host_prefix().
+Vector evaluate_rows(uint32_t row_count, Type result_type, MemoryContext row_memory,
+                     const std::atomic<bool>* should_stop, auto evaluate_row) {
+  const DatumConverter converter(result_type);
+  VectorBuilder builder(result_type.id);
+  const MemoryContextScope scope(row_memory);
+  call_host([&] {
+    for (uint32_t row_index = 0; row_index < row_count; ++row_index) {
+      CHECK_FOR_INTERRUPTS();
+      MemoryContextReset(row_memory);
+      const NullableDatum result = evaluate_row(row_index);
+      converter.append_datum(builder, result.value, result.isnull);
+      if (should_stop != nullptr &&
+          (*should_stop || builder.get_byte_count() >= kMaxBatchStringBytes)) {
+        break;
+      }
+    }
+  });
+  return builder.finish();
+}
 
 class CompiledCall {
  public:
@@ -65,34 +90,21 @@ class CompiledCall {
       converters_[index].emplace(get_engine_type(parameter->paramtype, -1));
     }
     result_type_ = get_engine_type(exprType(expression), -1);
-    result_converter_.emplace(result_type_);
   }
 
-  // Evaluates all rows if `should_stop` is null; otherwise see evaluate_host_prefix().
   Vector evaluate(const Batch& arguments, const std::atomic<bool>* should_stop = nullptr) {
     if (set_function_ != nullptr) {
       return evaluate_set_function(
           set_function_, context_->ecxt_param_list_info, arguments,
           [&](uint32_t row_index) { bind_arguments(arguments, row_index); }, should_stop);
     }
-    VectorBuilder builder(result_type_.id);
-    MemoryContext caller_context = CurrentMemoryContext;
-    call_host([&] {
-      MemoryContextSwitchTo(context_->ecxt_per_tuple_memory);
-      for (uint32_t row_index = 0; row_index < arguments.row_count; ++row_index) {
-        CHECK_FOR_INTERRUPTS();
-        ResetExprContext(context_);
-        bind_arguments(arguments, row_index);
-        bool is_null = false;
-        const Datum result = ExecEvalExpr(state_, context_, &is_null);
-        result_converter_->append_datum(builder, result, is_null);
-        if (should_stop != nullptr &&
-            (*should_stop || builder.get_byte_count() >= kMaxBatchStringBytes))
-          break;
-      }
-      MemoryContextSwitchTo(caller_context);
-    });
-    return builder.finish();
+    return evaluate_rows(arguments.row_count, result_type_, context_->ecxt_per_tuple_memory,
+                         should_stop, [&](uint32_t row_index) {
+                           bind_arguments(arguments, row_index);
+                           NullableDatum result;
+                           result.value = ExecEvalExpr(state_, context_, &result.isnull);
+                           return result;
+                         });
   }
 
  private:
@@ -111,9 +123,8 @@ class CompiledCall {
   Expr* set_function_ = nullptr;
   ExprState* state_ = nullptr;
   ExprContext* context_ = nullptr;
-  std::vector<std::optional<DatumConverter>> converters_;
+  Converters converters_;
   Type result_type_;
-  std::optional<DatumConverter> result_converter_;
 };
 
 class LocalHostEvaluator final : public HostEvaluator {
@@ -138,6 +149,27 @@ Vector evaluate_host_prefix(const std::string& text, const Batch& arguments,
   std::optional<CompiledCall> call;
   const MemoryContextScope scope(CurrentMemoryContext);
   return call.emplace(text, arguments.columns.size()).evaluate(arguments, &should_stop);
+}
+
+Vector evaluate_routine_prefix(std::span<const Routine> routines, const Batch& arguments,
+                               const std::atomic<bool>& should_stop) {
+  Converters converters(arguments.columns.size());
+  for (size_t index = 0; index < converters.size(); ++index) {
+    const Oid type_oid = routines.back().variable_types.at(index);
+    if (type_oid != InvalidOid) converters[index].emplace(get_engine_type(type_oid, -1));
+  }
+  RoutineState& state = *call_host([&] { return prepare_routines(routines); });
+  std::vector<NullableDatum> values(converters.size());
+  return evaluate_rows(arguments.row_count, get_engine_type(routines.back().result_type, -1),
+                       call_host(CreateStandaloneExprContext)->ecxt_per_tuple_memory, &should_stop,
+                       [&](uint32_t row_index) {
+                         for (size_t index = 0; index < converters.size(); ++index) {
+                           if (!converters[index]) continue;
+                           values[index].value = converters[index]->to_datum(
+                               arguments.columns[index], row_index, values[index].isnull);
+                         }
+                         return call_routine(state, values);
+                       });
 }
 
 std::unique_ptr<HostEvaluator> make_local_host_evaluator() {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "execution/expression_evaluator.h"
+#include "host/routine.h"
 
 namespace mpp {
 
@@ -18,5 +19,8 @@ std::unique_ptr<HostEvaluator> make_local_host_evaluator();
 // least one row.
 Vector evaluate_host_prefix(const std::string& text, const Batch& arguments,
                             const std::atomic<bool>& should_stop);
+// The same for the last of `routines`. Its state stays in the current memory context.
+Vector evaluate_routine_prefix(std::span<const Routine> routines, const Batch& arguments,
+                               const std::atomic<bool>& should_stop);
 
 }  // namespace mpp

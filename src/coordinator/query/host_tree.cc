@@ -5,6 +5,8 @@
 extern "C" {
 #include "access/sysattr.h"
 #include "catalog/pg_type_d.h"
+#include "utils/array.h"
+#include "utils/lsyscache.h"
 }
 
 namespace mpp {
@@ -133,6 +135,37 @@ Node* make_table_reference(int index) {
   RangeTblRef* reference = makeNode(RangeTblRef);
   reference->rtindex = index;
   return as_node(reference);
+}
+
+std::optional<List*> get_array_elements(Node* array) {
+  if (IsA(array, ArrayExpr) && !as<ArrayExpr>(array)->multidims) {
+    return as<ArrayExpr>(array)->elements;
+  }
+  if (!IsA(array, Const) || as<Const>(array)->constisnull) return std::nullopt;
+  ArrayType* datum = DatumGetArrayTypeP(as<Const>(array)->constvalue);
+  int16 length = 0;
+  bool is_passed_by_value = false;
+  char alignment = 0;
+  get_typlenbyvalalign(ARR_ELEMTYPE(datum), &length, &is_passed_by_value, &alignment);
+  Datum* values = nullptr;
+  bool* nulls = nullptr;
+  int count = 0;
+  deconstruct_array(datum, ARR_ELEMTYPE(datum), length, is_passed_by_value, alignment, &values,
+                    &nulls, &count);
+  List* elements = NIL;
+  for (int index = 0; index < count; ++index) {
+    elements = lappend(elements, makeConst(ARR_ELEMTYPE(datum), -1, exprCollation(array), length,
+                                           values[index], nulls[index], is_passed_by_value));
+  }
+  return elements;
+}
+
+Node* make_text_output(Node* value) {
+  CoerceViaIO* text = makeNode(CoerceViaIO);
+  text->arg = as<Expr>(value);
+  text->resulttype = TEXTOID;
+  text->coerceformat = COERCE_EXPLICIT_CAST;
+  return as_node(text);
 }
 
 Node* make_null_test(Node* value, NullTestType kind) {

@@ -53,8 +53,13 @@ Node* make_table_reference(int index);
 Node* make_attribute_var(int index, const FormData_pg_attribute& attribute);
 // The row locator, which only the binder can evaluate.
 Node* make_locator(int index);
+// Applies the output function of the value's type.
+Node* make_text_output(Node* value);
 Node* make_null_test(Node* value, NullTestType kind);
 RangeTblEntry* make_subquery_entry(Query* subquery, const char* alias);
+
+// Returns the elements of a constant array or of a one-dimensional ARRAY constructor. Host code.
+std::optional<List*> get_array_elements(Node* array);
 
 // Returns a SELECT of `targets`, a list of expressions, from one range table entry. `permission`
 // may be null. Host code.

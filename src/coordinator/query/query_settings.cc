@@ -30,6 +30,7 @@ constexpr const char* kForwardedSettings[] = {"TimeZone",
 bool enable_query_pushdown = true;
 int session_memory_limit_kb;
 int consolidated_node_count;
+char* node_libraries;
 int packet_sharing_node_count;
 
 void invalidate_cached_plans(bool new_value, void* /*extra*/) {
@@ -39,6 +40,11 @@ void invalidate_cached_plans(bool new_value, void* /*extra*/) {
 }  // namespace
 
 void define_query_settings() {
+  DefineCustomStringVariable(
+      "mpp.node_libraries", "Libraries whose immutable C functions may run on the data nodes.",
+      "Their functions must not read the catalog.", &node_libraries,
+      "citext, cube, earthdistance, fuzzystrmatch, hstore, _int, ltree, pg_trgm, pgcrypto",
+      PGC_SUSET, 0, nullptr, nullptr, nullptr);
   DefineCustomBoolVariable(
       "mpp.enable_query_pushdown", "Runs joins, aggregates and sorts on the data nodes.",
       "When off, the data nodes only scan and filter.", &enable_query_pushdown, true, PGC_USERSET,
@@ -62,6 +68,8 @@ void define_query_settings() {
 uint32_t get_packet_sharing_node_count() { return packet_sharing_node_count; }
 
 uint32_t get_consolidated_node_count() { return consolidated_node_count; }
+
+std::string_view get_node_libraries() { return node_libraries; }
 
 bool is_query_pushdown_enabled() { return enable_query_pushdown; }
 

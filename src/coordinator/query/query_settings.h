@@ -17,6 +17,9 @@ uint32_t get_packet_sharing_node_count();
 // mpp.consolidated_node_count: see OptimizerInput.
 uint32_t get_consolidated_node_count();
 
+// mpp.node_libraries: names separated by commas.
+std::string_view get_node_libraries();
+
 // What the operators of one query may hold together in the session.
 size_t get_session_memory_limit_bytes();
 

@@ -132,6 +132,7 @@ ExternalSorter::ExternalSorter(const OperatorContext& context, std::span<const S
     add_columns(columns_, {&key.column_id, 1});
     order_.push_back(make_order_column(find_column_index(columns_, key.column_id), key));
   }
+  merge_bytes_per_run_ = kMergeBatchesPerRun * get_run_batch_bytes(columns_.size());
 }
 
 std::unique_ptr<SinkWriter> ExternalSorter::create_writer() {

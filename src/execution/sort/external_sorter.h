@@ -40,7 +40,7 @@ class ExternalSorter {
 
   std::mutex runs_mutex_;
   std::deque<std::unique_ptr<SortedRun>> runs_;
-  size_t merge_bytes_per_run_ = kMergeBytesPerRun;
+  size_t merge_bytes_per_run_ = 0;
 
   std::unique_ptr<SortedRun> current_merge_;
   // Receives `current_merge_` unless that is the final one.

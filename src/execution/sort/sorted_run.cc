@@ -15,8 +15,9 @@ class PermutedRows {
   PermutedRows(Batch rows, std::vector<uint32_t> row_indexes)
       : rows_(std::move(rows)), row_indexes_(std::move(row_indexes)) {
     const size_t row_byte_count = rows_.get_byte_count() / std::max(1U, rows_.row_count);
-    batch_row_count_ =
-        std::clamp<size_t>(kRunBatchByteCount / (row_byte_count + 1), 1, kBatchRowCount);
+    batch_row_count_ = std::clamp<size_t>(
+        get_run_batch_bytes(rows_.columns.size()) / (row_byte_count + 1), 1, kBatchRowCount);
+    limiter_ = BatchLimiter(2 * get_run_batch_bytes(rows_.columns.size()));
   }
 
   bool read_batch(Batch& batch) {
@@ -35,7 +36,7 @@ class PermutedRows {
   std::vector<uint32_t> row_indexes_;
   size_t batch_row_count_ = 0;
   size_t offset_ = 0;
-  BatchLimiter limiter_{2 * kRunBatchByteCount};
+  BatchLimiter limiter_{};
 };
 
 class MemoryRun final : public SortedRun {

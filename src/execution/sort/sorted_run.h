@@ -12,6 +12,10 @@ namespace mpp {
 
 // Batches of runs are limited to about this size, which bounds the memory of a merge.
 inline constexpr size_t kRunBatchByteCount = size_t{128} << 10;
+// Each column of a batch has a fixed cost, which a batch of very many columns must also repay.
+constexpr size_t get_run_batch_bytes(size_t column_count) {
+  return std::max(kRunBatchByteCount, column_count << 10);
+}
 // A merge holds up to one and a half batches per run, and a sorted copy of them.
 inline constexpr size_t kMergeBatchesPerRun = 3;
 inline constexpr size_t kMergeBytesPerRun = kMergeBatchesPerRun * kRunBatchByteCount;

@@ -1,6 +1,7 @@
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_placement.h"
 #include "coordinator/query/binder/opaque_types.h"
+#include "coordinator/query/binder/routine_builder.h"
 #include "host/datum_conversion.h"
 
 extern "C" {
@@ -8,7 +9,6 @@ extern "C" {
 #include "catalog/pg_type.h"
 #include "datatype/timestamp.h"
 #include "optimizer/optimizer.h"
-#include "utils/array.h"
 #include "utils/lsyscache.h"
 }
 
@@ -69,7 +69,9 @@ std::optional<Comparison> get_native_comparison(const OpExpr& operation) {
 
 // A comparison with a constant stays a host call, which can include the functions of its operand.
 bool compares_grouping_keys(const OpExpr& operation) {
-  if (get_comparison(operation.opno) != Comparison::kEqual) return false;
+  if (get_comparison(operation.opno) != Comparison::kEqual &&
+      !is_extension_equality(operation.opno))
+    return false;
   Node* left = as_node(linitial(operation.args));
   Node* right = as_node(lsecond(operation.args));
   const Type type = get_type(left);
@@ -112,30 +114,6 @@ Node* substitute_case_operand(Node* node, Node* operand) {
   }
   return transform_children(node,
                             [&](Node* child) { return substitute_case_operand(child, operand); });
-}
-
-// Returns the elements of a constant array or of a one-dimensional ARRAY constructor. Host code.
-std::optional<List*> get_array_elements(Node* array) {
-  if (IsA(array, ArrayExpr) && !as<ArrayExpr>(array)->multidims) {
-    return as<ArrayExpr>(array)->elements;
-  }
-  if (!IsA(array, Const) || as<Const>(array)->constisnull) return std::nullopt;
-  ArrayType* datum = DatumGetArrayTypeP(as<Const>(array)->constvalue);
-  int16 length = 0;
-  bool is_passed_by_value = false;
-  char alignment = 0;
-  get_typlenbyvalalign(ARR_ELEMTYPE(datum), &length, &is_passed_by_value, &alignment);
-  Datum* values = nullptr;
-  bool* nulls = nullptr;
-  int count = 0;
-  deconstruct_array(datum, ARR_ELEMTYPE(datum), length, is_passed_by_value, alignment, &values,
-                    &nulls, &count);
-  List* elements = NIL;
-  for (int index = 0; index < count; ++index) {
-    elements = lappend(elements, makeConst(ARR_ELEMTYPE(datum), -1, exprCollation(array), length,
-                                           values[index], nulls[index], is_passed_by_value));
-  }
-  return elements;
 }
 
 Expression make_in_list(Expression operand, List* constants) {
@@ -335,6 +313,9 @@ Expression Binder::bind_variable(Var* variable, Scope& scope) {
 
 Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, Scope& scope) {
   const std::string_view symbol = get_builtin_symbol(function_oid);
+  if (symbol.empty() && IsA(node, FuncExpr)) {
+    if (Node* body = inline_user_function(as<FuncExpr>(node))) return bind_expression(body, scope);
+  }
   const Oid collation_oid = exprInputCollation(node);
   if (symbol.empty() || !is_collation_native(symbol, collation_oid) ||
       (arguments != NIL &&

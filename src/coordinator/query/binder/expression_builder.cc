@@ -2,6 +2,7 @@
 
 #include "common/serialization.h"
 #include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/routine_builder.h"
 #include "execution/expression/time_zone.h"
 #include "host/datum_conversion.h"
 #include "host/time_zone_data.h"
@@ -52,8 +53,14 @@ Expression make_host_call(Node* expression, std::vector<Expression> arguments) {
                                    std::move(arguments));
   call.text = call_host([&] { return nodeToString(expression); });
   call.is_volatile = call_host([&] { return contain_volatile_functions(expression); });
-  call.is_coordinator_only = call.is_volatile || !can_evaluate_on_nodes(expression);
-  if (!call.is_coordinator_only) call.value = serialize(find_call_requirements(expression));
+  const bool is_builtin = !call.is_volatile && can_evaluate_on_nodes(expression);
+  CallRequirements requirements;
+  if (!call.is_volatile) {
+    requirements = is_builtin ? find_call_requirements(expression)
+                              : build_routines(expression, call.arguments.size());
+  }
+  call.is_coordinator_only = !is_builtin && requirements.routines.empty();
+  if (!call.is_coordinator_only) call.value = serialize(requirements);
   return call;
 }
 

@@ -98,6 +98,10 @@ const DatabaseLocale& get_database_locale() {
   return locale;
 }
 
+}  // namespace
+
+bool is_portable_type(Oid type_oid) { return contains_type(kPortableTypes, type_oid); }
+
 bool is_portable_collation(Oid collation_oid) {
   // The collations that initdb imports have different OIDs on different machines.
   return collation_oid == DEFAULT_COLLATION_OID ? get_database_locale().matches_nodes
@@ -161,8 +165,6 @@ bool is_portable_node(Node* node) {
          is_portable_collation(exprInputCollation(node)) &&
          !call_host([&] { return check_functions_in_node(node, is_not_portable, nullptr); });
 }
-
-}  // namespace
 
 std::string_view get_builtin_symbol(Oid function_oid) {
   if (function_oid > fmgr_last_builtin_oid) return {};
@@ -242,7 +244,7 @@ bool can_evaluate_on_nodes(Node* expression) {
          !has_descendant(expression, [](Node* node, Index) { return !is_portable_node(node); });
 }
 
-CallRequirements find_call_requirements(Node* expression) {
+void add_time_zone_requirements(Node* expression, CallRequirements& requirements) {
   const auto has_zoned_type = [](Node* node, Index) {
     constexpr Oid kZonedTypes[] = {TIMESTAMPTZOID, TIMETZOID, TSTZRANGEOID};
     return !IsA(node, List) && !IsA(node, CaseWhen) && contains_type(kZonedTypes, exprType(node));
@@ -255,11 +257,15 @@ CallRequirements find_call_requirements(Node* expression) {
     return (IsA(node, CoerceViaIO) && has_zoned_type(node, depth)) ||
            call_host([&] { return check_functions_in_node(node, reads_zone_name, nullptr); });
   };
-  CallRequirements requirements;
-  if (!has_descendant(expression, has_zoned_type)) return requirements;
+  if (!has_descendant(expression, has_zoned_type)) return;
   requirements.session_time_zone_hash = hash_session_time_zone();
   if (has_descendant(expression, can_name_zone))
     requirements.time_zone_files_hash = hash_time_zone_files();
+}
+
+CallRequirements find_call_requirements(Node* expression) {
+  CallRequirements requirements;
+  add_time_zone_requirements(expression, requirements);
   return requirements;
 }
 

@@ -37,7 +37,14 @@ bool is_collation_native(std::string_view symbol, Oid collation_oid);
 // Returns whether the result of `expression` depends only on its parameters and on the forwarded
 // settings. Volatility does not tell: enum_cmp and record_eq are immutable but read the catalog.
 bool can_evaluate_on_nodes(Node* expression);
+// The parts of that test. The last one does not look at the children of `node`.
+bool is_portable_type(Oid type_oid);
+bool is_portable_collation(Oid collation_oid);
+bool is_portable_node(Node* node);
+
+// Precondition: can_evaluate_on_nodes(expression).
 CallRequirements find_call_requirements(Node* expression);
+void add_time_zone_requirements(Node* expression, CallRequirements& requirements);
 
 // Returns the name of a volatile function in `expression` that may have a side effect, or null.
 const char* find_side_effect(Node* expression);

@@ -1,15 +1,20 @@
 #include "coordinator/query/binder/opaque_types.h"
 
+#include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/routine_builder.h"
 #include "host/datum_conversion.h"
 
 extern "C" {
 #include "access/htup_details.h"
+#include "catalog/pg_collation.h"
 #include "catalog/pg_enum.h"
 #include "catalog/pg_type.h"
 #include "utils/catcache.h"
+#include "utils/fmgroids.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
+#include "utils/typcache.h"
 }
 
 namespace mpp {
@@ -56,7 +61,47 @@ Expression map_enum(
   return result;
 }
 
+enum class ExtensionType : uint8_t { kOther, kCitext, kHstore, kLtree };
+
+ExtensionType classify_equality(Oid operator_oid) {
+  if (is_builtin_object(operator_oid)) return ExtensionType::kOther;
+  const std::string symbol =
+      get_extension_symbol(call_host([&] { return get_opcode(operator_oid); }));
+  if (symbol == "citext_eq") return ExtensionType::kCitext;
+  if (symbol == "hstore_eq") return ExtensionType::kHstore;
+  return symbol == "ltree_eq" ? ExtensionType::kLtree : ExtensionType::kOther;
+}
+
+ExtensionType classify_type(Type type) {
+  if (type.id != TypeId::kOpaque || is_builtin_object(type.host_oid)) return ExtensionType::kOther;
+  return classify_equality(
+      call_host([&] { return lookup_type_cache(type.host_oid, TYPECACHE_EQ_OPR)->eq_opr; }));
+}
+
+// Returns a text that is equal for equal values of an extension's type.
+Expression get_extension_key(Expression value, ExtensionType extension_type) {
+  if (extension_type != ExtensionType::kCitext) {
+    Node* parameter = make_argument_parameter(0, value.type.host_oid, InvalidOid);
+    return make_host_call(call_host([&] { return make_text_output(parameter); }),
+                          {std::move(value)});
+  }
+  // citext folds the case by the database's collation, whatever the value's is.
+  Expression text = get_equality_key(std::move(value));
+  if (is_collation_native("lower", DEFAULT_COLLATION_OID))
+    return make_function("lower", kTextType, {std::move(text)});
+  Node* parameter = make_argument_parameter(0, TEXTOID, DEFAULT_COLLATION_OID);
+  FuncExpr* call = call_host([&] {
+    return makeFuncExpr(F_LOWER_TEXT, TEXTOID, lappend(NIL, parameter), DEFAULT_COLLATION_OID,
+                        DEFAULT_COLLATION_OID, COERCE_EXPLICIT_CALL);
+  });
+  return make_host_call(as_node(call), {std::move(text)});
+}
+
 }  // namespace
+
+bool is_extension_equality(Oid operator_oid) {
+  return classify_equality(operator_oid) != ExtensionType::kOther;
+}
 
 bool is_enum(Type type) {
   return type.id == TypeId::kOpaque && call_host([&] { return type_is_enum(type.host_oid); });
@@ -68,11 +113,14 @@ bool has_native_equality(Type type) {
 }
 
 bool has_native_order(Type type) {
-  return type.id != TypeId::kOpaque || type.host_oid == BYTEAOID || is_enum(type);
+  return type.id != TypeId::kOpaque || type.host_oid == BYTEAOID || is_enum(type) ||
+         classify_type(type) == ExtensionType::kCitext ||
+         classify_type(type) == ExtensionType::kLtree;
 }
 
 bool has_grouping_key(Type type) {
   if (type.id != TypeId::kOpaque) return false;
+  if (classify_type(type) != ExtensionType::kOther) return true;
   const Oid element_oid = call_host([&] { return get_element_type(type.host_oid); });
   return type.host_oid == JSONBOID || contains(kBinaryEqualityElementTypes, element_oid) ||
          (element_oid != InvalidOid && call_host([&] { return type_is_enum(element_oid); }));
@@ -80,6 +128,8 @@ bool has_grouping_key(Type type) {
 
 Expression get_grouping_key(Expression value) {
   if (!has_grouping_key(value.type)) return value;
+  if (const ExtensionType type = classify_type(value.type); type != ExtensionType::kOther)
+    return get_extension_key(std::move(value), type);
   const Oid element_oid = call_host([&] { return get_element_type(value.type.host_oid); });
   Expression bytes = get_equality_key(std::move(value));
   if (element_oid == InvalidOid) return make_function("jsonb_equality_key", kTextType, {bytes});
@@ -97,6 +147,14 @@ ElementLayout get_element_layout(Oid element_oid) {
 }
 
 Expression get_order_key(Expression value) {
+  if (const ExtensionType type = classify_type(value.type); type != ExtensionType::kOther) {
+    Expression key = get_extension_key(std::move(value), type);
+    if (type != ExtensionType::kLtree) return key;
+    // Paths order by their labels, so the separator must precede every character of a label.
+    return make_function("replace_text", kTextType,
+                         {std::move(key), make_constant(std::string("."), kTextType),
+                          make_constant(std::string(" "), kTextType)});
+  }
   if (!is_enum(value.type)) return get_equality_key(std::move(value));
   return map_enum(value, kInt64Type, [](const auto&, int64_t position) { return position; });
 }

@@ -20,7 +20,10 @@ Expression get_enum_label(const Expression& value);
 // Returns each label that the transaction may use and the bytes of its value, sorted by label.
 std::vector<std::pair<std::string, std::string>> list_enum_values(Type type);
 
-// Returns whether get_grouping_key() converts values of the type: jsonb and most arrays.
+// Returns whether the operator is the equality of citext, hstore or ltree.
+bool is_extension_equality(Oid operator_oid);
+// Returns whether get_grouping_key() converts values of the type: those three, jsonb and most
+// arrays.
 bool has_grouping_key(Type type);
 // Returns a string that is equal for equal values of such a type, or else `value` itself.
 Expression get_grouping_key(Expression value);

@@ -1,0 +1,68 @@
+#include "coordinator/query/binder/function_body.h"
+
+extern "C" {
+#include "catalog/pg_proc.h"
+#include "executor/functions.h"
+#include "parser/analyze.h"
+#include "parser/parse_coerce.h"
+#include "parser/parser.h"
+#include "utils/builtins.h"
+#include "utils/syscache.h"
+}
+
+namespace mpp {
+namespace {
+
+// Returns null unless the function has exactly one statement. Host code.
+Query* parse_sql_function(HeapTuple procedure, Oid collation_oid) {
+  bool is_null = false;
+  const Datum stored_body = SysCacheGetAttr(PROCOID, procedure, Anum_pg_proc_prosqlbody, &is_null);
+  if (!is_null) {
+    void* body = stringToNode(TextDatumGetCString(stored_body));
+    if (IsA(body, Query)) return as<Query>(body);
+    List* statements = linitial_node(List, as<List>(body));
+    return list_length(statements) == 1 ? linitial_node(Query, statements) : nullptr;
+  }
+  const char* source =
+      TextDatumGetCString(SysCacheGetAttrNotNull(PROCOID, procedure, Anum_pg_proc_prosrc));
+  List* statements = raw_parser(source, RAW_PARSE_DEFAULT);
+  if (list_length(statements) != 1) return nullptr;
+  RawStmt* statement = linitial_node(RawStmt, statements);
+  // The analysis of a FROM clause would lock its tables.
+  if (!IsA(statement->stmt, SelectStmt) || as<SelectStmt>(statement->stmt)->fromClause != NIL)
+    return nullptr;
+  return parse_analyze_withcb(
+      statement, source, reinterpret_cast<ParserSetupHook>(sql_fn_parser_setup),
+      prepare_sql_fn_parse_info(procedure, nullptr, collation_oid), nullptr);
+}
+
+}  // namespace
+
+Node* get_only_target(Query* query) {
+  require_portable(
+      query != nullptr && query->commandType == CMD_SELECT && query->rtable == NIL &&
+      !query->hasAggs && !query->hasWindowFuncs && !query->hasTargetSRFs && !query->hasSubLinks &&
+      query->cteList == NIL && query->jointree->quals == nullptr && query->groupClause == NIL &&
+      query->groupingSets == NIL && query->havingQual == nullptr && query->limitOffset == nullptr &&
+      query->limitCount == nullptr && list_length(query->targetList) == 1);
+  return as_node(linitial_node(TargetEntry, query->targetList)->expr);
+}
+
+Node* cast_expression(Node* expression, Oid type_oid, int32 modifier, CoercionContext context) {
+  Node* result = call_host([&] {
+    return coerce_to_target_type(nullptr, expression, exprType(expression), type_oid, modifier,
+                                 context, COERCE_IMPLICIT_CAST, -1);
+  });
+  require_portable(result != nullptr);
+  return result;
+}
+
+void translate_sql_function(HeapTuple procedure, Routine& routine) {
+  Node* value =
+      get_only_target(call_host([&] { return parse_sql_function(procedure, routine.collation); }));
+  value = cast_expression(value, routine.result_type, -1, COERCION_ASSIGNMENT);
+  routine.body.push_back(
+      {RoutineStatement::Kind::kReturn, 0, call_host([&] { return nodeToString(value); })});
+}
+
+}  // namespace mpp

@@ -1,0 +1,32 @@
+#pragma once
+
+// Translates the source of a user's function into statements. Names are resolved here, in the
+// session, so the data nodes parse no user code. The expressions still refer to the session's
+// catalog; routine_builder.h removes those references.
+
+#include <vector>
+
+#include "coordinator/query/host_tree.h"
+#include "host/routine.h"
+
+namespace mpp {
+
+// Thrown for anything that only the session can evaluate.
+struct NotPortable : std::exception {};
+
+inline void require_portable(bool condition) {
+  if (!condition) throw NotPortable();
+}
+
+// These two set `variable_types` beyond the arguments, and `body`. They throw NotPortable, or
+// HostError if the source is invalid. Precondition: `routine` has the real types of the arguments
+// and of the result, and the collation of the call.
+void translate_sql_function(HeapTuple procedure, Routine& routine);
+void translate_plpgsql_function(Oid function_oid, Routine& routine);
+
+// These two also throw NotPortable: unless `query` is a SELECT of one expression with no other
+// clause, and unless the cast exists.
+Node* get_only_target(Query* query);
+Node* cast_expression(Node* expression, Oid type_oid, int32 modifier, CoercionContext context);
+
+}  // namespace mpp
