@@ -85,6 +85,23 @@ def test_rows_are_deduplicated_below_the_host(events):
     events.assert_same_result("SELECT bit_xor(amount), count(*) FROM events")
 
 
+def test_rows_are_aggregated_below_expressions_of_the_coordinator(events):
+    events.execute(
+        "CREATE FUNCTION describe(value numeric) RETURNS text STABLE LANGUAGE plpgsql"
+        " AS 'BEGIN RETURN value || current_user; END'"
+    )
+    for query in [
+        "SELECT describe(round(kind, amount % 2)), count(*), avg(id) FROM events GROUP BY 1",
+        "SELECT count(*), max(describe(amount)) FROM events WHERE describe(kind) > '3'",
+        "SELECT describe(kind), count(DISTINCT describe(amount)) FROM events GROUP BY 1",
+    ]:
+        assert "coordinator[" in assert_stays_on_nodes(events, query)
+    events.assert_same_result(
+        "SELECT count(*), sum(9 / kind) FROM events WHERE describe(kind) = ''"
+    )
+    events.assert_same_result("SELECT sum(length(describe(amount))) FROM events")
+
+
 def test_whole_rows(events, subtests):
     for query in [
         "SELECT max(md5(e::text)), min(to_jsonb(e)::text), max(row_to_json(e)::text) FROM events e",

@@ -3,6 +3,7 @@
 #include "planner/aggregate_lowering.h"
 #include "planner/column_pruning.h"
 #include "planner/common_subplans.h"
+#include "planner/coordinator_reduction.h"
 #include "planner/eager_aggregation.h"
 #include "planner/exchange_limits.h"
 #include "planner/filter_pushdown.h"
@@ -48,6 +49,7 @@ std::vector<ColumnId> rewrite_tree(QueryPlan& plan, PlanNode& root, const Optimi
   lower_aggregates(plan, root);
   columns = remove_column_aliases(root, std::move(columns));
   root = push_down_filters(plan, std::move(root));
+  aggregate_below_coordinator(plan, root);
   aggregate_before_joins(plan, root, input);
   return columns;
 }

@@ -29,4 +29,18 @@ Expression get_identity_key(Expression value) {
                        {value, make_constant(byte_count, {TypeId::kInt64})});
 }
 
+PlanNode group_identical_rows(QueryPlan& plan, PlanNode input, std::span<const ColumnId> columns,
+                              AggregateOperator grouping) {
+  std::vector<NamedExpression> keys;
+  for (const ColumnId column_id : columns) {
+    append_unique(grouping.keys, column_id);
+    append_unique(grouping.keys,
+                  define_column(plan, get_identity_key(make_column(plan, column_id)), keys));
+  }
+  if (columns.empty()) {
+    grouping.keys = {define_column(plan, make_constant(int64_t{1}, kBoolType), keys)};
+  }
+  return make_node(std::move(grouping), add_projection(std::move(input), std::move(keys)));
+}
+
 }  // namespace mpp

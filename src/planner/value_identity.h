@@ -3,7 +3,7 @@
 // Values of some types are equal without being identical: 1.0 and 1.00, 0 and -0, '1 month' and
 // '30 days', 'a' and 'a '. A rewrite may let one such value stand for another only in a comparison.
 
-#include "execution/expression.h"
+#include "planner/plan_tree.h"
 
 namespace mpp {
 
@@ -16,5 +16,10 @@ bool distinguishes_equal_values(const Expression& expression);
 // Returns an expression whose results are equal only for identical values of `value`. It is `value`
 // itself unless has_distinguishable_equals() holds for its type.
 Expression get_identity_key(Expression value);
+
+// Returns `grouping` over `input`, with keys that group the rows which are identical in `columns`.
+// It has no group if `input` has no row.
+PlanNode group_identical_rows(QueryPlan& plan, PlanNode input, std::span<const ColumnId> columns,
+                              AggregateOperator grouping = {});
 
 }  // namespace mpp

@@ -65,6 +65,8 @@ TEMPLATES = {
         "({text} LIKE '%a%')",
         "({text} NOT ILIKE 'b_%')",
         "({bool} IS NOT TRUE)",
+        # Only the coordinator evaluates this.
+        "pg_input_is_valid({numeric}::text, 'int')",
         "({int} BETWEEN 0 AND 5)",
         "({int} = {numeric})",
         "({date} < {timestamp})",

@@ -91,7 +91,9 @@ class AggregateExpander {
                            (value.text == "int4pl" || value.text == "int24pl") &&
                            value.arguments[1].kind == ExpressionKind::kConstant;
     const auto* offset = is_offset ? std::get_if<int64_t>(&value.arguments[1].value) : nullptr;
-    if (offset == nullptr) return add(AggregateFunction::kSum, value, call_.result_type);
+    if (offset == nullptr || !primitives_.is_repeated_operand(value.arguments[0])) {
+      return add(AggregateFunction::kSum, value, call_.result_type);
+    }
     const Expression& operand = value.arguments[0];
     Expression extreme_term = value;
     extreme_term.arguments[0] =

@@ -16,6 +16,8 @@ class PrimitiveBuilder {
   // Returns the primitive's result. `argument` is absent only for kCountRows.
   virtual Expression add_primitive(AggregateFunction function, std::optional<Expression> argument,
                                    Type result_type) = 0;
+  // Returns whether an earlier call has passed the same `operand`.
+  virtual bool is_repeated_operand(const Expression& /*operand*/) { return false; }
   // Makes the next primitive compare strings by a linguistic collation, or returns false.
   virtual bool set_collation(Oid /*collation_oid*/) { return false; }
 };

@@ -79,6 +79,12 @@ class GroupPrimitiveBuilder final : public PrimitiveBuilder {
     return make_column(plan_, add_unique_aggregate(plan_, grouping_, aggregate, result_type));
   }
 
+  bool is_repeated_operand(const Expression& operand) override {
+    const size_t known_count = operands_.size();
+    append_unique(operands_, operand);
+    return operands_.size() == known_count;
+  }
+
   bool set_collation(Oid collation_oid) override {
     collation_ = find_linguistic_collation(collation_oid);
     return collation_.has_value();
@@ -100,6 +106,7 @@ class GroupPrimitiveBuilder final : public PrimitiveBuilder {
   DefineColumn define_;
   std::optional<Expression> filter_;
   bool is_distinct_ = false;
+  std::vector<Expression> operands_;
   std::optional<Collation> collation_;
   std::vector<Expression> distinct_fields_;
   std::vector<NamedExpression> projection_;

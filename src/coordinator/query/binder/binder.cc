@@ -2,6 +2,7 @@
 
 #include "coordinator/query/query_settings.h"
 #include "planner/shared_plans.h"
+#include "planner/value_identity.h"
 
 namespace mpp {
 namespace {
@@ -124,7 +125,8 @@ QueryAnalysis Binder::finish_analysis(BoundSelect select) {
 
 BoundQuery Binder::finish_query(BoundSelect select) {
   if (root_ != nullptr && allows_deduplication(*root_) && !select.columns.empty()) {
-    remove_identical_rows(plan_, select.node, select.columns, true);
+    select.node =
+        group_identical_rows(plan_, std::move(select.node), select.columns, {.is_partial = true});
   }
   plan_.root = std::move(select.node);
   plan_.root.output_columns = std::move(select.columns);

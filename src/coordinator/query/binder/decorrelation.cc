@@ -444,8 +444,7 @@ class Decorrelator {
     for (const ColumnId column_id : correlated_columns_) {
       columns.push_back(domain_columns[column_id] = copied_columns.at(column_id));
     }
-    remove_identical_rows(plan_, copy, columns, false);
-    return copy;
+    return group_identical_rows(plan_, std::move(copy), columns);
   }
 
   [[nodiscard]] std::vector<Expression> make_domain_conditions(

@@ -102,16 +102,4 @@ void protect_partitions(const QueryPlan& plan, PlanNode& node, std::span<const C
   }
 }
 
-void remove_identical_rows(QueryPlan& plan, PlanNode& node, std::span<const ColumnId> columns,
-                           bool is_partial) {
-  AggregateOperator distinct{.is_partial = is_partial};
-  std::vector<NamedExpression> keys;
-  for (const ColumnId column_id : columns) {
-    append_unique(distinct.keys, column_id);
-    append_unique(distinct.keys,
-                  define_column(plan, get_identity_key(make_column(plan, column_id)), keys));
-  }
-  node = make_node(std::move(distinct), add_projection(std::move(node), std::move(keys)));
-}
-
 }  // namespace mpp

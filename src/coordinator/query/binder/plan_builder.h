@@ -45,8 +45,4 @@ void add_barrier(PlanNode& node);
 // filters that could remove only part of a partition, because they distinguish equal keys.
 void protect_partitions(const QueryPlan& plan, PlanNode& node, std::span<const ColumnId> keys);
 
-// Groups the rows of `node` that are identical in `columns`. See AggregateOperator::is_partial.
-void remove_identical_rows(QueryPlan& plan, PlanNode& node, std::span<const ColumnId> columns,
-                           bool is_partial);
-
 }  // namespace mpp
