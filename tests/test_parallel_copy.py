@@ -596,3 +596,16 @@ def test_partitioned_table_with_a_sequence_equals_postgres(oracle, key):
     oracle.mpp.execute("SET client_min_messages = debug1")
     _, notices = run_copy(oracle.mpp, "FORMAT csv", data, "(id, v)")
     assert "loaded 499 rows parsed by the data nodes" in notices[-1]
+
+
+@pytest.mark.parametrize(
+    "placement", ["", "WITH (mpp.distributed_by = 'id')", "WITH (mpp.replicated)"]
+)
+def test_inputs_of_a_few_chunks_are_loaded_completely(oracle, placement):
+    oracle.execute(f"CREATE TABLE t (id int) {placement}; {SMALL_CHUNKS}")
+    # A chunk has 8 lines, and the number of parsers changes at 3, 6 and 9 chunks.
+    for line_count in (8, 9, 23, 24, 48, 71, 72, 73):
+        data = "".join(f"{number:07}\n" for number in range(line_count))
+        assert run_copy(oracle.mpp, "FORMAT text", data) == (f"COPY {line_count}", [])
+        run_copy(oracle.reference, "FORMAT text", data)
+    oracle.assert_same_result("TABLE t")

@@ -10,6 +10,7 @@
 #include "coordinator/query/binder/opaque_types.h"
 #include "execution/runtime/columns.h"
 #include "host/datum_conversion.h"
+#include "planner/node_placeholders.h"
 #include "planner/plan_tree.h"
 
 extern "C" {
@@ -188,7 +189,7 @@ bool may_have_byte_order_mark(CopyFromState state) {
 }
 
 std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> sources,
-                                   uint32_t chunk_bytes) {
+                                   uint32_t chunk_bytes, std::optional<uint32_t> parser_count) {
   const bool reads_on_nodes = !sources.empty();
   // A byte of a multibyte character can look like a backslash or a quote in these encodings.
   if (PG_ENCODING_IS_CLIENT_ONLY(get_input_encoding(state))) {
@@ -217,7 +218,10 @@ std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> 
   add_columns(input.output_columns, scan.default_columns);
   input.operation = std::move(scan);
   const std::vector<NodeIndex> parsers =
-      reads_on_nodes ? list_data_nodes() : std::vector{kShardNodes};
+      reads_on_nodes
+          ? list_data_nodes()
+          : std::vector{parser_count ? add_node_group(plan, {.node_count = *parser_count})
+                                     : kShardNodes};
   if (columns) {
     set_write_root(plan, std::move(input), parsers, state->rel, *columns);
   } else {

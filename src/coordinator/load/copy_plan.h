@@ -13,8 +13,9 @@ namespace mpp {
 bool may_have_byte_order_mark(CopyFromState state);
 
 // Returns a plan whose leaf is a CopyScanOperator, or nullopt if the host must parse every line. A
-// statement with `sources` always has a plan, since only the nodes can read them.
+// statement with `sources` always has a plan, since only the nodes can read them. `parser_count`
+// limits the number of nodes that parse the session's input.
 std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> sources,
-                                   uint32_t chunk_bytes);
+                                   uint32_t chunk_bytes, std::optional<uint32_t> parser_count);
 
 }  // namespace mpp

@@ -91,11 +91,23 @@ class CopyFeeder {
                get_data_nodes()[copy->get_current_source()].name.c_str());
   }
 
+  // Every parser opens a stream to every node, so an input of a few chunks gets few parsers.
+  // Returns nullopt for a longer input, which all nodes parse.
+  std::optional<uint32_t> choose_parser_count() {
+    constexpr size_t kMaxParserCount = 3;
+    const size_t bytes_per_parser = size_t{3} * chunk_bytes;
+    if (!input_ || input_->fill_string(bytes_, kMaxParserCount * bytes_per_parser))
+      return std::nullopt;
+    return 1 + bytes_.size() / bytes_per_parser;
+  }
+
   // Runs at the host's first read, after its own checks and BEFORE STATEMENT triggers.
   void start_input() {
     // A small input would not repay the messages to all nodes, and may not need all of them.
     if (!input_ || input_->fill_string(bytes_, chunk_bytes)) {
-      if (std::optional<QueryPlan> plan = plan_copy(state_, std::move(sources_), chunk_bytes)) {
+      const std::optional<uint32_t> parser_count = choose_parser_count();
+      if (std::optional<QueryPlan> plan =
+              plan_copy(state_, std::move(sources_), chunk_bytes, parser_count)) {
         parallel_copy_.emplace(state_, std::move(*plan), input_ ? &*input_ : nullptr,
                                std::exchange(bytes_, {}));
         return;
