@@ -13,6 +13,7 @@ import pytest
 from harness import Cluster, wait_until
 from harness.accounts import create_accounts, make_balance_query
 from harness.disks import Disk
+from harness.shards import wait_for_balance, wait_for_removal
 from history.runs import check_recording, record_in_background
 
 DEPOSIT = "UPDATE accounts SET balance = balance + 1"
@@ -23,19 +24,25 @@ SEED = int(os.environ.get("MPP_HISTORY_SEED", "1"))
 SETTINGS = {
     "mpp.reserved_disk_space": "8MB",
     "mpp.segment_file_min_rows": 8,
+    "mpp.failover_delay": "100ms",
     "min_wal_size": "32MB",
     "max_wal_size": "32MB",
 }
 
 
 @pytest.fixture
-def cluster_and_disks(tmp_path):
+def has_mirrors():
+    return False
+
+
+@pytest.fixture
+def cluster_and_disks(tmp_path, has_mirrors):
     """Each server has a disk of its own.
 
     The host panics if it cannot extend its WAL, which the fixture `start_cluster` would reject.
     """
     with ExitStack() as cleanup:
-        cluster = Cluster(tmp_path / "cluster", 2, SETTINGS)
+        cluster = Cluster(tmp_path / "cluster", 2, SETTINGS, has_mirrors)
         disks = {}
         for node in cluster.nodes:
             try:
@@ -56,6 +63,7 @@ def cluster_and_disks(tmp_path):
             assert "Bus error" not in node.read_log()
 
 
+@pytest.mark.parametrize("has_mirrors", [False, True])
 def test_history_under_power_loss(cluster_and_disks):
     cluster, disks = cluster_and_disks
     generator = random.Random(SEED)
@@ -74,6 +82,25 @@ def test_history_under_power_loss(cluster_and_disks):
                 assert unsynced_path.read_text() != "lost"
             cluster.start()
     assert check_recording(path)[1] == set()
+
+
+@pytest.mark.parametrize("has_mirrors", [True])
+@pytest.mark.parametrize("is_copied", [False, True], ids=["voted", "copied"])
+def test_last_replica_survives_power_loss(cluster_and_disks, is_copied):
+    cluster, disks = cluster_and_disks
+    survivor, lost = cluster.data_nodes
+    if is_copied:
+        survivor.kill()
+        wait_for_removal(cluster, survivor)
+    cluster.execute("CREATE TABLE labels AS SELECT md5(n::text) FROM generate_series(1, 50000) n")
+    cluster.start()
+    wait_for_balance(cluster)
+    with lost.pause():
+        survivor.kill()
+        lost.kill()
+    disks[survivor.name].drop_unsynced_writes()
+    cluster.start(survivor)
+    assert cluster.fetch_value("SELECT count(DISTINCT md5) FROM labels") == 50000
 
 
 @pytest.mark.parametrize("name", ["coordinator", "data0"])

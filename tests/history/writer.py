@@ -4,8 +4,10 @@ Every transaction first writes its sequence number to the writer's row. The row'
 after an earlier transaction with an unknown outcome, and the overwritten value shows that outcome.
 """
 
+import copy
 import random
 import time
+from dataclasses import fields
 
 import psycopg
 
@@ -18,8 +20,8 @@ from history.schema import ACCOUNTS_PER_WRITER, get_weight
 # More than one COPY chunk, so that the data nodes parse it.
 BULK_ROW_COUNT = 20_000
 RETAINED_SEQUENCE_COUNT = 20
-# With more, chains of deadlocks would hide the waits that faults cause.
-MAX_ACCOUNTS_PER_STATEMENT = 4
+MAX_ACCOUNTS_PER_STATEMENT = 12
+MAX_ATTEMPT_COUNT = 5
 UNKNOWN_OUTCOME_SQLSTATES = ("08007", "40003")
 
 
@@ -73,6 +75,36 @@ class Writer:
             f"UPDATE writers SET previous_sequence = sequence, sequence = {self._sequence}"
             f" WHERE writer_id = {self._writer_id} RETURNING previous_sequence"
         )
+        is_retrying = self._draw_event(0.15)
+        if is_retrying:
+            self._change_tables_with_retries(transaction, is_repeatable)
+        else:
+            self._change_tables(transaction, is_repeatable)
+        if self._draw_event(0.2 if is_retrying else 0.02):
+            read = fetch_summary(self._client, "own writes", self._writer_count)
+            read.writer_id, read.own_sequence = self._writer_id, self._sequence
+            if is_repeatable:
+                read.start_time = transaction.start_time
+            self._client.log.append_event(read)
+
+    def _change_tables_with_retries(self, transaction: Transaction, is_repeatable: bool) -> None:
+        """After the failure of a node, rolls back to a savepoint and continues the transaction."""
+        self._client.execute("SAVEPOINT attempt")
+        for attempt_number in range(1, MAX_ATTEMPT_COUNT + 1):
+            attempt = copy.deepcopy(transaction)
+            try:
+                self._change_tables(attempt, is_repeatable)
+            except psycopg.errors.ConnectionFailure as error:
+                if attempt_number == MAX_ATTEMPT_COUNT:
+                    raise
+                self._client.execute("ROLLBACK TO attempt")
+                self._client.record_failure(error)
+            else:
+                for field in fields(attempt):
+                    setattr(transaction, field.name, getattr(attempt, field.name))
+                return
+
+    def _change_tables(self, transaction: Transaction, is_repeatable: bool) -> None:
         if self._draw_event(0.05):
             self._change_entries(transaction)
         if self._draw_event(0.3):
@@ -89,12 +121,6 @@ class Writer:
             self._transfer_money(transaction, is_repeatable)
         elif self._draw_event(0.1):
             self._update_accounts_at_once(transaction)
-        if self._draw_event(0.02):
-            read = fetch_summary(self._client, "own writes", self._writer_count)
-            read.writer_id, read.own_sequence = self._writer_id, self._sequence
-            if is_repeatable:
-                read.start_time = transaction.start_time
-            self._client.log.append_event(read)
 
     def _fetch_single_row(self, statement: str) -> tuple[int, ...]:
         rows = self._client.fetch_rows(statement)

@@ -1,0 +1,68 @@
+"""Checks a recorded history under pairs of faults, with each server in a network namespace.
+
+With MPP_HISTORY_DURATION (seconds), the listed pairs are followed by random ones, which
+MPP_HISTORY_SEED selects. The tests need the permission to create network namespaces.
+"""
+
+import os
+import re
+import time
+
+import pytest
+
+from history.machine_faults import MachineFaultInjector
+from history.machines import start_machines
+from history.network import Network
+from history.runs import check_recording, record_in_background, record_restored_state
+
+DURATION = float(os.environ.get("MPP_HISTORY_DURATION", "20"))
+SEED = int(os.environ.get("MPP_HISTORY_SEED", "1"))
+MAX_FAULT_DURATION = 8
+SETTINGS = {
+    "mpp.peer_timeout": "2s",
+    "mpp.failover_delay": "500ms",
+    "mpp.repair_delay": "3s",
+    "mpp.detachment_delay": "1s",
+    "mpp.promotion_delay": "3s",
+    "mpp.segment_file_min_rows": 64,
+}
+
+
+@pytest.fixture
+def machines(tmp_path):
+    """Three data nodes with two copies of each row, a spare machine, and a standby."""
+    try:
+        network = Network(host_count=6)
+    except OSError as error:
+        pytest.skip(f"cannot create network namespaces: {error}")
+    with start_machines(tmp_path / "machines", network, 1, SETTINGS) as machines:
+        yield machines
+    for node in machines.nodes:
+        assert not re.findall("PANIC|Segmentation fault|Aborted", node.read_log())
+
+
+@pytest.mark.parametrize(
+    "first_pairs",
+    [
+        ["split sites + kill node", "cut nodes + isolate coordinator"],
+        ["resize + kill coordinator", "old disk + damage files"],
+        ["backup + stop node", "promote + empty disk"],
+    ],
+    ids=["partitions", "resize", "procedures"],
+)
+def test_pairs_of_faults_violate_no_guarantee(machines, first_pairs):
+    injector = MachineFaultInjector(machines, f"{SEED} {first_pairs}", MAX_FAULT_DURATION)
+    with record_in_background(machines, DURATION, SEED) as path:
+        end_time = time.monotonic() + DURATION - 2
+        pairs = first_pairs[::-1]
+        while time.monotonic() < end_time:
+            time.sleep(1)
+            pairs = pairs or injector.draw_faults()
+            print(time.strftime("%T"), pairs[-1])
+            injector.inject_fault(pairs.pop())
+    for backup in injector.backups:
+        record_restored_state(backup, path, node_count=2)
+
+    history, violations = check_recording(path, injector.damage_periods)
+    assert violations == set()
+    assert any(read.kind == "read committed" for read in history.reads)
