@@ -5,6 +5,7 @@ own on one shared cluster. Tests that need settings or inject faults use `start_
 """
 
 import itertools
+import os
 import re
 import shutil
 
@@ -44,6 +45,9 @@ def destroy_cluster(cluster):
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport():
     report = yield
+    if report.skipped and os.environ.get("CI") == "true" and not hasattr(report, "wasxfail"):
+        report.outcome = "failed"
+        report.longrepr = f"with CI=true, every test must run. {report.longrepr[2]}"
     if report.failed:
         for node in (node for cluster in running_clusters for node in cluster.nodes):
             report.sections.append((str(node.log_path), node.read_log()[-LOG_TAIL_LENGTH:]))

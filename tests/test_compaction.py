@@ -14,7 +14,6 @@ from harness.accounts import run_in_background
 
 SETTINGS = {"mpp.segment_file_min_rows": 100}
 ROW_COUNT = 2000
-STRESS_STATEMENT_COUNT = 250
 CHECKSUM_QUERY = "SELECT count(*), count(DISTINCT id), sum(amount) FROM accounts"
 
 
@@ -108,6 +107,7 @@ def test_delete_that_races_with_a_merge_is_kept(cluster, connect, connection, ta
     node = cluster.data_nodes[0]
     undecided, aborted = connect(autocommit=False), connect(autocommit=False)
     old_paths = list_segment_files(node)
+    assert old_paths
     node.arm_fault("compaction_before_install", "pause")
     connection.execute("DELETE FROM accounts WHERE id % 2 = 0")
     node.wait_for_fault("compaction_before_install")
@@ -240,7 +240,8 @@ def test_full_disk_refuses_inserts_and_recovers(start_cluster):
     assert cluster.execute(CHECKSUM_QUERY) == [(1, 1, 5)]
 
 
-def test_concurrent_writers_keep_keys_unique_and_totals_exact(connect, connection):
+@pytest.mark.parametrize("statement_count", [250, 2500], ids=["short", "long"])
+def test_concurrent_writers_keep_keys_unique_and_totals_exact(connect, connection, statement_count):
     """All writers work on a few keys, so that key checks and locks race with merges and cleanup."""
     connection.execute("CREATE TABLE balances (id int PRIMARY KEY, amount bigint NOT NULL)")
     statements = [
@@ -260,7 +261,7 @@ def test_concurrent_writers_keep_keys_unique_and_totals_exact(connect, connectio
         writer = connect()
         writer.execute("SET deadlock_timeout = '20ms'")
         total = 0
-        for _ in range(STRESS_STATEMENT_COUNT):
+        for _ in range(statement_count):
             statement = generator.choice(statements).format(id=generator.randrange(10))
             with suppress(*conflicts):
                 total += sum(change for (change,) in writer.execute(statement))

@@ -96,6 +96,13 @@ def test_cancel_does_not_end_the_wait_for_the_standby(hosts):
     connection.cancel_safe()
     with pytest.raises(psycopg.OperationalError, match="standby coordinator did not confirm"):
         hosts.execute("INSERT INTO accounts VALUES (0, 0)")
+    with pytest.raises(psycopg.OperationalError, match="standby coordinator did not confirm"):
+        hosts.execute(BALANCE)
+    is_visible = (
+        "SELECT pg_visible_in_snapshot(backend_xid::text::xid8, pg_current_snapshot())"
+        f" FROM pg_stat_activity WHERE pid = {connection.info.backend_pid}"
+    )
+    assert hosts.execute(is_visible) == [(False,)]
     assert hosts.execute(SYNC_WAITERS)
     assert hosts.count_prepared() == 2
     assert not commit.done()
@@ -221,6 +228,11 @@ def test_promotion_and_detachment_with_one_data_node_each(tmp_path):
         hosts.run("start", hosts.standby)
         refusal = hosts.run("promote", hosts.standby, check=False)
         assert 'have chosen node "coordinator"' in refusal.stderr
+        # If the first node lost its vote in a crash, the standby would win unanimously.
+        first.kill()
+        hosts.run("start", first)
+        refusal = hosts.run("promote", hosts.standby, "--timeout=2", check=False)
+        assert "did not get enough votes" in refusal.stderr
         hosts.run("start", hosts.coordinator)
         hosts.execute(DEPOSIT)
         assert hosts.fetch_balance() == 1
