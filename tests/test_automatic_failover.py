@@ -1,5 +1,7 @@
 """With three data nodes, a lost coordinator or standby is replaced without an operator."""
 
+import shutil
+import subprocess
 import time
 from contextlib import ExitStack, contextmanager
 
@@ -71,6 +73,56 @@ def test_lost_coordinator_is_replaced(hosts):
     wait_for_promotion(hosts)
     assert hosts.fetch_balance() == 1
     hosts.execute(DEPOSIT)
+
+
+@contextmanager
+def restore_disk_afterwards(node):
+    """Ends with `node` killed, and with the disk that it had before the block."""
+    copy_path = node.data_directory.with_name("old_disk")
+    with node.pause():
+        subprocess.run(["cp", "-a", node.data_directory, copy_path], check=True)
+    yield
+    node.destroy()
+    shutil.rmtree(node.data_directory)
+    copy_path.rename(node.data_directory)
+
+
+@pytest.mark.parametrize("lost_byte_count", [0, 2_000_000])
+def test_coordinator_with_an_old_disk_is_replaced(hosts, lost_byte_count):
+    set_delays(hosts, detachment="1s")
+    with restore_disk_afterwards(hosts.coordinator):
+        hosts.execute(f"SELECT pg_logical_emit_message(true, '', repeat('x', {lost_byte_count}))")
+        hosts.execute(DEPOSIT)
+    hosts.run("start", hosts.coordinator, check=False)
+    wait_until(lambda: not hosts.coordinator.get_pid())
+    hosts.promote()
+    assert hosts.fetch_balance() == 1
+    hosts.coordinator.kill()
+    hosts.run("start", hosts.coordinator)
+    assert hosts.fetch_balance() == 1
+
+
+def test_standby_with_an_old_disk_is_not_promoted(hosts):
+    with restore_disk_afterwards(hosts.standby):
+        hosts.execute(DEPOSIT)
+        hosts.coordinator.kill()
+    hosts.run("start", hosts.standby)
+    refusal = hosts.run("promote", hosts.standby, "--timeout=2", check=False)
+    assert "did not get enough votes" in refusal.stderr
+    hosts.run("start", hosts.coordinator)
+    assert hosts.fetch_balance() == 1
+
+
+def test_coordinator_with_an_old_disk_does_not_detach_the_standby(hosts):
+    with restore_disk_afterwards(hosts.coordinator):
+        hosts.execute(DEPOSIT)
+        hosts.standby.kill()
+    refusal = hosts.run("detach-standby", hosts.coordinator, "--timeout=5", check=False)
+    assert refusal.returncode != 0
+    hosts.coordinator.kill()
+    hosts.run("start", hosts.standby)
+    hosts.promote()
+    assert hosts.fetch_balance() == 1
 
 
 def test_pg_promote_commits_nothing_without_the_election(hosts):

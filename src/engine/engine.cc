@@ -108,9 +108,11 @@ class NodeEngine final : public Engine {
     store_.handle_coordinator_disconnect();
   }
 
-  [[nodiscard]] std::string answer_candidate(std::string_view request) const {
-    return serialize(VoteReply{cast_vote(kVoteFileName, deserialize<VoteRequest>(request)),
-                               store_.get_incarnation()});
+  [[nodiscard]] std::string answer_candidate(std::string_view request) {
+    const EpochPosition epoch = store_.get_epoch_position();
+    const Candidate candidate = cast_vote(kVoteFileName, deserialize<VoteRequest>(request),
+                                          {epoch.position, epoch.commit_position});
+    return serialize(VoteReply{candidate, store_.get_incarnation()});
   }
 
   std::mutex callback_mutex_;

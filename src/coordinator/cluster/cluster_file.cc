@@ -171,21 +171,26 @@ std::optional<DiskMismatch> find_disk_mismatch(const ClusterHistory& history, No
   const auto epoch = std::ranges::find(history.epochs, stored.epoch_id, &Epoch::id);
   if (epoch == history.epochs.end()) {
     return DiskMismatch{
-        "the coordinator's disk is an old copy: it lacks the last epoch that the node has seen"};
+        .reason =
+            "the coordinator's disk is an old copy: it lacks the last epoch that the node has seen",
+        .is_coordinator_outdated = true};
   }
   if (const auto next = epoch + 1;
       next != history.epochs.end() && stored.position > next->start_position) {
-    return DiskMismatch{fmt::format(
-        "the coordinator's disk is an old copy: its next transaction id was {} at a restart, but "
-        "the node had seen {}",
-        next->start_position, stored.position)};
+    return DiskMismatch{.reason = fmt::format("the coordinator's disk is an old copy: its next "
+                                              "transaction id was {} at a restart, but "
+                                              "the node had seen {}",
+                                              next->start_position, stored.position),
+                        .is_coordinator_outdated = true};
   }
   if (const auto next = epoch + 1;
       next != history.epochs.end() && stored.commit_position > next->start_wal_position) {
-    return DiskMismatch{fmt::format(
-        "the coordinator's disk is an old copy: its WAL ended at byte {} at a restart, but the "
-        "node had seen a commit at byte {}",
-        next->start_wal_position, stored.commit_position)};
+    return DiskMismatch{
+        .reason = fmt::format(
+            "the coordinator's disk is an old copy: its WAL ended at byte {} at a restart, but the "
+            "node had seen a commit at byte {}",
+            next->start_wal_position, stored.commit_position),
+        .is_coordinator_outdated = true};
   }
   if (node_state.vote_number < vote_number) {
     return DiskMismatch{

@@ -52,6 +52,7 @@ struct DiskMismatch {
   std::string reason;
   // The node's disk is empty, or an old copy of its own. It may rejoin without its replicas.
   bool is_node_outdated = false;
+  bool is_coordinator_outdated = false;
 };
 
 // Returns why the node must not be served, if its disk or the coordinator's lacks something that

@@ -7,6 +7,7 @@
 #include "common/log.h"
 #include "coordinator/cluster/current_shard_map.h"
 #include "coordinator/cluster/dispatcher_watchdog.h"
+#include "coordinator/cluster/standby.h"
 #include "host/settings.h"
 
 namespace mpp {
@@ -171,6 +172,12 @@ void NodeSupervisor::continue_handshake(NodeIndex node_index, const ControlBody&
     get_node_status(node_index).incarnation = state->incarnation;
     const std::optional<DiskMismatch> mismatch = find_disk_mismatch(history_, node_index, *state);
     if (!mismatch) return activate_node(node_index, false);
+    // The standby has the missing commits, and is promoted once this server has stopped.
+    if (mismatch->is_coordinator_outdated && is_standby_required() &&
+        std::ranges::all_of(nodes_, [](const auto& node) { return node.min_vote_number == 0; })) {
+      is_superseded_ = true;
+      wake_main_thread_();
+    }
     if (mismatch->is_node_outdated) nodes_[node_index].outdated_disk_id = allocate_request_id();
     // No operator needs to act if the shard controller can remove the node's replicas.
     const bool will_rejoin = mismatch->is_node_outdated && is_node_redundant(node_index);

@@ -24,6 +24,7 @@
 #include "host/error_boundary.h"
 
 extern "C" {
+#include "access/transam.h"
 #include "access/xlog.h"
 #include "access/xlogrecovery.h"
 #include "postmaster/bgworker.h"
@@ -90,6 +91,16 @@ std::string make_partner_connection_string(SuccessionRole role) {
   return fmt::format("{} {}", PrimaryConnInfo, standby_address);
 }
 
+// The ids that the end of recovery skips, and the records that it writes, would hide lost commits.
+CommitProgress read_replayed_progress() {
+  const Gxid next_gxid = get_shared_state().replayed_next_gxid;
+  const XLogRecPtr replay_end = GetXLogReplayRecPtr(nullptr);
+  return {next_gxid != kInvalidGxid ? next_gxid
+                                    : call_host([] { return ReadNextFullTransactionId().value; }),
+          replay_end != InvalidXLogRecPtr || RecoveryInProgress() ? replay_end
+                                                                  : GetFlushRecPtr(nullptr)};
+}
+
 class SuccessionWorker final : SuccessionEnvironment {
  public:
   // Returns false if the server is being stopped.
@@ -103,13 +114,21 @@ class SuccessionWorker final : SuccessionEnvironment {
       observation.is_replica_current = monitor_.is_replica_current();
       observation.voters = list_voters();
     }
+    const uint64_t wal_position =
+        observation.is_in_recovery ? GetXLogReplayRecPtr(nullptr) : GetFlushRecPtr(nullptr);
+    if (!check_own_disk(observation, wal_position)) {
+      write_log("this coordinator's disk is an old copy: its standby has replayed later WAL");
+      stop_superseded_coordinator();
+      return false;
+    }
     previous_elections_ = std::exchange(elections_, {});
     succession_.run_tick(
         observation, {convert_to_ticks(detachment_delay_ms), convert_to_ticks(promotion_delay_ms)});
     if (const auto& partner = observation.partner) {
       partner_election_id_ = partner->state.records.empty() ? 0 : partner->state.records.back().id;
     }
-    const PartnerStatus status = succession_.get_status();
+    PartnerStatus status = succession_.get_status();
+    status.wal_position = wal_position;
     // From here on, a standby that has won confirms no more reads.
     publish_status({status, succession_.has_lost_election(), partner_election_id_});
     apply_state(status.state, observation.is_in_recovery);
@@ -128,6 +147,30 @@ class SuccessionWorker final : SuccessionEnvironment {
   }
 
  private:
+  // Updates disk_progress_. Returns false if this is a coordinator that is behind its standby.
+  bool check_own_disk(const SuccessionObservation& observation, uint64_t wal_position) {
+    const SuccessionState state = succession_.get_status().state;
+    const std::optional<PartnerStatus>& partner = observation.partner;
+    std::optional<CommitProgress> progress = disk_progress_;
+    if (observation.is_in_recovery) {
+      if (partner && partner->state.standby_name == state.own_name && !first_partner_position_) {
+        first_partner_position_ = partner->wal_position;
+      }
+      progress = read_replayed_progress();
+      if (first_partner_position_ && wal_position >= *first_partner_position_) progress.reset();
+    } else {
+      if (partner && partner->state.role == SuccessionRole::kStandby &&
+          partner->state.own_name == state.standby_name) {
+        if (partner->wal_position > wal_position) return false;
+        first_partner_position_ = first_partner_position_.value_or(partner->wal_position);
+      }
+      // The nodes learn positions of this run only after the standby has confirmed an id.
+      if (get_shared_state().durable_gxid != kInvalidGxid) progress.reset();
+    }
+    if (std::exchange(disk_progress_, progress) != progress) elections_.clear();
+    return true;
+  }
+
   void apply_state(const SuccessionState& state, bool is_in_recovery) {
     constexpr const char* kRoleDescriptions[] = {
         "commits without a standby", "is attaching its standby", "has an attached standby",
@@ -136,7 +179,9 @@ class SuccessionWorker final : SuccessionEnvironment {
       write_log(
           fmt::format("this coordinator {}", kRoleDescriptions[static_cast<int>(state.role)]));
     }
-    link_.set_partner(make_partner_connection_string(state.role), state.standby_name);
+    // A standby confirms no read before its WAL position has been compared with this server's.
+    link_.set_partner(make_partner_connection_string(state.role),
+                      first_partner_position_ ? state.standby_name : "");
     set_required_standby_name(get_standby_name_to_require(state));
     if (state.role != SuccessionRole::kPromoting) return;
     std::filesystem::remove(kAttachedFileName);
@@ -167,8 +212,8 @@ class SuccessionWorker final : SuccessionEnvironment {
       for (const Voter& voter : record.voters) {
         options.data_nodes.push_back({.host = voter.host, .port = voter.port});
       }
-      client = std::make_unique<CandidateClient>(std::move(options),
-                                                 serialize(VoteRequest{record.id, candidate}));
+      client = std::make_unique<CandidateClient>(
+          std::move(options), serialize(VoteRequest{record.id, candidate, disk_progress_}));
     }
     std::vector<std::optional<VoteReply>> votes;
     for (const std::optional<std::string>& reply : client->get_replies()) {
@@ -185,6 +230,8 @@ class SuccessionWorker final : SuccessionEnvironment {
   // By election id. The requests of an election end once a tick has not counted its votes.
   std::map<uint64_t, std::unique_ptr<CandidateClient>> elections_;
   std::map<uint64_t, std::unique_ptr<CandidateClient>> previous_elections_;
+  std::optional<CommitProgress> disk_progress_ = read_replayed_progress();
+  std::optional<uint64_t> first_partner_position_;
   uint64_t partner_election_id_ = 0;
   std::optional<SuccessionRole> logged_role_;
   bool has_requested_promotion_ = false;

@@ -163,6 +163,11 @@ std::vector<UndecidedTransaction> StoreService::get_undecided_transactions() con
   return report_undecided(store_.get_participant()).undecided_transactions;
 }
 
+EpochPosition StoreService::get_epoch_position() {
+  const NodeStore::Lock lock = store_.acquire_lock();
+  return store_.get_node_record().epoch;
+}
+
 void StoreService::handle(const Requester& requester, GetNodeState /*request*/) {
   const NodeStore::Lock lock = store_.acquire_lock();
   const Participant& participant = store_.get_participant();

@@ -41,6 +41,7 @@ class StoreService {
   std::chrono::milliseconds run_main_thread_work();
   [[nodiscard]] std::vector<UndecidedTransaction> get_undecided_transactions() const;
   // It is constant, so this takes no lock.
+  [[nodiscard]] EpochPosition get_epoch_position();
   [[nodiscard]] uint64_t get_incarnation() const {
     return store_.get_participant().get_incarnation();
   }

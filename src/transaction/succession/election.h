@@ -30,9 +30,20 @@ struct ElectionRecord {
   bool operator==(const ElectionRecord&) const = default;
 };
 
+// A point in the coordinator's history.
+struct CommitProgress {
+  uint64_t next_gxid = 0;
+  uint64_t wal_position = 0;
+
+  bool operator==(const CommitProgress&) const = default;
+};
+
 struct VoteRequest {
   uint64_t election_id = 0;
   Candidate candidate = Candidate::kCoordinator;
+  // What the candidate's disk contains. Absent if the candidate has been in sync with its partner
+  // since its start, which shows that the disk is not an old copy.
+  std::optional<CommitProgress> disk_progress = std::nullopt;
 };
 
 struct VoteReply {

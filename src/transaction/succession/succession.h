@@ -14,6 +14,8 @@ struct PartnerStatus {
   SuccessionState state;
   // The last election in which the server requested votes without a result, or 0.
   uint64_t contested_election_id = 0;
+  // The end of the WAL that a coordinator has flushed, or that a standby has replayed.
+  uint64_t wal_position = 0;
 };
 
 enum class OperatorCommand : uint8_t {

@@ -9,6 +9,7 @@
 #include <random>
 #include <set>
 
+#include "common/error.h"
 #include "transaction/succession/vote_file.h"
 
 namespace mpp {
@@ -177,6 +178,15 @@ TEST_F(SuccessionTest, ForcedDetachmentCollectsItsVotesLater) {
   coordinator.run_partitioned(0b111);
   standby.run_partitioned(0b111);
   EXPECT_TRUE(standby.succession->has_lost_election());
+}
+
+TEST(VoteFileTest, CandidateWithAnOldDiskGetsNoVote) {
+  const std::string path = testing::TempDir() + "mpp_old_disk_votes_" + std::to_string(getpid());
+  const CommitProgress known{.next_gxid = 10, .wal_position = 500};
+  EXPECT_THROW(cast_vote(path, {1, Candidate::kStandby, {{9, 500}}}, known), Error);
+  EXPECT_THROW(cast_vote(path, {1, Candidate::kStandby, {{10, 499}}}, known), Error);
+  EXPECT_EQ(cast_vote(path, {1, Candidate::kCoordinator, known}, known), Candidate::kCoordinator);
+  std::filesystem::remove(path);
 }
 
 TEST(VoteFileTest, KeepsTheFirstVoteOfEachElection) {
