@@ -296,6 +296,19 @@ def test_restore_onto_another_node_count(cluster, tmp_path, node_count):
         assert restored.fetch_value(BALANCE) == 1
 
 
+def test_restore_onto_a_node_that_lacks_its_listed_replicas(start_cluster, tmp_path):
+    """A backup stores each shard once, but its map lists all replicas."""
+    cluster = start_cluster(4, has_mirrors=True)
+    create_accounts(cluster)
+    cluster.execute("CREATE TABLE rates WITH (mpp.replicated) AS SELECT 7 AS rate")
+    # Another node then leads the replicated shard, and the backup takes it from there.
+    cluster.restart(cluster.data_nodes[0])
+    back_up(cluster, tmp_path / "backup")
+    with restore(tmp_path / "backup", tmp_path / "restored", "--nodes=1") as restored:
+        assert restored.execute("TABLE rates") == [(7,)]
+        assert restored.fetch_value(BALANCE) == 0
+
+
 def test_each_machine_restores_its_own_part_and_a_machine_is_added(tmp_path, backup_root):
     backup = backup_root / "backup"
     with Hosts(tmp_path / "source", has_mirrors=True) as source:

@@ -10,10 +10,12 @@ import time
 
 import pytest
 
+from harness.accounts import run_in_background
 from history.machine_faults import MachineFaultInjector
 from history.machines import start_machines
 from history.network import Network
 from history.runs import check_recording, record_in_background, record_restored_state
+from history.twin_tables import run_twin_workload
 
 DURATION = float(os.environ.get("MPP_HISTORY_DURATION", "20"))
 SEED = int(os.environ.get("MPP_HISTORY_SEED", "1"))
@@ -53,6 +55,9 @@ def machines(tmp_path):
 def test_pairs_of_faults_violate_no_guarantee(machines, first_pairs):
     injector = MachineFaultInjector(machines, f"{SEED} {first_pairs}", MAX_FAULT_DURATION)
     with record_in_background(machines, DURATION, SEED) as path:
+        twin_workload = run_in_background(
+            run_twin_workload, machines.get_connection_string(), path, DURATION, SEED
+        )
         end_time = time.monotonic() + DURATION - 2
         pairs = first_pairs[::-1]
         while time.monotonic() < end_time:
@@ -60,6 +65,7 @@ def test_pairs_of_faults_violate_no_guarantee(machines, first_pairs):
             pairs = pairs or injector.draw_faults()
             print(time.strftime("%T"), pairs[-1])
             injector.inject_fault(pairs.pop())
+    print(f"commits of the twin tables: {twin_workload.result(120)}")
     for backup in injector.backups:
         record_restored_state(backup, path, node_count=2)
 

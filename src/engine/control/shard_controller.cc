@@ -130,8 +130,11 @@ bool ShardController::is_node_usable(NodeIndex node_index) const {
   return node.is_answering() && !node.is_leaving();
 }
 
+// The node must have reported the replica, because a restored map lists replicas that do not exist.
 bool ShardController::is_healthy(ShardId shard_id, ReplicaLocation replica) const {
-  return is_node_usable(replica.node_index) && !is_damaged(shard_id, replica);
+  const ReplicaStatus* status = monitor_.get_node(replica.node_index).find_replica(shard_id);
+  return is_node_usable(replica.node_index) && status != nullptr &&
+         status->replica.replica_id == replica.replica_id && !is_damaged(shard_id, replica);
 }
 
 std::vector<NodeIndex> ShardController::get_targets(const ClusterLayout& layout,
@@ -305,7 +308,8 @@ void ShardController::start_leader_change(const Shard& shard) {
   for (const ReplicaLocation replica : shard.replicas) candidates.push_back(replica.node_index);
   const auto leader = std::ranges::find_if(candidates, [&](NodeIndex node_index) {
     const ReplicaLocation* replica = shard.find_replica(node_index);
-    return replica != nullptr && is_healthy(shard.id, *replica);
+    return replica != nullptr && is_healthy(shard.id, *replica) &&
+           editor_.get_next().map.replicated_shard.find_replica(node_index) != nullptr;
   });
   // A leader that does not answer is replaced by its removal, after the delay for that.
   if (leader == candidates.end() || *leader == shard.get_leader_node() ||
@@ -326,6 +330,12 @@ void ShardController::remove_surplus_replicas(const Shard& shard) {
   const std::vector<NodeIndex> targets = get_targets(editor_.get_next(), shard);
   for (size_t index = shard.replicas.size() - 1; index > 0; --index) {
     const NodeIndex node_index = shard.replicas[index].node_index;
+    // A transaction joins the shards that it has written with their leader's replicated tables.
+    if (shard.id == kReplicatedShardId &&
+        std::ranges::count(editor_.get_next().map.shards, node_index, &Shard::get_leader_node) >
+            0) {
+      continue;
+    }
     if (const NodeMonitor::Node& node = monitor_.get_node(node_index); node.is_leaving()) {
       remove_replica(shard, node_index,
                      node.is_evicted ? "the node is slow" : "the node is being stopped");

@@ -317,6 +317,20 @@ TEST(ShardControllerTest, FollowerOfSilentLeaderIsNotRemovedForItsMissingVote) {
   EXPECT_GT(cluster.layout.map.shards[0].leader_epoch, shard.leader_epoch);
 }
 
+TEST(ShardControllerTest, DrainedNodeKeepsTheReplicatedShardWhileItLeads) {
+  ModelCluster cluster(4, 2);
+  cluster.options.nodes[3].is_drained = true;
+  cluster.controller->try_set_options(cluster.options);
+  for (int step = 0; step < 400; ++step) {
+    cluster.run_for(100ms);
+    const ShardMap& map = cluster.layout.map;
+    for (const Shard& shard : map.shards) {
+      ASSERT_NE(map.replicated_shard.find_replica(shard.get_leader_node()), nullptr);
+    }
+  }
+  cluster.expect_balanced();
+}
+
 TEST(ShardControllerTest, NothingIsDroppedOrCopiedBeforeTheStandbyHasTheMap) {
   ModelCluster cluster(3, 2);
   cluster.is_standby_stalled = true;
