@@ -121,13 +121,18 @@ bool JobRunner::advance_phase(RunningJob& job) {
         start_round(job, false);
         return false;
       }
+      if (get_lock_kind(job) == ShardLockKind::kWrite && !job.is_urgent &&
+          now_ < next_write_lock_time_)
+        return false;
       job.deadline = now_ + get_lock_timeout(job);
       job.phase = Phase::kLocking;
       return true;
     case Phase::kLocking:
       if (!environment_.try_acquire_lock(get_lock_kind(job), job.shard_id)) {
-        if (now_ > job.deadline)
-          job.error = "a transaction that has written the shard is still open";
+        if (now_ <= job.deadline) return false;
+        job.error = "a transaction that has written the shard is still open";
+        next_write_lock_time_ =
+            std::max(next_write_lock_time_, now_ + kRetryDelayFactor * get_lock_timeout(job));
         return false;
       }
       start_round(job, true);

@@ -104,6 +104,9 @@ class JobRunner {
   NodeMonitor& monitor_;
   LayoutEditor& editor_;
   ControlTime now_{};
+  // The jobs share this delay. A transaction writes many shards, so it would otherwise nearly
+  // always wait for some job, as long as one long transaction is open.
+  ControlTime next_write_lock_time_{};
   std::list<RunningJob> jobs_;
   std::map<std::tuple<JobKind, ShardId, NodeIndex>, Failure> failures_;
   std::vector<std::pair<NodeIndex, ShardReplica>> abandoned_replicas_;
