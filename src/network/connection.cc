@@ -83,8 +83,8 @@ Connection::Activity Connection::take_activity() {
   const Activity sent = std::exchange(send_activity_, {});
   return {.has_received_bytes = received.has_received_bytes,
           .has_sent_frame = sent.has_sent_frame,
-          .has_carried_message = received.has_carried_message || sent.has_carried_message ||
-                                 is_write_blocked_ || decoder_.has_partial_payload()};
+          .has_message_in_flight =
+              sent.has_message_in_flight || is_write_blocked_ || decoder_.has_partial_payload()};
 }
 
 void Connection::read_next() {
@@ -126,7 +126,7 @@ void Connection::handle_received_bytes(size_t byte_count) {
 void Connection::decode(size_t byte_count) {
   decoder_.decode(byte_count, [this](const FrameHeader& header, std::string payload) {
     if (is_closed_ || header.kind == FrameKind::kHeartbeat) return;
-    receive_activity_.has_carried_message = true;
+    if (header.kind == FrameKind::kPing) return send({.kind = FrameKind::kHeartbeat}, {});
     callbacks_.on_frame(header, std::move(payload));
   });
 }
@@ -148,7 +148,7 @@ void Connection::send(const FrameHeader& header, std::string payload) {
       queue.back().tail = std::move(payload);
     }
     send_activity_.has_sent_frame = true;
-    send_activity_.has_carried_message |= header.kind != FrameKind::kHeartbeat;
+    send_activity_.has_message_in_flight |= has_channel(header.kind);
     if (is_write_blocked_) return;
     const bool is_delayable = header.session_id == 0 ? header.kind == FrameKind::kStreamData
                                                      : SendDelay::SessionScope::is_active();

@@ -31,8 +31,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   struct Activity {
     bool has_received_bytes = false;
     bool has_sent_frame = false;
-    // A frame other than a heartbeat was, or is being, sent or received.
-    bool has_carried_message = false;
+    // A message was sent, or one is partly written or read.
+    bool has_message_in_flight = false;
   };
 
   // `tls` is null, or has completed its handshake.

@@ -21,6 +21,8 @@ enum class FrameKind : uint8_t {
   kStreamCredit,
   // Has no payload and only shows that the connection works, or wakes its reader.
   kHeartbeat,
+  // Has no payload, and is answered at once by kHeartbeat.
+  kPing,
   // Session to dispatcher: a control message that may wait for those of other sessions.
   kDelayableControl,
   // Session to dispatcher: the destinations of the next frame.

@@ -20,9 +20,8 @@ using std::chrono::milliseconds;
 
 constexpr auto kWithErrorCode = asio::as_tuple(use_awaitable);
 constexpr int kTicksPerTimeout = 8;
-// A connection between data nodes has heartbeats only for this long after a message, since N nodes
-// have N * (N - 1) / 2 of them. That is long enough for the sender to notice a lost message.
-constexpr int kMonitoredTickCount = 4 * kTicksPerTimeout;
+// Bytes that arrive this many ticks after a message was sent were not already in flight then.
+constexpr int kMinConfirmingTickCount = 2;
 constexpr milliseconds kMinReconnectDelay{10};
 constexpr milliseconds kMaxCoordinatorReconnectDelay{100};
 constexpr milliseconds kMaxDataNodeReconnectDelay{500};
@@ -110,10 +109,10 @@ std::vector<NodeIndex> TcpMesh::list_unreachable_peers() const {
   for (const Peer& peer : peers_) {
     if (is_coordinator_link(peer) || peer.node_index == options_.node_index) continue;
     // Of two nodes without a connection, the one that dials reports the other.
-    const bool is_unreachable = peer.connection ? peer.silent_tick_count >= kMinSilentTickCount ||
-                                                      (peer.remaining_monitored_tick_count > 0 &&
-                                                       peer.connection->is_retransmitting())
-                                                : peer.node_index < options_.node_index;
+    const bool is_unreachable =
+        peer.connection ? peer.silent_tick_count >= kMinSilentTickCount ||
+                              (peer.unconfirmed_tick_count && peer.connection->is_retransmitting())
+                        : peer.node_index < options_.node_index;
     if (is_unreachable) node_indexes.push_back(peer.node_index);
   }
   return node_indexes;
@@ -316,6 +315,7 @@ void TcpMesh::install_connection(Socket socket, HandshakeResult handshake) {
     }
   }
   peer.silent_tick_count = 0;
+  peer.unconfirmed_tick_count.reset();
   peer.holding_tick_count = 0;
   if (callbacks_.on_connect) callbacks_.on_connect(peer.node_index);
   connection->start();
@@ -344,22 +344,28 @@ asio::awaitable<void> TcpMesh::run_ticks() {
   }
 }
 
+// The coordinator's connections always have heartbeats. Those between N data nodes number
+// N * (N - 1) / 2, so they are checked only after a message, and only if the peer sends nothing
+// anyway.
 void TcpMesh::check_connection(Peer& peer) {
   const Connection::Activity activity = peer.connection->take_activity();
-  if (activity.has_carried_message || is_coordinator_link(peer)) {
-    peer.remaining_monitored_tick_count = kMonitoredTickCount;
+  const bool is_answer_expected = is_coordinator_link(peer) || peer.unconfirmed_tick_count;
+  peer.silent_tick_count =
+      is_answer_expected && !activity.has_received_bytes ? peer.silent_tick_count + 1 : 0;
+  if (activity.has_message_in_flight) {
+    peer.unconfirmed_tick_count = 0;
+  } else if (peer.unconfirmed_tick_count &&
+             ++*peer.unconfirmed_tick_count >= kMinConfirmingTickCount &&
+             activity.has_received_bytes) {
+    peer.unconfirmed_tick_count.reset();
   }
-  if (peer.remaining_monitored_tick_count == 0) {
-    peer.silent_tick_count = 0;
-    return;
-  }
-  --peer.remaining_monitored_tick_count;
-  peer.silent_tick_count = activity.has_received_bytes ? 0 : peer.silent_tick_count + 1;
   if (peer.silent_tick_count >= kTicksPerTimeout) {
     disconnect(peer.node_index, fmt::format("nothing was received for mpp.peer_timeout ({} ms)",
                                             options_.peer_timeout.count()));
-  } else if (!activity.has_sent_frame) {
-    peer.connection->send({.kind = FrameKind::kHeartbeat}, {});
+  } else if (is_coordinator_link(peer)) {
+    if (!activity.has_sent_frame) peer.connection->send({.kind = FrameKind::kHeartbeat}, {});
+  } else if (peer.silent_tick_count == 1) {
+    peer.connection->send({.kind = FrameKind::kPing}, {});
   }
 }
 

@@ -69,7 +69,9 @@ class TcpMesh : public Mesh {
     bool is_dialing = false;
     int silent_tick_count = 0;
     int holding_tick_count = 0;
-    int remaining_monitored_tick_count = 0;
+    // The ticks since the last message was sent, until the peer is known to have been reachable
+    // later.
+    std::optional<int> unconfirmed_tick_count;
   };
 
   void open_port();
