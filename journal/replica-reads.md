@@ -42,6 +42,15 @@ The first idea was to time each node's part of real queries. In a plan with exch
 together, however, so that blames nobody. The dispatcher sends probes instead. A node on a slow link
 answers quickly as soon as it is avoided, so it must pass a probe of 256 kB before it returns.
 
+On one heavily loaded machine with 64 nodes, mirrors, 2 million shipments and 4 sessions (one run):
+
+| Case | Reports a second | Longest report (s) | Errors |
+|---|---|---|---|
+| Healthy | 64 | 0.20 | 0 |
+| The first 3 s after one engine is paused | 58 | 0.72 | 0 |
+| The next 7 s | 65 | 0.22 | 0 |
+| The 8 s after one engine is killed | 62 | 0.25 | 0 |
+
 ## Repeating a query that has returned rows
 
 PostgreSQL's executor may have consumed rows of a distributed scan although the client has seen none.

@@ -11,7 +11,7 @@ from history.events import AccountUpdate, History, Read, Transaction
 from history.model import Totals, WriterModel
 
 # The SQLSTATE prefixes that a fault or a conflict explains. Any other error is a violation.
-EXPECTED_SQLSTATES = ("08", "25006", "25P03", "40", "53", "57", "72000")
+EXPECTED_SQLSTATES = ("08", "25006", "25P03", "40", "53", "57")
 
 # The kinds of read that return only some of the totals.
 TOTAL_COUNTS = {"cursor": 5, "exchange": 2}

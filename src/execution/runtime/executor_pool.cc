@@ -12,7 +12,6 @@ namespace {
 
 // Long enough to amortize reloading the caches after a switch between queries.
 constexpr TaskClock::duration kTimeSlice = std::chrono::milliseconds(4);
-constexpr std::chrono::duration<double> kIdleAveragingTime{4};
 
 std::chrono::nanoseconds get_processor_time(std::thread& thread) {
   clockid_t clock{};
@@ -64,7 +63,7 @@ void ExecutorPool::schedule(const std::shared_ptr<Job>& job, bool is_urgent) {
 
 ExecutorPool::WorkTimes ExecutorPool::get_work_times() {
   const std::lock_guard lock(mutex_);
-  update_idle_fraction(TaskClock::now());
+  update_busy_time(TaskClock::now());
   WorkTimes times{.busy_time = busy_time_};
   if (is_stopped_) return times;
   times.processor_time = exited_processor_time_;
@@ -72,18 +71,9 @@ ExecutorPool::WorkTimes ExecutorPool::get_work_times() {
   return times;
 }
 
-double ExecutorPool::get_idle_fraction() {
-  const std::lock_guard lock(mutex_);
-  update_idle_fraction(TaskClock::now());
-  return idle_fraction_;
-}
-
-void ExecutorPool::update_idle_fraction(TaskClock::time_point now) {
+void ExecutorPool::update_busy_time(TaskClock::time_point now) {
   busy_time_ += (now - update_time_) * static_cast<int64_t>(busy_thread_count_);
-  const double current =
-      1 - static_cast<double>(busy_thread_count_) / static_cast<double>(thread_count_);
-  const double weight = std::exp((std::exchange(update_time_, now) - now) / kIdleAveragingTime);
-  idle_fraction_ = std::lerp(current, idle_fraction_, weight);
+  update_time_ = now;
 }
 
 void ExecutorPool::run_jobs(std::list<Worker>::iterator worker) {
@@ -108,7 +98,7 @@ void ExecutorPool::run_jobs(std::list<Worker>::iterator worker) {
 
 void ExecutorPool::run_next_job(Worker& worker, Lock& lock) {
   std::shared_ptr<Job> job = queue_.pop_job();
-  update_idle_fraction(TaskClock::now());
+  update_busy_time(TaskClock::now());
   ++busy_thread_count_;
   if (const auto entry = waiting_workers_.lower_bound(job.get());
       entry != waiting_workers_.end() && entry->first == job.get()) {
@@ -138,7 +128,7 @@ void ExecutorPool::run_next_job(Worker& worker, Lock& lock) {
 }
 
 void ExecutorPool::end_time_slice(Worker& worker) {
-  update_idle_fraction(TaskClock::now());
+  update_busy_time(TaskClock::now());
   --busy_thread_count_;
   queue_.add_run_time(*worker.job, update_time_ - std::exchange(worker.slice_start, update_time_));
 }
@@ -157,7 +147,7 @@ void ExecutorPool::wait_for_turn(Worker& worker, Lock& lock) {
     queue_changed_.notify_one();
     worker.resumed.wait(lock, [&] { return worker.is_resumed || is_stopped_; });
   }
-  update_idle_fraction(worker.slice_start = TaskClock::now());
+  update_busy_time(worker.slice_start = TaskClock::now());
   if (!std::exchange(worker.is_resumed, false)) ++busy_thread_count_;
   --suspended_worker_count_;
 }

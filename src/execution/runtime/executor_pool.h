@@ -33,8 +33,6 @@ class ExecutorPool {
     std::chrono::nanoseconds processor_time{};
   };
   [[nodiscard]] WorkTimes get_work_times();
-  // Returns the share of the last few seconds in which the threads had no job.
-  [[nodiscard]] double get_idle_fraction();
 
  private:
   friend class BlockingScope;
@@ -58,7 +56,7 @@ class ExecutorPool {
   void end_time_slice(Worker& worker);
   void suspend_worker(Worker& worker);
   void wait_for_turn(Worker& worker, Lock& lock);
-  void update_idle_fraction(TaskClock::time_point now);
+  void update_busy_time(TaskClock::time_point now);
 
   // Set while the thread runs a job.
   static constinit thread_local Worker* current_worker_;
@@ -70,8 +68,6 @@ class ExecutorPool {
   const size_t thread_count_;
   size_t busy_thread_count_ = 0;
   std::chrono::nanoseconds busy_time_{};
-  // An exponential moving average up to update_time_.
-  double idle_fraction_ = 1;
   TaskClock::time_point update_time_ = TaskClock::now();
   std::list<Worker> workers_;
   size_t suspended_worker_count_ = 0;
