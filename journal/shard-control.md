@@ -42,6 +42,11 @@ latency, so only one node is evicted, and only while all others are up. The firs
 paused node, whose latency passed 4 s before the 5 s timeout closed its connection. It then waited 30 s for
 readmission instead of catching up. A node now counts as slow only while it answers other requests.
 
+On 64 machines, two nodes that were cut from each other failed every COPY for the whole 25 s of the cut:
+removing only the followers that had not voted left both nodes as leaders. A node on a 20 Mbit/s link raised
+the commit p99 from 230 to 550 ms without reaching the limit on flush latency. The failure detector of reads
+recognizes both cases, and its verdicts now also lead to an eviction.
+
 **The upgrade copies a promoted mirror back.** Serving the node from the mirror's machine would have changed
 the meaning of the user's `[[data]]` entries. The coordinator's check of vote numbers decides whether the
 copy is needed, and whether it is complete.
@@ -58,6 +63,7 @@ reconciled. The times include the 3 s before obsolete replicas are dropped.
 | 8 to 6 nodes | 3.7 s | |
 | 8 to 32 nodes | 10.9 s | 400 ms, 227 ms (42 ms, 61 ms), while 24 servers were created on the same machine |
 | 32 to 24 nodes | 3.9 s | |
+| 2 to 6 nodes, 24 million shipments | 29.1 s | 165 ms, 191 ms (199 ms, 119 ms) |
 | `stop`, then `start` of one of 24 nodes | 0.5 s, 0.6 s | |
 
 The second run made 292 copies, which is the minimum: 192 and 24 of the replicated shard for growing, 64 for
@@ -65,6 +71,4 @@ shrinking, and 12 for the restart. The dispatcher's idle main thread used 0.9% o
 
 ## Not done
 
-- If every replica of a shard is damaged, in different files, none is repaired, because each repair begins
-  with a removal.
 - Shards are never merged, so a cluster that has shrunk keeps more than four per node.

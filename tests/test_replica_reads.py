@@ -216,6 +216,16 @@ def test_two_nodes_that_are_cut_from_each_other(short_timeout_cluster):
     check_reads(cluster)
 
 
+def test_writes_resume_while_two_nodes_are_cut_from_each_other(short_timeout_cluster):
+    cluster, relays = short_timeout_cluster
+    relays["data1"].is_inbound_open.clear()
+    relays["data1"].is_outbound_open.clear()
+    # Every leader sends rows to every other one.
+    insertion = "INSERT INTO links SELECT -id FROM links"
+    wait_until(lambda: cluster.execute(insertion) == [], ignored_errors=(psycopg.OperationalError,))
+    assert cluster.fetch_value("SELECT count(*) FROM links") == 2 * ROW_COUNT
+
+
 def test_caches_stay_valid_when_other_replicas_are_read(cluster):
     connection = cluster.connect()
     connection.execute(

@@ -255,6 +255,31 @@ def test_damaged_file_is_repaired(cluster):
     assert cluster.fetch_value(BULK_SUM) == bulk_sum
 
 
+def test_replicas_with_different_damaged_files_repair_each_other(start_cluster):
+    cluster = start_cluster(2, {**SETTINGS, "mpp.scrub_pause": "10ms"}, has_mirrors=True)
+    table_sums, damaged_paths = {}, []
+    for node in cluster.data_nodes:
+        old_paths = set(list_segment_files(node))
+        table_sums[node.name] = create_bulk_table(cluster)
+        cluster.execute(f"ALTER TABLE bulk RENAME TO {node.name}")
+        damaged_paths += set(list_segment_files(node)) - old_paths
+    # The coordinator must learn of the damage on both nodes at once.
+    cluster.stop(cluster.coordinator)
+    for path in damaged_paths:
+        flip_middle_bit(path)
+    wait_until(
+        lambda: all(
+            any(path.name in node.read_log() for node in cluster.data_nodes)
+            for path in damaged_paths
+        )
+    )
+    cluster.start()
+    wait_for_balance(cluster)
+    cluster.data_nodes[0].kill()
+    for name, table_sum in table_sums.items():
+        assert cluster.fetch_value(f"SELECT sum(amount) FROM {name}") == table_sum
+
+
 def test_damaged_copy_does_not_replace_an_intact_one(cluster):
     bulk_sum = create_bulk_table(cluster)
     intact, damaged = cluster.data_nodes

@@ -6,6 +6,7 @@
 #include "coordinator/cluster/control_state.h"
 #include "coordinator/cluster/current_shard_map.h"
 #include "coordinator/cluster/layout_file.h"
+#include "coordinator/cluster/read_routing.h"
 #include "coordinator/cluster/shard_locks.h"
 #include "coordinator/cluster/standby.h"
 #include "host/error_boundary.h"
@@ -107,12 +108,20 @@ NodeConnection ShardControl::get_connection(NodeIndex node_index) {
   const bool is_up = status.is_reachable(generation);
   auto& stop_deadline = get_control_state().stop_deadlines[node_index];
   if (!is_up) stop_deadline = Clock::time_point();
+  if (!is_up) down_times_[node_index] = last_step_time_;
+  // A node that has just come up seems partitioned until its peers have reconnected and been
+  // probed.
+  const AvoidanceReason reason = last_step_time_ - down_times_[node_index] > get_peer_timeout()
+                                     ? get_read_routing().nodes[node_index].avoidance_reason.load()
+                                     : AvoidanceReason::kNone;
   return {.is_up = is_up,
           .generation = generation,
           .has_timed_out = supervisor_.has_timed_out(node_index),
           .has_invalid_disk = supervisor_.get_outdated_disk_id(node_index) != 0,
           .is_stopping = last_step_time_ < stop_deadline.load(),
-          .flush_latency = status.flush_latency};
+          .flush_latency = status.flush_latency,
+          .has_slow_network = reason == AvoidanceReason::kSlowNetwork,
+          .is_partitioned = reason == AvoidanceReason::kPartitioned};
 }
 
 uint64_t ShardControl::send_request(NodeIndex node_index, uint32_t generation,

@@ -32,6 +32,10 @@ struct NodeConnection {
   bool is_stopping = false;
   // The round trip of the latest request that needed a flush, or its age if that is longer.
   ControlTime flush_latency{};
+  // The node's probes take far longer than those of the others.
+  bool has_slow_network = false;
+  // The node cannot reach another data node, and is the one of the two that reads avoid.
+  bool is_partitioned = false;
 };
 
 struct ControlOptions {

@@ -64,6 +64,9 @@ std::vector<NodeIndex> NodeMonitor::update_nodes(const ControlOptions& options, 
 void NodeMonitor::update_evictions(const ControlOptions& options,
                                    absl::FunctionRef<bool(NodeIndex)> is_transferring) {
   latency_histories_.resize(nodes_.size());
+  const auto has_recent_report = [&](const Node& node) {
+    return node.report_time >= now_ - 2 * kPollInterval;
+  };
   std::vector<ControlTime> latencies;
   bool may_evict = options.copy_count > 1 && options.slow_flush_latency.count() > 0;
   for (size_t index = 0; index < nodes_.size(); ++index) {
@@ -71,7 +74,7 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
     if (node.is_answering()) latencies.push_back(node.connection.flush_latency);
     // An eviction costs redundancy, so it must not add to another node's outage.
     may_evict &= options.nodes[index].is_drained || node.repair_timer > 2 * options.repair_delay ||
-                 (node.is_answering() && !node.is_leaving());
+                 (has_recent_report(node) && !node.is_leaving());
   }
   if (latencies.empty()) return;
   may_evict &= latencies.size() > options.copy_count;
@@ -87,16 +90,22 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
     node.is_stalled = node.is_answering() &&
                       node.connection.flush_latency > std::max(limit, options.stall_timeout);
     // A node that is only paused must be able to catch up at once when it continues.
-    const bool is_slow = node.report_time >= now_ - 2 * kPollInterval &&
-                         node.connection.flush_latency > limit && !is_transferring(index);
-    history.slow_time = std::clamp(history.slow_time + (is_slow ? 1 : -2) * elapsed_, ControlTime(),
-                                   kEvictionDelay);
+    const NodeConnection& connection = node.connection;
+    const bool has_high_latency = connection.flush_latency > limit || connection.has_slow_network;
+    const bool is_slow =
+        has_recent_report(node) && median <= kMaxMedianLatency &&
+        (connection.is_partitioned || (has_high_latency && !is_transferring(index)));
+    // A partition stops every write that spans all nodes, so it takes only half the delay.
+    const int rate = !is_slow ? -2 : connection.is_partitioned ? 2 : 1;
+    history.slow_time =
+        std::clamp(history.slow_time + rate * elapsed_, ControlTime(), kEvictionDelay);
     if (history.slow_time == kEvictionDelay && !node.is_evicted &&
         std::exchange(may_evict, false)) {
       node.is_evicted = true;
       ++history.eviction_count;
     }
     if (!node.is_evicted) continue;
+    node.is_stalled |= is_slow && connection.is_partitioned;
     if (is_slow)
       history.readmission_time =
           now_ + kMinReadmissionDelay *

@@ -26,7 +26,8 @@ class NodeMonitor {
     ControlTime repair_timer{};
     // Every commit would wait for the node's slow disk or link, so it gives up its replicas.
     bool is_evicted = false;
-    // The node answers, but its disk hangs, so its transactions cannot end.
+    // The node answers, but its disk hangs or it cannot reach a peer, so its transactions cannot
+    // end.
     bool is_stalled = false;
 
     [[nodiscard]] bool is_leaving() const {

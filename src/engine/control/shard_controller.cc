@@ -132,9 +132,14 @@ bool ShardController::is_node_usable(NodeIndex node_index) const {
 
 // The node must have reported the replica, because a restored map lists replicas that do not exist.
 bool ShardController::is_healthy(ShardId shard_id, ReplicaLocation replica) const {
+  return is_node_usable(replica.node_index) && has_reported(shard_id, replica) &&
+         !is_damaged(shard_id, replica);
+}
+
+bool ShardController::has_reported(ShardId shard_id, ReplicaLocation replica) const {
   const ReplicaStatus* status = monitor_.get_node(replica.node_index).find_replica(shard_id);
-  return is_node_usable(replica.node_index) && status != nullptr &&
-         status->replica.replica_id == replica.replica_id && !is_damaged(shard_id, replica);
+  return status != nullptr && status->is_complete &&
+         status->replica.replica_id == replica.replica_id;
 }
 
 std::vector<NodeIndex> ShardController::get_targets(const ClusterLayout& layout,
@@ -181,13 +186,20 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
       // A damaged replica may take over, because it can still vote and serve its other files. The
       // removed replica keeps its files until the shard is fully replicated again.
       remove_if_other("the node is down", [&](ReplicaLocation other) {
-        const ReplicaStatus* status = monitor_.get_node(other.node_index).find_replica(shard.id);
-        return has_answered_since(other.node_index, node.down_time) && status != nullptr &&
-               status->is_complete && status->replica.replica_id == other.replica_id;
+        return has_answered_since(other.node_index, node.down_time) &&
+               has_reported(shard.id, other);
       });
     } else if (node.is_stalled || (node.is_answering() && is_damaged(shard.id, replica))) {
-      remove_if_other(node.is_stalled ? "its disk hangs" : "it is damaged",
-                      [&](ReplicaLocation other) { return is_healthy(shard.id, other); });
+      // Two damaged replicas rarely lack the same file. The follower is copied first, from its own
+      // intact files and those of the leader.
+      const bool can_leader_supply = !node.is_stalled && is_node_usable(shard.get_leader_node()) &&
+                                     replica != shard.replicas[0] &&
+                                     has_reported(shard.id, shard.replicas[0]);
+      remove_if_other(
+          !node.is_stalled                 ? "it is damaged"
+          : node.connection.is_partitioned ? "the node is cut off from another one"
+                                           : "its disk hangs",
+          [&](ReplicaLocation other) { return is_healthy(shard.id, other) || can_leader_supply; });
     } else if (const auto vote =
                    missing_votes_.find({replica.node_index, {shard.id, replica.replica_id}});
                vote != missing_votes_.end() && node.is_answering() &&

@@ -47,6 +47,8 @@ class ShardController {
     ControlTime drop_time{};
   };
 
+  // Returns whether the node's latest report has this replica, complete.
+  [[nodiscard]] bool has_reported(ShardId shard_id, ReplicaLocation replica) const;
   [[nodiscard]] bool is_damaged(ShardId shard_id, ReplicaLocation replica) const;
   [[nodiscard]] bool is_node_usable(NodeIndex node_index) const;
   [[nodiscard]] bool is_healthy(ShardId shard_id, ReplicaLocation replica) const;

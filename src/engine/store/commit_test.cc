@@ -11,7 +11,7 @@ TEST_F(CommitTest, OneFlushServesManyVotes) {
   std::vector<uint64_t> request_ids;
   const size_t flush_count = disk.get_flush_count();
   for (const auto& each : transactions)
-    request_ids.push_back(send_request(PrepareTransaction{each}));
+    request_ids.push_back(send_request(PrepareTransaction{each, {{replica, 1}}}));
   EXPECT_FALSE(has_reply(request_ids.front()));
   for (const uint64_t request_id : request_ids) await_reply<PrepareTransactionReply>(request_id);
   // The last vote may have queued behind its write, and missed the first flush.
