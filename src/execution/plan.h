@@ -9,10 +9,10 @@
 #include <vector>
 
 #include "common/shard_map.h"
+#include "execution/collator.h"
+#include "execution/copy_format.h"
 #include "execution/expression.h"
-#include "execution/load/copy_format.h"
-#include "execution/load/row_claim.h"
-#include "execution/sort/collator.h"
+#include "execution/row_claim.h"
 #include "storage/schema.h"
 #include "transaction/snapshot.h"
 

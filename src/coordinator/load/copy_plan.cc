@@ -8,7 +8,7 @@
 #include "coordinator/query/binder/expression_builder.h"
 #include "coordinator/query/binder/function_placement.h"
 #include "coordinator/query/binder/opaque_types.h"
-#include "execution/runtime/columns.h"
+#include "execution/pipeline/columns.h"
 #include "host/datum_conversion.h"
 #include "planner/node_placeholders.h"
 #include "planner/plan_tree.h"

@@ -11,7 +11,7 @@
 #include "coordinator/query/planning/query_splitter.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/write/transaction_writes.h"
-#include "execution/runtime/columns.h"
+#include "execution/pipeline/columns.h"
 #include "host/subtransaction.h"
 
 extern "C" {

@@ -5,7 +5,7 @@
 #include "coordinator/load/partition_route.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/query/binder/bound_query.h"
-#include "execution/runtime/columns.h"
+#include "execution/pipeline/columns.h"
 #include "host/datum_conversion.h"
 
 extern "C" {

@@ -7,7 +7,7 @@
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/plan_stack.h"
 #include "coordinator/query/binder/bound_query.h"
-#include "execution/runtime/columns.h"
+#include "execution/pipeline/columns.h"
 #include "host/host_objects.h"
 
 extern "C" {

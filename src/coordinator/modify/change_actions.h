@@ -4,7 +4,7 @@
 // a list of actions of which each joined row takes the first whose condition is true. Host code.
 
 #include "coordinator/query/host_tree.h"
-#include "execution/load/row_claim.h"
+#include "execution/row_claim.h"
 
 extern "C" {
 #include "utils/rel.h"

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "execution/load/row_claim.h"
+#include "execution/row_claim.h"
 #include "storage/table/node_store.h"
 
 namespace mpp {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "execution/runtime/columns.h"
+#include "execution/pipeline/columns.h"
 
 namespace mpp {
 

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "common/memory_pool.h"
+#include "execution/containers/id_table.h"
 #include "execution/expression/vector_operations.h"
-#include "execution/id_table.h"
 
 namespace mpp {
 

@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "execution/aggregate/group_index.h"
-#include "execution/code_cache.h"
-#include "execution/value_interner.h"
+#include "execution/containers/code_cache.h"
+#include "execution/containers/value_interner.h"
 
 namespace mpp {
 

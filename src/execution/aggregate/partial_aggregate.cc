@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "execution/aggregate/partitioned_table.h"
-#include "execution/runtime/columns.h"
+#include "execution/pipeline/columns.h"
 
 namespace mpp {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "execution/runtime/pipeline.h"
+#include "execution/pipeline/pipeline.h"
 
 namespace mpp {
 

@@ -7,7 +7,7 @@
 
 #include "common/hash.h"
 #include "common/integer_range.h"
-#include "execution/operators/batch_buffer.h"
+#include "execution/containers/batch_buffer.h"
 
 namespace mpp {
 namespace {

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "common/hash.h"
-#include "execution/operators/batch_buffer.h"
+#include "execution/containers/batch_buffer.h"
 
 namespace mpp {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <memory>
 
-#include "execution/operators/batch_buffer.h"
-#include "execution/runtime/pipeline.h"
+#include "execution/containers/batch_buffer.h"
+#include "execution/pipeline/pipeline.h"
 
 namespace mpp {
 

@@ -6,11 +6,11 @@
 
 #include "common/batch_codec.h"
 #include "common/error.h"
+#include "execution/containers/batch_buffer.h"
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/local_queue.h"
 #include "execution/exchange/remote_filter.h"
 #include "execution/exchange/row_splitter.h"
-#include "execution/operators/batch_buffer.h"
 #include "execution/operators/operators.h"
 
 namespace mpp {

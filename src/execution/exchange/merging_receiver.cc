@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "execution/exchange/exchange.h"
-#include "execution/runtime/columns.h"
+#include "execution/pipeline/columns.h"
 #include "execution/sort/sorted_run.h"
 
 namespace mpp {

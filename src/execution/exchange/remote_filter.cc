@@ -3,9 +3,9 @@
 #include "common/batch_codec.h"
 #include "common/error.h"
 #include "common/serialization.h"
+#include "execution/containers/batch_buffer.h"
 #include "execution/exchange/exchange.h"
 #include "execution/join/join_layout.h"
-#include "execution/operators/batch_buffer.h"
 
 namespace mpp {
 namespace {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "execution/exchange/summary_exchange.h"
-#include "execution/runtime/pipeline.h"
+#include "execution/pipeline/pipeline.h"
 
 namespace mpp {
 

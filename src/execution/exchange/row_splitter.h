@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "execution/operators/batch_buffer.h"
+#include "execution/containers/batch_buffer.h"
 
 namespace mpp {
 

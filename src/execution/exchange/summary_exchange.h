@@ -15,7 +15,7 @@
 
 #include "common/integer_range.h"
 #include "execution/join/join_table_cache.h"
-#include "execution/runtime/pipeline.h"
+#include "execution/pipeline/pipeline.h"
 
 namespace mpp {
 

@@ -9,7 +9,7 @@
 #include "common/hash.h"
 #include "common/random_vectors.h"
 #include "execution/join/join_table_cache.h"
-#include "execution/runtime/columns.h"
+#include "execution/pipeline/columns.h"
 #include "execution/runtime/plan_validation.h"
 #include "execution/runtime/query_runtime.h"
 #include "execution/runtime/test_plans.h"

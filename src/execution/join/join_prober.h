@@ -5,12 +5,12 @@
 #include <optional>
 #include <vector>
 
-#include "execution/code_cache.h"
+#include "execution/containers/code_cache.h"
 #include "execution/join/join_layout.h"
 #include "execution/join/join_table.h"
 #include "execution/join/range_index.h"
 #include "execution/operators/row_filter.h"
-#include "execution/runtime/pipeline.h"
+#include "execution/pipeline/pipeline.h"
 
 namespace mpp {
 

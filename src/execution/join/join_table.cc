@@ -5,7 +5,7 @@
 #include "common/error.h"
 #include "common/table_lookup.h"
 #include "common/vector_builder.h"
-#include "execution/operators/batch_buffer.h"
+#include "execution/containers/batch_buffer.h"
 
 namespace mpp {
 namespace {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "common/vector.h"
-#include "execution/id_table.h"
+#include "execution/containers/id_table.h"
 #include "execution/join/key_ranks.h"
 
 namespace mpp {

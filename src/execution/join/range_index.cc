@@ -6,7 +6,7 @@
 
 #include "common/decimal.h"
 #include "common/error.h"
-#include "execution/runtime/columns.h"
+#include "execution/pipeline/columns.h"
 #include "storage/encoding/order_key.h"
 
 namespace mpp {

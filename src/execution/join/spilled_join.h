@@ -8,9 +8,9 @@
 #include <mutex>
 #include <vector>
 
+#include "execution/containers/batch_buffer.h"
 #include "execution/join/join_layout.h"
 #include "execution/operator.h"
-#include "execution/operators/batch_buffer.h"
 #include "execution/spill_file.h"
 
 namespace mpp {

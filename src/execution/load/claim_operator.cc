@@ -2,9 +2,9 @@
 #include <map>
 
 #include "common/vector_builder.h"
+#include "execution/containers/batch_buffer.h"
 #include "execution/load/load_operators.h"
 #include "execution/load/local_shards.h"
-#include "execution/operators/batch_buffer.h"
 #include "execution/operators/operators.h"
 
 namespace mpp {

@@ -10,7 +10,7 @@
 #include <string>
 #include <string_view>
 
-#include "execution/load/copy_format.h"
+#include "execution/copy_format.h"
 
 namespace mpp {
 

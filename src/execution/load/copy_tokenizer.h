@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "execution/load/copy_format.h"
+#include "execution/copy_format.h"
 
 namespace mpp {
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "common/serialization.h"
+#include "execution/containers/batch_buffer.h"
 #include "execution/load/load_operators.h"
-#include "execution/operators/batch_buffer.h"
 #include "execution/operators/operators.h"
 
 namespace mpp {

@@ -7,9 +7,9 @@
 
 #include "common/batch_codec.h"
 #include "common/serialization.h"
+#include "execution/containers/batch_buffer.h"
 #include "execution/load/violation_finder.h"
 #include "execution/load/write_report.h"
-#include "execution/operators/batch_buffer.h"
 #include "execution/operators/operators.h"
 
 namespace mpp {

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "execution/load/local_shards.h"
-#include "execution/runtime/pipeline.h"
+#include "execution/pipeline/pipeline.h"
 
 namespace mpp {
 

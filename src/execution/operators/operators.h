@@ -4,8 +4,8 @@
 
 #include <memory>
 
-#include "execution/runtime/columns.h"
-#include "execution/runtime/pipeline.h"
+#include "execution/pipeline/columns.h"
+#include "execution/pipeline/pipeline.h"
 
 namespace mpp {
 
@@ -35,9 +35,6 @@ std::unique_ptr<PhysicalOperator> make_source_operator(std::shared_ptr<Source> s
 void add_column_selection(Pipeline& pipeline, PlanNodeCounters& counters,
                           std::span<const ColumnId> input_columns,
                           std::span<const ColumnId> output_columns);
-
-// Returns the child's column that the project's output column `column_id` is a copy of, if any.
-std::optional<ColumnId> find_projected_column(const ProjectOperator& project, ColumnId column_id);
 
 // A source with at most `max_reader_count` readers that all call `read`.
 std::shared_ptr<Source> make_function_source(size_t max_reader_count,

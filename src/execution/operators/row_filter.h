@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "execution/expression_evaluator.h"
-#include "execution/runtime/columns.h"
+#include "execution/pipeline/columns.h"
 
 namespace mpp {
 

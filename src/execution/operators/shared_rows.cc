@@ -1,6 +1,6 @@
 #include "execution/operators/shared_rows.h"
 
-#include "execution/operators/batch_buffer.h"
+#include "execution/containers/batch_buffer.h"
 #include "execution/operators/operators.h"
 
 namespace mpp {

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <vector>
 
-#include "execution/runtime/pipeline.h"
+#include "execution/pipeline/pipeline.h"
 #include "execution/spill_file.h"
 
 namespace mpp {

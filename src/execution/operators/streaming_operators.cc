@@ -268,13 +268,6 @@ class UnionAll final : public PhysicalOperator {
 
 }  // namespace
 
-std::optional<ColumnId> find_projected_column(const ProjectOperator& project, ColumnId column_id) {
-  const auto named = std::ranges::find(project.expressions, column_id, &NamedExpression::column_id);
-  if (named == project.expressions.end()) return column_id;
-  if (named->expression.kind != ExpressionKind::kColumn) return std::nullopt;
-  return named->expression.column_id;
-}
-
 void add_column_selection(Pipeline& pipeline, PlanNodeCounters& counters,
                           std::span<const ColumnId> input_columns,
                           std::span<const ColumnId> output_columns) {

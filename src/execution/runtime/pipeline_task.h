@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/batch_limiter.h"
-#include "execution/runtime/pipeline.h"
+#include "execution/pipeline/pipeline.h"
 
 namespace mpp {
 

@@ -7,7 +7,7 @@
 #include "execution/load/load_operators.h"
 #include "execution/operators/operators.h"
 #include "execution/operators/shared_rows.h"
-#include "execution/runtime/pipeline.h"
+#include "execution/pipeline/pipeline.h"
 
 namespace mpp {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "common/error.h"
-#include "execution/runtime/columns.h"
+#include "execution/pipeline/columns.h"
 
 namespace mpp {
 namespace {

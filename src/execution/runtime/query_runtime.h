@@ -7,7 +7,7 @@
 #include <mutex>
 #include <vector>
 
-#include "execution/runtime/pipeline.h"
+#include "execution/pipeline/pipeline.h"
 #include "execution/runtime/pipeline_task.h"
 
 namespace mpp {

@@ -4,7 +4,7 @@
 
 #include "common/error.h"
 #include "common/vector_builder.h"
-#include "execution/runtime/columns.h"
+#include "execution/pipeline/columns.h"
 #include "execution/time_slice.h"
 
 namespace mpp {

@@ -1,5 +1,5 @@
 #include "execution/operator.h"
-#include "execution/runtime/columns.h"
+#include "execution/pipeline/columns.h"
 #include "execution/sort/external_sorter.h"
 
 namespace mpp {

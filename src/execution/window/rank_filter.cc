@@ -9,8 +9,8 @@
 
 #include "common/decimal.h"
 #include "execution/aggregate/key_column.h"
-#include "execution/operators/batch_buffer.h"
-#include "execution/runtime/columns.h"
+#include "execution/containers/batch_buffer.h"
+#include "execution/pipeline/columns.h"
 #include "execution/sort/row_order.h"
 #include "storage/encoding/order_key.h"
 

@@ -3,7 +3,7 @@
 #include <memory>
 #include <span>
 
-#include "execution/runtime/pipeline.h"
+#include "execution/pipeline/pipeline.h"
 
 namespace mpp {
 

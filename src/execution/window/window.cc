@@ -7,7 +7,7 @@
 #include "common/file_backed_memory.h"
 #include "common/vector_builder.h"
 #include "execution/operator.h"
-#include "execution/runtime/columns.h"
+#include "execution/pipeline/columns.h"
 #include "execution/sort/external_sorter.h"
 #include "execution/window/window_functions.h"
 

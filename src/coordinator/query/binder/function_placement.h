@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "coordinator/query/host_tree.h"
-#include "execution/sort/collator.h"
+#include "execution/collator.h"
 #include "host/call_requirements.h"
 
 namespace mpp {

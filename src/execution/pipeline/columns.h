@@ -3,6 +3,7 @@
 // Mapping between column ids and positions in batches.
 
 #include <algorithm>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -11,7 +12,11 @@
 
 namespace mpp {
 
+struct ProjectOperator;
 struct QueryPlan;
+
+// Returns the child's column that the project's output column `column_id` is a copy of, if any.
+std::optional<ColumnId> find_projected_column(const ProjectOperator& project, ColumnId column_id);
 
 inline bool contains_column(std::span<const ColumnId> columns, ColumnId column_id) {
   return std::ranges::find(columns, column_id) != columns.end();

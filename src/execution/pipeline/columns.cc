@@ -1,4 +1,4 @@
-#include "execution/runtime/columns.h"
+#include "execution/pipeline/columns.h"
 
 #include "common/error.h"
 #include "execution/plan.h"
@@ -50,6 +50,13 @@ std::vector<ColumnId> intersect_columns(std::span<const ColumnId> columns,
     }
   }
   return result;
+}
+
+std::optional<ColumnId> find_projected_column(const ProjectOperator& project, ColumnId column_id) {
+  const auto named = std::ranges::find(project.expressions, column_id, &NamedExpression::column_id);
+  if (named == project.expressions.end()) return column_id;
+  if (named->expression.kind != ExpressionKind::kColumn) return std::nullopt;
+  return named->expression.column_id;
 }
 
 ColumnSelector::ColumnSelector(std::span<const ColumnId> input_columns,

@@ -9,8 +9,8 @@
 
 #include "common/vector.h"
 #include "common/vector_builder.h"
-#include "execution/code_cache.h"
-#include "execution/value_interner.h"
+#include "execution/containers/code_cache.h"
+#include "execution/containers/value_interner.h"
 
 namespace mpp {
 

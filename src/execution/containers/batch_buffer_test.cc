@@ -1,4 +1,4 @@
-#include "execution/operators/batch_buffer.h"
+#include "execution/containers/batch_buffer.h"
 
 #include <gtest/gtest.h>
 

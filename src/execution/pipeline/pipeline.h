@@ -12,8 +12,8 @@
 #include <vector>
 
 #include "execution/operator.h"
+#include "execution/pipeline/columns.h"
 #include "execution/query_execution.h"
-#include "execution/runtime/columns.h"
 
 namespace mpp {
 

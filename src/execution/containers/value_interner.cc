@@ -1,12 +1,12 @@
-#include "execution/value_interner.h"
+#include "execution/containers/value_interner.h"
 
 #include "common/hash.h"
 #include "common/memory_pool.h"
 #include "common/prefetch.h"
 #include "common/string_arena.h"
 #include "common/string_equality.h"
+#include "execution/containers/id_table.h"
 #include "execution/expression/vector_operations.h"
-#include "execution/id_table.h"
 
 namespace mpp {
 namespace {

@@ -1,4 +1,4 @@
-#include "execution/code_cache.h"
+#include "execution/containers/code_cache.h"
 
 #include <algorithm>
 #include <ranges>

@@ -1,4 +1,4 @@
-#include "execution/sort/collator.h"
+#include "execution/collator.h"
 
 #include <dlfcn.h>
 #include <fmt/ranges.h>
