@@ -82,17 +82,6 @@ std::string SegmentFiles::read_verified_file(const std::string& file_name) const
   });
 }
 
-void SegmentFiles::replace_file(const std::string& file_name, std::string_view bytes) {
-  verify_segment_bytes(bytes, fmt::format("the replacement of segment file \"{}\"", file_name));
-  // No record has this name, so the next start removes the file if a crash leaves it behind.
-  const std::string temporary_name = make_file_name(0);
-  const absl::Cleanup remove_temporary_file = [&] { remove_file(temporary_name); };
-  write_and_sync(options_.directory / temporary_name, O_WRONLY | O_CREAT | O_EXCL, bytes);
-  std::filesystem::rename(options_.directory / temporary_name, options_.directory / file_name);
-  write_and_sync(options_.directory, O_RDONLY | O_DIRECTORY, {});
-  damage_report_.mark_intact(file_name);
-}
-
 std::vector<std::string> SegmentFiles::list_other_files(
     const std::set<std::string>& file_names) const {
   std::vector<std::string> other_names;

@@ -52,8 +52,6 @@ class SegmentFiles {
   }
   // Returns the bytes of an intact file. Otherwise reports the damage and throws Error.
   [[nodiscard]] std::string read_verified_file(const std::string& file_name) const;
-  // Verifies `bytes`, another copy of the file, and then replaces the file atomically and durably.
-  void replace_file(const std::string& file_name, std::string_view bytes);
 
  private:
   SegmentFileOptions options_;
