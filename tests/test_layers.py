@@ -1,9 +1,13 @@
 """Dependencies between the directories of src point one way."""
 
+import graphlib
 import re
+from collections import defaultdict
+from pathlib import PurePath
 
 from harness import REPOSITORY_DIRECTORY
 
+SOURCE_DIRECTORY = REPOSITORY_DIRECTORY / "src"
 HOST_LAYERS = ["extension", "coordinator", "datanode", "host"]
 LAYERS = [
     *HOST_LAYERS,
@@ -11,14 +15,47 @@ LAYERS = [
 ]
 
 
-def test_includes_point_downward():
-    source_directory = REPOSITORY_DIRECTORY / "src"
-    violations = []
-    for path in [*source_directory.rglob("*.h"), *source_directory.rglob("*.cc")]:
-        layer = path.relative_to(source_directory).parts[0]
+def list_includes():
+    """Yields each source file with each header that it includes, relative to src."""
+    for path in [*SOURCE_DIRECTORY.rglob("*.h"), *SOURCE_DIRECTORY.rglob("*.cc")]:
         for header in re.findall(r'^#include "(.+)"', path.read_text(), re.MULTILINE):
-            is_own_header = (source_directory / header).exists()
-            included_layer = header.partition("/")[0] if is_own_header else "host"
-            if LAYERS.index(included_layer) < LAYERS.index(layer):
-                violations.append(f"{path} includes {header}")
+            is_own_header = (SOURCE_DIRECTORY / header).exists()
+            yield (
+                path.relative_to(SOURCE_DIRECTORY),
+                PurePath(header) if is_own_header else PurePath("host", PurePath(header).name),
+            )
+
+
+def is_test_code(path):
+    return path.name.startswith("test_") or path.name.endswith("_test.cc")
+
+
+def test_includes_point_downward():
+    violations = [
+        f"{path} includes {header}"
+        for path, header in list_includes()
+        if LAYERS.index(header.parts[0]) < LAYERS.index(path.parts[0])
+    ]
     assert not violations
+
+
+def test_subdirectories_form_no_cycle():
+    dependencies = defaultdict(set)
+    for path, header in list_includes():
+        if not is_test_code(path) and header.parent != path.parent:
+            dependencies[path.parent].add(header.parent)
+    # static_order raises CycleError with the directories of a cycle.
+    order = list(graphlib.TopologicalSorter(dependencies).static_order())
+    assert order[0] == PurePath("common")
+
+
+def test_the_guides_to_the_code_name_existing_files():
+    source_paths = [f"/{path}" for path in SOURCE_DIRECTORY.rglob("*")]
+    for guide in ("walkthrough.md", "porting.md"):
+        text = (REPOSITORY_DIRECTORY / "docs" / guide).read_text()
+        names = re.findall(r"`([\w/]+\.cc)`", text)
+        assert names
+        missing_names = [
+            name for name in names if not any(path.endswith(f"/{name}") for path in source_paths)
+        ]
+        assert not missing_names, guide

@@ -8,7 +8,7 @@
 #include "common/fault_point.h"
 #include "common/serialization.h"
 #include "common/small_file.h"
-#include "storage/backup_part.h"
+#include "storage/table/backup_part.h"
 
 #include "host/error_boundary.h"
 

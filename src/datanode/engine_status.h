@@ -2,7 +2,7 @@
 
 // Shared memory through which sessions of a data node ask the engine for its state.
 
-#include "engine/engine.h"
+#include "engine/node/engine.h"
 
 namespace mpp {
 

@@ -14,7 +14,7 @@
 #include "datanode/heap_store.h"
 #include "datanode/superuser_password.h"
 #include "datanode/worker.h"
-#include "engine/engine.h"
+#include "engine/node/engine.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "mppctl/cluster_config.h"
-#include "storage/backup_part.h"
+#include "storage/table/backup_part.h"
 
 namespace mppctl {
 

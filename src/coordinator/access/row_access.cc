@@ -5,7 +5,7 @@
 #include "common/fault_point.h"
 #include "coordinator/access/index_interception.h"
 #include "coordinator/access/upsert_prefetch.h"
-#include "coordinator/cluster/transaction.h"
+#include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/foreign_key_checks.h"
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/transaction_writes.h"

@@ -2,7 +2,7 @@
 
 #include "coordinator/catalog/extension.h"
 #include "coordinator/catalog/table_size.h"
-#include "coordinator/cluster/view_rows.h"
+#include "coordinator/cluster/session/view_rows.h"
 #include "host/host_objects.h"
 #include "host/settings.h"
 

@@ -6,7 +6,7 @@
 
 #include "coordinator/catalog/placement_labels.h"
 #include "coordinator/catalog/storage_file.h"
-#include "coordinator/cluster/transaction.h"
+#include "coordinator/cluster/session/transaction.h"
 #include "host/datum_conversion.h"
 #include "host/host_objects.h"
 #include "storage/locator_dictionary.h"

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "coordinator/cluster/current_shard_map.h"
-#include "coordinator/cluster/node_requests.h"
-#include "coordinator/cluster/read_retry.h"
-#include "coordinator/cluster/read_routing.h"
+#include "coordinator/cluster/session/node_requests.h"
+#include "coordinator/cluster/session/read_retry.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/read_routing.h"
 
 namespace mpp {
 

@@ -2,8 +2,8 @@
 // are distributed. That version stored this only in the catalogs of the coordinator's databases.
 
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/cluster/control_state.h"
-#include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/session/node_client.h"
+#include "coordinator/cluster/shared/control_state.h"
 #include "host/datum_conversion.h"
 #include "host/error_boundary.h"
 

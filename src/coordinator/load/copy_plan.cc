@@ -1,7 +1,7 @@
 #include "coordinator/load/copy_plan.h"
 
 #include "common/serialization.h"
-#include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/session/node_client.h"
 #include "coordinator/load/copy_defaults.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/write_plan.h"

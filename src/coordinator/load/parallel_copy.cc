@@ -2,7 +2,7 @@
 
 #include "common/batch_codec.h"
 #include "common/serialization.h"
-#include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/session/node_client.h"
 #include "coordinator/load/write_plan.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"

@@ -2,8 +2,8 @@
 
 #include "common/batch_codec.h"
 #include "common/serialization.h"
-#include "coordinator/cluster/node_client.h"
-#include "coordinator/cluster/transaction.h"
+#include "coordinator/cluster/session/node_client.h"
+#include "coordinator/cluster/session/transaction.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/plan_placement.h"

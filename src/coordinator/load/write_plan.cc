@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/catalog/triggers.h"
-#include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/session/node_client.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/plan_stack.h"
 #include "coordinator/query/binder/bound_query.h"

@@ -1,6 +1,6 @@
 #include "coordinator/modify/change_plan.h"
 
-#include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/session/node_client.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/plan_stack.h"
 #include "coordinator/load/write_plan.h"

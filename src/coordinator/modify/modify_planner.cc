@@ -7,9 +7,9 @@
 #include "coordinator/modify/change_query.h"
 #include "coordinator/modify/modify_scan.h"
 #include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/query_settings.h"
-#include "coordinator/query/table_statistics.h"
 #include "host/host_objects.h"
 
 extern "C" {

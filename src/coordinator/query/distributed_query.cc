@@ -4,10 +4,10 @@
 #include <optional>
 
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/cluster/admission.h"
-#include "coordinator/cluster/node_client.h"
-#include "coordinator/cluster/read_retry.h"
-#include "coordinator/cluster/transaction.h"
+#include "coordinator/cluster/session/node_client.h"
+#include "coordinator/cluster/session/read_retry.h"
+#include "coordinator/cluster/session/transaction.h"
+#include "coordinator/cluster/shared/admission.h"
 #include "coordinator/query/plan_placement.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/session_memory.h"

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "common/error.h"
-#include "coordinator/cluster/current_shard_map.h"
-#include "coordinator/cluster/node_choice.h"
-#include "coordinator/cluster/transaction.h"
+#include "coordinator/cluster/session/node_choice.h"
+#include "coordinator/cluster/session/transaction.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "planner/node_placeholders.h"
 
 namespace mpp {

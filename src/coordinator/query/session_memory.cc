@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "coordinator/cluster/shared_state.h"
+#include "coordinator/cluster/shared/shared_state.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
 

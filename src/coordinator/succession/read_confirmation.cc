@@ -7,8 +7,8 @@
 #include <csignal>
 
 #include "common/fault_point.h"
-#include "coordinator/cluster/shared_state.h"
-#include "coordinator/cluster/standby.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "host/error_boundary.h"
 #include "host/settings.h"
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "coordinator/cluster/standby.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "coordinator/succession/read_confirmation.h"
 #include "host/error_boundary.h"
 

@@ -4,7 +4,7 @@
 #include <absl/strings/escaping.h>
 
 #include "common/serialization.h"
-#include "coordinator/cluster/shared_state.h"
+#include "coordinator/cluster/shared/shared_state.h"
 #include "host/error_boundary.h"
 
 extern "C" {

@@ -6,7 +6,7 @@
 #include "coordinator/succession/voters.h"
 #include "datanode/worker.h"
 
-#include "coordinator/cluster/view_rows.h"
+#include "coordinator/cluster/session/view_rows.h"
 #include "host/error_boundary.h"
 
 extern "C" {

@@ -1,7 +1,7 @@
 #include "coordinator/succession/voters.h"
 
-#include "coordinator/cluster/current_shard_map.h"
-#include "coordinator/cluster/shared_state.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/shared_state.h"
 #include "transaction/succession/succession.h"
 
 namespace mpp {

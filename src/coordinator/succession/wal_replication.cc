@@ -5,8 +5,8 @@
 
 #include <csignal>
 
-#include "coordinator/cluster/gxid.h"
-#include "coordinator/cluster/standby.h"
+#include "coordinator/cluster/shared/gxid.h"
+#include "coordinator/cluster/shared/standby.h"
 #include "datanode/worker.h"
 #include "host/error_boundary.h"
 

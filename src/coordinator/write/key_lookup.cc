@@ -4,8 +4,8 @@
 #include <map>
 
 #include "common/batch_codec.h"
-#include "coordinator/cluster/node_client.h"
-#include "coordinator/cluster/transaction.h"
+#include "coordinator/cluster/session/node_client.h"
+#include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/writer_wait.h"
 #include "host/host_objects.h"

@@ -7,8 +7,8 @@
 
 #include "common/batch_codec.h"
 #include "common/serialization.h"
-#include "coordinator/cluster/node_client.h"
-#include "coordinator/cluster/transaction.h"
+#include "coordinator/cluster/session/node_client.h"
+#include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/key_lookup.h"
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/write_buffer.h"

@@ -6,7 +6,7 @@
 #include <bitset>
 
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/cluster/transaction.h"
+#include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/transaction_writes.h"
 #include "coordinator/write/writer_wait.h"
 #include "host/error_boundary.h"

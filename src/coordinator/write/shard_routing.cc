@@ -7,9 +7,9 @@
 #include <ranges>
 
 #include "common/hash.h"
-#include "coordinator/cluster/current_shard_map.h"
-#include "coordinator/cluster/node_requests.h"
-#include "coordinator/cluster/shard_locks.h"
+#include "coordinator/cluster/session/node_requests.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/shard_locks.h"
 
 namespace mpp {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "common/batch_codec.h"
 #include "coordinator/catalog/logical_decoding.h"
-#include "coordinator/cluster/transaction.h"
+#include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/writer_wait.h"
 #include "host/datum_conversion.h"

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/cluster/node_client.h"
+#include "coordinator/cluster/session/node_client.h"
 
 namespace mpp {
 

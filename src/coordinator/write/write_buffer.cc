@@ -7,7 +7,7 @@
 #include <map>
 #include <set>
 
-#include "coordinator/cluster/held_snapshots.h"
+#include "coordinator/cluster/shared/held_snapshots.h"
 #include "host/error_boundary.h"
 
 extern "C" {

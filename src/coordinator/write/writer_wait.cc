@@ -1,6 +1,6 @@
 #include "coordinator/write/writer_wait.h"
 
-#include "coordinator/cluster/transaction.h"
+#include "coordinator/cluster/session/transaction.h"
 #include "host/error_boundary.h"
 
 extern "C" {

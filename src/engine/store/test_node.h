@@ -6,8 +6,8 @@
 #include <condition_variable>
 #include <future>
 
+#include "engine/node/store_service.h"
 #include "engine/store/segment_insertion.h"
-#include "engine/store/store_service.h"
 #include "engine/store/test_support.h"
 
 namespace mpp {

@@ -5,12 +5,12 @@
 #include <chrono>
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/key_read.h"
 #include "coordinator/query/planning/scan_paths.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/scan_plan.h"
-#include "coordinator/query/table_statistics.h"
 #include "coordinator/write/transaction_writes.h"
 #include "host/host_objects.h"
 #include "host/subtransaction.h"

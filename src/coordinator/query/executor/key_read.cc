@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "common/batch_codec.h"
-#include "coordinator/cluster/node_choice.h"
-#include "coordinator/cluster/node_client.h"
-#include "coordinator/cluster/read_retry.h"
-#include "coordinator/cluster/transaction.h"
+#include "coordinator/cluster/session/node_choice.h"
+#include "coordinator/cluster/session/node_client.h"
+#include "coordinator/cluster/session/read_retry.h"
+#include "coordinator/cluster/session/transaction.h"
 #include "coordinator/query/executor/unique_key_filter.h"
 #include "host/host_objects.h"
 

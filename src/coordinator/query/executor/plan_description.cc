@@ -5,7 +5,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
-#include "coordinator/cluster/current_shard_map.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "host/datum_conversion.h"
 #include "host/settings.h"
 #include "planner/node_placeholders.h"

@@ -4,8 +4,8 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/scan_plan.h"
-#include "coordinator/query/table_statistics.h"
 #include "host/host_objects.h"
 
 extern "C" {

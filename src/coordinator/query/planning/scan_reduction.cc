@@ -1,8 +1,8 @@
 #include "coordinator/query/planning/scan_reduction.h"
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/scan_plan.h"
-#include "coordinator/query/table_statistics.h"
 #include "host/host_objects.h"
 
 extern "C" {

@@ -1,0 +1,153 @@
+#include "coordinator/cluster/dispatcher/dispatcher.h"
+
+#include <malloc.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "coordinator/cluster/dispatcher/layout_file.h"
+#include "coordinator/cluster/dispatcher/resolver.h"
+#include "coordinator/cluster/dispatcher/shard_control.h"
+#include "coordinator/cluster/shared/admission.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/outcome_queue.h"
+#include "coordinator/cluster/shared/shard_locks.h"
+#include "coordinator/cluster/shared/standby.h"
+#include "host/error_boundary.h"
+#include "host/settings.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "access/xlog.h"
+#include "postmaster/bgworker.h"
+#include "postmaster/interrupt.h"
+#include "storage/fd.h"
+#include "storage/ipc.h"
+#include "storage/latch.h"
+#include "utils/guc.h"
+#include "utils/wait_event.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr std::chrono::milliseconds kAdmissionPollInterval{10};
+constexpr std::chrono::milliseconds kStandbyPollInterval{500};
+constexpr std::chrono::seconds kMemoryTrimInterval{5};
+
+// Not a static object, because exit() must not destroy it while its thread runs.
+NodeSupervisor* supervisor;
+
+// The host does not count our sockets, and cannot open a WAL file if they use up the limit.
+size_t raise_open_file_limit_and_get_max_session_count() {
+  constexpr size_t kSpareFileCount = 64;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  if (setrlimit(RLIMIT_NOFILE, &limit) != 0) getrlimit(RLIMIT_NOFILE, &limit);
+  // The dispatcher opens only WAL, pg_xact and one relation.
+  max_safe_fds = std::min<int>(max_safe_fds, kSpareFileCount);
+  const size_t reserved_count = 2 * kSpareFileCount + get_data_nodes().size();
+  return std::min<size_t>(limit.rlim_cur - std::min<size_t>(limit.rlim_cur, reserved_count),
+                          2 * MaxBackends);
+}
+
+void stop_supervisor(int /*exit_code*/, Datum /*argument*/) {
+  get_shared_state().dispatcher_process_number = -1;
+  delete std::exchange(supervisor, nullptr);
+}
+
+// No node may hear of an epoch, or of a commit that recovery has made visible, that the standby
+// lacks. A coordinator whose standby has been promoted therefore waits here for ever.
+void wait_until_epoch_is_replicated() {
+  const uint64_t position = GetFlushRecPtr(nullptr);
+  while (!wait_for_standby(position, kStandbyPollInterval)) {
+    if (ShutdownRequestPending) proc_exit(1);
+    check_for_interrupts();
+    for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
+      get_node_status(index).set_state(NodeState::kConnecting,
+                                       "the coordinator is waiting for its standby");
+    }
+  }
+}
+
+void run_dispatcher() {
+  call_host([] { StartTransactionCommand(); });
+  ClusterLayout layout = load_layout();
+  ClusterHistory history = begin_epoch();
+  layout.first_vote_number = choose_first_vote_number(layout.first_vote_number);
+  flush_layout(layout);
+  call_host([] { CommitTransactionCommand(); });
+  wait_until_epoch_is_replicated();
+  publish_shard_map(layout.map, layout.nodes);
+  release_all_exclusive_shard_locks();
+  ++get_shared_state().dispatcher_start_count;
+  MeshOptions options = load_mesh_options();
+  options.coordinator = {history.timeline, history.epochs.back().id};
+  supervisor = new NodeSupervisor(options, std::move(history), layout.first_vote_number,
+                                  raise_open_file_limit_and_get_max_session_count(),
+                                  [latch = MyLatch] { SetLatch(latch); });
+  get_shared_state().dispatcher_process_number = MyProcNumber;
+  Resolver resolver(*supervisor, options.peer_timeout);
+  ShardControl shard_control(*supervisor, layout);
+  OutcomeTimer outcome_timer;
+  auto next_trim_time = std::chrono::steady_clock::now();
+  while (!ShutdownRequestPending) {
+    if (supervisor->has_seen_successor()) return stop_superseded_coordinator();
+    // The allocator would otherwise keep the peak of the rows that waited for stalled sessions.
+    if (const auto now = std::chrono::steady_clock::now(); now >= next_trim_time) {
+      next_trim_time = now + kMemoryTrimInterval;
+      malloc_trim(0);
+    }
+    std::vector<NodeMessage> messages = supervisor->take_messages();
+    std::erase_if(messages, [&](const NodeMessage& message) {
+      return shard_control.handle_message(message);
+    });
+    std::chrono::milliseconds timeout = resolver.run_due_work(messages);
+    timeout = std::min(timeout, shard_control.run_due_work());
+    if (outcome_timer.advance()) supervisor->send_queued_outcomes();
+    timeout = std::min(timeout, outcome_timer.get_timeout());
+    if (admit_queued_queries()) timeout = std::min(timeout, kAdmissionPollInterval);
+    call_host([&] {
+      WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, timeout.count(),
+                PG_WAIT_EXTENSION);
+      ResetLatch(MyLatch);
+      CHECK_FOR_INTERRUPTS();
+      if (ConfigReloadPending) {
+        ConfigReloadPending = false;
+        ProcessConfigFile(PGC_SIGHUP);
+      }
+    });
+  }
+}
+
+}  // namespace
+
+void register_dispatcher() {
+  BackgroundWorker worker{};
+  worker.bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION;
+  worker.bgw_start_time = BgWorkerStart_RecoveryFinished;
+  worker.bgw_restart_time = 1;
+  strlcpy(worker.bgw_name, "pg_mpp dispatcher", sizeof worker.bgw_name);
+  strlcpy(worker.bgw_type, worker.bgw_name, sizeof worker.bgw_type);
+  strlcpy(worker.bgw_library_name, "pg_mpp", sizeof worker.bgw_library_name);
+  strlcpy(worker.bgw_function_name, "mpp_dispatcher_main", sizeof worker.bgw_function_name);
+  RegisterBackgroundWorker(&worker);
+}
+
+}  // namespace mpp
+
+extern "C" PGDLLEXPORT void mpp_dispatcher_main(Datum /*argument*/) {
+  pqsignal(SIGTERM, SignalHandlerForShutdownRequest);
+  pqsignal(SIGHUP, SignalHandlerForConfigReload);
+  BackgroundWorkerUnblockSignals();
+  BackgroundWorkerInitializeConnection(nullptr, nullptr, 0);
+  // The dispatcher flushes what it must by itself, and may not wait for a standby or time out.
+  SetConfigOption("synchronous_commit", "off", PGC_SUSET, PGC_S_OVERRIDE);
+  SetConfigOption("default_transaction_isolation", "read committed", PGC_SUSET, PGC_S_OVERRIDE);
+  SetConfigOption("transaction_timeout", "0", PGC_SUSET, PGC_S_OVERRIDE);
+  before_shmem_exit(mpp::stop_supervisor, 0);
+  mpp::call_cpp(mpp::run_dispatcher);
+  // The host does not restart a worker that exits with 0.
+  proc_exit(1);
+}

@@ -1,0 +1,102 @@
+#include "coordinator/cluster/dispatcher/layout_file.h"
+
+#include <filesystem>
+
+#include "common/serialization.h"
+#include "coordinator/cluster/shared/cluster_file.h"
+#include "coordinator/cluster/shared/logged_file.h"
+#include "engine/control/placement.h"
+#include "host/error_boundary.h"
+#include "host/settings.h"
+
+extern "C" {
+#include "access/xlog.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr uint32_t kFormatVersion = 2;
+constexpr size_t kBytesPerBlock = BLCKSZ - MAXALIGN(SizeOfPageHeaderData);
+
+// The content of block 0. Successive layouts alternate between the odd and the even blocks after
+// it, so the one WAL record that changes the header replaces the whole layout.
+struct Header {
+  uint32_t format_version = 0;
+  // 1 or 2; 0 if no layout is stored.
+  BlockNumber first_block = 0;
+  uint64_t byte_count = 0;
+
+  [[nodiscard]] BlockNumber get_block_number(size_t offset) const {
+    return first_block + 2 * (offset / kBytesPerBlock);
+  }
+};
+
+std::string read_block(BlockNumber block_number, size_t byte_count) {
+  std::string bytes(byte_count, '\0');
+  update_block(kLayoutFileNumber, block_number, block_number == 0, [&](Page page) {
+    std::copy_n(PageGetContents(page), byte_count, bytes.begin());
+    return false;
+  });
+  return bytes;
+}
+
+void write_block(BlockNumber block_number, std::string_view bytes) {
+  update_block(kLayoutFileNumber, block_number, true, [&](Page page) {
+    get_used_bytes(page) = std::ranges::copy(bytes, PageGetContents(page)).out - page;
+    return true;
+  });
+}
+
+Header read_header() { return deserialize<Header>(read_block(0, sizeof(Header))); }
+
+uint64_t write_layout(const ClusterLayout& layout) {
+  const std::string bytes = serialize(layout);
+  const Header header{kFormatVersion, read_header().first_block % 2 + 1, bytes.size()};
+  for (size_t offset = 0; offset < bytes.size(); offset += kBytesPerBlock) {
+    write_block(header.get_block_number(offset),
+                std::string_view(bytes).substr(offset, kBytesPerBlock));
+  }
+  write_block(0, serialize(header));
+  call_host([] { XLogFlush(XactLastRecEnd); });
+  return XactLastRecEnd;
+}
+
+ClusterLayout make_first_layout() {
+  const std::vector<ClusterNode>& nodes = get_configured_nodes();
+  // Only format version 1 wrote the cluster file without a layout.
+  if (std::filesystem::exists(fmt::format("global/{}", kClusterFileNumber))) {
+    ClusterLayout layout = make_layout(make_initial_shard_map(nodes.size(), 1));
+    layout.is_upgrade_pending = true;
+    return layout;
+  }
+  std::vector<PlacementNode> placement_nodes;
+  for (const ClusterNode& node : nodes) placement_nodes.push_back({node.zone});
+  return make_initial_layout(placement_nodes, get_copy_count());
+}
+
+}  // namespace
+
+ClusterLayout load_layout() {
+  if (read_header().first_block == 0) write_layout(make_first_layout());
+  const Header header = read_header();
+  if (header.format_version != kFormatVersion) {
+    throw_error(sqlstate::kDataCorrupted, "file \"global/{}\" has format version {}, not {}",
+                kLayoutFileNumber, header.format_version, kFormatVersion);
+  }
+  std::string bytes;
+  while (bytes.size() < header.byte_count) {
+    bytes += read_block(header.get_block_number(bytes.size()),
+                        std::min(kBytesPerBlock, header.byte_count - bytes.size()));
+  }
+  auto layout = deserialize<ClusterLayout>(bytes, sqlstate::kDataCorrupted);
+  apply_configured_nodes(get_configured_nodes(), layout);
+  return layout;
+}
+
+uint64_t flush_layout(const ClusterLayout& layout) {
+  log_all_vote_numbers();
+  return write_layout(layout);
+}
+
+}  // namespace mpp

@@ -1,0 +1,230 @@
+#include "coordinator/cluster/dispatcher/node_supervisor.h"
+
+#include <asio/post.hpp>
+
+#include <filesystem>
+
+#include "common/log.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/dispatcher_watchdog.h"
+#include "coordinator/cluster/shared/standby.h"
+#include "host/settings.h"
+
+namespace mpp {
+namespace {
+
+// Numbers are recorded here, and not by the session that counts the vote. Otherwise a node could
+// vote, come back with an old disk and pass the handshake before the vote is counted.
+void record_vote_number(NodeStatus& status, const ControlBody& body) {
+  if (const auto* vote = std::get_if<PrepareTransactionReply>(&body)) {
+    raise_atomic(status.vote_number, vote->vote_number);
+  } else if (const auto* report = std::get_if<SynchronizeNodeReply>(&body)) {
+    raise_atomic(status.vote_number, report->vote_number);
+  } else if (const auto* build = std::get_if<ReplicaBuildReply>(&body)) {
+    raise_atomic(status.vote_number, build->vote_number);
+  }
+}
+
+std::vector<ShardId> list_initial_shards(NodeIndex node_index) {
+  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  const ReplicaLocation initial_replica{node_index, kInitialReplicaId};
+  std::vector<ShardId> shard_ids;
+  if (std::ranges::count(map->replicated_shard.replicas, initial_replica) > 0)
+    shard_ids.push_back(kReplicatedShardId);
+  for (const Shard& shard : map->shards) {
+    if (std::ranges::count(shard.replicas, initial_replica) > 0) shard_ids.push_back(shard.id);
+  }
+  return shard_ids;
+}
+
+bool is_node_redundant(NodeIndex node_index) {
+  return std::ranges::none_of(get_shard_map()->shards, [&](const Shard& shard) {
+    return shard.replicas.size() == 1 && shard.get_leader_node() == node_index;
+  });
+}
+
+}  // namespace
+
+NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
+                               uint64_t first_vote_number, size_t max_session_count,
+                               std::function<void()> wake_main_thread)
+    : first_vote_number_(first_vote_number),
+      history_(std::move(history)),
+      wake_main_thread_(std::move(wake_main_thread)),
+      mesh_(std::move(options),
+            {.on_message = [this](Message message) { handle_message(std::move(message)); },
+             .on_connect = [this](NodeIndex index) { start_handshake(index); },
+             .on_disconnect =
+                 [this](NodeIndex index, const std::string& reason) {
+                   nodes_[index].has_timed_out = mesh_.has_timed_out(index);
+                   nodes_[index].outdated_disk_id = 0;
+                   set_node_state(index, NodeState::kDown, reason);
+                   router_.announce_node_loss(index);
+                 },
+             .on_connect_failure =
+                 [this](NodeIndex index, const ErrorInfo& error) {
+                   const bool is_unreachable = error.sqlstate == sqlstate::kConnectionFailure;
+                   set_node_state(index, is_unreachable ? NodeState::kDown : NodeState::kRefused,
+                                  error.message);
+                 }}),
+      router_(mesh_, kMaxNodeCount, max_session_count) {
+  schedule_heartbeat();
+  mesh_.start();
+}
+
+NodeSupervisor::~NodeSupervisor() {
+  router_.stop();
+  send_queued_outcomes();
+  mesh_.stop();
+  for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
+    get_node_status(index).set_state(NodeState::kDown, "the dispatcher has stopped");
+  }
+  std::error_code ignored;
+  std::filesystem::remove(kDispatcherSocketPath, ignored);
+}
+
+void NodeSupervisor::send(NodeRoute route, const ControlMessage& control) {
+  const SendBatch batch;
+  send_queued_outcomes_to_node(mesh_, route.node_index);
+  send_on_route(mesh_, route, encode_control_message({route.node_index}, control));
+}
+
+void NodeSupervisor::send_queued_outcomes() {
+  for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
+    send_queued_outcomes_to_node(mesh_, index);
+  }
+}
+
+void NodeSupervisor::disconnect(NodeRoute route, std::string reason) {
+  asio::post(mesh_.get_io_context(), [this, route, reason = std::move(reason)] {
+    if (get_node_status(route.node_index).is_reachable(route.generation)) {
+      mesh_.disconnect(route.node_index, reason);
+    }
+  });
+}
+
+std::vector<NodeMessage> NodeSupervisor::take_messages() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(messages_, {});
+}
+
+EpochPosition NodeSupervisor::get_epoch_position(NodeIndex node_index) const {
+  return {.epoch_id = history_.epochs.back().id,
+          .position = get_shared_state().durable_gxid + 1,
+          .cluster_id = history_.cluster_id,
+          .node_index = node_index,
+          .timeline = history_.timeline};
+}
+
+void NodeSupervisor::update_endpoints() {
+  const size_t node_count = get_node_count();
+  std::vector<Endpoint> endpoints = get_data_nodes();
+  endpoints.resize(node_count);
+  asio::post(mesh_.get_io_context(),
+             [this, endpoints = std::move(endpoints)] { mesh_.set_endpoints(endpoints); });
+}
+
+void NodeSupervisor::accept_outdated_disk(NodeIndex node_index, uint64_t outdated_disk_id) {
+  asio::post(mesh_.get_io_context(), [=, this] {
+    if (nodes_[node_index].outdated_disk_id != outdated_disk_id) return;
+    nodes_[node_index].outdated_disk_id = 0;
+    activate_node(node_index, true);
+  });
+}
+
+void NodeSupervisor::schedule_heartbeat() {
+  ++get_shared_state().dispatcher_heartbeat;
+  heartbeat_timer_.expires_after(kDispatcherHeartbeatInterval);
+  heartbeat_timer_.async_wait([this](const asio::error_code& error) {
+    if (!error) schedule_heartbeat();
+  });
+}
+
+void NodeSupervisor::start_handshake(NodeIndex node_index) {
+  get_node_status(node_index).set_state(NodeState::kConnecting);
+  send_handshake_request(node_index, GetNodeState{});
+}
+
+void NodeSupervisor::activate_node(NodeIndex node_index, bool is_disk_outdated) {
+  uint64_t& min_vote_number = nodes_[node_index].min_vote_number;
+  min_vote_number = kActivationVoteGap + std::max({min_vote_number, first_vote_number_,
+                                                   get_node_status(node_index).vote_number.load()});
+  send_handshake_request(node_index,
+                         ActivateNode{.epoch = get_epoch_position(node_index),
+                                      .min_vote_number = min_vote_number,
+                                      .is_disk_outdated = is_disk_outdated,
+                                      .initial_shard_ids = list_initial_shards(node_index)});
+}
+
+void NodeSupervisor::send_handshake_request(NodeIndex node_index, ControlBody request) {
+  const uint64_t request_id = nodes_[node_index].handshake_request_id = allocate_request_id();
+  mesh_.send(encode_control_message({node_index}, {request_id, std::move(request)}));
+}
+
+void NodeSupervisor::continue_handshake(NodeIndex node_index, const ControlBody& reply) {
+  if (const auto* error = std::get_if<ErrorInfo>(&reply)) {
+    mesh_.disconnect(node_index, error->message);
+  } else if (const auto* state = std::get_if<GetNodeStateReply>(&reply)) {
+    if (is_superseded(history_, *state)) {
+      is_superseded_ = true;
+      wake_main_thread_();
+    }
+    get_node_status(node_index).incarnation = state->incarnation;
+    const std::optional<DiskMismatch> mismatch = find_disk_mismatch(history_, node_index, *state);
+    if (!mismatch) return activate_node(node_index, false);
+    // The standby has the missing commits, and is promoted once this server has stopped.
+    if (mismatch->is_coordinator_outdated && is_standby_required() &&
+        std::ranges::all_of(nodes_, [](const auto& node) { return node.min_vote_number == 0; })) {
+      is_superseded_ = true;
+      wake_main_thread_();
+    }
+    if (mismatch->is_node_outdated) nodes_[node_index].outdated_disk_id = allocate_request_id();
+    // No operator needs to act if the shard controller can remove the node's replicas.
+    const bool will_rejoin = mismatch->is_node_outdated && is_node_redundant(node_index);
+    set_node_state(node_index, will_rejoin ? NodeState::kDown : NodeState::kRefused,
+                   mismatch->reason);
+  } else {
+    set_node_state(node_index, NodeState::kUp);
+    wake_main_thread_();
+  }
+}
+
+// An exception closes the node's connection.
+void NodeSupervisor::handle_message(Message message) {
+  const NodeIndex node_index = message.source.node_index;
+  NodeStatus& status = get_node_status(node_index);
+  const bool is_up = status.get_state() == NodeState::kUp;
+  if (message.destination.session_id != 0) {
+    if (!is_up) return;
+    if (is_vote(message)) record_vote_number(status, decode_control_message(message).body);
+    return router_.forward_to_session(std::move(message));
+  }
+  ControlMessage control = decode_control_message(message);
+  if (is_up) {
+    if (const auto* reply = std::get_if<ProbeNodeReply>(&control.body)) {
+      return prober_.handle_reply(node_index, *reply);
+    }
+    record_vote_number(status, control.body);
+    {
+      const std::lock_guard lock(mutex_);
+      messages_.push_back({node_index, std::move(control)});
+    }
+    wake_main_thread_();
+  } else if (control.request_id == nodes_[node_index].handshake_request_id) {
+    continue_handshake(node_index, control.body);
+  }
+}
+
+void NodeSupervisor::set_node_state(NodeIndex node_index, NodeState state,
+                                    const std::string& error) {
+  get_node_status(node_index).set_state(state, error);
+  const std::string description =
+      state == NodeState::kUp
+          ? "is up"
+          : fmt::format("is {}: {}", state == NodeState::kDown ? "down" : "refused", error);
+  if (std::exchange(nodes_[node_index].logged_state, description) != description) {
+    write_log(fmt::format("data node \"{}\" {}", get_data_nodes()[node_index].name, description));
+  }
+}
+
+}  // namespace mpp

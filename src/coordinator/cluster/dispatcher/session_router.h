@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <asio/local/stream_protocol.hpp>
+#include <asio/steady_timer.hpp>
+
+#include <list>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <thread>
+#include <vector>
+
+#include "coordinator/cluster/shared/shared_state.h"
+#include "network/tcp_mesh.h"
+
+namespace mpp {
+
+// Sends the message, unless the node is not up or its connection has another generation. So nothing
+// reaches a node whose disk was not checked on that connection. Thread-safe.
+bool send_on_route(TcpMesh& mesh, NodeRoute route, Message message);
+// See outcome_queue.h. Thread-safe.
+void send_queued_outcomes_to_node(TcpMesh& mesh, NodeIndex node_index);
+
+// Forwards messages between the sessions' Unix sockets and the mesh. Its own thread reads the
+// sessions and writes to the nodes, and the mesh's thread does the opposite, so no message passes
+// between threads. Calls no host function. Thread-safe.
+class SessionRouter {
+ public:
+  // Opens kDispatcherSocketPath. Throws if it cannot.
+  SessionRouter(TcpMesh& mesh, size_t node_count, size_t max_session_count);
+  ~SessionRouter() { stop(); }
+
+  // Joins the thread.
+  void stop();
+  // Drops the message if its session has ended.
+  void forward_to_session(Message message);
+  // Wakes the sessions that have used the node, so that they see its new generation.
+  void announce_node_loss(NodeIndex node_index);
+  // Wakes the same sessions, so that they see that the node is avoided.
+  void wake_sessions_of_node(NodeIndex node_index);
+
+ private:
+  struct Session {
+    // 0 until the first frame.
+    uint64_t id = 0;
+    std::shared_ptr<Connection> connection;
+    std::vector<NodeRoute> routes;
+    // By node: whether a message was forwarded on its current connection.
+    std::vector<std::atomic<bool>> has_used_node;
+  };
+
+  struct DelayedMessage {
+    Session* session = nullptr;
+    std::vector<NodeRoute> routes;
+    std::string payload;
+  };
+
+  asio::awaitable<void> accept_sessions();
+  void add_session(asio::local::stream_protocol::socket socket);
+  void handle_frame(Session& session, const FrameHeader& header, std::string payload);
+  void forward_to_nodes(Session& session, std::span<const NodeRoute> routes, Channel channel,
+                        std::string payload);
+  void delay_message(DelayedMessage message);
+  void send_delayed_messages();
+  // Keeps the messages of one session in order.
+  void send_earlier_messages(const Session& session);
+  void remove_session(std::list<Session>::iterator session);
+
+  TcpMesh& mesh_;
+  const size_t node_count_;
+  const size_t max_session_count_;
+  asio::io_context io_context_{1};
+  asio::local::stream_protocol::acceptor acceptor_;
+  std::vector<DelayedMessage> delayed_messages_;
+  asio::steady_timer delay_timer_{io_context_};
+  // Only the router's thread changes the two containers, with this mutex.
+  std::mutex mutex_;
+  std::list<Session> sessions_;
+  absl::flat_hash_map<uint64_t, Session*> sessions_by_id_;
+  std::thread thread_;
+};
+
+}  // namespace mpp

@@ -1,0 +1,169 @@
+#include "coordinator/cluster/dispatcher/shard_control.h"
+
+#include "common/fault_point.h"
+#include "common/log.h"
+#include "coordinator/cluster/dispatcher/layout_file.h"
+#include "coordinator/cluster/shared/commit_pause.h"
+#include "coordinator/cluster/shared/control_state.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/read_routing.h"
+#include "coordinator/cluster/shared/shard_locks.h"
+#include "coordinator/cluster/shared/standby.h"
+#include "host/error_boundary.h"
+#include "host/settings.h"
+
+extern "C" {
+#include "access/xact.h"
+}
+
+namespace mpp {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::milliseconds kStepInterval{50};
+// A longer time between two steps means that the dispatcher was paused or blocked.
+constexpr std::chrono::milliseconds kMaxStepDuration{250};
+
+ControlOptions make_options(std::vector<ClusterNode> nodes) {
+  return {std::move(nodes),   get_copy_count(),         get_failover_delay(),
+          get_repair_delay(), get_slow_flush_latency(), get_peer_timeout()};
+}
+
+}  // namespace
+
+ShardControl::ShardControl(NodeSupervisor& supervisor, const ClusterLayout& layout)
+    : supervisor_(supervisor),
+      nodes_(layout.nodes),
+      controller_(*this, layout, make_options(nodes_)) {}
+
+bool ShardControl::handle_message(const NodeMessage& message) {
+  const bool is_handled = std::visit(
+      [&]<typename Body>(const Body& body) {
+        if constexpr (std::is_constructible_v<ReplicaReply, std::in_place_type_t<Body>, Body>) {
+          return controller_.handle_reply(message.node_index, message.control.request_id, body);
+        }
+        return false;
+      },
+      message.control.body);
+  // A report can wait for the next regular step.
+  has_event_ |= is_handled && !std::holds_alternative<ListReplicasReply>(message.control.body);
+  return is_handled;
+}
+
+std::chrono::milliseconds ShardControl::run_due_work() {
+  ControlState& state = get_control_state();
+  const uint64_t request_count = state.request_count;
+  const bool has_request = request_count != state.handled_request_count;
+  const auto elapsed = std::chrono::floor<ControlTime>(Clock::now() - last_step_time_);
+  if (!std::exchange(has_event_, false) && !has_request && elapsed < kStepInterval)
+    return kStepInterval - elapsed;
+  last_step_time_ += elapsed;
+  controller_time_ += std::min(elapsed, kMaxStepDuration);
+
+  apply_session_requests();
+  controller_.run_step(controller_time_);
+  update_nodes();
+  if (has_request || last_step_time_ >= next_summary_time_) {
+    next_summary_time_ = last_step_time_ + kStepInterval;
+    state.summary.write_value(controller_.make_summary());
+    state.handled_request_count = request_count;
+  }
+  return kStepInterval;
+}
+
+void ShardControl::apply_session_requests() {
+  ControlState& state = get_control_state();
+  for (const auto& [shard_id, replica] : take_replica_removal_requests()) {
+    controller_.report_missing_vote(shard_id, replica);
+  }
+  if (state.are_storages_upgraded) controller_.finish_upgrade();
+  if (state.is_retry_requested.exchange(false)) controller_.retry_jobs();
+  if (const uint64_t version = state.requested_nodes.get_version();
+      version != applied_nodes_version_ &&
+      controller_.try_set_options(make_options(state.requested_nodes.read_value()))) {
+    applied_nodes_version_ = version;
+  }
+}
+
+void ShardControl::update_nodes() {
+  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+    if (const uint64_t handshake_id = supervisor_.get_outdated_disk_id(index);
+        handshake_id != 0 && !controller_.is_node_in_use(index)) {
+      supervisor_.accept_outdated_disk(index, handshake_id);
+    }
+    const uint32_t generation = get_node_status(index).get_generation();
+    const std::pair announcement(generation, map->version);
+    if (get_node_status(index).is_reachable(generation) &&
+        std::exchange(announcements_[index], announcement) != announcement) {
+      supervisor_.send({index, generation}, {.body = AnnounceShardMap{*map}});
+    }
+  }
+}
+
+NodeConnection ShardControl::get_connection(NodeIndex node_index) {
+  const NodeStatus& status = get_node_status(node_index);
+  const uint32_t generation = status.get_generation();
+  const bool is_up = status.is_reachable(generation);
+  auto& stop_deadline = get_control_state().stop_deadlines[node_index];
+  if (!is_up) stop_deadline = Clock::time_point();
+  if (!is_up) down_times_[node_index] = last_step_time_;
+  // A node that has just come up seems partitioned until its peers have reconnected and been
+  // probed.
+  const AvoidanceReason reason = last_step_time_ - down_times_[node_index] > get_peer_timeout()
+                                     ? get_read_routing().nodes[node_index].avoidance_reason.load()
+                                     : AvoidanceReason::kNone;
+  return {.is_up = is_up,
+          .generation = generation,
+          .has_timed_out = supervisor_.has_timed_out(node_index),
+          .has_invalid_disk = supervisor_.get_outdated_disk_id(node_index) != 0,
+          .is_stopping = last_step_time_ < stop_deadline.load(),
+          .flush_latency = status.flush_latency,
+          .has_slow_network = reason == AvoidanceReason::kSlowNetwork,
+          .is_partitioned = reason == AvoidanceReason::kPartitioned};
+}
+
+uint64_t ShardControl::send_request(NodeIndex node_index, uint32_t generation,
+                                    ReplicaRequest request) {
+  const uint64_t request_id = supervisor_.allocate_request_id();
+  std::visit(
+      [&](auto& body) {
+        supervisor_.send({node_index, generation}, {request_id, std::move(body)});
+      },
+      request);
+  return request_id;
+}
+
+void ShardControl::write_layout(const ClusterLayout& layout) {
+  hit_fault_point("shard_map_before_flush");
+  call_host([] { StartTransactionCommand(); });
+  // A backup takes the nodes' snapshots in its pause, and needs the map that belongs to them.
+  layout_position_ = exclude_commit_pause(true) ? flush_layout(layout) : 0;
+  call_host([] { CommitTransactionCommand(); });
+  hit_fault_point("shard_map_after_flush");
+}
+
+bool ShardControl::try_publish_layout(const ClusterLayout& layout) {
+  if (layout_position_ == 0) write_layout(layout);
+  if (layout_position_ == 0 || !try_replicate_in_dispatcher(layout_position_)) return false;
+  publish_shard_map(layout.map, layout.nodes);
+  if (std::exchange(nodes_, layout.nodes) != layout.nodes) supervisor_.update_endpoints();
+  next_summary_time_ = {};
+  return true;
+}
+
+bool ShardControl::try_acquire_lock(ShardLockKind kind, ShardId shard_id) {
+  const bool is_acquired = try_acquire_exclusive_shard_lock(kind, shard_id);
+  // The last holder wakes the dispatcher.
+  has_event_ |= !is_acquired;
+  return is_acquired;
+}
+
+void ShardControl::release_lock(ShardLockKind kind, ShardId shard_id) {
+  release_exclusive_shard_lock(kind, shard_id);
+}
+
+void ShardControl::log_event(const std::string& message) { write_log(message); }
+
+}  // namespace mpp

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "coordinator/cluster/dispatcher/node_supervisor.h"
+#include "engine/control/shard_controller.h"
+
+namespace mpp {
+
+// Runs the ShardController on the dispatcher's main thread, outside a transaction: it connects it
+// to the nodes, to the layout's file and to shared memory.
+class ShardControl final : private ControlEnvironment {
+ public:
+  // Precondition: `layout` is published.
+  ShardControl(NodeSupervisor& supervisor, const ClusterLayout& layout);
+
+  // Returns false if the message is not meant for the controller.
+  bool handle_message(const NodeMessage& message);
+  // Does the work that is due, and returns the time until more is. Throws Error or HostError.
+  std::chrono::milliseconds run_due_work();
+
+ private:
+  NodeConnection get_connection(NodeIndex node_index) override;
+  uint64_t send_request(NodeIndex node_index, uint32_t generation, ReplicaRequest request) override;
+  void write_layout(const ClusterLayout& layout) override;
+  bool try_publish_layout(const ClusterLayout& layout) override;
+  bool try_acquire_lock(ShardLockKind kind, ShardId shard_id) override;
+  void release_lock(ShardLockKind kind, ShardId shard_id) override;
+  void log_event(const std::string& message) override;
+
+  void apply_session_requests();
+  void update_nodes();
+
+  NodeSupervisor& supervisor_;
+  // The published node list.
+  std::vector<ClusterNode> nodes_;
+  // Of ControlState::requested_nodes.
+  uint64_t applied_nodes_version_ = 0;
+  // By node: the generation of the connection and the map version of the last AnnounceShardMap.
+  std::vector<std::pair<uint32_t, ReplicaId>> announcements_{kMaxNodeCount};
+  // By node: when it was last seen to be down.
+  std::vector<std::chrono::steady_clock::time_point> down_times_{kMaxNodeCount};
+  // The end of the unpublished layout in the WAL; 0 while a backup's pause delays its write.
+  uint64_t layout_position_ = 0;
+  // Makes run_due_work() run the controller before the next regular step.
+  bool has_event_ = true;
+  ControlTime controller_time_{};
+  std::chrono::steady_clock::time_point last_step_time_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point next_summary_time_;
+  ShardController controller_;
+};
+
+}  // namespace mpp

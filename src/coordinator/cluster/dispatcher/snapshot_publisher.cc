@@ -1,0 +1,124 @@
+#include "coordinator/cluster/dispatcher/snapshot_publisher.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "coordinator/cluster/shared/gxid.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/snapshot_registry.h"
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "storage/proc.h"
+#include "utils/snapmgr.h"
+}
+
+namespace mpp {
+namespace {
+
+// The floor is at least this many rounds old. A snapshot also stays listed for this many rounds,
+// which covers its passing from an exporting session to an importing one.
+constexpr size_t kDelayRoundCount = 2;
+
+DistributedSnapshot take_snapshot() {
+  return widen_snapshot_ids(list_snapshot_ids(call_host([] { return GetTransactionSnapshot(); })));
+}
+
+// Returns whether the process holds any snapshot with which it may read a distributed table.
+bool holds_snapshots(int process_number, const SessionSnapshots& session) {
+  const volatile PGPROC* process = GetPGProcByNumber(process_number);
+  if (!TransactionIdIsValid(process->xmin)) return false;
+  if (session.has_used_nodes) return true;
+  // A parallel worker reads with its leader's snapshots. The others do not run users' queries.
+  const PGPROC* leader = process->lockGroupLeader;
+  return (leader == nullptr || leader == process) &&
+         process->procgloballist != &ProcGlobal->walsenderFreeProcs &&
+         (process->statusFlags & (PROC_IS_AUTOVACUUM | PROC_IN_VACUUM)) == 0;
+}
+
+}  // namespace
+
+// The first floor is the empty snapshot, which every other one is after.
+SnapshotPublisher::SnapshotPublisher()
+    : floors_{std::make_shared<Floor>()},
+      sessions_(MaxBackends, {.floor = floors_.front(), .next_floor = floors_.front()}) {}
+
+// Nodes treat the ids below a floor as finished, so those must never be assigned again. The new id
+// also advances the epoch's position after any commit, which exposes an old copy of this disk. An
+// idle coordinator uses no ids.
+std::optional<DistributedSnapshot> SnapshotPublisher::take_durable_snapshot() {
+  call_host([] { StartTransactionCommand(); });
+  DistributedSnapshot snapshot = take_snapshot();
+  if (snapshot != snapshot_after_own_commit_) {
+    const Gxid gxid = try_assign_durable_gxid();
+    if (gxid == kInvalidGxid) {
+      call_host([] { CommitTransactionCommand(); });
+      return std::nullopt;
+    }
+    snapshot_after_own_commit_ = snapshot;
+    for (Gxid running = snapshot.xmax; running < gxid; ++running) {
+      if (TransactionIdIsNormal(static_cast<TransactionId>(running))) {
+        snapshot_after_own_commit_.running_gxids.push_back(running);
+      }
+    }
+    snapshot_after_own_commit_.xmax = gxid + 1;
+  }
+  call_host([] { CommitTransactionCommand(); });
+  return snapshot;
+}
+
+void SnapshotPublisher::update_session(int process_number) {
+  Session& session = sessions_[process_number];
+  const std::optional<SessionSnapshots> current = read_session_snapshots(process_number);
+  if (!current) return;
+  session.snapshots.clear();
+  for (const auto& ids : current->snapshots) session.snapshots.push_back(widen_snapshot_ids(ids));
+  const bool is_renewed = std::exchange(session.version, current->version) != current->version;
+  if (!holds_snapshots(process_number, *current)) {
+    session.floor = floors_.front();
+    session.next_floor = floors_.back();
+    if (!is_renewed && !session.snapshots.empty()) request_snapshot_registration(process_number);
+  } else if (is_renewed && !current->is_truncated) {
+    // The list was complete after the previous round, except for a snapshot that was taken but not
+    // yet pushed. However long the session was paused there, it took that one after its previous
+    // renewal.
+    session.floor = std::ranges::min(floors_.front(), session.next_floor, {}, &Floor::round);
+    session.next_floor = floors_.back();
+  } else {
+    // The session holds the floor back until it renews its list.
+    request_snapshot_registration(process_number);
+  }
+}
+
+std::optional<LiveSnapshots> SnapshotPublisher::collect_live_snapshots() {
+  std::optional<DistributedSnapshot> newest = take_durable_snapshot();
+  if (!newest) return std::nullopt;
+  floors_.push_back(std::make_shared<Floor>(++round_, std::move(*newest)));
+  registered_snapshots_.emplace_back();
+  if (floors_.size() > kDelayRoundCount + 1) {
+    floors_.pop_front();
+    registered_snapshots_.pop_front();
+  }
+  const Floor* floor = floors_.front().get();
+  for (int process_number = 0; process_number < MaxBackends; ++process_number) {
+    update_session(process_number);
+    const Session& session = sessions_[process_number];
+    if (session.floor->round < floor->round) floor = session.floor.get();
+    std::ranges::copy(session.snapshots, std::back_inserter(registered_snapshots_.back()));
+  }
+
+  LiveSnapshots live{.floor = floor->snapshot};
+  for (const auto& snapshots : registered_snapshots_) {
+    std::ranges::copy_if(snapshots, std::back_inserter(live.snapshots), [&](const auto& snapshot) {
+      return !snapshot.is_at_or_after(live.floor);
+    });
+  }
+  std::ranges::sort(live.snapshots, {}, [](const DistributedSnapshot& snapshot) {
+    return std::tie(snapshot.xmax, snapshot.running_gxids);
+  });
+  live.snapshots.erase(std::ranges::unique(live.snapshots).begin(), live.snapshots.end());
+  return live;
+}
+
+}  // namespace mpp

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+
+#include "coordinator/cluster/session/node_client.h"
+#include "coordinator/cluster/shared/shared_state.h"
+
+namespace mpp {
+
+inline bool is_node_up(NodeIndex node_index) {
+  return get_node_status(node_index).get_state() == NodeState::kUp;
+}
+
+// Sends each node its request, and waits for all replies. Throws Error or HostError.
+template <typename Reply, typename Request>
+std::map<NodeIndex, Reply> request_from_nodes(const std::map<NodeIndex, Request>& requests) {
+  std::map<NodeIndex, PendingReply> pending_replies;
+  for (const auto& [node_index, request] : requests) {
+    pending_replies.try_emplace(node_index, node_index, request);
+  }
+  std::map<NodeIndex, Reply> replies;
+  for (auto& [node_index, reply] : pending_replies)
+    replies[node_index] = reply.template await<Reply>();
+  return replies;
+}
+
+}  // namespace mpp

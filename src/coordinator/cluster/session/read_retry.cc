@@ -1,0 +1,123 @@
+#include "coordinator/cluster/session/read_retry.h"
+
+#include <algorithm>
+
+#include "coordinator/cluster/session/session_socket.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/read_routing.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "host/error_boundary.h"
+#include "host/settings.h"
+#include "storage/replica_refusal.h"
+
+namespace mpp {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// The first repetition starts at once. Later ones wait for twice as long each time, because the
+// dispatcher may not yet know of a loss that another node has reported.
+constexpr std::chrono::milliseconds kSecondRetryDelay{50};
+constexpr int kMaxConnectionFailureCount = 6;
+// A refusal means that the map has changed since the attempt read it. It recurs only if the plan
+// needs the replicated tables on a node that has lost them, and is then reported after 1.5 s.
+constexpr int kMaxRefusalCount = 6;
+// After a damaged file, the first repetition avoids that node. Each later one waits for a new map,
+// which should omit another damaged replica.
+constexpr int kMaxDamageCount = 8;
+constexpr std::chrono::seconds kMapChangeTimeout{10};
+constexpr int kMapPollMilliseconds = 20;
+constexpr int kMaxMoveCount = 2;
+// An attempt that is older moves only after a delay of this fraction of its excess age, so that a
+// short silence does not discard much work.
+constexpr std::chrono::seconds kMaxImmediateMoveAge{5};
+constexpr double kMoveDelayFraction = 0.25;
+
+bool has_followers(const Shard& shard) { return shard.replicas.size() > 1; }
+
+// An attempt has then probably failed after its own wait for that shard.
+bool is_any_shard_down() {
+  return std::ranges::any_of(get_shard_map()->shards, [](const Shard& shard) {
+    return std::ranges::none_of(shard.replicas, [](const ReplicaLocation& replica) {
+      return get_node_status(replica.node_index).get_state() == NodeState::kUp;
+    });
+  });
+}
+
+// Returns false after kMapChangeTimeout.
+bool wait_for_newer_map(ReplicaId version) {
+  const Clock::time_point deadline = Clock::now() + kMapChangeTimeout;
+  while (get_shard_map()->version == version) {
+    if (Clock::now() > deadline) return false;
+    wait_for_latch_or_socket(0, PGINVALID_SOCKET, kMapPollMilliseconds);
+  }
+  return true;
+}
+
+void wait_before_retry(int retry_number) {
+  if (retry_number == 1) return;
+  const Clock::time_point deadline = Clock::now() + kSecondRetryDelay * (1 << (retry_number - 2));
+  for (auto now = Clock::now(); now < deadline; now = Clock::now()) {
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - now);
+    wait_for_latch_or_socket(0, PGINVALID_SOCKET, static_cast<int>(timeout.count()));
+  }
+}
+
+}  // namespace
+
+ReadRetry::ReadRetry()
+    : has_spare_replicas_(get_copy_count() > 1 ||
+                          std::ranges::any_of(get_shard_map()->shards, has_followers)) {}
+
+void ReadRetry::start_attempt() {
+  seen_avoidance_count_ = get_read_routing().avoidance_count;
+  map_version_ = get_shard_map()->version;
+  start_time_ = Clock::now();
+}
+
+bool ReadRetry::should_retry(const Error& error) {
+  // After an error of PostgreSQL, the transaction must abort.
+  if (dynamic_cast<const HostError*>(&error) != nullptr) return false;
+  if (is_replica_refusal(error.get_info())) {
+    if (++refusal_count_ > kMaxRefusalCount) return false;
+    wait_before_retry(refusal_count_);
+    return true;
+  }
+  if (is_damage_error(error.get_info())) {
+    if (!has_spare_replicas_ || ++damage_count_ > kMaxDamageCount) return false;
+    return damage_count_ == 1 || wait_for_newer_map(map_version_);
+  }
+  const bool is_dispatcher_stalled =
+      get_shared_state().stalled_heartbeat == get_shared_state().dispatcher_heartbeat;
+  if (error.get_info().sqlstate != sqlstate::kConnectionFailure || !has_spare_replicas_ ||
+      is_dispatcher_stalled ||
+      ++connection_failure_count_ > (is_any_shard_down() ? 2 : kMaxConnectionFailureCount)) {
+    return false;
+  }
+  wait_before_retry(connection_failure_count_);
+  return true;
+}
+
+bool ReadRetry::should_move(std::span<const NodeIndex> node_indexes,
+                            absl::FunctionRef<std::vector<NodeIndex>()> choose_nodes) {
+  const ReadRouting& routing = get_read_routing();
+  const uint64_t avoidance_count = routing.avoidance_count;
+  if (avoidance_count == seen_avoidance_count_ || move_count_ == kMaxMoveCount) return false;
+  bool is_decision_postponed = false;
+  for (const NodeIndex index : node_indexes) {
+    const ReadRouting::Node& node = routing.nodes[index];
+    if (node.avoidance_reason == AvoidanceReason::kNone) continue;
+    const Clock::time_point avoided_since = node.avoided_since;
+    if (Clock::now() - avoided_since <
+        kMoveDelayFraction * (avoided_since - start_time_ - kMaxImmediateMoveAge)) {
+      is_decision_postponed = true;
+    } else if (std::ranges::count(choose_nodes(), index) == 0) {
+      ++move_count_;
+      return true;
+    }
+  }
+  if (!is_decision_postponed) seen_avoidance_count_ = avoidance_count;
+  return false;
+}
+
+}  // namespace mpp

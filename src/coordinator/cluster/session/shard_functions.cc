@@ -1,0 +1,130 @@
+// The SQL functions that show and instruct the shard controller.
+
+#include <absl/strings/str_split.h>
+
+#include <set>
+
+#include "coordinator/cluster/session/view_rows.h"
+#include "coordinator/cluster/shared/control_state.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "catalog/pg_extension_d.h"
+#include "storage/lmgr.h"
+#include "utils/builtins.h"
+}
+
+namespace mpp {
+namespace {
+
+// If mppctl is interrupted before it stops the node, the node rejoins after this time.
+constexpr std::chrono::seconds kStopAnnouncementDuration{10};
+
+Field make_integer(int32_t value) { return Int32GetDatum(value); }
+
+void write_nodes(RowWriter write_row) {
+  constexpr const char* kStateNames[] = {"connecting", "up", "down", "refused"};
+  const std::vector<ClusterNode> nodes = get_cluster_nodes();
+  const ControlSummary summary = get_control_state().summary.read_value();
+  for (NodeIndex index = 0; index < nodes.size(); ++index) {
+    const NodeStatus& status = get_node_status(index);
+    const ClusterNode& node = nodes[index];
+    const auto free_bytes =
+        index < summary.nodes.size() ? summary.nodes[index].free_disk_bytes : std::nullopt;
+    write_row({make_integer(index), make_text(node.name), make_text(node.host),
+               make_integer(node.port),
+               make_text(kStateNames[static_cast<int>(status.get_state())]),
+               make_text(status.get_last_error()), make_text(node.zone),
+               BoolGetDatum(node.is_drained), free_bytes});
+  }
+}
+
+void write_shards(RowWriter write_row) {
+  constexpr const char* kStateNames[] = {"synchronized", "damaged", "copying", "stale", "obsolete"};
+  const ControlSummary summary = get_control_state().summary.read_value();
+  const std::vector<ClusterNode> nodes = get_cluster_nodes();
+  for (const ReplicaSummary& replica : summary.replicas) {
+    if (replica.node_index >= nodes.size()) continue;
+    write_row({make_integer(replica.shard_id == kReplicatedShardId ? -1 : replica.shard_id),
+               make_text(nodes[replica.node_index].name), BoolGetDatum(replica.is_leader),
+               make_text(kStateNames[static_cast<int>(replica.state)]),
+               UInt64GetDatum(replica.byte_count)});
+  }
+}
+
+void write_balance(RowWriter write_row) {
+  if (get_control_state().summary.get_version() == 0) return;
+  const ControlSummary summary = get_control_state().summary.read_value();
+  write_row({UInt32GetDatum(summary.unbalanced_shard_count),
+             UInt32GetDatum(summary.running_job_count), make_text(summary.last_error),
+             BoolGetDatum(summary.is_upgrade_pending)});
+}
+
+bool announce_node_stop(uint32_t node_index) {
+  if (node_index >= get_cluster_nodes().size()) {
+    throw_error(sqlstate::kInvalidParameterValue, "the cluster has no node with node_index {}",
+                static_cast<int32_t>(node_index));
+  }
+  ControlState& state = get_control_state();
+  state.stop_deadlines[node_index] = std::chrono::steady_clock::now() + kStopAnnouncementDuration;
+  notify_shard_controller();
+  return !state.summary.read_value().nodes.at(node_index).has_replaceable_replica;
+}
+
+void set_data_nodes(std::string_view list, const std::set<std::string_view>& drained_names) {
+  std::vector<ClusterNode> nodes = parse_node_list(list);
+  for (ClusterNode& node : nodes) node.is_drained = drained_names.contains(node.name);
+  if (std::ranges::all_of(nodes, &ClusterNode::is_drained)) {
+    throw_error(sqlstate::kInvalidParameterValue, "at least one data node must not be drained");
+  }
+  ControlState& state = get_control_state();
+  for (const ReplicaSummary& replica : state.summary.read_value().replicas) {
+    if (replica.node_index < nodes.size() || replica.state == ReplicaState::kObsolete) continue;
+    throw_error(sqlstate::kObjectNotInPrerequisiteState,
+                "data node \"{}\" cannot be removed before it is drained",
+                get_cluster_nodes().at(replica.node_index).name);
+  }
+  state.requested_nodes.write_value(nodes);
+  notify_shard_controller([&] { return get_cluster_nodes() == nodes; });
+}
+
+}  // namespace
+}  // namespace mpp
+
+extern "C" {
+
+PG_FUNCTION_INFO_V1(mpp_get_data_nodes);
+Datum mpp_get_data_nodes(PG_FUNCTION_ARGS) { return mpp::return_rows(fcinfo, mpp::write_nodes); }
+
+PG_FUNCTION_INFO_V1(mpp_get_shards);
+Datum mpp_get_shards(PG_FUNCTION_ARGS) { return mpp::return_rows(fcinfo, mpp::write_shards); }
+
+PG_FUNCTION_INFO_V1(mpp_get_balance);
+Datum mpp_get_balance(PG_FUNCTION_ARGS) { return mpp::return_rows(fcinfo, mpp::write_balance); }
+
+PG_FUNCTION_INFO_V1(mpp_announce_node_stop);
+Datum mpp_announce_node_stop(PG_FUNCTION_ARGS) {
+  PG_RETURN_BOOL(mpp::call_cpp([&] { return mpp::announce_node_stop(PG_GETARG_UINT32(0)); }));
+}
+
+PG_FUNCTION_INFO_V1(mpp_retry_shard_jobs);
+Datum mpp_retry_shard_jobs(FunctionCallInfo /*fcinfo*/) {
+  mpp::call_cpp([] {
+    mpp::get_control_state().is_retry_requested = true;
+    mpp::notify_shard_controller();
+  });
+  PG_RETURN_VOID();
+}
+
+PG_FUNCTION_INFO_V1(mpp_set_data_nodes);
+Datum mpp_set_data_nodes(PG_FUNCTION_ARGS) {
+  // ControlState::requested_nodes allows one writer. commit_pause.cc uses the subobject 0.
+  LockSharedObject(ExtensionRelationId, InvalidOid, 1, ExclusiveLock);
+  const char* list = text_to_cstring(PG_GETARG_TEXT_PP(0));
+  const char* drained_names = text_to_cstring(PG_GETARG_TEXT_PP(1));
+  mpp::call_cpp([&] { mpp::set_data_nodes(list, absl::StrSplit(drained_names, ',')); });
+  PG_RETURN_VOID();
+}
+}

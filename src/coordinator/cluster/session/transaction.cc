@@ -1,0 +1,320 @@
+#include "coordinator/cluster/session/transaction.h"
+
+#include <algorithm>
+
+#include "common/fault_point.h"
+#include "coordinator/cluster/session/node_client.h"
+#include "coordinator/cluster/session/node_requests.h"
+#include "coordinator/cluster/session/transaction_wait.h"
+#include "coordinator/cluster/session/vote_collector.h"
+#include "coordinator/cluster/shared/cluster_file.h"
+#include "coordinator/cluster/shared/commit_pause.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/gxid.h"
+#include "coordinator/cluster/shared/outcome_queue.h"
+#include "coordinator/cluster/shared/shard_locks.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/snapshot_registry.h"
+#include "coordinator/cluster/shared/standby.h"
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "access/parallel.h"
+#include "access/xact.h"
+#include "access/xlog.h"
+#include "commands/tablecmds.h"
+#include "storage/ipc.h"
+#include "utils/guc.h"
+#include "utils/snapmgr.h"
+}
+
+namespace mpp {
+namespace {
+
+struct TransactionState {
+  // Without snapshot, command id and subtransaction id. The gxid is set by the first write.
+  TransactionContext context;
+  LoggedGxid logged_gxid;
+  WrittenShards written_shards;
+  // The leaders of those shards and, once the votes are requested, their followers.
+  std::vector<NodeIndex> participants;
+  SubTransactionId last_started_subtransaction_id = TopSubTransactionId;
+  // The highest id with writes that are not rolled back, or a bound above it.
+  SubTransactionId last_written_subtransaction_id = InvalidSubTransactionId;
+  bool has_used_shared_table = false;
+  bool has_voted = false;
+};
+
+TransactionState state;
+void (*flush_writes)() = [] {};
+void (*send_final_writes)() = [] {};
+
+void check_transaction_is_supported() {
+  if (IsolationIsSerializable() && state.has_used_shared_table) {
+    throw Error(sqlstate::kFeatureNotSupported,
+                "isolation level SERIALIZABLE is not supported for distributed tables", {},
+                "Use REPEATABLE READ, with SELECT ... FOR UPDATE or LOCK TABLE where needed.");
+  }
+  // A worker knows neither the leader's buffered writes nor its rolled-back subtransactions.
+  if (IsParallelWorker() && TransactionIdIsValid(GetTopTransactionIdIfAny())) {
+    throw Error(
+        sqlstate::kFeatureNotSupported,
+        "a parallel worker cannot read distributed tables after its transaction has written", {},
+        "Mark the function that reads them PARALLEL RESTRICTED.");
+  }
+}
+
+TransactionContext make_context(Snapshot snapshot, CommandId command_id,
+                                SubTransactionId subtransaction_id) {
+  if (snapshot->snapshot_type != SNAPSHOT_MVCC) {
+    throw_error(sqlstate::kFeatureNotSupported,
+                "distributed tables cannot be read with a snapshot of type {}",
+                static_cast<int>(snapshot->snapshot_type));
+  }
+  // Such a snapshot lists its running transactions in another form, and may outlive a promotion.
+  if (snapshot->takenDuringRecovery) {
+    throw Error(sqlstate::kFeatureNotSupported,
+                "distributed tables cannot be used in a transaction that began on a standby "
+                "coordinator",
+                {}, "Connect to the coordinator, for example with target_session_attrs=primary.");
+  }
+  if (const uint64_t position = get_shared_state().early_visible_commit_position; position != 0) {
+    require_replicated(position);
+  }
+  const std::vector<TransactionId> snapshot_ids = list_snapshot_ids(snapshot);
+  ensure_snapshot_is_registered(snapshot_ids);
+  TransactionContext context = state.context;
+  context.command_id = command_id;
+  context.subtransaction_id = subtransaction_id;
+  context.snapshot = widen_snapshot_ids(snapshot_ids);
+  return context;
+}
+
+void prepare_write() {
+  check_transaction_is_supported();
+  if (state.has_voted) {
+    throw Error(sqlstate::kFeatureNotSupported,
+                "distributed tables cannot be changed after the nodes have voted on the commit");
+  }
+  if (state.context.gxid != kInvalidGxid) return;
+  state.logged_gxid = assign_unique_gxid();
+  state.context.gxid = state.logged_gxid.gxid;
+  hit_fault_point("write_after_gxid");
+}
+
+ShardRoute make_route(ShardId shard_id, ReplicaLocation leader) {
+  return {{shard_id, leader.replica_id}, leader.node_index};
+}
+
+// If the leader is down and a follower is up, waits for the map in which a follower has taken over.
+WrittenShard lock_current_leader(ShardId shard_id) {
+  acquire_shard_lock(ShardLockKind::kWrite, shard_id);
+  const auto is_up = [](const ReplicaLocation& replica) { return is_node_up(replica.node_index); };
+  for (FailoverWait wait;; FailoverWait::wait_for_next_poll()) {
+    const std::shared_ptr<const ShardMap> map = get_shard_map();
+    const Shard* shard = map->find_shard(shard_id);
+    if (shard == nullptr) {
+      throw Error(
+          sqlstate::kSerializationFailure,
+          fmt::format("could not serialize access due to a concurrent split of shard {}", shard_id),
+          {}, "Retry the transaction.");
+    }
+    if (is_up(shard->replicas.front()) || std::ranges::none_of(shard->get_followers(), is_up) ||
+        wait.has_timed_out()) {
+      return {shard->replicas.front(), shard->leader_epoch};
+    }
+  }
+}
+
+void add_participant(NodeIndex node_index) {
+  std::vector<uint64_t>& incarnations = state.context.incarnations;
+  if (node_index < incarnations.size() && incarnations[node_index] != 0) return;
+  wait_for_node(node_index);
+  incarnations.resize(std::max<size_t>(incarnations.size(), node_index + 1));
+  state.participants.push_back(node_index);
+  incarnations[node_index] = get_node_status(node_index).incarnation;
+}
+
+// The commit record is the decision. The host flushes it only if it is forced to, and waits for a
+// synchronous standby only if the transaction has another record and synchronous_commit says so.
+void require_durable_commit_record() {
+  if (XactLastRecEnd == InvalidXLogRecPtr) insert_empty_wal_record();
+  call_host([] {
+    ForceSyncCommit();
+    if (synchronous_commit < SYNCHRONOUS_COMMIT_REMOTE_FLUSH) {
+      set_config_option("synchronous_commit", "on", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_LOCAL,
+                        true, 0, false);
+    }
+  });
+}
+
+void run_phase_one() {
+  // The host runs these after this callback, which is too late for their writes.
+  if (MyXactFlags & XACT_FLAGS_ACCESSEDTEMPNAMESPACE) call_host(PreCommit_on_commit_actions);
+  send_final_writes();
+  state.has_voted = true;
+  if (state.participants.empty()) return flush_writes();
+
+  // A node stores the id with its vote, and takes a coordinator that lacks it for an old disk.
+  make_gxid_durable(state.logged_gxid);
+  hit_fault_point("commit_before_prepare");
+  VoteCollector votes(state.written_shards);
+  state.participants = votes.list_voters();
+  votes.request_votes(state.context);
+  // A node votes after its earlier requests, whatever their results, so those are checked here.
+  flush_writes();
+  votes.await_votes();
+  hit_fault_point("commit_after_votes");
+  exclude_commit_pause();
+  log_vote_numbers(state.participants);
+  require_durable_commit_record();
+  hit_fault_point("commit_before_decision");
+}
+
+// An error here would be a PANIC. The resolver settles whatever this does not.
+void run_phase_two(bool is_committed) noexcept {
+  TransactionState finished = std::exchange(state, {});
+  if (!finish_commit_replication(is_committed) || finished.participants.empty()) return;
+  const Gxid gxid = finished.context.gxid;
+  try {
+    hit_fault_point(is_committed ? "commit_after_decision" : "abort_before_settle");
+    if (is_committed) {
+      std::erase_if(finished.participants, [&](NodeIndex node_index) {
+        return queue_commit_outcome(node_index, gxid, XactLastCommitEnd);
+      });
+    }
+    try_notify_nodes(
+        finished.participants,
+        SettleTransactions{{{gxid, is_committed}}, is_committed ? XactLastCommitEnd : 0});
+    hit_fault_point("commit_after_settle");
+  } catch (const std::exception&) {
+    // Equivalent to the loss of the message.
+  }
+}
+
+bool is_in_commit_callback = false;
+
+// A wait exits the process if the postmaster has died. The host would then abort the committed
+// transaction, which is a PANIC. No lock may be released either: the standby may lack the commit.
+void install_commit_exit_handler() {
+  static bool is_installed = false;
+  if (std::exchange(is_installed, true)) return;
+  before_shmem_exit(
+      [](int, Datum) {
+        if (is_in_commit_callback) _exit(2);
+      },
+      0);
+}
+
+// Subtransactions are numbered in the order of their start, so those from `first_id` on are the one
+// that ends and its descendants. The ranges travel with every later request and with the vote.
+void roll_back_subtransactions(SubTransactionId first_id) {
+  if (state.last_written_subtransaction_id < first_id) return;
+  std::vector<SubtransactionRange>& ranges = state.context.aborted_subtransactions;
+  while (!ranges.empty() && ranges.back().last + 1 >= first_id) {
+    first_id = std::min(first_id, ranges.back().first);
+    ranges.pop_back();
+  }
+  ranges.push_back({first_id, state.last_started_subtransaction_id});
+  state.last_written_subtransaction_id = first_id - 1;
+  try_notify_nodes(state.participants, RollbackSubtransactions{state.context});
+  note_subtransaction_rollback();
+}
+
+}  // namespace
+
+void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransaction_id) {
+  state.last_started_subtransaction_id =
+      std::max(state.last_started_subtransaction_id, subtransaction_id);
+  if (event == SUBXACT_EVENT_ABORT_SUB) {
+    roll_back_subtransactions(subtransaction_id);
+  }
+  if (event == SUBXACT_EVENT_ABORT_SUB || event == SUBXACT_EVENT_COMMIT_SUB) {
+    note_subtransaction_end();
+  }
+}
+
+std::optional<ReplicaLocation> find_written_leader(ShardId shard_id) {
+  const auto entry = state.written_shards.find(shard_id);
+  if (entry == state.written_shards.end()) return std::nullopt;
+  return entry->second.leader;
+}
+
+ShardRoute lock_shard_leader(ShardId shard_id) {
+  const std::optional<ReplicaLocation> leader = find_written_leader(shard_id);
+  return make_route(shard_id, leader ? *leader : lock_current_leader(shard_id).leader);
+}
+
+ShardRoute register_written_shard(ShardId shard_id) {
+  if (const auto leader = find_written_leader(shard_id)) return make_route(shard_id, *leader);
+  prepare_write();
+  const WrittenShard shard = lock_current_leader(shard_id);
+  add_participant(shard.leader.node_index);
+  state.written_shards.emplace(shard_id, shard);
+  return make_route(shard_id, shard.leader);
+}
+
+void note_shared_table_use() { state.has_used_shared_table = true; }
+
+TransactionContext make_read_context(Snapshot snapshot) {
+  check_transaction_is_supported();
+  flush_writes();
+  return make_context(snapshot, snapshot->curcid, GetCurrentSubTransactionId());
+}
+
+TransactionContext make_write_context(CommandId command_id, SubTransactionId subtransaction_id) {
+  prepare_write();
+  note_subtransaction_write(state.context.gxid);
+  state.last_written_subtransaction_id =
+      std::max(state.last_written_subtransaction_id, subtransaction_id);
+  Snapshot snapshot = call_host(
+      [] { return ActiveSnapshotSet() ? GetActiveSnapshot() : GetTransactionSnapshot(); });
+  return make_context(snapshot, command_id, subtransaction_id);
+}
+
+bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional) {
+  if (gxid == state.context.gxid) {
+    throw_error(sqlstate::kInternalError, "transaction {} cannot wait for itself", gxid);
+  }
+  Outcome outcome = find_outcome(gxid);
+  if (outcome == Outcome::kRunning) {
+    if (is_conditional) return false;
+    wait_for_lock_release(gxid);
+    outcome = find_outcome(gxid);
+    if (outcome == Outcome::kRunning) return true;
+  }
+  if (outcome == Outcome::kUnknown) {
+    throw_error(sqlstate::kDataCorrupted, "pg_xact has no status for transaction {}", gxid);
+  }
+  if (outcome == Outcome::kCommitted) require_replicated(GetFlushRecPtr(nullptr));
+  notify_nodes({&node_index, 1}, SettleTransactions{{{gxid, outcome == Outcome::kCommitted}}});
+  return true;
+}
+
+void set_write_callbacks(void (*flush)(), void (*send_final)()) {
+  flush_writes = flush;
+  send_final_writes = send_final;
+}
+
+void refuse_prepare_transaction() {
+  flush_writes();
+  if (state.participants.empty()) return;
+  throw Error(sqlstate::kFeatureNotSupported,
+              "cannot PREPARE a transaction that has changed or locked rows of distributed tables",
+              {}, "Use COMMIT, which is atomic across all nodes.");
+}
+
+void prepare_commit() {
+  call_host(install_commit_exit_handler);
+  run_phase_one();
+  begin_commit_replication();
+}
+
+void end_transaction(bool is_committed) noexcept {
+  is_in_commit_callback = is_committed;
+  run_phase_two(is_committed);
+  is_in_commit_callback = false;
+  release_shard_locks();
+}
+
+}  // namespace mpp

@@ -1,0 +1,156 @@
+#include "coordinator/cluster/session/vote_collector.h"
+
+#include <algorithm>
+
+#include "coordinator/cluster/session/dispatcher_link.h"
+#include "coordinator/cluster/session/node_requests.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/shard_locks.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "host/error_boundary.h"
+#include "host/settings.h"
+
+extern "C" {
+#include "storage/latch.h"
+#include "utils/wait_event.h"
+}
+
+namespace mpp {
+namespace {
+
+// A new map wakes no session, so a waiting session reads the map at this interval.
+constexpr std::chrono::milliseconds kMapPollInterval{50};
+
+}  // namespace
+
+bool FailoverWait::has_timed_out() {
+  const auto now = std::chrono::steady_clock::now();
+  if (!deadline_) deadline_ = now + get_failover_delay() + 3 * get_peer_timeout();
+  return now > *deadline_;
+}
+
+void FailoverWait::wait_for_next_poll() {
+  call_host([] {
+    WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kMapPollInterval.count(),
+              PG_WAIT_EXTENSION);
+    ResetLatch(MyLatch);
+    CHECK_FOR_INTERRUPTS();
+  });
+}
+
+void check_leader_epochs(const WrittenShards& shards, const ShardMap& map) {
+  for (const auto& [shard_id, written] : shards) {
+    const Shard* shard = map.find_shard(shard_id);
+    if (shard != nullptr && shard->leader_epoch == written.leader_epoch) continue;
+    throw Error(sqlstate::kSerializationFailure,
+                fmt::format("the leader of shard {} has changed during the transaction", shard_id),
+                "The transaction's writes and row locks were lost with the former leader.",
+                "Retry the transaction.");
+  }
+}
+
+VoteCollector::VoteCollector(const WrittenShards& shards) : shards_(shards) {
+  for (const auto& [shard_id, written] : shards_) {
+    acquire_shard_lock(ShardLockKind::kCommit, shard_id);
+  }
+  std::shared_ptr<const ShardMap> map = get_shard_map();
+  for (; !are_followers_reachable(*map); map = get_shard_map()) FailoverWait::wait_for_next_poll();
+  removal_wait_ = {};
+  for (const auto& [shard_id, written] : shards_) {
+    const Shard& shard = *map->find_shard(shard_id);
+    const std::span<const ReplicaLocation> followers = shard.get_followers();
+    voters_[shard.get_leader_node()].request.led_shards.push_back(
+        {shard.get_leader_replica(), shard.leader_epoch, {followers.begin(), followers.end()}});
+    for (const ReplicaLocation& follower : followers) {
+      voters_[follower.node_index].request.followed_shards.push_back(
+          {{shard_id, follower.replica_id}, shard.get_leader_node()});
+    }
+  }
+}
+
+bool VoteCollector::are_followers_reachable(const ShardMap& map) {
+  check_leader_epochs(shards_, map);
+  bool are_reachable = true;
+  for (const auto& [shard_id, written] : shards_) {
+    for (const ReplicaLocation& follower : map.find_shard(shard_id)->get_followers()) {
+      if (is_node_up(follower.node_index)) continue;
+      request_removal(shard_id, follower, make_node_error(follower.node_index).get_info());
+      are_reachable = false;
+    }
+  }
+  return are_reachable;
+}
+
+std::vector<NodeIndex> VoteCollector::list_voters() const {
+  std::vector<NodeIndex> node_indexes;
+  for (const auto& [node_index, voter] : voters_) node_indexes.push_back(node_index);
+  return node_indexes;
+}
+
+void VoteCollector::request_votes(const TransactionContext& transaction) {
+  for (auto& [node_index, voter] : voters_) {
+    voter.request.transaction = transaction;
+    if (voter.request.led_shards.empty() && !is_node_up(node_index)) {
+      voter.error = make_node_error(node_index).get_info();
+    } else {
+      voter.reply.emplace(node_index, voter.request);
+    }
+  }
+  send_queued_requests();
+}
+
+void VoteCollector::receive_replies() {
+  for (auto& [node_index, voter] : voters_) {
+    if (!voter.reply || !voter.reply->is_ready()) continue;
+    try {
+      voter.failed_replicas = voter.reply->await<PrepareTransactionReply>().failed_replicas;
+    } catch (const HostError&) {
+      throw;
+    } catch (const Error& error) {
+      if (!voter.request.led_shards.empty()) throw;
+      voter.error = error.get_info();
+    }
+    voter.reply.reset();
+  }
+}
+
+// The commit locks keep the map from listing a replica that was not asked to vote.
+bool VoteCollector::has_voted(ShardId shard_id, ReplicaLocation replica) {
+  const Voter& voter = voters_.at(replica.node_index);
+  if (voter.reply) return false;
+  const auto failure =
+      std::ranges::find(voter.failed_replicas, shard_id, &ReplicaFailure::shard_id);
+  if (!voter.error && failure == voter.failed_replicas.end()) return true;
+  request_removal(shard_id, replica, voter.error ? *voter.error : failure->error);
+  return false;
+}
+
+void VoteCollector::await_votes() {
+  for (;; wait_for_messages(kMapPollInterval)) {
+    receive_replies();
+    const std::shared_ptr<const ShardMap> map = get_shard_map();
+    check_leader_epochs(shards_, *map);
+    // A follower also fails if its leader does. It is removed only after all leaders have voted, so
+    // that a commit that must abort anyway costs no replica.
+    if (!std::ranges::all_of(shards_, [&](const auto& entry) {
+          return has_voted(entry.first, entry.second.leader);
+        })) {
+      continue;
+    }
+    bool have_all_voted = true;
+    for (const auto& [shard_id, written] : shards_) {
+      for (const ReplicaLocation& follower : map->find_shard(shard_id)->get_followers()) {
+        have_all_voted &= has_voted(shard_id, follower);
+      }
+    }
+    if (have_all_voted) return;
+  }
+}
+
+void VoteCollector::request_removal(ShardId shard_id, ReplicaLocation follower,
+                                    const ErrorInfo& cause) {
+  if (removal_wait_.has_timed_out()) throw Error(cause);
+  request_replica_removal(shard_id, follower);
+}
+
+}  // namespace mpp

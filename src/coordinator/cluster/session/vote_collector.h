@@ -1,0 +1,72 @@
+#pragma once
+
+// Phase one of a commit: every listed replica of every written shard must vote. All functions throw
+// Error or HostError, after which the transaction must abort.
+
+#include <chrono>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/shard_map.h"
+#include "coordinator/cluster/session/node_client.h"
+
+namespace mpp {
+
+// The leader on which a transaction has written or locked rows of a shard.
+struct WrittenShard {
+  ReplicaLocation leader;
+  uint32_t leader_epoch = 0;
+};
+using WrittenShards = std::map<ShardId, WrittenShard>;
+
+// Throws kSerializationFailure if one of the shards has had another leader since it was written.
+// That leader knew neither the transaction's row locks nor its rows.
+void check_leader_epochs(const WrittenShards& shards, const ShardMap& map);
+
+// A session's bounded wait for a map that omits a failed replica.
+class FailoverWait {
+ public:
+  // The first call starts the timeout.
+  [[nodiscard]] bool has_timed_out();
+  // Returns when the map should be read again.
+  static void wait_for_next_poll();
+
+ private:
+  std::optional<std::chrono::steady_clock::time_point> deadline_;
+};
+
+class VoteCollector {
+ public:
+  // Takes the commit locks of `shards`, so that no replica is added until the transaction ends.
+  // Waits until each follower is reachable or has been removed from the map.
+  explicit VoteCollector(const WrittenShards& shards);
+
+  // Returns the nodes that request_votes() sends a request, and that must be told the outcome.
+  [[nodiscard]] std::vector<NodeIndex> list_voters() const;
+  void request_votes(const TransactionContext& transaction);
+  // Returns when all replicas that the newest map lists have voted. A follower that fails to vote
+  // delays the commit until the map omits it.
+  void await_votes();
+
+ private:
+  struct Voter {
+    PrepareTransaction request;
+    // Reset when the vote or the error has arrived.
+    std::optional<PendingReply> reply;
+    std::optional<ErrorInfo> error;
+    std::vector<ReplicaFailure> failed_replicas;
+  };
+
+  [[nodiscard]] bool are_followers_reachable(const ShardMap& map);
+  void receive_replies();
+  [[nodiscard]] bool has_voted(ShardId shard_id, ReplicaLocation replica);
+  // Throws an error that names `cause` once the commit has waited too long for removals.
+  void request_removal(ShardId shard_id, ReplicaLocation follower, const ErrorInfo& cause);
+
+  const WrittenShards& shards_;
+  std::map<NodeIndex, Voter> voters_;
+  FailoverWait removal_wait_;
+};
+
+}  // namespace mpp

@@ -1,0 +1,413 @@
+#include "coordinator/cluster/shared/admission.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <span>
+
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/dispatcher_watchdog.h"
+#include "coordinator/cluster/shared/read_routing.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "host/error_boundary.h"
+#include "host/settings.h"
+
+extern "C" {
+#include "storage/ipc.h"
+#include "storage/latch.h"
+#include "storage/lwlock.h"
+#include "storage/proc.h"
+#include "utils/guc.h"
+#include "utils/timestamp.h"
+#include "utils/wait_event.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr int64_t kMillisecond = 1000;
+constexpr int64_t kSecond = 1000 * kMillisecond;
+
+// Per data node. Smaller queries take less time than a turn in the queue.
+constexpr double kTrivialRowCount = 20'000;
+constexpr size_t kTrivialMemoryBytes = size_t{1} << 20;
+// The queue is ordered by deadline: the arrival, plus a delay that grows with the cost. A query is
+// therefore overtaken only by those that arrive within kMaxDelay after it.
+constexpr double kDelayPerRow = 0.05;
+constexpr int64_t kMaxDelay = 10 * kSecond;
+// A holder that does other work on the coordinator for this long stops counting.
+constexpr int64_t kLocalWorkTimeout = 100 * kMillisecond;
+// A holder that waits for the nodes renews its activity every second, unless it is paused.
+constexpr int64_t kNodeWaitTimeout = 3 * kSecond;
+// A query may overtake a holder that has run for kOvertakingDelay and costs this many times more.
+constexpr double kOvertakingCostRatio = 8;
+constexpr int64_t kOvertakingDelay = 500 * kMillisecond;
+// A holder is long once it has used this much of the cluster's time, whatever its estimate was.
+constexpr int64_t kMaxShortUsedTime = 125 * kMillisecond;
+// Per executor thread. A query with more estimated rows is not expected to be short.
+constexpr double kMaxShortRowCount = 100e6;
+// Bounds the queries that were expected to be short, in multiples of mpp.max_running_queries.
+constexpr size_t kShortGrantFactor = 3;
+constexpr int kLoadPriorityIncrease = 3;
+
+// Each kind of grant has its own capacity, so the holders of one kind cannot block another kind.
+enum class GrantState : uint8_t {
+  kNone,
+  kQueued,
+  // In the order of the queue.
+  kGranted,
+  // For a query that is expected to be short, while long holders or a lack of memory block the
+  // queue.
+  kGrantedAsShort,
+  // For a query that is much cheaper than a holder, or has a higher priority.
+  kGrantedToOvertake,
+  kGrantedAsLoad,
+};
+
+// One session's request. Only the atomic fields are accessed without Queue::lock.
+struct Slot {
+  std::atomic<GrantState> state;
+  std::atomic<bool> is_waiting_for_nodes;
+  std::atomic<TimestampTz> last_activity_time;
+  AdmissionRequest request;
+  TimestampTz queued_at;
+  TimestampTz admitted_at;
+  TimestampTz deadline;
+  // Elapsed time is divided equally among the holders that are active.
+  int64_t used_time;
+  int priority;
+  Oid role_id;
+  int role_max_query_count;
+  size_t role_memory_bytes;
+};
+
+// Followed by one Slot per backend, and by the process numbers of the slots in use, by deadline.
+struct Queue {
+  LWLock lock;
+  std::atomic<int> member_count;
+  std::atomic<int> queued_count;
+  // The holders have been charged for the time before this.
+  TimestampTz charged_until;
+};
+
+Queue* queue;
+Slot* slots;
+int* members;
+
+int max_running_query_count;
+int query_priority;
+int role_max_query_count;
+int role_memory_limit_kb;
+// Admission is per session, because an outer query cannot end before its nested ones.
+int grant_count = 0;
+
+std::span<int> get_members() { return {members, static_cast<size_t>(queue->member_count)}; }
+
+size_t get_max_running_query_count() {
+  if (max_running_query_count > 0) return max_running_query_count;
+  // A query waits for its slowest node, so more nodes need more queries to keep the others busy.
+  const size_t count =
+      12 + 2 * get_executor_thread_count() + std::min<size_t>(get_node_count(), 64) / 4;
+  // A query that waits for a disk uses no processor, and the more wait, the more share each read.
+  return count + std::min<size_t>(get_read_routing().max_waiting_scan_count, 100);
+}
+
+// Returns whether a holder uses the nodes. The others must not count: the host's deadlock detector
+// cannot see a wait for a grant, and a client may stall for ever.
+bool is_active(int process_number, TimestampTz now) {
+  const Slot& slot = slots[process_number];
+  const int64_t inactive_time = now - slot.last_activity_time;
+  if (slot.is_waiting_for_nodes) return inactive_time < kNodeWaitTimeout;
+  const volatile PGPROC* process = GetPGProcByNumber(process_number);
+  const uint32 wait_class = process->wait_event_info & 0xFF000000;
+  return wait_class != PG_WAIT_CLIENT && wait_class != PG_WAIT_LOCK &&
+         wait_class != PG_WAIT_TIMEOUT && inactive_time < kLocalWorkTimeout;
+}
+
+struct Usage {
+  size_t query_count = 0;
+  size_t memory_bytes = 0;
+
+  void add_query(const Slot& slot) {
+    ++query_count;
+    memory_bytes += slot.request.memory_bytes;
+  }
+  // One query always fits, whatever its memory.
+  [[nodiscard]] bool has_room(const Slot& candidate, size_t max_count, size_t max_bytes) const {
+    return query_count == 0 ||
+           (query_count < max_count && memory_bytes + candidate.request.memory_bytes <= max_bytes);
+  }
+};
+
+// Decides which grant a queued query can get beside the active holders.
+class GrantChooser {
+ public:
+  explicit GrantChooser(TimestampTz now) : now_(now) {}
+
+  void add_holder(const Slot& holder) {
+    usage_by_role_[holder.role_id].add_query(holder);
+    usage_by_state_[holder.state].add_query(holder);
+    if (holder.used_time <= kMaxShortUsedTime && holder.state != GrantState::kGrantedAsLoad) {
+      ++short_holder_count_;
+      if (holder.state == GrantState::kGrantedAsShort)
+        short_grant_bytes_ += holder.request.memory_bytes;
+    }
+    if (now_ - holder.admitted_at > kOvertakingDelay) {
+      max_overtaken_cost_ = std::max(max_overtaken_cost_, holder.request.cost);
+      min_overtaken_priority_ = std::min(min_overtaken_priority_, holder.priority);
+    }
+  }
+
+  // Called for the queued queries in order. Returns kQueued if `candidate` must wait.
+  GrantState choose_grant(const Slot& candidate) {
+    using enum GrantState;
+    if (!fits_role_limits(candidate)) return kQueued;
+    if (candidate.request.is_load && has_reserved_room(kGrantedAsLoad, candidate))
+      return kGrantedAsLoad;
+    // Once a query does not fit, no later one may take the capacity that it waits for.
+    is_full_ = is_full_ || !usage_by_state_[kGranted].has_room(candidate, max_count_, max_bytes_);
+    if (!is_full_) return kGranted;
+    if (may_run_as_short(candidate)) return kGrantedAsShort;
+    const bool may_overtake = candidate.priority > min_overtaken_priority_ ||
+                              kOvertakingCostRatio * candidate.request.cost < max_overtaken_cost_;
+    return may_overtake && has_reserved_room(kGrantedToOvertake, candidate) ? kGrantedToOvertake
+                                                                            : kQueued;
+  }
+
+ private:
+  bool fits_role_limits(const Slot& candidate) {
+    if (candidate.role_max_query_count == 0 && candidate.role_memory_bytes == 0) return true;
+    return usage_by_role_[candidate.role_id].has_room(
+        candidate, candidate.role_max_query_count > 0 ? candidate.role_max_query_count : SIZE_MAX,
+        candidate.role_memory_bytes > 0 ? candidate.role_memory_bytes : SIZE_MAX);
+  }
+
+  bool has_reserved_room(GrantState state, const Slot& candidate) {
+    return usage_by_state_[state].has_room(candidate, (max_count_ + 1) / 2, max_bytes_ / 4);
+  }
+
+  bool may_run_as_short(const Slot& candidate) {
+    return short_holder_count_ < max_count_ && !candidate.request.is_load &&
+           candidate.request.cost <= max_short_cost_ &&
+           short_grant_bytes_ + candidate.request.memory_bytes <= max_bytes_ / 4 &&
+           usage_by_state_[GrantState::kGrantedAsShort].has_room(
+               candidate, kShortGrantFactor * max_count_, max_bytes_);
+  }
+
+  const TimestampTz now_;
+  const size_t max_count_ = get_max_running_query_count();
+  const size_t max_bytes_ = get_memory_limit_bytes();
+  const double max_short_cost_ =
+      kMaxShortRowCount * static_cast<double>(get_node_count() * get_executor_thread_count());
+  absl::flat_hash_map<Oid, Usage> usage_by_role_;
+  absl::flat_hash_map<GrantState, Usage> usage_by_state_;
+  // Of the holders that are not yet long: all of them, and the memory of those with
+  // kGrantedAsShort.
+  size_t short_holder_count_ = 0;
+  size_t short_grant_bytes_ = 0;
+  double max_overtaken_cost_ = 0;
+  int min_overtaken_priority_ = INT_MAX;
+  bool is_full_ = false;
+};
+
+// Requires the lock. Returns the active holders.
+std::vector<Slot*> charge_holders(TimestampTz now) {
+  std::vector<Slot*> holders;
+  for (const int member : get_members()) {
+    if (slots[member].state != GrantState::kQueued && is_active(member, now))
+      holders.push_back(&slots[member]);
+  }
+  const int64_t elapsed_time = std::max<int64_t>(now - std::exchange(queue->charged_until, now), 0);
+  for (Slot* holder : holders) holder->used_time += elapsed_time / std::ssize(holders);
+  return holders;
+}
+
+// Requires the lock. Returns the process numbers that it admitted.
+std::vector<int> grant_requests() {
+  const TimestampTz now = GetCurrentTimestamp();
+  const std::vector<Slot*> holders = charge_holders(now);
+  std::vector<int> admitted;
+  if (queue->queued_count == 0) return admitted;
+  GrantChooser chooser(now);
+  for (const Slot* holder : holders) chooser.add_holder(*holder);
+  for (const int member : get_members()) {
+    Slot& slot = slots[member];
+    if (slot.state != GrantState::kQueued) continue;
+    const GrantState state = chooser.choose_grant(slot);
+    if (state == GrantState::kQueued) continue;
+    admitted.push_back(member);
+    slot.last_activity_time = slot.admitted_at = now;
+    slot.state = state;
+    --queue->queued_count;
+    chooser.add_holder(slot);
+  }
+  return admitted;
+}
+
+// Runs `change` with the lock, and then admits what fits.
+void change_queue(absl::FunctionRef<void()> change) {
+  std::vector<int> admitted;
+  {
+    LWLockAcquire(&queue->lock, LW_EXCLUSIVE);
+    const absl::Cleanup release = [] { LWLockRelease(&queue->lock); };
+    change();
+    admitted = grant_requests();
+  }
+  for (const int member : admitted) {
+    if (member != MyProcNumber) SetLatch(&GetPGProcByNumber(member)->procLatch);
+  }
+}
+
+void leave_queue() noexcept {
+  Slot& slot = slots[MyProcNumber];
+  if (slot.state == GrantState::kNone) return;
+  try {
+    change_queue([&] {
+      if (slot.state.exchange(GrantState::kNone) == GrantState::kQueued) --queue->queued_count;
+      queue->member_count -= std::ranges::remove(get_members(), MyProcNumber).size();
+    });
+  } catch (const std::bad_alloc&) {
+    // The dispatcher admits the next query instead.
+  }
+}
+
+void enter_queue(AdmissionRequest request) {
+  Slot& slot = slots[MyProcNumber];
+  const double row_count = request.cost / get_node_count();
+  const TimestampTz now = GetCurrentTimestamp();
+  bool is_first_queued = false;
+  change_queue([&] {
+    // Operators spill, so a large estimate need not keep all other queries waiting.
+    request.memory_bytes = std::min(request.memory_bytes, get_memory_limit_bytes() / 2);
+    slot.request = request;
+    slot.queued_at = now;
+    slot.admitted_at = slot.used_time = 0;
+    slot.deadline = now +
+                    static_cast<int64_t>(std::min<double>(kMaxDelay, row_count * kDelayPerRow)) -
+                    query_priority * kMaxDelay;
+    slot.priority = query_priority;
+    slot.role_id = GetSessionUserId();
+    slot.role_max_query_count = role_max_query_count;
+    slot.role_memory_bytes = static_cast<size_t>(role_memory_limit_kb) << 10;
+    slot.is_waiting_for_nodes = false;
+    slot.state = GrantState::kQueued;
+    is_first_queued = ++queue->queued_count == 1;
+    int* end = members + queue->member_count++;
+    *end = MyProcNumber;
+    std::rotate(std::ranges::upper_bound(members, end, slot.deadline, {},
+                                         [](int member) { return slots[member].deadline; }),
+                end, end + 1);
+  });
+  if (is_first_queued && slot.state == GrantState::kQueued) wake_dispatcher();
+}
+
+void wait_for_grant() {
+  static const uint32 wait_event = call_host([] {
+    // A FATAL error runs no destructors.
+    before_shmem_exit([](int, Datum) { leave_queue(); }, 0);
+    return WaitEventExtensionNew("MppAdmission");
+  });
+  constexpr int kWaitMilliseconds = 1000;
+  while (slots[MyProcNumber].state == GrantState::kQueued) {
+    const int events = call_host([] {
+      const int result = WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH,
+                                   kWaitMilliseconds, wait_event);
+      ResetLatch(MyLatch);
+      CHECK_FOR_INTERRUPTS();
+      return result;
+    });
+    if (events & WL_TIMEOUT) check_dispatcher_heartbeat(kWaitMilliseconds);
+  }
+}
+
+}  // namespace
+
+AdmissionGrant::AdmissionGrant(AdmissionRequest request)
+    : node_priority_(query_priority + (request.is_load ? kLoadPriorityIncrease : 0)) {
+  const bool is_trivial = request.cost < kTrivialRowCount * get_node_count() &&
+                          request.memory_bytes <= kTrivialMemoryBytes;
+  if (!is_trivial && slots[MyProcNumber].state == GrantState::kNone) {
+    absl::Cleanup leave = leave_queue;
+    enter_queue(request);
+    wait_for_grant();
+    std::move(leave).Cancel();
+  }
+  ++grant_count;
+}
+
+AdmissionGrant::~AdmissionGrant() {
+  if (--grant_count == 0) leave_queue();
+}
+
+NodeWaitScope::NodeWaitScope() {
+  Slot& slot = slots[MyProcNumber];
+  if (slot.state == GrantState::kNone) return;
+  slot.last_activity_time = GetCurrentTimestamp();
+  slot.is_waiting_for_nodes = true;
+}
+
+NodeWaitScope::~NodeWaitScope() {
+  Slot& slot = slots[MyProcNumber];
+  if (slot.state == GrantState::kNone) return;
+  slot.last_activity_time = GetCurrentTimestamp();
+  slot.is_waiting_for_nodes = false;
+}
+
+std::vector<AdmissionEntry> list_admission_entries() {
+  std::vector<AdmissionEntry> entries;
+  change_queue([&] {
+    const TimestampTz now = GetCurrentTimestamp();
+    for (const int member : get_members()) {
+      const Slot& slot = slots[member];
+      const char* state = is_active(member, now) ? "running" : "suspended";
+      entries.push_back({GetPGProcByNumber(member)->pid,
+                         slot.state == GrantState::kQueued ? "queued" : state, slot.request,
+                         slot.priority, slot.queued_at, slot.admitted_at});
+    }
+  });
+  return entries;
+}
+
+uint32_t estimate_running_query_count() {
+  return std::clamp<int>(queue->member_count - queue->queued_count, 0,
+                         get_max_running_query_count());
+}
+
+bool admit_queued_queries() {
+  if (queue->queued_count > 0) change_queue([] {});
+  return queue->queued_count > 0;
+}
+
+void initialize_admission() {
+  DefineCustomIntVariable("mpp.max_running_queries", "Queries that may use the data nodes at once.",
+                          "0 derives it from mpp.executor_threads and the node count.",
+                          &max_running_query_count, 0, 0, INT_MAX, PGC_SIGHUP, 0, nullptr, nullptr,
+                          nullptr);
+  DefineCustomIntVariable(
+      "mpp.priority", "Queries of higher priority are admitted first.",
+      "Each level is worth 10 seconds of waiting, and doubles the share of processor time.",
+      &query_priority, 0, -100, 100, PGC_SUSET, 0, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable("mpp.role_max_running_queries",
+                          "Queries of the session's login role that may run at once.",
+                          "0 means no limit.", &role_max_query_count, 0, 0, INT_MAX, PGC_SUSET, 0,
+                          nullptr, nullptr, nullptr);
+  DefineCustomIntVariable("mpp.role_memory_limit",
+                          "Estimated memory per data node for the running queries of the session's "
+                          "login role.",
+                          "0 means no limit.", &role_memory_limit_kb, 0, 0, INT_MAX, PGC_SUSET,
+                          GUC_UNIT_KB, nullptr, nullptr, nullptr);
+  add_shared_memory(
+      "mpp admission",
+      [] { return MAXALIGN(sizeof(Queue)) + MaxBackends * (sizeof(Slot) + sizeof(int)); },
+      [](void* memory) {
+        queue = static_cast<Queue*>(memory);
+        slots = reinterpret_cast<Slot*>(static_cast<char*>(memory) + MAXALIGN(sizeof(Queue)));
+        members = reinterpret_cast<int*>(slots + MaxBackends);
+        const int tranche_id = LWLockNewTrancheId();
+        LWLockRegisterTranche(tranche_id, "MppAdmissionQueue");
+        LWLockInitialize(&queue->lock, tranche_id);
+      });
+}
+
+}  // namespace mpp

@@ -1,0 +1,204 @@
+#include "coordinator/cluster/shared/cluster_file.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/logged_file.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "host/error_boundary.h"
+#include "host/settings.h"
+
+extern "C" {
+#include "access/transam.h"
+#include "access/xlog.h"
+#include "access/xlogrecovery.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr uint32_t kFormatVersion = 2;
+
+// The content of block 0. The following blocks hold arrays of Epoch, which end at pd_lower.
+struct VotePage {
+  uint32_t format_version;
+  uint32_t node_count;
+  uint64_t cluster_id;
+  uint64_t vote_numbers[kMaxNodeCount];
+};
+static_assert(sizeof(VotePage) <= BLCKSZ - MAXALIGN(SizeOfPageHeaderData));
+
+VotePage load_vote_page() {
+  const auto node_count = static_cast<uint32_t>(get_data_nodes().size());
+  VotePage result{kFormatVersion, node_count, generate_random_id(), {}};
+  update_block(kClusterFileNumber, 0, true, [&](Page page) {
+    auto& content = *reinterpret_cast<VotePage*>(PageGetContents(page));
+    if (!PageIsEmpty(page)) {
+      result = content;
+      return false;
+    }
+    content = result;
+    get_used_bytes(page) = reinterpret_cast<char*>(content.vote_numbers + node_count) - page;
+    return true;
+  });
+  if (result.format_version != kFormatVersion) {
+    throw_error(sqlstate::kDataCorrupted, "file \"global/{}\" has format version {}, not {}",
+                kClusterFileNumber, result.format_version, kFormatVersion);
+  }
+  return result;
+}
+
+// Returns all epochs, including `new_epoch`.
+std::vector<Epoch> append_epoch(Epoch new_epoch) {
+  std::vector<Epoch> epochs;
+  bool is_appended = false;
+  for (BlockNumber block_number = 1; !is_appended; ++block_number) {
+    epochs.reserve(epochs.size() + BLCKSZ / sizeof(Epoch));
+    update_block(kClusterFileNumber, block_number, true, [&](Page page) {
+      auto* end = reinterpret_cast<Epoch*>(page + get_used_bytes(page));
+      is_appended = PageGetExactFreeSpace(page) >= sizeof(Epoch);
+      if (is_appended) {
+        *end++ = new_epoch;
+        get_used_bytes(page) += sizeof(Epoch);
+      }
+      epochs.insert(epochs.end(), reinterpret_cast<Epoch*>(PageGetContents(page)), end);
+      return is_appended;
+    });
+  }
+  return epochs;
+}
+
+// The records that end a recovery would hide a lost commit record of their size.
+uint64_t get_previous_epoch_end() {
+  const XLogRecPtr replay_end = GetXLogReplayRecPtr(nullptr);
+  const bool is_first_start = get_shared_state().dispatcher_start_count == 0;
+  return is_first_start && replay_end != InvalidXLogRecPtr ? replay_end : GetXLogInsertRecPtr();
+}
+
+// The ids that the end of recovery skips would hide lost transactions.
+Gxid get_previous_epoch_next_gxid() {
+  const SharedState& shared = get_shared_state();
+  if (shared.dispatcher_start_count == 0 && shared.replayed_next_gxid != kInvalidGxid) {
+    return shared.replayed_next_gxid;
+  }
+  return call_host([] { return U64FromFullTransactionId(ReadNextFullTransactionId()); });
+}
+
+}  // namespace
+
+ClusterHistory begin_epoch() {
+  const Gxid next_gxid = get_previous_epoch_next_gxid();
+  const VotePage page = load_vote_page();
+  for (NodeIndex index = 0; index < page.node_count; ++index) {
+    raise_atomic(get_node_status(index).vote_number, page.vote_numbers[index]);
+    raise_atomic(get_node_status(index).logged_vote_number, page.vote_numbers[index]);
+  }
+  ClusterHistory history{page.cluster_id, GetWALInsertionTimeLine(),
+                         append_epoch({generate_random_id(), next_gxid, get_previous_epoch_end()})};
+  call_host([] { XLogFlush(XactLastRecEnd); });
+  return history;
+}
+
+uint64_t choose_first_vote_number(uint64_t previous_first_number) {
+  // Bounds the activations of one node whose numbers a crash can keep from reaching the WAL.
+  constexpr uint64_t kMaxUnloggedActivationCount = 1 << 16;
+  uint64_t number = previous_first_number;
+  for (const NodeStatus& status : get_shared_state().nodes)
+    number = std::max<uint64_t>(number, status.vote_number);
+  return number + kMaxUnloggedActivationCount * kActivationVoteGap;
+}
+
+void log_vote_numbers(std::span<const NodeIndex> node_indexes) {
+  auto& nodes = get_shared_state().nodes;
+  if (std::ranges::all_of(node_indexes, [&](NodeIndex index) {
+        return nodes[index].logged_vote_number >= nodes[index].vote_number;
+      })) {
+    return;
+  }
+  // The record covers all nodes, so that concurrent commits often need none of their own.
+  std::vector<uint64_t> numbers(get_data_nodes().size());
+  update_block(
+      kClusterFileNumber, 0, false,
+      [&](Page page) {
+        auto& content = *reinterpret_cast<VotePage*>(PageGetContents(page));
+        content.node_count = std::max<uint32_t>(content.node_count, numbers.size());
+        get_used_bytes(page) =
+            reinterpret_cast<char*>(content.vote_numbers + content.node_count) - page;
+        for (size_t index = 0; index < numbers.size(); ++index) {
+          content.vote_numbers[index] = numbers[index] = nodes[index].vote_number;
+        }
+        return true;
+      },
+      [&] {
+        for (size_t index = 0; index < numbers.size(); ++index) {
+          nodes[index].logged_vote_number = numbers[index];
+        }
+      });
+}
+
+void log_all_vote_numbers() {
+  std::vector<NodeIndex> node_indexes(get_node_count());
+  std::iota(node_indexes.begin(), node_indexes.end(), 0);
+  log_vote_numbers(node_indexes);
+}
+
+bool is_superseded(const ClusterHistory& history, const GetNodeStateReply& node_state) {
+  return node_state.epoch.cluster_id == history.cluster_id &&
+         node_state.epoch.timeline > history.timeline;
+}
+
+std::optional<DiskMismatch> find_disk_mismatch(const ClusterHistory& history, NodeIndex node_index,
+                                               const GetNodeStateReply& node_state) {
+  const EpochPosition& stored = node_state.epoch;
+  const uint64_t vote_number = get_node_status(node_index).vote_number;
+  if (stored.epoch_id == 0) {
+    if (vote_number == 0) return std::nullopt;
+    return DiskMismatch{
+        fmt::format("its disk is empty, but it had reached vote number {}", vote_number), true};
+  }
+  if (stored.cluster_id != history.cluster_id) {
+    return DiskMismatch{
+        "its disk belongs to another cluster, or the coordinator's disk was replaced by an empty "
+        "one"};
+  }
+  if (stored.node_index != node_index) {
+    return DiskMismatch{fmt::format("its disk belongs to data node \"{}\"",
+                                    stored.node_index < get_data_nodes().size()
+                                        ? get_data_nodes()[stored.node_index].name
+                                        : std::to_string(stored.node_index))};
+  }
+  const auto epoch = std::ranges::find(history.epochs, stored.epoch_id, &Epoch::id);
+  if (epoch == history.epochs.end()) {
+    return DiskMismatch{
+        .reason =
+            "the coordinator's disk is an old copy: it lacks the last epoch that the node has seen",
+        .is_coordinator_outdated = true};
+  }
+  if (const auto next = epoch + 1;
+      next != history.epochs.end() && stored.position > next->start_position) {
+    return DiskMismatch{.reason = fmt::format("the coordinator's disk is an old copy: its next "
+                                              "transaction id was {} at a restart, but "
+                                              "the node had seen {}",
+                                              next->start_position, stored.position),
+                        .is_coordinator_outdated = true};
+  }
+  if (const auto next = epoch + 1;
+      next != history.epochs.end() && stored.commit_position > next->start_wal_position) {
+    return DiskMismatch{
+        .reason = fmt::format(
+            "the coordinator's disk is an old copy: its WAL ended at byte {} at a restart, but the "
+            "node had seen a commit at byte {}",
+            next->start_wal_position, stored.commit_position),
+        .is_coordinator_outdated = true};
+  }
+  if (node_state.vote_number < vote_number) {
+    return DiskMismatch{
+        fmt::format("its disk is an old copy: it has vote number {}, but had reached {}",
+                    node_state.vote_number, vote_number),
+        true};
+  }
+  return std::nullopt;
+}
+
+}  // namespace mpp

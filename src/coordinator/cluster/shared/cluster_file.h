@@ -1,0 +1,63 @@
+#pragma once
+
+// What the coordinator stores to detect old, empty and swapped disks: the cluster's id, each node's
+// vote number and the coordinator's epochs. Functions need a transaction and throw HostError.
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "coordinator/cluster/shared/shared_state.h"
+#include "engine/commit_protocol.h"
+
+namespace mpp {
+
+// One run of the dispatcher.
+struct Epoch {
+  uint64_t id = 0;
+  // The next transaction id at its start, which bounds the positions of the previous epoch.
+  Gxid start_position = kInvalidGxid;
+  // Bounds the commit records of the previous epoch in the same way.
+  uint64_t start_wal_position = 0;
+};
+
+struct ClusterHistory {
+  uint64_t cluster_id = 0;
+  uint32_t timeline = 0;
+  // Oldest first; the last is the current one.
+  std::vector<Epoch> epochs;
+};
+
+// Durably adds an epoch, and loads the vote numbers into shared memory.
+ClusterHistory begin_epoch();
+
+// A node may have counted votes that the coordinator never received. Each activation therefore
+// skips this many numbers, so that no disk of an earlier activation passes for the current one.
+inline constexpr uint64_t kActivationVoteGap = uint64_t{1} << 20;
+// Returns a number above all that any earlier dispatcher has given to or received from a node.
+// `previous_first_number` is the result for the last dispatcher. Precondition: begin_epoch() has
+// run.
+uint64_t choose_first_vote_number(uint64_t previous_first_number);
+
+// Ensures that the highest vote numbers received from these nodes precede every later WAL record.
+void log_vote_numbers(std::span<const NodeIndex> node_indexes);
+
+void log_all_vote_numbers();
+
+// Returns whether the node follows a standby that was promoted in this coordinator's place.
+bool is_superseded(const ClusterHistory& history, const GetNodeStateReply& node_state);
+
+struct DiskMismatch {
+  std::string reason;
+  // The node's disk is empty, or an old copy of its own. It may rejoin without its replicas.
+  bool is_node_outdated = false;
+  bool is_coordinator_outdated = false;
+};
+
+// Returns why the node must not be served, if its disk or the coordinator's lacks something that
+// the other has seen. Calls no host function.
+std::optional<DiskMismatch> find_disk_mismatch(const ClusterHistory& history, NodeIndex node_index,
+                                               const GetNodeStateReply& node_state);
+
+}  // namespace mpp

@@ -1,0 +1,46 @@
+#pragma once
+
+// The shared memory through which the dispatcher publishes the shard map, and through which
+// mppctl's sessions observe and instruct the shard controller.
+
+#include <absl/functional/function_ref.h>
+
+#include <chrono>
+
+#include "coordinator/cluster/shared/shared_message.h"
+#include "engine/control/control_summary.h"
+
+namespace mpp {
+
+struct PublishedMap {
+  ShardMap map;
+  std::vector<ClusterNode> nodes;
+};
+
+struct ControlState {
+  // These are written by the dispatcher.
+  SharedMessage<PublishedMap> published_map;
+  SharedMessage<ControlSummary> summary;
+  // The value of `request_count` that `summary` reflects.
+  std::atomic<uint64_t> handled_request_count = 0;
+
+  // The rest is written by sessions, which then increase this counter.
+  std::atomic<uint64_t> request_count = 0;
+  SharedMessage<std::vector<ClusterNode>> requested_nodes;
+  std::atomic<bool> is_retry_requested = false;
+  std::atomic<bool> are_storages_upgraded = false;
+  // By node index: until when the node's planned stop is announced.
+  std::array<std::atomic<std::chrono::steady_clock::time_point>, kMaxNodeCount> stop_deadlines;
+};
+
+// Throws Error if this server is not a coordinator.
+ControlState& get_control_state();
+// For sessions. Returns when the summary reflects the session's changes to the ControlState, and
+// `is_done` returns true. Throws Error after mpp.peer_timeout, or HostError.
+void notify_shard_controller(absl::FunctionRef<bool()> is_done = [] { return true; });
+// For sessions. Polls `is_done`, and returns false after mpp.peer_timeout. Throws HostError.
+[[nodiscard]] bool wait_for_dispatcher(absl::FunctionRef<bool()> is_done);
+// Called from _PG_init.
+void initialize_control_state();
+
+}  // namespace mpp

@@ -1,0 +1,67 @@
+#include "coordinator/cluster/shared/current_shard_map.h"
+
+#include <list>
+#include <mutex>
+
+#include "coordinator/cluster/shared/control_state.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "host/error_boundary.h"
+#include "host/settings.h"
+
+extern "C" {
+#include "access/xlog.h"
+}
+
+namespace mpp {
+namespace {
+
+// This process's copy of ControlState::published_map.
+struct MapCache {
+  std::mutex mutex;
+  uint64_t version = 0;
+  std::shared_ptr<const ShardMap> map;
+  // The last one is current. The others keep references valid, and only a resize adds one.
+  std::list<std::vector<ClusterNode>> node_lists = {get_configured_nodes()};
+};
+
+struct CachedMap {
+  std::shared_ptr<const ShardMap> map;
+  const std::vector<ClusterNode>* nodes;
+};
+
+CachedMap read_cache() {
+  // Never destroyed, because the dispatcher's threads may outlive the static objects.
+  static MapCache& cache = *new MapCache;
+  const std::lock_guard lock(cache.mutex);
+  const SharedMessage<PublishedMap>& message = get_control_state().published_map;
+  if (const uint64_t version = message.get_version(); version != cache.version) {
+    PublishedMap published = message.read_value();
+    cache.map = std::make_shared<const ShardMap>(std::move(published.map));
+    if (published.nodes != cache.node_lists.back())
+      update_data_nodes(cache.node_lists.emplace_back(std::move(published.nodes)));
+    cache.version = version;
+  }
+  return {cache.map, &cache.node_lists.back()};
+}
+
+}  // namespace
+
+std::shared_ptr<const ShardMap> get_shard_map() {
+  const auto is_published = [] { return get_control_state().published_map.get_version() != 0; };
+  if (!is_published() && RecoveryInProgress()) {
+    throw Error(sqlstate::kFeatureNotSupported,
+                "distributed tables cannot be used on a standby coordinator", {},
+                "Connect to the coordinator, for example with target_session_attrs=primary.");
+  }
+  if (!is_published() && !wait_for_dispatcher(is_published)) throw make_node_error(0);
+  return read_cache().map;
+}
+
+const std::vector<ClusterNode>& get_cluster_nodes() { return *read_cache().nodes; }
+
+void publish_shard_map(const ShardMap& map, const std::vector<ClusterNode>& nodes) {
+  get_control_state().published_map.write_value({map, nodes});
+  read_cache();
+}
+
+}  // namespace mpp

@@ -1,0 +1,125 @@
+#include "coordinator/cluster/shared/gxid.h"
+
+#include <algorithm>
+
+#include "coordinator/cluster/shared/gxid_block.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/standby.h"
+#include "host/error_boundary.h"
+
+extern "C" {
+#include "access/transam.h"
+#include "access/xact.h"
+#include "access/xlog.h"
+#include "access/xloginsert.h"
+#include "catalog/pg_control.h"
+#include "storage/lwlock.h"
+#include "storage/procarray.h"
+}
+
+namespace mpp {
+namespace {
+
+// Precondition: `xid` is at most 2^31 ids older than `next_xid`, and not newer.
+Gxid widen_xid(TransactionId xid, FullTransactionId next_xid) {
+  return U64FromFullTransactionId(next_xid) -
+         static_cast<TransactionId>(XidFromFullTransactionId(next_xid) - xid);
+}
+
+// Recovery advances the next id past the id of every record that it replays.
+LoggedGxid assign_logged_gxid() {
+  const Gxid gxid = call_host([] { return U64FromFullTransactionId(GetTopFullTransactionId()); });
+  if (gxid <= get_shared_state().durable_gxid) return {gxid};
+  // A record carries the id of the innermost subtransaction, which may not have one yet.
+  call_host([] { GetCurrentTransactionId(); });
+  return {gxid, insert_empty_wal_record()};
+}
+
+bool flush_gxid(LoggedGxid logged, bool (*replicate)(uint64_t position)) {
+  std::atomic<Gxid>& durable_gxid = get_shared_state().durable_gxid;
+  if (logged.gxid <= durable_gxid) return true;
+  call_host([&] { XLogFlush(logged.record_end); });
+  if (!replicate(logged.record_end)) return false;
+  raise_atomic(durable_gxid, logged.gxid);
+  return true;
+}
+
+}  // namespace
+
+std::vector<TransactionId> list_snapshot_ids(Snapshot snapshot) {
+  std::vector<TransactionId> ids;
+  ids.reserve(snapshot->xcnt + 2);
+  visit_snapshot_ids(snapshot, [&](TransactionId xid) { ids.push_back(xid); });
+  return ids;
+}
+
+DistributedSnapshot widen_snapshot_ids(std::span<const TransactionId> snapshot_ids) {
+  const FullTransactionId next_xid = call_host([] { return ReadNextFullTransactionId(); });
+  DistributedSnapshot snapshot{.xmax = widen_xid(snapshot_ids.front(), next_xid)};
+  auto& gxids = snapshot.running_gxids;
+  gxids.reserve(snapshot_ids.size() - 1);
+  for (const TransactionId xid : snapshot_ids.subspan(1)) gxids.push_back(widen_xid(xid, next_xid));
+  std::ranges::sort(gxids);
+  gxids.erase(std::ranges::unique(gxids).begin(), gxids.end());
+  return snapshot;
+}
+
+Gxid get_oldest_running_gxid(const DistributedSnapshot& snapshot) {
+  return snapshot.running_gxids.empty() ? snapshot.xmax : snapshot.running_gxids.front();
+}
+
+uint64_t insert_empty_wal_record() {
+  return call_host([] {
+    const char content = 0;
+    XLogBeginInsert();
+    XLogRegisterData(&content, sizeof content);
+    return XLogInsert(RM_XLOG_ID, XLOG_NOOP);
+  });
+}
+
+LoggedGxid assign_unique_gxid() {
+  const LoggedGxid logged = assign_logged_gxid();
+  const Gxid durable_gxid = get_shared_state().durable_gxid;
+  // While the standby is lost, a transaction fails before it takes locks that it cannot commit.
+  if (durable_gxid == kInvalidGxid || logged.gxid >= get_gxid_block_end(durable_gxid) ||
+      is_standby_required()) {
+    make_gxid_durable(logged);
+  }
+  return logged;
+}
+
+void make_gxid_durable(LoggedGxid logged) {
+  flush_gxid(logged, [](uint64_t position) {
+    require_replicated(position);
+    return true;
+  });
+}
+
+Gxid try_assign_durable_gxid() {
+  if (is_standby_stalled()) return kInvalidGxid;
+  const LoggedGxid logged = assign_logged_gxid();
+  return flush_gxid(logged, try_replicate_in_dispatcher) ? logged.gxid : kInvalidGxid;
+}
+
+Outcome find_outcome(Gxid gxid) {
+  return call_host([&] {
+    const FullTransactionId next_xid = ReadNextFullTransactionId();
+    const auto xid = static_cast<TransactionId>(gxid);
+    Outcome outcome = Outcome::kUnknown;
+    LWLockAcquire(XactTruncationLock, LW_SHARED);
+    if (gxid < U64FromFullTransactionId(next_xid) &&
+        gxid >= widen_xid(TransamVariables->oldestClogXid, next_xid)) {
+      // In this order, because a commit sets pg_xact before it stops running. A transaction that
+      // was running at a crash has no abort mark.
+      if (TransactionIdIsInProgress(xid)) {
+        outcome = Outcome::kRunning;
+      } else {
+        outcome = TransactionIdDidCommit(xid) ? Outcome::kCommitted : Outcome::kAborted;
+      }
+    }
+    LWLockRelease(XactTruncationLock);
+    return outcome;
+  });
+}
+
+}  // namespace mpp

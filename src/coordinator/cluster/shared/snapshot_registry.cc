@@ -1,0 +1,185 @@
+#include "coordinator/cluster/shared/snapshot_registry.h"
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <utility>
+
+#include "coordinator/cluster/shared/gxid.h"
+#include "coordinator/cluster/shared/held_snapshots.h"
+#include "coordinator/cluster/shared/shared_state.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "executor/executor.h"
+#include "libpq/auth.h"
+#include "replication/walsender.h"
+#include "storage/proc.h"
+#include "storage/procnumber.h"
+#include "tcop/utility.h"
+#include "utils/snapmgr.h"
+#include "utils/wait_event.h"
+}
+
+namespace mpp {
+namespace {
+
+// A sequence lock: the session never waits, and a paused session cannot block the reader. It is
+// followed by the words, in which each snapshot is its id count and its ids.
+struct Slot {
+  // Odd during a change.
+  std::atomic<uint64_t> version;
+  std::atomic<bool> has_used_nodes;
+  std::atomic<bool> is_truncated;
+  std::atomic<uint32_t> word_count;
+};
+
+// The host ignores this signal in a session's backend.
+constexpr int kRegistrationSignal = SIGUSR2;
+
+char* slots;
+ClientAuthentication_hook_type previous_client_authentication;
+
+// See ensure_snapshot_is_registered().
+std::vector<TransactionId> last_sent_snapshot_ids;
+// The active snapshot at the start of the innermost running statement, or null. It is listed with
+// all entries below it, and cannot be freed, so no other snapshot has this address.
+std::atomic<Snapshot> statement_snapshot;
+std::atomic<bool> is_writing_slot;
+
+// Room for a few snapshots during which every backend had a transaction id, or for many small ones.
+size_t get_word_capacity() { return 2 * static_cast<size_t>(MaxBackends) + 1024; }
+size_t get_slot_bytes() {
+  return CACHELINEALIGN(sizeof(Slot) + get_word_capacity() * sizeof(uint32_t));
+}
+Slot& get_slot(int process_number) {
+  return *reinterpret_cast<Slot*>(slots + process_number * get_slot_bytes());
+}
+std::atomic<uint32_t>* get_words(Slot& slot) {
+  return reinterpret_cast<std::atomic<uint32_t>*>(&slot + 1);
+}
+
+// May run in a signal handler, so it does not allocate.
+void publish_held_snapshots() {
+  if (MyProcNumber < 0 || MyProcNumber >= MaxBackends) return;
+  constexpr auto kOrder = std::memory_order_release;
+  is_writing_slot = true;
+  Slot& slot = get_slot(MyProcNumber);
+  std::atomic<uint32_t>* words = get_words(slot);
+  const uint64_t version = slot.version.load(std::memory_order_relaxed);
+  slot.version.store(version + 1, kOrder);
+  const size_t word_capacity = get_word_capacity();
+  uint32_t word_count = 0;
+  bool is_truncated = false;
+  const auto append_snapshot = [&](const auto& visit_ids) {
+    uint32_t end = word_count + 1;
+    visit_ids([&](TransactionId id) {
+      if (end < word_capacity) words[end].store(id, kOrder);
+      ++end;
+    });
+    is_truncated |= end > word_capacity;
+    if (is_truncated) return;
+    words[word_count].store(end - word_count - 1, kOrder);
+    word_count = end;
+  };
+  visit_held_snapshots([&](Snapshot snapshot) {
+    append_snapshot([&](const auto& append_id) { visit_snapshot_ids(snapshot, append_id); });
+  });
+  if (!last_sent_snapshot_ids.empty()) {
+    append_snapshot([](const auto& append_id) {
+      for (const TransactionId id : last_sent_snapshot_ids) append_id(id);
+    });
+  }
+  slot.word_count.store(word_count, kOrder);
+  slot.is_truncated.store(is_truncated, kOrder);
+  slot.version.store(version + 2, kOrder);
+  is_writing_slot = false;
+}
+
+void handle_registration_signal(SIGNAL_ARGS) {
+  if (MyProc == nullptr || is_writing_slot) return;
+  // PostgreSQL reports a wait event only around a system call, so the handler has not interrupted a
+  // change of the snapshot manager's lists.
+  if (const uint32 wait_event = MyProc->wait_event_info; wait_event != 0) {
+    if (wait_event == WAIT_EVENT_CLIENT_READ) last_sent_snapshot_ids.clear();
+    return publish_held_snapshots();
+  }
+  // The session is computing. Its list is still complete if no snapshot has been pushed since the
+  // statement started: a new cursor would have passed through start_executor().
+  if (statement_snapshot != nullptr && ActiveSnapshotSet() &&
+      GetActiveSnapshot() == statement_snapshot) {
+    get_slot(MyProcNumber).version += 2;
+  }
+}
+
+void authenticate_client(Port* port, int status) {
+  if (previous_client_authentication != nullptr) previous_client_authentication(port, status);
+  if (!am_walsender) pqsignal(kRegistrationSignal, handle_registration_signal);
+}
+
+}  // namespace
+
+void run_with_statement_snapshot(absl::FunctionRef<void()> run) {
+  publish_held_snapshots();
+  Snapshot snapshot = ActiveSnapshotSet() ? GetActiveSnapshot() : nullptr;
+  Snapshot outer_snapshot = statement_snapshot.exchange(snapshot);
+  const LocalTransactionId transaction_id = MyProc->vxid.lxid;
+  PG_TRY();
+  {
+    run();
+  }
+  PG_FINALLY();
+  {
+    statement_snapshot = MyProc->vxid.lxid == transaction_id ? outer_snapshot : nullptr;
+  }
+  PG_END_TRY();
+}
+
+void register_held_snapshots() { publish_held_snapshots(); }
+
+void unregister_transaction_snapshots() {
+  if (MyProcNumber < 0 || MyProcNumber >= MaxBackends) return;
+  // A procedure or VACUUM ends transactions in the middle of a statement, which frees its snapshot.
+  statement_snapshot = nullptr;
+  last_sent_snapshot_ids.clear();
+  get_slot(MyProcNumber).has_used_nodes = false;
+  publish_held_snapshots();
+}
+
+std::optional<SessionSnapshots> read_session_snapshots(int process_number) {
+  Slot& slot = get_slot(process_number);
+  SessionSnapshots result{slot.version, slot.has_used_nodes, slot.is_truncated};
+  const std::vector<uint32_t> words(get_words(slot), get_words(slot) + slot.word_count);
+  if (result.version % 2 != 0 || result.version != slot.version) return std::nullopt;
+  for (auto word = words.begin(); word != words.end(); word += 1 + *word) {
+    result.snapshots.emplace_back(word + 1, word + 1 + *word);
+  }
+  std::ranges::sort(result.snapshots);
+  result.snapshots.erase(std::ranges::unique(result.snapshots).begin(), result.snapshots.end());
+  return result;
+}
+
+void ensure_snapshot_is_registered(const std::vector<TransactionId>& snapshot_ids) {
+  get_slot(MyProcNumber).has_used_nodes = true;
+  if (last_sent_snapshot_ids == snapshot_ids) return;
+  last_sent_snapshot_ids = snapshot_ids;
+  publish_held_snapshots();
+}
+
+void request_snapshot_registration(int process_number) {
+  const volatile PGPROC* process = GetPGProcByNumber(process_number);
+  const int pid = process->pid;
+  if (pid != 0 && process->isRegularBackend) {
+    kill(pid, kRegistrationSignal);
+  }
+}
+
+void initialize_snapshot_registry() {
+  add_shared_memory(
+      "mpp live snapshots", [] { return MaxBackends * get_slot_bytes(); },
+      [](void* memory) { slots = static_cast<char*>(memory); });
+  initialize_held_snapshots();
+  previous_client_authentication = std::exchange(ClientAuthentication_hook, authenticate_client);
+}
+
+}  // namespace mpp

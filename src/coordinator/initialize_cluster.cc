@@ -1,0 +1,31 @@
+#include "coordinator/cluster/dispatcher/dispatcher.h"
+#include "coordinator/cluster/session/transaction.h"
+#include "coordinator/cluster/session/transaction_wait.h"
+#include "coordinator/cluster/shared/admission.h"
+#include "coordinator/cluster/shared/control_state.h"
+#include "coordinator/cluster/shared/gxid_block.h"
+#include "coordinator/cluster/shared/outcome_queue.h"
+#include "coordinator/cluster/shared/read_routing.h"
+#include "coordinator/cluster/shared/shard_locks.h"
+#include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/snapshot_registry.h"
+#include "coordinator/coordinator.h"
+#include "host/resource_manager.h"
+
+namespace mpp {
+
+void initialize_cluster() {
+  initialize_shared_state();
+  initialize_control_state();
+  initialize_shard_locks();
+  initialize_outcome_queues();
+  initialize_admission();
+  initialize_read_routing();
+  initialize_snapshot_registry();
+  initialize_transaction_waits();
+  register_gxid_block_skip();
+  register_dispatcher();
+  register_resource_manager({});
+}
+
+}  // namespace mpp

@@ -1,0 +1,133 @@
+#include "engine/node/engine.h"
+
+#include <mutex>
+
+#include "common/backup_and_standby.h"
+#include "common/log.h"
+#include "common/serialization.h"
+#include "engine/node/store_service.h"
+#include "engine/protocol.h"
+#include "network/tcp_mesh.h"
+#include "transaction/succession/vote_file.h"
+
+namespace mpp {
+namespace {
+
+// Routes the mesh's messages to the store and to the queries.
+class NodeEngine final : public Engine {
+ public:
+  NodeEngine(const EngineOptions& options, DurableStore& durable_store,
+             HostEvaluator& host_evaluator)
+      : mesh_(std::make_unique<TcpMesh>(
+            options.mesh,
+            MeshCallbacks{
+                .on_message = std::bind_front(&NodeEngine::handle_message, this),
+                .on_connect = [](NodeIndex) {},
+                .on_disconnect = std::bind_front(&NodeEngine::handle_disconnect, this),
+                .answer_candidate = std::bind_front(&NodeEngine::answer_candidate, this)})),
+        store_(options, durable_store, *mesh_),
+        queries_(QueryManager::create(options.mesh, *mesh_, options.queries, host_evaluator,
+                                      std::bind_front(&StoreService::capture_tables, &store_),
+                                      std::bind_front(&StoreService::buffer_rows, &store_),
+                                      std::bind_front(&StoreService::claim_rows, &store_))) {
+    mesh_->start();
+  }
+
+  // The mesh must outlive the threads that send, so its callbacks are disabled instead.
+  ~NodeEngine() override {
+    {
+      const std::lock_guard lock(callback_mutex_);
+      is_stopped_ = true;
+    }
+    store_.handle_coordinator_disconnect();
+    store_.stop();
+    mesh_->stop();
+  }
+
+  std::chrono::milliseconds run_main_thread_work() override {
+    return store_.run_main_thread_work();
+  }
+
+  [[nodiscard]] std::vector<UndecidedTransaction> get_undecided_transactions() const override {
+    return store_.get_undecided_transactions();
+  }
+
+  std::optional<std::string> take_superuser_password() override {
+    const std::shared_ptr<std::string> verifier = superuser_password_.exchange(nullptr);
+    return verifier ? std::optional(*verifier) : std::nullopt;
+  }
+
+ private:
+  void handle_message(Message message) {
+    const std::lock_guard lock(callback_mutex_);
+    if (is_stopped_) return;
+    const Address source = message.source;
+    try {
+      if (message.channel == Channel::kControl) {
+        handle_control_message(source, decode_control_message(message));
+      } else {
+        queries_->handle_stream_message(std::move(message));
+      }
+    } catch (...) {
+      write_log(fmt::format("dropped a message from node index {}: {}", source.node_index,
+                            describe_current_exception().message));
+    }
+  }
+
+  void handle_control_message(Address source, ControlMessage control) {
+    if (auto* start = std::get_if<StartQuery>(&control.body)) {
+      return queries_->start_query(std::move(*start));
+    }
+    if (const auto* cancel = std::get_if<CancelQuery>(&control.body)) {
+      return queries_->cancel_query(cancel->query_id);
+    }
+    if (auto* probe = std::get_if<ProbeNode>(&control.body)) {
+      ProbeNodeReply reply{queries_->take_activity(), mesh_->list_unreachable_peers(),
+                           std::move(probe->padding)};
+      return mesh_->send(encode_control_message(source, {.body = std::move(reply)}));
+    }
+    if (std::holds_alternative<GetQueryProgress>(control.body)) {
+      return mesh_->send(encode_control_message(
+          source, {control.request_id, GetQueryProgressReply{queries_->list_progress()}}));
+    }
+    if (const auto* request = std::get_if<SynchronizeNode>(&control.body);
+        request != nullptr && request->superuser_password) {
+      superuser_password_ = std::make_shared<std::string>(*request->superuser_password);
+    }
+    if (std::holds_alternative<GetNodeState>(control.body)) {
+      queries_->handle_disconnect(kCoordinatorIndex, "the coordinator has reconnected");
+    }
+    store_.handle_request(source, std::move(control));
+  }
+
+  void handle_disconnect(NodeIndex node_index, const std::string& reason) {
+    const std::lock_guard lock(callback_mutex_);
+    if (is_stopped_) return;
+    queries_->handle_disconnect(node_index, reason);
+    if (node_index != kCoordinatorIndex) return store_.handle_peer_disconnect(node_index, reason);
+    store_.handle_coordinator_disconnect();
+  }
+
+  [[nodiscard]] std::string answer_candidate(std::string_view request) {
+    const EpochPosition epoch = store_.get_epoch_position();
+    const Candidate candidate = cast_vote(kVoteFileName, deserialize<VoteRequest>(request),
+                                          {epoch.position, epoch.commit_position});
+    return serialize(VoteReply{candidate, store_.get_incarnation()});
+  }
+
+  std::mutex callback_mutex_;
+  bool is_stopped_ = false;
+  std::atomic<std::shared_ptr<std::string>> superuser_password_;
+  std::unique_ptr<TcpMesh> mesh_;
+  StoreService store_;
+  std::unique_ptr<QueryManager> queries_;
+};
+
+}  // namespace
+
+std::unique_ptr<Engine> Engine::create(EngineOptions options, DurableStore& store,
+                                       HostEvaluator& host_evaluator) {
+  return std::make_unique<NodeEngine>(options, store, host_evaluator);
+}
+
+}  // namespace mpp

@@ -1,0 +1,185 @@
+#include "storage/table/backup_part.h"
+
+#include <absl/strings/escaping.h>
+#include <endian.h>
+#include <openssl/evp.h>
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <fstream>
+#include <map>
+#include <ranges>
+
+#include "common/backup_and_standby.h"
+#include "common/serialization.h"
+#include "common/small_file.h"
+#include "storage/segment.h"
+#include "storage/table/records.h"
+
+namespace mpp {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kReadBytes = size_t{256} << 10;
+// The signature, no flags and no header extension.
+constexpr std::string_view kCopyHeader{"PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0", 19};
+constexpr std::string_view kCopyTrailer = "\377\377";
+
+std::ifstream open_file(const fs::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  check_file_operation(file.good(), "open", path);
+  return file;
+}
+
+// Calls `visit` for each row of a file in PostgreSQL's binary COPY format.
+void read_records(const fs::path& path, absl::FunctionRef<void(RecordId, std::string_view)> visit) {
+  std::ifstream file = open_file(path);
+  uint64_t remaining_bytes = fs::file_size(path);
+  const auto read_bytes = [&](size_t byte_count) {
+    if (byte_count > remaining_bytes) {
+      throw_error(sqlstate::kDataCorrupted, "file \"{}\" is truncated", path.string());
+    }
+    remaining_bytes -= byte_count;
+    std::string bytes(byte_count, '\0');
+    check_file_operation(file.read(bytes.data(), std::ssize(bytes)).good(), "read", path);
+    return bytes;
+  };
+  const auto read_field = [&] { return read_bytes(be32toh(deserialize<uint32_t>(read_bytes(4)))); };
+  read_bytes(kCopyHeader.size());
+  while (read_bytes(kCopyTrailer.size()) != kCopyTrailer) {
+    const RecordId record_id = be64toh(deserialize<uint64_t>(read_field()));
+    visit(record_id, read_field());
+  }
+}
+
+// Removes the references to other shards from `record`. Returns false if nothing remains.
+bool restrict_to_shards(Record& record, const std::set<ShardId>& shard_ids) {
+  const auto is_omitted = [&](TableId id) { return !shard_ids.contains(id.replica.shard_id); };
+  if (auto* prepared = std::get_if<PreparedRecord>(&record)) {
+    std::erase_if(prepared->locks, [&](const auto& locks) { return is_omitted(locks.table_id); });
+    std::erase_if(prepared->dropped_table_ids, is_omitted);
+  }
+  if (const auto* replica = std::get_if<ReplicaRecord>(&record)) {
+    return shard_ids.contains(replica->replica.shard_id);
+  }
+  return std::visit(
+      [&](const auto& content) {
+        if constexpr (requires { content.table_id; }) return !is_omitted(content.table_id);
+        return true;
+      },
+      record);
+}
+
+void copy_shard_records(const fs::path& source, const fs::path& target,
+                        const std::set<ShardId>& shard_ids) {
+  std::ofstream file(target, std::ios::binary);
+  file << kCopyHeader;
+  read_records(source, [&](RecordId record_id, std::string_view value) {
+    Record record = decode_record(record_id, value);
+    if (!restrict_to_shards(record, shard_ids)) return;
+    const std::string bytes = serialize(std::tie(kRecordFormatVersion, record));
+    file << serialize(std::tuple(htobe16(2), htobe32(sizeof record_id), htobe64(record_id),
+                                 htobe32(bytes.size())))
+         << bytes;
+  });
+  file << kCopyTrailer << std::flush;
+  check_file_operation(file.good(), "write", target);
+}
+
+bool is_intact_segment(const fs::path& path) {
+  try {
+    verify_segment_file(path);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+FileSummary summarize_file(const fs::path& path) {
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> digest(EVP_MD_CTX_new(),
+                                                                       EVP_MD_CTX_free);
+  if (!digest || EVP_DigestInit_ex(digest.get(), EVP_sha256(), nullptr) != 1) {
+    throw Error(sqlstate::kInternalError, "OpenSSL could not start a SHA-256 checksum");
+  }
+  std::ifstream file = open_file(path);
+  uint64_t byte_count = 0;
+  std::string bytes(kReadBytes, '\0');
+  while (file.good()) {
+    byte_count += file.read(bytes.data(), std::ssize(bytes)).gcount();
+    EVP_DigestUpdate(digest.get(), bytes.data(), file.gcount());
+  }
+  check_file_operation(!file.bad(), "read", path);
+  EVP_DigestFinal_ex(digest.get(), reinterpret_cast<unsigned char*>(bytes.data()), nullptr);
+  return {byte_count, absl::BytesToHexString({bytes.data(), SHA256_DIGEST_LENGTH})};
+}
+
+PartFileSizes list_part_segments(const fs::path& part_directory) {
+  std::map<std::string, uint64_t> files;
+  read_records(part_directory / kRestoredRecordsFileName, [&](RecordId id, std::string_view value) {
+    const Record record = decode_record(id, value);
+    const auto* segment = std::get_if<SegmentRecord>(&record);
+    if (segment == nullptr) return;
+    const fs::path file_name = segment->metadata.file_name;
+    if (file_name.empty()) {
+      verify_segment_bytes(segment->bytes, fmt::format("the segment in record {}", id));
+    } else {
+      files[kSegmentDirectory / file_name.filename()] = segment->metadata.byte_count;
+    }
+  });
+  return {files.begin(), files.end()};
+}
+
+PartFileSizes begin_backup_part(const fs::path& part_directory, const std::set<ShardId>& shard_ids,
+                                absl::FunctionRef<void(const fs::path&)> write_records) {
+  if (fs::exists(part_directory / kManifestFileName) ||
+      fs::exists(part_directory.parent_path() / kManifestFileName)) {
+    throw_error(sqlstate::kInvalidParameterValue, "\"{}\" belongs to a complete backup",
+                part_directory.string());
+  }
+  for (fs::path path = fs::weakly_canonical(part_directory); path.has_relative_path();
+       path = path.parent_path()) {
+    if (!fs::exists(path / "PG_VERSION")) continue;
+    throw_error(sqlstate::kInvalidParameterValue, "\"{}\" is inside the data directory \"{}\"",
+                part_directory.string(), path.string());
+  }
+  fs::create_directories(part_directory / kSegmentDirectory);
+  const fs::path records_path = part_directory / kRestoredRecordsFileName;
+  const fs::path unfiltered_path = records_path.string() + ".tmp";
+  write_records(unfiltered_path);
+  copy_shard_records(unfiltered_path, records_path, shard_ids);
+  fs::remove(unfiltered_path);
+  PartFileSizes files = list_part_segments(part_directory);
+  for (const auto& entry : fs::directory_iterator(part_directory / kSegmentDirectory)) {
+    const std::string path = kSegmentDirectory / entry.path().filename();
+    if (!std::ranges::binary_search(files | std::views::keys, path)) fs::remove(entry.path());
+  }
+  files.emplace_back(kRestoredRecordsFileName, fs::file_size(records_path));
+  return files;
+}
+
+StoredFile store_part_file(const fs::path& part_directory, const fs::path& base_directory,
+                           const std::string& relative_path,
+                           absl::FunctionRef<void(const fs::path&)> copy_source) {
+  const fs::path path = part_directory / relative_path;
+  bool is_reused = false;
+  if (relative_path != kRestoredRecordsFileName) {
+    if (!base_directory.empty() && !fs::exists(path) &&
+        fs::exists(base_directory / relative_path)) {
+      fs::create_hard_link(base_directory / relative_path, path);
+    }
+    is_reused = fs::exists(path) && is_intact_segment(path);
+    if (!is_reused) {
+      // Writing through a hard link would change the base backup.
+      fs::remove(path);
+      copy_source(path);
+      verify_segment_file(path);
+    }
+  }
+  flush_path(path);
+  return {summarize_file(path), is_reused};
+}
+
+}  // namespace mpp
