@@ -17,7 +17,6 @@
 #include <thread>
 
 #include "network/candidate_client.h"
-
 #include "network/send_delay.h"
 
 namespace mpp {
@@ -28,6 +27,8 @@ using testing::HasSubstr;
 using testing::Not;
 
 const auto kLoopback = asio::ip::make_address("127.0.0.1");
+// The size of the first handshake message, as README.md specifies it.
+constexpr size_t kHelloBytes = 55;
 
 // A mesh with a record of its callbacks.
 class TestNode {
@@ -353,19 +354,24 @@ TEST_P(MeshTest, ConfigurationErrorsNameTheirCause) {
   std::swap(options.data_nodes[0], options.data_nodes[1]);
   EXPECT_THAT(get_handshake_failure(options), HasSubstr("is data node 0, but data node 1 was"));
 
-  options = make_options(kCoordinatorIndex);
-  options.data_nodes.pop_back();
-  EXPECT_THAT(get_handshake_failure(options), HasSubstr("mpp.data_nodes has 2 entries"));
-
   EXPECT_THAT([&] { TestNode(make_options(0)); },
               testing::ThrowsMessage<Error>(HasSubstr("Address already in use")));
+}
+
+// During a resize, the nodes learn of the new node list at different times.
+TEST_P(MeshTest, PeersMayHaveNodeListsOfDifferentLengths) {
+  TestNode node(make_options(0));
+  MeshOptions options = make_options(kCoordinatorIndex);
+  options.data_nodes.pop_back();
+  TestNode coordinator(options);
+  EXPECT_THAT(node.wait_for(&TestNode::connections), testing::ElementsAre(kCoordinatorIndex));
 }
 
 TEST_P(MeshTest, WrongVersionNamesBothVersions) {
   reservations_.front().listen();
   TestNode peer(make_options(1));
   tcp::socket socket = reservations_.front().accept();
-  std::string hello(65, '\0');
+  std::string hello(kHelloBytes, '\0');
   asio::read(socket, asio::buffer(hello));
   hello[4] = 99;
   asio::write(socket, asio::buffer(hello));
@@ -377,7 +383,7 @@ TEST_P(MeshTest, RandomAndSilentClientsGetNothingAndBlockNobody) {
   std::mt19937_64 random(1);
   for (int iteration = 0; iteration < 50; ++iteration) {
     tcp::socket socket = connect_raw_socket();
-    std::string bytes(55, '\0');
+    std::string bytes(kHelloBytes, '\0');
     asio::read(socket, asio::buffer(bytes));
     // A valid greeting of the coordinator, followed by a random proof.
     bytes[8] = bytes[9] = '\xFF';
@@ -388,7 +394,7 @@ TEST_P(MeshTest, RandomAndSilentClientsGetNothingAndBlockNobody) {
   }
   std::vector<tcp::socket> silent_sockets;
   for (int index = 0; index < 100; ++index) silent_sockets.push_back(connect_raw_socket());
-  EXPECT_LE(read_until_closed(silent_sockets.front()).size(), 55);
+  EXPECT_LE(read_until_closed(silent_sockets.front()).size(), kHelloBytes);
 
   TestNode coordinator(make_options(kCoordinatorIndex));
   EXPECT_THAT(node.wait_for(&TestNode::connections), testing::ElementsAre(kCoordinatorIndex));

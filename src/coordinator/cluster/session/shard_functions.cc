@@ -26,7 +26,7 @@ Field make_integer(int32_t value) { return Int32GetDatum(value); }
 
 void write_nodes(RowWriter write_row) {
   constexpr const char* kStateNames[] = {"connecting", "up", "down", "refused"};
-  const std::vector<ClusterNode> nodes = get_cluster_nodes();
+  const std::vector<ClusterNode>& nodes = get_cluster_nodes();
   const ControlSummary summary = get_control_state().summary.read_value();
   for (NodeIndex index = 0; index < nodes.size(); ++index) {
     const NodeStatus& status = get_node_status(index);
@@ -44,7 +44,7 @@ void write_nodes(RowWriter write_row) {
 void write_shards(RowWriter write_row) {
   constexpr const char* kStateNames[] = {"synchronized", "damaged", "copying", "stale", "obsolete"};
   const ControlSummary summary = get_control_state().summary.read_value();
-  const std::vector<ClusterNode> nodes = get_cluster_nodes();
+  const std::vector<ClusterNode>& nodes = get_cluster_nodes();
   for (const ReplicaSummary& replica : summary.replicas) {
     if (replica.node_index >= nodes.size()) continue;
     write_row({make_integer(replica.shard_id == kReplicatedShardId ? -1 : replica.shard_id),
