@@ -47,7 +47,7 @@ A table covers at most 255 segments, so beyond about 250 million rows per node a
 cache line for each 255. Segments that their bounds tell apart are only listed, so ascending keys take
 no memory. After a restart there is no directory until searches have cost as much as building it.
 
-CPU time of all threads in µs, from `KeyLookupBenchmark` (two columns, one node, no host), one run each
+CPU time of all threads in µs, from a driver since removed (`git log -S KeyLookupBenchmark`; two columns, one node, no host), one run each
 at a load average near 100. Before is the per-segment Bloom filter.
 
 | Key | Rows | Read by key, before | After | Insert of 1,000 rows, before | After | Load per row, before | After |

@@ -1,7 +1,3 @@
-// The benchmark is disabled because it takes minutes and asserts no timing. To run it:
-//   engine_test --gtest_also_run_disabled_tests --gtest_filter='*KeyLookupBenchmark*'
-
-#include <ctime>
 #include <random>
 
 #include "common/hash.h"
@@ -14,9 +10,10 @@ namespace {
 enum class KeyKind { kAscending, kRandomInteger, kUuid, kText, kComposite };
 
 // A table of two columns: a key that is a function of the row's id, and that id.
-class KeyTable : public TestNode {
+class KeyLookupTest : public testing::TestWithParam<KeyKind>, public TestNode {
  protected:
-  explicit KeyTable(KeyKind kind) : kind_(kind) {
+  KeyLookupTest() {
+    const KeyKind kind = GetParam();
     const TypeId type_id = kind == KeyKind::kUuid   ? TypeId::kUuid
                            : kind == KeyKind::kText ? TypeId::kText
                                                     : TypeId::kInt64;
@@ -26,14 +23,15 @@ class KeyTable : public TestNode {
     if (kind == KeyKind::kComposite) schema.unique_keys[0].columns.push_back(2);
     options.queries.spill_directory = options.segment_directory;
     options.segment_file_min_rows = EngineOptions().segment_file_min_rows;
+    restart();
   }
 
   [[nodiscard]] Value make_key(int64_t id) const {
     const uint64_t hash = hash_integer(id);
-    if (kind_ == KeyKind::kAscending) return id;
-    if (kind_ == KeyKind::kComposite) return id % 3;
-    if (kind_ == KeyKind::kRandomInteger) return static_cast<int64_t>(hash);
-    if (kind_ == KeyKind::kText) return fmt::format("user-{:016x}", hash);
+    if (GetParam() == KeyKind::kAscending) return id;
+    if (GetParam() == KeyKind::kComposite) return id % 3;
+    if (GetParam() == KeyKind::kRandomInteger) return static_cast<int64_t>(hash);
+    if (GetParam() == KeyKind::kText) return fmt::format("user-{:016x}", hash);
     return static_cast<Int128>(UInt128{hash} << 64 | hash_integer(~id));
   }
 
@@ -78,14 +76,6 @@ class KeyTable : public TestNode {
                                         encode_rows(first_id, key_count, column_count)})
         .results;
   }
-
- private:
-  KeyKind kind_;
-};
-
-class KeyLookupTest : public testing::TestWithParam<KeyKind>, public KeyTable {
- protected:
-  KeyLookupTest() : KeyTable(GetParam()) { restart(); }
 };
 
 TEST_P(KeyLookupTest, FindsEveryKeyWhileSegmentsChange) {
@@ -129,59 +119,6 @@ TEST_P(KeyLookupTest, FindsEveryKeyWhileSegmentsChange) {
 INSTANTIATE_TEST_SUITE_P(Keys, KeyLookupTest,
                          testing::Values(KeyKind::kAscending, KeyKind::kRandomInteger,
                                          KeyKind::kUuid, KeyKind::kText, KeyKind::kComposite));
-
-class KeyLookupBenchmark : public testing::TestWithParam<std::tuple<KeyKind, int64_t>>,
-                           public KeyTable {
- protected:
-  KeyLookupBenchmark() : KeyTable(std::get<0>(GetParam())) { restart(); }
-
-  // Prints the CPU time of all threads for one call of `action`.
-  template <typename Action>
-  void measure(std::string_view name, int call_count, Action action) {
-    const std::clock_t start = std::clock();
-    for (int index = 0; index < call_count; ++index) action();
-    fmt::print("{} {:.1f} us; ", name, static_cast<double>(std::clock() - start) / call_count);
-  }
-};
-
-TEST_P(KeyLookupBenchmark, DISABLED_LoadAndLookUp) {
-  constexpr int kRequestRowCount = 10000;
-  const int64_t row_count = std::get<1>(GetParam());
-  const TransactionContext load = begin();
-  int64_t next_id = 0;
-  const auto take_rows = [&](int64_t count) {
-    return encode_rows(std::exchange(next_id, next_id + count), count);
-  };
-  measure("loading 10,000 rows", static_cast<int>(row_count / kRequestRowCount), [&] {
-    AppendBufferedRows request{load, replica, schema, take_rows(kRequestRowCount)};
-    ASSERT_FALSE(call<WriteRowsReply>(std::move(request)).duplicate_key);
-  });
-  ASSERT_FALSE(flush_rows(load).duplicate_key);
-  commit(load);
-  std::mt19937_64 random(1);
-  const auto choose_id = [&] { return static_cast<int64_t>(random() % row_count); };
-  const auto read_row = [&] { ASSERT_EQ(count_rows_by_key(choose_id(), take_snapshot()), 1); };
-  // The directory's last build would otherwise count as the cost of the following requests.
-  measure("completing the directory", 1, [&] {
-    wait_until([&] {
-      for (int index = 0; index < 100; ++index) read_row();
-      const auto table = capture();
-      return table->shards.at(0).key_directories &&
-             table->shards.at(0).key_directories->front()->get_last_segment_id() >=
-                 table->list_segments().back().segment_id;
-    });
-  });
-  measure("read", 50000, read_row);
-  measure("duplicate", 10000, [&] { ASSERT_FALSE(try_insert(encode_rows(choose_id(), 1))); });
-  measure("inserting 1 row", 5000, [&] { ASSERT_TRUE(try_insert(take_rows(1))); });
-  measure("inserting 1,000 rows", 200, [&] { ASSERT_TRUE(try_insert(take_rows(1000))); });
-  fmt::print("{} segments\n", get_size().segment_count);
-}
-
-INSTANTIATE_TEST_SUITE_P(KeysAndSizes, KeyLookupBenchmark,
-                         testing::Combine(testing::Values(KeyKind::kAscending, KeyKind::kUuid,
-                                                          KeyKind::kText),
-                                          testing::Values(1'000'000, 10'000'000, 100'000'000)));
 
 }  // namespace
 }  // namespace mpp
