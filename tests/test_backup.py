@@ -15,6 +15,7 @@ import pytest
 from harness import Cluster, run_mppctl, wait_until
 from harness.accounts import create_accounts, make_balance_query, run_in_background
 from harness.hosts import Hosts
+from harness.shards import list_segment_files, wait_for_balance
 
 BALANCE = make_balance_query()
 DEPOSIT = "UPDATE accounts SET balance = balance + 1"
@@ -234,8 +235,8 @@ def test_damage_that_the_manifest_confirms_is_refused(cluster, tmp_path, is_miss
         pass
 
 
-def list_segment_inodes(backup):
-    return {path.name: path.stat().st_ino for path in backup.glob("data*/mpp_segments/*")}
+def list_inodes(backup):
+    return {path.relative_to(backup): path.stat().st_ino for path in backup.rglob("*")}
 
 
 def create_amounts(cluster, name):
@@ -254,12 +255,16 @@ def test_incremental_backup_links_intact_files_and_outlives_its_base(
     checks = [create_amounts(cluster, "old_amounts")]
     back_up(cluster, first, *mode)
     checks.append(create_amounts(cluster, "new_amounts"))
-    damaged = find_largest_segment(first / "data0")
-    damaged.write_bytes(flip_middle_bit(damaged.read_bytes()))
+    damaged_paths = [find_largest_segment(first / "data0"), first / "coordinator/base/1/1259"]
+    for path in damaged_paths:
+        path.write_bytes(flip_middle_bit(path.read_bytes()))
     back_up(cluster, second, "--base", first, *mode)
-    shared_files = dict(list_segment_inodes(first).items() & list_segment_inodes(second).items())
-    assert shared_files
-    assert damaged.name not in shared_files
+    shared_paths = dict(list_inodes(first).items() & list_inodes(second).items())
+    assert {"coordinator", "data1"} <= {path.parts[0] for path in shared_paths}
+    assert not {path.relative_to(first) for path in damaged_paths} & shared_paths.keys()
+    # Unchanged catalogs and the unused ends of WAL files take no space.
+    new_paths = [path for path in second.glob("coordinator/**/*") if path.stat().st_nlink == 1]
+    assert sum(512 * path.stat().st_blocks for path in new_paths) < 8_000_000
     shutil.rmtree(first)
     with restore(second, tmp_path / "restored") as restored:
         for query, expected in checks:
@@ -334,6 +339,32 @@ def test_each_machine_restores_its_own_part_and_a_machine_is_added(tmp_path, bac
         assert [run.exception() for run in runs] == [None] * len(runs)
         assert target.execute(query) == expected
         assert target.execute(LEADING_NODE_COUNT) == [(3,)]
+
+
+def test_restore_onto_fewer_machines(tmp_path, backup_root):
+    backup = backup_root / "backup"
+    with Hosts(tmp_path / "source", has_mirrors=True, node_count=4) as source:
+        source.start()
+        query, expected = create_amounts(source, "amounts")
+        source.run("backup", source.coordinator, "--to", backup, "--on-nodes")
+    with Hosts(tmp_path / "target", has_mirrors=True) as target:
+        first, second = target.data_nodes
+        refusal = target.run("restore", first, "--from", backup, check=False)
+        assert "drained = true" in refusal.stderr
+        surplus_nodes = [target.add_drained_node(neighbor) for neighbor in (second, first)]
+        target.start("restore", "--from", backup)
+        assert target.execute(query) == expected
+        assert not any(map(list_segment_files, surplus_nodes))
+        for node in surplus_nodes:
+            target.run("stop", node, "--node", node.name)
+        target.set_data_nodes(2)
+        target.run("resize", target.coordinator)
+        target.run("stop", first)
+        target.run("start", first)
+        assert target.execute("SELECT count(*) FROM mpp.nodes") == [(2,)]
+        wait_for_balance(target)
+        second.kill()
+        assert target.execute(query) == expected
 
 
 def test_stalled_backup_does_not_block_commits(cluster):

@@ -68,6 +68,15 @@ class Hosts:
             self.data_nodes.append(self._add_node(header, f"data{index}", 3 + index, 2 + 2 * index))
         self._config_path.write_text("\n".join(self._lines))
 
+    def add_drained_node(self, neighbor: Node) -> Node:
+        """Appends a drained [[data]] entry on the host of `neighbor`."""
+        index = len(self._lines) - self._first_data_line_index
+        host_number = int(neighbor.data_directory.parent.name.rpartition(".")[2])
+        header = "[[data]]\ndrained = true"
+        node = self._add_node(header, f"data{index}", host_number, 2 + 2 * index)
+        self._config_path.write_text("\n".join(self._lines))
+        return node
+
     def start(self, command: str = "start", *arguments: object) -> None:
         """Runs the command on all hosts at once."""
         nodes = [self.coordinator, self.standby, *self.data_nodes]

@@ -59,7 +59,8 @@ ShardSources choose_shard_sources(Connection& coordinator) {
   return sources;
 }
 
-// Copies the first `byte_count` bytes of a file in the server's data directory.
+// Copies the first `byte_count` bytes of a file in the server's data directory. The zeros that
+// follow a WAL switch become a hole.
 void download_file(Connection& connection, const std::string& path, uint64_t byte_count,
                    const fs::path& target) {
   const FileDescriptor file(target, O_WRONLY | O_CREAT | O_EXCL);
@@ -68,9 +69,25 @@ void download_file(Connection& connection, const std::string& path, uint64_t byt
         "SELECT pg_read_binary_file($1, $2, $3, true)",
         {path, std::to_string(offset), std::to_string(std::min(kChunkBytes, byte_count - offset))});
     if (!bytes || bytes->empty()) throw_error("file \"{}\" is missing or truncated", path);
-    write_all(file, *bytes, target);
+    check_system_call(lseek(file.get(), static_cast<off_t>(offset), SEEK_SET), "seek in", target);
+    write_all(file, std::string_view(*bytes).substr(0, bytes->find_last_not_of('\0') + 1), target);
     offset += bytes->size();
   }
+  fs::resize_file(target, byte_count);
+}
+
+// Replaces `path`, which has `summary`, by a hard link to `base_path` if that has the same bytes.
+bool try_link_equal_file(const fs::path& path, const mpp::FileSummary& summary,
+                         const fs::path& base_path) {
+  std::error_code error;
+  if (summary.byte_count == 0 || fs::file_size(base_path, error) != summary.byte_count ||
+      mpp::summarize_file(base_path) != summary) {
+    return false;
+  }
+  const fs::path link_path = path.string() + ".link";
+  fs::create_hard_link(base_path, link_path);
+  fs::rename(link_path, path);
+  return true;
 }
 
 // Writes one data node's part, on this machine or on the node's.
@@ -132,6 +149,8 @@ class Backup {
   }
 
   void run() {
+    // The slot retains the WAL since the last checkpoint, all of which is copied.
+    coordinator_.execute_statement("CHECKPOINT");
     coordinator_.execute_statement(
         "SELECT pg_create_physical_replication_slot('mpp_backup_' || pg_backend_pid(), true, "
         "true)");
@@ -144,6 +163,7 @@ class Backup {
       write_file(output_directory_ / kBackupPasswordName, config_.password + "\n");
     }
     summarize_coordinator_files();
+    if (!options_.base_backup_directory.empty()) link_coordinator_files();
     write_manifests();
     fmt::print(stderr, "Reused {} MB\n", reused_bytes_ / 1'000'000);
     fmt::print("The backup in \"{}\" is complete. It has the commits up to {}.\n",
@@ -314,6 +334,16 @@ class Backup {
         manifest_.directories.push_back(path);
       } else {
         manifest_.files[path] = mpp::summarize_file(entry.path());
+      }
+    }
+  }
+
+  void link_coordinator_files() {
+    for (const auto& [path, summary] : manifest_.files) {
+      if (*fs::path(path).begin() == kBackupCoordinatorName &&
+          try_link_equal_file(output_directory_ / path, summary,
+                              options_.base_backup_directory / path)) {
+        reused_bytes_ += summary.byte_count;
       }
     }
   }
