@@ -1,6 +1,7 @@
 """mppctl resize adds and drains data nodes while transactions and reports go on."""
 
 import subprocess
+from contextlib import contextmanager
 
 import pytest
 
@@ -10,6 +11,8 @@ from harness.paths import BIN_DIRECTORY
 from harness.shards import list_copy_counts, list_segment_files, list_shards
 from harness.transfers import TransferWorkload
 
+# Copies then send files, and not only records.
+SMALL_FILES = {"mpp.segment_file_min_rows": 1000}
 TABLES = """
     CREATE TABLE parcels (id bigint PRIMARY KEY, carrier int, label text);
     INSERT INTO parcels SELECT id, id % 7, md5(id::text) FROM generate_series(1, 200000) id;
@@ -22,6 +25,17 @@ REPORT = """
     FROM parcels JOIN carriers USING (carrier) LEFT JOIN scans ON parcel_id = id
     GROUP BY carrier ORDER BY carrier
 """
+
+
+@contextmanager
+def start_resize(cluster, node_count):
+    """Runs the command in the background, and kills it at the end of the block."""
+    arguments = ["resize", "--dir", cluster.directory, f"--nodes={node_count}"]
+    with subprocess.Popen([BIN_DIRECTORY / "mppctl", *arguments]) as process:
+        try:
+            yield
+        finally:
+            process.kill()
 
 
 def check_keys(session):
@@ -71,22 +85,60 @@ def test_interrupted_resize_can_be_repeated(start_cluster, victim_index):
     cluster.execute(TABLES)
     rows = cluster.execute(REPORT)
     cluster.set_node_count(4)
-    command = [BIN_DIRECTORY / "mppctl", "resize", "--dir", cluster.directory, "--nodes=4"]
     # The open transaction keeps one shard from being split, and so the resize from ending.
     writer = cluster.connect(autocommit=False)
     writer.execute("INSERT INTO parcels VALUES (-1); SELECT FROM parcels WHERE id = -1")
-    with subprocess.Popen(command) as process:
-        try:
-            wait_until(lambda: len(list_copy_counts(cluster)) > 8)
-            cluster.nodes[victim_index].kill()
-        finally:
-            process.kill()
+    with start_resize(cluster, 4):
+        wait_until(lambda: len(list_copy_counts(cluster)) > 8)
+        cluster.nodes[victim_index].kill()
     writer.close()
     cluster.start()
     cluster.resize(4)
     assert list_copy_counts(cluster) == [2] * 16
     cluster.data_nodes[0].kill()
     assert cluster.execute(REPORT) == rows
+
+
+@pytest.mark.parametrize(
+    ("node_counts", "point_name", "paused_index", "victim_index"),
+    [
+        pytest.param((2, 4), "segment_before_send", 0, 0, id="grow_source"),
+        pytest.param((2, 4), "segment_before_send", 0, 3, id="grow_target"),
+        pytest.param((2, 4), "replica_before_install", 0, 0, id="grow_split"),
+        pytest.param((2, 4), "segment_before_send", 0, None, id="grow_command"),
+        pytest.param((4, 2), "replica_before_install", 0, 3, id="shrink_drained_node"),
+        pytest.param((4, 2), "replica_before_install", 0, 0, id="shrink_target"),
+        pytest.param((4, 2), "replica_before_drop", 3, 3, id="shrink_drop"),
+        pytest.param((4, 2), "replica_before_install", 0, None, id="shrink_command"),
+    ],
+)
+@pytest.mark.parametrize("has_mirrors", [False, True])
+def test_kill_during_a_move_loses_no_transaction(
+    start_cluster, has_mirrors, node_counts, point_name, paused_index, victim_index
+):
+    """The command is always killed, and so is the data node `victim_index` unless it is None."""
+    old_count, new_count = node_counts
+    cluster = start_cluster(old_count, SMALL_FILES, has_mirrors=has_mirrors, max_node_count=4)
+    cluster.execute(TABLES)
+    rows = cluster.execute(REPORT)
+    cluster.set_node_count(4)
+    nodes = list(cluster.data_nodes)
+    nodes[paused_index].arm_fault(point_name, "pause")
+    workload = TransferWorkload(cluster)
+    try:
+        with start_resize(cluster, new_count):
+            nodes[paused_index].wait_for_fault(point_name)
+            if victim_index is not None:
+                nodes[victim_index].kill()
+        nodes[paused_index].disarm_all_faults()
+        cluster.start()
+        cluster.resize(new_count)
+        workload.finish()
+    finally:
+        workload.stop()
+    assert list_copy_counts(cluster) == [1 + has_mirrors] * 16
+    assert cluster.execute(REPORT) == rows
+    check_keys(cluster.connect())
 
 
 def test_impossible_targets_are_refused_before_anything_moves(start_cluster):
