@@ -279,7 +279,7 @@ def test_cursor_cannot_change_a_row_that_the_nodes_have_updated(connection):
 
 
 def test_attempt_yields_to_a_transaction_that_needs_its_rows(connect):
-    """The host locks in ctid order, so it blocks at the first row without holding the last."""
+    """PostgreSQL locks in ctid order, so it blocks at the first row without holding the last."""
     bulk, point = connect(), connect()
     bulk.execute(f"{SETUP.format(HASH, HASH)}; {FORCE_NODES}")
     ids = [row[0] for row in bulk.execute("SELECT id FROM t ORDER BY ctid")]

@@ -134,7 +134,7 @@ def test_transfers_across_the_wraparound_of_32_bit_transaction_ids(start_cluster
     owner = coordinator.data_directory.stat()
     # The server's user may be unable to read the checkout, and then runs a copy.
     bin_directory = cluster.fetch_value("SELECT setting FROM pg_config WHERE name = 'BINDIR'")
-    # The host allows fewer than 2^31 ids between two freezes.
+    # PostgreSQL allows fewer than 2^31 ids between two freezes.
     for next_xid in [0x6000_0000, 0xC000_0000, 0xFFFF_FFE0]:
         for database in ["template0", "template1", "postgres"]:
             cluster.connect(dbname=database).execute("VACUUM FREEZE")

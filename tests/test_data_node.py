@@ -1,4 +1,4 @@
-"""The host side of a data node: its record table, its WAL records and its evaluators."""
+"""The PostgreSQL side of a data node: its record table, its WAL records and its evaluators."""
 
 import signal
 

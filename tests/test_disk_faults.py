@@ -39,7 +39,7 @@ def has_mirrors():
 def cluster_and_disks(tmp_path, has_mirrors):
     """Each server has a disk of its own.
 
-    The host panics if it cannot extend its WAL, which the fixture `start_cluster` would reject.
+    PostgreSQL panics if it cannot extend its WAL, which the fixture `start_cluster` would reject.
     """
     with ExitStack() as cleanup:
         cluster = Cluster(tmp_path / "cluster", 2, SETTINGS, has_mirrors)

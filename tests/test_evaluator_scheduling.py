@@ -7,7 +7,7 @@ from harness import wait_until
 from harness.accounts import run_in_background
 
 ROW_COUNT = 50_000
-# A back reference makes the host try every split of the text.
+# A back reference makes PostgreSQL try every split of the text.
 SLOW_CONDITION = r"repeat('x', {}) || id ~ '^(x*)(x*)(x*)(x*)\1\2\3\4\d+$'"
 
 

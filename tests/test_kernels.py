@@ -297,7 +297,7 @@ def test_kernels_match_postgresql(loaded_oracle, family):
 
 @pytest.mark.parametrize("zone", ["UTC", "America/New_York"])
 def test_compared_expressions_have_native_kernels(connection, zone):
-    """An expression that the host evaluates would only be compared with itself."""
+    """An expression that PostgreSQL evaluates would only be compared with itself."""
     connection.execute(
         f"SET TimeZone = '{zone}'; CREATE TABLE operands ({COLUMN_DEFINITIONS})".encode()
     )

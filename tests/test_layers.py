@@ -8,7 +8,7 @@ from pathlib import PurePath
 from harness import REPOSITORY_DIRECTORY
 
 SOURCE_DIRECTORY = REPOSITORY_DIRECTORY / "src"
-HOST_LAYERS = ["extension", "coordinator", "datanode", "host"]
+HOST_LAYERS = ["extension", "coordinator", "datanode", "postgres"]
 LAYERS = [
     *HOST_LAYERS,
     *("engine", "planner", "execution", "storage", "transaction", "network", "common"),
@@ -22,7 +22,7 @@ def list_includes():
             is_own_header = (SOURCE_DIRECTORY / header).exists()
             yield (
                 path.relative_to(SOURCE_DIRECTORY),
-                PurePath(header) if is_own_header else PurePath("host", PurePath(header).name),
+                PurePath(header) if is_own_header else PurePath("postgres", PurePath(header).name),
             )
 
 

@@ -1,4 +1,4 @@
-"""Distributed plans keep the host's rules for privileges, cached plans, cursors and rescans."""
+"""Distributed plans keep PostgreSQL's rules for privileges, cached plans, cursors and rescans."""
 
 from concurrent.futures import ThreadPoolExecutor
 

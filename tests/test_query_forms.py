@@ -293,7 +293,7 @@ SUBQUERIES = """
         GROUP BY quantity HAVING count(*) > 3)
 """
 
-# The host executor runs a part of these.
+# The PostgreSQL executor runs a part of these.
 MIXED_QUERIES = """
     SELECT o.id, n.body FROM orders o JOIN notes n USING (customer) WHERE n.customer < 3;
     SELECT c.id, n.body FROM customers c LEFT JOIN notes n ON n.customer = c.id WHERE body IS NULL;
@@ -465,7 +465,7 @@ def test_float_moments_do_not_cancel(tables):
     assert is_wholly_distributed(explain(tables.mpp, query))
     actual = sum(tables.mpp.execute(query).fetchall(), ())
     expected = sum(tables.reference.execute(query).fetchall(), ())
-    # The host's own result has a relative error of about 1e-7 for values around 1e9.
+    # PostgreSQL's own result has a relative error of about 1e-7 for values around 1e9.
     assert actual == pytest.approx(expected, rel=1e-4)
 
 

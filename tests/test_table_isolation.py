@@ -66,7 +66,7 @@ CONFLICTS = [
 
 @pytest.fixture(params=[-1, 0], ids=["coordinator", "nodes"])
 def connect(connect, request):
-    """Runs each test with the statements applied by the host executor, and by the data nodes."""
+    """Runs each test with the statements applied by the coordinator, and by the data nodes."""
 
     def connect_with_setting():
         connection = connect()

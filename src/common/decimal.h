@@ -19,16 +19,16 @@ struct Decimal {
 // Precondition: 0 <= exponent <= kMaxDecimalDigits.
 Int128 get_power_of_ten(int exponent);
 
-// Returns nullopt if `text`, in the host's output format, is not finite or is too wide.
+// Returns nullopt if `text`, in PostgreSQL's output format, is not finite or is too wide.
 std::optional<Decimal> parse_decimal(std::string_view text);
 std::string format_decimal(Decimal decimal);
 // Returns the row at its display scale. Precondition: `vector` is a flat, scaled kNumeric.
 Decimal get_decimal(const Vector& vector, uint32_t row_index);
 
-// Removes the trailing zeros of the fraction from a string in the host's numeric output format.
+// Removes the trailing zeros of the fraction from a string in PostgreSQL's numeric output format.
 std::string_view trim_fraction(std::string_view text);
 
-// Compares two strings in the host's numeric output format; NaN is the greatest value.
+// Compares two strings in PostgreSQL's numeric output format; NaN is the greatest value.
 int compare_numeric_text(std::string_view left, std::string_view right);
 
 // Returns `vector` with the given representation and scale, or nullopt if a row does not fit.

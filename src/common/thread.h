@@ -6,8 +6,8 @@
 
 namespace mpp {
 
-// Starts a thread with all signals blocked, because the host's signal handlers may only run on the
-// main thread. Every thread in a server process must be created by this function.
+// Starts a thread with all signals blocked, because PostgreSQL's signal handlers may only run on
+// the main thread. Every thread in a server process must be created by this function.
 std::thread start_thread(std::string name, std::function<void()> function);
 
 // Lets the calling thread, which must work in short bursts, preempt busy threads when it wakes. Its

@@ -33,7 +33,7 @@ enum class TypeId : uint8_t {
   kUuid,         // kInt128: big-endian value with the top bit inverted, so that signed order holds.
   kText,         // kString: text and varchar, in UTF-8. Ordered by bytes.
   kBpchar,       // kString: char(n) with its padding. Comparisons ignore trailing spaces.
-  kOpaque,       // kString: the detoasted host datum of any other type. Not comparable.
+  kOpaque,       // kString: the detoasted PostgreSQL datum of any other type. Not comparable.
 };
 
 struct IntervalValue {
@@ -44,10 +44,10 @@ struct IntervalValue {
 
 struct Type {
   TypeId id = TypeId::kInt64;
-  // The host's atttypmod, or -1.
+  // PostgreSQL's atttypmod, or -1.
   int32_t modifier = -1;
-  // The host's type, or 0 for the default type of `id`. Only host code interprets it.
-  uint32_t host_oid = 0;
+  // PostgreSQL's type, or 0 for the default type of `id`. Only C-style code interprets it.
+  uint32_t postgres_oid = 0;
 
   bool operator==(const Type&) const = default;
 };

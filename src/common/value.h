@@ -8,7 +8,7 @@
 namespace mpp {
 
 // One SQL value, in the physical type of its TypeId. std::monostate is NULL. A kNumeric value is
-// always a string in the host's output format, such as "-12.50" or "NaN".
+// always a string in PostgreSQL's output format, such as "-12.50" or "NaN".
 using Value = std::variant<std::monostate, int64_t, Int128, double, std::string>;
 
 inline bool is_null(const Value& value) { return std::holds_alternative<std::monostate>(value); }

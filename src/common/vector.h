@@ -45,7 +45,7 @@ struct Vector {
   PhysicalType physical_type = PhysicalType::kInt64;
   Layout layout = Layout::kFlat;
   // kNumeric only. With kInt64 or kInt128, a row is its integer divided by 10^scale. With kString
-  // it is text in the host's output format, which holds NaN, the infinities and any magnitude.
+  // it is text in PostgreSQL's output format, which holds NaN, the infinities and any magnitude.
   uint8_t scale = 0;
   uint32_t row_count = 0;
 

@@ -25,7 +25,7 @@ class VectorBuilder {
   void append_string(std::string_view value);
   // Appends the numeric `unscaled` / 10^scale, with display scale `scale`.
   void append_decimal(Int128 unscaled, int scale);
-  // Precondition: `text` is in the host's numeric output format.
+  // Precondition: `text` is in PostgreSQL's numeric output format.
   void append_numeric_text(std::string_view text);
   void append_value(const Value& value);
   void append_row(const Vector& source, uint32_t row_index);

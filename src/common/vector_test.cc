@@ -104,7 +104,7 @@ TEST(Hash, AgreesWithSqlEquality) {
   });
 }
 
-TEST(Decimal, OrdersTextLikeTheHost) {
+TEST(Decimal, OrdersTextLikePostgres) {
   const std::vector<std::string_view> ascending = {"-Infinity", "-10.5", "-9.75",    "-0.01",
                                                    "0.00",      "0.001", "0.01",     "9",
                                                    "9.5",       "10",    "Infinity", "NaN"};

@@ -23,7 +23,7 @@
 #include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/succession/result_gate.h"
 #include "coordinator/write/transaction_writes.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "commands/explain.h"

@@ -10,7 +10,7 @@
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "coordinator/coordinator.h"
-#include "host/resource_manager.h"
+#include "postgres/resource_manager.h"
 
 namespace mpp {
 

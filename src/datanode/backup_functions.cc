@@ -10,7 +10,7 @@
 #include "common/small_file.h"
 #include "storage/table/backup_part.h"
 
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "executor/spi.h"
@@ -24,18 +24,18 @@ namespace {
 namespace fs = std::filesystem;
 
 std::string get_text_argument(FunctionCallInfo call, int index) {
-  return call_host([&] { return TextDatumGetCString(call->args[index].value); });
+  return call_postgres([&] { return TextDatumGetCString(call->args[index].value); });
 }
 
 Datum make_bytea(const std::string& bytes) {
-  return call_host([&] {
+  return call_postgres([&] {
     return PointerGetDatum(cstring_to_text_with_len(bytes.data(), static_cast<int>(bytes.size())));
   });
 }
 
 // Uses the snapshot of the calling REPEATABLE READ transaction.
 void write_records(const fs::path& path) {
-  call_host([&] {
+  call_postgres([&] {
     SPI_connect();
     SPI_execute(psprintf("COPY mpp_internal.records TO %s (FORMAT binary)",
                          quote_literal_cstr(path.c_str())),
@@ -47,7 +47,7 @@ void write_records(const fs::path& path) {
 Datum begin_part(FunctionCallInfo call) {
   Datum* values = nullptr;
   int value_count = 0;
-  call_host([&] {
+  call_postgres([&] {
     deconstruct_array_builtin(DatumGetArrayTypeP(call->args[1].value), INT4OID, &values, nullptr,
                               &value_count);
   });

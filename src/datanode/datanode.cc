@@ -5,8 +5,8 @@
 #include "datanode/engine_status.h"
 #include "datanode/segment_log.h"
 #include "datanode/worker.h"
-#include "host/server.h"
-#include "host/settings.h"
+#include "postgres/server.h"
+#include "postgres/settings.h"
 
 namespace mpp {
 

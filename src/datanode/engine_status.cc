@@ -5,7 +5,7 @@
 
 #include "datanode/datanode.h"
 #include "datanode/worker.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "storage/ipc.h"
@@ -66,7 +66,7 @@ void answer_status_requests(const Engine& engine) {
   const uint64_t request_count = status->request_count;
   if (request_count == status->answered_count) return;
   const std::vector<UndecidedTransaction> undecided = engine.get_undecided_transactions();
-  call_host([&] {
+  call_postgres([&] {
     LWLockAcquire(status->lock, LW_EXCLUSIVE);
     status->transaction_count = undecided.size();
     std::copy_n(undecided.begin(), std::min(undecided.size(), kMaxTransactionCount), transactions);
@@ -88,7 +88,7 @@ std::vector<UndecidedTransaction> get_local_undecided_transactions() {
     wait_for_event(std::chrono::milliseconds(2));
   }
   std::vector<UndecidedTransaction> result(kMaxTransactionCount);
-  const size_t transaction_count = call_host([&] {
+  const size_t transaction_count = call_postgres([&] {
     LWLockAcquire(status->lock, LW_SHARED);
     const size_t count = status->transaction_count;
     std::copy_n(transactions, std::min(count, kMaxTransactionCount), result.begin());

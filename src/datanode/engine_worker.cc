@@ -15,8 +15,8 @@
 #include "datanode/superuser_password.h"
 #include "datanode/worker.h"
 #include "engine/node/engine.h"
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "pgstat.h"
@@ -47,7 +47,7 @@ void prepare_directories() {
   std::filesystem::create_directory(kTemporaryDirectory);
   std::filesystem::create_directory(kSegmentDirectory);
   std::filesystem::create_directory(kKeyFileDirectory);
-  call_host([] { fsync_fname(".", true); });
+  call_postgres([] { fsync_fname(".", true); });
 }
 
 EngineOptions make_engine_options() {
@@ -92,8 +92,8 @@ void release_excess_memory() {
 }
 
 void run_engine() {
-  // The engine's descriptors bypass the host's accounting. If they exhausted the limit, the host
-  // would PANIC when it opens the next WAL file.
+  // The engine's descriptors bypass PostgreSQL's accounting. If they exhausted the limit,
+  // PostgreSQL would PANIC when it opens the next WAL file.
   raise_file_limit();
   prepare_directories();
   // Never destroyed; see exit_without_destructors().
@@ -108,7 +108,7 @@ void run_engine() {
     answer_status_requests(engine);
     // Autovacuum learns of the record table's dead rows only from these reports.
     if (const auto now = std::chrono::steady_clock::now(); now >= next_report_time) {
-      call_host([] { pgstat_report_stat(true); });
+      call_postgres([] { pgstat_report_stat(true); });
       release_excess_memory();
       next_report_time = now + kStatisticsInterval;
     }
@@ -121,7 +121,7 @@ void run_engine() {
 
 extern "C" PGDLLEXPORT void mpp_run_engine_worker(Datum /*argument*/) {
   pqsignal(SIGTERM, SignalHandlerForShutdownRequest);
-  // A cancelled host call would leave the durable state unknown.
+  // A cancelled PostgreSQL call would leave the durable state unknown.
   pqsignal(SIGINT, SIG_IGN);
   mpp::connect_worker();
   on_proc_exit(mpp::exit_without_destructors, 0);

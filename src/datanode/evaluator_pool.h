@@ -9,8 +9,8 @@
 
 namespace mpp {
 
-// Sends the host calls of engine threads to the evaluator processes. Thread-safe.
-class EvaluatorPool final : public HostEvaluator {
+// Sends PostgreSQL calls of engine threads to the evaluator processes. Thread-safe.
+class EvaluatorPool final : public PostgresEvaluator {
  public:
   Vector evaluate(const Expression& call, const Batch& arguments,
                   const EvaluationContext& context) override;

@@ -37,7 +37,7 @@ struct EvaluatorOutdated {};
 // A background evaluator must serve the request.
 struct RowTooSlow {};
 
-// encode_batch() of the results for a prefix of the rows, or the host's error.
+// encode_batch() of the results for a prefix of the rows, or PostgreSQL's error.
 using EvaluationReply = std::variant<std::string, ErrorInfo, EvaluatorOutdated, RowTooSlow>;
 
 // A non-blocking Unix socket that carries length-prefixed frames.

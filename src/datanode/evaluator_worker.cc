@@ -1,4 +1,4 @@
-// A background worker that runs host expressions for the engine's threads.
+// A background worker that runs PostgreSQL expressions for the engine's threads.
 
 #include <absl/cleanup/cleanup.h>
 
@@ -12,11 +12,11 @@
 #include "common/thread.h"
 #include "datanode/evaluator_socket.h"
 #include "datanode/worker.h"
-#include "host/call_requirements.h"
-#include "host/error_boundary.h"
-#include "host/host_expression.h"
-#include "host/settings.h"
-#include "host/time_zone_data.h"
+#include "postgres/call_requirements.h"
+#include "postgres/error_boundary.h"
+#include "postgres/postgres_expression.h"
+#include "postgres/settings.h"
+#include "postgres/time_zone_data.h"
 
 extern "C" {
 #include "catalog/pg_authid.h"
@@ -113,7 +113,7 @@ class RequestHandler {
   void apply_settings(const SessionSettings& settings) {
     if (settings == applied_settings_) return;
     run_in_transaction([&] {
-      call_host([&] {
+      call_postgres([&] {
         for (const auto& [name, value] : applied_settings_) {
           SetConfigOption(name.c_str(), nullptr, PGC_SUSET, PGC_S_SESSION);
         }
@@ -147,7 +147,7 @@ class RequestHandler {
     std::string result;
     run_in_transaction([&] {
       // Built-in functions that are written in SQL need an active snapshot.
-      call_host([] { PushActiveSnapshot(GetTransactionSnapshot()); });
+      call_postgres([] { PushActiveSnapshot(GetTransactionSnapshot()); });
       // This predefined role has no privilege on any object. An abort restores the worker's own.
       SetUserIdAndSecContext(ROLE_PG_USE_RESERVED_CONNECTIONS, SECURITY_RESTRICTED_OPERATION);
       const size_t max_value_bytes = get_max_value_bytes(get_memory_limit_bytes());
@@ -155,14 +155,15 @@ class RequestHandler {
         const StringAllocationLimit limit(max_value_bytes + 2 * kMaxBatchStringBytes);
         const std::atomic<bool>& should_stop = active_request.is_time_slice_over;
         const Vector column =
-            routines.empty() ? evaluate_host_prefix(request.expression_text, arguments, should_stop)
-                             : evaluate_routine_prefix(routines, arguments, should_stop);
+            routines.empty()
+                ? evaluate_postgres_prefix(request.expression_text, arguments, should_stop)
+                : evaluate_routine_prefix(routines, arguments, should_stop);
         encode_batch({{column}, column.row_count}, result);
       } catch (const StringAllocationError&) {
         throw_value_too_large("the value of an expression", max_value_bytes);
       }
       SetUserIdAndSecContext(GetOuterUserId(), 0);
-      call_host(PopActiveSnapshot);
+      call_postgres(PopActiveSnapshot);
     });
     return result;
   }

@@ -9,8 +9,8 @@
 
 #include "common/backup_and_standby.h"
 #include "datanode/worker.h"
-#include "host/datum_conversion.h"
-#include "host/error_boundary.h"
+#include "postgres/datum_conversion.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/heapam.h"
@@ -65,7 +65,7 @@ class HeapStore final : public DurableStore {
     const std::string load_statement = fmt::format(
         "COPY mpp_internal.records FROM '{}' (FORMAT binary)", kRestoredRecordsFileName);
     run_in_transaction([&] {
-      call_host([&] {
+      call_postgres([&] {
         table_oid_ = create_record_table_if_absent(is_restored ? load_statement.c_str() : nullptr);
         // Rows that an earlier engine committed without a flush are visible to this one. Flushing
         // a new record makes them durable before anything is reported.
@@ -94,11 +94,11 @@ class HeapStore final : public DurableStore {
   }
 
   void flush() override {
-    call_host([] { XLogFlush(XactLastCommitEnd); });
+    call_postgres([] { XLogFlush(XactLastCommitEnd); });
   }
 
   bool can_remove_files() override {
-    return call_host([] {
+    return call_postgres([] {
       LOCKTAG tag;
       // The tag of pg_advisory_lock_shared(bigint).
       SET_LOCKTAG_ADVISORY(tag, MyDatabaseId, 0, kFileRetentionLockKey, 1);
@@ -110,14 +110,14 @@ class HeapStore final : public DurableStore {
  private:
   void use_table(absl::FunctionRef<void(Relation)> function) {
     run_in_transaction([&] {
-      Relation table = call_host([this] {
+      Relation table = call_postgres([this] {
         Relation opened_table = table_open(table_oid_, RowExclusiveLock);
         // TOAST access needs an active snapshot.
         PushActiveSnapshot(GetTransactionSnapshot());
         return opened_table;
       });
       function(table);
-      call_host([table] {
+      call_postgres([table] {
         PopActiveSnapshot();
         table_close(table, NoLock);
       });
@@ -128,7 +128,7 @@ class HeapStore final : public DurableStore {
   void scan_table(Relation table, const std::function<void(uint64_t, std::string_view)>* visit) {
     locations_.clear();
     file_number_ = table->rd_locator.relNumber;
-    call_host([&] {
+    call_postgres([&] {
       TableScanDesc scan = table_beginscan(table, GetActiveSnapshot(), 0, nullptr);
       while (HeapTuple tuple = heap_getnext(scan, ForwardScanDirection)) {
         Datum values[2];
@@ -147,10 +147,10 @@ class HeapStore final : public DurableStore {
 
   void apply_change(Relation table, const RecordChange& change) {
     if (auto entry = locations_.extract(change.key)) {
-      call_host([&] { simple_heap_delete(table, &entry.mapped()); });
+      call_postgres([&] { simple_heap_delete(table, &entry.mapped()); });
     }
     if (!change.value) return;
-    locations_[change.key] = call_host([&] {
+    locations_[change.key] = call_postgres([&] {
       const Datum values[] = {UInt64GetDatum(change.key), make_varlena(*change.value)};
       const bool nulls[] = {false, false};
       HeapTuple tuple = heap_form_tuple(RelationGetDescr(table), values, nulls);

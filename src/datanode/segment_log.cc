@@ -4,8 +4,8 @@
 #include <unistd.h>
 
 #include "datanode/worker.h"
-#include "host/error_boundary.h"
-#include "host/resource_manager.h"
+#include "postgres/error_boundary.h"
+#include "postgres/resource_manager.h"
 
 extern "C" {
 #include "access/xlog.h"

@@ -1,8 +1,8 @@
 #include "datanode/superuser_password.h"
 
 #include "datanode/worker.h"
-#include "host/error_boundary.h"
-#include "host/superuser.h"
+#include "postgres/error_boundary.h"
+#include "postgres/superuser.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -17,7 +17,7 @@ namespace mpp {
 void store_superuser_password(const std::string& verifier) {
   run_in_transaction([&] {
     if (read_superuser_password() == verifier) return;
-    call_host([&] {
+    call_postgres([&] {
       AlterRoleStmt* statement = makeNode(AlterRoleStmt);
       statement->role = makeNode(RoleSpec);
       statement->role->rolename = GetUserNameFromId(BOOTSTRAP_SUPERUSERID, false);

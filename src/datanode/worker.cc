@@ -1,6 +1,6 @@
 #include "datanode/worker.h"
 
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -44,20 +44,20 @@ void connect_worker(const char* database_name) {
 }
 
 void run_in_transaction(absl::FunctionRef<void()> function) {
-  call_host(StartTransactionCommand);
+  call_postgres(StartTransactionCommand);
   try {
     function();
-    call_host(CommitTransactionCommand);
+    call_postgres(CommitTransactionCommand);
   } catch (...) {
     const ErrorInfo info = describe_current_exception();
-    call_host(AbortCurrentTransaction);
-    // The data of a HostError was in the transaction's memory.
+    call_postgres(AbortCurrentTransaction);
+    // The data of a PostgresError was in the transaction's memory.
     throw Error(info);
   }
 }
 
 void wait_for_event(std::chrono::milliseconds timeout, int socket, int socket_events) {
-  call_host([&] {
+  call_postgres([&] {
     constexpr int kEvents = WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH;
     if (socket_events != 0) {
       WaitLatchOrSocket(MyLatch, kEvents | socket_events, socket, timeout.count(),

@@ -106,7 +106,7 @@ struct SynchronizeNode {
 
 struct UndecidedTransaction {
   Gxid gxid = kInvalidGxid;
-  // The host's TimestampTz of the vote, or 0 if the node has not voted.
+  // PostgreSQL's TimestampTz of the vote, or 0 if the node has not voted.
   int64_t prepared_at = 0;
 };
 

@@ -80,14 +80,14 @@ void collect_dependencies(const QueryPlan& plan, const PlanNode& node, NodeIndex
 class NodeQueryManager final : public QueryManager {
  public:
   NodeQueryManager(const MeshOptions& mesh_options, Mesh& mesh, QueryManagerOptions options,
-                   HostEvaluator& host_evaluator, CaptureTables capture_tables,
+                   PostgresEvaluator& postgres_evaluator, CaptureTables capture_tables,
                    BufferRows buffer_rows, ClaimRows claim_rows)
       : data_nodes_(add_future_nodes(mesh_options.data_nodes)),
         node_index_(mesh_options.node_index),
         retention_time_(2 * mesh_options.peer_timeout),
         mesh_(mesh),
         options_(std::move(options)),
-        host_evaluator_(host_evaluator),
+        postgres_evaluator_(postgres_evaluator),
         capture_tables_(std::move(capture_tables)),
         buffer_rows_(std::move(buffer_rows)),
         claim_rows_(std::move(claim_rows)),
@@ -141,7 +141,7 @@ class NodeQueryManager final : public QueryManager {
   const TaskClock::duration retention_time_;
   Mesh& mesh_;
   const QueryManagerOptions options_;
-  HostEvaluator& host_evaluator_;
+  PostgresEvaluator& postgres_evaluator_;
   const CaptureTables capture_tables_;
   const BufferRows buffer_rows_;
   const ClaimRows claim_rows_;
@@ -306,7 +306,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
            .streams = manager_.streams_.get(),
            .memory_budget = &memory_budget_,
            .spill_directory = manager_.options_.spill_directory,
-           .host_evaluator = &manager_.host_evaluator_,
+           .postgres_evaluator = &manager_.postgres_evaluator_,
            .settings = std::move(request_.settings),
            .is_timed = request_.is_analyzed,
            .tables = std::move(tables_),
@@ -464,12 +464,12 @@ void NodeQueryManager::send_result(QueryFinished result) {
 
 std::unique_ptr<QueryManager> QueryManager::create(const MeshOptions& mesh_options, Mesh& mesh,
                                                    QueryManagerOptions options,
-                                                   HostEvaluator& host_evaluator,
+                                                   PostgresEvaluator& postgres_evaluator,
                                                    CaptureTables capture_tables,
                                                    BufferRows buffer_rows, ClaimRows claim_rows) {
-  return std::make_unique<NodeQueryManager>(mesh_options, mesh, std::move(options), host_evaluator,
-                                            std::move(capture_tables), std::move(buffer_rows),
-                                            std::move(claim_rows));
+  return std::make_unique<NodeQueryManager>(mesh_options, mesh, std::move(options),
+                                            postgres_evaluator, std::move(capture_tables),
+                                            std::move(buffer_rows), std::move(claim_rows));
 }
 
 }  // namespace mpp

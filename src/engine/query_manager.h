@@ -35,7 +35,7 @@ class QueryManager {
  public:
   static std::unique_ptr<QueryManager> create(const MeshOptions& mesh_options, Mesh& mesh,
                                               QueryManagerOptions options,
-                                              HostEvaluator& host_evaluator,
+                                              PostgresEvaluator& postgres_evaluator,
                                               CaptureTables capture_tables,
                                               BufferRows buffer_rows = {},
                                               ClaimRows claim_rows = {});

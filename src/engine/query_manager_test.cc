@@ -34,10 +34,10 @@ enum : StorageId {
 };
 constexpr uint32_t kSkewedRowCount = 20'000;
 
-class UnusedHostEvaluator final : public HostEvaluator {
+class UnusedPostgresEvaluator final : public PostgresEvaluator {
  public:
   Vector evaluate(const Expression&, const Batch&, const EvaluationContext&) override {
-    throw std::logic_error("the plans have no host calls");
+    throw std::logic_error("the plans have no PostgreSQL calls");
   }
 };
 
@@ -94,7 +94,8 @@ class QueryManagerTest : public testing::Test {
       mesh_options.node_index = index;
       managers_.push_back(QueryManager::create(
           mesh_options, meshes_.emplace_back(*this, Address{index}),
-          {thread_count, memory_limit_bytes, testing::TempDir(), kSmallestWindow}, host_evaluator_,
+          {thread_count, memory_limit_bytes, testing::TempDir(), kSmallestWindow},
+          postgres_evaluator_,
           [tables](const TransactionContext&, const std::vector<TableRead>&, const auto& done) {
             done(tables, std::nullopt);
           }));
@@ -239,7 +240,7 @@ class QueryManagerTest : public testing::Test {
   std::deque<Message> messages_;
   std::vector<Message> held_messages_;
   uint64_t last_sequence_ = 0;
-  UnusedHostEvaluator host_evaluator_;
+  UnusedPostgresEvaluator postgres_evaluator_;
   InMemoryMesh session_mesh_{*this, {kCoordinatorIndex, kSessionId}};
   std::unique_ptr<StreamManager> session_streams_ =
       StreamManager::create(session_mesh_, kSmallestWindow);

@@ -1,6 +1,7 @@
 #pragma once
 
-// Linguistic string order. It calls the same functions of ICU and libc as the host, on any thread.
+// Linguistic string order. It calls the same functions of ICU and libc as PostgreSQL, on any
+// thread.
 
 #include <optional>
 #include <string>

@@ -43,7 +43,8 @@ struct CopyField {
   bool is_quoted_null = false;
   // Whether the input function knows words such as "now", which an evaluator cannot resolve.
   bool can_read_clock = false;
-  // A kHostCall of the type's input function on text, for the values that are not parsed natively.
+  // A kPostgresCall of the type's input function on text, for the values that are not parsed
+  // natively.
   std::optional<Expression> input_call;
   // Of an enum: each label and the bytes of its value, sorted by label.
   std::vector<std::pair<std::string, std::string>> enum_values;
@@ -63,9 +64,9 @@ struct CopyChunk {
   LineEnd line_end = LineEnd::kUnknown;
 };
 
-// Consecutive lines that the host must parse.
+// Consecutive lines that PostgreSQL must parse.
 struct DeferredLines {
-  // Counted from 0 within the chunk, as the host counts lines.
+  // Counted from 0 within the chunk, as PostgreSQL counts lines.
   uint64_t line_index = 0;
   std::string bytes;
   // The input ends within this line.

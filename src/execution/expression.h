@@ -30,13 +30,13 @@ enum class ExpressionKind : uint8_t {
   kCoalesce,  // Arguments run only for rows that reach them.
   kGreatest,
   kLeast,
-  // The native kernel `text`, named by the pg_proc.prosrc of the host function that it reproduces
-  // (int4pl, numeric_mul, timestamp_trunc). See has_native_function(). If it uses a time zone,
-  // `value` has the rules; see time_zone.h.
+  // The native kernel `text`, named by the pg_proc.prosrc of the PostgreSQL function that it
+  // reproduces (int4pl, numeric_mul, timestamp_trunc). See has_native_function(). If it uses a time
+  // zone, `value` has the rules; see time_zone.h.
   kFunction,
-  // The serialized host expression `text`, applied to the arguments by the HostEvaluator. `value`
-  // describes what else an evaluator process needs for it.
-  kHostCall,
+  // The serialized PostgreSQL expression `text`, applied to the arguments by the PostgresEvaluator.
+  // `value` describes what else an evaluator process needs for it.
+  kPostgresCall,
 };
 
 enum class Comparison : uint8_t { kEqual, kNotEqual, kLess, kLessEqual, kGreater, kGreaterEqual };
@@ -56,9 +56,9 @@ struct Expression {
   Value value;
   Comparison comparison = Comparison::kEqual;
   std::string text;
-  // kHostCall only: depends on the coordinator's catalog or session.
+  // kPostgresCall only: depends on the coordinator's catalog or session.
   bool is_coordinator_only = false;
-  // kHostCall only: must be evaluated exactly once per row. Implies is_coordinator_only.
+  // kPostgresCall only: must be evaluated exactly once per row. Implies is_coordinator_only.
   bool is_volatile = false;
   std::vector<Expression> arguments;
 

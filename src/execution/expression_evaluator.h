@@ -28,30 +28,30 @@ constexpr size_t get_max_value_bytes(size_t memory_limit_bytes) {
 
 struct EvaluationContext;
 
-// Runs kHostCall expressions: in the session itself on the coordinator, and in the evaluator
+// Runs kPostgresCall expressions: in the session itself on the coordinator, and in the evaluator
 // processes on a data node.
-class HostEvaluator {
+class PostgresEvaluator {
  public:
-  virtual ~HostEvaluator() = default;
+  virtual ~PostgresEvaluator() = default;
   // Returns one row per row of `arguments`, whose columns are the values of call.arguments. May
-  // yield the time slice. Throws the host's error, or kQueryCanceled soon after the context is
+  // yield the time slice. Throws PostgreSQL's error, or kQueryCanceled soon after the context is
   // cancelled.
   virtual Vector evaluate(const Expression& call, const Batch& arguments,
                           const EvaluationContext& context) = 0;
 };
 
 struct EvaluationContext {
-  HostEvaluator* host_evaluator = nullptr;
+  PostgresEvaluator* postgres_evaluator = nullptr;
   SessionSettings settings;
   std::atomic<bool> is_cancelled = false;
-  // Set by the HostEvaluator when one row has taken very long.
+  // Set by the PostgresEvaluator when one row has taken very long.
   mutable std::atomic<bool> has_slow_rows = false;
   size_t max_value_bytes = get_max_value_bytes(SIZE_MAX);
 };
 
-// Returns whether `call`, of kind kFunction, has a kernel that gives exactly the host's results and
-// errors for its argument types and constant arguments. Callers offer collation-sensitive functions
-// only with a collation that orders by bytes.
+// Returns whether `call`, of kind kFunction, has a kernel that gives exactly PostgreSQL's results
+// and errors for its argument types and constant arguments. Callers offer collation-sensitive
+// functions only with a collation that orders by bytes.
 bool has_native_function(const Expression& call, const SessionSettings& settings);
 
 // The non-ASCII characters that a case conversion changes, each with its replacement, in UTF-8.

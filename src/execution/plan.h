@@ -54,7 +54,8 @@ struct ValuesOperator {
   std::vector<std::vector<Value>> rows;
 };
 
-// No children. Coordinator only: rows of a host plan, from QueryEnvironment::external_sources.
+// No children. Coordinator only: rows of a PostgreSQL plan, from
+// QueryEnvironment::external_sources.
 struct ExternalScanOperator {
   uint32_t source_index = 0;
   std::vector<ColumnId> columns;
@@ -72,7 +73,7 @@ struct FilterOperator {
   // Conjuncts, evaluated in order.
   std::vector<Expression> filters;
   // Only in the optimizer's input: no expression from above that could reveal its arguments, by an
-  // error or a host call, runs on the rows that this operator or its child removes.
+  // error or a PostgreSQL call, runs on the rows that this operator or its child removes.
   bool is_barrier = false;
 };
 
@@ -83,7 +84,7 @@ struct ProjectOperator {
 
 // Emits each input row once for every row that a set-returning function returns for it, in order.
 struct UnnestOperator {
-  // A kHostCall whose arguments read the child's columns; see set_function.h.
+  // A kPostgresCall whose arguments read the child's columns; see set_function.h.
   Expression call;
   // The function's columns, followed by the row's kInt64 number in the function's result.
   std::vector<ColumnId> columns;
@@ -311,10 +312,10 @@ inline constexpr std::string_view kBroadcastLimitExceeded = "54M02";
 // it can convert, and sends the session a ChunkReport for every chunk.
 struct CopyScanOperator {
   CopyFormat format;
-  // Empty if all lines are left to the host.
+  // Empty if all lines are left to PostgreSQL.
   std::vector<CopyField> fields;
   std::vector<ColumnId> columns;
-  // Predicates on `columns`. A row for which one is true or fails is left to the host.
+  // Predicates on `columns`. A row for which one is true or fails is left to PostgreSQL.
   std::vector<Expression> violations;
   // The WHERE clause, on `columns`.
   std::optional<Expression> filter;

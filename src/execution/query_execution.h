@@ -57,7 +57,7 @@ struct QueryEnvironment {
   StreamManager* streams = nullptr;
   MemoryBudget* memory_budget = nullptr;
   std::filesystem::path spill_directory;
-  HostEvaluator* host_evaluator = nullptr;
+  PostgresEvaluator* postgres_evaluator = nullptr;
   SessionSettings settings;
   bool is_timed = false;
   std::map<StorageId, std::shared_ptr<const TableSnapshot>> tables;

@@ -15,7 +15,7 @@ enum class RowAction : uint8_t {
   kLock,
   // ON CONFLICT DO NOTHING: the row must be live, and is not locked.
   kCheck,
-  // Left to the host executor.
+  // Left to the PostgreSQL executor.
   kDefer,
   // Only an outcome: the statement has already updated or deleted the row.
   kRepeat,

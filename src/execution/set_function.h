@@ -1,6 +1,6 @@
 #pragma once
 
-// How a set-returning function passes through HostEvaluator::evaluate(). The arguments have one
+// How a set-returning function passes through PostgresEvaluator::evaluate(). The arguments have one
 // more column, a constant: the number of results of the first row to skip. The result is a constant
 // string, a serialized SetFunctionResult.
 

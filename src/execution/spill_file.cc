@@ -22,7 +22,7 @@ constexpr size_t kWriteBufferByteCount = size_t{32} << 10;
 class DiskSpillFile final : public SpillFile {
  public:
   explicit DiskSpillFile(const SpillDirectory& directory) : reservation_(directory) {
-    // The host's base backups skip files with this prefix.
+    // PostgreSQL's base backups skip files with this prefix.
     static std::atomic<uint64_t> next_file_number = 0;
     path_ = directory.get_path() / fmt::format("pgsql_tmp{}.mpp{}", getpid(), next_file_number++);
   }

@@ -3,11 +3,11 @@
 #include "coordinator/succession/succession_worker.h"
 #include "datanode/datanode.h"
 #include "datanode/segment_log.h"
-#include "host/copy_fence.h"
-#include "host/locale_data.h"
-#include "host/settings.h"
+#include "postgres/copy_fence.h"
+#include "postgres/locale_data.h"
+#include "postgres/settings.h"
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "utils/guc.h"

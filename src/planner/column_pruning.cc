@@ -72,7 +72,7 @@ void remove_unused_definitions(PlanNode& node, const ColumnSet& required) {
 }
 
 bool has_no_effect(PlanNode& node, const std::vector<ColumnId>& output_columns) {
-  // The host does not evaluate a subquery whose value is unused, so it raises no error for it.
+  // PostgreSQL does not evaluate a subquery whose value is unused, so it raises no error for it.
   if (const auto* join = get_operator<JoinOperator>(node)) {
     if (join->kind == JoinKind::kMark) return !contains(output_columns, join->mark_column);
     if (join->kind != JoinKind::kSingle) return false;

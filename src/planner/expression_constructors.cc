@@ -34,13 +34,13 @@ Expression make_and(std::vector<Expression> conjuncts) {
 }
 
 Expression make_coalesce(Expression first, Expression second) {
-  const Type type{first.type.id, -1, first.type.host_oid};
+  const Type type{first.type.id, -1, first.type.postgres_oid};
   return make_moved_operation(ExpressionKind::kCoalesce, type, first, second);
 }
 
 Expression make_conditional(Expression condition, Expression result,
                             std::optional<Expression> otherwise) {
-  const Type type{result.type.id, -1, result.type.host_oid};
+  const Type type{result.type.id, -1, result.type.postgres_oid};
   if (!otherwise) otherwise = make_null(type);
   return make_moved_operation(ExpressionKind::kCase, type, condition, result, *otherwise);
 }
@@ -51,7 +51,7 @@ Expression combine_aggregates(AggregateFunction function, const Expression& earl
   if (function == kAnyValue) return make_coalesce(earlier, later);
   const Type type = earlier.type;
   if (function == kMin || function == kMax) {
-    // Of equal values, such as 1.0 and 1.00, the host's aggregate keeps the later one.
+    // Of equal values, such as 1.0 and 1.00, PostgreSQL's aggregate keeps the later one.
     return make_operation(function == kMin ? ExpressionKind::kLeast : ExpressionKind::kGreatest,
                           type, {later, earlier});
   }

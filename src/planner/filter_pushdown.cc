@@ -42,11 +42,11 @@ Filters merge_filters(Filters inner, Filters outer) {
 }
 
 bool can_pass_barrier(const Expression& filter) {
-  bool has_host_call = false;
+  bool has_postgres_call = false;
   visit_expression(filter, [&](const Expression& part) {
-    has_host_call = has_host_call || part.kind == ExpressionKind::kHostCall;
+    has_postgres_call = has_postgres_call || part.kind == ExpressionKind::kPostgresCall;
   });
-  return !has_host_call && !can_raise_error(filter) && !distinguishes_equal_values(filter);
+  return !has_postgres_call && !can_raise_error(filter) && !distinguishes_equal_values(filter);
 }
 
 bool is_empty(PlanNode& node) {

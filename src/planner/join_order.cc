@@ -8,7 +8,7 @@
 
 #include "common/error.h"
 #include "planner/exchange_limits.h"
-#include "planner/join_placement.h"
+#include "planner/join_distribution.h"
 #include "planner/join_step.h"
 
 namespace mpp {
@@ -28,7 +28,7 @@ constexpr double kBroadcastTolerance = 4;
 struct Candidate {
   RelationSet relations = 0;
   // Including the inputs.
-  JoinPlacement placement;
+  JoinDistribution method;
   // In the order of the JoinStep; null for a single relation.
   const Candidate* inputs[2] = {};
   bool is_swapped = false;
@@ -95,27 +95,26 @@ class JoinOrderSearch {
   }
 
   void add_candidate(RelationGroup& group, Candidate candidate) {
-    const double cost = candidate.placement.cost;
+    const double cost = candidate.method.cost;
     auto& candidates = group.candidates;
-    if (candidates.size() == kMaxCandidateCount && candidates.back()->placement.cost <= cost)
-      return;
+    if (candidates.size() == kMaxCandidateCount && candidates.back()->method.cost <= cost) return;
     const auto same_distribution = std::ranges::find_if(candidates, [&](const Candidate* other) {
-      return other->placement.distribution == candidate.placement.distribution;
+      return other->method.distribution == candidate.method.distribution;
     });
     if (same_distribution != candidates.end()) {
-      if ((*same_distribution)->placement.cost <= cost) return;
+      if ((*same_distribution)->method.cost <= cost) return;
       candidates.erase(same_distribution);
     }
     const auto position = std::ranges::find_if(
-        candidates, [&](const Candidate* other) { return other->placement.cost > cost; });
+        candidates, [&](const Candidate* other) { return other->method.cost > cost; });
     candidates.insert(position, &candidates_.emplace_back(std::move(candidate)));
     if (candidates.size() > kMaxCandidateCount) candidates.pop_back();
   }
 
-  void add_placements(const JoinStep& step, const Candidate& left, const Candidate& right,
-                      RelationGroup& group) {
+  void add_distributions(const JoinStep& step, const Candidate& left, const Candidate& right,
+                         RelationGroup& group) {
     const auto make_side = [&](size_t side, const Candidate& input) {
-      const Distribution& distribution = input.placement.distribution;
+      const Distribution& distribution = input.method.distribution;
       JoinSide result{distribution, groups_[input.relations].rows,
                       choose_keys(step, side, distribution)};
       if (input.inputs[0] == nullptr) {
@@ -141,11 +140,11 @@ class JoinOrderSearch {
                             {sides[is_swapped], sides[!is_swapped]},
                             group.rows.row_count,
                             step.is_coordinator_only()};
-      enumerate_join_placements(input, costs_, [&](JoinPlacement placement) {
-        placement.cost += left.placement.cost + right.placement.cost;
+      enumerate_join_distributions(input, costs_, [&](JoinDistribution method) {
+        method.cost += left.method.cost + right.method.cost;
         add_candidate(
             group,
-            {left.relations | right.relations, std::move(placement), {&left, &right}, is_swapped});
+            {left.relations | right.relations, std::move(method), {&left, &right}, is_swapped});
       });
     }
   }
@@ -167,16 +166,14 @@ class JoinOrderSearch {
     }
     for (const Candidate* left_input : groups_[left].candidates) {
       for (const Candidate* right_input : groups_[right].candidates) {
-        add_placements(*step, *left_input, *right_input, group);
+        add_distributions(*step, *left_input, *right_input, group);
       }
     }
     return true;
   }
 
   bool merge_cheapest_pair(std::vector<RelationSet>& components, bool allows_cross_products) {
-    const auto get_cost = [&](RelationSet set) {
-      return groups_[set].candidates[0]->placement.cost;
-    };
+    const auto get_cost = [&](RelationSet set) { return groups_[set].candidates[0]->method.cost; };
     double best_score = std::numeric_limits<double>::infinity();
     RelationSet best_set = 0;
     for (const RelationSet left : components) {
@@ -190,7 +187,7 @@ class JoinOrderSearch {
         const double score =
             get_cost(set) - get_cost(left) - get_cost(right) +
             kLaterRowCost * costs_.get_local_rows(group.rows.row_count,
-                                                  group.candidates[0]->placement.distribution);
+                                                  group.candidates[0]->method.distribution);
         if (score < best_score) std::tie(best_score, best_set) = std::pair(score, set);
       }
     }
@@ -238,9 +235,9 @@ class JoinOrderSearch {
     input.node.estimated_row_count = output_row_count;
   }
 
-  void set_frequent_keys(ExchangeOperator& exchange, const JoinPlacement& placement,
+  void set_frequent_keys(ExchangeOperator& exchange, const JoinDistribution& method,
                          const Motion& motion) {
-    for (const Motion& skewed : placement.motions) {
+    for (const Motion& skewed : method.motions) {
       if (!skewed.spreads_frequent_keys) continue;
       exchange.frequent_key_hashes = estimator_.hash_frequent_values(
           skewed.keys[0], kFrequentKeyShare / 2 / costs_.get_node_count());
@@ -276,13 +273,13 @@ class JoinOrderSearch {
           join.in_columns = {define_column(plan_, operands->first, projection), operands->second};
         }
       }
-      const Motion& motion = candidate.placement.motions[child_index];
+      const Motion& motion = candidate.method.motions[child_index];
       if (side == 1 && motion.kind != Motion::Kind::kNone && projection.empty()) {
         remove_repeated_keys(step, keys, input);
       }
       if (motion.kind == Motion::Kind::kBroadcast) {
         const bool was_partitioned = input.distribution.is_partitioned();
-        exchanges_.broadcast_rows(input, candidate.placement.distribution);
+        exchanges_.broadcast_rows(input, candidate.method.distribution);
         // From about that many rows on, repartitioning both sides would be faster.
         const double other_row_count =
             groups_[candidate.inputs[1 - side]->relations].rows.row_count;
@@ -294,7 +291,7 @@ class JoinOrderSearch {
       input.node = add_projection(std::move(input.node), std::move(projection));
       if (motion.kind == Motion::Kind::kRepartition) {
         exchanges_.repartition_rows(input, motion.keys);
-        set_frequent_keys(*get_operator<ExchangeOperator>(input.node), candidate.placement, motion);
+        set_frequent_keys(*get_operator<ExchangeOperator>(input.node), candidate.method, motion);
       }
       children[child_index] = std::move(input.node);
     }
@@ -303,7 +300,7 @@ class JoinOrderSearch {
     std::vector<Expression> filters;
     for (const JoinPredicate* filter : step.filters) filters.push_back(filter->expression);
     return {.node = add_filter(std::move(node), std::move(filters)),
-            .distribution = candidate.placement.distribution,
+            .distribution = candidate.method.distribution,
             .domain_row_count = groups_[candidate.relations].rows.row_count};
   }
 

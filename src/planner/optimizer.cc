@@ -73,7 +73,7 @@ QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input) {
   prune_plan(plan, remove_duplicates(columns));
   plan.root = distribute_plan(plan, std::move(plan.root), input);
   prune_plan(plan, remove_duplicates(columns));
-  place_shared_plans(plan);
+  distribute_shared_plans(plan);
   plan.root = restore_output_columns(plan, std::move(plan.root), expected_columns, columns);
   uint32_t next_id = 0;
   visit_roots(plan, [&](PlanNode& root) {

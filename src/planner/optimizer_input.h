@@ -9,7 +9,7 @@ namespace mpp {
 
 enum class Placement : uint8_t { kHash, kRoundRobin, kReplicated };
 
-// The host's pg_statistic entry of a column.
+// PostgreSQL's pg_statistic entry of a column.
 struct ColumnStatistics {
   double null_fraction = 0;
   // 0 if unknown.
@@ -31,7 +31,7 @@ struct TableInfo {
   std::map<ColumnNumber, ColumnStatistics> column_statistics;
 };
 
-// Estimates from the host's statistics.
+// Estimates from PostgreSQL's statistics.
 class SelectivityEstimator {
  public:
   virtual ~SelectivityEstimator() = default;

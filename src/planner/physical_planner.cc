@@ -4,12 +4,12 @@
 
 #include "common/error.h"
 #include "planner/aggregate_lowering.h"
-#include "planner/append_placement.h"
+#include "planner/append_distribution.h"
 #include "planner/exchange_limits.h"
 #include "planner/join_order.h"
 #include "planner/range_windows.h"
 #include "planner/rollup_cascade.h"
-#include "planner/scan_placement.h"
+#include "planner/scan_distribution.h"
 #include "planner/shared_plans.h"
 #include "planner/window_rewrites.h"
 
@@ -68,7 +68,7 @@ class PhysicalPlanner {
   }
 
   Subplan plan_operator(ScanOperator& scan, PlanNode& /*node*/, Requirement /*requirement*/) {
-    Subplan subplan = place_scan(plan_, std::move(scan), input_, estimator_);
+    Subplan subplan = distribute_scan(plan_, std::move(scan), input_, estimator_);
     for (const std::vector<ColumnId>& key : subplan.unique_keys) {
       dependencies_.push_back({key, get_defined_columns(subplan.node.operation)});
     }
@@ -413,7 +413,7 @@ class PhysicalPlanner {
   Subplan plan_operator(AppendOperator& /*append*/, PlanNode& node, Requirement /*requirement*/) {
     std::vector<Subplan> children;
     for (PlanNode& child : node.children) children.push_back(plan_node(std::move(child)));
-    return place_append(std::move(node), std::move(children), estimator_, costs_, exchanges_);
+    return distribute_append(std::move(node), std::move(children), estimator_, costs_, exchanges_);
   }
 
   template <typename AddedOperator>

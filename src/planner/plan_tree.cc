@@ -249,7 +249,8 @@ void substitute_columns(Expression& expression, const ColumnDefinitions& definit
              entry != definitions.end()) {
     const Type type = expression.type;
     expression = entry->second;
-    // A reference carries the host type that its consumer expects, such as text for a varchar.
+    // A reference carries the PostgreSQL type that its consumer expects, such as text for a
+    // varchar.
     if (expression.kind == ExpressionKind::kColumn) expression.type = type;
   }
 }

@@ -74,7 +74,7 @@ void append_factored_disjunction(Expression filter, std::vector<Expression>& con
   conjuncts.push_back(combine_operands(kOr, std::move(remainders)));
 }
 
-// The host functions with these name prefixes are all strict.
+// The PostgreSQL functions with these name prefixes are all strict.
 bool is_strict_function(std::string_view name) {
   constexpr std::string_view kPrefixes[] = {"numeric", "int",      "float",    "date",
                                             "extract", "textlike", "timestamp"};

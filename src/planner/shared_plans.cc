@@ -90,7 +90,7 @@ void prune_plan(QueryPlan& plan, std::vector<ColumnId> output_columns) {
   order_shared_plans(plan);
 }
 
-void place_shared_plans(QueryPlan& plan) {
+void distribute_shared_plans(QueryPlan& plan) {
   if (plan.shared_plans.empty()) return;
   add_scanning_processes(plan, plan.root, {kCoordinatorIndex});
   for (size_t index = plan.shared_plans.size(); index-- > 0;) {

@@ -20,6 +20,6 @@ void prune_plan(QueryPlan& plan, std::vector<ColumnId> output_columns);
 
 // Runs each shared plan in the processes that scan it, and sets the receivers of its exchanges.
 // Precondition: the root has its receivers, and prune_plan() has ordered the shared plans.
-void place_shared_plans(QueryPlan& plan);
+void distribute_shared_plans(QueryPlan& plan);
 
 }  // namespace mpp

@@ -49,15 +49,16 @@ class DemandAnalysis {
   void demand_operands(const Expression& expression) {
     using enum ExpressionKind;
     if (expression.kind == kColumn) columns_.insert(expression.column_id);
-    if (expression.kind == kHostCall && has_host_branches(expression)) return;
+    if (expression.kind == kPostgresCall && has_postgres_branches(expression)) return;
     for (const Expression& argument : expression.arguments) {
       demand_operands(argument);
       if (contains(std::array{kAnd, kOr, kCase, kCoalesce}, expression.kind)) break;
     }
   }
 
-  // The engine computes all arguments of a host call, also those of branches that are not taken.
-  static bool has_host_branches(const Expression& call) {
+  // The engine computes all arguments of a PostgreSQL call, also those of branches that are not
+  // taken.
+  static bool has_postgres_branches(const Expression& call) {
     constexpr std::string_view kNodeNames[] = {"{BOOLEXPR", "{CASEEXPR", "{COALESCEEXPR"};
     return std::ranges::any_of(
         kNodeNames, [&](std::string_view name) { return call.text.find(name) != name.npos; });

@@ -15,7 +15,7 @@ struct RecordChange {
   std::optional<std::string> value;
 };
 
-// A node's crash-safe state, implemented by the host with a heap table and WAL. Only the main
+// A node's crash-safe state, implemented by PostgreSQL with a heap table and WAL. Only the main
 // thread may call it. After an Error the durable state is unknown, and the engine must exit.
 class DurableStore {
  public:

@@ -20,7 +20,7 @@ struct TableId {
   auto operator<=>(const TableId&) const = default;
 };
 
-// The host's attribute number, or one of the hidden kInt64 columns below.
+// PostgreSQL's attribute number, or one of the hidden kInt64 columns below.
 using ColumnNumber = int16_t;
 // Identifies a row version within a storage and shard, for ever. Equal on all replicas.
 inline constexpr ColumnNumber kRowIdColumn = -1;

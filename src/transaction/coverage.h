@@ -10,8 +10,8 @@
 
 namespace mpp {
 
-// Stands for any transaction that all covered snapshots see. It is the host's FrozenTransactionId,
-// so every snapshot shows it as finished.
+// Stands for any transaction that all covered snapshots see. It is PostgreSQL's
+// FrozenTransactionId, so every snapshot shows it as finished.
 inline constexpr Gxid kFrozenGxid = 2;
 
 // Returns whether `coverage` protects the row versions that `snapshot` sees.

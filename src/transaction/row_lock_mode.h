@@ -4,7 +4,7 @@
 
 namespace mpp {
 
-// In the order of the host's LockTupleMode, with its conflict table.
+// In the order of PostgreSQL's LockTupleMode, with its conflict table.
 enum class RowLockMode : uint8_t { kKeyShare, kShare, kNoKeyExclusive, kExclusive };
 inline constexpr int kRowLockModeCount = 4;
 

@@ -34,7 +34,7 @@ struct LiveSnapshots {
   std::vector<DistributedSnapshot> snapshots;
 };
 
-// Inclusive range of the host's SubTransactionId values that were rolled back.
+// Inclusive range of PostgreSQL's SubTransactionId values that were rolled back.
 struct SubtransactionRange {
   uint32_t first = 0;
   uint32_t last = 0;

@@ -20,7 +20,7 @@ def explain(
 
 
 def iterate_nodes(node: PlanNode) -> Iterator[PlanNode]:
-    """Yields the host's plan nodes and the engine's operators, parents first."""
+    """Yields PostgreSQL's plan nodes and the engine's operators, parents first."""
     yield node
     nested = [node[key] for key in ("Distributed Plan", "Plan") if key in node]
     for child in nested + node.get("Plans", []):
@@ -40,8 +40,10 @@ def count_row_groups(connection: psycopg.Connection[TupleRow], query: str) -> li
 
 
 def is_wholly_distributed(root: PlanNode) -> bool:
-    """Returns whether the host executor runs no part of the plan."""
-    return root.get("Custom Plan Provider") == "MppQuery" and not find_nodes(root, "Host Scan")
+    """Returns whether the PostgreSQL executor runs no part of the plan."""
+    return root.get("Custom Plan Provider") == "MppQuery" and not find_nodes(
+        root, "PostgreSQL Scan"
+    )
 
 
 def set_estimated_row_counts(

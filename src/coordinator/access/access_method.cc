@@ -4,7 +4,7 @@
 #include "coordinator/access/table_storage.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/write/row_slot.h"
-#include "host/settings.h"
+#include "postgres/settings.h"
 
 namespace mpp {
 

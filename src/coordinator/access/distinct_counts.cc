@@ -6,7 +6,7 @@
 #include "common/hash.h"
 #include "coordinator/query/distributed_query.h"
 #include "execution/scan/distinct_sample.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/htup_details.h"
@@ -30,7 +30,7 @@ constexpr double kMinScaledFraction = 0.1;
 // The values of stadistinct, by relation and column.
 std::map<std::pair<Oid, ColumnNumber>, float> pending_counts;
 
-// Host code. A count that the user has set with ALTER COLUMN takes precedence.
+// C-style code. A count that the user has set with ALTER COLUMN takes precedence.
 void update_statistics(Oid relation_oid, ColumnNumber column, float distinct_count) {
   const AttributeOpts* options = get_attribute_options(relation_oid, column);
   HeapTuple tuple = SearchSysCacheCopy3(STATRELATTINH, ObjectIdGetDatum(relation_oid),
@@ -87,9 +87,9 @@ void DistinctCounter::count_values(Relation relation, Snapshot snapshot, double 
 
 void store_distinct_counts() {
   if (pending_counts.empty()) return;
-  call_host(CommandCounterIncrement);
+  call_postgres(CommandCounterIncrement);
   for (const auto& [column, count] : std::exchange(pending_counts, {})) {
-    call_host([&] { update_statistics(column.first, column.second, count); });
+    call_postgres([&] { update_statistics(column.first, column.second, count); });
   }
 }
 

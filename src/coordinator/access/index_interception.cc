@@ -6,7 +6,7 @@
 #include "coordinator/access/upsert_prefetch.h"
 #include "coordinator/write/table_writer.h"
 #include "coordinator/write/transaction_writes.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/amapi.h"
@@ -46,7 +46,7 @@ bool insert_index_entry(Relation index, Datum* values, bool* nulls, ItemPointer 
   }
   std::optional<DuplicateKey>& speculative_conflict = get_transaction_writes().speculative_conflict;
   if (!speculative_conflict || speculative_conflict->key_id != RelationGetRelid(index)) return true;
-  // The index is an arbiter, so the host looks the key up again.
+  // The index is an arbiter, so PostgreSQL looks the key up again.
   if (check == UNIQUE_CHECK_PARTIAL) return false;
   call_cpp([&] {
     report_duplicate_key(*describe_table(table), *std::exchange(speculative_conflict, {}),
@@ -70,7 +70,7 @@ bool get_next_index_entry(IndexScanDesc scan, ScanDirection direction) {
   if (fetch.matches == nullptr) {
     call_cpp([&] {
       const std::vector<ItemPointerData> matches = find_matches(scan);
-      fetch.matches = static_cast<ItemPointerData*>(call_host([&] {
+      fetch.matches = static_cast<ItemPointerData*>(call_postgres([&] {
         return MemoryContextAlloc(GetMemoryChunkContext(&fetch), std::span(matches).size_bytes());
       }));
       std::ranges::copy(matches, fetch.matches);
@@ -112,7 +112,7 @@ bool fetch_matching_row(IndexFetchTableData* fetch, ItemPointer item_pointer, Sn
   return true;
 }
 
-// Returns the known row count, which the host stores as the table's statistic.
+// Returns the known row count, which PostgreSQL stores as the table's statistic.
 double build_empty_index(Relation table, Relation index, IndexInfo* /*index_info*/,
                          bool /*allow_sync*/, bool /*any_visible*/, bool /*progress*/,
                          BlockNumber /*first_block*/, BlockNumber /*block_count*/,

@@ -2,9 +2,9 @@
 
 // An index on a distributed table keeps its access method in the catalog, but stays empty: the
 // nodes enforce and look up unique keys. Its insert and scan functions are replaced in the relcache
-// entry, by a table callback that the host always calls first.
+// entry, by a table callback that PostgreSQL always calls first.
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "access/tableam.h"

@@ -5,8 +5,8 @@
 #include <span>
 
 #include "coordinator/write/key_lookup.h"
-#include "host/datum_conversion.h"
-#include "host/host_objects.h"
+#include "postgres/datum_conversion.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/amapi.h"
@@ -30,7 +30,7 @@ AttrNumber get_table_column(Relation index, const ScanKeyData& key) {
 }
 
 bool is_column_equality(Relation index, const ScanKeyData& key) {
-  return get_table_column(index, key) > 0 && call_host([&] {
+  return get_table_column(index, key) > 0 && call_postgres([&] {
            return IndexAmTranslateCompareType(COMPARE_EQ, index->rd_rel->relam,
                                               index->rd_opfamily[key.sk_attno - 1],
                                               true) == key.sk_strategy;
@@ -53,7 +53,7 @@ std::vector<ItemPointerData> search_unique_key(IndexScanDesc scan, const TableDe
   return {make_item_pointer(*locator)};
 }
 
-// Host code. Returns a query for the ctids of the matching rows, with a parameter for each key.
+// C-style code. Returns a query for the ctids of the matching rows, with a parameter for each key.
 const char* make_search_query(IndexScanDesc scan, Oid* parameter_types) {
   Relation table = scan->heapRelation;
   Relation index = scan->indexRelation;
@@ -87,7 +87,7 @@ const char* make_search_query(IndexScanDesc scan, Oid* parameter_types) {
 std::vector<ItemPointerData> search_with_query(IndexScanDesc scan) {
   std::vector<ItemPointerData> item_pointers;
   const LatestSnapshot snapshot;
-  call_host([&] {
+  call_postgres([&] {
     Oid types[INDEX_MAX_KEYS] = {};
     Datum values[INDEX_MAX_KEYS] = {};
     char nulls[INDEX_MAX_KEYS] = {};

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "access/genam.h"
@@ -15,7 +15,7 @@ namespace mpp {
 
 // Returns the ctids of the live rows that match the scan's keys. PostgreSQL makes such scans for
 // INSERT ... ON CONFLICT, and to find the row that a subscription updates or deletes. Throws Error
-// for any other kind of scan, or HostError.
+// for any other kind of scan, or PostgresError.
 std::vector<ItemPointerData> search_index(IndexScanDesc scan);
 
 }  // namespace mpp

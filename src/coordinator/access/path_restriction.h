@@ -3,7 +3,7 @@
 // Keeps PostgreSQL's planner from reading a distributed table by index, by ctid or in a parallel
 // worker. Both functions ignore other relations, and report errors with ereport.
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "nodes/pathnodes.h"

@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "coordinator/catalog/table_descriptor.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "catalog/pg_operator_d.h"
@@ -26,7 +26,7 @@ int compare_locators(Datum left, Datum right, SortSupport /*support*/) {
 class ReadAhead;
 absl::flat_hash_map<PlanState*, ReadAhead*> instances;
 
-// The methods other than the constructor are host code: they report errors with ereport.
+// The methods other than the constructor are C-style code: they report errors with ereport.
 class ReadAhead {
  public:
   ReadAhead(PlanState* source, std::unique_ptr<Prefetcher> prefetcher,
@@ -36,7 +36,8 @@ class ReadAhead {
         prefetcher_(std::move(prefetcher)),
         sort_columns_(std::move(sort_columns)),
         batch_context_(make_memory_context(source->state->es_query_cxt)),
-        output_slot_(call_host([&] { return make_slot(ExecGetResultSlotOps(source, nullptr)); })) {
+        output_slot_(
+            call_postgres([&] { return make_slot(ExecGetResultSlotOps(source, nullptr)); })) {
     instances[source] = this;
   }
   ~ReadAhead() { instances.erase(source_); }

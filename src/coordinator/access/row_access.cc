@@ -9,7 +9,7 @@
 #include "coordinator/write/foreign_key_checks.h"
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/transaction_writes.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "pgstat.h"
@@ -24,7 +24,7 @@ struct LockRequest {
   LockWaitPolicy wait_policy = LockWaitBlock;
   // Continue with the newest version of an updated row.
   bool follows_updates = false;
-  // The host will ask for the newest version next, so the same round trip may lock it.
+  // PostgreSQL will ask for the newest version next, so the same round trip may lock it.
   bool expects_recheck = false;
 };
 
@@ -120,7 +120,8 @@ TM_Result lock_version(Relation relation, RowCache& cache, int64_t& locator,
       }
     }
     note_row_lock_request(request.mode, is_reply_fresh ? 0 : 1);
-    // Otherwise the host retries the key lookup of ON CONFLICT, or raises a serialization failure.
+    // Otherwise PostgreSQL retries the key lookup of ON CONFLICT, or raises a serialization
+    // failure.
     const bool needs_newest_version = request.follows_updates || request.expects_recheck;
     cache.request_rows({&first_locator, 1}, {.mode = request.mode,
                                              .command_id = request.command_id,
@@ -158,7 +159,7 @@ bool is_key_changed(const RowCache& cache, const CachedRow& old_row, TupleTableS
   return false;
 }
 
-// An update that keeps the key does not conflict with FOR KEY SHARE, so the host neither rechecks
+// An update that keeps the key does not conflict with FOR KEY SHARE, so PostgreSQL neither rechecks
 // nor fails for it. The lock covers all versions of the row.
 TM_Result lock_key(Relation relation, RowCache& cache, int64_t& locator, LockRequest request,
                    TupleTableSlot* scratch_slot, TM_FailureData& failure) {

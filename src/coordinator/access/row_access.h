@@ -2,7 +2,7 @@
 
 // The access method's callbacks that fetch, lock and write single rows.
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "access/tableam.h"

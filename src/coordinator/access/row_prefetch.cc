@@ -11,7 +11,7 @@
 #include "coordinator/write/foreign_key_checks.h"
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/transaction_writes.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/sysattr.h"
@@ -113,7 +113,7 @@ class RowLockPrefetcher : public Prefetcher {
   };
 
   // Requests the next rows of one table. Locks are taken in the order of the rows, and
-  // none beyond a conflict, for which the host waits when it reaches that row.
+  // none beyond a conflict, for which PostgreSQL waits when it reaches that row.
   void request_next_rows(size_t first_index) {
     const LockTarget* target = rows_[first_index].target;
     const std::shared_ptr<const TableDescriptor> table = describe_table(target->relation);
@@ -175,7 +175,7 @@ RowLockMode choose_lock_mode(ModifyTableState* node, ResultRelInfo* table) {
       (node->operation == CMD_MERGE && (node->mt_merge_subcommands & MERGE_DELETE) != 0);
   if (may_delete) return RowLockMode::kExclusive;
   return static_cast<RowLockMode>(
-      call_host([&] { return ExecUpdateLockMode(node->ps.state, table); }));
+      call_postgres([&] { return ExecUpdateLockMode(node->ps.state, table); }));
 }
 
 void find_key_condition(PlanState* source, LockPlan& plan) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "executor/execdesc.h"

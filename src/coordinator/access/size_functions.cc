@@ -3,8 +3,8 @@
 #include "coordinator/catalog/extension.h"
 #include "coordinator/catalog/table_size.h"
 #include "coordinator/cluster/session/view_rows.h"
-#include "host/host_objects.h"
-#include "host/settings.h"
+#include "postgres/postgres_objects.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "catalog/namespace.h"
@@ -26,11 +26,12 @@ namespace {
 
 // Returns null if the relation is not a distributed table.
 std::shared_ptr<const TableDescriptor> find_table(Oid relation_oid) {
-  Relation relation = call_host([&] { return try_relation_open(relation_oid, AccessShareLock); });
+  Relation relation =
+      call_postgres([&] { return try_relation_open(relation_oid, AccessShareLock); });
   if (relation == nullptr) return nullptr;
   std::shared_ptr<const TableDescriptor> table;
   if (is_distributed_table(relation)) table = describe_table(relation);
-  call_host([&] { relation_close(relation, AccessShareLock); });
+  call_postgres([&] { relation_close(relation, AccessShareLock); });
   return table;
 }
 
@@ -43,10 +44,10 @@ std::map<NodeIndex, StorageSize> measure_on_nodes(Oid relation_oid) {
                                         : ReplicaSelection::kOnePerShard);
 }
 
-// A row's node is a hash of its key, so the figures per node say more than the host's public sizes.
-// As in pg_stats, they need the privilege to read all rows.
+// A row's node is a hash of its key, so the figures per node say more than PostgreSQL's public
+// sizes. As in pg_stats, they need the privilege to read all rows.
 bool can_see_node_figures(Oid relation_oid) {
-  return call_host([&] {
+  return call_postgres([&] {
     bool is_missing = false;
     return has_privs_of_role(GetUserId(), ROLE_PG_READ_ALL_STATS) ||
            (pg_class_aclcheck_ext(relation_oid, GetUserId(), ACL_SELECT, &is_missing) ==

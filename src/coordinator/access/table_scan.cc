@@ -7,7 +7,7 @@
 #include "coordinator/query/distributed_query.h"
 #include "coordinator/write/row_slot.h"
 #include "coordinator/write/transaction_writes.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/tsmapi.h"
@@ -19,14 +19,14 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// The host's sample has this many rows per unit of the statistics target.
+// PostgreSQL's sample has this many rows per unit of the statistics target.
 constexpr double kSampleRowsPerTarget = 300;
-// The nodes return a little more than the host keeps, because their sample size is random.
+// The nodes return a little more than PostgreSQL keeps, because their sample size is random.
 constexpr double kSampleSurplus = 1.2;
 // A smaller sample cannot tell the number of distinct values.
 constexpr double kMinReliableSampleFraction = 0.1;
 
-// The host's scan descriptor is the first member, so that the two pointers are interchangeable.
+// PostgreSQL's scan descriptor is the first member, so that the two pointers are interchangeable.
 struct ScanHandle {
   TableScanDescData base;
   MemoryContext context;
@@ -74,10 +74,10 @@ class TableScan {
     row_index_ = 0;
   }
 
-  // The host samples block numbers and multiplies the rows that it is told of by the inverse of the
-  // sampled fraction. All rows of the nodes' sample are presented as the content of one block.
+  // PostgreSQL samples block numbers and multiplies the rows that it is told of by the inverse of
+  // the sampled fraction. All rows of the nodes' sample are presented as the content of one block.
   bool begin_sample(ReadStream* blocks) {
-    const BlockNumber sampled_block_count = call_host([&] {
+    const BlockNumber sampled_block_count = call_postgres([&] {
       BlockNumber count = 0;
       BufferAccessStrategy strategy = nullptr;
       while (read_stream_next_block(blocks, &strategy) != InvalidBlockNumber) ++count;
@@ -114,7 +114,8 @@ class TableScan {
   // is destroyed.
   Snapshot replace_owned_snapshot() {
     UnregisterSnapshot(std::exchange(handle_.owned_snapshot, nullptr));
-    return handle_.owned_snapshot = call_host([] { return RegisterSnapshot(GetLatestSnapshot()); });
+    return handle_.owned_snapshot =
+               call_postgres([] { return RegisterSnapshot(GetLatestSnapshot()); });
   }
 
   // During ALTER COLUMN TYPE only the slot has the types of the stored rows.

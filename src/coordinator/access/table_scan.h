@@ -1,9 +1,9 @@
 #pragma once
 
 // The access method's callbacks that gather a table's rows on the coordinator, for COPY TO,
-// ANALYZE, rewrites, TABLESAMPLE and host plans.
+// ANALYZE, rewrites, TABLESAMPLE and PostgreSQL plans.
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "access/tableam.h"

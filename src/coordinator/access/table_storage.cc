@@ -13,7 +13,7 @@
 #include "coordinator/load/write_plan.h"
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/transaction_writes.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/multixact.h"
@@ -29,7 +29,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// The host's assumption for a heap of ten pages, at 32 bytes per row.
+// PostgreSQL's assumption for a heap of ten pages, at 32 bytes per row.
 constexpr double kDefaultRowCount = 2550;
 
 // Skips the followers that are down.
@@ -47,7 +47,7 @@ void compact_storage(const TableDescriptor& table) {
 
 void drop_storages(const std::vector<StorageId>& storage_ids, bool is_replicated) {
   if (storage_ids.empty()) return;
-  const CommandId command_id = call_host([] { return GetCurrentCommandId(true); });
+  const CommandId command_id = call_postgres([] { return GetCurrentCommandId(true); });
   std::map<NodeIndex, DropStorages> requests;
   for (const ShardId shard_id : list_table_shards(is_replicated)) {
     const ShardRoute leader = register_written_shard(shard_id);
@@ -74,7 +74,7 @@ double copy_rows(const TableDescriptor& source, double estimated_row_count, Rela
                  {source.placement == Placement::kReplicated ? kAnyNode : kShardNodes}, target,
                  {columns.begin(), columns.end()}, /*is_rewrite=*/true);
   const LatestSnapshot snapshot;
-  DistributedLoad load(std::move(plan), call_host([] { return GetCurrentCommandId(true); }),
+  DistributedLoad load(std::move(plan), call_postgres([] { return GetCurrentCommandId(true); }),
                        snapshot.get(), {}, false, DuplicateKeyAction::kReportIndexBuild);
   return static_cast<double>(load.finish());
 }
@@ -143,7 +143,7 @@ void vacuum_table(Relation relation, VacuumParams* /*parameters*/, BufferAccessS
     block_count = size.get_block_count();
     row_count = static_cast<double>(size.row_count);
   }
-  // Rows have 64-bit ids, but the host gives a rewritten table a valid relfrozenxid.
+  // Rows have 64-bit ids, but PostgreSQL gives a rewritten table a valid relfrozenxid.
   const bool has_frozen_xid = TransactionIdIsValid(entry.relfrozenxid);
   vac_update_relstats(
       relation, block_count, row_count, 0, 0, entry.relhasindex,
@@ -201,15 +201,15 @@ void drop_database_storages(Oid database_oid) {
 }
 
 void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels) {
-  call_host([&] { LockRelation(relation, AccessExclusiveLock); });
+  call_postgres([&] { LockRelation(relation, AccessExclusiveLock); });
   const std::shared_ptr<const TableDescriptor> source = describe_table(relation);
   const double estimated_row_count = relation->rd_rel->reltuples;
   // This drops the old storage, from the shards that the old labels name.
-  call_host([&] { RelationSetNewRelfilenumber(relation, relation->rd_rel->relpersistence); });
+  call_postgres([&] { RelationSetNewRelfilenumber(relation, relation->rd_rel->relpersistence); });
   change_labels();
-  call_host(CommandCounterIncrement);
+  call_postgres(CommandCounterIncrement);
   const double row_count = copy_rows(*source, estimated_row_count, relation);
-  call_host([&] {
+  call_postgres([&] {
     CommandCounterIncrement();
     if (row_count == 0) return;
     vac_update_relstats(relation, 1, row_count, 0, 0, true, InvalidTransactionId,

@@ -1,6 +1,6 @@
 #pragma once
 
-// Operations on a table's whole storage. All functions throw Error or HostError.
+// Operations on a table's whole storage. All functions throw Error or PostgresError.
 
 #include <absl/functional/function_ref.h>
 

@@ -12,9 +12,9 @@
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/table_writer.h"
 #include "coordinator/write/transaction_writes.h"
-#include "host/error_boundary.h"
-#include "host/host_objects.h"
-#include "host/subtransaction.h"
+#include "postgres/error_boundary.h"
+#include "postgres/postgres_objects.h"
+#include "postgres/subtransaction.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -31,8 +31,8 @@ namespace {
 constexpr uint32_t kMinBatchRowCount = 64;
 // From this many shards on, asking them at once is worth a subtransaction.
 constexpr size_t kMinParallelShardCount = 8;
-// With several unique keys, rows can conflict in a chain, or in a key that is no arbiter. The host
-// processes those that remain after this many lookups.
+// With several unique keys, rows can conflict in a chain, or in a key that is no arbiter.
+// PostgreSQL processes those that remain after this many lookups.
 constexpr int kMaxLookupRoundCount = 8;
 
 using KeyHolders = std::vector<std::optional<int64_t>>;
@@ -51,7 +51,7 @@ struct KeyValues {
 
 enum class Preparation : uint8_t {
   kNone,
-  // An update may take or free the key of a later row, so the host inserts the new rows itself.
+  // An update may take or free the key of a later row, so PostgreSQL inserts the new rows itself.
   kLockHolders,
   kLockAndInsert
 };
@@ -69,12 +69,12 @@ class UpsertTarget {
         builder_(converter_.make_builder()) {
     if (castNode(ModifyTable, node->ps.plan)->onConflictAction == ONCONFLICT_UPDATE) {
       lock_mode_ = static_cast<RowLockMode>(
-          call_host([&] { return ExecUpdateLockMode(executor_, target); }));
+          call_postgres([&] { return ExecUpdateLockMode(executor_, target); }));
     }
     const TupleConstr* constraints = RelationGetDescr(relation_)->constr;
     if (constraints == nullptr || !constraints->has_generated_stored) return;
     const MemoryContextScope scope(executor_->es_query_cxt);
-    generated_slot_ = call_host([&] {
+    generated_slot_ = call_postgres([&] {
       return ExecInitExtraTupleSlot(executor_, RelationGetDescr(relation_), &TTSOpsVirtual);
     });
   }
@@ -84,7 +84,7 @@ class UpsertTarget {
   // Returns the index of the row among the target's rows of the batch.
   uint32_t add_row(TupleTableSlot* slot) {
     if (generated_slot_ != nullptr) {
-      call_host([&] {
+      call_postgres([&] {
         slot = ExecCopySlot(generated_slot_, slot);
         slot->tts_tableOid = RelationGetRelid(relation_);
         ExecComputeStoredGenerated(target_, executor_, slot, CMD_INSERT);
@@ -129,7 +129,7 @@ class UpsertTarget {
     if (arbiters.empty()) return;
     std::vector<uint32_t> pending_rows;
     for (uint32_t row = 0; row < rows.row_count; ++row) {
-      // The host does not look up a key with a NULL. No later row may take the row's other keys.
+      // PostgreSQL does not look up a key with a NULL. No later row may take the row's other keys.
       if (std::ranges::none_of(arbiters, [&](const KeyValues& key) { return key.has_null(row); })) {
         pending_rows.push_back(row);
       } else if (arbiters.size() > 1) {
@@ -159,7 +159,7 @@ class UpsertTarget {
       const DeadlockVictimScope scope;
       run_in_subtransaction(function);
       return true;
-    } catch (const HostError& error) {
+    } catch (const PostgresError& error) {
       if (error.get_info().sqlstate != kDeadlockDetected) throw;
       return false;
     }
@@ -202,7 +202,7 @@ class UpsertTarget {
     }
     RowCache& cache = get_row_cache(relation_);
     if (!lock_mode_) {
-      // At REPEATABLE READ, the host fetches each holder to check that the snapshot sees it.
+      // At REPEATABLE READ, PostgreSQL fetches each holder to check that the snapshot sees it.
       if (IsolationUsesXactSnapshot() && !locators.empty()) cache.request_rows(locators, {});
       return true;
     }
@@ -268,7 +268,7 @@ bool may_change_key(const ModifyTableState* node, Relation relation, const Uniqu
     const FormData_pg_attribute& attribute = *TupleDescAttr(relation->rd_att, number - 1);
     if (attribute.attgenerated != '\0') return true;
     // The plan has the attribute numbers of the partitioned table.
-    const AttrNumber column = call_host([&] {
+    const AttrNumber column = call_postgres([&] {
       return get_attnum(RelationGetRelid(node->resultRelInfo->ri_RelationDesc),
                         NameStr(attribute.attname));
     });
@@ -301,7 +301,7 @@ Preparation choose_preparation(const ModifyTableState* node, Relation relation) 
 }
 
 class UpsertPrefetcher;
-// Set while the host processes a prepared row.
+// Set while PostgreSQL processes a prepared row.
 UpsertPrefetcher* active_prefetcher = nullptr;
 
 class UpsertPrefetcher : public Prefetcher {
@@ -318,7 +318,7 @@ class UpsertPrefetcher : public Prefetcher {
 
   void add_row(TupleTableSlot* slot) override {
     if (preparation_ == Preparation::kNone) return;
-    ResultRelInfo* target = call_host([&] { return route_row(slot); });
+    ResultRelInfo* target = call_postgres([&] { return route_row(slot); });
     const Oid relation_oid = RelationGetRelid(target->ri_RelationDesc);
     auto entry = targets_.find(relation_oid);
     if (entry == targets_.end()) {
@@ -350,7 +350,7 @@ class UpsertPrefetcher : public Prefetcher {
   }
 
  private:
-  // Returns the table that stores the row, and converts `slot` to its columns. Host code.
+  // Returns the table that stores the row, and converts `slot` to its columns. C-style code.
   ResultRelInfo* route_row(TupleTableSlot*& slot) const {
     PartitionTupleRouting* routing = node_->mt_partition_tuple_routing;
     if (routing == nullptr) return node_->resultRelInfo;

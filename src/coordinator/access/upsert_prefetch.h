@@ -1,12 +1,12 @@
 #pragma once
 
 // Runs a large INSERT ... ON CONFLICT in batches: rows with a free key are inserted, and the
-// holders of the other keys are locked, before the host processes the rows one by one. If the host
-// then rejects a row, the statement aborts and takes the early insertions with it.
+// holders of the other keys are locked, before PostgreSQL processes the rows one by one. If
+// PostgreSQL then rejects a row, the statement aborts and takes the early insertions with it.
 
 #include <optional>
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "nodes/execnodes.h"
@@ -14,18 +14,18 @@ extern "C" {
 
 namespace mpp {
 
-// Does nothing if a trigger may change the proposed rows. Throws Error or HostError.
+// Does nothing if a trigger may change the proposed rows. Throws Error or PostgresError.
 void install_upsert_prefetch(ModifyTableState* node);
 
-// What was done for the row that the host is processing.
+// What was done for the row that PostgreSQL is processing.
 struct PreparedUpsert {
   // If true, `locator` is the row itself; otherwise it is the holder of its key.
   bool is_inserted = false;
   int64_t locator = 0;
 };
 
-// Returns it to the host's key lookup or insertion. A holder is returned once, so that a retry asks
-// the node. Does not throw.
+// Returns it to PostgreSQL's key lookup or insertion. A holder is returned once, so that a retry
+// asks the node. Does not throw.
 std::optional<PreparedUpsert> take_prepared_upsert(Relation table, bool is_insertion);
 
 }  // namespace mpp

@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "coordinator/catalog/table_descriptor.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/genam.h"
@@ -35,7 +35,7 @@ constexpr char kPublicationHint[] =
 // table.
 std::optional<Gxid> last_changing_gxid;
 
-// Host code, as are the functions below.
+// C-style code, as are the functions below.
 List* list_publication_oids() {
   Relation catalog = table_open(PublicationRelationId, AccessShareLock);
   SysScanDesc scan = systable_beginscan(catalog, InvalidOid, false, nullptr, 0, nullptr);
@@ -84,12 +84,13 @@ void decode_record(LogicalDecodingContext* context, XLogRecordBuffer* buffer) {
 }  // namespace
 
 void check_publications() {
-  const Oid access_method_oid = call_host([] { return get_table_am_oid(kAccessMethodName, true); });
+  const Oid access_method_oid =
+      call_postgres([] { return get_table_am_oid(kAccessMethodName, true); });
   if (access_method_oid == InvalidOid) return;
-  foreach_oid(publication_oid, call_host(list_publication_oids)) {
-    const Publication* publication = call_host([&] { return GetPublication(publication_oid); });
-    foreach_oid(table_oid, call_host([&] { return list_published_tables(*publication); })) {
-      if (call_host([&] {
+  foreach_oid(publication_oid, call_postgres(list_publication_oids)) {
+    const Publication* publication = call_postgres([&] { return GetPublication(publication_oid); });
+    foreach_oid(table_oid, call_postgres([&] { return list_published_tables(*publication); })) {
+      if (call_postgres([&] {
             return get_rel_relkind(table_oid) != RELKIND_RELATION ||
                    get_rel_relam(table_oid) != access_method_oid;
           })) {
@@ -98,7 +99,7 @@ void check_publications() {
       throw Error(
           sqlstate::kFeatureNotSupported,
           fmt::format("publication \"{}\" cannot include distributed table \"{}\"",
-                      publication->name, call_host([&] { return get_rel_name(table_oid); })),
+                      publication->name, call_postgres([&] { return get_rel_name(table_oid); })),
           kPublicationDetail, kPublicationHint);
     }
   }
@@ -108,7 +109,7 @@ void note_table_change(Oid table_oid) {
   if (!XLogLogicalInfoActive()) return;
   const OpenRelation table(table_oid, NoLock);
   PublicationDesc description;
-  call_host([&] { RelationBuildPublicationDesc(table.get(), &description); });
+  call_postgres([&] { RelationBuildPublicationDesc(table.get(), &description); });
   const PublicationActions& actions = description.pubactions;
   if (actions.pubinsert || actions.pubupdate || actions.pubdelete) {
     throw Error(
@@ -118,12 +119,12 @@ void note_table_change(Oid table_oid) {
         kPublicationDetail, kPublicationHint);
   }
   if (is_publishable_relation(table.get()))
-    last_changing_gxid = call_host([] { return GetTopFullTransactionId().value; });
+    last_changing_gxid = call_postgres([] { return GetTopFullTransactionId().value; });
 }
 
 void log_undecodable_changes() {
   if (last_changing_gxid != GetTopFullTransactionIdIfAny().value) return;
-  call_host([] {
+  call_postgres([] {
     XLogBeginInsert();
     XLogRegisterData(&MyDatabaseId, sizeof MyDatabaseId);
     XLogInsert(kDecodingResourceManagerId, 0);

@@ -3,7 +3,7 @@
 // Logical decoding reads the coordinator's WAL, which has no rows of distributed tables. These
 // functions turn every way in which a consumer could miss such rows into an error.
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 namespace mpp {
 
@@ -16,7 +16,7 @@ void check_publications();
 void note_table_change(Oid table_oid);
 
 // Called before each commit. If the transaction has such changes, writes a WAL record at which
-// decoding fails, unless the slot's output plugin is limited to publications. Throws HostError.
+// decoding fails, unless the slot's output plugin is limited to publications. Throws PostgresError.
 void log_undecodable_changes();
 
 // Registers the resource manager of that record. Called from _PG_init.

@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <set>
 
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "catalog/objectaddress.h"
@@ -59,7 +59,7 @@ std::string format_column_label(const PlacementLabels& labels, ColumnNumber colu
 
 std::string read_label(Oid relation_oid, int column_number) {
   const ObjectAddress address{RelationRelationId, relation_oid, column_number};
-  char* text = call_host([&] { return GetSecurityLabel(&address, kLabelProvider); });
+  char* text = call_postgres([&] { return GetSecurityLabel(&address, kLabelProvider); });
   if (text == nullptr) return "";
   std::string label = text;
   pfree(text);
@@ -69,7 +69,7 @@ std::string read_label(Oid relation_oid, int column_number) {
 void write_label(Oid relation_oid, int column_number, const std::string& label) {
   if (label == read_label(relation_oid, column_number)) return;
   const ObjectAddress address{RelationRelationId, relation_oid, column_number};
-  call_host(
+  call_postgres(
       [&] { SetSecurityLabel(&address, kLabelProvider, label.empty() ? nullptr : label.c_str()); });
 }
 
@@ -101,7 +101,7 @@ void write_placement_labels(Relation relation, const PlacementLabels& labels) {
   for (ColumnNumber column = 1; column <= RelationGetNumberOfAttributes(relation); ++column) {
     write_label(relation_oid, column, format_column_label(labels, column));
   }
-  call_host([&] { CacheInvalidateRelcache(relation); });
+  call_postgres([&] { CacheInvalidateRelcache(relation); });
 }
 
 void check_label_syntax(int column_number, std::string_view label) {

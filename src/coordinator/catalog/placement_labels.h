@@ -1,14 +1,14 @@
 #pragma once
 
 // A table's placement is stored as security labels of the provider "mpp", which survive renames and
-// which pg_dump restores before the data. All functions throw Error or HostError.
+// which pg_dump restores before the data. All functions throw Error or PostgresError.
 //
 //   table label:   replicated | distributed_by_key; a heap table has `local` (ddl/dump_restore.h)
 //   column label:  distributed_by=POSITION, order_by=POSITION, or both separated by a space
 
 #include <vector>
 
-#include "host/server.h"
+#include "postgres/server.h"
 #include "storage/schema.h"
 
 extern "C" {

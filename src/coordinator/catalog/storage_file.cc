@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <fstream>
 
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -60,7 +60,7 @@ void write_page(SMgrRelation file, ForkNumber fork, bool is_logged, StorageId st
   if (is_logged) log_newpage(&file->smgr_rlocator.locator, fork, 0, page.data, true);
 }
 
-// After a crash the host restores an unlogged table's main fork from its init fork.
+// After a crash PostgreSQL restores an unlogged table's main fork from its init fork.
 void write_forks(SMgrRelation file, char persistence, StorageId storage_id) {
   write_page(file, MAIN_FORKNUM, persistence == RELPERSISTENCE_PERMANENT, storage_id);
   if (persistence == RELPERSISTENCE_UNLOGGED) write_page(file, INIT_FORKNUM, true, storage_id);
@@ -76,13 +76,13 @@ class TemporaryStorageLabel {
         provider_(fmt::format("mpp_storage_{}", file_number)) {}
 
   [[nodiscard]] std::optional<StorageId> read_id() const {
-    const char* text = call_host([&] { return GetSecurityLabel(&schema_, provider_.c_str()); });
+    const char* text = call_postgres([&] { return GetSecurityLabel(&schema_, provider_.c_str()); });
     return text != nullptr ? std::optional<StorageId>(std::stoull(text)) : std::nullopt;
   }
 
   // `text` is null to remove the label.
   void write_text(const char* text) const {
-    call_host([&] { SetSecurityLabel(&schema_, provider_.c_str(), text); });
+    call_postgres([&] { SetSecurityLabel(&schema_, provider_.c_str(), text); });
   }
 
  private:
@@ -91,7 +91,7 @@ class TemporaryStorageLabel {
 };
 
 std::optional<StorageId> read_page(Relation relation) {
-  return call_host([&] {
+  return call_postgres([&] {
     const Buffer buffer = ReadBuffer(relation, 0);
     LockBuffer(buffer, BUFFER_LOCK_SHARE);
     const std::optional<StorageId> parsed_id = parse_page(BufferGetPage(buffer), MyDatabaseId);
@@ -117,7 +117,7 @@ void list_directory_storages(const fs::path& directory, Oid database_oid,
 
 StorageId allocate_storage_id() {
   static StorageId last_storage_id = 0;
-  const Gxid gxid = call_host([] { return GetTopFullTransactionId().value; });
+  const Gxid gxid = call_postgres([] { return GetTopFullTransactionId().value; });
   const StorageId storage_id = std::max(last_storage_id + 1, gxid << kCounterBits);
   if (get_creator_gxid(storage_id) != gxid) {
     throw_error(sqlstate::kProgramLimitExceeded,
@@ -134,7 +134,7 @@ void create_storage_file(Relation relation, const RelFileLocator& locator, char 
   if (persistence == RELPERSISTENCE_TEMP)
     TemporaryStorageLabel(relation, locator.relNumber)
         .write_text(std::to_string(storage_id).c_str());
-  call_host([&] {
+  call_postgres([&] {
     SMgrRelation file = RelationCreateStorage(locator, persistence, true);
     if (persistence == RELPERSISTENCE_UNLOGGED) {
       smgrcreate(file, INIT_FORKNUM, false);
@@ -155,7 +155,7 @@ void overwrite_storage_file(Relation relation, StorageId storage_id) {
     return TemporaryStorageLabel(relation, relation->rd_locator.relNumber)
         .write_text(std::to_string(storage_id).c_str());
   }
-  call_host([&] {
+  call_postgres([&] {
     RelationTruncate(relation, 0);
     write_forks(RelationGetSmgr(relation), relation->rd_rel->relpersistence, storage_id);
   });

@@ -1,12 +1,12 @@
 #pragma once
 
-// On the coordinator, the file of a distributed table has one page, which holds its storage id. The
-// host therefore makes the id follow every TRUNCATE, rewrite and rollback. All functions throw
-// Error or HostError.
+// On the coordinator, the file of a distributed table has one page, which holds its storage id.
+// PostgreSQL therefore makes the id follow every TRUNCATE, rewrite and rollback. All functions
+// throw Error or PostgresError.
 
 #include <vector>
 
-#include "host/server.h"
+#include "postgres/server.h"
 #include "storage/schema.h"
 #include "transaction/snapshot.h"
 

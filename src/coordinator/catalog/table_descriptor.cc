@@ -7,8 +7,8 @@
 #include "coordinator/catalog/placement_labels.h"
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/cluster/session/transaction.h"
-#include "host/datum_conversion.h"
-#include "host/host_objects.h"
+#include "postgres/datum_conversion.h"
+#include "postgres/postgres_objects.h"
 #include "storage/locator_dictionary.h"
 
 extern "C" {
@@ -45,7 +45,7 @@ void invalidate_descriptor(Datum /*argument*/, Oid relation_oid) {
 
 std::optional<UniqueKey> describe_unique_key(Oid index_oid) {
   HeapTuple tuple =
-      call_host([&] { return SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(index_oid)); });
+      call_postgres([&] { return SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(index_oid)); });
   if (tuple == nullptr) return std::nullopt;
   const auto* index = reinterpret_cast<Form_pg_index>(GETSTRUCT(tuple));
   const std::vector<ColumnNumber> columns(index->indkey.values,
@@ -72,7 +72,7 @@ TableDescriptor build_descriptor(Relation relation) {
   table.placement = choose_placement(labels.is_replicated, labels.distribution_columns);
   if (!labels.is_replicated)
     table.schema.distribution_columns = table.distribution_columns = labels.distribution_columns;
-  List* index_oids = call_host([&] { return RelationGetIndexList(original.get()); });
+  List* index_oids = call_postgres([&] { return RelationGetIndexList(original.get()); });
   for (int index = 0; index < list_length(index_oids); ++index) {
     if (auto key = describe_unique_key(list_nth_oid(index_oids, index))) {
       table.schema.unique_keys.push_back(std::move(*key));
@@ -91,7 +91,7 @@ size_t TableDescriptor::get_column_index(ColumnNumber column_number) const {
 bool is_distributed_table(Relation relation) { return relation->rd_tableam == get_access_method(); }
 
 bool may_be_distributed(Oid table_oid, bool includes_children) {
-  return table_oid != InvalidOid && call_host([&] {
+  return table_oid != InvalidOid && call_postgres([&] {
            const Oid access_method_oid = get_table_am_oid(kAccessMethodName, true);
            return access_method_oid != InvalidOid &&
                   (get_rel_relam(table_oid) == access_method_oid ||
@@ -107,7 +107,7 @@ std::shared_ptr<const TableDescriptor> describe_table(Relation relation) {
   }
   static bool is_callback_registered = false;
   if (!is_callback_registered) {
-    call_host([] { CacheRegisterRelcacheCallback(invalidate_descriptor, 0); });
+    call_postgres([] { CacheRegisterRelcacheCallback(invalidate_descriptor, 0); });
     is_callback_registered = true;
   }
   const uint64_t initial_invalidation_count = invalidation_count;
@@ -126,7 +126,7 @@ std::vector<ColumnSchema> describe_columns(TupleDesc tuple_descriptor) {
     if (attribute->atthasmissing) {
       bool is_null = false;
       const Datum datum =
-          call_host([&] { return getmissingattr(tuple_descriptor, index + 1, &is_null); });
+          call_postgres([&] { return getmissingattr(tuple_descriptor, index + 1, &is_null); });
       column.missing_value = DatumConverter(column.type).to_value(datum, is_null);
     }
     columns.push_back(std::move(column));
@@ -139,7 +139,8 @@ bool is_finished_in_snapshot(Gxid gxid, Snapshot snapshot) {
   const FullTransactionId next_xid = ReadNextFullTransactionId();
   // A gxid below xmin may be too old for a comparison of 32-bit ids.
   if (gxid < FullTransactionIdFromAllowableAt(next_xid, snapshot->xmin).value) return true;
-  return !call_host([&] { return XidInMVCCSnapshot(static_cast<TransactionId>(gxid), snapshot); });
+  return !call_postgres(
+      [&] { return XidInMVCCSnapshot(static_cast<TransactionId>(gxid), snapshot); });
 }
 
 void check_storage_is_visible(Relation relation, Snapshot snapshot) {

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "host/server.h"
 #include "planner/optimizer.h"
+#include "postgres/server.h"
 #include "storage/schema.h"
 #include "transaction/snapshot.h"
 
@@ -43,14 +43,14 @@ const TableAmRoutine* get_access_method();
 bool is_distributed_table(Relation relation);
 
 // Returns whether the table or, for all that is known without a lock, one of its children is
-// distributed. `table_oid` may be invalid. Throws HostError.
+// distributed. `table_oid` may be invalid. Throws PostgresError.
 bool may_be_distributed(Oid table_oid, bool includes_children);
 
 // A partitioned table has no storage id. Cached until the relation's relcache entry is invalidated.
-// Throws Error or HostError.
+// Throws Error or PostgresError.
 std::shared_ptr<const TableDescriptor> describe_table(Relation relation);
 
-// Returns the columns that are neither dropped nor virtual. Throws Error or HostError.
+// Returns the columns that are neither dropped nor virtual. Throws Error or PostgresError.
 std::vector<ColumnSchema> describe_columns(TupleDesc tuple_descriptor);
 
 // Throws kSerializationFailure if the relation was created, truncated or rewritten after

@@ -1,6 +1,6 @@
 #pragma once
 
-// Asks the data nodes for the size of a table. All functions throw Error or HostError.
+// Asks the data nodes for the size of a table. All functions throw Error or PostgresError.
 
 #include <map>
 #include <span>

@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/genam.h"
@@ -44,7 +44,7 @@ ForeignKey describe_foreign_key(const Trigger& trigger) {
   int column_count = 0;
   AttrNumber columns[INDEX_MAX_KEYS];
   AttrNumber referenced_columns[INDEX_MAX_KEYS];
-  call_host([&] {
+  call_postgres([&] {
     HeapTuple tuple = SearchSysCache1(CONSTROID, ObjectIdGetDatum(trigger.tgconstraint));
     if (!HeapTupleIsValid(tuple))
       elog(ERROR, "cache lookup failed for constraint %u", trigger.tgconstraint);
@@ -61,7 +61,7 @@ ForeignKey describe_foreign_key(const Trigger& trigger) {
 // A table that references itself needs the checks to see all rows of the statement.
 bool can_check_in_bulk(Relation relation, const Trigger& trigger) {
   return !trigger.tgdeferrable && trigger.tgconstrrelid != RelationGetRelid(relation) &&
-         (!relation->rd_rel->relispartition || !call_host([&] {
+         (!relation->rd_rel->relispartition || !call_postgres([&] {
            return list_member_oid(get_partition_ancestors(RelationGetRelid(relation)),
                                   trigger.tgconstrrelid);
          }));
@@ -98,7 +98,7 @@ bool may_fire_triggers(Relation relation, const TriggerEvents& events) {
 }
 
 bool has_own_triggers(Oid partition_oid) {
-  return call_host([&] {
+  return call_postgres([&] {
     HeapTuple entry = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(partition_oid));
     if (entry == nullptr || !reinterpret_cast<Form_pg_class>(GETSTRUCT(entry))->relhastriggers)
       return false;

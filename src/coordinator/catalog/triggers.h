@@ -1,6 +1,6 @@
 #pragma once
 
-// Which triggers and foreign keys of a table a statement activates. Functions throw HostError.
+// Which triggers and foreign keys of a table a statement activates. Functions throw PostgresError.
 
 #include <vector>
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "host/datum_conversion.h"
-#include "host/host_objects.h"
+#include "postgres/datum_conversion.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/genam.h"
@@ -39,9 +39,9 @@ std::optional<std::pair<Oid, Oid>> find_storage_change(Oid table_oid,
   if (command->subtype != AT_AlterColumnType) return std::nullopt;
   const auto* column = castNode(ColumnDef, command->def);
   const Oid old_type =
-      call_host([&] { return get_atttype(table_oid, get_attnum(table_oid, command->name)); });
+      call_postgres([&] { return get_atttype(table_oid, get_attnum(table_oid, command->name)); });
   const Oid new_type =
-      call_host([&] { return LookupTypeNameOid(nullptr, column->typeName, true); });
+      call_postgres([&] { return LookupTypeNameOid(nullptr, column->typeName, true); });
   if (old_type == InvalidOid || new_type == InvalidOid ||
       get_engine_type(old_type, -1).id == get_engine_type(new_type, -1).id) {
     return std::nullopt;
@@ -54,7 +54,7 @@ void force_type_rewrite(Oid table_oid, AlterTableCmd* command) {
   const std::optional<std::pair<Oid, Oid>> types = find_storage_change(table_oid, command);
   if (!types) return;
   auto* column = castNode(ColumnDef, command->def);
-  call_host([&] {
+  call_postgres([&] {
     if (column->raw_default == nullptr) {
       if (!may_keep_bytes(types->first, types->second)) return;
       const char generation = get_attgenerated(table_oid, get_attnum(table_oid, command->name));
@@ -80,7 +80,7 @@ void force_type_rewrite(Oid table_oid, AlterTableCmd* command) {
   });
 }
 
-// Host code, as are the two functions below.
+// C-style code, as are the two functions below.
 List* list_typed_tables(Oid type_oid) {
   ScanKeyData key;
   ScanKeyInit(&key, Anum_pg_class_reloftype, BTEqualStrategyNumber, F_OIDEQ,
@@ -129,7 +129,7 @@ std::vector<Oid> list_tables_to_rewrite(const AlterTableStmt* statement, Oid com
   if (!changes_storage) return {};
   std::vector<Oid> table_oids;
   foreach_oid(table_oid,
-              call_host([&] { return list_typed_tables(get_rel_type_id(composite_oid)); })) {
+              call_postgres([&] { return list_typed_tables(get_rel_type_id(composite_oid)); })) {
     if (may_be_distributed(table_oid, true)) table_oids.push_back(table_oid);
   }
   return table_oids;
@@ -142,7 +142,7 @@ void force_type_rewrites(AlterTableStmt* statement) {
     if (command->subtype != AT_AlterColumnType) continue;
     // The lock, which the command needs anyway, keeps the old type from changing.
     const Oid table_oid =
-        call_host([&] { return AlterTableLookupRelation(statement, AccessExclusiveLock); });
+        call_postgres([&] { return AlterTableLookupRelation(statement, AccessExclusiveLock); });
     if (may_be_distributed(table_oid, true)) force_type_rewrite(table_oid, command);
   }
 }
@@ -150,15 +150,16 @@ void force_type_rewrites(AlterTableStmt* statement) {
 void alter_type_and_typed_tables(AlterTableStmt* statement, const char* query_text,
                                  absl::FunctionRef<void()> alter_type) {
   const Oid composite_oid =
-      call_host([&] { return AlterTableLookupRelation(statement, AccessExclusiveLock); });
+      call_postgres([&] { return AlterTableLookupRelation(statement, AccessExclusiveLock); });
   const std::vector<Oid> table_oids = list_tables_to_rewrite(statement, composite_oid);
-  List* commands = call_host([&] { return static_cast<List*>(copyObjectImpl(statement->cmds)); });
+  List* commands =
+      call_postgres([&] { return static_cast<List*>(copyObjectImpl(statement->cmds)); });
   for (const Oid table_oid : table_oids) {
-    call_host([&] { alter_table(table_oid, make_command(AT_DropOf), query_text); });
+    call_postgres([&] { alter_table(table_oid, make_command(AT_DropOf), query_text); });
   }
   alter_type();
   for (const Oid table_oid : table_oids) {
-    call_host([&] {
+    call_postgres([&] {
       alter_table(table_oid, commands, query_text);
       TypeName* type_name = makeTypeNameFromOid(get_rel_type_id(composite_oid), -1);
       alter_table(table_oid, make_command(AT_AddOf, type_name), query_text);

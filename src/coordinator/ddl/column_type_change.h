@@ -2,7 +2,7 @@
 
 // PostgreSQL keeps the stored rows if a cast does not change a datum's bytes, but the data nodes
 // store some such types differently (integer and oid, or timestamp and timestamptz). These
-// functions make PostgreSQL rewrite the table in that case. They throw Error or HostError.
+// functions make PostgreSQL rewrite the table in that case. They throw Error or PostgresError.
 
 #include <absl/functional/function_ref.h>
 

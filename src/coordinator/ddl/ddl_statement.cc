@@ -7,7 +7,7 @@
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/ddl/column_type_change.h"
 #include "coordinator/ddl/placement_rules.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "catalog/index.h"
@@ -33,7 +33,7 @@ bool is_partitioned(Relation table) { return table->rd_rel->relkind == RELKIND_P
 
 // Returns '\0' if the relation does not exist.
 char get_relation_kind(Oid relation_oid) {
-  return call_host([&] { return get_rel_relkind(relation_oid); });
+  return call_postgres([&] { return get_rel_relkind(relation_oid); });
 }
 
 bool can_have_placement(char relation_kind) {
@@ -56,7 +56,7 @@ void require_distributed_table(Relation table) {
 // The checks that ALTER TABLE makes for each table and partition that it may rewrite. The caller
 // must have opened the table once.
 void check_placement_may_change(Relation table, const char* command_name) {
-  call_host([&] {
+  call_postgres([&] {
     if (!object_ownercheck(RelationRelationId, RelationGetRelid(table), GetUserId())) {
       aclcheck_error(ACLCHECK_NOT_OWNER, get_relkind_objtype(table->rd_rel->relkind),
                      RelationGetRelationName(table));
@@ -76,7 +76,7 @@ bool has_only_keys(Relation table, const std::vector<UniqueKey>& known_keys) {
 }
 
 void increment_command_counter() {
-  call_host([] { CommandCounterIncrement(); });
+  call_postgres([] { CommandCounterIncrement(); });
 }
 
 // Rows that were placed by hash are a valid round-robin table. Every unique key contains the
@@ -85,7 +85,7 @@ void prepare_column_drop(Relation table, ColumnNumber column) {
   PlacementLabels labels = read_labels(table);
   if (std::ranges::count(labels.distribution_columns, column) == 0) return;
   if (!labels.is_derived_from_keys) {
-    call_host([&] {
+    call_postgres([&] {
       ereport(NOTICE, errmsg("table \"%s\" becomes round-robin, because column \"%s\" is part of "
                              "its distribution key",
                              RelationGetRelationName(table), get_column_name(table, column)));
@@ -108,7 +108,7 @@ void DdlStatement::change_placement(Oid table_oid, bool includes_partitions,
   table_changes_[table_oid].options = options;
   if (!includes_partitions || !is_partitioned(table.get())) return;
   List* partitions =
-      call_host([&] { return find_inheritance_children(table_oid, AccessExclusiveLock); });
+      call_postgres([&] { return find_inheritance_children(table_oid, AccessExclusiveLock); });
   for (int index = 0; index < list_length(partitions); ++index) {
     change_placement(list_nth_oid(partitions, index), true, options);
   }
@@ -171,7 +171,7 @@ void DdlStatement::note_altered_column(Oid relation_oid) {
 }
 
 void DdlStatement::inspect_new_index(Oid index_oid) {
-  const Oid table_oid = call_host([&] { return IndexGetRelation(index_oid, true); });
+  const Oid table_oid = call_postgres([&] { return IndexGetRelation(index_oid, true); });
   if (table_oid == InvalidOid) return;
   const OpenRelation table(table_oid, AccessShareLock);
   if (!is_distributed_table(table.get())) return;
@@ -180,7 +180,7 @@ void DdlStatement::inspect_new_index(Oid index_oid) {
     table_changes_[table_oid].has_new_key = true;
     return;
   }
-  call_host([&] {
+  call_postgres([&] {
     ereport(NOTICE,
             errmsg("index \"%s\" is recorded but not built, because \"%s\" is a distributed table",
                    RelationGetRelationName(index.get()), RelationGetRelationName(table.get())),
@@ -200,7 +200,7 @@ void DdlStatement::apply_change(Relation table, const TableChange& change) {
   apply_placement_options(table, change.options, labels);
   const bool was_converted = change.is_rewritten && !change.was_distributed;
   if (was_converted) {
-    List* index_oids = call_host([&] { return RelationGetIndexList(table); });
+    List* index_oids = call_postgres([&] { return RelationGetIndexList(table); });
     for (int index = 0; index < list_length(index_oids); ++index) {
       check_index_definition(table,
                              OpenRelation(list_nth_oid(index_oids, index), AccessShareLock).get());
@@ -255,7 +255,7 @@ void apply_security_label(const ObjectAddress& object, const char* label) {
   check_placement_may_change(table, "SECURITY LABEL");
   if (label != nullptr) check_label_syntax(object.objectSubId, label);
   const auto set_label = [&] {
-    call_host([&] {
+    call_postgres([&] {
       SetSecurityLabel(&object, kLabelProvider, label);
       CacheInvalidateRelcache(table);
       CommandCounterIncrement();

@@ -1,8 +1,8 @@
 #pragma once
 
-// Follows one utility statement and its subcommands. The host reports each object that it creates,
-// alters or drops; finish() then makes the nodes' storage agree with the catalog. All methods throw
-// Error or HostError.
+// Follows one utility statement and its subcommands. PostgreSQL reports each object that it
+// creates, alters or drops; finish() then makes the nodes' storage agree with the catalog. All
+// methods throw Error or PostgresError.
 
 #include <map>
 #include <vector>
@@ -18,7 +18,7 @@ namespace mpp {
 
 class DdlStatement {
  public:
-  // The next table with this name that the host creates gets the placement of `source_oid`, if
+  // The next table with this name that PostgreSQL creates gets the placement of `source_oid`, if
   // that is valid, and then the options.
   void expect_table(std::string name, PlacementOptions options, Oid source_oid);
   void change_placement(Oid table_oid, bool includes_partitions, const PlacementOptions& options);
@@ -41,7 +41,7 @@ class DdlStatement {
     // Has no rows yet.
     bool is_new = false;
     bool has_new_key = false;
-    // The host has copied the rows into a storage that has all current keys.
+    // PostgreSQL has copied the rows into a storage that has all current keys.
     bool is_rewritten = false;
     bool was_distributed = false;
     // ALTER COLUMN TYPE creates these keys anew, although the rows already satisfy them.
@@ -60,7 +60,7 @@ class DdlStatement {
   bool may_publish_table_ = false;
 };
 
-// Releases what depends on a relation, column or database that the host is about to drop.
+// Releases what depends on a relation, column or database that PostgreSQL is about to drop.
 void prepare_object_drop(const ObjectAddress& object);
 
 // Sets a label of the provider "mpp", and moves the rows accordingly. `label` is null to remove it.

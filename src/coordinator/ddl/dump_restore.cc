@@ -26,7 +26,7 @@ extern "C" {
 Datum mpp_table_size(FunctionCallInfo call);
 }
 
-// This file is host code: no frame holds an object with a destructor.
+// This file is C-style code: no frame holds an object with a destructor.
 namespace mpp {
 namespace {
 

@@ -6,7 +6,7 @@
 // therefore overrides. A heap table of a pg_mpp cluster has the label "local", which follows its
 // CREATE TABLE in the dump and converts it back while it is still empty.
 
-#include "host/hook_calls.h"
+#include "postgres/hook_calls.h"
 
 namespace mpp {
 

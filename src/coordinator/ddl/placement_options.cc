@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "commands/defrem.h"
@@ -23,9 +23,9 @@ bool is_placement_option(const DefElem* definition) {
 }
 
 std::vector<std::string> parse_column_names(DefElem* definition) {
-  const char* text = call_host([&] { return defGetString(definition); });
+  const char* text = call_postgres([&] { return defGetString(definition); });
   List* names = NIL;
-  if (!call_host([&] { return SplitIdentifierString(pstrdup(text), ',', &names); }) ||
+  if (!call_postgres([&] { return SplitIdentifierString(pstrdup(text), ',', &names); }) ||
       names == NIL) {
     throw Error(
         sqlstate::kInvalidParameterValue,
@@ -58,7 +58,7 @@ void parse_option(DefElem* definition, bool is_reset, PlacementOptions& options)
                is_reset ? std::vector<std::string>() : parse_column_names(definition));
   } else if (name == "replicated") {
     set_option(definition, options.is_replicated,
-               !is_reset && call_host([&] { return defGetBoolean(definition); }));
+               !is_reset && call_postgres([&] { return defGetBoolean(definition); }));
   } else {
     throw Error(sqlstate::kInvalidParameterValue,
                 fmt::format("unrecognized parameter \"mpp.{}\"", name), "",

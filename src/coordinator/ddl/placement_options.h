@@ -1,7 +1,7 @@
 #pragma once
 
 // The mpp.* options of WITH (...) and ALTER TABLE ... SET (...). All functions throw Error or
-// HostError.
+// PostgresError.
 
 #include <optional>
 #include <string>

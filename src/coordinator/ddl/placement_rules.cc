@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "coordinator/catalog/table_descriptor.h"
-#include "host/datum_conversion.h"
-#include "host/host_objects.h"
+#include "postgres/datum_conversion.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/nbtree.h"
@@ -34,7 +34,7 @@ bool is_opaque(const FormData_pg_attribute& attribute) {
 // bytes of a type that has no native vector.
 bool is_comparable_on_nodes(const FormData_pg_attribute& attribute, Oid collation) {
   const bool is_native = !is_opaque(attribute);
-  return call_host([&] {
+  return call_postgres([&] {
     if (collation != InvalidOid && !get_collation_isdeterministic(collation)) return false;
     if (is_native) return true;
     const TypeCacheEntry* type = lookup_type_cache(attribute.atttypid, TYPECACHE_BTREE_OPFAMILY);
@@ -47,7 +47,7 @@ bool is_comparable_on_nodes(const FormData_pg_attribute& attribute, Oid collatio
 }
 
 [[noreturn]] void refuse_column(const FormData_pg_attribute& attribute, std::string_view usage) {
-  const char* type_name = call_host([&] { return format_type_be(attribute.atttypid); });
+  const char* type_name = call_postgres([&] { return format_type_be(attribute.atttypid); });
   throw Error(sqlstate::kFeatureNotSupported,
               fmt::format("column \"{}\" cannot be used in {} of a distributed table",
                           NameStr(attribute.attname), usage),
@@ -59,7 +59,7 @@ bool is_comparable_on_nodes(const FormData_pg_attribute& attribute, Oid collatio
 
 bool has_default_equality(Relation index, int position, const FormData_pg_attribute& attribute) {
   const Oid type_oid = index->rd_opcintype[position];
-  return call_host([&] {
+  return call_postgres([&] {
     return get_opfamily_member(index->rd_opfamily[position], type_oid, type_oid,
                                BTEqualStrategyNumber) ==
            lookup_type_cache(attribute.atttypid, TYPECACHE_EQ_OPR)->eq_opr;
@@ -71,10 +71,10 @@ const char* describe_unsupported_constraint(Relation index) {
   if (index->rd_index->indisexclusion) return "exclusion constraints";
   if (!index->rd_index->indimmediate) return "deferrable unique constraints";
   if (index->rd_rel->relam != BTREE_AM_OID) return "unique indexes other than btree";
-  if (call_host([&] { return RelationGetIndexExpressions(index); }) != NIL) {
+  if (call_postgres([&] { return RelationGetIndexExpressions(index); }) != NIL) {
     return "unique indexes on expressions";
   }
-  if (call_host([&] { return RelationGetIndexPredicate(index); }) != NIL) {
+  if (call_postgres([&] { return RelationGetIndexPredicate(index); }) != NIL) {
     return "partial unique indexes";
   }
   return nullptr;
@@ -118,7 +118,8 @@ void derive_distribution(Relation table, PlacementLabels& labels) {
   }
   const std::vector<UniqueKey> keys = describe_table(table)->schema.unique_keys;
   if (keys.empty()) return;
-  const Oid primary_key_oid = call_host([&] { return RelationGetPrimaryKeyIndex(table, false); });
+  const Oid primary_key_oid =
+      call_postgres([&] { return RelationGetPrimaryKeyIndex(table, false); });
   const auto primary_key = std::ranges::find(keys, primary_key_oid, &UniqueKey::key_id);
   const UniqueKey& first_key = primary_key != keys.end() ? *primary_key : keys.front();
   std::vector<ColumnNumber> shared_columns;
@@ -165,7 +166,7 @@ void check_placement(Relation table, const PlacementLabels& labels) {
         fmt::format("a unique key of table \"{}\" must contain the distribution key",
                     RelationGetRelationName(table)),
         fmt::format("Key \"{}\" has the columns ({}), and the distribution key is ({}).",
-                    call_host([&] { return get_rel_name(key.key_id); }),
+                    call_postgres([&] { return get_rel_name(key.key_id); }),
                     format_columns(table, key.columns),
                     format_columns(table, labels.distribution_columns)),
         "Change mpp.distributed_by or the key, or create the table with mpp.replicated or USING "

@@ -1,7 +1,7 @@
 #pragma once
 
 // Which placements and indexes a distributed table may have. All functions throw Error or
-// HostError.
+// PostgresError.
 
 #include "coordinator/catalog/placement_labels.h"
 

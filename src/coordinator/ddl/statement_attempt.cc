@@ -1,7 +1,7 @@
 #include "coordinator/ddl/statement_attempt.h"
 
-#include "host/error_boundary.h"
-#include "host/subtransaction.h"
+#include "postgres/error_boundary.h"
+#include "postgres/subtransaction.h"
 
 extern "C" {
 #include "catalog/pg_class.h"
@@ -28,15 +28,15 @@ const char* try_statement(UtilityCall call, UtilityStage next_stage, Oid table_o
   return call_cpp([&]() -> const char* {
     try {
       run_in_subtransaction([&] {
-        call_host([&] {
+        call_postgres([&] {
           if (action != nullptr) alter_table(table_oid, action);
           next_stage(call);
         });
       });
       return nullptr;
-    } catch (const HostError& error) {
+    } catch (const PostgresError& error) {
       if (error.get_info().sqlstate != sqlstate::kFeatureNotSupported) throw;
-      return call_host([&] { return pstrdup(error.get_info().message.c_str()); });
+      return call_postgres([&] { return pstrdup(error.get_info().message.c_str()); });
     }
   });
 }

@@ -2,7 +2,7 @@
 
 // Runs DDL that distributed tables may refuse. Both functions report errors with ereport.
 
-#include "host/hook_calls.h"
+#include "postgres/hook_calls.h"
 
 namespace mpp {
 

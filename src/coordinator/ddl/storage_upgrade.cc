@@ -4,8 +4,8 @@
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/shared/control_state.h"
-#include "host/datum_conversion.h"
-#include "host/error_boundary.h"
+#include "postgres/datum_conversion.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/table.h"
@@ -24,7 +24,7 @@ Datum describe_storage(Relation relation) {
   const std::string bytes = serialize(
       StorageDistribution{table->schema.storage_id, table->placement == Placement::kReplicated,
                           table->schema.distribution_columns});
-  return call_host([&] { return make_varlena(bytes); });
+  return call_postgres([&] { return make_varlena(bytes); });
 }
 
 void upgrade_storages(std::string_view descriptions) {

@@ -2,7 +2,7 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/ddl/statement_attempt.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/tableam.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "host/hook_calls.h"
+#include "postgres/hook_calls.h"
 
 namespace mpp {
 

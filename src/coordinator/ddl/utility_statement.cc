@@ -7,7 +7,7 @@
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/ddl/column_type_change.h"
 #include "coordinator/ddl/ddl_statement.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/tableam.h"
@@ -42,7 +42,7 @@ bool can_change_tables(const Node* statement) {
 }
 
 Oid find_relation(const RangeVar* name) {
-  return call_host([&] { return RangeVarGetRelid(name, NoLock, true); });
+  return call_postgres([&] { return RangeVarGetRelid(name, NoLock, true); });
 }
 
 // Returns the target of CREATE TABLE AS, also below EXPLAIN, or null.
@@ -70,7 +70,7 @@ void prepare_table_creation(RangeVar* name, List*& definitions, char*& access_me
                                 : !options.is_empty();
   const bool is_default = access_method == nullptr &&
                           std::string_view(default_table_access_method) == kAccessMethodName;
-  call_host([&] {
+  call_postgres([&] {
     if (!is_requested && !is_default) return;
     const bool is_temporary = name->relpersistence == RELPERSISTENCE_TEMP ||
                               isAnyTempNamespace(RangeVarGetCreationNamespace(name));
@@ -108,7 +108,7 @@ void prepare_alter_table(AlterTableStmt* statement, PlacementOptions& options) {
   force_type_rewrites(statement);
 }
 
-// A new key needs a rewrite. Upgrading the host's ShareLock for it could deadlock with the
+// A new key needs a rewrite. Upgrading PostgreSQL's ShareLock for it could deadlock with the
 // creation of another key.
 void prepare_index_creation(const IndexStmt* statement) {
   if (!statement->unique || !may_be_distributed(find_relation(statement->relation), false)) return;
@@ -117,7 +117,7 @@ void prepare_index_creation(const IndexStmt* statement) {
                 "a unique index on a distributed table cannot be created concurrently", "",
                 "Remove CONCURRENTLY.");
   }
-  call_host([&] {
+  call_postgres([&] {
     RangeVarGetRelidExtended(statement->relation, AccessExclusiveLock, 0,
                              RangeVarCallbackOwnsRelation, nullptr);
   });
@@ -141,17 +141,17 @@ void check_database_template(const CreatedbStmt* statement) {
   for (int index = 0; index < list_length(statement->options); ++index) {
     auto* option = list_nth_node(DefElem, statement->options, index);
     if (std::string_view(option->defname) == "template" && option->arg != nullptr) {
-      template_name = call_host([&] { return defGetString(option); });
+      template_name = call_postgres([&] { return defGetString(option); });
     }
   }
-  const Oid template_oid = call_host([&] { return get_database_oid(template_name, true); });
+  const Oid template_oid = call_postgres([&] { return get_database_oid(template_name, true); });
   if (template_oid == InvalidOid || list_database_storages(template_oid).empty()) return;
   throw Error(sqlstate::kFeatureNotSupported,
               fmt::format("template database \"{}\" has distributed tables", template_name), "",
               "Copy it with pg_dump and pg_restore.");
 }
 
-// Edits the statement so that the host accepts it. Returns the options of ALTER TABLE.
+// Edits the statement so that PostgreSQL accepts it. Returns the options of ALTER TABLE.
 PlacementOptions prepare_statement(Node* statement) {
   PlacementOptions options;
   if (IsA(statement, CreateStmt)) {
@@ -173,7 +173,7 @@ PlacementOptions prepare_statement(Node* statement) {
   return options;
 }
 
-// This frame holds no object with a destructor, since the host's errors pass through it.
+// This frame holds no object with a destructor, since PostgreSQL's errors pass through it.
 void run_statement(UtilityCall call, UtilityStage next_stage) {
   if (std::exchange(call.is_read_only_tree, false)) {
     call.plan = static_cast<PlannedStmt*>(copyObjectImpl(call.plan));
@@ -188,7 +188,7 @@ void run_statement(UtilityCall call, UtilityStage next_stage) {
       castNode(AlterTableStmt, statement)->objtype == OBJECT_TYPE) {
     call_cpp([&] {
       alter_type_and_typed_tables(castNode(AlterTableStmt, statement), call.query_text,
-                                  [&] { call_host([&] { next_stage(call); }); });
+                                  [&] { call_postgres([&] { next_stage(call); }); });
     });
   } else {
     next_stage(call);

@@ -2,7 +2,7 @@
 
 // Follows the DDL statements that PostgreSQL runs. All functions report errors with ereport.
 
-#include "host/hook_calls.h"
+#include "postgres/hook_calls.h"
 
 extern "C" {
 #include "catalog/objectaccess.h"

@@ -1,6 +1,6 @@
 #include "coordinator/load/copy_defaults.h"
 
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/htup_details.h"
@@ -17,7 +17,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Host code, as is the function below. The built-in functions that run queries are marked as
+// C-style code, as is the function below. The built-in functions that run queries are marked as
 // parallel unsafe.
 bool may_function_read_table(Oid function_oid, void* /*context*/) {
   if (function_oid == F_NEXTVAL || func_volatile(function_oid) != PROVOLATILE_VOLATILE)
@@ -41,18 +41,19 @@ bool may_read_table(Node* node, void* context) {
 bool is_volatile_default(CopyFromState state, int column_index) {
   ExprState* expression = state->defexprs[column_index];
   // Identity columns count as volatile too.
-  return expression != nullptr && call_host([&] {
+  return expression != nullptr && call_postgres([&] {
            return contain_volatile_functions(reinterpret_cast<Node*>(expression->expr));
          });
 }
 
 bool can_evaluate_default_early(CopyFromState state, int column_index) {
-  return !call_host([&] {
+  return !call_postgres([&] {
     return may_read_table(reinterpret_cast<Node*>(state->defexprs[column_index]->expr), nullptr);
   });
 }
 
-CopyDefaults::CopyDefaults(CopyFromState state) : context_(call_host(CreateStandaloneExprContext)) {
+CopyDefaults::CopyDefaults(CopyFromState state)
+    : context_(call_postgres(CreateStandaloneExprContext)) {
   std::vector<TypeId> type_ids;
   for (const int index : std::span(state->defmap, state->num_defaults)) {
     if (!is_volatile_default(state, index)) continue;
@@ -74,7 +75,7 @@ void CopyDefaults::append_rows(uint32_t row_count) {
       const Column& column = columns_[index];
       bool is_null = false;
       const Datum datum =
-          call_host([&] { return ExecEvalExpr(column.expression, context_, &is_null); });
+          call_postgres([&] { return ExecEvalExpr(column.expression, context_, &is_null); });
       column.converter.append_datum(rows_->get_column(index), datum, is_null);
     }
     rows_->end_row();

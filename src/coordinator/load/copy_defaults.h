@@ -5,7 +5,7 @@
 
 #include "coordinator/load/copy_input.h"
 #include "coordinator/load/sequence_values.h"
-#include "host/datum_conversion.h"
+#include "postgres/datum_conversion.h"
 
 namespace mpp {
 
@@ -14,8 +14,8 @@ bool is_volatile_default(CopyFromState state, int column_index);
 // Returns whether it may be evaluated before the earlier rows are in the table.
 bool can_evaluate_default_early(CopyFromState state, int column_index);
 
-// Evaluates the volatile defaults of a COPY for rows that the data nodes have parsed, as the host
-// does for its own: row by row, and in column order. Methods throw Error or HostError.
+// Evaluates the volatile defaults of a COPY for rows that the data nodes have parsed, as PostgreSQL
+// does for its own: row by row, and in column order. Methods throw Error or PostgresError.
 class CopyDefaults {
  public:
   explicit CopyDefaults(CopyFromState state);

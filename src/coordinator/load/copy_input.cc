@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "commands/progress.h"
@@ -16,7 +16,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Host code. Reads one message of the COPY subprotocol; returns false for CopyDone.
+// C-style code. Reads one message of the COPY subprotocol; returns false for CopyDone.
 bool receive_message(StringInfo message) {
   HOLD_CANCEL_INTERRUPTS();
   pq_startmsgread();
@@ -41,7 +41,7 @@ bool receive_message(StringInfo message) {
   return type != PqMsg_CopyDone;
 }
 
-// Host code.
+// C-style code.
 size_t read_from_client(StringInfo message, char* buffer, size_t capacity) {
   while (message->cursor >= message->len) {
     if (!receive_message(message)) return 0;
@@ -51,7 +51,7 @@ size_t read_from_client(StringInfo message, char* buffer, size_t capacity) {
   return byte_count;
 }
 
-// Host code.
+// C-style code.
 size_t read_from_file(FILE* file, char* buffer, size_t capacity) {
   const size_t byte_count = fread(buffer, 1, capacity, file);
   CHECK_FOR_INTERRUPTS();
@@ -79,7 +79,7 @@ size_t CopyInput::read_bytes(char* buffer, size_t capacity) {
     prefix_offset_ += byte_count;
     return byte_count;
   }
-  const size_t byte_count = call_host([&] {
+  const size_t byte_count = call_postgres([&] {
     return is_client_ ? read_from_client(state_->fe_msgbuf, buffer, capacity)
                       : read_from_file(state_->copy_file, buffer, capacity);
   });
@@ -100,7 +100,7 @@ bool CopyInput::fill_string(std::string& bytes, size_t byte_count) {
 void CopyInput::skip_remainder() {
   char buffer[RAW_BUF_SIZE];
   while (is_client_ && read_bytes(buffer, sizeof buffer) > 0) continue;
-  // The host tolerates a program's SIGPIPE only if its output was not read to the end.
+  // PostgreSQL tolerates a program's SIGPIPE only if its output was not read to the end.
   state_->raw_reached_eof = is_at_end_;
 }
 

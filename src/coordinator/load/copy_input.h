@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "commands/copy.h"
@@ -11,8 +11,8 @@ extern "C" {
 
 namespace mpp {
 
-// The raw bytes of the client, file or program that BeginCopyFrom() has opened. The host then reads
-// from a callback instead. Methods throw HostError.
+// The raw bytes of the client, file or program that BeginCopyFrom() has opened. PostgreSQL then
+// reads from a callback instead. Methods throw PostgresError.
 class CopyInput {
  public:
   CopyInput(CopyFromState state, copy_data_source_cb callback);
@@ -28,7 +28,7 @@ class CopyInput {
  private:
   CopyFromState state_;
   bool is_client_;
-  // What the host read together with a binary header, and the part of it that was returned.
+  // What PostgreSQL read together with a binary header, and the part of it that was returned.
   std::string prefix_;
   size_t prefix_offset_ = 0;
   bool is_at_end_ = false;

@@ -6,12 +6,12 @@
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/binder/expression_builder.h"
-#include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/opaque_types.h"
 #include "execution/pipeline/columns.h"
-#include "host/datum_conversion.h"
 #include "planner/node_placeholders.h"
 #include "planner/plan_tree.h"
+#include "postgres/datum_conversion.h"
 
 extern "C" {
 #include "catalog/pg_type.h"
@@ -54,12 +54,12 @@ bool is_utf8_input(CopyFromState state) {
 
 // Returns nullopt if the nodes cannot read the type's binary form.
 std::optional<FieldForm> get_binary_form(Type type) {
-  if (type.host_oid == JSONBOID) return FieldForm::kVersionedText;
-  if (type.id == TypeId::kText || type.id == TypeId::kBpchar || type.host_oid == JSONOID ||
+  if (type.postgres_oid == JSONBOID) return FieldForm::kVersionedText;
+  if (type.id == TypeId::kText || type.id == TypeId::kBpchar || type.postgres_oid == JSONOID ||
       is_enum(type)) {
     return FieldForm::kText;
   }
-  if (type.id != TypeId::kOpaque || type.host_oid == BYTEAOID) return FieldForm::kBinary;
+  if (type.id != TypeId::kOpaque || type.postgres_oid == BYTEAOID) return FieldForm::kBinary;
   return std::nullopt;
 }
 
@@ -81,7 +81,7 @@ CopyFormat describe_format(CopyFromState state) {
 
 Expression make_input_call(Type type) {
   Node* text = make_argument_parameter(0, TEXTOID, InvalidOid);
-  Node* call = call_host([&] {
+  Node* call = call_postgres([&] {
     const auto make_integer = [](Oid type_oid, Datum value) {
       return makeConst(type_oid, -1, InvalidOid, sizeof(int32), value, false, true);
     };
@@ -90,16 +90,16 @@ Expression make_input_call(Type type) {
     cstring->resulttype = CSTRINGOID;
     Oid function_oid = InvalidOid;
     Oid io_parameter = InvalidOid;
-    getTypeInputInfo(type.host_oid, &function_oid, &io_parameter);
+    getTypeInputInfo(type.postgres_oid, &function_oid, &io_parameter);
     List* arguments = lappend(lappend(lappend(NIL, cstring), make_integer(OIDOID, io_parameter)),
                               make_integer(INT4OID, Int32GetDatum(type.modifier)));
-    return as_node(makeFuncExpr(function_oid, type.host_oid, arguments, InvalidOid, InvalidOid,
+    return as_node(makeFuncExpr(function_oid, type.postgres_oid, arguments, InvalidOid, InvalidOid,
                                 COERCE_EXPLICIT_CALL));
   });
-  return {.kind = ExpressionKind::kHostCall,
+  return {.kind = ExpressionKind::kPostgresCall,
           .type = type,
           .value = serialize(find_call_requirements(call)),
-          .text = call_host([&] { return nodeToString(call); })};
+          .text = call_postgres([&] { return nodeToString(call); })};
 }
 
 std::optional<CopyField> describe_field(CopyFromState state, const ColumnSchema& column) {
@@ -107,13 +107,13 @@ std::optional<CopyField> describe_field(CopyFromState state, const ColumnSchema&
   Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(state->rel), index);
   // A domain is parsed as its base type, and its constraints are among the scan's violations.
   Type type{column.type.id, attribute->atttypmod};
-  type.host_oid =
-      call_host([&] { return getBaseTypeAndTypmod(attribute->atttypid, &type.modifier); });
-  const Oid element_oid = call_host([&] {
-    return type_is_array(type.host_oid) &&
-                   get_array_type(get_element_type(type.host_oid)) == type.host_oid
-               ? get_element_type(type.host_oid)
-               : type.host_oid;
+  type.postgres_oid =
+      call_postgres([&] { return getBaseTypeAndTypmod(attribute->atttypid, &type.modifier); });
+  const Oid element_oid = call_postgres([&] {
+    return type_is_array(type.postgres_oid) &&
+                   get_array_type(get_element_type(type.postgres_oid)) == type.postgres_oid
+               ? get_element_type(type.postgres_oid)
+               : type.postgres_oid;
   });
   if (!is_enum(type) && !contains(kNativeTypes, element_oid) &&
       !contains(kEvaluatedTypes, element_oid)) {
@@ -124,7 +124,7 @@ std::optional<CopyField> describe_field(CopyFromState state, const ColumnSchema&
   if (!form) return std::nullopt;
   CopyField field{.type = type,
                   .form = *form,
-                  .is_native = is_enum(type) || contains(kNativeTypes, type.host_oid),
+                  .is_native = is_enum(type) || contains(kNativeTypes, type.postgres_oid),
                   .is_never_null = state->opts.force_notnull_flags[index],
                   .is_quoted_null = state->opts.force_null_flags[index],
                   .can_read_clock = contains(kClockTypes, element_oid)};
@@ -142,7 +142,7 @@ Value evaluate_default(CopyFromState state, const ColumnSchema& column) {
   bool is_null = true;
   Datum datum = 0;
   if (expression != nullptr) {
-    datum = call_host(
+    datum = call_postgres(
         [&] { return ExecEvalExpr(expression, CreateStandaloneExprContext(), &is_null); });
   }
   return DatumConverter(column.type).to_value(datum, is_null);
@@ -175,7 +175,7 @@ std::optional<std::vector<ColumnSource>> describe_copy_columns(CopyFromState sta
   }
   if (state->whereClause == nullptr) return sources;
   Node* filter =
-      as_node(call_host([&] { return make_ands_explicit(as<List>(state->whereClause)); }));
+      as_node(call_postgres([&] { return make_ands_explicit(as<List>(state->whereClause)); }));
   scan.filter = bind_row_predicate(state->rel, filter, sources);
   // The scan evaluates the clause before it knows the volatile defaults.
   if (!scan.filter || references_columns(*scan.filter, scan.default_columns)) return std::nullopt;

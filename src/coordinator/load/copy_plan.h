@@ -1,6 +1,6 @@
 #pragma once
 
-// Translates an opened COPY FROM for the data nodes. Functions throw Error or HostError.
+// Translates an opened COPY FROM for the data nodes. Functions throw Error or PostgresError.
 
 #include <optional>
 
@@ -12,8 +12,8 @@ namespace mpp {
 // Returns whether the input is UTF-8 text, which may start with a byte order mark.
 bool may_have_byte_order_mark(CopyFromState state);
 
-// Returns a plan whose leaf is a CopyScanOperator, or nullopt if the host must parse every line. A
-// statement with `sources` always has a plan, since only the nodes can read them. `parser_count`
+// Returns a plan whose leaf is a CopyScanOperator, or nullopt if PostgreSQL must parse every line.
+// A statement with `sources` always has a plan, since only the nodes can read them. `parser_count`
 // limits the number of nodes that parse the session's input.
 std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> sources,
                                    uint32_t chunk_bytes, std::optional<uint32_t> parser_count);

@@ -5,9 +5,9 @@
 
 #include "coordinator/load/copy_plan.h"
 #include "coordinator/load/parallel_copy.h"
-#include "host/error_boundary.h"
-#include "host/host_objects.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/postgres_objects.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "access/sysattr.h"
@@ -38,20 +38,20 @@ constexpr std::string_view kNodesOptionName = "on_nodes";
 int chunk_bytes;
 
 class CopyFeeder;
-// Of the innermost COPY; the host's callback has no argument.
+// Of the innermost COPY; PostgreSQL's callback has no argument.
 CopyFeeder* current_feeder;
 
-// Supplies the bytes that the host parses.
+// Supplies the bytes that PostgreSQL parses.
 class CopyFeeder {
  public:
-  // `sources` is empty if the host has opened the input.
+  // `sources` is empty if PostgreSQL has opened the input.
   CopyFeeder(CopyFromState state, std::vector<CopySource> sources)
       : state_(state), sources_(std::move(sources)) {
-    if (sources_.empty()) input_.emplace(state, read_for_host);
-    state->data_source_cb = read_for_host;
+    if (sources_.empty()) input_.emplace(state, read_for_postgres);
+    state->data_source_cb = read_for_postgres;
   }
 
-  static int read_for_host(void* buffer, int /*min_count*/, int max_count) {
+  static int read_for_postgres(void* buffer, int /*min_count*/, int max_count) {
     return call_cpp([&] {
       return static_cast<int>(current_feeder->read_bytes(static_cast<char*>(buffer), max_count));
     });
@@ -60,7 +60,7 @@ class CopyFeeder {
   uint64_t run_copy() {
     CopyFeeder* const enclosing_feeder = std::exchange(current_feeder, this);
     const absl::Cleanup restore_feeder = [=] { current_feeder = enclosing_feeder; };
-    const uint64_t host_row_count = call_host([this] {
+    const uint64_t postgres_row_count = call_postgres([this] {
       ErrorContextCallback callback{error_context_stack, describe_source, this};
       error_context_stack = &callback;
       const uint64_t row_count = CopyFrom(state_);
@@ -72,13 +72,13 @@ class CopyFeeder {
       throw Error(sqlstate::kBadCopyFileFormat, "the COPY input ends within a line");
     }
     const uint64_t node_row_count = parallel_copy_ ? *parallel_copy_->get_row_count() : 0;
-    call_host([&] {
+    call_postgres([&] {
       ereport(DEBUG1, errmsg("COPY loaded " UINT64_FORMAT
                              " rows parsed by the data nodes and " UINT64_FORMAT
                              " rows parsed by the coordinator",
-                             node_row_count, host_row_count));
+                             node_row_count, postgres_row_count));
     });
-    return host_row_count + node_row_count;
+    return postgres_row_count + node_row_count;
   }
 
  private:
@@ -101,7 +101,7 @@ class CopyFeeder {
     return 1 + bytes_.size() / bytes_per_parser;
   }
 
-  // Runs at the host's first read, after its own checks and BEFORE STATEMENT triggers.
+  // Runs at PostgreSQL's first read, after its own checks and BEFORE STATEMENT triggers.
   void start_input() {
     // A small input would not repay the messages to all nodes, and may not need all of them.
     if (!input_ || input_->fill_string(bytes_, chunk_bytes)) {
@@ -118,7 +118,7 @@ class CopyFeeder {
   }
 
   size_t read_bytes(char* buffer, size_t capacity) {
-    // An error from here on has nothing to do with the host's current line.
+    // An error from here on has nothing to do with PostgreSQL's current line.
     state_->relname_only = true;
     if (!std::exchange(is_started_, true)) start_input();
     if (parallel_copy_ && offset_ == bytes_.size()) {
@@ -129,7 +129,7 @@ class CopyFeeder {
     size_t byte_count = bytes_.copy(buffer, capacity, offset_);
     offset_ += byte_count;
     if (byte_count == 0 && !parallel_copy_) byte_count = input_->read_bytes(buffer, capacity);
-    // The host adds the result to this field and publishes it as the progress.
+    // PostgreSQL adds the result to this field and publishes it as the progress.
     state_->bytes_processed =
         (input_ ? input_->get_byte_count() : parallel_copy_->get_byte_count()) - byte_count;
     return byte_count;
@@ -163,7 +163,7 @@ std::vector<CopySource> list_sources(const CopyStmt& statement) {
   return sources;
 }
 
-// Host code, as are the functions below. Returns the other options.
+// C-style code, as are the functions below. Returns the other options.
 List* extract_nodes_option(List* options, bool& reads_on_nodes) {
   List* other_options = NIL;
   foreach_node(DefElem, option, options) {
@@ -222,7 +222,7 @@ void check_insert_privilege(ParseState* parse_state, RTEPermissionInfo* permissi
   ExecCheckPermissions(parse_state->p_rtable, parse_state->p_rteperminfos, true);
 }
 
-// Returns the row count, or nullopt to leave the statement to the host.
+// Returns the row count, or nullopt to leave the statement to PostgreSQL.
 std::optional<uint64_t> try_copy_from(const CopyStmt& statement, bool reads_on_nodes,
                                       ParseState* parse_state) {
   if (RecoveryInProgress() || !has_source_privilege(statement)) return std::nullopt;
@@ -272,7 +272,7 @@ void run_copy_statement(UtilityCall call, UtilityStage next_stage) {
       CommandCounterIncrement();
       return;
     }
-    // The host is about to raise an error, and must in no case read the input in place of the
+    // PostgreSQL is about to raise an error, and must in no case read the input in place of the
     // nodes.
     if (reads_on_nodes) statement.options = all_options;
   }

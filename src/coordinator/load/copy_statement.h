@@ -1,9 +1,9 @@
 #pragma once
 
-// Takes over COPY FROM. The host's CopyFrom() always runs; it reads from a
+// Takes over COPY FROM. PostgreSQL's CopyFrom() always runs; it reads from a
 // callback that yields either the whole input or the lines that the data nodes defer.
 
-#include "host/hook_calls.h"
+#include "postgres/hook_calls.h"
 
 namespace mpp {
 

@@ -2,7 +2,7 @@
 #include "coordinator/load/row_constraints.h"
 
 #include "common/batch_codec.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 namespace mpp {
 

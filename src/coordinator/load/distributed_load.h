@@ -8,7 +8,7 @@
 namespace mpp {
 
 // The session's side of a running plan from set_write_root(), or of a gather without a write.
-// Methods throw Error or HostError; the destructor cancels the plan.
+// Methods throw Error or PostgresError; the destructor cancels the plan.
 class DistributedLoad {
  public:
   // With kReportIndexBuild the load is a rewrite, whose rows do not count as inserted.

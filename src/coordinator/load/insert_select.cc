@@ -12,7 +12,7 @@
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/write/transaction_writes.h"
 #include "execution/pipeline/columns.h"
-#include "host/subtransaction.h"
+#include "postgres/subtransaction.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -33,7 +33,7 @@ constexpr double kMinRedistributedRowCount = 10000;
 // Stands for a column whose values come from a sequence.
 constexpr ColumnId kSequenceColumn = std::numeric_limits<ColumnId>::max();
 
-// The leading fields of the host's private DR_intorel and DR_transientrel.
+// The leading fields of PostgreSQL's private DR_intorel and DR_transientrel.
 struct NewTableReceiver {
   DestReceiver base;
   // A pointer or an OID.
@@ -43,7 +43,7 @@ struct NewTableReceiver {
 };
 
 // Follows output column `index` of `node` through the projections down to the scan. Returns a
-// Const, a Var of the scan tuple, or null if the host computes the column.
+// Const, a Var of the scan tuple, or null if PostgreSQL computes the column.
 Expr* trace_column(PlanState* node, int index) {
   Expr* expression = list_nth_node(TargetEntry, node->plan->targetlist, index)->expr;
   while (IsA(expression, RelabelType)) expression = as<RelabelType>(expression)->arg;
@@ -125,8 +125,9 @@ class TableDestination final : public RowDestination {
   std::vector<OperatorStatistics> run_load(QueryPlan plan, std::vector<ExternalSource> sources,
                                            bool is_analyzed) {
     EState& executor = *query_->estate;
-    const CommandId command_id =
-        is_insert() ? executor.es_output_cid : call_host([] { return GetCurrentCommandId(true); });
+    const CommandId command_id = is_insert()
+                                     ? executor.es_output_cid
+                                     : call_postgres([] { return GetCurrentCommandId(true); });
     DistributedLoad load(std::move(plan), command_id, executor.es_snapshot, std::move(sources),
                          is_analyzed);
     const uint64_t row_count = load.finish();
@@ -221,7 +222,7 @@ class TableDestination final : public RowDestination {
   std::vector<ColumnSource> numbered_columns_;
 };
 
-// Host code, as are the functions below. Returns the node whose rows the statement only stores.
+// C-style code, as are the functions below. Returns the node whose rows the statement only stores.
 PlanState* find_stored_rows(const QueryDesc* query) {
   if (query->operation == CMD_SELECT) {
     const CommandDest kind = query->dest->mydest;

@@ -1,9 +1,9 @@
 #pragma once
 
 // Lets the data nodes write the rows of INSERT ... SELECT, CREATE TABLE AS and REFRESH MATERIALIZED
-// VIEW. The host's statement runs as usual, but its scan returns no rows.
+// VIEW. PostgreSQL's statement runs as usual, but its scan returns no rows.
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "executor/execdesc.h"
@@ -12,7 +12,7 @@ extern "C" {
 namespace mpp {
 
 // Moves the casts and defaults of INSERT ... SELECT into a subquery, which can be distributed as a
-// whole, so that the host has nothing left to compute.
+// whole, so that PostgreSQL has nothing left to compute.
 void push_down_target_list(::Query* insert);
 
 // Called after the executor has started. Both functions report errors with ereport.

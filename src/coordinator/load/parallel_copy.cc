@@ -4,8 +4,8 @@
 #include "common/serialization.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/load/write_plan.h"
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -24,7 +24,7 @@ const PlanNode& find_leaf(const PlanNode& node) {
   return node.children.empty() ? node : find_leaf(node.children[0]);
 }
 
-EolType get_host_line_end(LineEnd line_end) {
+EolType get_postgres_line_end(LineEnd line_end) {
   if (line_end == LineEnd::kCarriageReturnNewline) return EOL_CRNL;
   return line_end == LineEnd::kCarriageReturn ? EOL_CR : EOL_NL;
 }
@@ -37,11 +37,11 @@ ParallelCopy::ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input
   const PlanNode& leaf = find_leaf(plan.root);
   const uint32_t scan_id = leaf.id;
   const auto& scan = std::get<CopyScanOperator>(leaf.operation);
-  // The host has consumed the input's own header.
+  // PostgreSQL has consumed the input's own header.
   if (scan.format.is_binary) prefix.insert(0, kBinaryHeader);
   if (input != nullptr) chunker_.emplace(scan.format, scan.chunk_bytes, std::move(prefix));
   if (!scan.default_columns.empty()) defaults_.emplace(state);
-  const CommandId command_id = call_host([] { return GetCurrentCommandId(true); });
+  const CommandId command_id = call_postgres([] { return GetCurrentCommandId(true); });
   load_.emplace(std::move(plan), command_id, GetActiveSnapshot());
   const QueryId query_id = load_->get_query_id();
   const std::vector<Address> nodes = get_node_addresses(load_->get_leaf_nodes());
@@ -57,12 +57,12 @@ ParallelCopy::ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input
 }
 
 std::string ParallelCopy::fetch_deferred_lines() {
-  while (!is_host_input_closed_) {
+  while (!is_postgres_input_closed_) {
     if (!input_parts_.empty()) {
       auto part = std::move(input_parts_.front());
       input_parts_.pop_front();
-      if (auto* entry = std::get_if<HostLines>(&part)) {
-        if (!is_repeated_header(*entry)) return start_host_lines(std::move(*entry));
+      if (auto* entry = std::get_if<PostgresLines>(&part)) {
+        if (!is_repeated_header(*entry)) return start_postgres_lines(std::move(*entry));
       } else {
         compute_defaults(std::get<NodeRows>(part));
       }
@@ -75,20 +75,20 @@ std::string ParallelCopy::fetch_deferred_lines() {
   return {};
 }
 
-std::string ParallelCopy::start_host_lines(HostLines entry) {
-  // The host also reads ahead, after a carriage return or an invalid byte.
+std::string ParallelCopy::start_postgres_lines(PostgresLines entry) {
+  // PostgreSQL also reads ahead, after a carriage return or an invalid byte.
   if (state_->raw_buf_len == 0 && INPUT_BUF_BYTES(state_) == 0) {
     current_source_ = entry.source_index;
     state_->cur_lineno = entry.lines.line_index + 1;
     state_->eol_type =
-        entry.lines.line_index == 0 ? EOL_UNKNOWN : get_host_line_end(entry.line_end);
+        entry.lines.line_index == 0 ? EOL_UNKNOWN : get_postgres_line_end(entry.line_end);
   }
   // Lines of another input must not continue this one.
-  is_host_input_closed_ = entry.lines.is_incomplete;
+  is_postgres_input_closed_ = entry.lines.is_incomplete;
   return std::move(entry.lines.bytes);
 }
 
-// The host asks for more lines only after it has evaluated the defaults of those that it has.
+// PostgreSQL asks for more lines only after it has evaluated the defaults of those that it has.
 void ParallelCopy::compute_defaults(const NodeRows& rows) {
   defaults_->append_rows(rows.row_count);
   if (!rows.parser_index) return;
@@ -164,7 +164,8 @@ void ParallelCopy::accept_report(ChunkReport report, InputPosition& position) {
   for (DeferredLines& lines : report.deferred_lines) {
     queue_rows(lines.preceding_row_count);
     lines.line_index += position.line_count;
-    input_parts_.emplace_back(HostLines{report.source_index, report.line_end, std::move(lines)});
+    input_parts_.emplace_back(
+        PostgresLines{report.source_index, report.line_end, std::move(lines)});
   }
   queue_rows(report.row_count);
   ++position.next_sequence;
@@ -182,8 +183,8 @@ void ParallelCopy::accept_report(ChunkReport report, InputPosition& position) {
                                static_cast<int64>(reported_row_count_));
 }
 
-// The host reads one header, which is the first line that it gets.
-bool ParallelCopy::is_repeated_header(const HostLines& entry) {
+// PostgreSQL reads one header, which is the first line that it gets.
+bool ParallelCopy::is_repeated_header(const PostgresLines& entry) {
   if (entry.lines.line_index > 0 || state_->opts.header_line == COPY_HEADER_FALSE) return false;
   const std::string& bytes = entry.lines.bytes;
   const std::string header = bytes.substr(0, bytes.find_last_not_of("\r\n") + 1);
@@ -209,7 +210,7 @@ void ParallelCopy::finish_plan() {
   defaults_stream_.reset();
   load_.reset();
   final_row_count_ = row_count;
-  is_host_input_closed_ = true;
+  is_postgres_input_closed_ = true;
 }
 
 }  // namespace mpp

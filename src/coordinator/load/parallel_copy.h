@@ -14,20 +14,20 @@
 
 namespace mpp {
 
-// Runs a plan from plan_copy(), and yields the lines that the nodes defer to the host, in the order
-// of each input. Methods throw Error or HostError.
+// Runs a plan from plan_copy(), and yields the lines that the nodes defer to PostgreSQL, in the
+// order of each input. Methods throw Error or PostgresError.
 class ParallelCopy {
  public:
   // `input` is null if the nodes read the sources. `prefix` has the bytes already read from it.
   ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input, std::string prefix);
 
-  // Returns the next lines for the host, and sets the host's line number to that of the first.
+  // Returns the next lines for PostgreSQL, and sets PostgreSQL's line number to that of the first.
   // Returns an empty string after the last, when the nodes have written all other lines.
   std::string fetch_deferred_lines();
   // The rows that the nodes wrote; nullopt until the plan has finished.
   [[nodiscard]] std::optional<uint64_t> get_row_count() const { return final_row_count_; }
   [[nodiscard]] uint64_t get_byte_count() const { return reported_byte_count_; }
-  // The node whose input the host is parsing, or kCoordinatorIndex.
+  // The node whose input PostgreSQL is parsing, or kCoordinatorIndex.
   [[nodiscard]] NodeIndex get_current_source() const { return current_source_; }
 
  private:
@@ -37,7 +37,7 @@ class ParallelCopy {
     // Reports that overtook an earlier one, by sequence.
     std::map<uint64_t, ChunkReport> early_reports;
   };
-  struct HostLines {
+  struct PostgresLines {
     NodeIndex source_index;
     LineEnd line_end;
     // Its line_index is within the whole input.
@@ -51,13 +51,13 @@ class ParallelCopy {
     uint64_t sequence;
   };
 
-  std::string start_host_lines(HostLines entry);
+  std::string start_postgres_lines(PostgresLines entry);
   void compute_defaults(const NodeRows& rows);
   bool send_defaults();
   bool send_chunk();
   bool receive_report();
   void accept_report(ChunkReport report, InputPosition& position);
-  [[nodiscard]] bool is_repeated_header(const HostLines& entry);
+  [[nodiscard]] bool is_repeated_header(const PostgresLines& entry);
   void finish_plan();
 
   CopyFromState state_;
@@ -74,7 +74,7 @@ class ParallelCopy {
 
   std::map<NodeIndex, InputPosition> positions_;
   // In input order, which is therefore also the order of the sequence values.
-  std::deque<std::variant<HostLines, NodeRows>> input_parts_;
+  std::deque<std::variant<PostgresLines, NodeRows>> input_parts_;
   std::optional<CopyDefaults> defaults_;
   std::unique_ptr<StreamSender> defaults_stream_;
   // Serialized ChunkDefaults that no stream has accepted yet, with the positions of their
@@ -82,7 +82,7 @@ class ParallelCopy {
   std::deque<std::pair<size_t, std::string>> pending_defaults_;
   std::optional<std::string> header_;
   NodeIndex current_source_ = kCoordinatorIndex;
-  bool is_host_input_closed_ = false;
+  bool is_postgres_input_closed_ = false;
   uint64_t reported_byte_count_ = 0;
   uint64_t reported_row_count_ = 0;
   uint64_t excluded_row_count_ = 0;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/query/host_tree.h"
+#include "coordinator/query/postgres_tree.h"
 
 extern "C" {
 #include "utils/rel.h"

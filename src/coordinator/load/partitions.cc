@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/catalog/placement_labels.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "catalog/pg_inherits.h"
@@ -14,7 +14,7 @@ namespace mpp {
 
 std::vector<Oid> list_leaf_partitions(Relation table) {
   std::vector<Oid> leaf_oids;
-  call_host([&] {
+  call_postgres([&] {
     foreach_oid(member_oid, find_all_inheritors(RelationGetRelid(table), NoLock, nullptr)) {
       if (get_rel_relkind(member_oid) != RELKIND_PARTITIONED_TABLE) leaf_oids.push_back(member_oid);
     }
@@ -23,7 +23,8 @@ std::vector<Oid> list_leaf_partitions(Relation table) {
 }
 
 ColumnNumber map_column(Oid source_oid, ColumnNumber column, Oid target_oid) {
-  return call_host([&] { return get_attnum(target_oid, get_attname(source_oid, column, false)); });
+  return call_postgres(
+      [&] { return get_attnum(target_oid, get_attname(source_oid, column, false)); });
 }
 
 std::shared_ptr<const TableDescriptor> describe_written_table(Relation relation) {

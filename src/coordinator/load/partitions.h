@@ -1,6 +1,6 @@
 #pragma once
 
-// The leaf partitions of a table that a plan writes. Functions throw Error or HostError.
+// The leaf partitions of a table that a plan writes. Functions throw Error or PostgresError.
 
 #include <vector>
 

@@ -6,7 +6,7 @@
 #include "coordinator/load/partitions.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "execution/pipeline/columns.h"
-#include "host/datum_conversion.h"
+#include "postgres/datum_conversion.h"
 
 extern "C" {
 #include "executor/execPartition.h"
@@ -20,7 +20,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Host code.
+// C-style code.
 BooleanTest* make_violation(void* constraint) {
   BooleanTest* test = makeNode(BooleanTest);
   test->arg = static_cast<Expr*>(constraint);
@@ -28,7 +28,7 @@ BooleanTest* make_violation(void* constraint) {
   return test;
 }
 
-// Host code.
+// C-style code.
 Node* substitute_domain_value(Node* node, void* column) {
   if (node == nullptr) return nullptr;
   if (!IsA(node, CoerceToDomainValue)) {
@@ -41,7 +41,7 @@ Node* substitute_domain_value(Node* node, void* column) {
 
 // Returns a predicate for each constraint of each column's domain, which is true if it is violated.
 List* list_domain_violations(Relation relation) {
-  return call_host([&] {
+  return call_postgres([&] {
     List* violations = NIL;
     for (int index = 0; index < RelationGetNumberOfAttributes(relation); ++index) {
       const Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(relation), index);
@@ -63,7 +63,7 @@ List* list_domain_violations(Relation relation) {
   });
 }
 
-// Host code. Returns null if the table is not a partition, or may hold any row.
+// C-style code. Returns null if the table is not a partition, or may hold any row.
 Node* get_partition_constraint(Relation relation) {
   List* conjuncts = RelationGetPartitionQual(relation);
   return conjuncts != NIL ? as_node(make_ands_explicit(conjuncts)) : nullptr;
@@ -71,7 +71,7 @@ Node* get_partition_constraint(Relation relation) {
 
 bool can_check_on_nodes(Relation relation, List* violations) {
   foreach_ptr(Node, violation, violations) {
-    if (call_host([&] { return contain_volatile_functions(violation); }) ||
+    if (call_postgres([&] { return contain_volatile_functions(violation); }) ||
         !can_filter_on_nodes(RelationGetRelid(relation), violation)) {
       return false;
     }
@@ -88,7 +88,7 @@ Expression make_source_expression(const ColumnSource& source, Type type) {
 // Binds it as the filter of a scan, whose columns are then replaced.
 Expression bind_predicate(Relation relation, const TableDescriptor& table, Node* predicate,
                           const std::vector<ColumnSource>& sources) {
-  List* filters = call_host([&] { return lappend(NIL, predicate); });
+  List* filters = call_postgres([&] { return lappend(NIL, predicate); });
   PlanNode node = bind_table_scan(RelationGetRelid(relation), NIL, filters, {}).plan.root;
   const auto* filter = std::get_if<FilterOperator>(&node.operation);
   Expression conjunction = make_operation(ExpressionKind::kAnd, {TypeId::kBool},
@@ -109,7 +109,7 @@ Expression bind_predicate(Relation relation, const TableDescriptor& table, Node*
 
 List* list_violations(Relation relation) {
   const TupleConstr* constraints = RelationGetDescr(relation)->constr;
-  return call_host([&] {
+  return call_postgres([&] {
     List* violations = NIL;
     for (int index = 0; constraints != nullptr && index < constraints->num_check; ++index) {
       if (!constraints->check[index].ccenforced) continue;
@@ -136,7 +136,7 @@ std::vector<Expression> bind_violations(Relation relation, const TableDescriptor
   List* predicates = list_violations(relation);
   if (checks_domains) {
     List* domain_predicates = list_domain_violations(relation);
-    predicates = call_host([&] { return list_concat(domain_predicates, predicates); });
+    predicates = call_postgres([&] { return list_concat(domain_predicates, predicates); });
   }
   foreach_ptr(Node, violation, predicates) {
     violations.push_back(bind_predicate(relation, table, violation, sources));
@@ -146,7 +146,8 @@ std::vector<Expression> bind_violations(Relation relation, const TableDescriptor
 
 std::optional<Expression> bind_row_predicate(Relation relation, Node* predicate,
                                              const std::vector<ColumnSource>& sources) {
-  if (!can_check_on_nodes(relation, call_host([&] { return lappend(NIL, predicate); }))) return {};
+  if (!can_check_on_nodes(relation, call_postgres([&] { return lappend(NIL, predicate); })))
+    return {};
   return bind_predicate(relation, *describe_written_table(relation), predicate, sources);
 }
 
@@ -159,7 +160,7 @@ bool can_check_constraints_on_nodes(Relation relation) {
 }
 
 bool can_route_on_nodes(Relation table) {
-  List* tests = call_host([&] {
+  List* tests = call_postgres([&] {
     Node* route = make_partition_route(table);
     return route != nullptr ? lappend(NIL, make_null_test(route, IS_NULL)) : NIL;
   });
@@ -169,8 +170,8 @@ bool can_route_on_nodes(Relation table) {
 // Binds it as the operand of a predicate.
 Expression bind_partition_route(Relation relation, const TableDescriptor& table,
                                 const std::vector<ColumnSource>& sources) {
-  Node* route =
-      call_host([&] { return eval_const_expressions(nullptr, make_partition_route(relation)); });
+  Node* route = call_postgres(
+      [&] { return eval_const_expressions(nullptr, make_partition_route(relation)); });
   if (route == nullptr) {
     throw_error(sqlstate::kSerializationFailure,
                 "a partition was attached to table \"{}\" during the statement",
@@ -178,7 +179,7 @@ Expression bind_partition_route(Relation relation, const TableDescriptor& table,
   }
   if (IsA(route, Const))
     return make_constant(DatumGetInt64(as<Const>(route)->constvalue), {TypeId::kInt64});
-  Node* test = call_host([&] { return make_null_test(route, IS_NULL); });
+  Node* test = call_postgres([&] { return make_null_test(route, IS_NULL); });
   return std::move(bind_predicate(relation, table, test, sources).arguments.at(0).arguments.at(0));
 }
 
@@ -189,7 +190,7 @@ void check_constraints(Relation relation, const Batch& rows) {
   const std::vector<ColumnSchema> columns = describe_columns(RelationGetDescr(relation));
   std::vector<DatumConverter> converters;
   for (const ColumnSchema& column : columns) converters.emplace_back(column.type);
-  call_host([&] {
+  call_postgres([&] {
     EState* executor = CreateExecutorState();
     MemoryContext caller_context = MemoryContextSwitchTo(executor->es_query_cxt);
     ResultRelInfo* target = makeNode(ResultRelInfo);

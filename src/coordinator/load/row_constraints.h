@@ -1,7 +1,7 @@
 #pragma once
 
-// The constraints of new rows: as expressions for the data nodes, and as the host's errors.
-// Functions throw Error or HostError.
+// The constraints of new rows: as expressions for the data nodes, and as PostgreSQL's errors.
+// Functions throw Error or PostgresError.
 
 #include <optional>
 #include <variant>
@@ -39,7 +39,7 @@ bool can_route_on_nodes(Relation table);
 Expression bind_partition_route(Relation relation, const TableDescriptor& table,
                                 const std::vector<ColumnSource>& sources);
 
-// Lets the host raise its own error for the first row that violates a constraint, if one does.
+// Lets PostgreSQL raise its own error for the first row that violates a constraint, if one does.
 // `rows` has the columns of the table's schema.
 void check_constraints(Relation relation, const Batch& rows);
 

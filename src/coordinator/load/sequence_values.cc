@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "common/types.h"
-#include "host/error_boundary.h"
-#include "host/host_objects.h"
+#include "postgres/error_boundary.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/htup_details.h"
@@ -21,7 +21,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Host code, as is the function below.
+// C-style code, as is the function below.
 FormData_pg_sequence read_definition(Oid sequence_oid) {
   HeapTuple tuple = SearchSysCache1(SEQRELID, ObjectIdGetDatum(sequence_oid));
   if (!HeapTupleIsValid(tuple)) elog(ERROR, "cache lookup failed for sequence %u", sequence_oid);
@@ -62,7 +62,7 @@ void reserve_sequence_values(Oid sequence_oid, std::span<int64_t> values, bool c
   // Each advance costs a WAL record, which nextval() writes once in this many calls.
   constexpr size_t kMinAdvanceCount = 32;
   if (values.empty()) return;
-  call_host([&] {
+  call_postgres([&] {
     // This call also locks the definition.
     values[0] = nextval_internal(sequence_oid, checks_privilege);
     const FormData_pg_sequence definition = read_definition(sequence_oid);
@@ -75,7 +75,7 @@ void reserve_sequence_values(Oid sequence_oid, std::span<int64_t> values, bool c
   });
 }
 
-// Host code.
+// C-style code.
 bool fits_type(Oid sequence_oid, TypeId type_id) {
   HeapTuple tuple = SearchSysCache1(SEQRELID, ObjectIdGetDatum(sequence_oid));
   if (!HeapTupleIsValid(tuple)) return false;
@@ -108,7 +108,7 @@ std::optional<SequenceDefault> match_sequence_default(Expr* expression, TypeId t
   const Oid sequence_oid = DatumGetObjectId(castNode(Const, name)->constvalue);
   // The lock keeps the limits of the sequence from changing.
   const OpenRelation lock(sequence_oid, RowExclusiveLock);
-  if (!is_integer(type_id) || !call_host([&] { return fits_type(sequence_oid, type_id); })) {
+  if (!is_integer(type_id) || !call_postgres([&] { return fits_type(sequence_oid, type_id); })) {
     return {};
   }
   return SequenceDefault{sequence_oid, true, type_id};

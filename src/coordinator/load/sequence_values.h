@@ -1,11 +1,11 @@
 #pragma once
 
-// Many nextval() calls at once. Functions throw HostError.
+// Many nextval() calls at once. Functions throw PostgresError.
 
 #include <optional>
 
 #include "common/vector.h"
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "nodes/primnodes.h"

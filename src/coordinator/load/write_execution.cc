@@ -6,11 +6,11 @@
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/load/write_plan.h"
-#include "coordinator/query/plan_placement.h"
+#include "coordinator/query/node_assignment.h"
 #include "coordinator/write/foreign_key_checks.h"
 #include "coordinator/write/shard_routing.h"
-#include "host/error_boundary.h"
-#include "host/host_objects.h"
+#include "postgres/error_boundary.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -39,7 +39,7 @@ void count_changed_rows(Oid relation_oid, std::span<const uint64_t> row_counts) 
   };
   const OpenRelation relation(relation_oid, NoLock);
   // This creates the counters of the subtransaction, unless the table has no statistics.
-  call_host([&] { pgstat_count_heap_insert(relation.get(), get_count(RowAction::kInsert)); });
+  call_postgres([&] { pgstat_count_heap_insert(relation.get(), get_count(RowAction::kInsert)); });
   if (const PgStat_TableStatus* status = relation->pgstat_info) {
     status->trans->tuples_updated += get_count(RowAction::kUpdate);
     status->trans->tuples_deleted += get_count(RowAction::kDelete);
@@ -56,7 +56,7 @@ WriteExecution::WriteExecution(QueryPlan plan, CommandId command_id, Snapshot sn
     for (const ShardId shard_id : list_table_shards(write->is_replicated))
       register_written_shard(shard_id);
   }
-  place_plan_on_leaders(plan);
+  assign_plan_to_leaders(plan);
   leaf_nodes_ = find_leaf_nodes(plan.root, {});
   PlanNode& node = plan.root.children.at(0);
   const uint32_t plan_node_id = node.id;

@@ -16,8 +16,8 @@
 namespace mpp {
 
 // A running plan whose root is a gather that receives no rows. If a WriteOperator is below that,
-// the plan writes in the current subtransaction. Methods throw Error or HostError; the destructor
-// cancels the plan.
+// the plan writes in the current subtransaction. Methods throw Error or PostgresError; the
+// destructor cancels the plan.
 class WriteExecution {
  public:
   using ReportHandler = absl::FunctionRef<void(const WriteReport&)>;

@@ -8,7 +8,7 @@
 #include "coordinator/load/plan_stack.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "execution/pipeline/columns.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "catalog/pg_inherits.h"
@@ -19,17 +19,18 @@ extern "C" {
 namespace mpp {
 
 bool has_plain_partitions(Relation table) {
-  const Oid access_method_oid = call_host([] { return get_table_am_oid(kAccessMethodName, true); });
+  const Oid access_method_oid =
+      call_postgres([] { return get_table_am_oid(kAccessMethodName, true); });
   bool has_leaf = false;
-  foreach_oid(member_oid, call_host([&] {
+  foreach_oid(member_oid, call_postgres([&] {
                 return find_all_inheritors(RelationGetRelid(table), NoLock, nullptr);
               })) {
     if (member_oid == RelationGetRelid(table)) continue;
     if (has_own_triggers(member_oid)) return false;
-    const char kind = call_host([&] { return get_rel_relkind(member_oid); });
+    const char kind = call_postgres([&] { return get_rel_relkind(member_oid); });
     if (kind == RELKIND_PARTITIONED_TABLE) continue;
     if (kind != RELKIND_RELATION ||
-        call_host([&] { return get_rel_relam(member_oid); }) != access_method_oid)
+        call_postgres([&] { return get_rel_relam(member_oid); }) != access_method_oid)
       return false;
     has_leaf = true;
   }
@@ -136,7 +137,7 @@ void set_write_root(QueryPlan& plan, PlanNode input, std::vector<NodeIndex> inpu
     }
   }
   std::vector<Expression> violations;
-  // A COPY scan leaves a violating line to the host, whose error then names the line.
+  // A COPY scan leaves a violating line to PostgreSQL, whose error then names the line.
   auto* copy_scan = std::get_if<CopyScanOperator>(&stack.get_top().operation);
   if (!is_rewrite) {
     add_foreign_keys(relation, write);

@@ -1,6 +1,7 @@
 #pragma once
 
-// Builds the part of a plan that writes rows on the data nodes. Functions throw Error or HostError.
+// Builds the part of a plan that writes rows on the data nodes. Functions throw Error or
+// PostgresError.
 
 #include <span>
 #include <vector>
@@ -12,10 +13,10 @@
 
 namespace mpp {
 
-// Returns the property of the distributed table for which the host must see every new row, or null.
-// The caller has to compute stored generated columns.
+// Returns the property of the distributed table for which PostgreSQL must see every new row, or
+// null. The caller has to compute stored generated columns.
 const char* find_unsupported_table_property(Relation relation, const TriggerEvents& events);
-// Returns whether the table has no property that needs the host to see every new row.
+// Returns whether the table has no property that needs PostgreSQL to see every new row.
 bool can_write_on_nodes(Relation relation);
 
 // Returns whether all partitions are distributed, and have only the table's triggers. Locks none.

@@ -12,8 +12,8 @@
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/table_writer.h"
 #include "coordinator/write/transaction_writes.h"
-#include "host/host_objects.h"
-#include "host/subtransaction.h"
+#include "postgres/postgres_objects.h"
+#include "postgres/subtransaction.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -66,13 +66,13 @@ class NodeAttempt {
 
  private:
   // The nodes have locked rows in no order, so a wait could close a cycle that PostgreSQL's own
-  // order avoids. The rollback breaks it, and the host executor then locks in order.
+  // order avoids. The rollback breaks it, and the PostgreSQL executor then locks in order.
   static void wait_or_roll_back(absl::FunctionRef<void()> wait) {
     try {
       const DeadlockVictimScope scope;
       wait();
-    } catch (const HostError& error) {
-      // Unlike the nodes, the host does not check a foreign key whose value an update keeps.
+    } catch (const PostgresError& error) {
+      // Unlike the nodes, PostgreSQL does not check a foreign key whose value an update keeps.
       if (error.get_info().sqlstate == kForeignKeyViolation)
         throw RollbackRequest{"a row without a referenced row"};
       if (error.get_info().sqlstate != kDeadlockDetected) throw;
@@ -144,7 +144,7 @@ class NodeAttempt {
       const OpenRelation relation(relation_oid, RowExclusiveLock);
       std::ranges::sort(locators);
       std::ranges::copy(locators, std::back_inserter(result_.deferred_locators[relation_oid]));
-      // That action is the plan's own, for a row on which the host will raise an error.
+      // That action is the plan's own, for a row on which PostgreSQL will raise an error.
       if (action == RowAction::kDefer) continue;
       RowRequest request{.command_id = input_.executor->es_output_cid,
                          .is_newest_version_requested = !IsolationUsesXactSnapshot()};
@@ -173,7 +173,7 @@ AttemptResult attempt_on_nodes(const AttemptInput& input, QueryPlan plan,
                                std::vector<ExternalSource> external_sources, bool is_analyzed) {
   // The waits of an enclosing statement's writes do not belong to the attempt.
   get_write_buffers().flush_all();
-  // A cached lock would let the host change a version that the nodes have removed.
+  // A cached lock would let PostgreSQL change a version that the nodes have removed.
   get_transaction_writes().row_caches.clear();
   AttemptResult result;
   try {

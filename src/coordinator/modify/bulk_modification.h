@@ -1,7 +1,7 @@
 #pragma once
 
 // Applies a statement's changes on the data nodes, in a subtransaction that either commits or
-// leaves no trace. Functions throw Error or HostError.
+// leaves no trace. Functions throw Error or PostgresError.
 
 #include <map>
 #include <vector>
@@ -24,11 +24,11 @@ struct AttemptInput {
 };
 
 struct AttemptResult {
-  // If set, nothing was changed, and the host executor must run the whole statement.
+  // If set, nothing was changed, and the PostgreSQL executor must run the whole statement.
   const char* rollback_reason = nullptr;
   // The rows that were inserted, updated or deleted.
   uint64_t row_count = 0;
-  // By table or partition, ascending. The host executor must still process these rows. The
+  // By table or partition, ascending. The PostgreSQL executor must still process these rows. The
   // transaction has waited for them, and holds the locks that their actions need.
   std::map<Oid, std::vector<int64_t>> deferred_locators;
   uint64_t deferred_row_count = 0;

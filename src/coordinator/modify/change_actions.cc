@@ -2,9 +2,9 @@
 
 #include "coordinator/load/row_constraints.h"
 #include "coordinator/modify/query_layers.h"
-#include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/planning/distributed_subplan.h"
-#include "host/datum_conversion.h"
+#include "postgres/datum_conversion.h"
 
 extern "C" {
 #include "catalog/pg_type.h"
@@ -189,7 +189,7 @@ class ActionLister {
     return attach_inner_query(source, proposals);
   }
 
-  // The host checks the constraints of a proposed row even if it is not inserted.
+  // PostgreSQL checks the constraints of a proposed row even if it is not inserted.
   Node* make_proposal_violation(List* row) {
     List* violations = NIL;
     foreach_ptr(Node, violation, call_cpp([&] { return list_violations(target_); })) {

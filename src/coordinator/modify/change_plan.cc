@@ -5,7 +5,7 @@
 #include "coordinator/load/plan_stack.h"
 #include "coordinator/load/write_plan.h"
 #include "execution/operators/operators.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "storage/lmgr.h"

@@ -12,7 +12,7 @@ enum DeferredColumn { kDeferredLocator, kDeferredAction, kDeferredRelation, kDef
 //
 //   change query -> to the old version's node -> claim -> to the new version's node -> write
 //
-// An exchange is left out if no row has to move. Throws Error or HostError.
+// An exchange is left out if no row has to move. Throws Error or PostgresError.
 void set_change_root(QueryPlan& plan, Relation target, const ChangeLayout& layout);
 
 }  // namespace mpp

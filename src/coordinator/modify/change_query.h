@@ -1,6 +1,6 @@
 #pragma once
 
-// The SELECT that computes what a data-modifying statement does with each row. Host code.
+// The SELECT that computes what a data-modifying statement does with each row. C-style code.
 
 #include "coordinator/modify/change_actions.h"
 

@@ -6,11 +6,11 @@
 #include "coordinator/load/write_plan.h"
 #include "coordinator/modify/change_query.h"
 #include "coordinator/modify/modify_scan.h"
-#include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/query_settings.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/sysattr.h"
@@ -32,7 +32,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// The host looks up one key of an upsert in the time in which the nodes scan this many.
+// PostgreSQL looks up one key of an upsert in the time in which the nodes scan this many.
 constexpr double kScannedRowsPerLookup = 2000;
 constexpr double kToleratedEstimateError = 10;
 
@@ -103,7 +103,7 @@ List* find_arbiter_columns(Relation target, const ModifyTable& plan) {
     for (const UniqueKey& key : table->schema.unique_keys) {
       if (plan.arbiterIndexes != NIL && !list_member_oid(plan.arbiterIndexes, key.key_id)) continue;
       for (const ColumnNumber number : key.columns) {
-        columns = call_host([&] { return lappend_int(columns, number); });
+        columns = call_postgres([&] { return lappend_int(columns, number); });
       }
       break;
     }
@@ -112,15 +112,15 @@ List* find_arbiter_columns(Relation target, const ModifyTable& plan) {
 }
 
 Plan* make_modify_scan(Plan* change_scan, const ChangeLayout& layout, int max_session_row_count,
-                       Plan* host_plan) {
+                       Plan* postgres_plan) {
   CustomScan* scan = makeNode(CustomScan);
   scan->methods = &kModifyScanMethods;
   scan->custom_plans = make_list({change_scan});
   scan->custom_private = make_list({layout.encode_fields(), makeInteger(max_session_row_count)});
   Plan* plan = &scan->scan.plan;
-  innerPlan(plan) = host_plan;
-  plan->plan_rows = host_plan->plan_rows;
-  foreach_node(TargetEntry, returned, host_plan->targetlist) {
+  innerPlan(plan) = postgres_plan;
+  plan->plan_rows = postgres_plan->plan_rows;
+  foreach_node(TargetEntry, returned, postgres_plan->targetlist) {
     TargetEntry* target = flatCopyTargetEntry(returned);
     target->expr = as<Expr>(makeVarFromTargetEntry(INNER_VAR, returned));
     plan->targetlist = lappend(plan->targetlist, target);
@@ -148,19 +148,20 @@ int count_constraints(Relation relation) {
   return count;
 }
 
-// Throws Error or HostError.
+// Throws Error or PostgresError.
 void add_key_columns(Relation member, ChangeTarget& target) {
   const std::shared_ptr<const TableDescriptor> table = describe_table(member);
   for (const UniqueKey& key : table->schema.unique_keys) {
     for (const ColumnNumber column : key.columns) {
       const ColumnNumber number = map_column(member->rd_id, column, target.relation->rd_id);
-      target.key_columns = call_host([&] { return bms_add_member(target.key_columns, number); });
+      target.key_columns =
+          call_postgres([&] { return bms_add_member(target.key_columns, number); });
     }
   }
 }
 
-// Inspects the partitions that can hold old versions, and throws Error or HostError. This function
-// and plan_on_nodes() return null, or else why the host executor runs the statement.
+// Inspects the partitions that can hold old versions, and throws Error or PostgresError. This
+// function and plan_on_nodes() return null, or else why the PostgreSQL executor runs the statement.
 const char* inspect_partitions(const Query& statement, const PlannedStmt& planned,
                                const TriggerEvents& events, ChangeTarget& target) {
   if (!has_plain_partitions(target.relation))
@@ -186,7 +187,7 @@ const char* inspect_partitions(const Query& statement, const PlannedStmt& planne
     }
     // An upsert checks the table's constraints for a proposed row that it does not insert.
     if ((is_upsert && count_constraints(leaf.get()) != count_constraints(target.relation)) ||
-        !call_host([&] { return has_same_generated_columns(target.relation, leaf.get()); })) {
+        !call_postgres([&] { return has_same_generated_columns(target.relation, leaf.get()); })) {
       return "a partition with its own constraint or generation expression";
     }
     add_key_columns(leaf.get(), target);
@@ -221,13 +222,13 @@ bool is_key_lookup(const Plan& source, const ModifyTable& plan, Relation target)
   });
 }
 
-// Throws Error or HostError. Reads the statistics of partitions without locking them.
+// Throws Error or PostgresError. Reads the statistics of partitions without locking them.
 double estimate_target_rows(Relation table) {
   if (!is_partitioned_table(table)) return estimate_table_rows(table);
   double row_count = 0;
   for (const Oid leaf_oid : list_leaf_partitions(table)) {
     const PgStat_StatTabEntry* entry =
-        call_host([&] { return pgstat_fetch_stat_tabentry(leaf_oid); });
+        call_postgres([&] { return pgstat_fetch_stat_tabentry(leaf_oid); });
     if (entry != nullptr) row_count += static_cast<double>(entry->live_tuples);
   }
   return row_count;
@@ -290,12 +291,12 @@ PlannedStmt* plan_modification(PlannerCall call, PlannerStage next_stage) {
     return next_stage(call);
   }
   Relation target = table_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
-  // The host's planner changes its input.
+  // PostgreSQL's planner changes its input.
   Query* statement = is_candidate(*query, target) ? copy_node(query) : nullptr;
   PlannedStmt* planned = next_stage(call);
   if (statement != nullptr && IsA(planned->planTree, ModifyTable)) {
     auto* plan = as<ModifyTable>(planned->planTree);
-    // The host reads only the element of each target from this list.
+    // PostgreSQL reads only the element of each target from this list.
     if (const char* reason = plan_on_nodes(statement, target, planned)) {
       plan->fdwPrivLists = lappend(plan->fdwPrivLists, makeString(pstrdup(reason)));
     }

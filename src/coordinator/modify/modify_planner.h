@@ -1,8 +1,8 @@
 #pragma once
 
-// Decides whether the data nodes apply a data-modifying statement. Host code.
+// Decides whether the data nodes apply a data-modifying statement. C-style code.
 
-#include "host/hook_calls.h"
+#include "postgres/hook_calls.h"
 
 struct ExplainState;
 struct PlanState;

@@ -12,7 +12,7 @@
 #include "coordinator/modify/change_plan.h"
 #include "coordinator/modify/query_layers.h"
 #include "coordinator/query/executor/engine_scan.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "commands/explain_format.h"
@@ -52,13 +52,13 @@ class ModifiedTable final : public RowDestination {
   AttemptResult result;
 };
 
-// The methods other than the constructor are host code.
+// The methods other than the constructor are C-style code.
 class Modification {
  public:
   Modification(CustomScanState* root, int flags)
       : root_(root),
-        host_node_(as<ModifyTableState>(innerPlanState(root))),
-        host_source_(outerPlanState(host_node_)) {
+        postgres_node_(as<ModifyTableState>(innerPlanState(root))),
+        postgres_source_(outerPlanState(postgres_node_)) {
     if (const int column_count = list_length(root->ss.ps.plan->targetlist); column_count > 0) {
       std::vector<int> indexes(column_count);
       std::iota(indexes.begin(), indexes.end(), 0);
@@ -67,22 +67,22 @@ class Modification {
     start_change_scan(flags);
   }
   Modification(const Modification&) = delete;
-  ~Modification() { restricted_sources.erase(host_source_); }
+  ~Modification() { restricted_sources.erase(postgres_source_); }
 
   TupleTableSlot* fetch_row() {
     if (!std::exchange(has_started_, true)) apply_on_nodes();
     if (returned_rows_ && returned_rows_->get_row_count() > 0) return returned_rows_->fetch_row();
-    return needs_host() ? ExecProcNode(&host_node_->ps) : nullptr;
+    return needs_postgres() ? ExecProcNode(&postgres_node_->ps) : nullptr;
   }
 
-  void leave_to_host() {
+  void leave_to_postgres() {
     if (!std::exchange(has_started_, true))
       table_->result.rollback_reason = "the caller limits the row count";
   }
 
   void release() {
     foreach_ptr(PlanState, scan, root_->custom_ps) ExecEndNode(scan);
-    ExecEndNode(&host_node_->ps);
+    ExecEndNode(&postgres_node_->ps);
     if (returned_rows_) returned_rows_->release();
     if (proposed_rows_) proposed_rows_->release();
   }
@@ -90,15 +90,15 @@ class Modification {
   void explain_result(ExplainState* explain) const {
     static_assert(CMD_UPDATE == 2 && CMD_INSERT == 3 && CMD_DELETE == 4 && CMD_MERGE == 5);
     constexpr const char* kNames[] = {"Update", "Insert", "Delete", "Merge"};
-    ExplainPropertyText("Operation", kNames[host_node_->operation - CMD_UPDATE], explain);
+    ExplainPropertyText("Operation", kNames[postgres_node_->operation - CMD_UPDATE], explain);
     ExplainPropertyText("Relation Name",
-                        RelationGetRelationName(host_node_->rootResultRelInfo->ri_RelationDesc),
+                        RelationGetRelationName(postgres_node_->rootResultRelInfo->ri_RelationDesc),
                         explain);
-    // The host prints the children next, and its own plan matters only after a conflict.
-    innerPlanState(root_) =
-        explain->verbose || needs_host() || (!explain->analyze && get_max_session_row_count() > 0)
-            ? &host_node_->ps
-            : nullptr;
+    // PostgreSQL prints the children next, and its own plan matters only after a conflict.
+    innerPlanState(root_) = explain->verbose || needs_postgres() ||
+                                    (!explain->analyze && get_max_session_row_count() > 0)
+                                ? &postgres_node_->ps
+                                : nullptr;
     if (const int row_count = get_max_session_row_count()) {
       ExplainPropertyInteger("Minimum Rows for Data Nodes", nullptr, row_count, explain);
     }
@@ -121,9 +121,9 @@ class Modification {
 
   void start_change_scan(int flags) {
     EState* executor = root_->ss.ps.state;
-    Relation target = host_node_->rootResultRelInfo->ri_RelationDesc;
+    Relation target = postgres_node_->rootResultRelInfo->ri_RelationDesc;
     auto table = std::make_unique<ModifiedTable>();
-    table->input = {executor, host_node_->operation, target,
+    table->input = {executor, postgres_node_->operation, target,
                     ChangeLayout::decode_fields(get_field<List>(get_plan().custom_private, 0)),
                     returned_rows_ ? &*returned_rows_ : nullptr};
     if (table->input.layout.is_upsert) {
@@ -132,9 +132,9 @@ class Modification {
       for (const ColumnSchema& column : descriptor->schema.columns)
         indexes.push_back(column.column_number - 1);
       table->input.proposed_rows =
-          &proposed_rows_.emplace(executor, host_source_->ps_ResultTupleDesc, indexes);
+          &proposed_rows_.emplace(executor, postgres_source_->ps_ResultTupleDesc, indexes);
     }
-    call_host([&] {
+    call_postgres([&] {
       change_scan_ = ExecInitNode(get_field<Plan>(get_plan().custom_plans, 0), executor, flags);
       root_->custom_ps = lappend(NIL, change_scan_);
     });
@@ -142,7 +142,7 @@ class Modification {
     find_engine_scan(change_scan_)->set_destination(std::move(table));
   }
 
-  [[nodiscard]] bool needs_host() const {
+  [[nodiscard]] bool needs_postgres() const {
     return has_few_rows_ || table_->result.rollback_reason != nullptr ||
            table_->result.deferred_row_count > 0;
   }
@@ -173,34 +173,35 @@ class Modification {
 
   void apply_on_nodes() {
     int64_t remaining_row_count = get_max_session_row_count();
-    has_few_rows_ = remaining_row_count > 0 && prefetch_scans(host_source_, remaining_row_count);
+    has_few_rows_ =
+        remaining_row_count > 0 && prefetch_scans(postgres_source_, remaining_row_count);
     if (!has_few_rows_) ExecProcNode(change_scan_);
     const AttemptResult& result = table_->result;
     if (result.rollback_reason != nullptr && returned_rows_) returned_rows_->truncate_rows(0);
     root_->ss.ps.state->es_processed += result.row_count;
-    if (result.deferred_row_count > 0) restrict_host_source();
-    if (needs_host()) install_modification_prefetch(&host_node_->ps);
+    if (result.deferred_row_count > 0) restrict_postgres_source();
+    if (needs_postgres()) install_modification_prefetch(&postgres_node_->ps);
   }
 
-  // The host's plan has the statement's snapshot and command id, so it sees none of the changes.
-  void restrict_host_source() {
-    call_cpp([this] { restricted_sources[host_source_] = this; });
-    read_host_source_ = host_source_->ExecProcNodeReal;
-    ExecSetExecProcNode(host_source_, [](PlanState* node) {
+  // PostgreSQL's plan has the statement's snapshot and command id, so it sees none of the changes.
+  void restrict_postgres_source() {
+    call_cpp([this] { restricted_sources[postgres_source_] = this; });
+    read_postgres_source_ = postgres_source_->ExecProcNodeReal;
+    ExecSetExecProcNode(postgres_source_, [](PlanState* node) {
       return restricted_sources[node]->fetch_remaining_row();
     });
     if (proposed_rows_) return;
     source_filter_ = make_source_filter();
-    restrict_scans(host_source_, this);
+    restrict_scans(postgres_source_, this);
   }
 
   // Returns the condition on the target's row locator that the deferred rows meet, if there is one.
   [[nodiscard]] Node* make_source_filter() const {
     const std::vector<int64_t>& locators = table_->result.deferred_locators.begin()->second;
-    if (host_node_->rootResultRelInfo != host_node_->resultRelInfo ||
+    if (postgres_node_->rootResultRelInfo != postgres_node_->resultRelInfo ||
         locators.size() > kMaxFilterLocatorCount)
       return nullptr;
-    return make_locator_filter(static_cast<int>(host_node_->resultRelInfo->ri_RangeTableIndex),
+    return make_locator_filter(static_cast<int>(postgres_node_->resultRelInfo->ri_RangeTableIndex),
                                locators);
   }
 
@@ -211,7 +212,7 @@ class Modification {
     if (self.source_filter_ != nullptr) {
       call_cpp([&] { scan->restrict_reduction(self.source_filter_); });
     }
-    if (!list_member_int(as<ModifyTable>(self.host_node_->ps.plan)->resultRelations,
+    if (!list_member_int(as<ModifyTable>(self.postgres_node_->ps.plan)->resultRelations,
                          static_cast<int>(as<Scan>(node->plan)->scanrelid)))
       return false;
     call_cpp([&] {
@@ -225,29 +226,29 @@ class Modification {
 
   bool is_remaining(TupleTableSlot* row) const {
     bool is_null = false;
-    const Datum ctid = slot_getattr(row, host_node_->resultRelInfo->ri_RowIdAttNo, &is_null);
+    const Datum ctid = slot_getattr(row, postgres_node_->resultRelInfo->ri_RowIdAttNo, &is_null);
     // The nodes have inserted the rows without a match.
     if (is_null) return false;
-    const int column = host_node_->mt_resultOidAttno;
+    const int column = postgres_node_->mt_resultOidAttno;
     const auto& locators = table_->result.deferred_locators;
     const auto entry = locators.find(column != InvalidAttrNumber
                                          ? DatumGetObjectId(slot_getattr(row, column, &is_null))
-                                         : host_node_->resultRelInfo->ri_RelationDesc->rd_id);
+                                         : postgres_node_->resultRelInfo->ri_RelationDesc->rd_id);
     return entry != locators.end() &&
            std::ranges::binary_search(entry->second, get_row_locator(*DatumGetItemPointer(ctid)));
   }
 
   TupleTableSlot* fetch_remaining_row() {
     if (proposed_rows_) return proposed_rows_->fetch_row();
-    TupleTableSlot* row = read_host_source_(host_source_);
-    while (!TupIsNull(row) && !is_remaining(row)) row = read_host_source_(host_source_);
+    TupleTableSlot* row = read_postgres_source_(postgres_source_);
+    while (!TupIsNull(row) && !is_remaining(row)) row = read_postgres_source_(postgres_source_);
     return row;
   }
 
   CustomScanState* root_;
-  ModifyTableState* host_node_;
-  PlanState* host_source_;
-  ExecProcNodeMtd read_host_source_ = nullptr;
+  ModifyTableState* postgres_node_;
+  PlanState* postgres_source_;
+  ExecProcNodeMtd read_postgres_source_ = nullptr;
   PlanState* change_scan_ = nullptr;
   // Owned by the change scan.
   ModifiedTable* table_ = nullptr;
@@ -300,7 +301,7 @@ const CustomScanMethods kModifyScanMethods{"MppModify", create_scan_state};
 
 void apply_row_limit(PlanState* root) {
   if (IsA(root, CustomScanState) && as<CustomScanState>(root)->methods == &kExecutorMethods) {
-    get_modification(as<CustomScanState>(root)).leave_to_host();
+    get_modification(as<CustomScanState>(root)).leave_to_postgres();
   }
 }
 

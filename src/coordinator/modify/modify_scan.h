@@ -1,8 +1,8 @@
 #pragma once
 
-// The root of a statement that the data nodes apply. Its inner child is the host's ModifyTable.
+// The root of a statement that the data nodes apply. Its inner child is PostgreSQL's ModifyTable.
 // custom_plans has the MppQuery scan of the change query. custom_private has its ChangeLayout, and
-// a row count: if the scans of the host's plan return fewer rows, that plan runs the statement.
+// a row count: if the scans of PostgreSQL's plan return fewer rows, that plan runs the statement.
 
 #include "coordinator/query/scan_plan.h"
 
@@ -10,7 +10,7 @@ namespace mpp {
 
 extern const CustomScanMethods kModifyScanMethods;
 
-// Called before the executor runs `root` with a row limit, as SPI can. The host stops a
+// Called before the executor runs `root` with a row limit, as SPI can. PostgreSQL stops a
 // modification after that many RETURNING rows, whereas the data nodes would change all rows.
 void apply_row_limit(PlanState* root);
 

@@ -1,12 +1,12 @@
 #pragma once
 
-// Builds nested SELECTs from the parts of a data-modifying statement. Host code.
+// Builds nested SELECTs from the parts of a data-modifying statement. C-style code.
 
 #include <absl/functional/function_ref.h>
 
 #include <span>
 
-#include "coordinator/query/host_tree.h"
+#include "coordinator/query/postgres_tree.h"
 
 namespace mpp {
 

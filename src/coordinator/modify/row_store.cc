@@ -1,6 +1,6 @@
 #include "coordinator/modify/row_store.h"
 
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "executor/executor.h"
@@ -15,7 +15,7 @@ RowStore::RowStore(EState* executor, TupleDesc descriptor, std::vector<int> attr
     converters_.emplace_back(get_engine_type(TupleDescAttr(descriptor, index)->atttypid, -1));
   }
   const MemoryContextScope scope(executor->es_query_cxt);
-  call_host([&] {
+  call_postgres([&] {
     rows_ = tuplestore_begin_heap(false, false, work_mem);
     input_slot_ = ExecInitExtraTupleSlot(executor, descriptor, &TTSOpsVirtual);
     output_slot_ = ExecInitExtraTupleSlot(executor, descriptor, &TTSOpsMinimalTuple);
@@ -26,7 +26,7 @@ RowStore::RowStore(EState* executor, TupleDesc descriptor, std::vector<int> attr
 void RowStore::append_rows(std::span<const Vector> columns) {
   row_count_ += columns.front().row_count;
   const MemoryContextScope scope(datum_context_);
-  call_host([&] {
+  call_postgres([&] {
     for (uint32_t row = 0; row < columns.front().row_count; ++row) {
       for (size_t column = 0; column < converters_.size(); ++column) {
         const int index = attribute_indexes_[column];

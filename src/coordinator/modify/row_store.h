@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "host/datum_conversion.h"
+#include "postgres/datum_conversion.h"
 
 extern "C" {
 #include "executor/tuptable.h"
@@ -11,11 +11,11 @@ extern "C" {
 
 namespace mpp {
 
-// Rows from the data nodes that the host executor reads later. They spill beyond work_mem.
+// Rows from the data nodes that the PostgreSQL executor reads later. They spill beyond work_mem.
 class RowStore {
  public:
   // Column i of a batch becomes attribute attribute_indexes[i] of `descriptor`; the other
-  // attributes are NULL. Throws Error or HostError, as does append_rows().
+  // attributes are NULL. Throws Error or PostgresError, as does append_rows().
   RowStore(EState* executor, TupleDesc descriptor, std::vector<int> attribute_indexes);
 
   // `columns` has at least one element.
@@ -23,7 +23,7 @@ class RowStore {
   [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
   // Drops the later rows. No row may be appended afterwards.
   void truncate_rows(uint64_t row_count) { row_count_ = row_count; }
-  // Host code, as is release(). Returns an empty slot after the last row.
+  // C-style code, as is release(). Returns an empty slot after the last row.
   TupleTableSlot* fetch_row();
   // An abort needs no call: it closes the file and frees the memory.
   void release() { tuplestore_end(rows_); }

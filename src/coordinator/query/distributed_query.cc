@@ -8,18 +8,18 @@
 #include "coordinator/cluster/session/read_retry.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/admission.h"
-#include "coordinator/query/plan_placement.h"
+#include "coordinator/query/node_assignment.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/session_memory.h"
 #include "coordinator/query/source_recorder.h"
 #include "engine/plan_codec.h"
 #include "execution/operators/returned_rows.h"
 #include "execution/spill_file.h"
-#include "host/error_boundary.h"
-#include "host/host_expression.h"
-#include "host/settings.h"
 #include "planner/memory_estimate.h"
 #include "planner/node_placeholders.h"
+#include "postgres/error_boundary.h"
+#include "postgres/postgres_expression.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "utils/guc.h"
@@ -79,7 +79,7 @@ class RunningQuery final : public DistributedQuery {
                                                 .streams = &get_session_streams(),
                                                 .memory_budget = &memory_budget_,
                                                 .spill_directory = kSpillDirectory,
-                                                .host_evaluator = host_evaluator_.get(),
+                                                .postgres_evaluator = postgres_evaluator_.get(),
                                                 .settings = std::move(settings),
                                                 .is_timed = is_analyzed,
                                                 .external_sources = std::move(external_sources)});
@@ -157,7 +157,7 @@ class RunningQuery final : public DistributedQuery {
   std::vector<NodeIndex> node_indexes_;
   std::vector<OperatorStatistics> statistics_;
   MemoryBudget memory_budget_{get_session_memory_limit_bytes(), &get_session_memory_budget()};
-  std::unique_ptr<HostEvaluator> host_evaluator_ = make_local_host_evaluator();
+  std::unique_ptr<PostgresEvaluator> postgres_evaluator_ = make_local_postgres_evaluator();
   std::optional<AdmissionGrant> grant_;
   std::optional<QueryRegistration> registration_;
   std::unique_ptr<RootExecution> execution_;
@@ -217,17 +217,17 @@ class RetryingQuery final : public DistributedQuery {
   }
 
  private:
-  [[nodiscard]] std::shared_ptr<const QueryPlan> place_plan() const {
-    auto placed_plan = std::make_shared<QueryPlan>(*plan_);
-    place_plan_on_replicas(*placed_plan);
-    return placed_plan;
+  [[nodiscard]] std::shared_ptr<const QueryPlan> assign_nodes() const {
+    auto assigned_plan = std::make_shared<QueryPlan>(*plan_);
+    assign_plan_to_replicas(*assigned_plan);
+    return assigned_plan;
   }
 
   void start_attempt() {
     held_rows_.reset();
     returned_rows_.start_matching();
     retry_.start_attempt();
-    attempt_.emplace(place_plan(), transaction_, sources_.create_readers(), is_analyzed_,
+    attempt_.emplace(assign_nodes(), transaction_, sources_.create_readers(), is_analyzed_,
                      /*is_read_only=*/true);
   }
 
@@ -240,7 +240,7 @@ class RetryingQuery final : public DistributedQuery {
         // A query that has returned rows cannot always be repeated, so it waits for a real failure.
         if (!returned_rows_.is_empty() || !sources_.can_replay() ||
             !retry_.should_move(attempt_->get_nodes(),
-                                [this] { return list_participants(*place_plan()); })) {
+                                [this] { return list_participants(*assign_nodes()); })) {
           continue;
         }
       } catch (const Error& error) {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "execution/query_execution.h"
-#include "host/server.h"
+#include "postgres/server.h"
 #include "storage/schema.h"
 
 extern "C" {
@@ -14,7 +14,7 @@ extern "C" {
 
 namespace mpp {
 
-// An optimized plan that is running on the cluster. All methods throw Error or HostError. The
+// An optimized plan that is running on the cluster. All methods throw Error or PostgresError. The
 // destructor cancels the rest of the query, and does not throw or wait.
 class DistributedQuery {
  public:

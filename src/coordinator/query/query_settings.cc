@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "utils/guc.h"
@@ -81,7 +81,7 @@ SessionSettings capture_session_settings() {
   SessionSettings settings;
   settings.reserve(std::size(kForwardedSettings));
   for (const char* name : kForwardedSettings) {
-    settings.emplace_back(name, call_host([&] { return GetConfigOption(name, false, false); }));
+    settings.emplace_back(name, call_postgres([&] { return GetConfigOption(name, false, false); }));
   }
   return settings;
 }

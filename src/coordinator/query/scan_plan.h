@@ -1,9 +1,9 @@
 #pragma once
 
-// The two CustomScan nodes by which a host plan reads from the engine, and the layout of their
-// custom_private lists. Host code.
+// The two CustomScan nodes by which a PostgreSQL plan reads from the engine, and the layout of
+// their custom_private lists. C-style code.
 
-#include "coordinator/query/host_tree.h"
+#include "coordinator/query/postgres_tree.h"
 
 extern "C" {
 #include "nodes/extensible.h"
@@ -16,17 +16,17 @@ extern const CustomScanMethods kQueryScanMethods;
 // Reads one table. custom_exprs holds the filters that the data nodes apply.
 extern const CustomScanMethods kTableScanMethods;
 
-// Both lists start with a String: why the host executor runs the rest of the statement.
+// Both lists start with a String: why the PostgreSQL executor runs the rest of the statement.
 inline constexpr int kFallbackReasonField = 0;
 
 enum QueryScanField {
   kQueryField = 1,
   kRelationOidsField,
-  // A list of lists with HostSourceFields.
-  kHostSourcesField,
+  // A list of lists with PostgresSourceFields.
+  kPostgresSourcesField,
 };
 
-enum HostSourceField { kNodeNumberField, kSourceAttributesField, kStatementField };
+enum PostgresSourceField { kNodeNumberField, kSourceAttributesField, kStatementField };
 
 enum TableScanField {
   kScanAttributesField = 1,

@@ -3,8 +3,8 @@
 #include <cstdint>
 
 #include "coordinator/cluster/shared/shared_state.h"
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "storage/ipc.h"
@@ -20,7 +20,7 @@ MemoryBudget* shared_budget;
 MemoryBudget& get_session_memory_budget() {
   static MemoryBudget* const budget = [] {
     // A FATAL error does not unwind the stack, so some reservations are never released.
-    call_host(
+    call_postgres(
         [] { on_shmem_exit([](int, Datum) { get_session_memory_budget().detach_parent(); }, 0); });
     return new MemoryBudget(SIZE_MAX, shared_budget);
   }();

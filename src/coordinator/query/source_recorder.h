@@ -6,8 +6,8 @@
 
 namespace mpp {
 
-// Keeps the batches that a query reads from the host, so that the query can run again without
-// repeating the host's work or its side effects.
+// Keeps the batches that a query reads from PostgreSQL, so that the query can run again without
+// repeating PostgreSQL's work or its side effects.
 class SourceRecorder {
  public:
   // Stops recording once the batches exceed `max_byte_count`.

@@ -14,7 +14,7 @@ void initialize_read_confirmation();
 // For sessions. Returns the number of a round that has not begun yet, without waiting for it.
 uint64_t request_confirmation();
 // Returns when the standby has answered `round_number` and has every visible commit, or has been
-// detached. Throws Error after mpp.peer_timeout, and HostError for an interrupt.
+// detached. Throws Error after mpp.peer_timeout, and PostgresError for an interrupt.
 void wait_for_confirmation(uint64_t round_number);
 
 // For the succession worker, before its first round. Crash recovery may have made commits visible

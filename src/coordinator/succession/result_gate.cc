@@ -6,7 +6,7 @@
 
 #include "coordinator/cluster/shared/standby.h"
 #include "coordinator/succession/read_confirmation.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/xact.h"

@@ -5,7 +5,7 @@
 
 #include "common/serialization.h"
 #include "coordinator/cluster/shared/shared_state.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "storage/lwlock.h"
@@ -64,7 +64,7 @@ void initialize_shared_status() {
 
 void publish_status(const SharedStatus& status) {
   const std::string bytes = serialize(status);
-  call_host([&] {
+  call_postgres([&] {
     LWLockAcquire(&area->lock, LW_EXCLUSIVE);
     area->byte_count = bytes.copy(area->bytes, kMaxStatusBytes);
     LWLockRelease(&area->lock);
@@ -73,7 +73,7 @@ void publish_status(const SharedStatus& status) {
 
 std::optional<SharedStatus> read_shared_status() {
   if (area == nullptr) return std::nullopt;
-  call_host([] { LWLockAcquire(&area->lock, LW_SHARED); });
+  call_postgres([] { LWLockAcquire(&area->lock, LW_SHARED); });
   const absl::Cleanup release_lock = [] { LWLockRelease(&area->lock); };
   if (area->byte_count == 0) return std::nullopt;
   return deserialize<SharedStatus>({area->bytes, area->byte_count});

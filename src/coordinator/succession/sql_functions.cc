@@ -7,7 +7,7 @@
 #include "datanode/worker.h"
 
 #include "coordinator/cluster/session/view_rows.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "utils/builtins.h"

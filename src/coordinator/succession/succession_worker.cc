@@ -18,10 +18,10 @@
 #include "coordinator/succession/voters.h"
 #include "coordinator/succession/wal_replication.h"
 #include "datanode/worker.h"
-#include "host/settings.h"
 #include "network/candidate_client.h"
+#include "postgres/settings.h"
 
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/transam.h"
@@ -95,8 +95,9 @@ std::string make_partner_connection_string(SuccessionRole role) {
 CommitProgress read_replayed_progress() {
   const Gxid next_gxid = get_shared_state().replayed_next_gxid;
   const XLogRecPtr replay_end = GetXLogReplayRecPtr(nullptr);
-  return {next_gxid != kInvalidGxid ? next_gxid
-                                    : call_host([] { return ReadNextFullTransactionId().value; }),
+  return {next_gxid != kInvalidGxid ? next_gxid : call_postgres([] {
+            return ReadNextFullTransactionId().value;
+          }),
           replay_end != InvalidXLogRecPtr || RecoveryInProgress() ? replay_end
                                                                   : GetFlushRecPtr(nullptr)};
 }
@@ -188,10 +189,10 @@ class SuccessionWorker final : SuccessionEnvironment {
     if (!is_in_recovery) return;
     // PostgreSQL first replays all the WAL that it has received.
     if (!std::exchange(has_requested_promotion_, true)) {
-      call_host([] { DirectFunctionCall2(pg_promote, BoolGetDatum(false), Int32GetDatum(1)); });
+      call_postgres([] { DirectFunctionCall2(pg_promote, BoolGetDatum(false), Int32GetDatum(1)); });
     }
     // Otherwise the startup process sleeps for wal_retrieve_retry_interval before it notices.
-    call_host(WakeupRecovery);
+    call_postgres(WakeupRecovery);
   }
 
   void store_state(const SuccessionState& state) override {

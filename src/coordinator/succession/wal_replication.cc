@@ -8,7 +8,7 @@
 #include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/standby.h"
 #include "datanode/worker.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/xlog.h"
@@ -27,7 +27,7 @@ namespace {
 constexpr size_t kMaxLagSampleCount = 10;
 
 XLogRecPtr read_confirmed_position() {
-  return call_host([] {
+  return call_postgres([] {
     LWLockAcquire(SyncRepLock, LW_SHARED);
     const XLogRecPtr position = WalSndCtl->lsn[SYNC_REP_WAIT_FLUSH];
     LWLockRelease(SyncRepLock);
@@ -40,7 +40,7 @@ XLogRecPtr read_confirmed_position() {
 XLogRecPtr read_active_slot_position() {
   constexpr std::string_view kSlotNamePrefix = "mpp_replica";
   XLogRecPtr position = InvalidXLogRecPtr;
-  call_host([] { LWLockAcquire(ReplicationSlotControlLock, LW_SHARED); });
+  call_postgres([] { LWLockAcquire(ReplicationSlotControlLock, LW_SHARED); });
   for (int index = 0; index < max_replication_slots; ++index) {
     ReplicationSlot& slot = ReplicationSlotCtl->replication_slots[index];
     if (!slot.in_use || !std::string_view(slot.data.name.data).starts_with(kSlotNamePrefix))
@@ -77,7 +77,7 @@ void set_required_standby_name(const std::string& name) {
 
 void alter_system_setting(const char* name, const std::string& value) {
   run_in_transaction([&] {
-    call_host([&] {
+    call_postgres([&] {
       SetConfigOption("allow_alter_system", "on", PGC_SIGHUP, PGC_S_OVERRIDE);
       VariableSetStmt assignment{.type = T_VariableSetStmt,
                                  .kind = VAR_SET_VALUE,
@@ -88,7 +88,7 @@ void alter_system_setting(const char* name, const std::string& value) {
     });
   });
   kill(PostmasterPid, SIGHUP);
-  call_host([] { ProcessConfigFile(PGC_SIGHUP); });
+  call_postgres([] { ProcessConfigFile(PGC_SIGHUP); });
 }
 
 void ReplicationMonitor::take_sample() {
@@ -111,7 +111,7 @@ bool ReplicationMonitor::has_standby_all_commits() {
   // A transaction flushes its commit record before it decides whether to wait. Each new record also
   // makes the standby report its position, which an idle one does only every ten seconds.
   const XLogRecPtr position = insert_empty_wal_record();
-  call_host([&] { XLogFlush(position); });
+  call_postgres([&] { XLogFlush(position); });
   if (attachment_position_ == InvalidXLogRecPtr) attachment_position_ = position;
   return confirmed_position_ >= attachment_position_;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
-// The succession worker's access to PostgreSQL's streaming replication. Functions throw HostError.
+// The succession worker's access to PostgreSQL's streaming replication. Functions throw
+// PostgresError.
 
 #include <cstdint>
 #include <deque>

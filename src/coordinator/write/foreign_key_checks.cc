@@ -4,7 +4,7 @@
 
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/transaction_writes.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "commands/trigger.h"
@@ -67,7 +67,7 @@ void run_foreign_key_trigger(Relation relation, const ForeignKey& key, const Bat
   TriggerData data{.type = T_TriggerData,
                    .tg_event = TRIGGER_EVENT_INSERT | TRIGGER_EVENT_ROW | TRIGGER_EVENT_AFTER,
                    .tg_relation = relation};
-  call_host([&] {
+  call_postgres([&] {
     const TriggerDesc* triggers = CopyTriggerDesc(relation->trigdesc);
     data.tg_trigger = &*std::ranges::find(std::span(triggers->triggers, triggers->numtriggers),
                                           key.trigger_oid, &Trigger::tgoid);
@@ -79,7 +79,7 @@ void run_foreign_key_trigger(Relation relation, const ForeignKey& key, const Bat
     const MemoryContextScope scope(row_context);
     // The access method takes a slot without a ctid for a live row.
     converter.store_row(values, row, data.tg_trigslot);
-    call_host([&] {
+    call_postgres([&] {
       LOCAL_FCINFO(call, 0);
       InitFunctionCallInfoData(*call, nullptr, 0, InvalidOid, reinterpret_cast<Node*>(&data),
                                nullptr);
@@ -87,7 +87,7 @@ void run_foreign_key_trigger(Relation relation, const ForeignKey& key, const Bat
     });
   }
   MemoryContextDelete(row_context);
-  call_host([&] { ExecDropSingleTupleTableSlot(data.tg_trigslot); });
+  call_postgres([&] { ExecDropSingleTupleTableSlot(data.tg_trigslot); });
 }
 
 void note_pending_references(Relation relation, TupleTableSlot* slot) {

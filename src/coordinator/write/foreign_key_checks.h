@@ -1,7 +1,7 @@
 #pragma once
 
 // Checks foreign keys in batches, where PostgreSQL's triggers would take a round trip for each
-// referenced row. All functions throw Error or HostError.
+// referenced row. All functions throw Error or PostgresError.
 
 #include <vector>
 

@@ -8,7 +8,7 @@
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/writer_wait.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 namespace mpp {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Finds rows by unique key, regardless of any snapshot. All functions throw Error or HostError.
+// Finds rows by unique key, regardless of any snapshot. All functions throw Error or PostgresError.
 
 #include <optional>
 #include <vector>

@@ -12,7 +12,7 @@
 #include "coordinator/write/key_lookup.h"
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/write_buffer.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -141,11 +141,11 @@ std::vector<uint32_t> RowCache::lock_referenced_keys(const UniqueKey& unique_key
     if (holder) locators.push_back(*holder);
   }
   request_rows(locators, {.mode = RowLockMode::kKeyShare,
-                          .command_id = call_host([] { return GetCurrentCommandId(true); }),
+                          .command_id = call_postgres([] { return GetCurrentCommandId(true); }),
                           .stops_at_conflict = false,
                           .may_be_removed = true});
   // At REPEATABLE READ, a foreign key can only reference a row that the snapshot sees.
-  Snapshot snapshot = IsolationUsesXactSnapshot() ? call_host(GetTransactionSnapshot) : nullptr;
+  Snapshot snapshot = IsolationUsesXactSnapshot() ? call_postgres(GetTransactionSnapshot) : nullptr;
   std::vector<uint32_t> unlocked_rows;
   for (size_t index = 0; index < new_rows.size(); ++index) {
     const CachedRow* row = holders[index] ? find_row(*holders[index]) : nullptr;
@@ -243,7 +243,7 @@ void RowCache::store_row(const CachedRow& row, int64_t locator, TupleTableSlot* 
     const MemoryContextScope scope(datum_context);
     converter_.store_row(*row.batch, row.row_index, slot);
   }
-  call_host([&] { ExecMaterializeSlot(slot); });
+  call_postgres([&] { ExecMaterializeSlot(slot); });
   slot->tts_tableOid = table_->relation_oid;
   slot->tts_tid = make_item_pointer(locator);
   set_slot_transactions(

@@ -1,8 +1,8 @@
 #pragma once
 
-// What the transaction has learned about row versions from the nodes, so that the host's
+// What the transaction has learned about row versions from the nodes, so that PostgreSQL's
 // row-at-a-time calls need no round trip. Any entry may be missing. All functions throw Error or
-// HostError.
+// PostgresError.
 
 #include <absl/container/flat_hash_map.h>
 

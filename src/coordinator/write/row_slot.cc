@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/sysattr.h"
@@ -55,7 +55,7 @@ bool is_created_by_current_transaction(TupleTableSlot* slot) {
 
 void deform_slot(TupleTableSlot* slot) {
   if (slot->tts_nvalid < slot->tts_tupleDescriptor->natts) {
-    call_host([&] { slot_getallattrs(slot); });
+    call_postgres([&] { slot_getallattrs(slot); });
   }
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-// Moves rows between the host's slots and batches.
+// Moves rows between PostgreSQL's slots and batches.
 
 #include <vector>
 
-#include "host/datum_conversion.h"
+#include "postgres/datum_conversion.h"
 #include "storage/schema.h"
 
 extern "C" {
@@ -13,14 +13,14 @@ extern "C" {
 
 namespace mpp {
 
-// A virtual slot that also answers the host's questions about the row's transactions.
+// A virtual slot that also answers PostgreSQL's questions about the row's transactions.
 const TupleTableSlotOps* get_row_slot_operations();
 
 // Sets the system columns xmin and xmax until the slot is cleared. Ignores other kinds of slot.
 void set_slot_transactions(TupleTableSlot* slot, TransactionId xmin, TransactionId xmax);
 void set_slot_deleter(TupleTableSlot* slot, TransactionId xmax);
 
-// All methods throw Error or HostError.
+// All methods throw Error or PostgresError.
 class RowConverter {
  public:
   explicit RowConverter(const std::vector<ColumnSchema>& columns);

@@ -9,8 +9,8 @@
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/transaction_writes.h"
 #include "coordinator/write/writer_wait.h"
-#include "host/error_boundary.h"
-#include "host/subtransaction.h"
+#include "postgres/error_boundary.h"
+#include "postgres/subtransaction.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -27,13 +27,13 @@ namespace {
 // A parallel attempt costs a subtransaction, so it must save this many round trips.
 constexpr size_t kMinParallelRunCount = 16;
 constexpr size_t kBulkRowCount = 1000;
-// The host aborts whichever waiter checks for a deadlock first. Those who wait for a bulk writer
+// PostgreSQL aborts whichever waiter checks for a deadlock first. Those who wait for a bulk writer
 // check after every deadlock_timeout, and the bulk writer only after this many.
 constexpr int kBulkDeadlockTimeoutFactor = 3;
 
 constexpr int kVictimCheckIntervalMs = 20;
 
-// A bulk writer holds this lock. The host's own tokens for speculative insertions are never 0.
+// A bulk writer holds this lock. PostgreSQL's own tokens for speculative insertions are never 0.
 LOCKTAG make_bulk_writer_tag(TransactionId xid) {
   LOCKTAG tag;
   SET_LOCKTAG_SPECULATIVE_INSERTION(tag, xid, 0);
@@ -42,7 +42,7 @@ LOCKTAG make_bulk_writer_tag(TransactionId xid) {
 
 bool is_bulk_writer(Gxid gxid) {
   const LOCKTAG tag = make_bulk_writer_tag(static_cast<TransactionId>(gxid));
-  return call_host([&] {
+  return call_postgres([&] {
     if (LockAcquire(&tag, ShareLock, false, true) == LOCKACQUIRE_NOT_AVAIL) return true;
     LockRelease(&tag, ShareLock, false);
     return false;
@@ -51,7 +51,7 @@ bool is_bulk_writer(Gxid gxid) {
 
 TimeoutId get_deadlock_check_timeout() {
   static const TimeoutId kTimeoutId =
-      call_host([] { return RegisterTimeout(USER_TIMEOUT, CheckDeadLockAlert); });
+      call_postgres([] { return RegisterTimeout(USER_TIMEOUT, CheckDeadLockAlert); });
   return kTimeoutId;
 }
 
@@ -95,13 +95,13 @@ size_t try_lock_in_parallel(Relation relation, std::span<const int64_t> locators
 
 void note_row_lock_request(RowLockMode mode, size_t row_count) {
   // Waiters use the subtransaction's xid.
-  call_host([] { GetCurrentTransactionId(); });
+  call_postgres([] { GetCurrentTransactionId(); });
   TransactionWrites& writes = get_transaction_writes();
   writes.requested_lock_modes.set(static_cast<size_t>(mode));
   const bool was_bulk_writer = writes.requested_lock_count >= kBulkRowCount;
   writes.requested_lock_count += row_count;
   if (was_bulk_writer || writes.requested_lock_count < kBulkRowCount) return;
-  call_host([] {
+  call_postgres([] {
     const LOCKTAG tag = make_bulk_writer_tag(GetTopTransactionId());
     LockAcquire(&tag, ExclusiveLock, false, false);
   });
@@ -181,7 +181,7 @@ void RowWaiter::wait_for_holder(ShardId shard_id, const RowResult& conflict) {
   }
   if (!queue_tag_ && can_queue(mode_)) {
     ItemPointerData tag = make_item_pointer(make_row_locator(shard_id, conflict.origin));
-    call_host([&] { LockTuple(relation_, &tag, ExclusiveLock); });
+    call_postgres([&] { LockTuple(relation_, &tag, ExclusiveLock); });
     queue_tag_ = tag;
   }
   wait_for_writer(conflict.gxid, lock_shard_leader(shard_id).node_index);

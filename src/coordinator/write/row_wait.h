@@ -1,10 +1,10 @@
 #pragma once
 
-// Waits for row locks in the host's lock manager. All functions throw Error or HostError.
+// Waits for row locks in PostgreSQL's lock manager. All functions throw Error or PostgresError.
 
 #include "coordinator/write/row_cache.h"
 #include "engine/write_protocol.h"
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "utils/rel.h"

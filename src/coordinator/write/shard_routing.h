@@ -2,7 +2,7 @@
 
 // Chooses the shards of the rows and keys that a session sends to the data nodes. The transaction
 // holds the write lock of each returned shard, so the shard is not split before it ends. All
-// functions throw Error or HostError.
+// functions throw Error or PostgresError.
 
 #include <vector>
 

@@ -7,8 +7,8 @@
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/writer_wait.h"
-#include "host/datum_conversion.h"
-#include "host/host_objects.h"
+#include "postgres/datum_conversion.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/genam.h"
@@ -27,7 +27,7 @@ TableWriter::TableWriter(std::shared_ptr<const TableDescriptor> table, CommandId
     note_table_change(table_->relation_oid);
   }
   // Waiters use the subtransaction's xid.
-  call_host([] { GetCurrentTransactionId(); });
+  call_postgres([] { GetCurrentTransactionId(); });
   // A query that is planned before the first rows are sent must already read them on the leader.
   if (table_->placement == Placement::kReplicated) register_written_shard(kReplicatedShardId);
 }
@@ -156,7 +156,7 @@ void report_duplicate_key(const TableDescriptor& table, const DuplicateKey& key,
   }
   const OpenRelation relation(table.relation_oid, NoLock);
   const OpenRelation index(key.key_id, AccessShareLock);
-  call_host([&] {
+  call_postgres([&] {
     // Null if the user may not read the key columns.
     const char* text = BuildIndexValueDescription(index.get(), values, nulls);
     const char* name = RelationGetRelationName(index.get());

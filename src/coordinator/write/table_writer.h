@@ -1,6 +1,7 @@
 #pragma once
 
-// Sends batches of changes to the leaders of their shards. All functions throw Error or HostError.
+// Sends batches of changes to the leaders of their shards. All functions throw Error or
+// PostgresError.
 
 #include <map>
 #include <memory>
@@ -101,7 +102,7 @@ class TableWriter {
   std::optional<DuplicateKey> duplicate_key_;
 };
 
-// Raises the host's error for a duplicate in the index `key.key_id` of the table.
+// Raises PostgreSQL's error for a duplicate in the index `key.key_id` of the table.
 [[noreturn]] void report_duplicate_key(const TableDescriptor& table, const DuplicateKey& key,
                                        DuplicateKeyAction action);
 

@@ -50,7 +50,8 @@ struct TransactionWrites {
 TransactionWrites& get_transaction_writes();
 inline WriteBuffers& get_write_buffers() { return get_transaction_writes().buffers; }
 
-// Called before a statement that may change the definition of a table. Throws Error or HostError.
+// Called before a statement that may change the definition of a table. Throws Error or
+// PostgresError.
 void prepare_for_utility_statement();
 // Called when the transaction ends.
 void discard_transaction_writes();
@@ -58,7 +59,7 @@ void discard_transaction_writes();
 void discard_subtransaction_writes(SubTransactionId subtransaction_id);
 
 // The result is valid until the next call, or until PostgreSQL's code runs. Throws Error or
-// HostError.
+// PostgresError.
 inline RowCache& get_row_cache(Relation relation) {
   return get_transaction_writes().row_caches.get_cache(relation);
 }

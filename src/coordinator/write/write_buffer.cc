@@ -8,7 +8,7 @@
 #include <set>
 
 #include "coordinator/cluster/shared/held_snapshots.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/xact.h"

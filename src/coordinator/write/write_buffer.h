@@ -1,6 +1,7 @@
 #pragma once
 
-// Collects the rows that the host writes one at a time. All functions throw Error or HostError.
+// Collects the rows that PostgreSQL writes one at a time. All functions throw Error or
+// PostgresError.
 
 #include <list>
 #include <map>

@@ -1,7 +1,7 @@
 #include "coordinator/write/writer_wait.h"
 
 #include "coordinator/cluster/session/transaction.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "storage/lock.h"
@@ -34,7 +34,7 @@ bool wait_for_innermost_subtransaction(TransactionId xid) {
 
 void wait_for_writer(Gxid gxid, NodeIndex node_index) {
   const auto xid = static_cast<TransactionId>(gxid);
-  if (call_host([&] { return wait_for_innermost_subtransaction(xid); })) return;
+  if (call_postgres([&] { return wait_for_innermost_subtransaction(xid); })) return;
   wait_for_transaction(gxid, node_index);
 }
 

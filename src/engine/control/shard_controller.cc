@@ -237,7 +237,7 @@ void ShardController::update_targets() {
   planned_availabilities_ = availabilities;
   planned_shard_count_ = shard_count;
 
-  std::vector<PlacementNode> nodes;
+  std::vector<AllocationNode> nodes;
   for (NodeIndex index = 0; index < options_.nodes.size(); ++index) {
     nodes.push_back({options_.nodes[index].zone, availabilities[index]});
     for (const ReplicaStatus& status : monitor_.get_node(index).report.replicas) {

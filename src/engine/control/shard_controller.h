@@ -4,11 +4,11 @@
 
 #include "engine/control/control_summary.h"
 #include "engine/control/job_runner.h"
-#include "engine/control/placement.h"
+#include "engine/control/shard_allocation.h"
 
 namespace mpp {
 
-// Moves a cluster towards its planned placement, and removes the replicas that fail. README.md has
+// Moves a cluster towards its planned allocation, and removes the replicas that fail. README.md has
 // the rules. It reads no clock and starts no thread, so a test can drive it deterministically.
 class ShardController {
  public:

@@ -27,7 +27,7 @@ class ModelCluster final : public ControlEnvironment {
   };
 
   ModelCluster(size_t node_count, size_t copy_count, uint32_t seed = 1)
-      : layout(make_initial_layout(std::vector<PlacementNode>(node_count), copy_count)),
+      : layout(make_initial_layout(std::vector<AllocationNode>(node_count), copy_count)),
         nodes(node_count),
         options{.nodes = std::vector<ClusterNode>(node_count), .copy_count = copy_count},
         generator(seed) {

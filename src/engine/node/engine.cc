@@ -17,7 +17,7 @@ namespace {
 class NodeEngine final : public Engine {
  public:
   NodeEngine(const EngineOptions& options, DurableStore& durable_store,
-             HostEvaluator& host_evaluator)
+             PostgresEvaluator& postgres_evaluator)
       : mesh_(std::make_unique<TcpMesh>(
             options.mesh,
             MeshCallbacks{
@@ -26,7 +26,7 @@ class NodeEngine final : public Engine {
                 .on_disconnect = std::bind_front(&NodeEngine::handle_disconnect, this),
                 .answer_candidate = std::bind_front(&NodeEngine::answer_candidate, this)})),
         store_(options, durable_store, *mesh_),
-        queries_(QueryManager::create(options.mesh, *mesh_, options.queries, host_evaluator,
+        queries_(QueryManager::create(options.mesh, *mesh_, options.queries, postgres_evaluator,
                                       std::bind_front(&StoreService::capture_tables, &store_),
                                       std::bind_front(&StoreService::buffer_rows, &store_),
                                       std::bind_front(&StoreService::claim_rows, &store_))) {
@@ -126,8 +126,8 @@ class NodeEngine final : public Engine {
 }  // namespace
 
 std::unique_ptr<Engine> Engine::create(EngineOptions options, DurableStore& store,
-                                       HostEvaluator& host_evaluator) {
-  return std::make_unique<NodeEngine>(options, store, host_evaluator);
+                                       PostgresEvaluator& postgres_evaluator) {
+  return std::make_unique<NodeEngine>(options, store, postgres_evaluator);
 }
 
 }  // namespace mpp

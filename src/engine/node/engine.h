@@ -33,13 +33,13 @@ struct EngineOptions {
   std::function<void()> wake_main_thread;
 };
 
-// Everything that a data node does, apart from the host calls behind the two interfaces. All
+// Everything that a data node does, apart from PostgreSQL calls behind the two interfaces. All
 // methods are for the main thread. The destructor stops and joins the other threads.
 class Engine {
  public:
   // Recovers the state from `store`, then starts the threads and opens the port.
   static std::unique_ptr<Engine> create(EngineOptions options, DurableStore& store,
-                                        HostEvaluator& host_evaluator);
+                                        PostgresEvaluator& postgres_evaluator);
   virtual ~Engine() = default;
 
   // Applies queued writes and votes with one group commit. Returns the longest time that the caller

@@ -12,7 +12,7 @@ constexpr auto kProbeInterval = std::chrono::milliseconds(300);
 constexpr uint64_t kMaxInlineDeletedRowCount = 8;
 constexpr uint64_t kMaxShortDeletedRowCount = 4096;
 
-// Returns the host's TimestampTz: microseconds since 2000-01-01.
+// Returns PostgreSQL's TimestampTz: microseconds since 2000-01-01.
 int64_t get_current_timestamp() {
   using namespace std::chrono;
   return duration_cast<microseconds>(system_clock::now() - sys_days(2000y / January / 1)).count();

@@ -63,9 +63,9 @@ class Simulation {
  public:
   explicit Simulation(uint64_t seed) : cluster_{SimulatedNetwork(seed)} {
     schema_.distribution_columns = {1};
-    cluster_.layout = seed % 4 == 0
-                          ? make_unsplit_layout()
-                          : make_initial_layout(std::vector<PlacementNode>(kSimulatedNodeCount), 2);
+    cluster_.layout =
+        seed % 4 == 0 ? make_unsplit_layout()
+                      : make_initial_layout(std::vector<AllocationNode>(kSimulatedNodeCount), 2);
     cluster_.send_outcome = std::bind_front(&Simulation::send_outcome, this);
     committed_[kFirstGxid - 1] = {};
     for (NodeIndex index = 0; index < kSimulatedNodeCount; ++index) create_node(index);

@@ -18,7 +18,7 @@ class RowLockerTest : public testing::Test, public TestNode {
   const RowId row_id = insert_and_commit({{1, 0}});
 };
 
-TEST_F(RowLockerTest, ConflictsMatchTheHostsTable) {
+TEST_F(RowLockerTest, ConflictsMatchPostgresTable) {
   const std::string conflicts[] = {"   X", "  XX", " XXX", "XXXX"};
   for (int held = 0; held < kRowLockModeCount; ++held) {
     for (int requested = 0; requested < kRowLockModeCount; ++requested) {

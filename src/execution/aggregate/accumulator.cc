@@ -64,7 +64,7 @@ class FloatSumAccumulator final : public Accumulator {
         is_empty[group] = 0;
       });
     } else if (rows.is_single_group && !skipped) {
-      // Rows are added in order, so that one node's sum equals the host's.
+      // Rows are added in order, so that one node's sum equals PostgreSQL's.
       const uint32_t group = rows.groups[0];
       auto sum = static_cast<Float>(sums[group]);
       for (const double value : std::span(values, rows.row_count)) sum += static_cast<Float>(value);

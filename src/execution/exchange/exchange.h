@@ -22,7 +22,8 @@ class ExchangeSender : public PhysicalOperator {
 std::unique_ptr<ExchangeSender> make_exchange_sender(const SliceContext& slice,
                                                      const PlanNode& node);
 std::unique_ptr<PhysicalOperator> make_exchange_receiver(const SliceContext& slice,
-                                                         const PlanNode& node, Demand demand);
+                                                         const PlanNode& node,
+                                                         InputRequirements requirements);
 // The source of make_exchange_receiver() for an exchange with merge keys.
 std::shared_ptr<Source> make_merging_source(const SliceContext& slice, const PlanNode& node);
 // Removes the first batch from `payload`; a gather sends only one in a message. Throws Error unless

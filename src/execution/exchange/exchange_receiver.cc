@@ -108,12 +108,13 @@ Batch decode_exchange_batch(std::string_view& payload, std::span<const TypeId> t
 }
 
 std::unique_ptr<PhysicalOperator> make_exchange_receiver(const SliceContext& slice,
-                                                         const PlanNode& node, Demand demand) {
+                                                         const PlanNode& node,
+                                                         InputRequirements requirements) {
   send_remote_filter(slice, node, true);
   const bool is_merged = !std::get<ExchangeOperator>(node.operation).merge_keys.empty();
   return make_source_operator(
       is_merged ? make_merging_source(slice, node) : std::make_shared<ReceiverSource>(slice, node),
-      slice.get_counters(node), node.output_columns, demand.columns);
+      slice.get_counters(node), node.output_columns, requirements.columns);
 }
 
 void close_exchange_receiver(const SliceContext& slice, const PlanNode& node) {

@@ -245,13 +245,13 @@ class SenderOperator final : public ExchangeSender {
                slice.get_counters(node), node.output_columns.size()},
         input_(slice, node.children[0]) {
     const ExchangeOperator& exchange = state_.exchange;
-    demand_.columns = node.output_columns;
-    add_columns(demand_.columns, exchange.keys);
-    state_.key_indexes = find_column_indexes(demand_.columns, exchange.keys);
+    requirements_.columns = node.output_columns;
+    add_columns(requirements_.columns, exchange.keys);
+    state_.key_indexes = find_column_indexes(requirements_.columns, exchange.keys);
     if (RemoteFilterReceiver::is_needed(slice.query, node)) {
       filter_receiver_.emplace(slice, node);
     } else {
-      input_.open(std::move(demand_));
+      input_.open(std::move(requirements_));
     }
     const QueryEnvironment& environment = slice.query.environment;
     state_.receivers = get_receivers(exchange, environment.node_index);
@@ -303,16 +303,16 @@ class SenderOperator final : public ExchangeSender {
           state_.counters);
     }
     if (filter_receiver_) {
-      demand_.join_filters = filter_receiver_->create_filters();
+      requirements_.join_filters = filter_receiver_->create_filters();
       filter_receiver_.reset();
-      input_.open(std::move(demand_));
+      input_.open(std::move(requirements_));
     }
     return input_.get_next_pipeline();
   }
 
   SenderState state_;
   PlanInput input_;
-  Demand demand_;
+  InputRequirements requirements_;
   std::optional<RemoteFilterReceiver> filter_receiver_;
   bool is_filter_awaited_ = false;
   bool is_input_finished_ = false;

@@ -12,7 +12,7 @@
 namespace mpp {
 namespace {
 
-// The host's limits. It stores digits in base 10000, which determines the scale of a quotient.
+// PostgreSQL's limits. It stores digits in base 10000, which determines the scale of a quotient.
 constexpr int kMaxIntegerDigitCount = 131072;
 constexpr int kMaxStoredScale = 16383;
 constexpr int kMaxSelectedScale = 1000;

@@ -1,7 +1,7 @@
 #pragma once
 
-// The host's numeric type at full precision: the fallback for values that do not fit 128 bits.
-// Results, display scales and errors are the host's.
+// PostgreSQL's numeric type at full precision: the fallback for values that do not fit 128 bits.
+// Results, display scales and errors are PostgreSQL's.
 
 #include <boost/multiprecision/cpp_int.hpp>
 
@@ -49,9 +49,9 @@ Integer divide_and_round(const Integer& dividend, const Integer& divisor, Roundi
 }
 
 inline BigNumeric make_big_numeric(Decimal decimal) { return {decimal.unscaled, decimal.scale}; }
-// Precondition: `text` is in the host's output format, optionally with an exponent.
+// Precondition: `text` is in PostgreSQL's output format, optionally with an exponent.
 BigNumeric parse_big_numeric(std::string_view text);
-// Raises the host's error if `number` exceeds the limits of the type.
+// Raises PostgreSQL's error if `number` exceeds the limits of the type.
 std::string format_big_numeric(const BigNumeric& number);
 // Precondition: `vector` is a flat or constant kNumeric, and the row is not NULL.
 BigNumeric get_big_numeric(const Vector& vector, uint32_t row_index);

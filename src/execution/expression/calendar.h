@@ -1,7 +1,7 @@
 #pragma once
 
-// The host's proleptic Gregorian calendar and its limits. A day number counts from 2000-01-01, and
-// year 0 is 1 BC. std::chrono's years are too narrow, and absl::CivilDay iterates over years.
+// PostgreSQL's proleptic Gregorian calendar and its limits. A day number counts from 2000-01-01,
+// and year 0 is 1 BC. std::chrono's years are too narrow, and absl::CivilDay iterates over years.
 
 #include <cstdint>
 
@@ -32,7 +32,7 @@ constexpr bool is_valid_timestamp(Int128 timestamp) {
          timestamp < kEndTimestampDate * kMicrosecondsPerDay;
 }
 [[noreturn]] void throw_timestamp_overflow();
-// Returns `timestamp`, or raises the host's error if it is not a valid finite one.
+// Returns `timestamp`, or raises PostgreSQL's error if it is not a valid finite one.
 inline int64_t check_timestamp(Int128 timestamp) {
   if (!is_valid_timestamp(timestamp)) throw_timestamp_overflow();
   return static_cast<int64_t>(timestamp);

@@ -1,4 +1,4 @@
-// date_trunc, extract and date_part with a constant unit. The host reports unsupported units.
+// date_trunc, extract and date_part with a constant unit. PostgreSQL reports unsupported units.
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
@@ -260,7 +260,7 @@ class FieldExtractor {
     return is_in_microseconds ? 6 : 0;
   }
 
-  // The host's year of an interval has 365.25 days, and its month has 30.
+  // PostgreSQL's year of an interval has 365.25 days, and its month has 30.
   static std::array<int64_t, 3> get_epoch_seconds(IntervalValue interval) {
     return {int64_t{31'557'600} * (interval.months / 12),
             30 * kSecondsPerDay * (interval.months % 12), kSecondsPerDay * interval.days};
@@ -303,13 +303,13 @@ class FieldExtractor {
                : date_fields_.get_result(divide_down(local_time, kMicrosecondsPerDay));
   }
 
-  // Beyond 64 bits the host uses numeric division, which keeps only 4 fractional digits there.
+  // Beyond 64 bits PostgreSQL uses numeric division, which keeps only 4 fractional digits there.
   static Int128 get_timestamp_epoch(int64_t timestamp) {
     const Int128 epoch = Int128{timestamp} + kUnixEpochSeconds * kMicrosecondsPerSecond;
     return epoch < INT64_MAX ? epoch : (epoch + 50) / 100 * 100;
   }
 
-  // Each formula has the host's order of floating-point operations.
+  // Each formula has PostgreSQL's order of floating-point operations.
   [[nodiscard]] double get_float_field(const Vector& input, uint32_t row) const {
     if (unit_ == Unit::kEpoch && source_type_ == TypeId::kInterval) {
       const IntervalValue interval = get_interval(input, row);

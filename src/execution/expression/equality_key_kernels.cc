@@ -1,6 +1,6 @@
 // Strings that are equal exactly if two arrays or jsonb values are. The values' own bytes are not:
 // jsonb keeps a number's display scale, and an array may keep a null bitmap without a NULL. Both
-// arrive in the host's layout, without their varlena header.
+// arrive in PostgreSQL's layout, without their varlena header.
 
 #include <cstring>
 #include <deque>

@@ -104,14 +104,14 @@ class IsNullNode final : public ExpressionNode {
   NodePointer child_;
 };
 
-class HostCallNode final : public ExpressionNode {
+class PostgresCallNode final : public ExpressionNode {
  public:
-  HostCallNode(const Expression& call, const CompilationScope& scope)
+  PostgresCallNode(const Expression& call, const CompilationScope& scope)
       : call_(call), context_(scope.context), children_(compile_arguments(call, scope)) {}
 
   Vector evaluate(const Batch& input) override {
-    if (context_.host_evaluator == nullptr) {
-      throw Error(sqlstate::kInternalError, "the evaluation context has no host evaluator");
+    if (context_.postgres_evaluator == nullptr) {
+      throw Error(sqlstate::kInternalError, "the evaluation context has no PostgreSQL evaluator");
     }
     Batch arguments{.row_count = input.row_count};
     for (const NodePointer& child : children_) arguments.columns.push_back(child->evaluate(input));
@@ -119,7 +119,7 @@ class HostCallNode final : public ExpressionNode {
         arguments.columns[0].layout == Layout::kDictionary) {
       return evaluate_distinct_codes(arguments.columns[0]);
     }
-    return context_.host_evaluator->evaluate(call_, arguments, context_);
+    return context_.postgres_evaluator->evaluate(call_, arguments, context_);
   }
 
  private:
@@ -136,7 +136,7 @@ class HostCallNode final : public ExpressionNode {
     }
     const Batch arguments{{select_rows(*argument.dictionary, distinct_codes)},
                           static_cast<uint32_t>(distinct_codes.size())};
-    return select_rows(context_.host_evaluator->evaluate(call_, arguments, context_),
+    return select_rows(context_.postgres_evaluator->evaluate(call_, arguments, context_),
                        result_indexes);
   }
 
@@ -237,13 +237,13 @@ ExpressionProperties analyze_expression(const Expression& expression) {
     if (node.kind == ExpressionKind::kInList) {
       properties.is_expensive |= node.arguments.size() > kMaxComparedListLength + 1;
     }
-    if (node.kind == ExpressionKind::kFunction || node.kind == ExpressionKind::kHostCall) {
-      const bool is_host_call = node.kind == ExpressionKind::kHostCall;
-      const KernelEntry* entry = is_host_call ? nullptr : KernelRegistry::find_entry(node);
+    if (node.kind == ExpressionKind::kFunction || node.kind == ExpressionKind::kPostgresCall) {
+      const bool is_postgres_call = node.kind == ExpressionKind::kPostgresCall;
+      const KernelEntry* entry = is_postgres_call ? nullptr : KernelRegistry::find_entry(node);
       const KernelTraits traits = entry != nullptr ? entry->traits : kExpensive;
       properties.can_raise_error |= traits.can_raise_error;
       properties.is_expensive |= traits.is_expensive;
-      properties.has_host_call |= is_host_call;
+      properties.has_postgres_call |= is_postgres_call;
       properties.is_volatile |= node.is_volatile;
     }
   });
@@ -286,8 +286,8 @@ NodePointer compile_expression(const Expression& expression, const CompilationSc
       return compile_case(expression, scope);
     case ExpressionKind::kCoalesce:
       return compile_coalesce(expression, scope);
-    case ExpressionKind::kHostCall:
-      return std::make_unique<HostCallNode>(expression, scope);
+    case ExpressionKind::kPostgresCall:
+      return std::make_unique<PostgresCallNode>(expression, scope);
     default:
       return std::make_unique<KernelNode>(make_kernel(expression, scope.context.settings),
                                           expression, scope);

@@ -1,4 +1,4 @@
-// The kernels themselves are compared with the host in tests/test_kernels.py.
+// The kernels themselves are compared with PostgreSQL in tests/test_kernels.py.
 
 #include <gtest/gtest.h>
 
@@ -24,7 +24,7 @@ constexpr ColumnId kColumnCount = 2 * std::size(kRandomTypeIds);
 TypeId get_column_type(ColumnId column_id) { return kRandomTypeIds[column_id / 2]; }
 
 // Returns the first argument, raises an error for 0, and counts the rows that it receives.
-class CountingHostEvaluator final : public HostEvaluator {
+class CountingPostgresEvaluator final : public PostgresEvaluator {
  public:
   Vector evaluate(const Expression& /*call*/, const Batch& arguments,
                   const EvaluationContext& /*context*/) override {
@@ -139,7 +139,7 @@ Value call_kernel(Expression call, std::span<const Value> values) {
   return ExpressionEvaluator::create(call, columns, context)->evaluate(input).get_value(0);
 }
 
-// A row-at-a-time interpreter with the host's order of evaluation.
+// A row-at-a-time interpreter with PostgreSQL's order of evaluation.
 Value interpret(const Expression& expression, const Batch& input, uint32_t row) {
   const auto& arguments = expression.arguments;
   const auto get_argument = [&](size_t index) { return interpret(arguments[index], input, row); };
@@ -230,7 +230,7 @@ TEST(ExpressionEvaluator, MatchesRowInterpreterAndRaisesOnlyItsErrors) {
   }
 }
 
-TEST(ExpressionEvaluator, CallsHostOncePerReferencedValueUnlessVolatile) {
+TEST(ExpressionEvaluator, CallsPostgresOncePerReferencedValueUnlessVolatile) {
   constexpr uint32_t kRowCount = 1000;
   VectorBuilder builder(TypeId::kInt64);
   const auto codes = allocate_array<uint32_t>(kRowCount);
@@ -243,9 +243,9 @@ TEST(ExpressionEvaluator, CallsHostOncePerReferencedValueUnlessVolatile) {
   for (const Vector& column :
        {builder.finish(), make_dictionary_vector(dictionary, codes, kRowCount)}) {
     for (const bool is_volatile : {false, true}) {
-      CountingHostEvaluator host;
-      const EvaluationContext context{.host_evaluator = &host};
-      Expression call = make_operation(kHostCall, kInteger, {make_column(7, kInteger)});
+      CountingPostgresEvaluator postgres;
+      const EvaluationContext context{.postgres_evaluator = &postgres};
+      Expression call = make_operation(kPostgresCall, kInteger, {make_column(7, kInteger)});
       call.is_volatile = is_volatile;
       const auto evaluator = ExpressionEvaluator::create(
           make_comparison(Comparison::kEqual, call, make_constant(int64_t{3}, kInteger)),
@@ -255,7 +255,7 @@ TEST(ExpressionEvaluator, CallsHostOncePerReferencedValueUnlessVolatile) {
       evaluator->select({{column}, kRowCount}, row_indexes);
       ASSERT_EQ(row_indexes.size(), kRowCount / 3);
       EXPECT_EQ(row_indexes.back(), kRowCount - 2);
-      EXPECT_EQ(host.row_count, is_volatile ? 2 * kRowCount : 3);
+      EXPECT_EQ(postgres.row_count, is_volatile ? 2 * kRowCount : 3);
     }
   }
 }

@@ -7,7 +7,7 @@ namespace mpp {
 [[noreturn]] void throw_float_overflow();
 [[noreturn]] void throw_float_underflow();
 
-// Adds with the precision of `Float`, and raises the host's error if finite operands overflow.
+// Adds with the precision of `Float`, and raises PostgreSQL's error if finite operands overflow.
 template <typename Float>
 double add_floats(double left, double right) {
   const Float sum = static_cast<Float>(left) + static_cast<Float>(right);

@@ -29,7 +29,7 @@ double divide_floats(double dividend, double divisor) {
   return quotient;
 }
 
-// Computes all rows with `operation`, and repeats the work with the host's checks only if some
+// Computes all rows with `operation`, and repeats the work with PostgreSQL's checks only if some
 // result is infinite, or zero although `may_underflow` holds for its operands.
 template <typename Float, typename Operation, typename Checked, typename Predicate>
 void add_operator(KernelRegistry& registry, std::string_view name, Operation operation,
@@ -69,7 +69,7 @@ void add_operators(KernelRegistry& registry, const std::string& prefix) {
       [](double left, double right) { return divide_floats<Float>(left, right); }, are_nonzero);
 }
 
-// The host's statistical aggregates let their products and quotients underflow to zero.
+// PostgreSQL's statistical aggregates let their products and quotients underflow to zero.
 void add_statistics_operators(KernelRegistry& registry) {
   const auto add = [&](std::string_view name, auto operation, double (*checked)(double, double)) {
     add_operator<double>(

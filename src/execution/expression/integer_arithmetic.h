@@ -20,7 +20,7 @@ inline constexpr IntegerRange kExactDoubleLimits{1 - (int64_t{1} << 53), (int64_
 // Precondition for these three: is_integer(type_id).
 IntegerRange get_integer_limits(TypeId type_id);
 std::string_view get_integer_type_name(TypeId type_id);
-// Returns `value`, or raises the host's error if it is outside the type.
+// Returns `value`, or raises PostgreSQL's error if it is outside the type.
 int64_t narrow_integer(TypeId type_id, Int128 value);
 
 // Returns whether all values of a flat or constant kInt64 vector are within `limits`.

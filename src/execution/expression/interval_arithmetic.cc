@@ -37,7 +37,7 @@ Integer truncate_to_integer(double value) {
 }
 
 // Applies `scale` to each field, and carries fractions of months and days to the smaller fields.
-// The floating-point operations are in the host's order.
+// The floating-point operations are in PostgreSQL's order.
 template <typename Function>
 Int128 scale_fields(IntervalValue interval, Function scale) {
   const auto round_to_millionths = [](double value) { return std::rint(value * 1e6) / 1e6; };

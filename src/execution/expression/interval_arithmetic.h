@@ -1,6 +1,6 @@
 #pragma once
 
-// The host's arithmetic on intervals, with its errors. An Int128 holds an IntervalValue's bytes.
+// PostgreSQL's arithmetic on intervals, with its errors. An Int128 holds an IntervalValue's bytes.
 
 #include <bit>
 

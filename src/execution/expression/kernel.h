@@ -1,6 +1,7 @@
 #pragma once
 
-// Native implementations of host functions, and the registry that finds them by pg_proc.prosrc.
+// Native implementations of PostgreSQL functions, and the registry that finds them by
+// pg_proc.prosrc.
 
 #include <absl/container/flat_hash_map.h>
 
@@ -27,7 +28,7 @@ using Kernel = std::function<Vector(Arguments)>;
 // Returns an empty Kernel if the constant arguments or the settings are not supported.
 using KernelFactory = std::function<Kernel(const Expression& call, const SessionSettings&)>;
 
-// The representation of an argument. Types of one class share kernels, as they do in the host.
+// The representation of an argument. Types of one class share kernels, as they do in PostgreSQL.
 enum class ValueClass : uint8_t { kInteger, kWideInteger, kFloat, kString, kNumeric };
 
 struct KernelTraits {

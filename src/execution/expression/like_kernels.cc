@@ -87,7 +87,7 @@ struct PatternSegment {
   }
 };
 
-// Returns no segments if the pattern ends with the escape character, which the host reports.
+// Returns no segments if the pattern ends with the escape character, which PostgreSQL reports.
 std::vector<PatternSegment> parse_pattern(std::string_view pattern) {
   std::vector<PatternSegment> segments(1);
   for (size_t index = 0; index < pattern.size(); ++index) {

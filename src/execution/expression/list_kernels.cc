@@ -1,7 +1,7 @@
 // string_agg and array_agg. A list is a concatenation of elements, in any order, so that
 // AggregateFunction::kConcatenate can build and merge lists. An element is three variable-length
 // integers (its sort position, its prefix size, and its value size plus 1, or 0 for NULL), then the
-// prefix and the value. Datums have the host's layout on a little-endian machine.
+// prefix and the value. Datums have PostgreSQL's layout on a little-endian machine.
 
 #include <algorithm>
 #include <bit>

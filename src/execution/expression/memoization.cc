@@ -31,7 +31,7 @@ class MemoizedNode final : public ExpressionNode {
       : column_index_(scope.get_column_index(properties.columns.front())),
         root_(compile_expression(expression, {properties.columns, scope.context, true})),
         is_expensive_(properties.is_expensive),
-        is_lazy_(properties.has_host_call) {}
+        is_lazy_(properties.has_postgres_call) {}
 
   Vector evaluate(const Batch& input) override {
     const Vector& column = input.columns[column_index_];

@@ -34,8 +34,9 @@ struct ExpressionProperties {
   std::vector<ColumnId> columns;
   bool can_raise_error = false;
   bool is_expensive = false;
-  // A host error cannot be caught and ignored, so a host call must see only the rows that reach it.
-  bool has_host_call = false;
+  // A PostgreSQL error cannot be caught and ignored, so a PostgreSQL call must see only the rows
+  // that reach it.
+  bool has_postgres_call = false;
   bool is_volatile = false;
 };
 

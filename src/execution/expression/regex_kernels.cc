@@ -35,7 +35,7 @@ std::optional<Flags> parse_flags(const Expression& call, size_t index) {
 // Not thread-safe.
 class Matcher {
  public:
-  // Returns null unless the first `submatch_count` submatches are those of the host.
+  // Returns null unless the first `submatch_count` submatches are those of PostgreSQL.
   static std::shared_ptr<Matcher> create(const Expression& call, bool ignores_case,
                                          int submatch_count) {
     const auto* pattern = get_constant<std::string>(call.arguments[1]);

@@ -18,7 +18,7 @@ namespace {
 
 constexpr int64_t kMaxAscii = 0x7F;
 constexpr int64_t kMaxCodePoint = 0x10FFFF;
-// The host's limit for a bound.
+// PostgreSQL's limit for a bound.
 constexpr int kMaxRepeatCount = 255;
 constexpr int kUnbounded = -1;
 constexpr size_t kMaxPatternBytes = 4000;

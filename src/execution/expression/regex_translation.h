@@ -1,10 +1,11 @@
 #pragma once
 
-// Translates the host's advanced regular expressions to RE2, where the results are provably equal.
+// Translates PostgreSQL's advanced regular expressions to RE2, where the results are provably
+// equal.
 //
 // - Whether a text matches depends only on the language of the pattern.
-// - If every quantifier is greedy, the host finds the leftmost longest match, which RE2 also can.
-// - Submatches differ in general, because the host gives each part the longest text and RE2 tries
+// - If every quantifier is greedy, PostgreSQL finds the leftmost longest match, which RE2 also can.
+// - Submatches differ in general, because PostgreSQL gives each part the longest text and RE2 tries
 //   the choices in order. Consider, however, a sequence of repeated character sets, and two ways
 //   in which it matches from one start. Taking the later of their two boundaries after each set
 //   is again a match. One match therefore has all its boundaries latest, and both rules choose it.
@@ -34,9 +35,9 @@ struct RegexOptions {
 struct TranslatedRegex {
   std::string pattern;
   bool has_classes = false;
-  // The host's match is the leftmost longest one.
+  // PostgreSQL's match is the leftmost longest one.
   bool is_greedy = true;
-  // RE2's default rule gives the host's match and submatches.
+  // RE2's default rule gives PostgreSQL's match and submatches.
   bool has_exact_submatches = false;
 };
 

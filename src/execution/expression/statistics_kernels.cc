@@ -20,7 +20,7 @@ double read_moment(std::string_view state) {
   return moment;
 }
 
-// The lookup3 hash of three words, with the host's initial value.
+// The lookup3 hash of three words, with PostgreSQL's initial value.
 uint32_t hash_words(std::array<uint32_t, 3> words) {
   constexpr uint32_t kInitialValue = 0x9e3779b9 + sizeof words + 3923095;
   for (uint32_t& word : words) word += kInitialValue;
@@ -80,7 +80,7 @@ void register_statistics_kernels(KernelRegistry& registry) {
                             [](Text state) { return read_moment<&Moments::syy>(state); });
   registry.add_row_function({"moments_sxy"}, kCheap,
                             [](Text state) { return read_moment<&Moments::sxy>(state); });
-  // The hash that the host's BERNOULLI method computes in a scan by the access method, which
+  // The hash that PostgreSQL's BERNOULLI method computes in a scan by the access method, which
   // presents each row as the first of a block of its own.
   registry.add_row_function(
       {"hash_sampled_row"}, kCheapAndTotal, [](int64_t locator, int64_t seed) -> int64_t {

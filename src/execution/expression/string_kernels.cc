@@ -121,7 +121,7 @@ void register_substrings(KernelRegistry& registry) {
     return take_characters(text, count >= 0 ? count : count_characters(text) + count);
   });
   registry.add_row_function({"text_right"}, kExpensiveAndTotal, [](Text text, int64_t count) {
-    // The host negates the count in 32 bits, which leaves the lowest integer negative.
+    // PostgreSQL negates the count in 32 bits, which leaves the lowest integer negative.
     if (count == INT32_MIN) return text;
     return drop_characters(text, count >= 0 ? count_characters(text) - count : -count);
   });
@@ -205,7 +205,7 @@ void register_casts(KernelRegistry& registry) {
                             [](int64_t value) -> Text { return value != 0 ? "true" : "false"; });
   registry.add_row_function({"int2out", "int4out", "int8out"}, kExpensiveAndTotal,
                             [](int64_t value) { return absl::StrCat(value); });
-  // Has no host function: gives the same bytes another string type.
+  // Has no PostgreSQL function: gives the same bytes another string type.
   registry.add_vector_function(
       {"relabel"}, {kString},
       {.can_raise_error = false, .is_expensive = false, .accepts_opaque = true},

@@ -130,7 +130,7 @@ int64_t TimeZone::look_up_offset(int64_t instant) const {
          kMicrosecondsPerSecond;
 }
 
-// Like the host, this considers only the first transition after the previous day.
+// Like PostgreSQL, this considers only the first transition after the previous day.
 Int128 TimeZone::look_up_instant(Int128 local_time) const {
   if (local_time <= INT64_MIN || local_time >= INT64_MAX) return local_time;
   const int64_t seconds = divide_down(static_cast<int64_t>(local_time), kMicrosecondsPerSecond);

@@ -47,7 +47,7 @@ class TimeZone {
   [[nodiscard]] int64_t get_offset(int64_t instant) const {
     return table_ ? look_up_offset(instant) : 0;
   }
-  // The result is unchecked. A skipped or repeated local time resolves as it does in the host.
+  // The result is unchecked. A skipped or repeated local time resolves as it does in PostgreSQL.
   [[nodiscard]] Int128 convert_to_utc(Int128 local_time) const {
     return table_ ? look_up_instant(local_time) : local_time;
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-// Character positions in UTF-8 text, which the host has validated.
+// Character positions in UTF-8 text, which PostgreSQL has validated.
 
 #include <algorithm>
 #include <cstdint>

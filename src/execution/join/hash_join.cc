@@ -155,22 +155,22 @@ class ProbeSpillWriter final : public PipelineWriter {
 
 class HashJoin final : public PhysicalOperator {
  public:
-  HashJoin(const SliceContext& slice, const PlanNode& node, Demand demand)
+  HashJoin(const SliceContext& slice, const PlanNode& node, InputRequirements requirements)
       : slice_(slice),
         context_(slice.get_operator_context(node)),
         counters_(slice.get_counters(node)),
         probe_input_(slice, node.children[0]),
         build_input_(slice, node.children[1]),
-        layout_(make_layout(slice.query, node, demand.columns)),
+        layout_(make_layout(slice.query, node, requirements.columns)),
         reservation_(context_.memory_budget),
         build_buffer_(reservation_),
         spilled_build_(context_, layout_.build.key_indexes, 0) {
-    Demand build_demand{layout_.build_columns};
-    for (JoinFilter& filter : demand.join_filters) {
+    InputRequirements build_requirements{layout_.build_columns};
+    for (JoinFilter& filter : requirements.join_filters) {
       const bool is_on_probe = contains_column(node.children[0].output_columns, filter.column_id);
-      (is_on_probe ? probe_filters_ : build_demand.join_filters).push_back(std::move(filter));
+      (is_on_probe ? probe_filters_ : build_requirements.join_filters).push_back(std::move(filter));
     }
-    is_build_filtered_ = !build_demand.join_filters.empty();
+    is_build_filtered_ = !build_requirements.join_filters.empty();
     const QueryEnvironment& environment = slice.query.environment;
     if (environment.join_table_cache != nullptr && !is_build_filtered_) {
       cache_key_ = JoinTableCache::make_key(node.children[1], layout_, environment);
@@ -179,7 +179,7 @@ class HashJoin final : public PhysicalOperator {
     if (table_) {
       slice.get_counters(node.children[1]).row_count += table_->get_row_count();
     } else {
-      build_input_.open(std::move(build_demand));
+      build_input_.open(std::move(build_requirements));
     }
   }
 
@@ -336,8 +336,8 @@ class HashJoin final : public PhysicalOperator {
 }  // namespace
 
 std::unique_ptr<PhysicalOperator> make_hash_join(const SliceContext& slice, const PlanNode& node,
-                                                 Demand demand) {
-  return std::make_unique<HashJoin>(slice, node, std::move(demand));
+                                                 InputRequirements requirements) {
+  return std::make_unique<HashJoin>(slice, node, std::move(requirements));
 }
 
 }  // namespace mpp

@@ -8,6 +8,6 @@ namespace mpp {
 
 // Runs a JoinOperator of any kind, with or without keys.
 std::unique_ptr<PhysicalOperator> make_hash_join(const SliceContext& slice, const PlanNode& node,
-                                                 Demand demand);
+                                                 InputRequirements requirements);
 
 }  // namespace mpp

@@ -56,7 +56,7 @@ class DefinitionWriter {
     bool is_native = true;
     for (Expression& root : expressions) {
       visit_expression(root, [&](Expression& expression) {
-        is_native = is_native && expression.kind != ExpressionKind::kHostCall;
+        is_native = is_native && expression.kind != ExpressionKind::kPostgresCall;
         if (expression.kind != ExpressionKind::kColumn) return;
         expression.column_id = renumber_column(expression.column_id);
       });

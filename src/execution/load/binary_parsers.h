@@ -1,6 +1,6 @@
 #pragma once
 
-// Parsers for the fields of COPY's binary format. Each gives the value that the host's receive
+// Parsers for the fields of COPY's binary format. Each gives the value that PostgreSQL's receive
 // function gives, or returns false: for invalid bytes, and for unusual values.
 
 #include <boost/endian/conversion.hpp>
@@ -28,7 +28,7 @@ inline bool receive_boolean(std::string_view bytes, int64_t& value) {
 }
 
 inline bool receive_date(std::string_view bytes, int64_t& value) {
-  // The host's range, in days since 2000-01-01.
+  // PostgreSQL's range, in days since 2000-01-01.
   constexpr int64_t kMinDate = -2451545;
   constexpr int64_t kMaxDate = 2145031948;
   return receive_number<int32_t>(bytes, value) &&
@@ -45,7 +45,7 @@ inline bool receive_time(std::string_view bytes, int32_t modifier, int64_t& valu
 }
 
 inline bool receive_timestamp(std::string_view bytes, int32_t modifier, int64_t& value) {
-  // Within the host's range in every time zone.
+  // Within PostgreSQL's range in every time zone.
   constexpr int64_t kMinTimestamp = -200'000'000'000'000'000;
   constexpr int64_t kMaxTimestamp = 9'000'000'000'000'000'000;
   if (!receive_number<int64_t>(bytes, value)) return false;
@@ -91,7 +91,7 @@ inline bool receive_numeric(std::string_view bytes, Decimal& value) {
     const int group = load_big_endian<uint16_t>(bytes.data() + kHeaderBytes + size_t{2} * index);
     const int exponent = 4 * (weight - index) + scale;
     if (group >= 10000 || exponent <= -4) return false;
-    // The host truncates the digits beyond the display scale.
+    // PostgreSQL truncates the digits beyond the display scale.
     unscaled += exponent >= 0 ? group * get_power_of_ten(exponent)
                               : group / static_cast<int>(kPowersOfTen[-exponent]);
   }

@@ -177,11 +177,11 @@ class ClaimTransform final : public Transform {
 
 class RowClaiming final : public PhysicalOperator {
  public:
-  RowClaiming(const SliceContext& slice, const PlanNode& node, Demand demand)
+  RowClaiming(const SliceContext& slice, const PlanNode& node, InputRequirements requirements)
       : slice_(slice),
         node_(node),
         input_(slice, node.children[0]),
-        output_columns_(std::move(demand.columns)) {
+        output_columns_(std::move(requirements.columns)) {
     add_columns(input_columns_, node.children[0].output_columns);
     input_.open({input_columns_});
   }
@@ -210,8 +210,9 @@ class RowClaiming final : public PhysicalOperator {
 }  // namespace
 
 std::unique_ptr<PhysicalOperator> make_claim_operator(const SliceContext& slice,
-                                                      const PlanNode& node, Demand demand) {
-  return std::make_unique<RowClaiming>(slice, node, std::move(demand));
+                                                      const PlanNode& node,
+                                                      InputRequirements requirements) {
+  return std::make_unique<RowClaiming>(slice, node, std::move(requirements));
 }
 
 }  // namespace mpp

@@ -158,11 +158,11 @@ size_t CopyChunker::find_binary_chunk_end() {
     status = visit_tuple(buffer_, format_.field_count, end, [](size_t, size_t, int32_t) {});
   }
   const std::string_view remainder = std::string_view(buffer_).substr(end);
-  // The host also accepts an input that ends in place of the marker, or within it.
+  // PostgreSQL also accepts an input that ends in place of the marker, or within it.
   const bool may_be_end = remainder == kBinaryEndMarker || remainder.size() < 2;
   if (may_be_end && is_at_end_) buffer_.resize(end);
   if (may_be_end || (status == TupleStatus::kTruncated && !is_at_end_)) return end;
-  // The host raises its error when it gets the remainder.
+  // PostgreSQL raises its error when it gets the remainder.
   is_at_end_ = true;
   return buffer_.size();
 }
@@ -203,11 +203,11 @@ size_t CopyChunker::find_last_line_end() const {
   return 0;
 }
 
-// Leaves the line incomplete only if the host will raise an error for it.
+// Leaves the line incomplete only if PostgreSQL will raise an error for it.
 void CopyChunker::terminate_last_line(size_t line_start) {
   if (!format_.is_csv) {
     if (std::string_view(buffer_).substr(line_start).starts_with(kEndMarker)) return;
-    // The host ignores a backslash at the end of the input.
+    // PostgreSQL ignores a backslash at the end of the input.
     if (ends_with_escape(buffer_)) buffer_.pop_back();
   }
   const size_t byte_count = buffer_.size();
@@ -217,7 +217,7 @@ void CopyChunker::terminate_last_line(size_t line_start) {
   }
 }
 
-// Any other use of the marker makes the host raise an error when it gets the line.
+// Any other use of the marker makes PostgreSQL raise an error when it gets the line.
 void CopyChunker::apply_end_marker(std::string& bytes) {
   const std::string_view line_break = get_line_break(line_end_);
   const std::string marker = std::string(kEndMarker).append(line_break);

@@ -1,6 +1,6 @@
 #pragma once
 
-// Finds the line boundaries of COPY's formats where the host finds them.
+// Finds the line boundaries of COPY's formats where PostgreSQL finds them.
 
 #include <absl/functional/function_ref.h>
 #include <boost/endian/conversion.hpp>
@@ -14,7 +14,7 @@
 
 namespace mpp {
 
-// The host's limit.
+// PostgreSQL's limit.
 inline constexpr size_t kMaxLineBytes = (size_t{1} << 30) - 1;
 inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 // The signature, no flags, and an empty extension.
@@ -23,7 +23,7 @@ inline constexpr std::string_view kBinaryHeader("PGCOPY\n\377\r\n\0\0\0\0\0\0\0\
 struct LineExtent {
   // Includes the line's end.
   size_t byte_count = 0;
-  // What the line adds to the host's line number: CSV also counts quoted line breaks.
+  // What the line adds to PostgreSQL's line number: CSV also counts quoted line breaks.
   uint64_t line_count = 1;
   bool is_complete = true;
 };

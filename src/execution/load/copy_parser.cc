@@ -13,7 +13,7 @@ namespace {
 
 using namespace field_parsers;
 
-// The host adds this to the modifiers of numeric, varchar and char.
+// PostgreSQL adds this to the modifiers of numeric, varchar and char.
 constexpr int32_t kModifierOffset = 4;
 
 bool has_clock_word(std::string_view text) {
@@ -276,10 +276,11 @@ class ColumnConverter {
                            [this](uint32_t row) { return get_text(row); });
     Vector values;
     try {
-      values = context.host_evaluator->evaluate(*field_.input_call, {{texts}, row_count}, context);
+      values =
+          context.postgres_evaluator->evaluate(*field_.input_call, {{texts}, row_count}, context);
     } catch (const Error&) {
       if (context.is_cancelled) throw;
-      // The host finds out which of these rows is at fault.
+      // PostgreSQL finds out which of these rows is at fault.
       for (const uint32_t row : unparsed_rows_) is_deferred_[row] = true;
       return column;
     }
@@ -306,7 +307,7 @@ class ColumnConverter {
 };
 
 // Returns, if there is a WHERE clause, whether it holds for each row. A row that it rejects may
-// violate the table's constraints but not a domain's; the host tells those cases apart.
+// violate the table's constraints but not a domain's; PostgreSQL tells those cases apart.
 std::vector<uint8_t> evaluate_predicates(const CopyScanOperator& scan, const Batch& rows,
                                          const EvaluationContext& context,
                                          std::vector<uint8_t>& is_deferred) {

@@ -15,7 +15,7 @@ struct ParsedChunk {
 };
 
 // Converts the lines whose result is certain. It raises no error for the data: every other line is
-// deferred to the host, which loads it, skips it or raises its own error.
+// deferred to PostgreSQL, which loads it, skips it or raises its own error.
 ParsedChunk parse_chunk(CopyChunk chunk, const CopyScanOperator& scan,
                         const EvaluationContext& context);
 

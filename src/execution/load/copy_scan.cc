@@ -152,11 +152,11 @@ std::vector<ColumnId> list_columns(const CopyScanOperator& scan) {
 
 class CopyScan final : public PhysicalOperator {
  public:
-  CopyScan(const SliceContext& slice, const PlanNode& node, const Demand& demand)
+  CopyScan(const SliceContext& slice, const PlanNode& node, const InputRequirements& requirements)
       : source_(std::make_shared<ChunkSource>(slice, node)),
         operator_(make_source_operator(source_, slice.get_counters(node),
                                        list_columns(std::get<CopyScanOperator>(node.operation)),
-                                       demand.columns)) {}
+                                       requirements.columns)) {}
 
   std::optional<Pipeline> get_next_pipeline() override {
     std::optional<Pipeline> pipeline = operator_->get_next_pipeline();
@@ -172,8 +172,8 @@ class CopyScan final : public PhysicalOperator {
 }  // namespace
 
 std::unique_ptr<PhysicalOperator> make_copy_scan(const SliceContext& slice, const PlanNode& node,
-                                                 Demand demand) {
-  return std::make_unique<CopyScan>(slice, node, demand);
+                                                 InputRequirements requirements) {
+  return std::make_unique<CopyScan>(slice, node, requirements);
 }
 
 }  // namespace mpp

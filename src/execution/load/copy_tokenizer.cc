@@ -48,7 +48,7 @@ bool has_valid_encoding(std::string_view text, const CopyFormat& format) {
   return is_ascii(text) || (format.is_utf8 && is_valid_utf8(text));
 }
 
-// Returns whether the host would accept the bytes of a binary tuple's field as text, and leaves
+// Returns whether PostgreSQL would accept the bytes of a binary tuple's field as text, and leaves
 // only that text in `span`.
 bool extract_text(const char* bytes, const CopyFormat& format, FieldForm form, FieldSpan& span) {
   if (form == FieldForm::kVersionedText) {
@@ -189,7 +189,7 @@ class Tokenizer {
   }
 
  private:
-  // Returns the length of the line, or 0 if it needs the host.
+  // Returns the length of the line, or 0 if it needs PostgreSQL.
   uint32_t split_line(SpecialByteScanner& shared_scanner, uint32_t line_offset) {
     // The copies stay in registers, since no store to a field can alias them.
     SpecialByteScanner scanner = shared_scanner;
@@ -233,7 +233,7 @@ class Tokenizer {
     return {offset, unescaped_end_ - offset};
   }
 
-  // These two return the offset of the byte that ends the field. For a field that needs the host,
+  // These two return the offset of the byte that ends the field. For a field that needs PostgreSQL,
   // that byte is neither a delimiter nor a line break.
   uint32_t read_quoted_field(uint32_t offset, const CopyField& field, FieldSpan& span) {
     const char quote = format_.quote;

@@ -23,7 +23,7 @@ struct CopyLine {
   uint32_t offset;
   uint32_t byte_count;
   uint32_t line_index;
-  // The line's row in TokenizedChunk::fields, or kNoRow if its syntax needs the host.
+  // The line's row in TokenizedChunk::fields, or kNoRow if its syntax needs PostgreSQL.
   uint32_t row_index;
 
   static constexpr uint32_t kNoRow = UINT32_MAX;
@@ -41,7 +41,7 @@ struct TokenizedChunk {
 };
 
 // Splits the lines into fields. A line gets no row unless it has one valid field for each of
-// `fields` and the host would read the same ones; with no `fields`, none does.
+// `fields` and PostgreSQL would read the same ones; with no `fields`, none does.
 TokenizedChunk tokenize_chunk(CopyChunk chunk, const CopyFormat& format,
                               std::span<const CopyField> fields);
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // Parsers for the usual spelling of each type. Each returns false for every other input, valid or
-// not, and otherwise gives the value that the host's input function gives. They may read 8 bytes
+// not, and otherwise gives the value that PostgreSQL's input function gives. They may read 8 bytes
 // past the end of the text.
 
 #include <absl/strings/ascii.h>

@@ -7,11 +7,13 @@
 namespace mpp {
 
 std::unique_ptr<PhysicalOperator> make_copy_scan(const SliceContext& slice, const PlanNode& node,
-                                                 Demand demand);
+                                                 InputRequirements requirements);
 std::unique_ptr<PhysicalOperator> make_claim_operator(const SliceContext& slice,
-                                                      const PlanNode& node, Demand demand);
+                                                      const PlanNode& node,
+                                                      InputRequirements requirements);
 std::unique_ptr<PhysicalOperator> make_write_operator(const SliceContext& slice,
-                                                      const PlanNode& node, Demand demand);
+                                                      const PlanNode& node,
+                                                      InputRequirements requirements);
 
 inline Address get_session_address(const SliceContext& slice) {
   return {kCoordinatorIndex, slice.query.environment.query_id.session_id};

@@ -22,7 +22,7 @@ constexpr int kStopCheckIntervalMs = 20;
 constexpr int kPipeBytes = 1 << 20;
 constexpr std::string_view kExternalRoutineException = "38000";
 
-// The SQLSTATEs are those of the host's errcode_for_file_access().
+// The SQLSTATEs are those of PostgreSQL's errcode_for_file_access().
 std::string_view get_file_sqlstate(int error_number) {
   switch (error_number) {
     case ENOENT:

@@ -88,7 +88,8 @@ class TableWrite final : public PhysicalOperator {
 }  // namespace
 
 std::unique_ptr<PhysicalOperator> make_write_operator(const SliceContext& slice,
-                                                      const PlanNode& node, Demand /*demand*/) {
+                                                      const PlanNode& node,
+                                                      InputRequirements /*requirements*/) {
   return std::make_unique<TableWrite>(slice, node);
 }
 

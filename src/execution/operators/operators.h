@@ -1,6 +1,7 @@
 #pragma once
 
-// Factories of the physical operators that need no file of their own. Each emits demand.columns.
+// Factories of the physical operators that need no file of their own. Each emits
+// requirements.columns.
 
 #include <memory>
 
@@ -11,15 +12,19 @@ namespace mpp {
 
 // Scan, values and external scan.
 std::unique_ptr<PhysicalOperator> make_leaf_operator(const SliceContext& slice,
-                                                     const PlanNode& node, Demand demand);
+                                                     const PlanNode& node,
+                                                     InputRequirements requirements);
 // Aggregate, sort and window.
 std::unique_ptr<PhysicalOperator> make_blocking_operator(const SliceContext& slice,
-                                                         const PlanNode& node, Demand demand);
+                                                         const PlanNode& node,
+                                                         InputRequirements requirements);
 // Filter, project, expand, unnest, rank filter and limit.
 std::unique_ptr<PhysicalOperator> make_streaming_operator(const SliceContext& slice,
-                                                          const PlanNode& node, Demand demand);
+                                                          const PlanNode& node,
+                                                          InputRequirements requirements);
 std::unique_ptr<PhysicalOperator> make_append_operator(const SliceContext& slice,
-                                                       const PlanNode& node, Demand demand);
+                                                       const PlanNode& node,
+                                                       InputRequirements requirements);
 
 std::unique_ptr<Transform> make_unnest_transform(const OperatorContext& context,
                                                  std::span<const ColumnId> input_columns,

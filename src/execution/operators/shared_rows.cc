@@ -158,14 +158,14 @@ std::unique_ptr<PhysicalOperator> make_shared_rows_writer(const SliceContext& sl
 }
 
 std::unique_ptr<PhysicalOperator> make_shared_scan(const SliceContext& slice, const PlanNode& node,
-                                                   Demand demand) {
+                                                   InputRequirements requirements) {
   const auto& scan = std::get<SharedScanOperator>(node.operation);
-  for (ColumnId& column_id : demand.columns) {
+  for (ColumnId& column_id : requirements.columns) {
     column_id = scan.source_columns[find_column_index(scan.columns, column_id)];
   }
   return make_source_operator(
       std::make_shared<SharedScanSource>(get_scanned_rows(slice, node)), slice.get_counters(node),
-      slice.query.plan->shared_plans[scan.plan_index].root.output_columns, demand.columns);
+      slice.query.plan->shared_plans[scan.plan_index].root.output_columns, requirements.columns);
 }
 
 void close_shared_scan(const SliceContext& slice, const PlanNode& node) {

@@ -46,7 +46,7 @@ class SharedRows {
 std::unique_ptr<PhysicalOperator> make_shared_rows_writer(const SliceContext& slice,
                                                           uint32_t plan_index);
 std::unique_ptr<PhysicalOperator> make_shared_scan(const SliceContext& slice, const PlanNode& node,
-                                                   Demand demand);
+                                                   InputRequirements requirements);
 // Declares that the scan will read nothing. Replaces make_shared_scan().
 void close_shared_scan(const SliceContext& slice, const PlanNode& node);
 

@@ -71,7 +71,7 @@ std::shared_ptr<Source> make_external_source(const ExternalScanOperator& scan,
 
 class TableScan final : public PhysicalOperator {
  public:
-  TableScan(const SliceContext& slice, const PlanNode& node, Demand demand)
+  TableScan(const SliceContext& slice, const PlanNode& node, InputRequirements requirements)
       : context_(slice.get_operator_context(node)) {
     const StorageId storage_id = std::get<ScanOperator>(node.operation).storage_id;
     const auto table = slice.query.environment.tables.find(storage_id);
@@ -79,11 +79,11 @@ class TableScan final : public PhysicalOperator {
       throw_error(sqlstate::kInternalError, "storage {} was not captured", storage_id);
     }
     std::vector<ColumnId> columns;
-    add_columns(columns, demand.columns);
+    add_columns(columns, requirements.columns);
     scan_ = make_source_operator(
-        make_scan(context_, table->second, std::move(demand.join_filters), columns,
-                  {slice.query.environment.segment_loader, slice.wake}, demand.top_rows),
-        slice.get_counters(node), columns, demand.columns);
+        make_scan(context_, table->second, std::move(requirements.join_filters), columns,
+                  {slice.query.environment.segment_loader, slice.wake}, requirements.top_rows),
+        slice.get_counters(node), columns, requirements.columns);
   }
 
   std::optional<Pipeline> get_next_pipeline() override { return scan_->get_next_pipeline(); }
@@ -105,12 +105,12 @@ class BlockingWriter final : public PipelineWriter {
 
 class PipelineBreaker final : public PhysicalOperator {
  public:
-  PipelineBreaker(const SliceContext& slice, const PlanNode& node, Demand demand)
+  PipelineBreaker(const SliceContext& slice, const PlanNode& node, InputRequirements requirements)
       : context_(slice.get_operator_context(node)),
         counters_(slice.get_counters(node)),
         input_(slice, node.children[0]),
-        columns_(std::move(demand.columns)) {
-    input_.open({node.children[0].output_columns, std::move(demand.join_filters),
+        columns_(std::move(requirements.columns)) {
+    input_.open({node.children[0].output_columns, std::move(requirements.join_filters),
                  derive_top_rows_requirements(node)});
     if (std::holds_alternative<AggregateOperator>(node.operation)) {
       operator_ = make_aggregate(context_);
@@ -162,22 +162,24 @@ std::unique_ptr<PhysicalOperator> make_source_operator(std::shared_ptr<Source> s
 }
 
 std::unique_ptr<PhysicalOperator> make_leaf_operator(const SliceContext& slice,
-                                                     const PlanNode& node, Demand demand) {
+                                                     const PlanNode& node,
+                                                     InputRequirements requirements) {
   if (const auto* values = std::get_if<ValuesOperator>(&node.operation)) {
     return make_source_operator(
         make_values_source(*values, slice.query.get_type_ids(values->columns)),
-        slice.get_counters(node), values->columns, demand.columns);
+        slice.get_counters(node), values->columns, requirements.columns);
   }
   if (const auto* scan = std::get_if<ExternalScanOperator>(&node.operation)) {
     return make_source_operator(make_external_source(*scan, slice.query.environment),
-                                slice.get_counters(node), scan->columns, demand.columns);
+                                slice.get_counters(node), scan->columns, requirements.columns);
   }
-  return std::make_unique<TableScan>(slice, node, std::move(demand));
+  return std::make_unique<TableScan>(slice, node, std::move(requirements));
 }
 
 std::unique_ptr<PhysicalOperator> make_blocking_operator(const SliceContext& slice,
-                                                         const PlanNode& node, Demand demand) {
-  return std::make_unique<PipelineBreaker>(slice, node, std::move(demand));
+                                                         const PlanNode& node,
+                                                         InputRequirements requirements) {
+  return std::make_unique<PipelineBreaker>(slice, node, std::move(requirements));
 }
 
 }  // namespace mpp

@@ -128,17 +128,17 @@ class LimitTransform final : public Transform {
 
 class StreamingOperator final : public PhysicalOperator {
  public:
-  StreamingOperator(const SliceContext& slice, const PlanNode& node, Demand demand)
+  StreamingOperator(const SliceContext& slice, const PlanNode& node, InputRequirements requirements)
       : evaluation_(slice.query.evaluation),
         counters_(slice.get_counters(node)),
         input_(slice, node.children[0]),
-        output_columns_(std::move(demand.columns)),
+        output_columns_(std::move(requirements.columns)),
         input_columns_(intersect_columns(output_columns_, node.children[0].output_columns)) {
     if (const auto* filter = std::get_if<FilterOperator>(&node.operation)) {
       configure_filter(*filter);
     } else if (const auto* project = std::get_if<ProjectOperator>(&node.operation)) {
       configure_project(*project);
-      for (JoinFilter& join_filter : demand.join_filters) {
+      for (JoinFilter& join_filter : requirements.join_filters) {
         join_filter.column_id = *find_projected_column(*project, join_filter.column_id);
       }
     } else if (const auto* expand = std::get_if<ExpandOperator>(&node.operation)) {
@@ -158,7 +158,8 @@ class StreamingOperator final : public PhysicalOperator {
     } else {
       configure_limit(std::get<LimitOperator>(node.operation));
     }
-    input_.open({input_columns_, std::move(demand.join_filters), std::move(demand.top_rows)});
+    input_.open(
+        {input_columns_, std::move(requirements.join_filters), std::move(requirements.top_rows)});
   }
 
   std::optional<Pipeline> get_next_pipeline() override {
@@ -242,16 +243,16 @@ class StreamingOperator final : public PhysicalOperator {
 // Runs its children one after the other.
 class UnionAll final : public PhysicalOperator {
  public:
-  UnionAll(const SliceContext& slice, const PlanNode& node, const Demand& demand) {
+  UnionAll(const SliceContext& slice, const PlanNode& node, const InputRequirements& requirements) {
     const auto& append = std::get<AppendOperator>(node.operation);
     for (size_t index = 0; index < node.children.size(); ++index) {
       const auto translate = [&](ColumnId& column_id) {
         column_id = append.child_columns[index][find_column_index(append.columns, column_id)];
       };
-      Demand child_demand = demand;
-      std::ranges::for_each(child_demand.columns, translate);
-      std::ranges::for_each(child_demand.join_filters, translate, &JoinFilter::column_id);
-      inputs_.emplace_back(slice, node.children[index]).open(std::move(child_demand));
+      InputRequirements child_requirements = requirements;
+      std::ranges::for_each(child_requirements.columns, translate);
+      std::ranges::for_each(child_requirements.join_filters, translate, &JoinFilter::column_id);
+      inputs_.emplace_back(slice, node.children[index]).open(std::move(child_requirements));
     }
   }
 
@@ -278,13 +279,15 @@ void add_column_selection(Pipeline& pipeline, PlanNodeCounters& counters,
 }
 
 std::unique_ptr<PhysicalOperator> make_streaming_operator(const SliceContext& slice,
-                                                          const PlanNode& node, Demand demand) {
-  return std::make_unique<StreamingOperator>(slice, node, std::move(demand));
+                                                          const PlanNode& node,
+                                                          InputRequirements requirements) {
+  return std::make_unique<StreamingOperator>(slice, node, std::move(requirements));
 }
 
 std::unique_ptr<PhysicalOperator> make_append_operator(const SliceContext& slice,
-                                                       const PlanNode& node, Demand demand) {
-  return std::make_unique<UnionAll>(slice, node, std::move(demand));
+                                                       const PlanNode& node,
+                                                       InputRequirements requirements) {
+  return std::make_unique<UnionAll>(slice, node, std::move(requirements));
 }
 
 }  // namespace mpp

@@ -91,7 +91,8 @@ class UnnestTransform final : public Transform {
     Batch arguments = slice_rows(arguments_, arguments_.row_count - row_count, row_count);
     arguments.columns.push_back(
         make_constant_vector(TypeId::kInt64, ordinal_, arguments.row_count));
-    const Vector reply = evaluation_.host_evaluator->evaluate(unnest_.call, arguments, evaluation_);
+    const Vector reply =
+        evaluation_.postgres_evaluator->evaluate(unnest_.call, arguments, evaluation_);
     const auto result = deserialize<SetFunctionResult>(std::get<std::string>(reply.get_value(0)));
     finished_end_row_ = first_row_ + result.finished_row_count;
     results_ = decode_batch(result.rows);

@@ -147,7 +147,7 @@ struct SliceContext {
 
 // What a parent needs from a plan node. It is known only at run time, because it depends on the
 // finished join builds above the node.
-struct Demand {
+struct InputRequirements {
   // The emitted columns, in order; all are among the node's output_columns.
   std::vector<ColumnId> columns;
   // Every emitted row must pass these. Precondition: can_apply_join_filter() holds for each.
@@ -156,7 +156,7 @@ struct Demand {
   std::vector<TopRowsRequirement> top_rows;
 };
 
-// A child of an operator, whose own operator is created on demand. The destructor closes the
+// A child of an operator, whose own operator is created on requirements. The destructor closes the
 // subtree's exchange receivers whether or not it ran, so that their senders end.
 class PlanInput {
  public:
@@ -166,7 +166,7 @@ class PlanInput {
   ~PlanInput() { close(); }
 
   // Precondition: called at most once, and not after close().
-  void open(Demand demand);
+  void open(InputRequirements requirements);
   // Closes the input after its last pipeline. Returns nullopt once it is closed.
   std::optional<Pipeline> get_next_pipeline();
   void close();
@@ -174,7 +174,7 @@ class PlanInput {
  private:
   const SliceContext& slice_;
   const PlanNode& node_;
-  std::optional<Demand> demand_;
+  std::optional<InputRequirements> requirements_;
   std::unique_ptr<PhysicalOperator> operator_;
   bool is_closed_ = false;
 };

@@ -18,7 +18,7 @@ bool is_operator(const PlanNode& node) {
 }
 
 std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice, const PlanNode& node,
-                                                Demand demand) {
+                                                InputRequirements requirements) {
   auto* factory = make_streaming_operator;
   const auto* aggregate = std::get_if<AggregateOperator>(&node.operation);
   // A transform runs once per task, so only a blocking operator emits the one row without keys.
@@ -44,7 +44,7 @@ std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice, const
   } else if (is_operator<WriteOperator>(node)) {
     factory = make_write_operator;
   }
-  return factory(slice, node, std::move(demand));
+  return factory(slice, node, std::move(requirements));
 }
 
 void close_receivers(const SliceContext& slice, const PlanNode& node) {
@@ -55,14 +55,14 @@ void close_receivers(const SliceContext& slice, const PlanNode& node) {
 
 }  // namespace
 
-void PlanInput::open(Demand demand) { demand_ = std::move(demand); }
+void PlanInput::open(InputRequirements requirements) { requirements_ = std::move(requirements); }
 
 std::optional<Pipeline> PlanInput::get_next_pipeline() {
   if (is_closed_) return std::nullopt;
   if (!operator_) {
     // If this throws, the children of the partly constructed operator have closed themselves.
     is_closed_ = true;
-    operator_ = make_operator(slice_, node_, std::move(*demand_));
+    operator_ = make_operator(slice_, node_, std::move(*requirements_));
     is_closed_ = false;
   }
   std::optional<Pipeline> pipeline = operator_->get_next_pipeline();

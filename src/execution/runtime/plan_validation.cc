@@ -26,7 +26,7 @@ bool has_valid_argument_count(const Expression& expression) {
     case ExpressionKind::kLeast:
       return count > 0;
     default:
-      return expression.kind <= ExpressionKind::kHostCall;
+      return expression.kind <= ExpressionKind::kPostgresCall;
   }
 }
 
@@ -169,9 +169,9 @@ class NodeValidator {
   void check_operator(const UnnestOperator& unnest) {
     check_child_count(1);
     check_expression(unnest.call);
-    require(unnest.call.kind == ExpressionKind::kHostCall && !unnest.columns.empty() &&
+    require(unnest.call.kind == ExpressionKind::kPostgresCall && !unnest.columns.empty() &&
                 get_type_id(unnest.columns.back()) == TypeId::kInt64,
-            "the function is not a host call, or has no ordinality column");
+            "the function is not a PostgreSQL call, or has no ordinality column");
     define_columns(unnest.columns);
   }
   void check_operator(const CopyScanOperator& scan) {

@@ -82,7 +82,7 @@ std::shared_ptr<QueryRuntime> QueryRuntime::create(std::shared_ptr<const QueryPl
   QueryContext& context = runtime->context_;
   context.plan = std::move(plan);
   context.environment = std::move(environment);
-  context.evaluation.host_evaluator = context.environment.host_evaluator;
+  context.evaluation.postgres_evaluator = context.environment.postgres_evaluator;
   context.evaluation.settings = context.environment.settings;
   context.evaluation.max_value_bytes =
       get_max_value_bytes(context.environment.memory_budget->get_root_limit_bytes());

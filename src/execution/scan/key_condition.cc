@@ -35,7 +35,7 @@ std::optional<KeyNeighbors> rescale_numeric(const std::string& text, int scale) 
   return KeyNeighbors{key, key};
 }
 
-// Also recognizes the host's functions that compare a date with a timestamp.
+// Also recognizes PostgreSQL's functions that compare a date with a timestamp.
 std::optional<Comparison> get_comparison(const Expression& expression) {
   if (expression.kind == ExpressionKind::kCompare) return expression.comparison;
   if (expression.kind != ExpressionKind::kFunction) return std::nullopt;

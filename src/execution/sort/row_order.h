@@ -1,6 +1,6 @@
 #pragma once
 
-// Ordering of rows by sort keys, as the host orders them.
+// Ordering of rows by sort keys, as PostgreSQL orders them.
 
 #include <span>
 #include <vector>

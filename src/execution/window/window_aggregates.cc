@@ -88,7 +88,7 @@ Vector find_extremes(const WindowCall& call, const IncludedRows& is_included) {
   }
   const RowComparator comparator(values);
   const bool is_max = call.function.aggregate_function == AggregateFunction::kMax;
-  // Of equal values the host returns the last, except for char(n).
+  // Of equal values PostgreSQL returns the last, except for char(n).
   const bool does_equal_replace = values.type_id != TypeId::kBpchar;
   return select_rows_or_null(
       values, find_extreme_rows(call.frames, is_included, [&](uint32_t later, uint32_t earlier) {
@@ -135,8 +135,8 @@ std::optional<Vector> sum_exactly(const WindowCall& call, const IncludedRows& is
   return result;
 }
 
-// Adds the rows of each frame from its first, as the host does for floats. The time is quadratic in
-// the size of frames whose start moves.
+// Adds the rows of each frame from its first, as PostgreSQL does for floats. The time is quadratic
+// in the size of frames whose start moves.
 template <typename Sum, typename GetTerm, typename Add, typename Append>
 Vector sum_in_order(const WindowCall& call, const IncludedRows& is_included, GetTerm get_term,
                     Add add, Append append) {

@@ -40,7 +40,7 @@ double divide_counts(uint32_t dividend, uint32_t divisor) {
   return divisor == 0 ? 0 : static_cast<double>(dividend) / divisor;
 }
 
-// As in the host, the buckets start at the first row of the partition whose argument is not NULL.
+// As in PostgreSQL, the buckets start at the first row of the partition whose argument is not NULL.
 Vector evaluate_ntile(const WindowCall& call) {
   VectorBuilder result(call.result_type_id);
   std::optional<int64_t> bucket_count;

@@ -4,7 +4,7 @@ REVOKE EXECUTE ON FUNCTION mpp.table_handler FROM PUBLIC;
 CREATE ACCESS METHOD mpp TYPE TABLE HANDLER mpp.table_handler;
 COMMENT ON ACCESS METHOD mpp IS 'column store on the data nodes';
 
--- Queries that name the host's functions call these instead.
+-- Queries that name PostgreSQL's functions call these instead.
 CREATE FUNCTION mpp.pg_relation_size(regclass) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'mpp_relation_size';
 CREATE FUNCTION mpp.pg_table_size(regclass) RETURNS bigint

@@ -7,7 +7,7 @@
 #include <numeric>
 
 #include "common/hash.h"
-#include "storage/table/row_order.h"
+#include "storage/table/cluster_order.h"
 
 namespace mpp {
 namespace {

@@ -20,7 +20,7 @@ struct SegmentFileOptions {
   std::filesystem::path directory;
   // Makes file names differ from those of earlier runs.
   uint64_t incarnation = 0;
-  // New rows are refused while less is free, because the host cannot survive a full WAL disk.
+  // New rows are refused while less is free, because PostgreSQL cannot survive a full WAL disk.
   uint64_t reserved_disk_bytes = 0;
   // Called, on any thread, when the last reference to a file's segment is gone. The file may be
   // removed once the current record changes are flushed.

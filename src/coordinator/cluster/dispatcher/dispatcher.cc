@@ -13,8 +13,8 @@
 #include "coordinator/cluster/shared/outcome_queue.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "coordinator/cluster/shared/standby.h"
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -38,7 +38,7 @@ constexpr std::chrono::seconds kMemoryTrimInterval{5};
 // Not a static object, because exit() must not destroy it while its thread runs.
 NodeSupervisor* supervisor;
 
-// The host does not count our sockets, and cannot open a WAL file if they use up the limit.
+// PostgreSQL does not count our sockets, and cannot open a WAL file if they use up the limit.
 size_t raise_open_file_limit_and_get_max_session_count() {
   constexpr size_t kSpareFileCount = 64;
   rlimit limit{};
@@ -72,12 +72,12 @@ void wait_until_epoch_is_replicated() {
 }
 
 void run_dispatcher() {
-  call_host([] { StartTransactionCommand(); });
+  call_postgres([] { StartTransactionCommand(); });
   ClusterLayout layout = load_layout();
   ClusterHistory history = begin_epoch();
   layout.first_vote_number = choose_first_vote_number(layout.first_vote_number);
   flush_layout(layout);
-  call_host([] { CommitTransactionCommand(); });
+  call_postgres([] { CommitTransactionCommand(); });
   wait_until_epoch_is_replicated();
   publish_shard_map(layout.map, layout.nodes);
   release_all_exclusive_shard_locks();
@@ -108,7 +108,7 @@ void run_dispatcher() {
     if (outcome_timer.advance()) supervisor->send_queued_outcomes();
     timeout = std::min(timeout, outcome_timer.get_timeout());
     if (admit_queued_queries()) timeout = std::min(timeout, kAdmissionPollInterval);
-    call_host([&] {
+    call_postgres([&] {
       WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, timeout.count(),
                 PG_WAIT_EXTENSION);
       ResetLatch(MyLatch);
@@ -148,6 +148,6 @@ extern "C" PGDLLEXPORT void mpp_dispatcher_main(Datum /*argument*/) {
   SetConfigOption("transaction_timeout", "0", PGC_SUSET, PGC_S_OVERRIDE);
   before_shmem_exit(mpp::stop_supervisor, 0);
   mpp::call_cpp(mpp::run_dispatcher);
-  // The host does not restart a worker that exits with 0.
+  // PostgreSQL does not restart a worker that exits with 0.
   proc_exit(1);
 }

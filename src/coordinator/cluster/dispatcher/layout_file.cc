@@ -5,9 +5,9 @@
 #include "common/serialization.h"
 #include "coordinator/cluster/shared/cluster_file.h"
 #include "coordinator/cluster/shared/logged_file.h"
-#include "engine/control/placement.h"
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "engine/control/shard_allocation.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "access/xlog.h"
@@ -58,7 +58,7 @@ uint64_t write_layout(const ClusterLayout& layout) {
                 std::string_view(bytes).substr(offset, kBytesPerBlock));
   }
   write_block(0, serialize(header));
-  call_host([] { XLogFlush(XactLastRecEnd); });
+  call_postgres([] { XLogFlush(XactLastRecEnd); });
   return XactLastRecEnd;
 }
 
@@ -70,9 +70,9 @@ ClusterLayout make_first_layout() {
     layout.is_upgrade_pending = true;
     return layout;
   }
-  std::vector<PlacementNode> placement_nodes;
-  for (const ClusterNode& node : nodes) placement_nodes.push_back({node.zone});
-  return make_initial_layout(placement_nodes, get_copy_count());
+  std::vector<AllocationNode> allocation_nodes;
+  for (const ClusterNode& node : nodes) allocation_nodes.push_back({node.zone});
+  return make_initial_layout(allocation_nodes, get_copy_count());
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #pragma once
 
-// The durable ClusterLayout. Both functions need a transaction, and throw Error or HostError.
+// The durable ClusterLayout. Both functions need a transaction, and throw Error or PostgresError.
 
 #include "engine/control/cluster_layout.h"
 

@@ -7,7 +7,7 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "engine/protocol.h"
-#include "host/settings.h"
+#include "postgres/settings.h"
 
 namespace mpp {
 namespace {

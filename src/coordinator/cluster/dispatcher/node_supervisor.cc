@@ -8,7 +8,7 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/dispatcher_watchdog.h"
 #include "coordinator/cluster/shared/standby.h"
-#include "host/settings.h"
+#include "postgres/settings.h"
 
 namespace mpp {
 namespace {

@@ -8,9 +8,9 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/standby.h"
-#include "host/error_boundary.h"
-#include "host/settings.h"
-#include "host/superuser.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
+#include "postgres/superuser.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -45,9 +45,9 @@ std::chrono::milliseconds Resolver::run_due_work(std::span<const NodeMessage> me
     round_interval_ = is_bulk ? kBulkRoundInterval : kRoundInterval;
     next_round_time_ = now + round_interval_;
     advance_oldest_unsettled_gxid();
-    call_host([] { StartTransactionCommand(); });
+    call_postgres([] { StartTransactionCommand(); });
     superuser_password_ = read_superuser_password();
-    call_host([] { CommitTransactionCommand(); });
+    call_postgres([] { CommitTransactionCommand(); });
     if (auto live = publisher_.collect_live_snapshots()) live_snapshots_ = std::move(*live);
   }
   for (const NodeMessage& message : messages) handle_message(message);
@@ -141,10 +141,10 @@ void Resolver::settle_transactions(NodeIndex node_index,
 // The vote numbers of the reports are logged before they release pg_xact. Otherwise a disk that was
 // copied while a transaction was prepared could pass the handshake after its status is gone.
 void Resolver::advance_oldest_unsettled_gxid() {
-  call_host([] { StartTransactionCommand(); });
+  call_postgres([] { StartTransactionCommand(); });
   const bool is_paused = !exclude_commit_pause(true);
   if (!is_paused) log_all_vote_numbers();
-  call_host([] { CommitTransactionCommand(); });
+  call_postgres([] { CommitTransactionCommand(); });
   if (is_paused) return;
   // A node without a listed replica needs no outcome, because a copy replaces what it has prepared.
   const std::shared_ptr<const ShardMap> map = get_shard_map();

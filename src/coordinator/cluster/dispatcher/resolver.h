@@ -14,7 +14,7 @@ class Resolver {
  public:
   Resolver(NodeSupervisor& supervisor, std::chrono::milliseconds peer_timeout);
 
-  // Does the work that is due, and returns the time until more is. Throws Error or HostError.
+  // Does the work that is due, and returns the time until more is. Throws Error or PostgresError.
   std::chrono::milliseconds run_due_work(std::span<const NodeMessage> messages);
 
  private:

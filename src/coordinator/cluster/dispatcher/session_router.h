@@ -24,7 +24,7 @@ void send_queued_outcomes_to_node(TcpMesh& mesh, NodeIndex node_index);
 
 // Forwards messages between the sessions' Unix sockets and the mesh. Its own thread reads the
 // sessions and writes to the nodes, and the mesh's thread does the opposite, so no message passes
-// between threads. Calls no host function. Thread-safe.
+// between threads. Calls no PostgreSQL function. Thread-safe.
 class SessionRouter {
  public:
   // Opens kDispatcherSocketPath. Throws if it cannot.

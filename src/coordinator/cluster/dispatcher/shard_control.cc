@@ -9,8 +9,8 @@
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "coordinator/cluster/shared/standby.h"
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -137,10 +137,10 @@ uint64_t ShardControl::send_request(NodeIndex node_index, uint32_t generation,
 
 void ShardControl::write_layout(const ClusterLayout& layout) {
   hit_fault_point("shard_map_before_flush");
-  call_host([] { StartTransactionCommand(); });
+  call_postgres([] { StartTransactionCommand(); });
   // A backup takes the nodes' snapshots in its pause, and needs the map that belongs to them.
   layout_position_ = exclude_commit_pause(true) ? flush_layout(layout) : 0;
-  call_host([] { CommitTransactionCommand(); });
+  call_postgres([] { CommitTransactionCommand(); });
   hit_fault_point("shard_map_after_flush");
 }
 

@@ -14,7 +14,7 @@ class ShardControl final : private ControlEnvironment {
 
   // Returns false if the message is not meant for the controller.
   bool handle_message(const NodeMessage& message);
-  // Does the work that is due, and returns the time until more is. Throws Error or HostError.
+  // Does the work that is due, and returns the time until more is. Throws Error or PostgresError.
   std::chrono::milliseconds run_due_work();
 
  private:

@@ -6,7 +6,7 @@
 #include "coordinator/cluster/shared/gxid.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -22,7 +22,8 @@ namespace {
 constexpr size_t kDelayRoundCount = 2;
 
 DistributedSnapshot take_snapshot() {
-  return widen_snapshot_ids(list_snapshot_ids(call_host([] { return GetTransactionSnapshot(); })));
+  return widen_snapshot_ids(
+      list_snapshot_ids(call_postgres([] { return GetTransactionSnapshot(); })));
 }
 
 // Returns whether the process holds any snapshot with which it may read a distributed table.
@@ -48,12 +49,12 @@ SnapshotPublisher::SnapshotPublisher()
 // also advances the epoch's position after any commit, which exposes an old copy of this disk. An
 // idle coordinator uses no ids.
 std::optional<DistributedSnapshot> SnapshotPublisher::take_durable_snapshot() {
-  call_host([] { StartTransactionCommand(); });
+  call_postgres([] { StartTransactionCommand(); });
   DistributedSnapshot snapshot = take_snapshot();
   if (snapshot != snapshot_after_own_commit_) {
     const Gxid gxid = try_assign_durable_gxid();
     if (gxid == kInvalidGxid) {
-      call_host([] { CommitTransactionCommand(); });
+      call_postgres([] { CommitTransactionCommand(); });
       return std::nullopt;
     }
     snapshot_after_own_commit_ = snapshot;
@@ -64,7 +65,7 @@ std::optional<DistributedSnapshot> SnapshotPublisher::take_durable_snapshot() {
     }
     snapshot_after_own_commit_.xmax = gxid + 1;
   }
-  call_host([] { CommitTransactionCommand(); });
+  call_postgres([] { CommitTransactionCommand(); });
   return snapshot;
 }
 

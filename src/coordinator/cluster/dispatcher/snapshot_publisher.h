@@ -14,7 +14,7 @@ class SnapshotPublisher {
  public:
   SnapshotPublisher();
 
-  // Runs its own transaction. Throws Error or HostError. Returns nullopt while the standby
+  // Runs its own transaction. Throws Error or PostgresError. Returns nullopt while the standby
   // coordinator is lost; the previous result then stays valid.
   std::optional<LiveSnapshots> collect_live_snapshots();
 

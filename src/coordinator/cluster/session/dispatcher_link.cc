@@ -5,7 +5,7 @@
 #include "common/serialization.h"
 #include "coordinator/cluster/shared/admission.h"
 #include "coordinator/cluster/shared/dispatcher_watchdog.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -64,7 +64,7 @@ void DispatcherLink::connect() {
                 std::generic_category().message(errno));
   }
   try {
-    call_host([this] {
+    call_postgres([this] {
       read_events_ = CreateWaitEventSet(nullptr, 3);
       AddWaitEventToSet(read_events_, WL_SOCKET_READABLE, socket_.get_descriptor(), nullptr,
                         nullptr);
@@ -113,7 +113,7 @@ void DispatcherLink::receive_messages(std::chrono::milliseconds timeout) {
   }
   const uint32 wait_event = get_node_wait_event();
   const NodeWaitScope wait_scope;
-  const uint32 events = call_host([&] {
+  const uint32 events = call_postgres([&] {
     CHECK_FOR_INTERRUPTS();
     WaitEvent event{};
     WaitEventSetWait(read_events_, timeout.count(), &event, 1, wait_event);

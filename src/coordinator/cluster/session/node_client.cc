@@ -8,8 +8,8 @@
 
 #include "coordinator/cluster/session/dispatcher_link.h"
 #include "coordinator/cluster/shared/read_routing.h"
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 namespace mpp {
 namespace {

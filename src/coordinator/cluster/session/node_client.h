@@ -1,7 +1,8 @@
 #pragma once
 
 // A session's connection to the data nodes, through the dispatcher. All functions throw Error or
-// HostError. Waits are interruptible, and fail with an error that names the node if it goes down.
+// PostgresError. Waits are interruptible, and fail with an error that names the node if it goes
+// down.
 
 #include <chrono>
 #include <functional>

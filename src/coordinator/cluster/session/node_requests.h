@@ -11,7 +11,7 @@ inline bool is_node_up(NodeIndex node_index) {
   return get_node_status(node_index).get_state() == NodeState::kUp;
 }
 
-// Sends each node its request, and waits for all replies. Throws Error or HostError.
+// Sends each node its request, and waits for all replies. Throws Error or PostgresError.
 template <typename Reply, typename Request>
 std::map<NodeIndex, Reply> request_from_nodes(const std::map<NodeIndex, Request>& requests) {
   std::map<NodeIndex, PendingReply> pending_replies;

@@ -6,8 +6,8 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/cluster/shared/shared_state.h"
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 #include "storage/replica_refusal.h"
 
 namespace mpp {
@@ -77,7 +77,7 @@ void ReadRetry::start_attempt() {
 
 bool ReadRetry::should_retry(const Error& error) {
   // After an error of PostgreSQL, the transaction must abort.
-  if (dynamic_cast<const HostError*>(&error) != nullptr) return false;
+  if (dynamic_cast<const PostgresError*>(&error) != nullptr) return false;
   if (is_replica_refusal(error.get_info())) {
     if (++refusal_count_ > kMaxRefusalCount) return false;
     wait_before_retry(refusal_count_);

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "coordinator/cluster/shared/dispatcher_watchdog.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "storage/fd.h"
@@ -25,13 +25,14 @@ constexpr size_t kMaxIdleOutputBytes = size_t{1} << 20;
 }  // namespace
 
 uint32 get_node_wait_event() {
-  static const uint32 wait_event = call_host([] { return WaitEventExtensionNew("MppDataNode"); });
+  static const uint32 wait_event =
+      call_postgres([] { return WaitEventExtensionNew("MppDataNode"); });
   return wait_event;
 }
 
 void wait_for_latch_or_socket(int socket_events, int socket, int timeout_milliseconds) {
   const uint32 wait_event = get_node_wait_event();
-  const int events = call_host([&] {
+  const int events = call_postgres([&] {
     const int result =
         WaitLatchOrSocket(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH | socket_events,
                           socket, timeout_milliseconds, wait_event);
@@ -46,7 +47,7 @@ bool SessionSocket::connect(std::string_view name) {
   sockaddr_un address{.sun_family = AF_UNIX};
   const socklen_t size =
       offsetof(sockaddr_un, sun_path) + name.copy(address.sun_path, sizeof address.sun_path - 1);
-  call_host([] { ReserveExternalFD(); });
+  call_postgres([] { ReserveExternalFD(); });
   descriptor_ = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (is_open() && ::connect(descriptor_, reinterpret_cast<sockaddr*>(&address), size) == 0) {
     return true;

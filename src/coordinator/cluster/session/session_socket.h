@@ -3,8 +3,8 @@
 #include <string>
 #include <string_view>
 
-#include "host/server.h"
 #include "network/frame.h"
+#include "postgres/server.h"
 
 namespace mpp {
 

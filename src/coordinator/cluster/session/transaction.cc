@@ -16,7 +16,7 @@
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "coordinator/cluster/shared/standby.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/parallel.h"
@@ -135,11 +135,11 @@ void add_participant(NodeIndex node_index) {
   incarnations[node_index] = get_node_status(node_index).incarnation;
 }
 
-// The commit record is the decision. The host flushes it only if it is forced to, and waits for a
+// The commit record is the decision. PostgreSQL flushes it only if it is forced to, and waits for a
 // synchronous standby only if the transaction has another record and synchronous_commit says so.
 void require_durable_commit_record() {
   if (XactLastRecEnd == InvalidXLogRecPtr) insert_empty_wal_record();
-  call_host([] {
+  call_postgres([] {
     ForceSyncCommit();
     if (synchronous_commit < SYNCHRONOUS_COMMIT_REMOTE_FLUSH) {
       set_config_option("synchronous_commit", "on", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_LOCAL,
@@ -149,8 +149,8 @@ void require_durable_commit_record() {
 }
 
 void run_phase_one() {
-  // The host runs these after this callback, which is too late for their writes.
-  if (MyXactFlags & XACT_FLAGS_ACCESSEDTEMPNAMESPACE) call_host(PreCommit_on_commit_actions);
+  // PostgreSQL runs these after this callback, which is too late for their writes.
+  if (MyXactFlags & XACT_FLAGS_ACCESSEDTEMPNAMESPACE) call_postgres(PreCommit_on_commit_actions);
   send_final_writes();
   state.has_voted = true;
   if (state.participants.empty()) return flush_writes();
@@ -194,7 +194,7 @@ void run_phase_two(bool is_committed) noexcept {
 
 bool is_in_commit_callback = false;
 
-// A wait exits the process if the postmaster has died. The host would then abort the committed
+// A wait exits the process if the postmaster has died. PostgreSQL would then abort the committed
 // transaction, which is a PANIC. No lock may be released either: the standby may lack the commit.
 void install_commit_exit_handler() {
   static bool is_installed = false;
@@ -267,7 +267,7 @@ TransactionContext make_write_context(CommandId command_id, SubTransactionId sub
   note_subtransaction_write(state.context.gxid);
   state.last_written_subtransaction_id =
       std::max(state.last_written_subtransaction_id, subtransaction_id);
-  Snapshot snapshot = call_host(
+  Snapshot snapshot = call_postgres(
       [] { return ActiveSnapshotSet() ? GetActiveSnapshot() : GetTransactionSnapshot(); });
   return make_context(snapshot, command_id, subtransaction_id);
 }
@@ -305,7 +305,7 @@ void refuse_prepare_transaction() {
 }
 
 void prepare_commit() {
-  call_host(install_commit_exit_handler);
+  call_postgres(install_commit_exit_handler);
   run_phase_one();
   begin_commit_replication();
 }

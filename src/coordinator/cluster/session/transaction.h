@@ -1,13 +1,13 @@
 #pragma once
 
 // The current transaction's part in the distributed snapshot and in two-phase commit. All functions
-// throw Error or HostError.
+// throw Error or PostgresError.
 
 #include <optional>
 
 #include "common/shard_map.h"
 #include "common/types.h"
-#include "host/server.h"
+#include "postgres/server.h"
 #include "transaction/snapshot.h"
 
 extern "C" {
@@ -25,7 +25,7 @@ std::optional<ReplicaLocation> find_written_leader(ShardId shard_id);
 void note_shared_table_use();
 
 // Returns the context for reading at the MVCC `snapshot`, which stays protected from cleanup for as
-// long as the host keeps it registered or active.
+// long as PostgreSQL keeps it registered or active.
 TransactionContext make_read_context(Snapshot snapshot);
 
 // Returns the shard's leader, after taking the shard's write lock, which defers a planned change of
@@ -40,7 +40,7 @@ ShardRoute register_written_shard(ShardId shard_id);
 // Returns the context for a write or row lock. Precondition: the request's shards are registered.
 TransactionContext make_write_context(CommandId command_id, SubTransactionId subtransaction_id);
 
-// Waits in the host's lock manager, without an admission grant, until `gxid` has finished or has
+// Waits in PostgreSQL's lock manager, without an admission grant, until `gxid` has finished or has
 // ended a savepoint. If it has finished, sends its outcome to the node, ahead of the caller's
 // retry. Returns false without waiting if `is_conditional` and the transaction is still running.
 bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional = false);

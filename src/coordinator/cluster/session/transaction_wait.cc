@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "coordinator/cluster/shared/shared_state.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/subtrans.h"
@@ -52,8 +52,8 @@ void note_subtransaction_write(Gxid gxid) {
   const auto known_xid =
       writing_xids.empty() ? static_cast<TransactionId>(gxid) : writing_xids.back();
   std::vector<TransactionId> new_xids;
-  for (TransactionId xid = call_host(GetCurrentTransactionId); xid != known_xid;
-       xid = call_host([&] { return SubTransGetParent(xid); })) {
+  for (TransactionId xid = call_postgres(GetCurrentTransactionId); xid != known_xid;
+       xid = call_postgres([&] { return SubTransGetParent(xid); })) {
     new_xids.push_back(xid);
   }
   writing_xids.insert(writing_xids.end(), new_xids.rbegin(), new_xids.rend());
@@ -79,7 +79,7 @@ void wait_for_lock_release(Gxid gxid) {
     if (rollback.second > 0 && std::exchange(last_seen_rollback, rollback) != rollback) return;
     // XactLockTableWait() would go on to wait for the parent.
     if (TransactionIdIsValid(xid) && slot->gxid == gxid) {
-      return call_host([&] {
+      return call_postgres([&] {
         LOCKTAG tag;
         SET_LOCKTAG_TRANSACTION(tag, xid);
         LockAcquire(&tag, ShareLock, false, false);
@@ -87,7 +87,7 @@ void wait_for_lock_release(Gxid gxid) {
       });
     }
   }
-  call_host(
+  call_postgres(
       [&] { XactLockTableWait(static_cast<TransactionId>(gxid), nullptr, nullptr, XLTW_None); });
 }
 

@@ -7,14 +7,15 @@
 
 namespace mpp {
 
-// Called before the current subtransaction of `gxid` writes or locks rows. Throws HostError.
+// Called before the current subtransaction of `gxid` writes or locks rows. Throws PostgresError.
 void note_subtransaction_write(Gxid gxid);
 // Called after the nodes were told to drop the writes and locks of a subtransaction.
 void note_subtransaction_rollback();
-// Called when the innermost subtransaction ends, before the host releases its locks.
+// Called when the innermost subtransaction ends, before PostgreSQL releases its locks.
 void note_subtransaction_end();
 
-// Returns when `gxid` may have released row locks, which can be before it ends. Throws HostError.
+// Returns when `gxid` may have released row locks, which can be before it ends. Throws
+// PostgresError.
 void wait_for_lock_release(Gxid gxid);
 
 // Called from _PG_init.

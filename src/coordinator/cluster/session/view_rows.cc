@@ -1,7 +1,7 @@
 #include "coordinator/cluster/session/view_rows.h"
 
 #include "coordinator/cluster/session/node_client.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "funcapi.h"
@@ -15,10 +15,10 @@ namespace {
 void warn_on_node_error(absl::FunctionRef<void()> function) {
   try {
     function();
-  } catch (const HostError&) {
+  } catch (const PostgresError&) {
     throw;
   } catch (const Error& error) {
-    call_host([&] {
+    call_postgres([&] {
       ereport(WARNING, errcode(ERRCODE_CONNECTION_FAILURE),
               errmsg("the result is incomplete: %s", error.what()));
     });
@@ -29,7 +29,7 @@ void warn_on_node_error(absl::FunctionRef<void()> function) {
 
 Field make_text(const std::string& text) {
   if (text.empty()) return std::nullopt;
-  return call_host([&] { return CStringGetTextDatum(text.c_str()); });
+  return call_postgres([&] { return CStringGetTextDatum(text.c_str()); });
 }
 
 Field make_timestamp(int64_t timestamp) {
@@ -53,7 +53,8 @@ Datum return_rows(FunctionCallInfo call, absl::FunctionRef<void(RowWriter)> writ
         values[index] = field.value_or(0);
         nulls[index++] = !field;
       }
-      call_host([&] { tuplestore_putvalues(result->setResult, result->setDesc, values, nulls); });
+      call_postgres(
+          [&] { tuplestore_putvalues(result->setResult, result->setDesc, values, nulls); });
     });
   });
   return 0;

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "engine/protocol.h"
-#include "host/server.h"
-#include "host/settings.h"
+#include "postgres/server.h"
+#include "postgres/settings.h"
 
 namespace mpp {
 
@@ -23,7 +23,7 @@ Field make_text(const std::string& text);
 Field make_timestamp(int64_t timestamp);
 Field make_node_name(NodeIndex node_index);
 
-// Called from host code. Returns no rows unless this server has `role`.
+// Called from C-style code. Returns no rows unless this server has `role`.
 Datum return_rows(FunctionCallInfo call, absl::FunctionRef<void(RowWriter)> write_rows,
                   NodeRole role = NodeRole::kCoordinator);
 

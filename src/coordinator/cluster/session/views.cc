@@ -11,8 +11,8 @@
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
 #include "datanode/datanode.h"
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "catalog/pg_type_d.h"
@@ -67,7 +67,7 @@ uint64_t measure_retained_bytes(FunctionCallInfo call) {
   GetRetainedBytes request{.snapshot = {.xmax = DatumGetUInt64(call->args[0].value)}};
   Datum* values = nullptr;
   int value_count = 0;
-  call_host([&] {
+  call_postgres([&] {
     deconstruct_array(DatumGetArrayTypeP(call->args[1].value), XID8OID, sizeof(Gxid), true,
                       TYPALIGN_DOUBLE, &values, nullptr, &value_count);
   });

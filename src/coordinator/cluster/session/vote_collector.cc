@@ -7,8 +7,8 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "coordinator/cluster/shared/shared_state.h"
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "storage/latch.h"
@@ -30,7 +30,7 @@ bool FailoverWait::has_timed_out() {
 }
 
 void FailoverWait::wait_for_next_poll() {
-  call_host([] {
+  call_postgres([] {
     WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kMapPollInterval.count(),
               PG_WAIT_EXTENSION);
     ResetLatch(MyLatch);
@@ -104,7 +104,7 @@ void VoteCollector::receive_replies() {
     if (!voter.reply || !voter.reply->is_ready()) continue;
     try {
       voter.failed_replicas = voter.reply->await<PrepareTransactionReply>().failed_replicas;
-    } catch (const HostError&) {
+    } catch (const PostgresError&) {
       throw;
     } catch (const Error& error) {
       if (!voter.request.led_shards.empty()) throw;

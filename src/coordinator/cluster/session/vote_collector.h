@@ -1,7 +1,7 @@
 #pragma once
 
 // Phase one of a commit: every listed replica of every written shard must vote. All functions throw
-// Error or HostError, after which the transaction must abort.
+// Error or PostgresError, after which the transaction must abort.
 
 #include <chrono>
 #include <map>

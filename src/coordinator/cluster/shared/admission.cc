@@ -10,8 +10,8 @@
 #include "coordinator/cluster/shared/dispatcher_watchdog.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/cluster/shared/shared_state.h"
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "storage/ipc.h"
@@ -113,8 +113,8 @@ size_t get_max_running_query_count() {
   return count + std::min<size_t>(get_read_routing().max_waiting_scan_count, 100);
 }
 
-// Returns whether a holder uses the nodes. The others must not count: the host's deadlock detector
-// cannot see a wait for a grant, and a client may stall for ever.
+// Returns whether a holder uses the nodes. The others must not count: PostgreSQL's deadlock
+// detector cannot see a wait for a grant, and a client may stall for ever.
 bool is_active(int process_number, TimestampTz now) {
   const Slot& slot = slots[process_number];
   const int64_t inactive_time = now - slot.last_activity_time;
@@ -303,14 +303,14 @@ void enter_queue(AdmissionRequest request) {
 }
 
 void wait_for_grant() {
-  static const uint32 wait_event = call_host([] {
+  static const uint32 wait_event = call_postgres([] {
     // A FATAL error runs no destructors.
     before_shmem_exit([](int, Datum) { leave_queue(); }, 0);
     return WaitEventExtensionNew("MppAdmission");
   });
   constexpr int kWaitMilliseconds = 1000;
   while (slots[MyProcNumber].state == GrantState::kQueued) {
-    const int events = call_host([] {
+    const int events = call_postgres([] {
       const int result = WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH,
                                    kWaitMilliseconds, wait_event);
       ResetLatch(MyLatch);

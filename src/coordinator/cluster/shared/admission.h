@@ -47,7 +47,7 @@ struct AdmissionEntry {
   const char* state = nullptr;
   AdmissionRequest request;
   int priority = 0;
-  // The host's TimestampTz; `admitted_at` is 0 while the query is queued.
+  // PostgreSQL's TimestampTz; `admitted_at` is 0 while the query is queued.
   int64_t queued_at = 0;
   int64_t admitted_at = 0;
 };

@@ -6,8 +6,8 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/logged_file.h"
 #include "coordinator/cluster/shared/shared_state.h"
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "access/transam.h"
@@ -82,7 +82,7 @@ Gxid get_previous_epoch_next_gxid() {
   if (shared.dispatcher_start_count == 0 && shared.replayed_next_gxid != kInvalidGxid) {
     return shared.replayed_next_gxid;
   }
-  return call_host([] { return U64FromFullTransactionId(ReadNextFullTransactionId()); });
+  return call_postgres([] { return U64FromFullTransactionId(ReadNextFullTransactionId()); });
 }
 
 }  // namespace
@@ -96,7 +96,7 @@ ClusterHistory begin_epoch() {
   }
   ClusterHistory history{page.cluster_id, GetWALInsertionTimeLine(),
                          append_epoch({generate_random_id(), next_gxid, get_previous_epoch_end()})};
-  call_host([] { XLogFlush(XactLastRecEnd); });
+  call_postgres([] { XLogFlush(XactLastRecEnd); });
   return history;
 }
 

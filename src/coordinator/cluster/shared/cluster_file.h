@@ -1,7 +1,7 @@
 #pragma once
 
 // What the coordinator stores to detect old, empty and swapped disks: the cluster's id, each node's
-// vote number and the coordinator's epochs. Functions need a transaction and throw HostError.
+// vote number and the coordinator's epochs. Functions need a transaction and throw PostgresError.
 
 #include <optional>
 #include <span>
@@ -56,7 +56,7 @@ struct DiskMismatch {
 };
 
 // Returns why the node must not be served, if its disk or the coordinator's lacks something that
-// the other has seen. Calls no host function.
+// the other has seen. Calls no PostgreSQL function.
 std::optional<DiskMismatch> find_disk_mismatch(const ClusterHistory& history, NodeIndex node_index,
                                                const GetNodeStateReply& node_state);
 

@@ -1,6 +1,6 @@
 #include "coordinator/cluster/shared/commit_pause.h"
 
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "catalog/pg_extension_d.h"
@@ -20,7 +20,7 @@ bool acquire_pause_lock(LOCKMODE mode, bool is_conditional) {
 }  // namespace
 
 bool exclude_commit_pause(bool is_conditional) {
-  return call_host([&] { return acquire_pause_lock(ShareLock, is_conditional); });
+  return call_postgres([&] { return acquire_pause_lock(ShareLock, is_conditional); });
 }
 
 }  // namespace mpp

@@ -6,7 +6,7 @@
 namespace mpp {
 
 // Keeps a pause from starting until the current transaction ends. If `is_conditional`, returns
-// false instead of waiting for the end of a pause. Throws HostError.
+// false instead of waiting for the end of a pause. Throws PostgresError.
 bool exclude_commit_pause(bool is_conditional = false);
 
 }  // namespace mpp

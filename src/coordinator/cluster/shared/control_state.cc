@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "coordinator/cluster/shared/shared_state.h"
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 namespace mpp {
 namespace {

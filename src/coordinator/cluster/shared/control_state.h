@@ -36,9 +36,9 @@ struct ControlState {
 // Throws Error if this server is not a coordinator.
 ControlState& get_control_state();
 // For sessions. Returns when the summary reflects the session's changes to the ControlState, and
-// `is_done` returns true. Throws Error after mpp.peer_timeout, or HostError.
+// `is_done` returns true. Throws Error after mpp.peer_timeout, or PostgresError.
 void notify_shard_controller(absl::FunctionRef<bool()> is_done = [] { return true; });
-// For sessions. Polls `is_done`, and returns false after mpp.peer_timeout. Throws HostError.
+// For sessions. Polls `is_done`, and returns false after mpp.peer_timeout. Throws PostgresError.
 [[nodiscard]] bool wait_for_dispatcher(absl::FunctionRef<bool()> is_done);
 // Called from _PG_init.
 void initialize_control_state();

@@ -5,8 +5,8 @@
 
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/shared_state.h"
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "access/xlog.h"

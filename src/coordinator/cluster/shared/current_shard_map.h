@@ -8,7 +8,7 @@ namespace mpp {
 
 // Returns the newest published shard map. A reader calls this after it has taken its snapshot. For
 // sessions and for all threads of the dispatcher. After a start of the server, a session waits for
-// the first map, and throws Error or HostError if there is none.
+// the first map, and throws Error or PostgresError if there is none.
 std::shared_ptr<const ShardMap> get_shard_map();
 
 // Returns the newest published node list, or the configured one before the first map. After a call

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "coordinator/cluster/shared/shared_state.h"
-#include "host/settings.h"
+#include "postgres/settings.h"
 
 namespace mpp {
 namespace {

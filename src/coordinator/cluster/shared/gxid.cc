@@ -5,7 +5,7 @@
 #include "coordinator/cluster/shared/gxid_block.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/standby.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/transam.h"
@@ -28,17 +28,18 @@ Gxid widen_xid(TransactionId xid, FullTransactionId next_xid) {
 
 // Recovery advances the next id past the id of every record that it replays.
 LoggedGxid assign_logged_gxid() {
-  const Gxid gxid = call_host([] { return U64FromFullTransactionId(GetTopFullTransactionId()); });
+  const Gxid gxid =
+      call_postgres([] { return U64FromFullTransactionId(GetTopFullTransactionId()); });
   if (gxid <= get_shared_state().durable_gxid) return {gxid};
   // A record carries the id of the innermost subtransaction, which may not have one yet.
-  call_host([] { GetCurrentTransactionId(); });
+  call_postgres([] { GetCurrentTransactionId(); });
   return {gxid, insert_empty_wal_record()};
 }
 
 bool flush_gxid(LoggedGxid logged, bool (*replicate)(uint64_t position)) {
   std::atomic<Gxid>& durable_gxid = get_shared_state().durable_gxid;
   if (logged.gxid <= durable_gxid) return true;
-  call_host([&] { XLogFlush(logged.record_end); });
+  call_postgres([&] { XLogFlush(logged.record_end); });
   if (!replicate(logged.record_end)) return false;
   raise_atomic(durable_gxid, logged.gxid);
   return true;
@@ -54,7 +55,7 @@ std::vector<TransactionId> list_snapshot_ids(Snapshot snapshot) {
 }
 
 DistributedSnapshot widen_snapshot_ids(std::span<const TransactionId> snapshot_ids) {
-  const FullTransactionId next_xid = call_host([] { return ReadNextFullTransactionId(); });
+  const FullTransactionId next_xid = call_postgres([] { return ReadNextFullTransactionId(); });
   DistributedSnapshot snapshot{.xmax = widen_xid(snapshot_ids.front(), next_xid)};
   auto& gxids = snapshot.running_gxids;
   gxids.reserve(snapshot_ids.size() - 1);
@@ -69,7 +70,7 @@ Gxid get_oldest_running_gxid(const DistributedSnapshot& snapshot) {
 }
 
 uint64_t insert_empty_wal_record() {
-  return call_host([] {
+  return call_postgres([] {
     const char content = 0;
     XLogBeginInsert();
     XLogRegisterData(&content, sizeof content);
@@ -102,7 +103,7 @@ Gxid try_assign_durable_gxid() {
 }
 
 Outcome find_outcome(Gxid gxid) {
-  return call_host([&] {
+  return call_postgres([&] {
     const FullTransactionId next_xid = ReadNextFullTransactionId();
     const auto xid = static_cast<TransactionId>(gxid);
     Outcome outcome = Outcome::kUnknown;

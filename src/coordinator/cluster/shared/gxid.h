@@ -1,11 +1,12 @@
 #pragma once
 
-// The host's transaction ids and snapshots as those of the cluster. Functions throw HostError.
+// PostgreSQL's transaction ids and snapshots as those of the cluster. Functions throw
+// PostgresError.
 
 #include <span>
 #include <vector>
 
-#include "host/server.h"
+#include "postgres/server.h"
 #include "transaction/snapshot.h"
 
 extern "C" {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/cluster/shared/shared_state.h"
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "access/transam.h"
@@ -14,10 +14,10 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// See also host/resource_manager.h. This resource manager writes no records.
+// See also postgres/resource_manager.h. This resource manager writes no records.
 constexpr RmgrId kResourceManagerId = 214;
 
-// The host creates a page of pg_xact, pg_subtrans or pg_commit_ts when it assigns the first id of
+// PostgreSQL creates a page of pg_xact, pg_subtrans or pg_commit_ts when it assigns the first id of
 // the page, so that id must not be skipped. A page of pg_xact is a multiple of one of pg_subtrans.
 constexpr uint64_t kIdsPerSubtransactionPage = BLCKSZ / sizeof(TransactionId);
 constexpr uint64_t kIdsPerCommitTimePage = BLCKSZ / (sizeof(TimestampTz) + sizeof(RepOriginId));

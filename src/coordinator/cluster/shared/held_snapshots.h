@@ -6,7 +6,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "utils/snapshot.h"

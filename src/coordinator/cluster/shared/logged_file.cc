@@ -1,6 +1,6 @@
 #include "coordinator/cluster/shared/logged_file.h"
 
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/generic_xlog.h"
@@ -13,7 +13,7 @@ namespace mpp {
 
 void update_block(RelFileNumber file_number, BlockNumber block_number, bool may_create,
                   absl::FunctionRef<bool(Page)> update, absl::FunctionRef<void()> on_logged) {
-  call_host([&] {
+  call_postgres([&] {
     Relation relation = CreateFakeRelcacheEntry({GLOBALTABLESPACE_OID, InvalidOid, file_number});
     const Buffer buffer =
         may_create ? ExtendBufferedRelTo({.rel = relation}, MAIN_FORKNUM, nullptr,

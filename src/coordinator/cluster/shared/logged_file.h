@@ -7,7 +7,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "common/relpath.h"
@@ -22,7 +22,7 @@ inline constexpr RelFileNumber kLayoutFileNumber = 9880;
 
 // Calls `update` with a locked copy of the block, which is created if necessary, and logs the
 // changes if it returns true. Then calls `on_logged`, still with the lock. Neither may throw. Only
-// the bytes below get_used_bytes() are stored. Needs a transaction, and throws HostError.
+// the bytes below get_used_bytes() are stored. Needs a transaction, and throws PostgresError.
 void update_block(
     RelFileNumber file_number, BlockNumber block_number, bool may_create,
     absl::FunctionRef<bool(Page)> update, absl::FunctionRef<void()> on_logged = [] {});

@@ -4,7 +4,7 @@
 #include <bitset>
 
 #include "coordinator/cluster/shared/shared_state.h"
-#include "host/error_boundary.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "storage/latch.h"
@@ -75,7 +75,7 @@ void acquire_shard_lock(ShardLockKind kind, ShardId shard_id) {
                   "a change of the replicas of shard {} did not end within {} s", shard_id,
                   kLockTimeout.count());
     }
-    call_host([] {
+    call_postgres([] {
       WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kPollInterval.count(),
                 PG_WAIT_EXTENSION);
       ResetLatch(MyLatch);

@@ -13,7 +13,7 @@ namespace mpp {
 
 // For sessions. Takes the lock in shared mode, unless this transaction already holds it. The caller
 // reads the shard map afterwards. Waits while the controller holds the lock, and throws Error or
-// HostError if that wait times out or is cancelled.
+// PostgresError if that wait times out or is cancelled.
 void acquire_shard_lock(ShardLockKind kind, ShardId shard_id);
 // Called at the end of every transaction, when its outcome is visible.
 void release_shard_locks() noexcept;

@@ -4,8 +4,8 @@
 #include <thread>
 #include <vector>
 
-#include "host/error_boundary.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "storage/ipc.h"

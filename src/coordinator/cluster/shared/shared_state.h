@@ -75,7 +75,7 @@ struct SharedState {
   std::atomic<Gxid> oldest_unsettled_gxid = kInvalidGxid;
   // The WAL position of the last commit that became visible before the standby had it.
   std::atomic<uint64_t> early_visible_commit_position = 0;
-  // The host's ProcNumber of the dispatcher, or -1.
+  // PostgreSQL's ProcNumber of the dispatcher, or -1.
   std::atomic<int> dispatcher_process_number = -1;
   // Increases before a dispatcher opens its socket.
   std::atomic<uint64_t> dispatcher_start_count = 0;

@@ -34,7 +34,7 @@ struct Slot {
   std::atomic<uint32_t> word_count;
 };
 
-// The host ignores this signal in a session's backend.
+// PostgreSQL ignores this signal in a session's backend.
 constexpr int kRegistrationSignal = SIGUSR2;
 
 char* slots;

@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 namespace mpp {
 

@@ -6,9 +6,9 @@
 
 #include "common/backup_and_standby.h"
 #include "coordinator/cluster/shared/shared_state.h"
-#include "host/error_boundary.h"
-#include "host/replication_queue.h"
-#include "host/settings.h"
+#include "postgres/error_boundary.h"
+#include "postgres/replication_queue.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -34,7 +34,7 @@ constexpr std::chrono::milliseconds kShutdownPollInterval = 100ms;
 XLogRecPtr stalled_position = InvalidXLogRecPtr;
 bool is_commit_replicating = false;
 
-// Joins the host's queue unless `position` is replicated. The WAL
+// Joins PostgreSQL's queue unless `position` is replicated. The WAL
 // sender then sets our latch. SyncRepWaitForLSN() has no timeout and does not report a cancel.
 bool enqueue_waiter(XLogRecPtr position) {
   LWLockAcquire(SyncRepLock, LW_EXCLUSIVE);
@@ -129,7 +129,7 @@ bool try_replicate_in_dispatcher(uint64_t position) {
 // A session publishes an unreplicated commit before it releases the lock on its transaction id.
 // Commits from before a restart were replicated with the epoch.
 bool is_commit_known_replicated(uint64_t gxid) {
-  const bool has_ended = call_host([&] {
+  const bool has_ended = call_postgres([&] {
     LOCKTAG tag;
     SET_LOCKTAG_TRANSACTION(tag, static_cast<TransactionId>(gxid));
     return LockAcquire(&tag, ShareLock, true, true) != LOCKACQUIRE_NOT_AVAIL &&
@@ -150,13 +150,13 @@ void begin_commit_replication() {
   check_for_interrupts();
 }
 
-// A termination request ends the host's wait and makes the commit visible. The session then keeps
+// A termination request ends PostgreSQL's wait and makes the commit visible. The session then keeps
 // its locks, and new snapshots wait, until the record is replicated or the dispatcher has stopped.
 bool finish_commit_replication(bool is_committed) noexcept {
   if (!std::exchange(is_commit_replicating, false)) return true;
   set_cancel_signal_mask(SIG_UNBLOCK);
   if (!is_committed) return true;
-  // As in the host's own wait: an error would tell the client that the transaction has failed.
+  // As in PostgreSQL's own wait: an error would tell the client that the transaction has failed.
   QueryCancelPending = false;
   if (wait_for_standby(XactLastCommitEnd, 0ms)) return true;
   SharedState& shared = get_shared_state();
@@ -169,7 +169,7 @@ bool finish_commit_replication(bool is_committed) noexcept {
 
 void stop_superseded_coordinator() {
   std::ofstream(kSupersededFileName).flush();
-  call_host([] {
+  call_postgres([] {
     ereport(LOG, errmsg("stopping this coordinator, because its standby has been promoted"));
   });
   kill(PostmasterPid, SIGQUIT);

@@ -1,7 +1,7 @@
 #pragma once
 
 // Waits for the standby coordinator. Without a synchronous standby, every WAL position counts as
-// replicated. README.md has the rules and their proof. Functions throw Error or HostError.
+// replicated. README.md has the rules and their proof. Functions throw Error or PostgresError.
 
 #include <chrono>
 #include <cstdint>
@@ -29,10 +29,10 @@ Error make_standby_timeout_error();
 // For a transaction that pg_xact shows as committed. Does not wait, and needs no transaction.
 [[nodiscard]] bool is_commit_known_replicated(uint64_t gxid);
 
-// Returns whether the host would wait for the standby if the current transaction committed now.
+// Returns whether PostgreSQL would wait for the standby if the current transaction committed now.
 [[nodiscard]] bool will_commit_wait_for_standby();
 // The last step before a commit record. Until finish_commit_replication(), a cancel request cannot
-// end the host's wait for the standby.
+// end PostgreSQL's wait for the standby.
 void begin_commit_replication();
 // Called at the end of every transaction. Returns false if its commit record is not replicated,
 // which happens only while the server stops.

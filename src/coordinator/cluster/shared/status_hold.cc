@@ -1,12 +1,12 @@
-// The access method of mpp.transaction_status_hold, an empty table that keeps the host from
-// truncating pg_xact while a node may still ask for an outcome. The host keeps the status of every
-// transaction from the oldest relfrozenxid on, and this table's advances only as far as all nodes
-// have settled. Unlike a replication slot, it does not delay the cleanup of any other table.
+// The access method of mpp.transaction_status_hold, an empty table that keeps PostgreSQL from
+// truncating pg_xact while a node may still ask for an outcome. PostgreSQL keeps the status of
+// every transaction from the oldest relfrozenxid on, and this table's advances only as far as all
+// nodes have settled. Unlike a replication slot, it does not delay the cleanup of any other table.
 
 #include "coordinator/cluster/shared/shared_state.h"
-#include "host/settings.h"
+#include "postgres/settings.h"
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "access/tableam.h"

@@ -1,7 +1,7 @@
 #include "coordinator/query/binder/aggregate_expansion.h"
 
 #include "coordinator/query/binder/bound_query.h"
-#include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/function_shippability.h"
 
 extern "C" {
 #include "utils/fmgroids.h"
@@ -14,7 +14,7 @@ namespace {
 
 class AggregateExpander {
  public:
-  AggregateExpander(const HostAggregateCall& call, const CallBuilder& calls,
+  AggregateExpander(const PostgresAggregateCall& call, const CallBuilder& calls,
                     PrimitiveBuilder& primitives)
       : call_(call), calls_(calls), primitives_(primitives) {}
 
@@ -30,7 +30,7 @@ class AggregateExpander {
     if (name == "any_value") return add(AggregateFunction::kAnyValue, value, call_.result_type);
     const bool is_min = name == "min" || name == "bool_and" || name == "every";
     if ((is_min || name == "max" || name == "bool_or") && type_id != TypeId::kOpaque &&
-        !is_collation_indeterminate(call_.result_type.host_oid, call_.collation_oid) &&
+        !is_collation_indeterminate(call_.result_type.postgres_oid, call_.collation_oid) &&
         (has_bytewise_order(call_.collation_oid) ||
          primitives_.set_collation(call_.collation_oid))) {
       return add(is_min ? AggregateFunction::kMin : AggregateFunction::kMax, value,
@@ -112,7 +112,7 @@ class AggregateExpander {
     return apply(F_NUMERIC_DIV, add_numeric_sum(value), calls_.cast_to_numeric(add_count(value)));
   }
 
-  // The kernels reproduce the host's final functions from the count and the two sums.
+  // The kernels reproduce PostgreSQL's final functions from the count and the two sums.
   Expression expand_exact_variance(const Expression& value, bool is_sample, bool is_root) {
     const Expression number = calls_.cast_to_numeric(value);
     return make_function(
@@ -176,26 +176,26 @@ class AggregateExpander {
     return make_conditional(is_nonzero(sxx), std::move(result));
   }
 
-  const HostAggregateCall& call_;
+  const PostgresAggregateCall& call_;
   const CallBuilder& calls_;
   PrimitiveBuilder& primitives_;
 };
 
 }  // namespace
 
-Expression expand_aggregate(const HostAggregateCall& call, const CallBuilder& calls,
+Expression expand_aggregate(const PostgresAggregateCall& call, const CallBuilder& calls,
                             PrimitiveBuilder& primitives) {
   return AggregateExpander(call, calls, primitives).expand();
 }
 
 std::string_view get_builtin_name(Oid function_oid) {
   if (!is_builtin_object(function_oid)) return {};
-  return call_host([&] { return get_func_name(function_oid); });
+  return call_postgres([&] { return get_func_name(function_oid); });
 }
 
 void refuse_aggregate(Oid function_oid) {
-  throw UnsupportedQuery(fmt::format("this use of function {}",
-                                     call_host([&] { return format_procedure(function_oid); })));
+  throw UnsupportedQuery(fmt::format(
+      "this use of function {}", call_postgres([&] { return format_procedure(function_oid); })));
 }
 
 }  // namespace mpp

@@ -1,6 +1,6 @@
 #pragma once
 
-// Expresses the host's aggregate functions by the engine's primitive ones.
+// Expresses PostgreSQL's aggregate functions by the engine's primitive ones.
 
 #include <optional>
 #include <vector>
@@ -22,7 +22,7 @@ class PrimitiveBuilder {
   virtual bool set_collation(Oid /*collation_oid*/) { return false; }
 };
 
-struct HostAggregateCall {
+struct PostgresAggregateCall {
   Oid function_oid = InvalidOid;
   Oid collation_oid = InvalidOid;
   Type result_type;
@@ -33,7 +33,7 @@ struct HostAggregateCall {
 };
 
 // Returns the value of `call`, or throws UnsupportedQuery.
-Expression expand_aggregate(const HostAggregateCall& call, const CallBuilder& calls,
+Expression expand_aggregate(const PostgresAggregateCall& call, const CallBuilder& calls,
                             PrimitiveBuilder& primitives);
 
 // Returns the name of a built-in function, else an empty string.

@@ -1,12 +1,12 @@
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
-#include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/list_aggregates.h"
 #include "coordinator/query/binder/opaque_types.h"
 #include "coordinator/query/binder/ranked_aggregates.h"
-#include "host/datum_conversion.h"
 #include "planner/aggregate_lowering.h"
 #include "planner/value_identity.h"
+#include "postgres/datum_conversion.h"
 
 extern "C" {
 #include "optimizer/optimizer.h"
@@ -131,7 +131,7 @@ Expression make_grouping_mask(const GroupingFunc& function, List* sets,
 }
 
 bool has_same_input(const Aggref& left, const Aggref& right) {
-  return call_host([&] {
+  return call_postgres([&] {
     return left.aggorder != NIL && equal(left.args, right.args) &&
            equal(left.aggorder, right.aggorder) && equal(left.aggfilter, right.aggfilter) &&
            !contain_volatile_functions(as_node(left.args)) &&
@@ -141,7 +141,7 @@ bool has_same_input(const Aggref& left, const Aggref& right) {
 
 // Returns whether the result of `call`, which is no list aggregate, depends on the order of its
 // input. The engine's aggregation has no order.
-bool depends_on_order(const HostAggregateCall& call, bool has_order_clause) {
+bool depends_on_order(const PostgresAggregateCall& call, bool has_order_clause) {
   if (call.arguments.empty() || is_list_aggregate(call.function_oid)) return false;
   const std::string_view name = get_builtin_name(call.function_oid);
   if (name == "min" || name == "max") {
@@ -205,7 +205,7 @@ RankedCall Binder::bind_ranked_call(Aggref* aggregate, std::span<const RankedCal
     }
   }
   std::vector<Expression> values;
-  List* arguments = call_host([&] { return get_tlist_exprs(aggregate->args, true); });
+  List* arguments = call_postgres([&] { return get_tlist_exprs(aggregate->args, true); });
   const std::optional<Expression> filter =
       bind_call_arguments(arguments, aggregate->aggfilter, values, scope);
   std::vector<NamedExpression> projection;
@@ -218,7 +218,7 @@ RankedCall Binder::bind_ranked_call(Aggref* aggregate, std::span<const RankedCal
   RankedCall call{aggregate, columns[0]};
   foreach_node(SortGroupClause, clause, aggregate->aggorder) {
     const TargetEntry* key =
-        call_host([&] { return get_sortgroupclause_tle(clause, aggregate->args); });
+        call_postgres([&] { return get_sortgroupclause_tle(clause, aggregate->args); });
     call.order.push_back(
         make_sort_key(plan_, scope.node, *clause, as_node(key->expr), columns[key->resno - 1]));
   }
@@ -262,8 +262,8 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
   scope.node = add_projection(std::move(scope.node), std::move(key_projection));
   const std::vector<ColumnId> key_values = replace_grouping_keys(plan_, scope.node, grouping);
 
-  List* sets =
-      call_host([&] { return expand_grouping_sets(query.groupingSets, query.groupDistinct, -1); });
+  List* sets = call_postgres(
+      [&] { return expand_grouping_sets(query.groupingSets, query.groupDistinct, -1); });
   if (list_length(sets) == 1) sets = NIL;
   for (int index = 0; index < list_length(sets); ++index) {
     std::vector<ColumnId>& set = grouping.grouping_sets.emplace_back();
@@ -309,15 +309,15 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
                                                              make_boolean(true), kInt64Type));
       continue;
     }
-    HostAggregateCall call{aggregate->aggfnoid, aggregate->inputcollid,
-                           get_engine_type(aggregate->aggtype, -1)};
+    PostgresAggregateCall call{aggregate->aggfnoid, aggregate->inputcollid,
+                               get_engine_type(aggregate->aggtype, -1)};
     call.is_distinct = aggregate->aggdistinct != NIL;
     foreach_node(SortGroupClause, clause, aggregate->aggdistinct) {
       Node* argument = get_clause_expression(*clause, aggregate->args);
       (call.function_oid == F_COUNT_ANY ? require_grouping_key : require_native_equality)(
           *clause, exprType(argument), exprCollation(argument));
     }
-    List* arguments = call_host([&] { return get_tlist_exprs(aggregate->args, false); });
+    List* arguments = call_postgres([&] { return get_tlist_exprs(aggregate->args, false); });
     convert_row_to_json(call, arguments);
     std::optional<Expression> filter =
         bind_call_arguments(arguments, aggregate->aggfilter, call.arguments, scope);
@@ -371,7 +371,7 @@ Expression Binder::bind_list_position(Aggref* aggregate, const AggregateOperator
   List* clauses = aggregate->aggdistinct != NIL ? aggregate->aggdistinct : aggregate->aggorder;
   if (clauses == NIL) return make_int64(0);
   if ((!grouping.grouping_sets.empty() && aggregate->aggdistinct != NIL) ||
-      call_host([&] { return contain_volatile_functions(as_node(aggregate->args)); })) {
+      call_postgres([&] { return contain_volatile_functions(as_node(aggregate->args)); })) {
     refuse_aggregate(aggregate->aggfnoid);
   }
   const auto add_key_column = [&](Expression value) {

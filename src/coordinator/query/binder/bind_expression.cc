@@ -1,8 +1,8 @@
 #include "coordinator/query/binder/binder.h"
-#include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/opaque_types.h"
 #include "coordinator/query/binder/routine_builder.h"
-#include "host/datum_conversion.h"
+#include "postgres/datum_conversion.h"
 
 extern "C" {
 #include "access/sysattr.h"
@@ -15,7 +15,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Longer lists for an operator other than equality are evaluated by the host.
+// Longer lists for an operator other than equality are evaluated by PostgreSQL.
 constexpr int kMaxExpandedListLength = 64;
 constexpr size_t kMaxExpressionNodeCount = 200'000;
 
@@ -30,7 +30,7 @@ Expression bind_constant(const Const& constant) {
 std::optional<Comparison> get_comparison(Oid operator_oid) {
   if (!is_builtin_object(operator_oid)) return std::nullopt;
   constexpr std::string_view kNames[] = {"=", "<>", "<", "<=", ">", ">="};
-  const std::string_view name = call_host([&] { return get_opname(operator_oid); });
+  const std::string_view name = call_postgres([&] { return get_opname(operator_oid); });
   const auto* entry = std::ranges::find(kNames, name);
   if (entry == std::end(kNames)) return std::nullopt;
   return static_cast<Comparison>(entry - kNames);
@@ -41,7 +41,7 @@ bool is_equality_test(Comparison comparison) {
 }
 
 bool has_volatile_function(void* node) {
-  return call_host([&] { return contain_volatile_functions(as_node(node)); });
+  return call_postgres([&] { return contain_volatile_functions(as_node(node)); });
 }
 
 bool can_compare(Comparison comparison, Node* left, Node* right, Oid collation_oid) {
@@ -52,12 +52,12 @@ bool can_compare(Comparison comparison, Node* left, Node* right, Oid collation_o
            (is_equality_test(comparison) ? has_bytewise_equality(collation_oid)
                                          : has_bytewise_order(collation_oid));
   }
-  if (type.host_oid != get_type(right).host_oid) return false;
+  if (type.postgres_oid != get_type(right).postgres_oid) return false;
   if (is_equality_test(comparison)) return has_native_equality(type);
   return has_native_order(type) && !has_volatile_function(left) && !has_volatile_function(right);
 }
 
-// Returns the comparison that `operation` is, if the engine evaluates it as the host does.
+// Returns the comparison that `operation` is, if the engine evaluates it as PostgreSQL does.
 std::optional<Comparison> get_native_comparison(const OpExpr& operation) {
   const std::optional<Comparison> comparison = get_comparison(operation.opno);
   if (!comparison || !can_compare(*comparison, as_node(linitial(operation.args)),
@@ -67,7 +67,8 @@ std::optional<Comparison> get_native_comparison(const OpExpr& operation) {
   return comparison;
 }
 
-// A comparison with a constant stays a host call, which can include the functions of its operand.
+// A comparison with a constant stays a PostgreSQL call, which can include the functions of its
+// operand.
 bool compares_grouping_keys(const OpExpr& operation) {
   if (get_comparison(operation.opno) != Comparison::kEqual &&
       !is_extension_equality(operation.opno))
@@ -75,8 +76,8 @@ bool compares_grouping_keys(const OpExpr& operation) {
   Node* left = as_node(linitial(operation.args));
   Node* right = as_node(lsecond(operation.args));
   const Type type = get_type(left);
-  return has_grouping_key(type) && type.host_oid == get_type(right).host_oid && !IsA(left, Const) &&
-         !IsA(right, Const) && has_bytewise_equality(operation.inputcollid) &&
+  return has_grouping_key(type) && type.postgres_oid == get_type(right).postgres_oid &&
+         !IsA(left, Const) && !IsA(right, Const) && has_bytewise_equality(operation.inputcollid) &&
          !is_collation_indeterminate(exprType(left), operation.inputcollid);
 }
 
@@ -103,7 +104,7 @@ void convert_date_constant(Expression& constant, Type type) {
 Node* substitute_case_operand(Node* node, Node* operand) {
   if (IsA(node, CaseTestExpr)) return operand;
   if (IsA(node, ArrayCoerceExpr)) {
-    auto* coercion = call_host([&] { return copy_node(as<ArrayCoerceExpr>(node)); });
+    auto* coercion = call_postgres([&] { return copy_node(as<ArrayCoerceExpr>(node)); });
     coercion->arg = as<Expr>(substitute_case_operand(as_node(coercion->arg), operand));
     return as_node(coercion);
   }
@@ -131,14 +132,14 @@ Expression make_in_list(Expression operand, List* constants) {
 // Returns the result of the output function of the value's type, if the engine can compute it.
 std::optional<Expression> convert_to_text(Expression value, const SessionSettings& settings) {
   if (value.type.id == TypeId::kText) return value;
-  if (value.type.id == TypeId::kBpchar || value.type.host_oid == UNKNOWNOID) {
+  if (value.type.id == TypeId::kBpchar || value.type.postgres_oid == UNKNOWNOID) {
     return make_relabel(std::move(value), kTextType);
   }
-  if (value.type.host_oid == InvalidOid || is_volatile(value)) return std::nullopt;
+  if (value.type.postgres_oid == InvalidOid || is_volatile(value)) return std::nullopt;
   if (is_enum(value.type)) return get_enum_label(value);
   Oid function_oid = InvalidOid;
   bool is_varlena = false;
-  call_host([&] { getTypeOutputInfo(value.type.host_oid, &function_oid, &is_varlena); });
+  call_postgres([&] { getTypeOutputInfo(value.type.postgres_oid, &function_oid, &is_varlena); });
   Expression call =
       make_function(std::string(get_builtin_symbol(function_oid)), kTextType, {std::move(value)});
   if (!has_native_function(call, settings)) return std::nullopt;
@@ -155,7 +156,7 @@ std::optional<Expression> make_native_concat(Expression call, const SessionSetti
   return call;
 }
 
-// The engine computes these nodes; they are the arguments of a host call that contains them.
+// The engine computes these nodes; they are the arguments of a PostgreSQL call that contains them.
 bool is_engine_value(Node* node) {
   return IsA(node, Var) || IsA(node, Aggref) || IsA(node, GroupingFunc) || IsA(node, WindowFunc) ||
          IsA(node, SubLink) || IsA(node, Param) || is_set_function(node);
@@ -182,7 +183,7 @@ Expression Binder::bind_expression(Node* node, Scope& scope) {
 }
 
 Expression Binder::bind_node(Node* node, Scope& scope) {
-  if (anonymize_row_arguments(node, scope) != node) return bind_host_call(node, scope);
+  if (anonymize_row_arguments(node, scope) != node) return bind_postgres_call(node, scope);
   switch (nodeTag(node)) {
     case T_Var:
       return bind_variable(as<Var>(node), scope);
@@ -201,7 +202,7 @@ Expression Binder::bind_node(Node* node, Scope& scope) {
         if (computed == node) return value;
       }
       for (const auto& [computed, value] : scope.computed_values) {
-        if (call_host([&] { return equal(computed, node); })) return value;
+        if (call_postgres([&] { return equal(computed, node); })) return value;
       }
       throw UnsupportedQuery("an aggregate of an enclosing query in a subquery");
     case T_FuncExpr:
@@ -232,9 +233,10 @@ Expression Binder::bind_node(Node* node, Scope& scope) {
       const Type from = get_type(argument);
       const Type to = get_type(node);
       if ((from.id == TypeId::kText && to.id == TypeId::kBpchar) ||
-          (from.host_oid == OIDOID && to.host_oid == REGCLASSOID))
+          (from.postgres_oid == OIDOID && to.postgres_oid == REGCLASSOID))
         return make_relabel(bind_expression(argument, scope), to);
-      if (from.id != to.id || (from.id == TypeId::kOpaque && from.host_oid != to.host_oid)) break;
+      if (from.id != to.id || (from.id == TypeId::kOpaque && from.postgres_oid != to.postgres_oid))
+        break;
       return bind_expression(argument, scope);
     }
     case T_CoerceViaIO:
@@ -271,7 +273,7 @@ Expression Binder::bind_node(Node* node, Scope& scope) {
     default:
       break;
   }
-  return bind_host_call(node, scope);
+  return bind_postgres_call(node, scope);
 }
 
 std::vector<Expression> Binder::bind_expressions(List* nodes, Scope& scope) {
@@ -296,11 +298,11 @@ Expression Binder::bind_variable(Var* variable, Scope& scope) {
       {variable->varno, is_integer_oid ? kIntegerTableOidAttribute : variable->varattno});
   if (entry != owner->columns.end() &&
       (variable->varattno != SelfItemPointerAttributeNumber || variable->vartype == INT8OID)) {
-    if (!host_sources_.empty()) referenced_columns_.insert(entry->second);
+    if (!postgres_sources_.empty()) referenced_columns_.insert(entry->second);
     return make_column(plan_, entry->second);
   }
   if (variable->varattno < 0) throw UnsupportedQuery("a system column");
-  if (variable->varattno == 0) return bind_host_call(as_node(variable), scope);
+  if (variable->varattno == 0) return bind_postgres_call(as_node(variable), scope);
   const auto* join = list_nth_node(RangeTblEntry, owner->query->rtable, variable->varno - 1);
   if (join->rtekind != RTE_JOIN) {
     // The action of a rule can refer to a FROM item that comes after it.
@@ -320,7 +322,7 @@ Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, 
   if (symbol.empty() || !is_collation_native(symbol, collation_oid) ||
       (arguments != NIL &&
        is_collation_indeterminate(exprType(as_node(linitial(arguments))), collation_oid))) {
-    return bind_host_call(node, scope);
+    return bind_postgres_call(node, scope);
   }
   Expression call =
       make_function(std::string(symbol), get_type(node), bind_expressions(arguments, scope));
@@ -334,38 +336,38 @@ Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, 
     throw UnsupportedQuery(fmt::format("volatile function {}", name));
   }
 
-  // An argument that is itself a host call joins this one, which saves a round trip.
-  const auto is_host_call = [](const Expression& argument) {
-    return argument.kind == ExpressionKind::kHostCall;
+  // An argument that is itself a PostgreSQL call joins this one, which saves a round trip.
+  const auto is_postgres_call = [](const Expression& argument) {
+    return argument.kind == ExpressionKind::kPostgresCall;
   };
-  if (std::ranges::any_of(call.arguments, is_host_call) && !has_sublink(node) &&
+  if (std::ranges::any_of(call.arguments, is_postgres_call) && !has_sublink(node) &&
       !std::ranges::any_of(call.arguments, is_coordinator_only)) {
-    return bind_host_call(node, scope);
+    return bind_postgres_call(node, scope);
   }
-  std::vector<Expression> host_arguments;
+  std::vector<Expression> postgres_arguments;
   size_t argument_index = 0;
   Node* expression = transform_children(node, [&](Node* child) {
     const auto replace = [&](Node* argument) {
       Expression& bound = call.arguments[argument_index++];
       if (IsA(argument, Const)) return argument;
-      host_arguments.push_back(std::move(bound));
-      return make_argument_parameter(host_arguments.size() - 1, exprType(argument),
+      postgres_arguments.push_back(std::move(bound));
+      return make_argument_parameter(postgres_arguments.size() - 1, exprType(argument),
                                      exprCollation(argument));
     };
     return transform_children(child, replace);
   });
-  return make_host_call(expression, std::move(host_arguments));
+  return make_postgres_call(expression, std::move(postgres_arguments));
 }
 
 Expression Binder::bind_text_cast(CoerceViaIO* cast, Scope& scope) {
   Node* argument = as_node(cast->arg);
   if (get_type(as_node(cast)).id == TypeId::kText && !has_sublink(argument)) {
     Expression value = bind_expression(argument, scope);
-    value.type.host_oid = get_type(argument).host_oid;
+    value.type.postgres_oid = get_type(argument).postgres_oid;
     if (std::optional<Expression> text = convert_to_text(std::move(value), calls_.get_settings()))
       return *text;
   }
-  return bind_host_call(as_node(cast), scope);
+  return bind_postgres_call(as_node(cast), scope);
 }
 
 Expression Binder::bind_operator(OpExpr* operation, Scope& scope) {
@@ -373,7 +375,7 @@ Expression Binder::bind_operator(OpExpr* operation, Scope& scope) {
     std::vector<Expression> operands = bind_expressions(operation->args, scope);
     return compare_operands(*comparison, std::move(operands[0]), std::move(operands[1]));
   }
-  call_host([&] { set_opfuncid(operation); });
+  call_postgres([&] { set_opfuncid(operation); });
   if (compares_grouping_keys(*operation)) {
     std::vector<Expression> operands = bind_expressions(operation->args, scope);
     return make_comparison(Comparison::kEqual, get_grouping_key(std::move(operands[0])),
@@ -394,10 +396,10 @@ Expression Binder::bind_operator(OpExpr* operation, Scope& scope) {
 Expression Binder::bind_array_operator(ScalarArrayOpExpr* operation, Scope& scope) {
   Node* operand = as_node(linitial(operation->args));
   Node* array = as_node(lsecond(operation->args));
-  const std::optional<List*> elements = call_host([&] { return get_array_elements(array); });
+  const std::optional<List*> elements = call_postgres([&] { return get_array_elements(array); });
   // The analysis has NULL for an array parameter, so no other path may refuse more than this one.
   if (!elements || *elements == NIL || has_volatile_function(operation) || has_sublink(operand)) {
-    return bind_host_call(as_node(operation), scope);
+    return bind_postgres_call(as_node(operation), scope);
   }
   const Comparison list_comparison = operation->useOr ? Comparison::kEqual : Comparison::kNotEqual;
   if (IsA(array, Const) && get_comparison(operation->opno) == list_comparison &&
@@ -406,12 +408,12 @@ Expression Binder::bind_array_operator(ScalarArrayOpExpr* operation, Scope& scop
     return operation->useOr ? in_list : make_not(std::move(in_list));
   }
   if (list_length(*elements) > kMaxExpandedListLength) {
-    return bind_host_call(as_node(operation), scope);
+    return bind_postgres_call(as_node(operation), scope);
   }
   Expression result =
       make_operation(operation->useOr ? ExpressionKind::kOr : ExpressionKind::kAnd, kBoolType, {});
   foreach_ptr(Expr, element, *elements) {
-    Expr* test = call_host([&] {
+    Expr* test = call_postgres([&] {
       return make_opclause(operation->opno, BOOLOID, false, as<Expr>(operand), element, InvalidOid,
                            operation->inputcollid);
     });
@@ -419,9 +421,9 @@ Expression Binder::bind_array_operator(ScalarArrayOpExpr* operation, Scope& scop
   }
   if (std::ranges::any_of(
           result.arguments,
-          [](const Expression& test) { return test.kind == ExpressionKind::kHostCall; }) &&
+          [](const Expression& test) { return test.kind == ExpressionKind::kPostgresCall; }) &&
       !has_sublink(array)) {
-    return bind_host_call(as_node(operation), scope);
+    return bind_postgres_call(as_node(operation), scope);
   }
   return result;
 }
@@ -430,7 +432,7 @@ Expression Binder::bind_case(CaseExpr* expression, Scope& scope) {
   Node* operand = as_node(expression->arg);
   // Each WHEN gets a copy of the operand, and two copies of these could have different values.
   if (operand != nullptr && (has_volatile_function(operand) || has_sublink(operand))) {
-    return bind_host_call(as_node(expression), scope);
+    return bind_postgres_call(as_node(expression), scope);
   }
   const bool needs_guards = has_sublink(expression);
   const size_t guard_count = scope.guards.size();
@@ -491,7 +493,7 @@ Expression Binder::bind_boolean_test(BooleanTest* test, Scope& scope) {
   }
 }
 
-Expression Binder::bind_host_call(Node* node, Scope& scope) {
+Expression Binder::bind_postgres_call(Node* node, Scope& scope) {
   if (const char* name = find_side_effect(node)) {
     throw UnsupportedQuery(fmt::format("volatile function {}", name));
   }
@@ -499,7 +501,7 @@ Expression Binder::bind_host_call(Node* node, Scope& scope) {
   const auto replace_values = [&](const auto& self, Node* part) -> Node* {
     if (IsA(part, SubPlan) || IsA(part, AlternativeSubPlan) || IsA(part, PlaceHolderVar) ||
         IsA(part, CurrentOfExpr) || IsA(part, MergeSupportFunc) || IsA(part, ReturningExpr)) {
-      throw UnsupportedQuery("an expression that depends on the state of the host executor");
+      throw UnsupportedQuery("an expression that depends on the state of the PostgreSQL executor");
     }
     part = anonymize_row_arguments(expand_whole_row(part, scope), scope);
     if (!is_engine_value(part)) {
@@ -512,7 +514,7 @@ Expression Binder::bind_host_call(Node* node, Scope& scope) {
     return make_argument_parameter(index, exprType(part), exprCollation(part));
   };
   Node* expression = replace_values(replace_values, node);
-  return make_host_call(expression, std::move(arguments));
+  return make_postgres_call(expression, std::move(arguments));
 }
 
 }  // namespace mpp

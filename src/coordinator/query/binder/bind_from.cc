@@ -2,9 +2,9 @@
 
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/decorrelation.h"
+#include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/plan_copy.h"
-#include "coordinator/query/binder/row_order.h"
-#include "host/datum_conversion.h"
+#include "postgres/datum_conversion.h"
 
 extern "C" {
 #include "catalog/pg_type.h"
@@ -28,7 +28,7 @@ bool has_lateral_entry(Node* item, const Scope& scope) {
          has_lateral_entry(as<JoinExpr>(item)->rarg, scope);
 }
 
-// The host cannot evaluate such a Var; see bind_query().
+// PostgreSQL cannot evaluate such a Var; see bind_query().
 bool reads_row_locator(RangeTblEntry* entry) {
   return has_descendant(entry, [](Node* node, Index) {
     return IsA(node, Var) && as<Var>(node)->varattno < 0 && as<Var>(node)->vartype == INT8OID;
@@ -41,7 +41,7 @@ bool is_true(Node* predicate) {
 }
 
 bool reads_from_item(Node* expression, Node* item) {
-  const Relids indexes = call_host([&] { return get_relids_in_jointree(item, true, true); });
+  const Relids indexes = call_postgres([&] { return get_relids_in_jointree(item, true, true); });
   return has_descendant(expression, [&](Node* node, Index depth) {
     return IsA(node, Var) && as<Var>(node)->varlevelsup == depth &&
            bms_is_member(as<Var>(node)->varno, indexes);
@@ -53,7 +53,7 @@ Node* get_subquery_context(Node* conjunct) {
   List* sublinks = NIL;
   const bool has_guard = has_descendant(conjunct, [&](Node* node, Index depth) {
     if (depth > 0) return false;
-    if (IsA(node, SubLink)) sublinks = call_host([&] { return lappend(sublinks, node); });
+    if (IsA(node, SubLink)) sublinks = call_postgres([&] { return lappend(sublinks, node); });
     return IsA(node, CaseExpr) || IsA(node, CoalesceExpr);
   });
   return has_guard ? conjunct : as_node(sublinks);
@@ -76,8 +76,8 @@ std::optional<OrderLevel> get_visible_order_level(const Query& query, PlanNode& 
   return query.hasSubLinks ? OrderLevel::kSources : OrderLevel::kSorts;
 }
 
-// The engine reads a host source to its end, whereas the host evaluates a recursive CTE only as far
-// as `reader` needs. Returns whether a query could rely on that.
+// The engine reads a PostgreSQL source to its end, whereas PostgreSQL evaluates a recursive CTE
+// only as far as `reader` needs. Returns whether a query could rely on that.
 bool may_be_unbounded(const CommonTableExpr& cte, const Scope& reader) {
   for (const Scope* scope = &reader; scope != nullptr; scope = scope->parent) {
     if (can_stop_early(*scope->query)) return true;
@@ -184,7 +184,7 @@ PlanNode Binder::bind_range_entry(int index, Scope& scope) {
     if (attached.function_index == index) return make_single_row();
   }
   RangeTblEntry* entry = get_entry(scope, index);
-  std::optional<size_t> source_index = find_host_source(entry);
+  std::optional<size_t> source_index = find_postgres_source(entry);
   BoundSelect select;
   if (!source_index) {
     try {
@@ -219,7 +219,7 @@ PlanNode Binder::bind_range_entry(int index, Scope& scope) {
       source_index = add_entry_source(index, scope);
     }
   }
-  if (source_index) select = bind_host_source(*source_index, entry);
+  if (source_index) select = bind_postgres_source(*source_index, entry);
   for (size_t position = 0; position < select.columns.size(); ++position) {
     if (select.columns[position] == kUnboundColumn) continue;
     scope.columns[{index, position + 1}] = select.columns[position];
@@ -280,7 +280,7 @@ BoundSelect Binder::bind_values(RangeTblEntry* entry, Scope& scope) {
 
 // Each reference has its own copy of the CTE, so that it can take its own filters; the optimizer
 // shares the parts that remain equal. A CTE whose copies could have different rows becomes a shared
-// plan here, or else a host source.
+// plan here, or else a PostgreSQL source.
 BoundSelect Binder::bind_cte(RangeTblEntry* entry, Scope& scope) {
   Scope* owner = &scope;
   for (Index level = 0; level < entry->ctelevelsup; ++level) owner = owner->parent;
@@ -291,8 +291,8 @@ BoundSelect Binder::bind_cte(RangeTblEntry* entry, Scope& scope) {
   if (is_analyzing() && cte->cterecursive && may_be_unbounded(*cte, scope)) {
     throw UnsupportedQuery("a recursive CTE that may be read only in part");
   }
-  if (const std::optional<size_t> source_index = find_host_source(cte)) {
-    return bind_host_source(*source_index, entry);
+  if (const std::optional<size_t> source_index = find_postgres_source(cte)) {
+    return bind_postgres_source(*source_index, entry);
   }
   if (const auto shared = shared_ctes_.find(cte); shared != shared_ctes_.end()) {
     ColumnMap copied_columns;
@@ -326,7 +326,7 @@ BoundSelect Binder::bind_cte(RangeTblEntry* entry, Scope& scope) {
     if (cte->ctematerialized == CTEMaterializeAlways) {
       add_barrier(select.node);
     } else if (cte->ctematerialized == CTEMaterializeDefault && cte->cterefcount > 1) {
-      // The host computes such a CTE once, without the filters of any reference.
+      // PostgreSQL computes such a CTE once, without the filters of any reference.
       std::vector<ColumnId> keys;
       visit_plan(select.node, [&](PlanNode& part) {
         const auto* window = get_operator<WindowOperator>(part);
@@ -339,7 +339,7 @@ BoundSelect Binder::bind_cte(RangeTblEntry* entry, Scope& scope) {
     const std::optional<size_t> source_index =
         is_analyzing() ? add_cte_source(cte, entry) : std::nullopt;
     if (!source_index) throw;
-    return bind_host_source(*source_index, entry);
+    return bind_postgres_source(*source_index, entry);
   }
 }
 

@@ -3,8 +3,8 @@
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/partition_pruning.h"
-#include "host/datum_conversion.h"
-#include "host/host_objects.h"
+#include "postgres/datum_conversion.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/attmap.h"
@@ -28,7 +28,7 @@ constexpr int kMinMergedPartitionCount = 8;
 const AttrMap* map_attributes(Relation member, Relation parent) {
   if (member == parent) return nullptr;
   const AttrMap* map =
-      call_host([&] { return build_attrmap_by_name(member->rd_att, parent->rd_att, false); });
+      call_postgres([&] { return build_attrmap_by_name(member->rd_att, parent->rd_att, false); });
   for (int index = 0; index < map->maplen; ++index) {
     if (map->attnums[index] != InvalidAttrNumber && map->attnums[index] != index + 1) return map;
   }
@@ -81,8 +81,8 @@ ColumnId Binder::add_row_locator(PlanNode& node) {
   return column_id;
 }
 
-// Selects the rows that the host's BERNOULLI method would. SYSTEM does the same, with each row as a
-// block of its own.
+// Selects the rows that PostgreSQL's BERNOULLI method would. SYSTEM does the same, with each row as
+// a block of its own.
 Expression Binder::bind_sample_filter(TableSampleClause* sample, ColumnId locator_column) {
   if (sample->tsmhandler != F_BERNOULLI && sample->tsmhandler != F_SYSTEM) {
     throw UnsupportedQuery("a user-defined TABLESAMPLE method");
@@ -101,7 +101,7 @@ Expression Binder::bind_sample_filter(TableSampleClause* sample, ColumnId locato
   if (!(percent >= 0 && percent <= 100)) {
     throw Error("2202H", "sample percentage must be between 0 and 100");
   }
-  const uint32_t new_seed = call_host([&] {
+  const uint32_t new_seed = call_postgres([&] {
     return seed != nullptr ? DatumGetUInt32(DirectFunctionCall1(hashfloat8, seed->constvalue))
                            : pg_prng_uint32(&pg_global_prng_state);
   });
@@ -121,7 +121,7 @@ PlanNode Binder::bind_virtual_columns(Relation relation, int index, PlanNode nod
     if (TupleDescAttr(relation->rd_att, number - 1)->attgenerated != ATTRIBUTE_GENERATED_VIRTUAL) {
       continue;
     }
-    Node* definition = call_host([&] {
+    Node* definition = call_postgres([&] {
       Node* expression = build_generation_expression(relation, number);
       ChangeVarNodes(expression, 1, index, 0);
       return expression;
@@ -162,10 +162,11 @@ void Binder::add_partition(ScanOperator& scan, Oid relation_oid, StorageId stora
 List* Binder::list_members(Relation parent, int index, const Scope& scope) {
   const auto* entry = list_nth_node(RangeTblEntry, scope.query->rtable, index - 1);
   if (!entry->inh || !parent->rd_rel->relhassubclass) {
-    return call_host([&] { return lappend_oid(NIL, entry->relid); });
+    return call_postgres([&] { return lappend_oid(NIL, entry->relid); });
   }
   if (parent->rd_rel->relkind != RELKIND_PARTITIONED_TABLE) {
-    return call_host([&] { return find_all_inheritors(entry->relid, AccessShareLock, nullptr); });
+    return call_postgres(
+        [&] { return find_all_inheritors(entry->relid, AccessShareLock, nullptr); });
   }
   // The analysis must cover every execution, so it prunes by immutable values only.
   Node* filter = copy_restrictions(scope.query, index);
@@ -175,7 +176,7 @@ List* Binder::list_members(Relation parent, int index, const Scope& scope) {
   // One scan remains in any case, because it defines the columns.
   foreach_oid(member_oid, list_matching_partitions(parent, NIL)) {
     if (!is_distributed_table(OpenRelation(member_oid).get())) continue;
-    return call_host([&] { return lappend_oid(member_oids, member_oid); });
+    return call_postgres([&] { return lappend_oid(member_oids, member_oid); });
   }
   return member_oids;
 }
@@ -202,7 +203,7 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
     const OpenRelation member(member_oid);
     if (RELATION_IS_OTHER_TEMP(member.get()) && member_oid != entry->relid) continue;
     if (is_analyzing()) {
-      relation_oids_ = call_host([&] { return lappend_oid(relation_oids_, member_oid); });
+      relation_oids_ = call_postgres([&] { return lappend_oid(relation_oids_, member_oid); });
     }
     if (member->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) continue;
     if (!is_distributed_table(member.get())) {

@@ -1,8 +1,8 @@
 #include "coordinator/query/binder/binder.h"
-#include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/function_shippability.h"
+#include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/opaque_types.h"
-#include "coordinator/query/binder/row_order.h"
-#include "host/datum_conversion.h"
+#include "postgres/datum_conversion.h"
 
 extern "C" {
 #include "optimizer/optimizer.h"
@@ -17,16 +17,17 @@ namespace {
 const TypeCacheEntry& get_default_operators(Oid type_oid, bool (*is_supported)(Type)) {
   if (!is_supported(get_engine_type(type_oid, -1))) {
     throw UnsupportedQuery(fmt::format("grouping or sorting by type {}",
-                                       call_host([&] { return format_type_be(type_oid); })));
+                                       call_postgres([&] { return format_type_be(type_oid); })));
   }
-  return *call_host([&] {
+  return *call_postgres([&] {
     return lookup_type_cache(type_oid, TYPECACHE_EQ_OPR | TYPECACHE_LT_OPR | TYPECACHE_GT_OPR);
   });
 }
 
 [[noreturn]] void refuse_collation(Oid collation_oid) {
-  throw UnsupportedQuery(fmt::format("grouping or sorting by collation \"{}\"",
-                                     call_host([&] { return get_collation_name(collation_oid); })));
+  throw UnsupportedQuery(fmt::format("grouping or sorting by collation \"{}\"", call_postgres([&] {
+                                       return get_collation_name(collation_oid);
+                                     })));
 }
 
 void require_collation(Oid type_oid, Oid collation_oid) {
@@ -58,7 +59,7 @@ bool can_stop_early(const Query& query) {
 
 List* resolve_grouping_targets(const Query& query) {
   if (query.groupingSets == NIL) return query.targetList;
-  return call_host([&] {
+  return call_postgres([&] {
     List* targets = list_copy(query.targetList);
     foreach_node(TargetEntry, target, query.targetList) {
       foreach_node(SortGroupClause, clause, query.groupClause) {
@@ -112,7 +113,7 @@ SortKey make_sort_key(QueryPlan& plan, PlanNode& node, const SortGroupClause& cl
 
 Node* get_clause_expression(const SortGroupClause& clause, List* targets) {
   return as_node(
-      call_host([&] { return get_sortgroupref_tle(clause.tleSortGroupRef, targets); })->expr);
+      call_postgres([&] { return get_sortgroupref_tle(clause.tleSortGroupRef, targets); })->expr);
 }
 
 BoundSelect Binder::bind_select(Query* query, Scope* parent) {
@@ -236,14 +237,14 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
     order.push_back(make_sort_key(plan_, node, *clause, get_clause_expression(*clause, targets),
                                   column_by_reference.at(clause->tleSortGroupRef)));
   }
-  // The host does not sort rows that are sorted already, so their ties keep their order.
+  // PostgreSQL does not sort rows that are sorted already, so their ties keep their order.
   if (!order.empty() && (query.hasDistinctOn || distinct_keys.empty()) &&
       query.limitOption != LIMIT_OPTION_WITH_TIES &&
       std::ranges::mismatch(order, scope.row_order).in1 == order.end()) {
     order = scope.row_order;
   }
   if (query.hasDistinctOn) {
-    // Without ORDER BY, the host keeps the first rows of a sorted subquery.
+    // Without ORDER BY, PostgreSQL keeps the first rows of a sorted subquery.
     std::vector<SortKey> row_order = order.empty() ? scope.row_order : order;
     std::erase_if(row_order,
                   [&](const SortKey& key) { return contains(distinct_keys, key.column_id); });

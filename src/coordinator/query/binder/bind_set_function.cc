@@ -1,8 +1,8 @@
 // Set-returning functions that the data nodes can run, in FROM and in the select list.
 
 #include "coordinator/query/binder/binder.h"
-#include "coordinator/query/binder/function_placement.h"
-#include "host/datum_conversion.h"
+#include "coordinator/query/binder/function_shippability.h"
+#include "postgres/datum_conversion.h"
 
 extern "C" {
 #include "funcapi.h"
@@ -18,8 +18,8 @@ namespace {
 std::vector<Type> get_result_types(FuncExpr* function) {
   Oid type_oid = InvalidOid;
   TupleDesc descriptor = nullptr;
-  const TypeFuncClass kind =
-      call_host([&] { return get_expr_result_type(as_node(function), &type_oid, &descriptor); });
+  const TypeFuncClass kind = call_postgres(
+      [&] { return get_expr_result_type(as_node(function), &type_oid, &descriptor); });
   if (kind == TYPEFUNC_SCALAR) return {get_engine_type(type_oid, -1)};
   std::vector<Type> types;
   for (int index = 0; kind == TYPEFUNC_COMPOSITE && index < descriptor->natts; ++index) {
@@ -30,13 +30,13 @@ std::vector<Type> get_result_types(FuncExpr* function) {
 
 // Returns `function` with a parameter in place of each argument.
 FuncExpr* replace_arguments(const FuncExpr* function) {
-  auto* copy = as<FuncExpr>(call_host([] { return palloc(sizeof(FuncExpr)); }));
+  auto* copy = as<FuncExpr>(call_postgres([] { return palloc(sizeof(FuncExpr)); }));
   *copy = *function;
   copy->args = NIL;
   foreach_ptr(Node, argument, function->args) {
     Node* parameter = make_argument_parameter(foreach_current_index(argument), exprType(argument),
                                               exprCollation(argument));
-    copy->args = call_host([&] { return lappend(copy->args, parameter); });
+    copy->args = call_postgres([&] { return lappend(copy->args, parameter); });
   }
   return copy;
 }
@@ -44,8 +44,8 @@ FuncExpr* replace_arguments(const FuncExpr* function) {
 bool can_unnest(FuncExpr* function) {
   return can_evaluate_on_nodes(as_node(replace_arguments(function))) &&
          !get_result_types(function).empty() &&
-         !call_host([&] { return expression_returns_set(as_node(function->args)); }) &&
-         !call_host([&] { return contain_volatile_functions(as_node(function)); });
+         !call_postgres([&] { return expression_returns_set(as_node(function->args)); }) &&
+         !call_postgres([&] { return contain_volatile_functions(as_node(function)); });
 }
 
 }  // namespace
@@ -60,9 +60,9 @@ bool is_unnested_function(const RangeTblEntry* entry) {
 }
 
 UnnestOperator Binder::bind_set_function(FuncExpr* function, Scope& scope) {
-  UnnestOperator unnest{make_host_call(as_node(replace_arguments(function)),
-                                       bind_expressions(function->args, scope))};
-  const char* name = call_host([&] { return get_func_name(function->funcid); });
+  UnnestOperator unnest{make_postgres_call(as_node(replace_arguments(function)),
+                                           bind_expressions(function->args, scope))};
+  const char* name = call_postgres([&] { return get_func_name(function->funcid); });
   for (const Type type : get_result_types(function)) {
     unnest.columns.push_back(add_column(type, name, "value"));
   }
@@ -81,14 +81,14 @@ BoundSelect Binder::bind_function_entry(RangeTblEntry* entry, Scope& scope) {
 }
 
 void Binder::check_target_set_functions(Query* query) {
-  // The host runs several functions in lockstep, and after the sort or window that they are no key
-  // of.
+  // PostgreSQL runs several functions in lockstep, and after the sort or window that they are no
+  // key of.
   Node* first = nullptr;
   bool is_key = query->sortClause == NIL && query->distinctClause == NIL;
   const auto is_unsupported = [&](Node* node, Index depth) {
     if (depth > 0 || !IsA(node, FuncExpr) || !as<FuncExpr>(node)->funcretset) return false;
     if (first == nullptr) first = node;
-    return !call_host([&] { return equal(first, node); }) || exprType(node) == RECORDOID ||
+    return !call_postgres([&] { return equal(first, node); }) || exprType(node) == RECORDOID ||
            has_descendant(node, [](Node* part, Index) { return IsA(part, NamedArgExpr); }) ||
            !can_unnest(as<FuncExpr>(node));
   };
@@ -96,12 +96,12 @@ void Binder::check_target_set_functions(Query* query) {
   foreach_node(TargetEntry, target, query->targetList) {
     is_supported = is_supported && !has_descendant(target->expr, is_unsupported);
     is_key |= target->ressortgroupref != 0 &&
-              call_host([&] { return expression_returns_set(as_node(target->expr)); });
+              call_postgres([&] { return expression_returns_set(as_node(target->expr)); });
   }
   const bool is_in_target = first != nullptr;
   foreach_node(RangeTblEntry, entry, query->rtable) {
     if (entry->rtekind != RTE_GROUP ||
-        !call_host([&] { return expression_returns_set(as_node(entry->groupexprs)); })) {
+        !call_postgres([&] { return expression_returns_set(as_node(entry->groupexprs)); })) {
       continue;
     }
     is_supported = is_supported && !is_in_target && query->groupingSets == NIL &&

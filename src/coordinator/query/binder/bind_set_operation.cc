@@ -1,6 +1,6 @@
 #include "coordinator/query/binder/binder.h"
-#include "host/datum_conversion.h"
 #include "planner/value_identity.h"
+#include "postgres/datum_conversion.h"
 
 extern "C" {
 #include "parser/parse_coerce.h"
@@ -73,7 +73,7 @@ BoundSelect Binder::bind_set_operation(Node* node, Scope& scope) {
       const int position = foreach_current_index(type_oid);
       const Oid operand_type_oid = get_operand_type(operand, position, scope);
       if (operand_type_oid == type_oid) continue;
-      Node* cast = call_host([&] {
+      Node* cast = call_postgres([&] {
         Param* value = makeNode(Param);
         *value = {.xpr = value->xpr,
                   .paramkind = PARAM_SUBLINK,

@@ -17,7 +17,7 @@ namespace {
 // Returns the subquery of EXISTS without the clauses that cannot change whether it has a row.
 Query* simplify_existence_test(Query* query) {
   const auto* limit =
-      as<Const>(call_host([&] { return eval_const_expressions(nullptr, query->limitCount); }));
+      as<Const>(call_postgres([&] { return eval_const_expressions(nullptr, query->limitCount); }));
   const bool is_limit_positive =
       limit == nullptr ||
       (IsA(limit, Const) && (limit->constisnull || DatumGetInt64(limit->constvalue) > 0));
@@ -26,8 +26,8 @@ Query* simplify_existence_test(Query* query) {
       query->limitOffset != nullptr || !is_limit_positive) {
     return query;
   }
-  // The copy is shallow, because host sources are identified by their range table entries.
-  auto* simplified = as<Query>(call_host([] { return palloc(sizeof(Query)); }));
+  // The copy is shallow, because PostgreSQL sources are identified by their range table entries.
+  auto* simplified = as<Query>(call_postgres([] { return palloc(sizeof(Query)); }));
   *simplified = *query;
   simplified->targetList = simplified->sortClause = simplified->distinctClause = NIL;
   simplified->hasWindowFuncs = simplified->hasDistinctOn = false;
@@ -48,12 +48,13 @@ Expression combine_guards(const std::vector<Expression>& guards) {
   return guard;
 }
 
-// The host evaluates the cheaper conjuncts first, so those can guard the others.
+// PostgreSQL evaluates the cheaper conjuncts first, so those can guard the others.
 std::vector<Node*> sort_by_cost(List* conjuncts) {
   std::multimap<Cost, Node*> conjuncts_by_cost;
   foreach_ptr(Node, conjunct, conjuncts) {
     QualCost cost{};
-    if (!has_sublink(conjunct)) call_host([&] { cost_qual_eval_node(&cost, conjunct, nullptr); });
+    if (!has_sublink(conjunct))
+      call_postgres([&] { cost_qual_eval_node(&cost, conjunct, nullptr); });
     conjuncts_by_cost.emplace(cost.per_tuple, conjunct);
   }
   const auto sorted = conjuncts_by_cost | std::views::values;
@@ -157,7 +158,8 @@ bool Binder::bind_as_semi_join(Node* conjunct, Scope& scope) {
   const bool is_anti = is_negated != is_all;
   if (is_anti && sublink->testexpr != nullptr && IsA(sublink->testexpr, OpExpr)) {
     // NOT IN hashes as a mark join, whereas the condition of its anti join is not an equality.
-    const char* name = call_host([&] { return get_opname(as<OpExpr>(sublink->testexpr)->opno); });
+    const char* name =
+        call_postgres([&] { return get_opname(as<OpExpr>(sublink->testexpr)->opno); });
     if (std::string_view(name) == (is_all ? "<>" : "=")) return false;
   }
   BoundSelect subquery = bind_subquery_rows(sublink, scope);

@@ -4,7 +4,7 @@
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/opaque_types.h"
 #include "coordinator/query/binder/plan_copy.h"
-#include "host/datum_conversion.h"
+#include "postgres/datum_conversion.h"
 
 extern "C" {
 #include "catalog/pg_type.h"
@@ -99,7 +99,7 @@ int64_t convert_interval(const Interval& interval, TypeId order_type_id) {
   return -1;
 }
 
-// Makes a window without ORDER BY see the rows in the order of a sorted subquery, as the host's
+// Makes a window without ORDER BY see the rows in the order of a sorted subquery, as PostgreSQL's
 // does. All rows of a partition remain peers.
 void inherit_order(WindowOperator& window, std::vector<SortKey> input_order) {
   if (!window.order_keys.empty() || input_order.empty()) return;
@@ -116,7 +116,7 @@ void inherit_order(WindowOperator& window, std::vector<SortKey> input_order) {
   window.order_keys = std::move(input_order);
 }
 
-// Returns the order in which the host emits the rows of `window`. Merging the partitions of all
+// Returns the order in which PostgreSQL emits the rows of `window`. Merging the partitions of all
 // nodes is worth its cost only if the query `has_limit`, whose rows then depend on it.
 std::vector<SortKey> define_window_order(QueryPlan& plan, WindowOperator& window, bool has_limit) {
   std::vector<SortKey> order;
@@ -148,7 +148,7 @@ FrameBound Binder::bind_frame_bound(const WindowClause& clause, bool is_start, T
                        ? FrameBoundKind::kPreceding
                        : FrameBoundKind::kFollowing};
   // The choice of the executor must not depend on a parameter, so only a literal offset will do.
-  const auto* constant = as<Const>(call_host([&] {
+  const auto* constant = as<Const>(call_postgres([&] {
     return eval_const_expressions(nullptr, is_start ? clause.startOffset : clause.endOffset);
   }));
   bound.offset = -1;
@@ -205,8 +205,8 @@ void Binder::bind_windows(List* targets, Scope& scope) {
 
     for (WindowFunc* function : functions) {
       if (function->winref != clause->winref) continue;
-      HostAggregateCall call{function->winfnoid, function->inputcollid,
-                             get_engine_type(function->wintype, -1)};
+      PostgresAggregateCall call{function->winfnoid, function->inputcollid,
+                                 get_engine_type(function->wintype, -1)};
       std::optional<Expression> filter =
           bind_call_arguments(function->args, function->aggfilter, call.arguments, scope);
       if (function->winagg) {
@@ -237,7 +237,7 @@ void Binder::bind_windows(List* targets, Scope& scope) {
     scope.node =
         make_node(std::move(window), add_projection(std::move(scope.node), std::move(projection)));
   }
-  // The host moves a filter below the windows only if it reads keys that all of them have.
+  // PostgreSQL moves a filter below the windows only if it reads keys that all of them have.
   if (window_count > 1) protect_partitions(plan_, scope.node, partition_keys);
 }
 

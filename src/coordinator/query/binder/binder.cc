@@ -14,7 +14,7 @@ void check_plan_depth(const PlanNode& node, int depth) {
   for (const PlanNode& child : node.children) check_plan_depth(child, depth + 1);
 }
 
-// Folding recurses with large frames, and could overflow the stack where the host does not. An
+// Folding recurses with large frames, and could overflow the stack where PostgreSQL does not. An
 // operator takes two levels: its node and the list of its arguments.
 void check_tree_depth(void* node) {
   if (is_deeper_than(node, 2 * kMaxNestingDepth)) {
@@ -35,8 +35,8 @@ ColumnSet collect_used_columns(QueryPlan& plan) {
   return columns;
 }
 
-// Keeps the target entries of the host source that a reference uses. Host code.
-void prune_host_source(HostSource& source, const Bitmapset* used_positions) {
+// Keeps the target entries of the PostgreSQL source that a reference uses. C-style code.
+void prune_postgres_source(PostgresSource& source, const Bitmapset* used_positions) {
   List* targets = NIL;
   List* attribute_numbers = NIL;
   foreach_node(TargetEntry, target, source.query->targetList) {
@@ -62,12 +62,12 @@ Binder::NestingGuard::NestingGuard(Binder& binder) : depth_(binder.nesting_depth
 }
 
 Binder::Binder(Query* root, std::optional<ExecutionBinding> execution,
-               std::vector<HostSource> host_sources, std::vector<double> source_row_counts)
+               std::vector<PostgresSource> postgres_sources, std::vector<double> source_row_counts)
     : root_(root),
       execution_(execution),
       folder_(execution ? execution->plan_state : nullptr),
       calls_(capture_session_settings()),
-      host_sources_(std::move(host_sources)),
+      postgres_sources_(std::move(postgres_sources)),
       source_row_counts_(std::move(source_row_counts)) {}
 
 ColumnId Binder::add_column(Type type, const char* qualifier, const char* name) {
@@ -90,12 +90,12 @@ ColumnId Binder::define_local_column(const Scope& scope, Expression expression,
 
 QueryAnalysis Binder::finish_analysis(BoundSelect select) {
   plan_.root = std::move(select.node);
-  // A subquery that became a host source may have left shared plans behind.
+  // A subquery that became a PostgreSQL source may have left shared plans behind.
   order_shared_plans(plan_);
   visit_roots(plan_, [](const PlanNode& root) { check_plan_depth(root, 0); });
   bool has_table_scan = false;
-  std::vector<Bitmapset*> used_positions(host_sources_.size());
-  std::vector<bool> is_referenced(host_sources_.size());
+  std::vector<Bitmapset*> used_positions(postgres_sources_.size());
+  std::vector<bool> is_referenced(postgres_sources_.size());
 
   visit_all_plans(plan_, [&](PlanNode& node) {
     has_table_scan |= get_operator<ScanOperator>(node) != nullptr;
@@ -105,20 +105,21 @@ QueryAnalysis Binder::finish_analysis(BoundSelect select) {
     Bitmapset*& positions = used_positions[scan->source_index];
     for (size_t position = 0; position < scan->columns.size(); ++position) {
       if (!referenced_columns_.contains(scan->columns[position])) continue;
-      positions = call_host([&] { return bms_add_member(positions, static_cast<int>(position)); });
+      positions =
+          call_postgres([&] { return bms_add_member(positions, static_cast<int>(position)); });
     }
   });
   if (!has_table_scan) throw UnsupportedQuery("");
-  call_host([&] {
+  call_postgres([&] {
     list_sort(relation_oids_, list_oid_cmp);
     list_deduplicate_oid(relation_oids_);
   });
   QueryAnalysis analysis{.relation_oids = relation_oids_,
                          .invalidation_items = folder_.get_invalidation_items()};
-  for (size_t index = 0; index < host_sources_.size(); ++index) {
+  for (size_t index = 0; index < postgres_sources_.size(); ++index) {
     if (!is_referenced[index]) continue;
-    call_host([&] { prune_host_source(host_sources_[index], used_positions[index]); });
-    analysis.host_sources.push_back(host_sources_[index]);
+    call_postgres([&] { prune_postgres_source(postgres_sources_[index], used_positions[index]); });
+    analysis.postgres_sources.push_back(postgres_sources_[index]);
   }
   return analysis;
 }
@@ -144,8 +145,8 @@ BoundQuery Binder::finish_query(BoundSelect select) {
         table.columns.push_back(column.schema.column_number);
       }
     } else if (auto* external = get_operator<ExternalScanOperator>(node)) {
-      bound_.host_source_indexes.push_back(external->source_index);
-      external->source_index = bound_.host_source_indexes.size() - 1;
+      bound_.postgres_source_indexes.push_back(external->source_index);
+      external->source_index = bound_.postgres_source_indexes.size() - 1;
     }
   });
   return std::move(bound_);
@@ -161,8 +162,8 @@ bool can_filter_on_nodes(Oid relation_oid, Node* filter, bool is_error_allowed) 
   Binder binder(nullptr, std::nullopt);
   try {
     check_tree_depth(filter);
-    BoundSelect scan =
-        binder.bind_table_scan(relation_oid, NIL, call_host([&] { return lappend(NIL, filter); }));
+    BoundSelect scan = binder.bind_table_scan(relation_oid, NIL,
+                                              call_postgres([&] { return lappend(NIL, filter); }));
     const auto* bound = get_operator<FilterOperator>(scan.node);
     return bound == nullptr ||
            std::ranges::none_of(bound->filters,
@@ -172,9 +173,9 @@ bool can_filter_on_nodes(Oid relation_oid, Node* filter, bool is_error_allowed) 
   }
 }
 
-BoundQuery bind_query(Query* query, const std::vector<HostSource>& host_sources,
+BoundQuery bind_query(Query* query, const std::vector<PostgresSource>& postgres_sources,
                       const std::vector<double>& source_row_counts, ExecutionBinding execution) {
-  Binder binder(query, execution, host_sources, source_row_counts);
+  Binder binder(query, execution, postgres_sources, source_row_counts);
   return binder.finish_query(binder.bind_select(query, nullptr));
 }
 

@@ -21,7 +21,8 @@ namespace mpp {
 // Bounds the recursion of the binder, the optimizer and the executor threads.
 inline constexpr int kMaxNestingDepth = 400;
 
-// In BoundSelect::columns of a host source: the column is dropped, or the query does not use it.
+// In BoundSelect::columns of a PostgreSQL source: the column is dropped, or the query does not use
+// it.
 inline constexpr ColumnId kUnboundColumn = UINT32_MAX;
 
 // In Scope::columns: tableoid as a bigint; see bind_query().
@@ -34,7 +35,7 @@ struct BoundSelect {
 };
 
 // A LATERAL function that reads one range table entry, such as unnest(products.tags). The two form
-// one host source, so that the query's other tables stay on the data nodes.
+// one PostgreSQL source, so that the query's other tables stay on the data nodes.
 struct AttachedFunction {
   int input_index = 0;
   int function_index = 0;
@@ -56,7 +57,7 @@ struct Scope {
   std::vector<std::pair<Node*, Expression>> computed_values;
   // The rows that expressions are evaluated on. Binding a SubLink joins the subquery to it.
   PlanNode node;
-  // The order in which the host would have those rows; see row_order.h.
+  // The order in which PostgreSQL would have those rows; see row_order.h.
   std::vector<SortKey> row_order;
   // The enclosing CASE, COALESCE and FILTER conditions under which the current expression is
   // evaluated.
@@ -72,9 +73,10 @@ struct Scope {
 
 class Binder {
  public:
-  // Without an `execution`, the binder only analyzes, and chooses the host sources itself.
+  // Without an `execution`, the binder only analyzes, and chooses the PostgreSQL sources itself.
   Binder(Query* root, std::optional<ExecutionBinding> execution,
-         std::vector<HostSource> host_sources = {}, std::vector<double> source_row_counts = {});
+         std::vector<PostgresSource> postgres_sources = {},
+         std::vector<double> source_row_counts = {});
 
   BoundSelect bind_select(Query* query, Scope* parent);
   BoundSelect bind_table_scan(Oid relation_oid, List* attribute_numbers, List* filters);
@@ -101,7 +103,7 @@ class Binder {
   ColumnId define_local_column(const Scope& scope, Expression expression,
                                std::vector<NamedExpression>& projection);
 
-  // bind_expression.cc. The host expressions have been folded.
+  // bind_expression.cc. The PostgreSQL expressions have been folded.
   Expression bind_expression(Node* node, Scope& scope);
   Expression bind_node(Node* node, Scope& scope);
   std::vector<Expression> bind_expressions(List* nodes, Scope& scope);
@@ -115,7 +117,7 @@ class Binder {
   Expression bind_case(CaseExpr* expression, Scope& scope);
   Expression bind_coalesce(CoalesceExpr* expression, Scope& scope);
   Expression bind_boolean_test(BooleanTest* test, Scope& scope);
-  Expression bind_host_call(Node* node, Scope& scope);
+  Expression bind_postgres_call(Node* node, Scope& scope);
 
   // bind_sublink.cc.
   Expression bind_sublink(SubLink* sublink, Scope& scope);
@@ -159,17 +161,18 @@ class Binder {
   ColumnId add_row_locator(PlanNode& scan);
   PlanNode bind_virtual_columns(Relation relation, int index, PlanNode node, Scope& scope);
 
-  // bind_host_source.cc. `identity` is the RangeTblEntry or CommonTableExpr that the source is for.
-  std::optional<size_t> find_host_source(void* identity);
-  size_t add_host_source(void* identity, Query* query);
+  // bind_postgres_source.cc. `identity` is the RangeTblEntry or CommonTableExpr that the source is
+  // for.
+  std::optional<size_t> find_postgres_source(void* identity);
+  size_t add_postgres_source(void* identity, Query* query);
   size_t add_entry_source(int index, Scope& scope);
   std::optional<size_t> add_cte_source(CommonTableExpr* cte, RangeTblEntry* entry);
   // Records `right_item` in `scope` if it can be attached to an entry of `left_item`.
   static void attach_function(Node* left_item, Node* right_item, JoinType join_type, Scope& scope);
   PlanNode bind_attached_function(AttachedFunction attached, Scope& scope);
   // The columns of `function_entry`, if there is one, follow those of `entry`.
-  BoundSelect bind_host_source(size_t source_index, RangeTblEntry* entry,
-                               RangeTblEntry* function_entry = nullptr);
+  BoundSelect bind_postgres_source(size_t source_index, RangeTblEntry* entry,
+                                   RangeTblEntry* function_entry = nullptr);
   int get_node_number(void* identity);
 
   // bind_set_operation.cc.
@@ -206,7 +209,7 @@ class Binder {
   CallBuilder calls_;
   BoundQuery bound_;
   QueryPlan& plan_ = bound_.plan;
-  std::vector<HostSource> host_sources_;
+  std::vector<PostgresSource> postgres_sources_;
   std::vector<double> source_row_counts_;
   absl::flat_hash_map<void*, int> node_numbers_;
   // The first scan of each CTE that has become a shared plan.
@@ -250,8 +253,8 @@ List* list_key_fields(Node* key, const Scope& scope);
 // Returns whether `entry` is a function of other FROM items that an UnnestOperator can run.
 bool is_unnested_function(const RangeTblEntry* entry);
 
-// Returns whether `query` is grouped but has neither aggregates nor group keys. The host then does
-// not read the rows of FROM, so FROM and WHERE raise no error.
+// Returns whether `query` is grouped but has neither aggregates nor group keys. PostgreSQL then
+// does not read the rows of FROM, so FROM and WHERE raise no error.
 bool is_degenerate_grouping(const Query& query);
 
 // Returns the WHERE conjuncts that restrict only range table entry `index`.
@@ -263,7 +266,7 @@ Node* copy_restrictions(Query* query, int index);
 // expression. The parser makes equal keys all refer to the first.
 List* resolve_grouping_targets(const Query& query);
 
-// Returns whether `query` has a LIMIT that the host can reach without reading all its input.
+// Returns whether `query` has a LIMIT that PostgreSQL can reach without reading all its input.
 bool can_stop_early(const Query& query);
 
 // Returns the expression of the entry of `targets` that `clause` refers to.

@@ -2,12 +2,12 @@
 
 // The binder turns an analyzed SELECT into the optimizer's input. It runs once at planning time, to
 // find out whether the engine can run the query, and again for every execution, when parameters and
-// stable functions have values. It never changes the Query. Functions throw Error or HostError.
+// stable functions have values. It never changes the Query. Functions throw Error or PostgresError.
 
 #include <string>
 #include <vector>
 
-#include "coordinator/query/host_tree.h"
+#include "coordinator/query/postgres_tree.h"
 #include "execution/plan.h"
 
 extern "C" {
@@ -16,15 +16,15 @@ extern "C" {
 
 namespace mpp {
 
-// The query needs something that only the host executor has; the message names it.
+// The query needs something that only the PostgreSQL executor has; the message names it.
 class UnsupportedQuery : public Error {
  public:
   explicit UnsupportedQuery(std::string feature)
       : Error(sqlstate::kFeatureNotSupported, std::move(feature)) {}
 };
 
-// A part of the query that the host executor runs, and the engine reads as an external scan.
-struct HostSource {
+// A part of the query that the PostgreSQL executor runs, and the engine reads as an external scan.
+struct PostgresSource {
   // Position of the range table entry or CTE in a traversal of the Query.
   int node_number = 0;
   // Attribute numbers of the entry that `query` emits, in order.
@@ -33,7 +33,7 @@ struct HostSource {
 };
 
 struct QueryAnalysis {
-  std::vector<HostSource> host_sources;
+  std::vector<PostgresSource> postgres_sources;
   // The distributed tables that are scanned, and the parents of those that are partitions.
   List* relation_oids = NIL;
   // PlanInvalItems of the functions and domains that were inlined.
@@ -72,8 +72,8 @@ struct BoundQuery {
   QueryPlan plan;
   // Indexed by ScanOperator::table_index.
   std::vector<BoundTable> tables;
-  // Indexed by ExternalScanOperator::source_index: the index of the HostSource.
-  std::vector<size_t> host_source_indexes;
+  // Indexed by ExternalScanOperator::source_index: the index of the PostgresSource.
+  std::vector<size_t> postgres_source_indexes;
   // Indexed by ColumnId; empty for a computed column. Set only if names were requested.
   std::vector<std::string> column_names;
   // An exchange of an earlier plan has exceeded its row limit.
@@ -88,8 +88,8 @@ struct ExecutionBinding {
 };
 
 // A Var of ctid with type bigint stands for the row locator. tableoid may have that type too.
-// `host_sources` are those of analyze_query(), with their estimated row counts.
-BoundQuery bind_query(Query* query, const std::vector<HostSource>& host_sources,
+// `postgres_sources` are those of analyze_query(), with their estimated row counts.
+BoundQuery bind_query(Query* query, const std::vector<PostgresSource>& postgres_sources,
                       const std::vector<double>& source_row_counts, ExecutionBinding execution);
 
 // Binds a scan of one table that emits `attribute_numbers`; SelfItemPointerAttributeNumber stands

@@ -1,7 +1,7 @@
 #include "coordinator/query/binder/constant_folder.h"
 
 #include "coordinator/query/evaluation_error.h"
-#include "host/subtransaction.h"
+#include "postgres/subtransaction.h"
 
 extern "C" {
 #include "catalog/pg_proc.h"
@@ -99,7 +99,7 @@ List* ConstantFolder::simplify_predicate(Node* predicate) {
   if (predicate == nullptr) return NIL;
   Node* simplified = simplify(predicate);
   // This also moves the conjuncts that all arms of an OR have in common out of it.
-  return call_host(
+  return call_postgres(
       [&] { return make_ands_implicit(canonicalize_qual(as<Expr>(simplified), false)); });
 }
 
@@ -113,22 +113,22 @@ List* ConstantFolder::fold_predicate(Node* predicate) {
 }
 
 Node* ConstantFolder::simplify(Node* expression) {
-  return call_host([&] { return eval_const_expressions(&root_, expression); });
+  return call_postgres([&] { return eval_const_expressions(&root_, expression); });
 }
 
 Node* ConstantFolder::fold_stable_parts(Node* node, bool is_conditional) {
   if (IsA(node, Var) || IsA(node, Const) || IsA(node, Query)) return node;
   if (is_replaceable(node) && !depends_on_row(node) &&
-      !call_host([&] { return contain_volatile_functions(node); })) {
+      !call_postgres([&] { return contain_volatile_functions(node); })) {
     if (plan_state_ == nullptr) {
-      return as_node(call_host(
+      return as_node(call_postgres(
           [&] { return makeNullConst(exprType(node), exprTypmod(node), exprCollation(node)); }));
     }
     return is_conditional && !IsA(node, Param) ? evaluate_in_subtransaction(node) : evaluate(node);
   }
   if (plan_state_ != nullptr) {
     // Neither kernels nor the evaluators of the data nodes know the session's role.
-    call_host([&] { check_functions_in_node(node, check_function_privilege, nullptr); });
+    call_postgres([&] { check_functions_in_node(node, check_function_privilege, nullptr); });
   }
   const bool has_branches = IsA(node, CaseExpr) || IsA(node, CoalesceExpr) ||
                             IsA(node, JsonBehavior) || is_orclause(node);
@@ -137,7 +137,7 @@ Node* ConstantFolder::fold_stable_parts(Node* node, bool is_conditional) {
 }
 
 Node* ConstantFolder::evaluate(Node* expression) {
-  return as_node(call_host([&] {
+  return as_node(call_postgres([&] {
     fix_opfuncids(expression);
     ExprState* state = ExecInitExprWithParams(as<Expr>(expression), global_.boundParams);
     bool is_null = false;
@@ -166,7 +166,7 @@ Node* ConstantFolder::evaluate_in_subtransaction(Node* expression) {
   expression = replace_parameters(expression);
   try {
     run_in_subtransaction([&] { expression = evaluate(expression); });
-  } catch (const HostError& error) {
+  } catch (const PostgresError& error) {
     if (!is_evaluation_error(error)) throw;
   }
   return expression;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/query/host_tree.h"
+#include "coordinator/query/postgres_tree.h"
 
 extern "C" {
 #include "nodes/execnodes.h"
@@ -9,8 +9,8 @@ extern "C" {
 
 namespace mpp {
 
-// Simplifies host expressions, and replaces parameters and the stable expressions that read no
-// column by constants. Does not descend into subqueries.
+// Simplifies PostgreSQL expressions, and replaces parameters and the stable expressions that read
+// no column by constants. Does not descend into subqueries.
 class ConstantFolder {
  public:
   // Without a `plan_state` there are no values yet, and NULL stands in for each of them.

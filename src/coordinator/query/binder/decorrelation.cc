@@ -3,8 +3,8 @@
 #include <absl/strings/match.h>
 
 #include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/plan_copy.h"
-#include "coordinator/query/binder/row_order.h"
 #include "planner/value_identity.h"
 
 namespace mpp {
@@ -25,18 +25,19 @@ void append_all(std::vector<Expression>& target, std::vector<Expression> source)
 // no number.
 bool is_partial_operation(const Expression& part) {
   constexpr std::string_view kPartialFunctions[] = {"dsqrt", "dlog1", "dlog10"};
-  if (part.kind == ExpressionKind::kHostCall) return absl::StrContains(part.text, "{COERCEVIAIO");
+  if (part.kind == ExpressionKind::kPostgresCall)
+    return absl::StrContains(part.text, "{COERCEVIAIO");
   return part.kind == ExpressionKind::kFunction &&
          (part.text.ends_with("div") || part.text.ends_with("mod") ||
           contains(kPartialFunctions, part.text)) &&
          part.arguments.back().kind != ExpressionKind::kConstant;
 }
 
-// Such an expression is kept from the rows that the host would not evaluate. The result is right
-// without that, but only after the host has repeated the query; see has_speculative_errors().
+// Such an expression is kept from the rows that PostgreSQL would not evaluate. The result is right
+// without that, but only after PostgreSQL has repeated the query; see has_speculative_errors().
 bool may_reject_input(const Expression& expression) {
   return has_subexpression(expression, [](const Expression& part) {
-    return part.kind == ExpressionKind::kHostCall || is_partial_operation(part);
+    return part.kind == ExpressionKind::kPostgresCall || is_partial_operation(part);
   });
 }
 
@@ -85,7 +86,7 @@ class Decorrelator {
         if (outer_columns_.contains(column_id)) append_unique(correlated_columns_, column_id);
       });
     });
-    // The host evaluates a correlated subquery once per outer row, also for equal values.
+    // PostgreSQL evaluates a correlated subquery once per outer row, also for equal values.
     if (is_correlated() && has_volatile_expression(inner)) {
       throw UnsupportedQuery("a volatile function in a correlated subquery");
     }
@@ -491,7 +492,7 @@ void gate_inputs(QueryPlan& plan, PlanNode& node, PlanNode& demand) {
   add_barrier(node);
 }
 
-// The host runs an uncorrelated subquery only when a row first needs it.
+// PostgreSQL runs an uncorrelated subquery only when a row first needs it.
 void guard_uncorrelated_plan(QueryPlan& plan, PlanNode& outer, PlanNode& inner,
                              const Expression& guard) {
   PlanNode* rows = &inner;
@@ -535,7 +536,8 @@ Expression join_scalar_subquery(QueryPlan& plan, PlanNode& outer, PlanNode inner
   Decorrelator decorrelator(plan, outer, inner);
   const bool is_always_used =
       !guard || (guard == make_boolean(true) && has_single_row_source(inner));
-  // Without correlation the host evaluates a subquery once, which attach_value() does not promise.
+  // Without correlation PostgreSQL evaluates a subquery once, which attach_value() does not
+  // promise.
   if (decorrelator.is_correlated() || (!is_always_used && !has_volatile_expression(inner))) {
     if (guard == make_boolean(true)) guard.reset();
     return decorrelator.attach_value(std::move(inner), column_id, std::move(guard));

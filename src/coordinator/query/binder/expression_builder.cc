@@ -1,11 +1,11 @@
 #include "coordinator/query/binder/expression_builder.h"
 
 #include "common/serialization.h"
-#include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/routine_builder.h"
 #include "execution/expression/time_zone.h"
-#include "host/datum_conversion.h"
-#include "host/time_zone_data.h"
+#include "postgres/datum_conversion.h"
+#include "postgres/time_zone_data.h"
 
 extern "C" {
 #include "optimizer/optimizer.h"
@@ -46,13 +46,13 @@ std::vector<Expression> make_null_safe_equalities(Expression left, Expression ri
                           make_is_null(std::move(right)))};
 }
 
-Expression make_host_call(Node* expression, std::vector<Expression> arguments) {
-  call_host([&] { fix_opfuncids(expression); });
-  Expression call = make_operation(ExpressionKind::kHostCall,
+Expression make_postgres_call(Node* expression, std::vector<Expression> arguments) {
+  call_postgres([&] { fix_opfuncids(expression); });
+  Expression call = make_operation(ExpressionKind::kPostgresCall,
                                    get_engine_type(exprType(expression), exprTypmod(expression)),
                                    std::move(arguments));
-  call.text = call_host([&] { return nodeToString(expression); });
-  call.is_volatile = call_host([&] { return contain_volatile_functions(expression); });
+  call.text = call_postgres([&] { return nodeToString(expression); });
+  call.is_volatile = call_postgres([&] { return contain_volatile_functions(expression); });
   const bool is_builtin = !call.is_volatile && can_evaluate_on_nodes(expression);
   CallRequirements requirements;
   if (!call.is_volatile) {
@@ -65,7 +65,7 @@ Expression make_host_call(Node* expression, std::vector<Expression> arguments) {
 }
 
 Node* make_argument_parameter(size_t index, Oid type_oid, Oid collation_oid) {
-  return call_host([&] {
+  return call_postgres([&] {
     Param* parameter = makeNode(Param);
     parameter->paramkind = PARAM_EXTERN;
     parameter->paramid = static_cast<int>(index + 1);
@@ -97,21 +97,21 @@ bool CallBuilder::bind_kernel(Expression& call) const {
 Expression CallBuilder::make_call(Oid function_oid, std::vector<Expression> arguments) const {
   Oid* argument_types = nullptr;
   int argument_count = 0;
-  const Oid result_type =
-      call_host([&] { return get_func_signature(function_oid, &argument_types, &argument_count); });
+  const Oid result_type = call_postgres(
+      [&] { return get_func_signature(function_oid, &argument_types, &argument_count); });
   Expression call = make_function(std::string(get_builtin_symbol(function_oid)),
                                   get_engine_type(result_type, -1), std::move(arguments));
   if (bind_kernel(call)) return call;
   List* parameters = NIL;
   for (int index = 0; index < argument_count; ++index) {
     Node* parameter = make_argument_parameter(index, argument_types[index], InvalidOid);
-    parameters = call_host([&] { return lappend(parameters, parameter); });
+    parameters = call_postgres([&] { return lappend(parameters, parameter); });
   }
-  FuncExpr* expression = call_host([&] {
+  FuncExpr* expression = call_postgres([&] {
     return makeFuncExpr(function_oid, result_type, parameters, InvalidOid, InvalidOid,
                         COERCE_EXPLICIT_CALL);
   });
-  return make_host_call(as_node(expression), std::move(call.arguments));
+  return make_postgres_call(as_node(expression), std::move(call.arguments));
 }
 
 Expression CallBuilder::cast_to_numeric(Expression value) const {

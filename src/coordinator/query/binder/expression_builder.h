@@ -1,12 +1,12 @@
 #pragma once
 
-// Constructors of engine expressions that have the host's semantics.
+// Constructors of engine expressions that have PostgreSQL's semantics.
 
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "coordinator/query/host_tree.h"
+#include "coordinator/query/postgres_tree.h"
 #include "execution/expression_evaluator.h"
 #include "planner/expression_constructors.h"
 
@@ -21,10 +21,10 @@ Expression get_equality_key(Expression value);
 // ever NULL, and both can be keys of a hash join. Opaque values are compared by their bytes.
 std::vector<Expression> make_null_safe_equalities(Expression left, Expression right);
 
-// Returns a kHostCall of `expression`, in which the external parameter $N is arguments[N - 1].
-Expression make_host_call(Node* expression, std::vector<Expression> arguments);
+// Returns a kPostgresCall of `expression`, in which the external parameter $N is arguments[N - 1].
+Expression make_postgres_call(Node* expression, std::vector<Expression> arguments);
 
-// Returns the parameter that stands for argument `index` of a host call.
+// Returns the parameter that stands for argument `index` of a PostgreSQL call.
 Node* make_argument_parameter(size_t index, Oid type_oid, Oid collation_oid);
 
 // Builds calls of built-in functions, which are native if they have a kernel.

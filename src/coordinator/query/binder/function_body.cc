@@ -13,7 +13,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Returns null unless the function has exactly one statement. Host code.
+// Returns null unless the function has exactly one statement. C-style code.
 Query* parse_sql_function(HeapTuple procedure, Oid collation_oid) {
   bool is_null = false;
   const Datum stored_body = SysCacheGetAttr(PROCOID, procedure, Anum_pg_proc_prosqlbody, &is_null);
@@ -49,7 +49,7 @@ Node* get_only_target(Query* query) {
 }
 
 Node* cast_expression(Node* expression, Oid type_oid, int32 modifier, CoercionContext context) {
-  Node* result = call_host([&] {
+  Node* result = call_postgres([&] {
     return coerce_to_target_type(nullptr, expression, exprType(expression), type_oid, modifier,
                                  context, COERCE_IMPLICIT_CAST, -1);
   });
@@ -58,11 +58,11 @@ Node* cast_expression(Node* expression, Oid type_oid, int32 modifier, CoercionCo
 }
 
 void translate_sql_function(HeapTuple procedure, Routine& routine) {
-  Node* value =
-      get_only_target(call_host([&] { return parse_sql_function(procedure, routine.collation); }));
+  Node* value = get_only_target(
+      call_postgres([&] { return parse_sql_function(procedure, routine.collation); }));
   value = cast_expression(value, routine.result_type, -1, COERCION_ASSIGNMENT);
   routine.body.push_back(
-      {RoutineStatement::Kind::kReturn, 0, call_host([&] { return nodeToString(value); })});
+      {RoutineStatement::Kind::kReturn, 0, call_postgres([&] { return nodeToString(value); })});
 }
 
 }  // namespace mpp

@@ -6,8 +6,8 @@
 
 #include <vector>
 
-#include "coordinator/query/host_tree.h"
-#include "host/routine.h"
+#include "coordinator/query/postgres_tree.h"
+#include "postgres/routine.h"
 
 namespace mpp {
 
@@ -19,8 +19,8 @@ inline void require_portable(bool condition) {
 }
 
 // These two set `variable_types` beyond the arguments, and `body`. They throw NotPortable, or
-// HostError if the source is invalid. Precondition: `routine` has the real types of the arguments
-// and of the result, and the collation of the call.
+// PostgresError if the source is invalid. Precondition: `routine` has the real types of the
+// arguments and of the result, and the collation of the call.
 void translate_sql_function(HeapTuple procedure, Routine& routine);
 void translate_plpgsql_function(Oid function_oid, Routine& routine);
 

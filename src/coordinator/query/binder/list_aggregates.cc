@@ -2,7 +2,7 @@
 
 #include "coordinator/query/binder/opaque_types.h"
 #include "coordinator/query/binder/plan_builder.h"
-#include "host/datum_conversion.h"
+#include "postgres/datum_conversion.h"
 
 extern "C" {
 #include "catalog/pg_type.h"
@@ -15,7 +15,7 @@ namespace mpp {
 namespace {
 
 bool is_row_type(Oid type_oid) {
-  return call_host([&] { return type_is_rowtype(type_oid); });
+  return call_postgres([&] { return type_is_rowtype(type_oid); });
 }
 
 Expression make_text(std::string text) { return make_constant(std::move(text), kTextType); }
@@ -25,7 +25,7 @@ Expression encode_element(const Expression& position, Expression prefix, Express
                        {position, std::move(prefix), std::move(bytes)});
 }
 
-Expression expand_string_aggregate(const HostAggregateCall& call, const Expression& position,
+Expression expand_string_aggregate(const PostgresAggregateCall& call, const Expression& position,
                                    PrimitiveBuilder& primitives) {
   Expression delimiter = make_coalesce(get_equality_key(call.arguments[1]), make_text(""));
   Expression list = primitives.add_primitive(
@@ -37,7 +37,7 @@ Expression expand_string_aggregate(const HostAggregateCall& call, const Expressi
                                                 : text;
 }
 
-// Returns the bytes of the host's datum, without a varlena header. A numeric becomes text.
+// Returns the bytes of PostgreSQL's datum, without a varlena header. A numeric becomes text.
 Expression encode_datum(const Expression& value, int16 length) {
   if (value.type.id == TypeId::kNumeric) return make_function("numeric_out", kTextType, {value});
   if (value.type.id == TypeId::kUuid) return make_function("encode_uuid_datum", kTextType, {value});
@@ -46,26 +46,27 @@ Expression encode_datum(const Expression& value, int16 length) {
 }
 
 Node* make_cast(Node* value, Oid type_oid) {
-  return call_host([&] {
+  return call_postgres([&] {
     return coerce_to_target_type(nullptr, value, exprType(value), type_oid, -1, COERCION_EXPLICIT,
                                  COERCE_EXPLICIT_CAST, -1);
   });
 }
 
-Expression cast_in_host(Expression value, Oid source_oid, Oid target_oid) {
-  return make_host_call(make_cast(make_argument_parameter(0, source_oid, InvalidOid), target_oid),
-                        {std::move(value)});
+Expression cast_in_postgres(Expression value, Oid source_oid, Oid target_oid) {
+  return make_postgres_call(
+      make_cast(make_argument_parameter(0, source_oid, InvalidOid), target_oid),
+      {std::move(value)});
 }
 
-Expression expand_array_aggregate(const HostAggregateCall& call, const Expression& position,
+Expression expand_array_aggregate(const PostgresAggregateCall& call, const Expression& position,
                                   PrimitiveBuilder& primitives) {
   const Expression& value = call.arguments[0];
   const bool is_numeric = value.type.id == TypeId::kNumeric;
-  const Oid array_oid = is_numeric ? TEXTARRAYOID : call.result_type.host_oid;
-  const Oid element_oid = call_host([&] { return get_element_type(array_oid); });
+  const Oid array_oid = is_numeric ? TEXTARRAYOID : call.result_type.postgres_oid;
+  const Oid element_oid = call_postgres([&] { return get_element_type(array_oid); });
   const auto [length, alignment] = get_element_layout(element_oid);
   if (length < -1 || is_row_type(element_oid) ||
-      (is_numeric && call.result_type.host_oid != NUMERICARRAYOID)) {
+      (is_numeric && call.result_type.postgres_oid != NUMERICARRAYOID)) {
     refuse_aggregate(call.function_oid);
   }
   Expression element =
@@ -77,7 +78,7 @@ Expression expand_array_aggregate(const HostAggregateCall& call, const Expressio
       "list_to_array", kTextType,
       {std::move(list), make_int64(element_oid), make_int64(length), make_int64(alignment)});
   Expression array = make_relabel(std::move(bytes), get_engine_type(array_oid, -1));
-  return is_numeric ? cast_in_host(std::move(array), TEXTARRAYOID, NUMERICARRAYOID) : array;
+  return is_numeric ? cast_in_postgres(std::move(array), TEXTARRAYOID, NUMERICARRAYOID) : array;
 }
 
 // Each row's member is formatted by `builder_oid`, which builds a JSON value of that one member.
@@ -100,9 +101,9 @@ const JsonAggregate* find_json_aggregate(Oid function_oid) {
   return entry == std::end(kJsonAggregates) ? nullptr : entry;
 }
 
-Expression format_json_member(const HostAggregateCall& call, const JsonAggregate& aggregate) {
+Expression format_json_member(const PostgresAggregateCall& call, const JsonAggregate& aggregate) {
   const Oid value_oid = is_row_type(llast_oid(call.argument_types))
-                            ? call.result_type.host_oid
+                            ? call.result_type.postgres_oid
                             : llast_oid(call.argument_types);
   if (call.function_oid == F_JSON_AGG && value_oid == JSONOID) {
     return make_coalesce(get_equality_key(call.arguments[0]), make_text("null"));
@@ -113,22 +114,22 @@ Expression format_json_member(const HostAggregateCall& call, const JsonAggregate
     const bool is_value = index + 1 == list_length(call.argument_types);
     if (!is_value && is_row_type(type_oid)) refuse_aggregate(call.function_oid);
     Node* parameter = make_argument_parameter(index, is_value ? value_oid : type_oid, InvalidOid);
-    parameters = call_host([&] { return lappend(parameters, parameter); });
+    parameters = call_postgres([&] { return lappend(parameters, parameter); });
   }
-  FuncExpr* builder = call_host([&] {
-    return makeFuncExpr(aggregate.builder_oid, call.result_type.host_oid, parameters, InvalidOid,
-                        InvalidOid, COERCE_EXPLICIT_CALL);
+  FuncExpr* builder = call_postgres([&] {
+    return makeFuncExpr(aggregate.builder_oid, call.result_type.postgres_oid, parameters,
+                        InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL);
   });
   return make_function("remove_brackets", kTextType,
-                       {make_host_call(make_cast(as_node(builder), TEXTOID), call.arguments)});
+                       {make_postgres_call(make_cast(as_node(builder), TEXTOID), call.arguments)});
 }
 
-Expression expand_json_aggregate(const HostAggregateCall& call, const JsonAggregate& aggregate,
+Expression expand_json_aggregate(const PostgresAggregateCall& call, const JsonAggregate& aggregate,
                                  const Expression& position, PrimitiveBuilder& primitives) {
   Expression delimiter = make_text(", ");
   if (call.function_oid == F_JSON_AGG &&
       (is_row_type(linitial_oid(call.argument_types)) ||
-       call_host([&] { return type_is_array_domain(linitial_oid(call.argument_types)); }))) {
+       call_postgres([&] { return type_is_array_domain(linitial_oid(call.argument_types)); }))) {
     delimiter = make_conditional(make_is_null(call.arguments[0]), delimiter, make_text(", \n "));
   }
   Expression list = primitives.add_primitive(
@@ -138,8 +139,9 @@ Expression expand_json_aggregate(const HostAggregateCall& call, const JsonAggreg
   Expression text = make_function("list_to_string", kTextType, {std::move(list)});
   text = make_function("textcat", kTextType, {make_text(aggregate.opening), std::move(text)});
   text = make_function("textcat", kTextType, {std::move(text), make_text(aggregate.closing)});
-  return call.result_type.host_oid == JSONOID ? make_relabel(std::move(text), call.result_type)
-                                              : cast_in_host(std::move(text), TEXTOID, JSONBOID);
+  return call.result_type.postgres_oid == JSONOID
+             ? make_relabel(std::move(text), call.result_type)
+             : cast_in_postgres(std::move(text), TEXTOID, JSONBOID);
 }
 
 }  // namespace
@@ -149,13 +151,13 @@ bool is_list_aggregate(Oid function_oid) {
          function_oid == F_STRING_AGG_BYTEA_BYTEA || find_json_aggregate(function_oid) != nullptr;
 }
 
-void convert_row_to_json(const HostAggregateCall& call, List* arguments) {
+void convert_row_to_json(const PostgresAggregateCall& call, List* arguments) {
   if (find_json_aggregate(call.function_oid) == nullptr ||
       !is_row_type(exprType(as_node(llast(arguments))))) {
     return;
   }
-  const Oid type_oid = call.result_type.host_oid;
-  llast(arguments) = call_host([&] {
+  const Oid type_oid = call.result_type.postgres_oid;
+  llast(arguments) = call_postgres([&] {
     return makeFuncExpr(type_oid == JSONOID ? F_TO_JSON : F_TO_JSONB, type_oid,
                         lappend(NIL, llast(arguments)), InvalidOid, InvalidOid,
                         COERCE_EXPLICIT_CALL);
@@ -172,7 +174,7 @@ bool has_implied_order(PlanNode& node) {
   return result;
 }
 
-Expression expand_list_aggregate(const HostAggregateCall& call, const Expression& position,
+Expression expand_list_aggregate(const PostgresAggregateCall& call, const Expression& position,
                                  PrimitiveBuilder& primitives) {
   if (const JsonAggregate* aggregate = find_json_aggregate(call.function_oid)) {
     return expand_json_aggregate(call, *aggregate, position, primitives);

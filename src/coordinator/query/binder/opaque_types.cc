@@ -1,8 +1,8 @@
 #include "coordinator/query/binder/opaque_types.h"
 
-#include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/routine_builder.h"
-#include "host/datum_conversion.h"
+#include "postgres/datum_conversion.h"
 
 extern "C" {
 #include "access/htup_details.h"
@@ -29,9 +29,9 @@ constexpr Oid kBinaryEqualityElementTypes[] = {BOOLOID, INT2OID,      INT4OID,  
 
 // In sort order. A label of a row that the query sees was committed before its snapshot.
 std::vector<FormData_pg_enum> get_enum_members(Type type) {
-  CatCList* list = call_host([&] {
+  CatCList* list = call_postgres([&] {
     AcceptInvalidationMessages();
-    return SearchSysCacheList1(ENUMTYPOIDNAME, ObjectIdGetDatum(type.host_oid));
+    return SearchSysCacheList1(ENUMTYPOIDNAME, ObjectIdGetDatum(type.postgres_oid));
   });
   std::vector<FormData_pg_enum> members;
   for (const CatCTup* member : std::span(list->members, list->n_members)) {
@@ -66,35 +66,36 @@ enum class ExtensionType : uint8_t { kOther, kCitext, kHstore, kLtree };
 ExtensionType classify_equality(Oid operator_oid) {
   if (is_builtin_object(operator_oid)) return ExtensionType::kOther;
   const std::string symbol =
-      get_extension_symbol(call_host([&] { return get_opcode(operator_oid); }));
+      get_extension_symbol(call_postgres([&] { return get_opcode(operator_oid); }));
   if (symbol == "citext_eq") return ExtensionType::kCitext;
   if (symbol == "hstore_eq") return ExtensionType::kHstore;
   return symbol == "ltree_eq" ? ExtensionType::kLtree : ExtensionType::kOther;
 }
 
 ExtensionType classify_type(Type type) {
-  if (type.id != TypeId::kOpaque || is_builtin_object(type.host_oid)) return ExtensionType::kOther;
-  return classify_equality(
-      call_host([&] { return lookup_type_cache(type.host_oid, TYPECACHE_EQ_OPR)->eq_opr; }));
+  if (type.id != TypeId::kOpaque || is_builtin_object(type.postgres_oid))
+    return ExtensionType::kOther;
+  return classify_equality(call_postgres(
+      [&] { return lookup_type_cache(type.postgres_oid, TYPECACHE_EQ_OPR)->eq_opr; }));
 }
 
 // Returns a text that is equal for equal values of an extension's type.
 Expression get_extension_key(Expression value, ExtensionType extension_type) {
   if (extension_type != ExtensionType::kCitext) {
-    Node* parameter = make_argument_parameter(0, value.type.host_oid, InvalidOid);
-    return make_host_call(call_host([&] { return make_text_output(parameter); }),
-                          {std::move(value)});
+    Node* parameter = make_argument_parameter(0, value.type.postgres_oid, InvalidOid);
+    return make_postgres_call(call_postgres([&] { return make_text_output(parameter); }),
+                              {std::move(value)});
   }
   // citext folds the case by the database's collation, whatever the value's is.
   Expression text = get_equality_key(std::move(value));
   if (is_collation_native("lower", DEFAULT_COLLATION_OID))
     return make_function("lower", kTextType, {std::move(text)});
   Node* parameter = make_argument_parameter(0, TEXTOID, DEFAULT_COLLATION_OID);
-  FuncExpr* call = call_host([&] {
+  FuncExpr* call = call_postgres([&] {
     return makeFuncExpr(F_LOWER_TEXT, TEXTOID, lappend(NIL, parameter), DEFAULT_COLLATION_OID,
                         DEFAULT_COLLATION_OID, COERCE_EXPLICIT_CALL);
   });
-  return make_host_call(as_node(call), {std::move(text)});
+  return make_postgres_call(as_node(call), {std::move(text)});
 }
 
 }  // namespace
@@ -104,16 +105,17 @@ bool is_extension_equality(Oid operator_oid) {
 }
 
 bool is_enum(Type type) {
-  return type.id == TypeId::kOpaque && call_host([&] { return type_is_enum(type.host_oid); });
+  return type.id == TypeId::kOpaque &&
+         call_postgres([&] { return type_is_enum(type.postgres_oid); });
 }
 
 bool has_native_equality(Type type) {
-  return type.id != TypeId::kOpaque || contains(kBinaryEqualityTypes, type.host_oid) ||
+  return type.id != TypeId::kOpaque || contains(kBinaryEqualityTypes, type.postgres_oid) ||
          is_enum(type);
 }
 
 bool has_native_order(Type type) {
-  return type.id != TypeId::kOpaque || type.host_oid == BYTEAOID || is_enum(type) ||
+  return type.id != TypeId::kOpaque || type.postgres_oid == BYTEAOID || is_enum(type) ||
          classify_type(type) == ExtensionType::kCitext ||
          classify_type(type) == ExtensionType::kLtree;
 }
@@ -121,16 +123,16 @@ bool has_native_order(Type type) {
 bool has_grouping_key(Type type) {
   if (type.id != TypeId::kOpaque) return false;
   if (classify_type(type) != ExtensionType::kOther) return true;
-  const Oid element_oid = call_host([&] { return get_element_type(type.host_oid); });
-  return type.host_oid == JSONBOID || contains(kBinaryEqualityElementTypes, element_oid) ||
-         (element_oid != InvalidOid && call_host([&] { return type_is_enum(element_oid); }));
+  const Oid element_oid = call_postgres([&] { return get_element_type(type.postgres_oid); });
+  return type.postgres_oid == JSONBOID || contains(kBinaryEqualityElementTypes, element_oid) ||
+         (element_oid != InvalidOid && call_postgres([&] { return type_is_enum(element_oid); }));
 }
 
 Expression get_grouping_key(Expression value) {
   if (!has_grouping_key(value.type)) return value;
   if (const ExtensionType type = classify_type(value.type); type != ExtensionType::kOther)
     return get_extension_key(std::move(value), type);
-  const Oid element_oid = call_host([&] { return get_element_type(value.type.host_oid); });
+  const Oid element_oid = call_postgres([&] { return get_element_type(value.type.postgres_oid); });
   Expression bytes = get_equality_key(std::move(value));
   if (element_oid == InvalidOid) return make_function("jsonb_equality_key", kTextType, {bytes});
   const ElementLayout layout = get_element_layout(element_oid);
@@ -142,7 +144,8 @@ ElementLayout get_element_layout(Oid element_oid) {
   int16 length = 0;
   bool is_passed_by_value = false;
   char alignment = 0;
-  call_host([&] { get_typlenbyvalalign(element_oid, &length, &is_passed_by_value, &alignment); });
+  call_postgres(
+      [&] { get_typlenbyvalalign(element_oid, &length, &is_passed_by_value, &alignment); });
   return {length, static_cast<int64_t>(att_align_nominal(1, alignment))};
 }
 
@@ -163,7 +166,7 @@ std::vector<std::pair<std::string, std::string>> list_enum_values(Type type) {
   const DatumConverter converter(type);
   std::vector<std::pair<std::string, std::string>> values;
   for (const FormData_pg_enum& member : get_enum_members(type)) {
-    if (call_host([&] { return EnumUncommitted(member.oid); })) continue;
+    if (call_postgres([&] { return EnumUncommitted(member.oid); })) continue;
     values.emplace_back(NameStr(member.enumlabel), std::get<std::string>(converter.to_value(
                                                        ObjectIdGetDatum(member.oid), false)));
   }

@@ -12,7 +12,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Host code. Gives the host planner's pruning the part of a RelOptInfo that it reads.
+// C-style code. Gives the PostgreSQL planner's pruning the part of a RelOptInfo that it reads.
 Bitmapset* prune_partitions(Relation table, PartitionDesc partitions, List* restrictions) {
   const PartitionKey key = RelationGetPartitionKey(table);
   PartitionSchemeData scheme{.strategy = static_cast<char>(key->strategy),
@@ -41,7 +41,7 @@ Bitmapset* prune_partitions(Relation table, PartitionDesc partitions, List* rest
   return prune_append_rel_partitions(&relation);
 }
 
-// Host code.
+// C-style code.
 List* append_partitions(List* oids, Relation table, List* restrictions) {
   check_stack_depth();
   oids = lappend_oid(oids, RelationGetRelid(table));
@@ -64,7 +64,7 @@ List* append_partitions(List* oids, Relation table, List* restrictions) {
 }  // namespace
 
 List* list_matching_partitions(Relation table, List* restrictions) {
-  return call_host([&] { return append_partitions(NIL, table, restrictions); });
+  return call_postgres([&] { return append_partitions(NIL, table, restrictions); });
 }
 
 }  // namespace mpp

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/query/host_tree.h"
+#include "coordinator/query/postgres_tree.h"
 
 extern "C" {
 #include "utils/rel.h"
@@ -10,7 +10,7 @@ namespace mpp {
 
 // Returns the OIDs of the partitioned `table` and of its descendants that can have rows for which
 // the conjuncts `restrictions` hold, and locks them. Their Vars are of range table entry 1. Throws
-// HostError.
+// PostgresError.
 List* list_matching_partitions(Relation table, List* restrictions);
 
 }  // namespace mpp

@@ -41,7 +41,7 @@ void filter_by_rank(PlanNode& node, const Expression& rank, const LimitOperator&
 
 // See FilterOperator::is_barrier.
 void add_barrier(PlanNode& node);
-// For a `node` that partitions its rows by `keys` where the host's plan does not. Keeps out the
+// For a `node` that partitions its rows by `keys` where PostgreSQL's plan does not. Keeps out the
 // filters that could remove only part of a partition, because they distinguish equal keys.
 void protect_partitions(const QueryPlan& plan, PlanNode& node, std::span<const ColumnId> keys);
 

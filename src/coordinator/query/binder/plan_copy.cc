@@ -1,7 +1,7 @@
 #include "coordinator/query/binder/plan_copy.h"
 
 #include "coordinator/query/binder/bound_query.h"
-#include "coordinator/query/binder/row_order.h"
+#include "coordinator/query/binder/implied_order.h"
 #include "planner/value_identity.h"
 
 namespace mpp {

@@ -26,15 +26,15 @@ using Statements = std::vector<RoutineStatement>;
 static_assert(kOtherErrors == PLPGSQL_OTHERS);
 constexpr int kMaxNestingDepth = 50;
 
-// The host loads the library of PL/pgSQL only when it is first used.
+// PostgreSQL loads the library of PL/pgSQL only when it is first used.
 template <typename Function>
 Function* load_plpgsql_function(const char* name) {
-  return reinterpret_cast<Function*>(
-      call_host([&] { return load_external_function("$libdir/plpgsql", name, true, nullptr); }));
+  return reinterpret_cast<Function*>(call_postgres(
+      [&] { return load_external_function("$libdir/plpgsql", name, true, nullptr); }));
 }
 
 Node* make_call(Oid function_oid, Node* first, Node* second = nullptr) {
-  return as_node(call_host([&] {
+  return as_node(call_postgres([&] {
     List* arguments = lappend(NIL, first);
     if (second != nullptr) arguments = lappend(arguments, second);
     return makeFuncExpr(function_oid, get_func_rettype(function_oid), arguments, InvalidOid,
@@ -43,21 +43,21 @@ Node* make_call(Oid function_oid, Node* first, Node* second = nullptr) {
 }
 
 Node* make_text_constant(const std::string& text) {
-  return as_node(call_host([&] {
+  return as_node(call_postgres([&] {
     return makeConst(TEXTOID, -1, DEFAULT_COLLATION_OID, -1, CStringGetTextDatum(text.c_str()),
                      false, false);
   }));
 }
 
 Node* make_bigint_constant(int64 value) {
-  return as_node(call_host([&] {
+  return as_node(call_postgres([&] {
     return makeConst(INT8OID, -1, InvalidOid, sizeof value, Int64GetDatum(value), false, true);
   }));
 }
 
 RoutineStatement make_statement(RoutineStatement::Kind kind, int32_t index, Node* expression,
                                 Statements body = {}) {
-  return {kind, index, call_host([&] { return nodeToString(expression); }), std::move(body)};
+  return {kind, index, call_postgres([&] { return nodeToString(expression); }), std::move(body)};
 }
 
 RoutineStatement make_error(int code, const std::string& message) {
@@ -65,7 +65,7 @@ RoutineStatement make_error(int code, const std::string& message) {
 }
 
 RoutineStatement make_null_check(Node* value, const std::string& message) {
-  return make_statement(kIf, 0, call_host([&] { return make_null_test(value, IS_NULL); }),
+  return make_statement(kIf, 0, call_postgres([&] { return make_null_test(value, IS_NULL); }),
                         {make_error(ERRCODE_NULL_VALUE_NOT_ALLOWED, message)});
 }
 
@@ -104,7 +104,7 @@ class Translator {
     const absl::Cleanup restore = [this, previous = std::exchange(function_.cur_estate, &state_)] {
       function_.cur_estate = previous;
     };
-    return get_only_target(call_host([&] {
+    return get_only_target(call_postgres([&] {
       auto* statement =
           linitial_node(RawStmt, raw_parser(expression->query, expression->parseMode));
       return parse_analyze_withcb(statement, expression->query, set_up_parser, expression, nullptr);
@@ -198,7 +198,7 @@ class Translator {
     for (const int index : std::span(block.initvarnos, block.n_initvars)) {
       const PLpgSQL_var& variable = get_variable(index);
       Node* null = as_node(
-          call_host([&] { return makeNullConst(variable.datatype->typoid, -1, InvalidOid); }));
+          call_postgres([&] { return makeNullConst(variable.datatype->typoid, -1, InvalidOid); }));
       add_assignment(
           index, variable.default_val != nullptr ? parse_expression(variable.default_val) : null,
           output);
@@ -247,7 +247,7 @@ class Translator {
           operand_variables_.emplace_back(get_variable(statement.t_varno), PLpgSQL_type());
       type.typoid = exprType(operand);
       type.atttypmod = exprTypmod(operand);
-      type.collation = call_host([&] { return get_typcollation(type.typoid); });
+      type.collation = call_postgres([&] { return get_typcollation(type.typoid); });
       if (type.collation != InvalidOid && routine_.collation != InvalidOid)
         type.collation = routine_.collation;
       variable.datatype = &type;
@@ -326,7 +326,7 @@ class Translator {
   Node* format_raise_parameter(PLpgSQL_expr* parameter) {
     Node* value = parse_expression(parameter);
     Node* null_text = make_text_constant("<NULL>");
-    return as_node(call_host([&] {
+    return as_node(call_postgres([&] {
       CoalesceExpr* result = makeNode(CoalesceExpr);
       result->coalescetype = TEXTOID;
       result->args = lappend(lappend(NIL, make_text_output(value)), null_text);
@@ -369,14 +369,14 @@ class Translator {
 
 void translate_plpgsql_function(Oid function_oid, Routine& routine) {
   static auto* const compile = load_plpgsql_function<decltype(plpgsql_compile)>("plpgsql_compile");
-  PLpgSQL_function& function = *call_host([&] {
+  PLpgSQL_function& function = *call_postgres([&] {
     FmgrInfo info;
     fmgr_info(function_oid, &info);
     LOCAL_FCINFO(call, 0);
     InitFunctionCallInfoData(*call, &info, 0, routine.collation, nullptr, nullptr);
     return compile(call, false);
   });
-  // The host frees an unused function when it finds that its definition has changed.
+  // PostgreSQL frees an unused function when it finds that its definition has changed.
   ++function.cfunc.use_count;
   const absl::Cleanup release = [&] { --function.cfunc.use_count; };
   Translator(function, routine).translate_function();

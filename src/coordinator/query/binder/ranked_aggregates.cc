@@ -3,8 +3,8 @@
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/binder/list_aggregates.h"
-#include "host/datum_conversion.h"
 #include "planner/aggregate_lowering.h"
+#include "postgres/datum_conversion.h"
 
 extern "C" {
 #include "catalog/pg_aggregate.h"
@@ -27,7 +27,7 @@ bool is_valid_fraction(double fraction) { return fraction >= 0 && fraction <= 1;
 // Returns nothing unless `argument` is a list of valid fractions whose first subscript is 1.
 std::span<const double> list_fractions(const Const& argument) {
   if (argument.constisnull) return {};
-  ArrayType* array = call_host([&] { return DatumGetArrayTypeP(argument.constvalue); });
+  ArrayType* array = call_postgres([&] { return DatumGetArrayTypeP(argument.constvalue); });
   if (ARR_NDIM(array) != 1 || ARR_HASNULL(array) || ARR_LBOUND(array)[0] != 1 ||
       ARR_DIMS(array)[0] > kMaxFractionCount) {
     return {};
@@ -39,7 +39,7 @@ std::span<const double> list_fractions(const Const& argument) {
 
 // Returns an array of the result type of `aggregate`.
 Expression make_result_array(const Aggref& aggregate, std::vector<Expression> elements) {
-  ArrayExpr* array = call_host([&] {
+  ArrayExpr* array = call_postgres([&] {
     ArrayExpr* node = makeNode(ArrayExpr);
     node->array_typeid = aggregate.aggtype;
     node->array_collid = aggregate.aggcollid;
@@ -48,9 +48,9 @@ Expression make_result_array(const Aggref& aggregate, std::vector<Expression> el
   });
   for (size_t index = 0; index < elements.size(); ++index) {
     Node* parameter = make_argument_parameter(index, array->element_typeid, array->array_collid);
-    array->elements = call_host([&] { return lappend(array->elements, parameter); });
+    array->elements = call_postgres([&] { return lappend(array->elements, parameter); });
   }
-  return make_host_call(as_node(array), std::move(elements));
+  return make_postgres_call(as_node(array), std::move(elements));
 }
 
 // The rows of each group, numbered in the order of a RankedCall. A row can stand for several
@@ -278,7 +278,7 @@ bool is_ranked_aggregate(const Aggref& aggregate) {
 }
 
 SortGroupClause get_extremum_order(const Aggref& aggregate) {
-  const TypeCacheEntry* type = call_host([&] {
+  const TypeCacheEntry* type = call_postgres([&] {
     return lookup_type_cache(linitial_oid(aggregate.aggargtypes),
                              TYPECACHE_LT_OPR | TYPECACHE_GT_OPR);
   });

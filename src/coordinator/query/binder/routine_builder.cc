@@ -7,9 +7,9 @@
 
 #include "coordinator/query/binder/expression_builder.h"
 #include "coordinator/query/binder/function_body.h"
-#include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/query_settings.h"
-#include "host/subtransaction.h"
+#include "postgres/subtransaction.h"
 
 extern "C" {
 #include "access/htup_details.h"
@@ -35,7 +35,7 @@ constexpr size_t kMaxRoutineCount = 64;
 constexpr int kMaxExpandedListLength = 1000;
 
 HeapTuple copy_procedure(Oid function_oid) {
-  return call_host([&] {
+  return call_postgres([&] {
     HeapTuple tuple = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function_oid));
     if (!HeapTupleIsValid(tuple)) elog(ERROR, "cache lookup failed for function %u", function_oid);
     return tuple;
@@ -43,16 +43,16 @@ HeapTuple copy_procedure(Oid function_oid) {
 }
 
 const char* read_text_attribute(HeapTuple procedure, AttrNumber attribute) {
-  return call_host(
+  return call_postgres(
       [&] { return TextDatumGetCString(SysCacheGetAttrNotNull(PROCOID, procedure, attribute)); });
 }
 
 // Returns a built-in type with the same representation. The values of an extension's type are only
 // passed to its own functions, so any type of variable length can stand for it.
 Oid get_substitute_type(Oid type_oid) {
-  type_oid = call_host([&] { return getBaseType(type_oid); });
+  type_oid = call_postgres([&] { return getBaseType(type_oid); });
   if (is_portable_type(type_oid) || type_oid == CSTRINGOID) return type_oid;
-  require_portable(call_host([&] {
+  require_portable(call_postgres([&] {
     return !is_builtin_object(type_oid) && get_typtype(type_oid) == TYPTYPE_BASE &&
            get_typlen(type_oid) == -1 && !type_is_array(type_oid);
   }));
@@ -61,7 +61,7 @@ Oid get_substitute_type(Oid type_oid) {
 
 // Applies the SET clauses of a function. Only search_path has no effect after the parsing.
 void apply_function_settings(HeapTuple procedure) {
-  call_host([&] {
+  call_postgres([&] {
     bool is_null = false;
     const Datum settings = SysCacheGetAttr(PROCOID, procedure, Anum_pg_proc_proconfig, &is_null);
     if (is_null) return;
@@ -81,22 +81,22 @@ void translate_alias(HeapTuple procedure, Routine& routine) {
   Oid* types = nullptr;
   int count = 0;
   const Oid result_type =
-      call_host([&] { return get_func_signature(builtin_oid, &types, &count); });
+      call_postgres([&] { return get_func_signature(builtin_oid, &types, &count); });
   require_portable(count == std::ssize(routine.variable_types));
   routine.variable_types.assign(types, types + count);
   List* arguments = NIL;
   for (int index = 0; index < count; ++index) {
     Node* argument = make_argument_parameter(index, types[index], InvalidOid);
-    arguments = call_host([&] { return lappend(arguments, argument); });
+    arguments = call_postgres([&] { return lappend(arguments, argument); });
   }
-  routine.body.push_back({kReturn, 0, call_host([&] {
+  routine.body.push_back({kReturn, 0, call_postgres([&] {
                             return nodeToString(makeFuncExpr(builtin_oid, result_type, arguments,
                                                              InvalidOid, routine.collation,
                                                              COERCE_EXPLICIT_CALL));
                           })});
 }
 
-// Makes the output function of an extension's type an explicit call. Host code.
+// Makes the output function of an extension's type an explicit call. C-style code.
 Node* expand_text_cast(const CoerceViaIO* cast) {
   Oid function_oid = InvalidOid;
   bool is_varlena = false;
@@ -109,7 +109,7 @@ Node* expand_text_cast(const CoerceViaIO* cast) {
 
 // Turns a test against each element of an array into AND or OR.
 Node* expand_array_operator(const ScalarArrayOpExpr* operation) {
-  return as_node(call_host([&] {
+  return as_node(call_postgres([&] {
     const std::optional<List*> elements = get_array_elements(as_node(lsecond(operation->args)));
     require_portable(elements && *elements != NIL &&
                      list_length(*elements) <= kMaxExpandedListLength);
@@ -134,7 +134,7 @@ class RoutineBuilder {
       if (IsA(node, Param))
         routine.variable_types.at(as<Param>(node)->paramid - 1) = exprType(node);
     });
-    routine.body.push_back({kReturn, 0, call_host([&] { return nodeToString(expression); })});
+    routine.body.push_back({kReturn, 0, call_postgres([&] { return nodeToString(expression); })});
     add_routine(std::move(routine));
     return std::move(requirements_);
   }
@@ -164,7 +164,7 @@ class RoutineBuilder {
     const auto& procedure = *as<FormData_pg_proc>(GETSTRUCT(tuple));
     require_portable(!procedure.proretset && !procedure.prosecdef &&
                      procedure.provolatile != PROVOLATILE_VOLATILE &&
-                     call_host([&] {
+                     call_postgres([&] {
                        return object_aclcheck(ProcedureRelationId, function_oid, GetUserId(),
                                               ACL_EXECUTE);
                      }) == ACLCHECK_OK);
@@ -182,7 +182,7 @@ class RoutineBuilder {
       translate_sql_function(tuple, routine);
     } else if (procedure.prolang == INTERNALlanguageId) {
       translate_alias(tuple, routine);
-    } else if (call_host([&] {
+    } else if (call_postgres([&] {
                  return strcmp(get_language_name(procedure.prolang, false), "plpgsql");
                }) == 0) {
       translate_plpgsql_function(function_oid, routine);
@@ -193,7 +193,7 @@ class RoutineBuilder {
       routine.library = read_text_attribute(tuple, Anum_pg_proc_probin);
     }
     entry->second = add_routine(std::move(routine));
-    call_host([&] { AtEOXact_GUC(true, settings_level); });
+    call_postgres([&] { AtEOXact_GUC(true, settings_level); });
     return *entry->second;
   }
 
@@ -203,7 +203,7 @@ class RoutineBuilder {
       rewrite_statements(statement.alternative, routine);
       if (statement.expression.empty()) continue;
       // This also resolves named and default arguments.
-      Expr* planned = call_host(
+      Expr* planned = call_postgres(
           [&] { return expression_planner(as<Expr>(stringToNode(statement.expression.c_str()))); });
       add_time_zone_requirements(as_node(planned), requirements_);
       statement.expression = rewrite_to_string(as_node(planned), routine);
@@ -212,7 +212,7 @@ class RoutineBuilder {
 
   std::string rewrite_to_string(Node* expression, Routine& routine) {
     Node* result = rewrite_node(expression, routine, true);
-    return call_host([&] { return nodeToString(result); });
+    return call_postgres([&] { return nodeToString(result); });
   }
 
   // Unless `accepts_any_type`, the parent of `node` may look up the type of its value.
@@ -248,8 +248,8 @@ class RoutineBuilder {
       case T_CoerceViaIO:
         if (is_portable_type(exprType(as_node(as<CoerceViaIO>(node)->arg)))) break;
         require_portable(is_portable_node(node));
-        return rewrite_children(call_host([&] { return expand_text_cast(as<CoerceViaIO>(node)); }),
-                                true);
+        return rewrite_children(
+            call_postgres([&] { return expand_text_cast(as<CoerceViaIO>(node)); }), true);
       case T_CaseExpr:
       case T_CoalesceExpr:
       case T_Const:
@@ -286,7 +286,7 @@ CallRequirements try_building(absl::FunctionRef<CallRequirements(RoutineBuilder&
   CallRequirements requirements;
   try {
     run_in_subtransaction([&] { requirements = build(RoutineBuilder()); });
-  } catch (const HostError& error) {
+  } catch (const PostgresError& error) {
     if (error.get_info().sqlstate == sqlstate::kQueryCanceled) throw;
   } catch (const NotPortable&) {
     return {};
@@ -302,7 +302,7 @@ Node* substitute_arguments(Node* node, List* arguments) {
 
 // Returns CASE WHEN `condition` THEN `result` ELSE `otherwise` END, without nesting.
 Node* prepend_case_branch(Node* condition, Node* result, Node* otherwise) {
-  return as_node(call_host([&] {
+  return as_node(call_postgres([&] {
     CaseWhen* branch = makeNode(CaseWhen);
     branch->expr = as<Expr>(condition);
     branch->result = as<Expr>(result);
@@ -321,7 +321,7 @@ Node* prepend_case_branch(Node* condition, Node* result, Node* otherwise) {
 Node* convert_to_expression(std::span<const RoutineStatement> statements, Node* otherwise) {
   for (const RoutineStatement& statement : statements | std::views::reverse) {
     const auto parse = [&] {
-      return as_node(call_host([&] { return stringToNode(statement.expression.c_str()); }));
+      return as_node(call_postgres([&] { return stringToNode(statement.expression.c_str()); }));
     };
     if (statement.kind == kReturn) {
       otherwise = parse();
@@ -365,10 +365,10 @@ Node* inline_user_function(FuncExpr* call) {
   body = substitute_arguments(body, call->args);
   if (!routines[0].is_strict) return body;
   Node* null =
-      as_node(call_host([&] { return makeNullConst(call->funcresulttype, -1, InvalidOid); }));
+      as_node(call_postgres([&] { return makeNullConst(call->funcresulttype, -1, InvalidOid); }));
   foreach_ptr(Node, argument, call->args) {
-    body = prepend_case_branch(call_host([&] { return make_null_test(argument, IS_NULL); }), null,
-                               body);
+    body = prepend_case_branch(call_postgres([&] { return make_null_test(argument, IS_NULL); }),
+                               null, body);
   }
   return body;
 }

@@ -4,8 +4,8 @@
 
 #include <string>
 
-#include "coordinator/query/host_tree.h"
-#include "host/call_requirements.h"
+#include "coordinator/query/postgres_tree.h"
+#include "postgres/call_requirements.h"
 
 namespace mpp {
 

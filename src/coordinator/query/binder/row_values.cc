@@ -1,8 +1,8 @@
 // Whole-row references and row constructors. The engine has no row type, so a row is either taken
-// apart into its fields, or constructed inside the host call that consumes it.
+// apart into its fields, or constructed inside the PostgreSQL call that consumes it.
 
 #include "coordinator/query/binder/binder.h"
-#include "coordinator/query/binder/function_placement.h"
+#include "coordinator/query/binder/function_shippability.h"
 
 extern "C" {
 #include "catalog/pg_operator.h"
@@ -19,7 +19,7 @@ constexpr std::string_view kRowFormatters[] = {
     "row_to_json",      "row_to_json_pretty", "to_json",           "to_jsonb",
     "json_build_array", "json_build_object",  "jsonb_build_array", "jsonb_build_object"};
 
-// Host code. Returns CASE WHEN `presence` THEN `row` END.
+// C-style code. Returns CASE WHEN `presence` THEN `row` END.
 Node* make_optional_row(Expr* presence, Node* row) {
   CaseWhen* branch = makeNode(CaseWhen);
   branch->expr = presence;
@@ -31,7 +31,7 @@ Node* make_optional_row(Expr* presence, Node* row) {
   return as_node(choice);
 }
 
-// Host code. Gives `row` the field names of its type, and removes its dropped fields.
+// C-style code. Gives `row` the field names of its type, and removes its dropped fields.
 void anonymize_row(RowExpr& row) {
   if (row.row_typeid == RECORDOID) return;
   TupleDesc descriptor = lookup_rowtype_tupdesc_copy(std::exchange(row.row_typeid, RECORDOID), -1);
@@ -69,7 +69,7 @@ Node* expand_whole_row(Node* node, const Scope& scope) {
     throw UnsupportedQuery("a whole-row reference to a join or a function");
   }
   auto* entry = list_nth_node(RangeTblEntry, owner->query->rtable, variable->varno - 1);
-  return call_host([&] {
+  return call_postgres([&] {
     RowExpr* row = makeNode(RowExpr);
     row->row_typeid = variable->vartype;
     const bool is_anonymous = variable->vartype == RECORDOID;
@@ -91,7 +91,7 @@ Node* anonymize_row_arguments(Node* node, const Scope& scope) {
   const auto anonymize = [&](Node* argument) {
     Node* value = expand_whole_row(argument, scope);
     if (value == argument) return argument;
-    return call_host([&] {
+    return call_postgres([&] {
       auto* branch =
           IsA(value, CaseExpr) ? linitial_node(CaseWhen, as<CaseExpr>(value)->args) : nullptr;
       Node* row = branch != nullptr ? as_node(branch->result) : value;
@@ -111,7 +111,7 @@ List* list_key_fields(Node* key, const Scope& scope) {
   const auto* row = as<RowExpr>(expand_whole_row(key, scope));
   if (!IsA(row, RowExpr)) return NIL;
   const auto get_equality = [](Oid type_oid) {
-    return call_host([&] { return lookup_type_cache(type_oid, TYPECACHE_EQ_OPR)->eq_opr; });
+    return call_postgres([&] { return lookup_type_cache(type_oid, TYPECACHE_EQ_OPR)->eq_opr; });
   };
   if (get_equality(row->row_typeid) != RECORD_EQ_OP && row->row_typeid != RECORDOID) return NIL;
   foreach_ptr(Node, field, row->args) {

@@ -9,9 +9,9 @@
 #include "coordinator/cluster/shared/admission.h"
 #include "coordinator/query/binder/plan_builder.h"
 #include "coordinator/query/query_settings.h"
-#include "host/datum_conversion.h"
-#include "host/host_objects.h"
 #include "planner/optimizer.h"
+#include "postgres/datum_conversion.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/htup_details.h"
@@ -33,7 +33,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Host code. A user without the SELECT privilege on `relation` may be reading it through a view,
+// C-style code. A user without the SELECT privilege on `relation` may be reading it through a view,
 // under the policies that apply to the view's owner.
 bool has_hidden_rows(Relation relation, bool has_security_barrier_view) {
   if (!relation->rd_rel->relrowsecurity && !has_security_barrier_view) return false;
@@ -42,13 +42,13 @@ bool has_hidden_rows(Relation relation, bool has_security_barrier_view) {
          pg_class_aclcheck(relation_oid, GetUserId(), ACL_SELECT) != ACLCHECK_OK;
 }
 
-// Host code.
+// C-style code.
 HeapTuple search_statistics(Oid relation_oid, ColumnNumber column) {
   return SearchSysCache3(STATRELATTINH, ObjectIdGetDatum(relation_oid), Int16GetDatum(column),
                          BoolGetDatum(false));
 }
 
-// Host code. Returns the first and last bound of the histogram of an integer, date or timestamp
+// C-style code. Returns the first and last bound of the histogram of an integer, date or timestamp
 // column, or two zeros.
 std::pair<double, double> read_histogram_range(HeapTuple statistics) {
   AttStatsSlot slot;
@@ -66,8 +66,8 @@ std::pair<double, double> read_histogram_range(HeapTuple statistics) {
   return range;
 }
 
-// Host code. Corrects the `selectivity` of an inequality on a table's first sort column. The rows
-// that were added since ANALYZE, `growth` times the analyzed ones, are taken to continue the
+// C-style code. Corrects the `selectivity` of an inequality on a table's first sort column. The
+// rows that were added since ANALYZE, `growth` times the analyzed ones, are taken to continue the
 // histogram at its mean density. Otherwise the newest dates would seem to have no rows.
 double include_appended_rows(double selectivity, HeapTuple statistics, Comparison comparison,
                              int64_t value, double growth) {
@@ -85,7 +85,7 @@ struct CommonValues {
   double total_frequency = 0;
 };
 
-// Host code.
+// C-style code.
 CommonValues read_common_values(HeapTuple statistics) {
   AttStatsSlot slot;
   if (!get_attstatsslot(&slot, statistics, STATISTIC_KIND_MCV, InvalidOid, ATTSTATSSLOT_NUMBERS)) {
@@ -97,7 +97,7 @@ CommonValues read_common_values(HeapTuple statistics) {
   return values;
 }
 
-// Host code. When most values of a sample occur once, ANALYZE underestimates a skewed column's
+// C-style code. When most values of a sample occur once, ANALYZE underestimates a skewed column's
 // distinct count by orders of magnitude. Integer keys are usually dense, so their range is better.
 double estimate_distinct_count(HeapTuple statistics, const CommonValues& common, double row_count) {
   constexpr double kMinRareFraction = 0.01;
@@ -148,12 +148,12 @@ TableInfo describe_scanned_table(Relation relation, const BoundTable& table, boo
   }
   for (const ColumnNumber column : table.columns) {
     HeapTuple tuple =
-        call_host([&] { return search_statistics(RelationGetRelid(relation), column); });
+        call_postgres([&] { return search_statistics(RelationGetRelid(relation), column); });
     if (tuple == nullptr) continue;
     const FormData_pg_statistic statistics = *as<FormData_pg_statistic>(GETSTRUCT(tuple));
-    const CommonValues common = call_host([&] { return read_common_values(tuple); });
+    const CommonValues common = call_postgres([&] { return read_common_values(tuple); });
     const double distinct_count =
-        call_host([&] { return estimate_distinct_count(tuple, common, info.row_count); });
+        call_postgres([&] { return estimate_distinct_count(tuple, common, info.row_count); });
     ReleaseSysCache(tuple);
     info.column_statistics[column] = {statistics.stanullfrac, distinct_count,
                                       static_cast<double>(statistics.stawidth),
@@ -185,7 +185,7 @@ TableInfo describe_partitions(BoundTable& table, Snapshot snapshot) {
   TableInfo info = describe_scanned_table(partition.get(), table, false);
   // The partitions have different values in the columns of their bounds.
   Bitmapset* key_columns = nullptr;
-  call_host(
+  call_postgres(
       [&] { pull_varattnos(as_node(RelationGetPartitionQual(partition.get())), 1, &key_columns); });
   for (auto& [column, statistics] : info.column_statistics) {
     if (bms_is_member(column - FirstLowInvalidHeapAttributeNumber, key_columns) ||
@@ -199,7 +199,7 @@ TableInfo describe_partitions(BoundTable& table, Snapshot snapshot) {
   return info;
 }
 
-// Host code. `operator_oid` is the operator for `comparison`, and equality for kNotEqual.
+// C-style code. `operator_oid` is the operator for `comparison`, and equality for kNotEqual.
 double estimate_from_statistics(VariableStatData& variable, Oid operator_oid, Oid collation_oid,
                                 Comparison comparison, Datum value, Oid value_type_oid) {
   if (comparison == Comparison::kEqual || comparison == Comparison::kNotEqual) {
@@ -222,10 +222,10 @@ double estimate_from_statistics(VariableStatData& variable, Oid operator_oid, Oi
                     0.0, 1.0);
 }
 
-class HostSelectivityEstimator final : public SelectivityEstimator {
+class PostgresSelectivityEstimator final : public SelectivityEstimator {
  public:
-  HostSelectivityEstimator(const std::vector<BoundTable>& tables,
-                           const std::vector<TableInfo>& infos)
+  PostgresSelectivityEstimator(const std::vector<BoundTable>& tables,
+                               const std::vector<TableInfo>& infos)
       : tables_(tables), infos_(infos) {}
 
   double estimate_comparison(uint32_t table_index, ColumnNumber column, Comparison comparison,
@@ -249,7 +249,7 @@ class HostSelectivityEstimator final : public SelectivityEstimator {
     // Without acl_ok, PostgreSQL applies only leakproof operators to the values in pg_statistic.
     VariableStatData variable{.acl_ok = !tables_[table_index].has_hidden_rows};
     Oid collation_oid = InvalidOid;
-    const TypeCacheEntry* type = call_host([&] {
+    const TypeCacheEntry* type = call_postgres([&] {
       get_atttypetypmodcoll(relation_oid, column, &variable.atttype, &variable.atttypmod,
                             &collation_oid);
       variable.vartype = getBaseType(variable.atttype);
@@ -271,7 +271,7 @@ class HostSelectivityEstimator final : public SelectivityEstimator {
     constexpr int16 kStrategies[] = {BTEqualStrategyNumber,   BTEqualStrategyNumber,
                                      BTLessStrategyNumber,    BTLessEqualStrategyNumber,
                                      BTGreaterStrategyNumber, BTGreaterEqualStrategyNumber};
-    return call_host([&] {
+    return call_postgres([&] {
       const Oid operator_oid =
           get_opfamily_member(type->btree_opf, type->btree_opintype, value_type_oid,
                               kStrategies[static_cast<size_t>(comparison)]);
@@ -295,7 +295,7 @@ class HostSelectivityEstimator final : public SelectivityEstimator {
                                           double min_fraction) override {
     std::vector<Value> values;
     AttStatsSlot slot{};
-    const double null_fraction = call_host([&] {
+    const double null_fraction = call_postgres([&] {
       HeapTuple tuple = search_statistics(tables_[table_index].relation_oid, column);
       if (tuple == nullptr) return 0.0F;
       get_attstatsslot(&slot, tuple, STATISTIC_KIND_MCV, InvalidOid,
@@ -321,7 +321,7 @@ class HostSelectivityEstimator final : public SelectivityEstimator {
 
 double estimate_table_rows(Relation relation) {
   if (!is_distributed_table(relation)) return 0;
-  return call_host([&] {
+  return call_postgres([&] {
     BlockNumber page_count = 0;
     double row_count = 0;
     double visible_fraction = 0;
@@ -350,14 +350,14 @@ void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions
   for (BoundTable& table : bound.tables) {
     const OpenRelation relation(table.relation_oid);
     const OpenRelation named_table(table.named_oid);
-    table.has_hidden_rows = call_host(
+    table.has_hidden_rows = call_postgres(
         [&] { return has_hidden_rows(named_table.get(), bound.has_security_barrier_view); });
     check_storage_is_visible(relation.get(), snapshot);
     input.tables.push_back(table.partition_oids.empty()
                                ? describe_scanned_table(relation.get(), table, is_joined)
                                : describe_partitions(table, snapshot));
   }
-  HostSelectivityEstimator estimator(bound.tables, input.tables);
+  PostgresSelectivityEstimator estimator(bound.tables, input.tables);
   input.estimator = &estimator;
   bound.plan = optimize_plan(std::move(bound.plan), input);
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// The optimizer's view of the host's statistics. All functions throw Error or HostError.
+// The optimizer's view of PostgreSQL's statistics. All functions throw Error or PostgresError.
 
 #include "coordinator/query/binder/bound_query.h"
 #include "planner/optimizer_input.h"

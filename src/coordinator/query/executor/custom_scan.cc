@@ -1,4 +1,4 @@
-// The executor callbacks of both CustomScans. Host code.
+// The executor callbacks of both CustomScans. C-style code.
 
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/executor/explain.h"
@@ -20,7 +20,7 @@ struct ScanNodeState {
   MemoryContextCallback cleanup;
   // The filters that the data nodes apply, for the rows of an EvalPlanQual recheck.
   ExprState* recheck_filter;
-  // The relcache references make the host refuse to drop or rewrite a table that a cursor reads.
+  // The relcache references make PostgreSQL refuse to drop or rewrite a table that a cursor reads.
   List* open_relations;
 };
 

@@ -12,11 +12,11 @@
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/write/transaction_writes.h"
-#include "host/host_objects.h"
-#include "host/subtransaction.h"
 #include "planner/exchange_limits.h"
 #include "planner/plan_tree.h"
 #include "planner/speculation.h"
+#include "postgres/postgres_objects.h"
+#include "postgres/subtransaction.h"
 
 extern "C" {
 #include "access/sysattr.h"
@@ -38,7 +38,7 @@ EngineScan::EngineScan(CustomScanState* state)
       node_(as<CustomScan>(state->ss.ps.plan)),
       query_fields_(is_table_scan() ? get_field<List>(node_->custom_private, kReductionField)
                                     : node_->custom_private) {
-  memory_ = call_host([&] {
+  memory_ = call_postgres([&] {
     return AllocSetContextCreate(state->ss.ps.state->es_query_cxt, "mpp binder",
                                  ALLOCSET_DEFAULT_SIZES);
   });
@@ -67,9 +67,9 @@ BoundQuery EngineScan::bind_plan() {
                            get_field<List>(node_->custom_private, kScanAttributesField),
                            node_->custom_exprs, execution);
   }
-  std::vector<HostSource> sources;
+  std::vector<PostgresSource> sources;
   std::vector<double> row_counts;
-  foreach_ptr(List, source, get_field<List>(query_fields_, kHostSourcesField)) {
+  foreach_ptr(List, source, get_field<List>(query_fields_, kPostgresSourcesField)) {
     sources.push_back({intVal(list_nth(source, kNodeNumberField)),
                        get_field<List>(source, kSourceAttributesField)});
     row_counts.push_back(get_field<PlannedStmt>(source, kStatementField)->planTree->plan_rows);
@@ -79,7 +79,7 @@ BoundQuery EngineScan::bind_plan() {
 
 void EngineScan::restrict_reduction(Node* filter) {
   if (!is_table_scan() || query_fields_ == NIL) return;
-  call_host([&] {
+  call_postgres([&] {
     query_fields_ = list_copy(query_fields_);
     Query* query = copy_node(get_field<Query>(query_fields_, kQueryField));
     query->jointree->quals = make_and_qual(query->jointree->quals, filter);
@@ -110,15 +110,15 @@ void EngineScan::prepare_plan() {
   add_locator_filter();
   if (unused_destination_) destination_ = std::move(unused_destination_);
   options_.is_result_stored = destination_ != nullptr;
-  // A second run would repeat the side effects of a host source.
+  // A second run would repeat the side effects of a PostgreSQL source.
   options_.can_restart =
       query_fields_ != NIL &&
-      (bound_.host_source_indexes.empty() || !call_host([&] {
+      (bound_.postgres_source_indexes.empty() || !call_postgres([&] {
          return contain_volatile_functions(get_field<Node>(query_fields_, kQueryField));
        }));
   optimize_bound_query(bound_, state_->ss.ps.state->es_snapshot, options_);
   has_row_limits_ = has_row_limits(bound_.plan);
-  // The filters of a plain table scan run in the host's order.
+  // The filters of a plain table scan run in PostgreSQL's order.
   has_speculative_errors_ = query_fields_ != NIL && has_speculative_errors(bound_.plan);
   if (destination_ && !destination_->redirect_plan(bound_.plan)) {
     unused_destination_ = std::move(destination_);
@@ -129,17 +129,18 @@ void EngineScan::prepare_plan() {
           .count();
 }
 
-void EngineScan::start_host_statements() {
-  finish_host_statements();
+void EngineScan::start_postgres_statements() {
+  finish_postgres_statements();
   if (query_fields_ == NIL) return;
-  foreach_ptr(List, source, get_field<List>(query_fields_, kHostSourcesField)) {
-    host_statements_.push_back(std::make_unique<HostStatement>(
+  foreach_ptr(List, source, get_field<List>(query_fields_, kPostgresSourcesField)) {
+    postgres_statements_.push_back(std::make_unique<PostgresStatement>(
         get_field<PlannedStmt>(source, kStatementField), state_->ss.ps.state, resource_owner_));
   }
 }
 
-void EngineScan::finish_host_statements() {
-  for (const std::unique_ptr<HostStatement>& statement : std::exchange(host_statements_, {})) {
+void EngineScan::finish_postgres_statements() {
+  for (const std::unique_ptr<PostgresStatement>& statement :
+       std::exchange(postgres_statements_, {})) {
     statement->finish();
   }
 }
@@ -153,7 +154,8 @@ void EngineScan::start_query() {
       const bool is_broadcast = code == sqlstate::kBroadcastLimitExceeded;
       bool& is_avoided = is_broadcast ? options_.avoids_broadcasts : options_.avoids_gathers;
       if ((!is_broadcast && code != sqlstate::kGatherLimitExceeded) ||
-          dynamic_cast<const HostError*>(&error) != nullptr || std::exchange(is_avoided, true)) {
+          dynamic_cast<const PostgresError*>(&error) != nullptr ||
+          std::exchange(is_avoided, true)) {
         throw;
       }
     }
@@ -164,7 +166,7 @@ void EngineScan::start_query() {
 
 void EngineScan::start_attempt() {
   prepare_plan();
-  start_host_statements();
+  start_postgres_statements();
   if (!has_speculative_errors_) return start_engine_query();
   // The writes of an enclosing statement must not be rolled back.
   get_write_buffers().flush_all();
@@ -172,7 +174,7 @@ void EngineScan::start_attempt() {
     run_in_subtransaction([&] { start_engine_query(); });
   } catch (const Error& error) {
     if (!is_evaluation_error(error)) throw;
-    repeat_in_host(error);
+    repeat_in_postgres(error);
   }
 }
 
@@ -186,34 +188,36 @@ void EngineScan::hold_back_batches() {
   std::move(cancel_query).Cancel();
 }
 
-void EngineScan::repeat_in_host(const Error& error) {
-  call_host([&] {
+void EngineScan::repeat_in_postgres(const Error& error) {
+  call_postgres([&] {
     ereport(LOG, errmsg("repeating a query on the coordinator after error: %s", error.what()));
   });
   held_batches_.clear();
-  for (const std::unique_ptr<HostStatement>& statement : std::exchange(host_statements_, {})) {
+  for (const std::unique_ptr<PostgresStatement>& statement :
+       std::exchange(postgres_statements_, {})) {
     statement->abandon();
   }
   if (is_table_scan()) {
-    // The host's own join does not need the reduction.
+    // PostgreSQL's own join does not need the reduction.
     query_fields_ = NIL;
     plan_.reset();
     return start_query();
   }
   // EXPLAIN shows their plans.
-  start_host_statements();
+  start_postgres_statements();
   if (destination_ && destination_->take_over_after_error()) return;
   destination_.reset();
   const MemoryContextScope scope(memory_);
   PlannedStmt* statement = plan_without_speculation(get_field<Query>(query_fields_, kQueryField));
-  repetition_ = std::make_unique<HostStatement>(statement, state_->ss.ps.state, resource_owner_);
+  repetition_ =
+      std::make_unique<PostgresStatement>(statement, state_->ss.ps.state, resource_owner_);
   read_repetition_ = repetition_->create_reader();
 }
 
 void EngineScan::start_engine_query() {
   std::vector<ExternalSource> sources;
-  for (const size_t index : bound_.host_source_indexes) {
-    sources.push_back(host_statements_[index]->create_reader());
+  for (const size_t index : bound_.postgres_source_indexes) {
+    sources.push_back(postgres_statements_[index]->create_reader());
   }
   if (destination_) {
     statistics_ =
@@ -330,20 +334,20 @@ void EngineScan::restart(bool have_parameters_changed) {
 void EngineScan::finish() {
   query_.reset();
   stop_query();
-  finish_host_statements();
+  finish_postgres_statements();
 }
 
 const BoundQuery& EngineScan::get_explained_query() {
   stop_query();
   if (!plan_) {
     prepare_plan();
-    start_host_statements();
+    start_postgres_statements();
   }
   return bound_;
 }
 
-QueryDesc* EngineScan::get_host_query(uint32_t source_index) const {
-  return host_statements_[bound_.host_source_indexes[source_index]]->get_query_descriptor();
+QueryDesc* EngineScan::get_postgres_query(uint32_t source_index) const {
+  return postgres_statements_[bound_.postgres_source_indexes[source_index]]->get_query_descriptor();
 }
 
 }  // namespace mpp

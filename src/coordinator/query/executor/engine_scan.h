@@ -7,9 +7,9 @@
 
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/distributed_query.h"
-#include "coordinator/query/executor/host_statement.h"
-#include "host/datum_conversion.h"
+#include "coordinator/query/executor/postgres_statement.h"
 #include "planner/optimizer_input.h"
+#include "postgres/datum_conversion.h"
 
 namespace mpp {
 
@@ -24,18 +24,19 @@ class RowDestination {
                                                    std::vector<ExternalSource> external_sources,
                                                    bool is_analyzed) = 0;
   // Called after run_plan() was rolled back because of an error that may be speculative. Returns
-  // whether the destination repeats the work with a host plan of its own. If not, the scan returns
-  // the rows of its query to the session.
+  // whether the destination repeats the work with a PostgreSQL plan of its own. If not, the scan
+  // returns the rows of its query to the session.
   virtual bool take_over_after_error() { return false; }
 };
 
 // The C++ state of either CustomScan. It binds and optimizes when the first row is requested, and
-// again after a parameter has changed. Methods throw Error or HostError; the destructor does not.
+// again after a parameter has changed. Methods throw Error or PostgresError; the destructor does
+// not.
 //
 // The engine's errors are not final if has_speculative_errors() holds for the plan. The scan then
-// holds back its rows, and after an evaluation error it repeats the query with the host's executor,
-// which either returns the rows or raises the error itself. If an exchange exceeds its row limit,
-// the scan optimizes the query again.
+// holds back its rows, and after an evaluation error it repeats the query with PostgreSQL's
+// executor, which either returns the rows or raises the error itself. If an exchange exceeds its
+// row limit, the scan optimizes the query again.
 class EngineScan {
  public:
   explicit EngineScan(CustomScanState* state);
@@ -56,7 +57,7 @@ class EngineScan {
   // false, and keeps none, if that count would not stay positive. Precondition: no row was fetched.
   bool prefetch_rows(int64_t& remaining_row_count);
   void restart(bool have_parameters_changed);
-  // Stops the query and releases the host's resources.
+  // Stops the query and releases PostgreSQL's resources.
   void finish();
 
   // For EXPLAIN. Prepares the plan if it has not run, and stops it if it is running.
@@ -67,7 +68,7 @@ class EngineScan {
   [[nodiscard]] const std::vector<OperatorStatistics>& get_statistics() const {
     return statistics_;
   }
-  [[nodiscard]] QueryDesc* get_host_query(uint32_t source_index) const;
+  [[nodiscard]] QueryDesc* get_postgres_query(uint32_t source_index) const;
   [[nodiscard]] double get_optimization_milliseconds() const { return optimization_milliseconds_; }
 
  private:
@@ -75,13 +76,13 @@ class EngineScan {
   BoundQuery bind_plan();
   void add_locator_filter();
   void prepare_plan();
-  void start_host_statements();
-  void finish_host_statements();
+  void start_postgres_statements();
+  void finish_postgres_statements();
   void start_query();
   void start_attempt();
   void start_engine_query();
   void hold_back_batches();
-  void repeat_in_host(const Error& error);
+  void repeat_in_postgres(const Error& error);
   bool fetch_new_batch();
   void stop_query();
   bool try_key_read();
@@ -110,11 +111,11 @@ class EngineScan {
   std::unique_ptr<RowDestination> destination_;
   std::unique_ptr<RowDestination> unused_destination_;
   double optimization_milliseconds_ = 0;
-  std::vector<std::unique_ptr<HostStatement>> host_statements_;
+  std::vector<std::unique_ptr<PostgresStatement>> postgres_statements_;
   std::unique_ptr<DistributedQuery> query_;
   std::deque<Batch> held_batches_;
-  // Set instead of `query_` while the host repeats the query.
-  std::unique_ptr<HostStatement> repetition_;
+  // Set instead of `query_` while PostgreSQL repeats the query.
+  std::unique_ptr<PostgresStatement> repetition_;
   ExternalSource read_repetition_;
   std::vector<OperatorStatistics> statistics_;
   Batch batch_;

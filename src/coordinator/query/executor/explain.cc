@@ -16,7 +16,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// The host indents a child by three levels of two spaces, of which two levels are its arrow.
+// PostgreSQL indents a child by three levels of two spaces, of which two levels are its arrow.
 constexpr int kArrowIndent = 2;
 
 struct Slice {
@@ -42,13 +42,14 @@ class PlanPrinter {
 
   void print_plan() {
     if (explain_->analyze && explain_->summary) {
-      call_host([&] {
+      call_postgres([&] {
         ExplainPropertyFloat("Optimization Time", "ms", scan_.get_optimization_milliseconds(), 3,
                              explain_);
       });
     }
     if (are_counters_printed_ && scan_.get_explained_query().is_replanned) {
-      call_host([&] { ExplainPropertyText("Replanned", "rows were underestimated", explain_); });
+      call_postgres(
+          [&] { ExplainPropertyText("Replanned", "rows were underestimated", explain_); });
     }
     print_node(scan_.get_plan().root, {}, "Distributed Plan");
   }
@@ -70,17 +71,17 @@ class PlanPrinter {
   }
 
   void print_text(const char* label, const std::string& text) {
-    call_host([&] { ExplainPropertyText(label, text.c_str(), explain_); });
+    call_postgres([&] { ExplainPropertyText(label, text.c_str(), explain_); });
   }
 
   void print_count(const char* label, uint64_t count) {
-    call_host([&] { ExplainPropertyUInteger(label, nullptr, count, explain_); });
+    call_postgres([&] { ExplainPropertyUInteger(label, nullptr, count, explain_); });
   }
 
   void print_text_heading(const PlanNode& node, const OperatorDescription& description,
                           const Slice& child_slice, const OperatorStatistics& total) {
     const auto quote = [](const std::string& name) {
-      return call_host([&] { return quote_identifier(name.c_str()); });
+      return call_postgres([&] { return quote_identifier(name.c_str()); });
     };
     std::string line = "->  " + description.name;
     if (!description.relation_name.empty()) {
@@ -98,7 +99,7 @@ class PlanPrinter {
       const std::string time = fmt::format("time={:.3f} ", total.nanoseconds / 1e6);
       line += fmt::format(" (actual {}rows={})", explain_->timing ? time : "", total.row_count);
     }
-    call_host([&] {
+    call_postgres([&] {
       ExplainIndentText(explain_);
       appendStringInfo(explain_->str, "%s\n", line.c_str());
     });
@@ -117,7 +118,7 @@ class PlanPrinter {
       print_count("Senders", count_processes(scan_.get_plan(), exchange->senders));
       print_count("Receivers", count_processes(scan_.get_plan(), exchange->receivers));
     }
-    call_host([&] {
+    call_postgres([&] {
       if (explain_->costs) {
         ExplainPropertyFloat("Plan Rows", nullptr, node.estimated_row_count, 0, explain_);
       }
@@ -139,15 +140,15 @@ class PlanPrinter {
     if (total.spilled_byte_count > 0) print_count("Spilled Bytes", total.spilled_byte_count);
   }
 
-  // The host's printer replaces the range table in its state, so it gets a copy.
-  void print_host_plan(QueryDesc* query) {
-    call_host([&] {
+  // PostgreSQL's printer replaces the range table in its state, so it gets a copy.
+  void print_postgres_plan(QueryDesc* query) {
+    call_postgres([&] {
       ExplainState nested = *explain_;
       nested.settings = false;
       nested.printed_subplans = nullptr;
       if (is_text_) {
         ExplainIndentText(&nested);
-        appendStringInfoString(nested.str, "Host Plan:\n");
+        appendStringInfoString(nested.str, "PostgreSQL Plan:\n");
         ++nested.indent;
       }
       ExplainPrintPlan(&nested, query);
@@ -162,7 +163,7 @@ class PlanPrinter {
     if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
       child_slice = {++slice_count_, describe_location(scan_.get_plan(), exchange->senders)};
     }
-    call_host([&] { ExplainOpenGroup("Operator", label, true, explain_); });
+    call_postgres([&] { ExplainOpenGroup("Operator", label, true, explain_); });
     const int saved_indent = explain_->indent;
     if (is_text_) {
       print_text_heading(node, description, child_slice, total);
@@ -173,7 +174,7 @@ class PlanPrinter {
     for (const auto& [detail_label, text] : description.details) print_text(detail_label, text);
     if (are_counters_printed_) print_counters(node, total);
     if (const auto* scan = std::get_if<ExternalScanOperator>(&node.operation)) {
-      print_host_plan(scan_.get_host_query(scan->source_index));
+      print_postgres_plan(scan_.get_postgres_query(scan->source_index));
     }
     // A shared plan is printed below the first of its scans.
     const auto* shared_scan = std::get_if<SharedScanOperator>(&node.operation);
@@ -184,12 +185,12 @@ class PlanPrinter {
       child_slice = {++slice_count_, describe_location(scan_.get_plan(), shared.processes)};
     }
     if (!children.empty()) {
-      call_host([&] { ExplainOpenGroup("Plans", "Plans", false, explain_); });
+      call_postgres([&] { ExplainOpenGroup("Plans", "Plans", false, explain_); });
       for (const PlanNode& child : children) print_node(child, child_slice, nullptr);
-      call_host([&] { ExplainCloseGroup("Plans", "Plans", false, explain_); });
+      call_postgres([&] { ExplainCloseGroup("Plans", "Plans", false, explain_); });
     }
     explain_->indent = saved_indent;
-    call_host([&] { ExplainCloseGroup("Operator", label, true, explain_); });
+    call_postgres([&] { ExplainCloseGroup("Operator", label, true, explain_); });
   }
 
   EngineScan& scan_;
@@ -208,7 +209,7 @@ class PlanPrinter {
 void explain_engine_scan(CustomScanState* state, EngineScan& scan, List* ancestors,
                          ExplainState* explain) {
   auto* plan = as<CustomScan>(state->ss.ps.plan);
-  call_host([&] {
+  call_postgres([&] {
     const char* reason = strVal(list_nth(plan->custom_private, kFallbackReasonField));
     if (*reason != '\0') ExplainPropertyText("Fallback Reason", reason, explain);
     if (plan->custom_exprs == NIL) return;

@@ -8,7 +8,7 @@ extern "C" {
 
 namespace mpp {
 
-// Adds the engine's plan to the EXPLAIN output of the CustomScan. Throws Error or HostError.
+// Adds the engine's plan to the EXPLAIN output of the CustomScan. Throws Error or PostgresError.
 void explain_engine_scan(CustomScanState* state, EngineScan& scan, List* ancestors,
                          ExplainState* explain);
 

@@ -8,7 +8,7 @@
 #include "coordinator/cluster/session/read_retry.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/query/executor/unique_key_filter.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 namespace mpp {
 namespace {

@@ -4,13 +4,13 @@
 #include <vector>
 
 #include "common/vector.h"
-#include "coordinator/query/host_tree.h"
+#include "coordinator/query/postgres_tree.h"
 
 namespace mpp {
 
 // Answers `SELECT columns FROM table WHERE unique_column = value [LIMIT n]` with one request to one
 // node, without a plan and without admission. Returns nullopt if `query` has any other form. `node`
-// evaluates the value. Throws Error or HostError.
+// evaluates the value. Throws Error or PostgresError.
 std::optional<std::vector<Batch>> try_read_by_key(const Query& query, PlanState* node);
 
 }  // namespace mpp

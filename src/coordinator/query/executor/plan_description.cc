@@ -6,9 +6,9 @@
 #include <absl/strings/str_replace.h>
 
 #include "coordinator/cluster/shared/current_shard_map.h"
-#include "host/datum_conversion.h"
-#include "host/settings.h"
 #include "planner/node_placeholders.h"
+#include "postgres/datum_conversion.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "utils/builtins.h"
@@ -53,21 +53,22 @@ std::string format_constant(const Expression& constant) {
   }
   if (const auto* number = std::get_if<double>(&constant.value)) return fmt::to_string(*number);
   if (constant.type.id == TypeId::kNumeric) return std::get<std::string>(constant.value);
-  if (constant.type.host_oid == InvalidOid) {
+  if (constant.type.postgres_oid == InvalidOid) {
     const auto* bytes = std::get_if<std::string>(&constant.value);
     return bytes != nullptr ? fmt::format("'{}'", absl::CHexEscape(*bytes)) : "constant";
   }
   const Datum datum = DatumConverter(constant.type).to_datum(constant.value);
-  return call_host([&] {
+  return call_postgres([&] {
     Oid output_function = InvalidOid;
     bool is_varlena = false;
-    getTypeOutputInfo(constant.type.host_oid, &output_function, &is_varlena);
+    getTypeOutputInfo(constant.type.postgres_oid, &output_function, &is_varlena);
     return quote_literal_cstr(OidOutputFunctionCall(output_function, datum));
   });
 }
 
-std::string format_host_call(const Expression& call, const std::vector<std::string>& arguments) {
-  const std::string_view text = call_host([&] {
+std::string format_postgres_call(const Expression& call,
+                                 const std::vector<std::string>& arguments) {
+  const std::string_view text = call_postgres([&] {
     return deparse_expression(as_node(stringToNode(call.text.c_str())), NIL, false, false);
   });
   std::vector<std::pair<std::string, std::string>> replacements;
@@ -97,7 +98,7 @@ void PlanDescriber::name_columns(const PlanNode& node) {
           [&](const ScanOperator& scan) {
             const BoundTable& table = bound_.tables[scan.table_index];
             for (const ScanColumn& column : scan.columns) {
-              const char* name = call_host([&] {
+              const char* name = call_postgres([&] {
                 return get_attname(table.relation_oid, column.schema.column_number, true);
               });
               set_name(column.column_id, fmt::format("{}.{}", table.alias, name ? name : "?"));
@@ -196,7 +197,7 @@ std::string PlanDescriber::format_expression(const Expression& expression) const
     case kFunction:
       return format_call(expression.text);
     default:
-      return format_host_call(expression, arguments);
+      return format_postgres_call(expression, arguments);
   }
 }
 
@@ -249,7 +250,7 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
             const BoundTable& table = bound_.tables[scan.table_index];
             const size_t count = scan.partition_storage_ids.size();
             return {"Scan",
-                    call_host([&] {
+                    call_postgres([&] {
                       return get_rel_name(count > 0 ? table.named_oid : table.relation_oid);
                     }),
                     table.alias,
@@ -270,7 +271,7 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
                     .details = {{"Function", format_expression(unnest.call)}}};
           },
           [&](const ValuesOperator&) -> Description { return {"Values"}; },
-          [&](const ExternalScanOperator&) -> Description { return {"Host Scan"}; },
+          [&](const ExternalScanOperator&) -> Description { return {"PostgreSQL Scan"}; },
           [&](const FilterOperator& filter) -> Description {
             return {.name = "Filter", .details = {{"Filter", format_conjunction(filter.filters)}}};
           },

@@ -18,7 +18,7 @@ struct OperatorDescription {
   std::vector<std::pair<const char*, std::string>> details;
 };
 
-// Renders the operators of one plan for EXPLAIN. Methods throw HostError.
+// Renders the operators of one plan for EXPLAIN. Methods throw PostgresError.
 class PlanDescriber {
  public:
   PlanDescriber(const BoundQuery& bound, const QueryPlan& plan);

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "coordinator/query/scan_plan.h"
-#include "host/datum_conversion.h"
-#include "host/error_boundary.h"
+#include "postgres/datum_conversion.h"
+#include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/stratnum.h"
@@ -38,7 +38,7 @@ bool is_constant(Node* node) {
 }
 
 bool is_default_equality(const OpExpr* operation, Oid type_oid) {
-  return call_host([&] {
+  return call_postgres([&] {
     const Oid family_oid = lookup_type_cache(type_oid, TYPECACHE_BTREE_OPFAMILY)->btree_opf;
     return get_op_opfamily_strategy(operation->opno, family_oid) == BTEqualStrategyNumber &&
            (operation->inputcollid == InvalidOid ||
@@ -83,7 +83,7 @@ bool evaluate_equality(PlanState* node, const TableSchema& schema, Node* filter,
 
 std::optional<Datum> evaluate_constant(PlanState* node, Node* constant) {
   if (!is_constant(constant)) return std::nullopt;
-  return call_host([&]() -> std::optional<Datum> {
+  return call_postgres([&]() -> std::optional<Datum> {
     auto* expression = as<Expr>(constant);
     if (!is_value(strip_relabeling(constant))) {
       // Planning supplies default arguments, which may be volatile too.

@@ -21,13 +21,13 @@ struct UniqueKeyFilter {
 };
 
 // Returns nullopt if `constant` is NULL, or may have several values within a statement. Throws
-// HostError.
+// PostgresError.
 std::optional<Datum> evaluate_constant(PlanState* node, Node* constant);
 
-// Returns nullopt unless `node` is such a scan of `relation`. Throws Error or HostError.
+// Returns nullopt unless `node` is such a scan of `relation`. Throws Error or PostgresError.
 std::optional<UniqueKeyFilter> evaluate_key_condition(PlanState* node, Relation relation);
 // Returns nullopt unless the conjuncts `filters` of a scan of `table` are such a filter. `node`
-// evaluates their values. Throws Error or HostError.
+// evaluates their values. Throws Error or PostgresError.
 std::optional<UniqueKeyFilter> evaluate_key_filters(PlanState* node, const TableDescriptor& table,
                                                     std::span<Node* const> filters);
 

@@ -6,7 +6,7 @@
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/scan_plan.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "catalog/pg_inherits.h"
@@ -18,8 +18,8 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// The host plans the rest of the statement with this estimate. Erring upward makes it prefer hash
-// joins to nested loops.
+// The PostgreSQL plans the rest of the statement with this estimate. Erring upward makes it prefer
+// hash joins to nested loops.
 constexpr double kGroupingReduction = 10;
 
 bool is_distributed_entry(const RangeTblEntry& entry) {
@@ -28,7 +28,7 @@ bool is_distributed_entry(const RangeTblEntry& entry) {
   if (is_distributed_table(relation.get())) return true;
   if (!entry.inh || !relation->rd_rel->relhassubclass) return false;
   List* member_oids =
-      call_host([&] { return find_all_inheritors(entry.relid, entry.rellockmode, nullptr); });
+      call_postgres([&] { return find_all_inheritors(entry.relid, entry.rellockmode, nullptr); });
   foreach_oid(member_oid, member_oids) {
     if (is_distributed_table(OpenRelation(member_oid).get())) return true;
   }
@@ -40,7 +40,7 @@ std::optional<QueryAnalysis> try_analyze(Query* query, const char** reason) {
     return analyze_query(query);
   } catch (const UnsupportedQuery& error) {
     if (*reason == nullptr && *error.what() != '\0') {
-      *reason = call_host([&] { return pstrdup(error.what()); });
+      *reason = call_postgres([&] { return pstrdup(error.what()); });
     }
     return std::nullopt;
   }
@@ -142,9 +142,9 @@ DistributedSubplan* try_distribute(Query* query, const char** reason) {
   return call_cpp([&]() -> DistributedSubplan* {
     const std::optional<QueryAnalysis> analysis = try_analyze(query, reason);
     if (!analysis) return nullptr;
-    return call_host([&] {
+    return call_postgres([&] {
       List* sources = NIL;
-      for (const HostSource& source : analysis->host_sources) {
+      for (const PostgresSource& source : analysis->postgres_sources) {
         sources =
             lappend(sources, make_list({makeInteger(source.node_number), source.attribute_numbers,
                                         planner(source.query, "", 0, nullptr)}));
@@ -208,7 +208,7 @@ Query* make_placeholder_query(const DistributedSubplan& subplan) {
   entry->enrtuples = estimate_row_count(subplan);
   Query* query = make_single_entry_query(entry, nullptr, NIL);
   query->targetList = make_result_targets(subplan, *entry, 1);
-  // OFFSET 0 keeps the Query a subquery, so that the host supplies its whole-row values and its
+  // OFFSET 0 keeps the Query a subquery, so that PostgreSQL supplies its whole-row values and its
   // rows for EvalPlanQual.
   query->limitOffset = as_node(
       makeConst(INT8OID, -1, InvalidOid, sizeof(int64), Int64GetDatum(0), false, FLOAT8PASSBYVAL));
@@ -228,7 +228,7 @@ void add_subplan_dependencies(PlannedStmt* statement, const DistributedSubplan& 
                              &has_row_security);
   relation_oids = list_concat(relation_oids, get_field<List>(subplan.fields, kRelationOidsField));
   invalidation_items = list_concat(invalidation_items, subplan.invalidation_items);
-  foreach_ptr(List, source, get_field<List>(subplan.fields, kHostSourcesField)) {
+  foreach_ptr(List, source, get_field<List>(subplan.fields, kPostgresSourcesField)) {
     const auto* source_statement = get_field<PlannedStmt>(source, kStatementField);
     foreach_node(RangeTblEntry, entry, source_statement->rtable) {
       add_relation_entry(statement, *entry, nullptr);

@@ -1,8 +1,9 @@
 #pragma once
 
-// A Query that the engine runs, as part of a host plan. Host code: reports errors with ereport.
+// A Query that the engine runs, as part of a PostgreSQL plan. C-style code: reports errors with
+// ereport.
 
-#include "coordinator/query/host_tree.h"
+#include "coordinator/query/postgres_tree.h"
 
 extern "C" {
 #include "nodes/plannodes.h"
@@ -32,7 +33,8 @@ Plan* add_query_scan(PlannedStmt* statement, const DistributedSubplan& subplan);
 // Returns the statement whose only node runs `subplan`.
 PlannedStmt* make_distributed_statement(const DistributedSubplan& subplan, int cursor_options);
 
-// Returns a Query with the result columns of `subplan`, for which the host planner plans its scan.
+// Returns a Query with the result columns of `subplan`, for which the PostgreSQL planner plans its
+// scan.
 Query* make_placeholder_query(const DistributedSubplan& subplan);
 
 // Returns the custom_private list of the subplan that `entry` is the placeholder of, or NIL.

@@ -15,11 +15,11 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Of the statement that the host planner is planning.
+// Of the statement that the PostgreSQL planner is planning.
 const char* current_fallback_reason = nullptr;
 
-PlannedStmt* run_host_planner(PlannerCall call, PlannerStage next_stage,
-                              const char* fallback_reason) {
+PlannedStmt* run_postgres_planner(PlannerCall call, PlannerStage next_stage,
+                                  const char* fallback_reason) {
   const char* const enclosing_reason = current_fallback_reason;
   PlannedStmt* volatile statement = nullptr;
   current_fallback_reason = fallback_reason;
@@ -53,7 +53,7 @@ PlannedStmt* plan_distributed_query(PlannerCall call, PlannerStage next_stage) {
       split_statement(query, split);
     }
   }
-  PlannedStmt* statement = run_host_planner(call, next_stage, split.fallback_reason);
+  PlannedStmt* statement = run_postgres_planner(call, next_stage, split.fallback_reason);
   foreach_ptr(DistributedSubplan, subplan, split.subplans) {
     add_subplan_dependencies(statement, *subplan);
   }

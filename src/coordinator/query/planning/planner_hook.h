@@ -3,7 +3,7 @@
 // The stages of PostgreSQL's planner hooks that distribute queries. They report errors with
 // ereport.
 
-#include "host/hook_calls.h"
+#include "postgres/hook_calls.h"
 
 extern "C" {
 #include "nodes/pathnodes.h"

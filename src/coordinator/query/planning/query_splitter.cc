@@ -220,7 +220,7 @@ bool try_split(Query* query, SplitPoint point, SplitResult& result) {
   return true;
 }
 
-// Returns whether the host would merge `query` into its parent as a scan of one table. The table
+// Returns whether PostgreSQL would merge `query` into its parent as a scan of one table. The table
 // scan then also gets the filters of the parent.
 bool is_plain_scan(const Query& query) {
   return !is_aggregated(query) && !query.hasWindowFuncs && !query.hasSubLinks &&
@@ -238,7 +238,7 @@ void replace_references(Query* query, const CommonTableExpr& cte) {
           entry->ctelevelsup + 1 != depth || std::string_view(entry->ctename) != cte.ctename) {
         return;
       }
-      Query* subquery = call_host([&] {
+      Query* subquery = call_postgres([&] {
         Node* copy = copy_node(cte.ctequery);
         IncrementVarSublevelsUp(copy, static_cast<int>(depth) - 1, 1);
         return as<Query>(copy);
@@ -253,7 +253,7 @@ void replace_references(Query* query, const CommonTableExpr& cte) {
   });
 }
 
-// Inlines the CTEs that the host would inline, so that the subqueries that use them have no outer
+// Inlines the CTEs that PostgreSQL would inline, so that the subqueries that use them have no outer
 // reference.
 void inline_ctes(Query* query) {
   if (query->hasRecursive) return;
@@ -272,9 +272,9 @@ void inline_ctes(Query* query) {
   }
 }
 
-// The host moves nothing into a placeholder. So that the subquery at range table entry `index`
-// evaluates no more than it would in a host plan, its select list stays above the placeholder if
-// the host would merge it into `parent`. Otherwise it gets a copy of the filters of `parent`.
+// PostgreSQL moves nothing into a placeholder. So that the subquery at range table entry `index`
+// evaluates no more than it would in a PostgreSQL plan, its select list stays above the placeholder
+// if PostgreSQL would merge it into `parent`. Otherwise it gets a copy of the filters of `parent`.
 void prepare_from_subquery(Query* parent, int index, SplitResult& result) {
   auto* entry = list_nth_node(RangeTblEntry, parent->rtable, index - 1);
   Query* query = entry->subquery;

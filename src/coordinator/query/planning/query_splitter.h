@@ -14,7 +14,7 @@ struct SplitResult {
 };
 
 // Rewrites `statement`, which the engine cannot run as a whole, so that the largest parts that it
-// can run are placeholders. Host code.
+// can run are placeholders. C-style code.
 void split_statement(Query* statement, SplitResult& result);
 
 }  // namespace mpp

@@ -7,7 +7,7 @@
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/planning/scan_reduction.h"
 #include "coordinator/query/scan_plan.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/sysattr.h"
@@ -116,7 +116,7 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
       min_local_security_level = Min(min_local_security_level, restriction->security_level);
     }
   }
-  // The host may still replace the target list by any expressions over the relation's columns.
+  // PostgreSQL may still replace the target list by any expressions over the relation's columns.
   List* expressions = list_concat_copy(relation->reltarget->exprs, scan->scan.plan.qual);
   List* attribute_numbers = collect_attribute_numbers(expressions, relation->relid, entry->relid);
   scan->custom_private = make_list({linitial(path->custom_private), attribute_numbers,
@@ -140,7 +140,7 @@ Plan* plan_query_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
 constexpr CustomPathMethods kTablePathMethods{"MppTableScan", plan_table_scan, nullptr};
 constexpr CustomPathMethods kQueryPathMethods{"MppQuery", plan_query_scan, nullptr};
 
-// TABLESAMPLE and WHERE CURRENT OF need the host's own scans, over the access method.
+// TABLESAMPLE and WHERE CURRENT OF need PostgreSQL's own scans, over the access method.
 bool is_plain_table_scan(const RelOptInfo& relation, const RangeTblEntry& entry) {
   if (entry.rtekind != RTE_RELATION || entry.inh || entry.tablesample != nullptr ||
       entry.relid < FirstNormalObjectId) {
@@ -191,7 +191,7 @@ PlannedStmt* plan_without_speculation(const Query* query) {
   const absl::Cleanup restore_flag = [previous = std::exchange(are_failing_filters_local, true)] {
     are_failing_filters_local = previous;
   };
-  return call_host([&] { return standard_planner(copy_node(query), "", 0, nullptr); });
+  return call_postgres([&] { return standard_planner(copy_node(query), "", 0, nullptr); });
 }
 
 }  // namespace mpp

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "host/server.h"
+#include "postgres/server.h"
 
 extern "C" {
 #include "nodes/pathnodes.h"
@@ -10,12 +10,12 @@ extern "C" {
 namespace mpp {
 
 // Replaces the paths of a distributed table or of a subplan's placeholder by one that reads from
-// the engine. `fallback_reason` is for EXPLAIN. Host code.
+// the engine. `fallback_reason` is for EXPLAIN. C-style code.
 void set_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* entry,
                      const char* fallback_reason);
 
-// Returns a host plan of the SELECT `query` in which the data nodes only scan, and apply the
-// filters that cannot raise an error. Throws HostError.
+// Returns a PostgreSQL plan of the SELECT `query` in which the data nodes only scan, and apply the
+// filters that cannot raise an error. Throws PostgresError.
 PlannedStmt* plan_without_speculation(const Query* query);
 
 }  // namespace mpp

@@ -3,7 +3,7 @@
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/scan_plan.h"
-#include "host/host_objects.h"
+#include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "access/sysattr.h"
@@ -114,7 +114,7 @@ bool has_arbitrary_result(Query* query) {
              if (IsA(node, Aggref)) {
                const Oid type_oid = as<Aggref>(node)->aggtype;
                const std::string_view name =
-                   call_host([&] { return get_func_name(as<Aggref>(node)->aggfnoid); });
+                   call_postgres([&] { return get_func_name(as<Aggref>(node)->aggfnoid); });
                return type_oid == FLOAT4OID || type_oid == FLOAT8OID ||
                       (name != "count" && name != "sum" && name != "avg" && name != "min" &&
                        name != "max");

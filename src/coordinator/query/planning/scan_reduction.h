@@ -1,9 +1,9 @@
 #pragma once
 
-// UPDATE, DELETE, MERGE and SELECT ... FOR UPDATE join in the host executor, which rechecks the
-// join after a concurrent update. So that it need not fetch whole tables, the engine runs the same
-// FROM and WHERE first, and each table scan returns only the rows that take part in the result.
-// Host code.
+// UPDATE, DELETE, MERGE and SELECT ... FOR UPDATE join in the PostgreSQL executor, which rechecks
+// the join after a concurrent update. So that it need not fetch whole tables, the engine runs the
+// same FROM and WHERE first, and each table scan returns only the rows that take part in the
+// result. C-style code.
 
 #include "coordinator/query/planning/distributed_subplan.h"
 

@@ -1,0 +1,83 @@
+#include "coordinator/query/node_assignment.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "coordinator/cluster/session/node_choice.h"
+#include "coordinator/cluster/session/transaction.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
+#include "planner/node_placeholders.h"
+
+namespace mpp {
+namespace {
+
+std::vector<ReplicaId> list_replica_ids_by_node(const Shard& shard) {
+  std::vector<ReplicaId> replica_ids;
+  for (const auto& [node_index, replica_id] : shard.replicas) {
+    replica_ids.resize(std::max<size_t>(replica_ids.size(), node_index + 1));
+    replica_ids[node_index] = replica_id;
+  }
+  return replica_ids;
+}
+
+ShardId get_shard_id(const ShardRoute& route) { return route.replica.shard_id; }
+
+// A replica that was copied after the transaction's writes lacks them, even on the same node.
+void check_written_leader(const Shard& shard) {
+  if (find_written_leader(shard.id).value_or(shard.replicas[0]) == shard.replicas[0]) return;
+  throw Error(sqlstate::kSerializationFailure,
+              fmt::format("the replica with the transaction's writes to shard {} has been removed",
+                          shard.id),
+              {}, "Retry the transaction.");
+}
+
+// Precondition: plan.shards has the routes of all shards that the plan uses.
+void assign_nodes(QueryPlan& plan, const ShardMap& map,
+                  absl::FunctionRef<NodeIndex()> choose_any_node) {
+  check_written_leader(map.replicated_shard);
+  for (const Shard& shard : map.shards) check_written_leader(shard);
+  const std::vector<NodeIndex> shard_nodes = list_assigned_nodes(plan.shards);
+  if (plan.node_count == 1 && shard_nodes.size() > 1) {
+    throw Error(sqlstate::kSerializationFailure,
+                "the statement was planned for one data node, and the cluster has grown since", {},
+                "Retry the transaction.");
+  }
+  replace_placeholders(plan, [&](NodeIndex placeholder) -> std::vector<NodeIndex> {
+    const NodeGroup* group = find_node_group(plan, placeholder);
+    if (group == nullptr)
+      return placeholder == kAnyNode ? std::vector{choose_any_node()} : shard_nodes;
+    if (!group->key_hash) return ReplicaChooser::choose_idle_nodes(shard_nodes, group->node_count);
+    const ShardId shard_id = map.get_shard_for_hash(*group->key_hash).id;
+    return {std::ranges::find(plan.shards, shard_id, get_shard_id)->node_index};
+  });
+}
+
+}  // namespace
+
+void assign_plan_to_replicas(QueryPlan& plan) {
+  const std::vector<NodeIndex> readers = list_replicated_table_readers(plan);
+  ReplicaChooser chooser(!readers.empty() && readers != std::vector{kAnyNode});
+  const ShardMap& map = chooser.get_map();
+  if (std::ranges::binary_search(list_participants(plan), kShardNodes)) {
+    for (const Shard& shard : map.shards) plan.shards.push_back(chooser.choose_replica(shard));
+  }
+  for (const NodeGroup& group : plan.node_groups) {
+    if (!group.key_hash) continue;
+    const Shard& shard = map.get_shard_for_hash(*group.key_hash);
+    if (std::ranges::count(plan.shards, shard.id, get_shard_id) == 0) {
+      plan.shards.push_back(chooser.choose_replica(shard));
+    }
+  }
+  if (!readers.empty())
+    plan.replicated_replica_ids = list_replica_ids_by_node(map.replicated_shard);
+  assign_nodes(plan, map, [&] { return chooser.choose_replica(map.replicated_shard).node_index; });
+}
+
+void assign_plan_to_leaders(QueryPlan& plan) {
+  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  plan.shards = assign_shards_to_leaders(*map);
+  plan.replicated_replica_ids = list_replica_ids_by_node(map->replicated_shard);
+  assign_nodes(plan, *map, [&] { return map->replicated_shard.get_leader_node(); });
+}
+
+}  // namespace mpp

@@ -1,9 +1,0 @@
-#pragma once
-
-namespace mpp {
-
-// Gives the native kernels the host's Unicode case mappings and character classes, so that both use
-// the same version. Call it from _PG_init.
-void share_locale_data();
-
-}  // namespace mpp

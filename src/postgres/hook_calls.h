@@ -1,0 +1,34 @@
+#pragma once
+
+// The arguments of PostgreSQL's planner and utility hooks, for code that passes them through
+// several stages. A stage does its own work around a call of the next stage.
+
+#include "postgres/server.h"
+
+extern "C" {
+#include "tcop/utility.h"
+}
+
+namespace mpp {
+
+struct PlannerCall {
+  ::Query* query;
+  const char* query_text;
+  int cursor_options;
+  ParamListInfo parameters;
+};
+using PlannerStage = PlannedStmt* (*)(PlannerCall);
+
+struct UtilityCall {
+  PlannedStmt* plan;
+  const char* query_text;
+  bool is_read_only_tree;
+  ProcessUtilityContext context;
+  ParamListInfo parameters;
+  ::QueryEnvironment* environment;
+  DestReceiver* receiver;
+  QueryCompletion* completion;
+};
+using UtilityStage = void (*)(UtilityCall);
+
+}  // namespace mpp

@@ -1,0 +1,180 @@
+#include "postgres/postgres_expression.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "common/batch_limiter.h"
+#include "postgres/datum_conversion.h"
+#include "postgres/error_boundary.h"
+#include "postgres/postgres_objects.h"
+#include "postgres/routine_interpreter.h"
+#include "postgres/set_function_call.h"
+
+extern "C" {
+#include "executor/executor.h"
+#include "nodes/nodeFuncs.h"
+#include "nodes/params.h"
+#include "utils/memutils.h"
+}
+
+namespace mpp {
+namespace {
+
+bool collect_parameters(Node* node, void* parameters) {
+  if (node == nullptr) return false;
+  if (IsA(node, Param)) {
+    auto** list = static_cast<List**>(parameters);
+    *list = lappend(*list, node);
+  }
+  return expression_tree_walker_impl(node, collect_parameters, parameters);
+}
+
+struct MemoryContextDeleter {
+  void operator()(MemoryContext context) const { MemoryContextDelete(context); }
+};
+
+using Converters = std::vector<std::optional<DatumConverter>>;
+
+// `evaluate_row` is C-style code, and runs in `row_memory`. All rows are evaluated if `should_stop`
+// is null; otherwise see evaluate_postgres_prefix().
+Vector evaluate_rows(uint32_t row_count, Type result_type, MemoryContext row_memory,
+                     const std::atomic<bool>* should_stop, auto evaluate_row) {
+  const DatumConverter converter(result_type);
+  VectorBuilder builder(result_type.id);
+  const MemoryContextScope scope(row_memory);
+  call_postgres([&] {
+    for (uint32_t row_index = 0; row_index < row_count; ++row_index) {
+      CHECK_FOR_INTERRUPTS();
+      MemoryContextReset(row_memory);
+      const NullableDatum result = evaluate_row(row_index);
+      converter.append_datum(builder, result.value, result.isnull);
+      if (should_stop != nullptr &&
+          (*should_stop || builder.get_byte_count() >= kMaxBatchStringBytes)) {
+        break;
+      }
+    }
+  });
+  return builder.finish();
+}
+
+class CompiledCall {
+ public:
+  CompiledCall(const std::string& text, size_t argument_count) : converters_(argument_count) {
+    Node* expression = nullptr;
+    List* parameters = NIL;
+    MemoryContext caller_context = CurrentMemoryContext;
+    call_postgres([&] {
+      // The executor's contexts may be deleted before this object is, so the parent is the root.
+      memory_.reset(AllocSetContextCreate(TopMemoryContext, "mpp call", ALLOCSET_SMALL_SIZES));
+      MemoryContextSwitchTo(memory_.get());
+      expression = static_cast<Node*>(stringToNode(text.c_str()));
+      collect_parameters(expression, &parameters);
+      if (IsA(expression, FuncExpr) && castNode(FuncExpr, expression)->funcretset) {
+        set_function_ = reinterpret_cast<Expr*>(expression);
+      } else {
+        state_ = ExecInitExpr(reinterpret_cast<Expr*>(expression), nullptr);
+      }
+      context_ = CreateStandaloneExprContext();
+      context_->ecxt_param_list_info = makeParamList(static_cast<int>(argument_count));
+      MemoryContextSwitchTo(caller_context);
+    });
+    foreach_node(Param, parameter, parameters) {
+      const auto index = static_cast<size_t>(parameter->paramid - 1);
+      if (index >= argument_count) {
+        throw_error(sqlstate::kProtocolViolation,
+                    "PostgreSQL expression uses ${} but has {} arguments", parameter->paramid,
+                    argument_count);
+      }
+      context_->ecxt_param_list_info->params[index] = {.ptype = parameter->paramtype};
+      converters_[index].emplace(get_engine_type(parameter->paramtype, -1));
+    }
+    result_type_ = get_engine_type(exprType(expression), -1);
+  }
+
+  Vector evaluate(const Batch& arguments, const std::atomic<bool>* should_stop = nullptr) {
+    if (set_function_ != nullptr) {
+      return evaluate_set_function(
+          set_function_, context_->ecxt_param_list_info, arguments,
+          [&](uint32_t row_index) { bind_arguments(arguments, row_index); }, should_stop);
+    }
+    return evaluate_rows(arguments.row_count, result_type_, context_->ecxt_per_tuple_memory,
+                         should_stop, [&](uint32_t row_index) {
+                           bind_arguments(arguments, row_index);
+                           NullableDatum result;
+                           result.value = ExecEvalExpr(state_, context_, &result.isnull);
+                           return result;
+                         });
+  }
+
+ private:
+  // C-style code.
+  void bind_arguments(const Batch& arguments, uint32_t row_index) {
+    for (size_t index = 0; index < converters_.size(); ++index) {
+      if (!converters_[index]) continue;
+      ParamExternData& parameter = context_->ecxt_param_list_info->params[index];
+      parameter.value =
+          converters_[index]->to_datum(arguments.columns[index], row_index, parameter.isnull);
+    }
+  }
+
+  std::unique_ptr<MemoryContextData, MemoryContextDeleter> memory_;
+  // One of these two is set.
+  Expr* set_function_ = nullptr;
+  ExprState* state_ = nullptr;
+  ExprContext* context_ = nullptr;
+  Converters converters_;
+  Type result_type_;
+};
+
+class LocalPostgresEvaluator final : public PostgresEvaluator {
+ public:
+  Vector evaluate(const Expression& call, const Batch& arguments,
+                  const EvaluationContext& /*context*/) override {
+    // An exception must not leave a context current that the destructor deletes.
+    const MemoryContextScope scope(CurrentMemoryContext);
+    std::unique_ptr<CompiledCall>& compiled = calls_[call.text];
+    if (!compiled) compiled = std::make_unique<CompiledCall>(call.text, arguments.columns.size());
+    return compiled->evaluate(arguments);
+  }
+
+ private:
+  absl::flat_hash_map<std::string, std::unique_ptr<CompiledCall>> calls_;
+};
+
+}  // namespace
+
+Vector evaluate_postgres_prefix(const std::string& text, const Batch& arguments,
+                                const std::atomic<bool>& should_stop) {
+  std::optional<CompiledCall> call;
+  const MemoryContextScope scope(CurrentMemoryContext);
+  return call.emplace(text, arguments.columns.size()).evaluate(arguments, &should_stop);
+}
+
+Vector evaluate_routine_prefix(std::span<const Routine> routines, const Batch& arguments,
+                               const std::atomic<bool>& should_stop) {
+  Converters converters(arguments.columns.size());
+  for (size_t index = 0; index < converters.size(); ++index) {
+    const Oid type_oid = routines.back().variable_types.at(index);
+    if (type_oid != InvalidOid) converters[index].emplace(get_engine_type(type_oid, -1));
+  }
+  RoutineState& state = *call_postgres([&] { return prepare_routines(routines); });
+  std::vector<NullableDatum> values(converters.size());
+  return evaluate_rows(arguments.row_count, get_engine_type(routines.back().result_type, -1),
+                       call_postgres(CreateStandaloneExprContext)->ecxt_per_tuple_memory,
+                       &should_stop, [&](uint32_t row_index) {
+                         for (size_t index = 0; index < converters.size(); ++index) {
+                           if (!converters[index]) continue;
+                           values[index].value = converters[index]->to_datum(
+                               arguments.columns[index], row_index, values[index].isnull);
+                         }
+                         return call_routine(state, values);
+                       });
+}
+
+std::unique_ptr<PostgresEvaluator> make_local_postgres_evaluator() {
+  return std::make_unique<LocalPostgresEvaluator>();
+}
+
+}  // namespace mpp
