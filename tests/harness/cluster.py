@@ -24,9 +24,10 @@ TEST_SETTINGS = {
 
 
 def run_mppctl(
-    *arguments: object, check: bool = True, bin_directory: Path = BIN_DIRECTORY
+    *arguments: object, check: bool = True, bin_directory: Path | None = None
 ) -> subprocess.CompletedProcess[str]:
-    command = [str(argument) for argument in (bin_directory / "mppctl", *arguments)]
+    program = (bin_directory or BIN_DIRECTORY) / "mppctl"
+    command = [str(argument) for argument in (program, *arguments)]
     result = subprocess.run(command, capture_output=True, text=True, timeout=300)
     if check and result.returncode != 0:
         raise RuntimeError(f"{' '.join(command)} failed:\n{result.stderr}")
