@@ -296,6 +296,49 @@ def test_damaged_copy_does_not_replace_an_intact_one(cluster):
     assert cluster.fetch_value(BULK_SUM) == bulk_sum
 
 
+def test_short_outage_of_a_follower_removes_no_replica(start_cluster):
+    cluster = start_cluster(2, {"mpp.failover_delay": "60s"}, has_mirrors=True)
+    follower = cluster.data_nodes[1]
+    cluster.execute("CREATE TABLE rates (id integer) WITH (mpp.distributed_by = 'id')")
+    writer = cluster.connect(autocommit=False)
+    # The key 0 has the hash 0, so it is in the first shard, which the first node leads.
+    writer.execute("INSERT INTO rates VALUES (0)")
+    follower.kill()
+    wait_until(lambda: cluster.execute("SELECT name FROM mpp.nodes WHERE state = 'down'"))
+    commit = run_in_background(writer.commit)
+    query = "SELECT pid FROM pg_stat_activity WHERE query = 'COMMIT' AND wait_event = 'Extension'"
+    wait_until(lambda: cluster.execute(query))
+    cluster.start(follower)
+    commit.result(60)
+    run_mppctl("rebalance", "--dir", cluster.directory)
+    assert "removing the replica" not in cluster.coordinator.read_log()
+
+
+def test_coordinator_pause_between_two_votes_removes_no_replica(cluster):
+    leader, follower = cluster.data_nodes
+    cluster.execute("CREATE TABLE rates (id integer) WITH (mpp.distributed_by = 'id')")
+    follower.arm_fault("vote_before_flush", "pause")
+    commit = run_in_background(cluster.execute, "INSERT INTO rates VALUES (0)")
+    follower.wait_for_fault("vote_before_flush")
+    wait_until(lambda: cluster.execute("TABLE mpp.prepared_transactions", leader))
+    with cluster.coordinator.pause():
+        # The nodes close their connections after mpp.peer_timeout.
+        time.sleep(4)
+        follower.disarm_fault("vote_before_flush")
+    expected_rows = [] if commit.exception(60) else [(0,)]
+    cluster.wait_until_available()
+    run_mppctl("rebalance", "--dir", cluster.directory)
+    assert "removing the replica" not in cluster.coordinator.read_log()
+    assert cluster.execute("TABLE rates") == expected_rows
+
+
+def test_coordinator_pause_removes_no_replica_of_two_nodes(cluster, workload):
+    with cluster.coordinator.pause():
+        time.sleep(4)
+    workload.finish()
+    assert "removing the replica" not in cluster.coordinator.read_log()
+
+
 def test_coordinator_pause_and_power_cut_remove_no_replica(start_cluster):
     cluster = start_cluster(3, {"mpp.peer_timeout": "3s"}, has_mirrors=True)
     workload = TransferWorkload(cluster)

@@ -22,20 +22,11 @@ std::vector<ReplicaId> list_replica_ids_by_node(const Shard& shard) {
 
 ShardId get_shard_id(const ShardRoute& route) { return route.replica.shard_id; }
 
-// A replica that was copied after the transaction's writes lacks them, even on the same node.
-void check_written_leader(const Shard& shard) {
-  if (find_written_leader(shard.id).value_or(shard.replicas[0]) == shard.replicas[0]) return;
-  throw Error(sqlstate::kSerializationFailure,
-              fmt::format("the replica with the transaction's writes to shard {} has been removed",
-                          shard.id),
-              {}, "Retry the transaction.");
-}
-
 // Precondition: plan.shards has the routes of all shards that the plan uses.
 void assign_nodes(QueryPlan& plan, const ShardMap& map,
                   absl::FunctionRef<NodeIndex()> choose_any_node) {
-  check_written_leader(map.replicated_shard);
-  for (const Shard& shard : map.shards) check_written_leader(shard);
+  // A replica that was copied after the transaction's writes lacks them, even on the same node.
+  check_written_leaders(map);
   const std::vector<NodeIndex> shard_nodes = list_assigned_nodes(plan.shards);
   if (plan.node_count == 1 && shard_nodes.size() > 1) {
     throw Error(sqlstate::kSerializationFailure,

@@ -61,9 +61,12 @@ void ShardController::run_step(ControlTime now) {
       monitor_.update_nodes(options_, now, editor_.get_published().map.version);
   jobs_.advance_jobs(now, disconnected_nodes);
   if (!is_upgrade_pending()) {
-    // A session that still waits repeats its report.
-    std::erase_if(missing_votes_,
-                  [&](const auto& entry) { return now > entry.second + options_.removal_delay; });
+    // A session that still waits repeats its report. One whose leader was disconnected aborts.
+    std::erase_if(missing_votes_, [&](const auto& entry) {
+      const Shard* shard = editor_.get_next().map.find_shard(entry.first.second.shard_id);
+      return now > entry.second + options_.removal_delay || shard == nullptr ||
+             !monitor_.get_node(shard->get_leader_node()).is_answering();
+    });
     monitor_.update_evictions(options_,
                               [&](NodeIndex index) { return jobs_.count_transfers(index) > 0; });
     update_targets();

@@ -317,6 +317,17 @@ TEST(ShardControllerTest, FollowerOfSilentLeaderIsNotRemovedForItsMissingVote) {
   EXPECT_GT(cluster.layout.map.shards[0].leader_epoch, shard.leader_epoch);
 }
 
+TEST(ShardControllerTest, MissingVoteIsForgottenWhenTheLeaderIsDisconnected) {
+  ModelCluster cluster(3, 2);
+  const Shard shard = cluster.layout.map.shards[0];
+  cluster.controller->report_missing_vote(shard.id, shard.replicas[1]);
+  for (const ReplicaLocation replica : shard.replicas) cluster.stop_node(replica.node_index);
+  cluster.run_for(200ms);
+  for (const ReplicaLocation replica : shard.replicas) cluster.start_node(replica.node_index);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.layout.map.shards[0].replicas, shard.replicas);
+}
+
 TEST(ShardControllerTest, DrainedNodeKeepsTheReplicatedShardWhileItLeads) {
   ModelCluster cluster(4, 2);
   cluster.options.nodes[3].is_drained = true;

@@ -237,8 +237,11 @@ void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransac
 std::optional<ReplicaLocation> find_written_leader(ShardId shard_id) {
   const auto entry = state.written_shards.find(shard_id);
   if (entry == state.written_shards.end()) return std::nullopt;
+  check_leader_epoch(shard_id, entry->second, *get_shard_map());
   return entry->second.leader;
 }
+
+void check_written_leaders(const ShardMap& map) { check_leader_epochs(state.written_shards, map); }
 
 ShardRoute lock_shard_leader(ShardId shard_id) {
   const std::optional<ReplicaLocation> leader = find_written_leader(shard_id);

@@ -18,7 +18,10 @@ extern "C" {
 namespace mpp {
 
 // Returns the leader on which the transaction has written or locked rows of the shard, if it has.
+// Throws kSerializationFailure if that replica has lost the leadership since.
 std::optional<ReplicaLocation> find_written_leader(ShardId shard_id);
+// Makes the same check for all written shards, against a map that was read after those writes.
+void check_written_leaders(const ShardMap& map);
 
 // Called before each use of a distributed table that is not temporary. SERIALIZABLE is refused from
 // then on; a temporary table has no concurrent writers, so every isolation level holds for it.

@@ -38,15 +38,17 @@ void FailoverWait::wait_for_next_poll() {
   });
 }
 
+void check_leader_epoch(ShardId shard_id, const WrittenShard& written, const ShardMap& map) {
+  const Shard* shard = map.find_shard(shard_id);
+  if (shard != nullptr && shard->leader_epoch == written.leader_epoch) return;
+  throw Error(sqlstate::kSerializationFailure,
+              fmt::format("the leader of shard {} has changed during the transaction", shard_id),
+              "The transaction's writes and row locks were lost with the former leader.",
+              "Retry the transaction.");
+}
+
 void check_leader_epochs(const WrittenShards& shards, const ShardMap& map) {
-  for (const auto& [shard_id, written] : shards) {
-    const Shard* shard = map.find_shard(shard_id);
-    if (shard != nullptr && shard->leader_epoch == written.leader_epoch) continue;
-    throw Error(sqlstate::kSerializationFailure,
-                fmt::format("the leader of shard {} has changed during the transaction", shard_id),
-                "The transaction's writes and row locks were lost with the former leader.",
-                "Retry the transaction.");
-  }
+  for (const auto& [shard_id, written] : shards) check_leader_epoch(shard_id, written, map);
 }
 
 VoteCollector::VoteCollector(const WrittenShards& shards) : shards_(shards) {
@@ -74,7 +76,8 @@ bool VoteCollector::are_followers_reachable(const ShardMap& map) {
   for (const auto& [shard_id, written] : shards_) {
     for (const ReplicaLocation& follower : map.find_shard(shard_id)->get_followers()) {
       if (is_node_up(follower.node_index)) continue;
-      request_removal(shard_id, follower, make_node_error(follower.node_index).get_info());
+      // No removal is requested, because the follower can still vote if it returns in time.
+      if (removal_wait_.has_timed_out()) throw make_node_error(follower.node_index);
       are_reachable = false;
     }
   }
@@ -90,6 +93,7 @@ std::vector<NodeIndex> VoteCollector::list_voters() const {
 void VoteCollector::request_votes(const TransactionContext& transaction) {
   for (auto& [node_index, voter] : voters_) {
     voter.request.transaction = transaction;
+    voter.generation = get_node_status(node_index).get_generation();
     if (voter.request.led_shards.empty() && !is_node_up(node_index)) {
       voter.error = make_node_error(node_index).get_info();
     } else {
@@ -149,7 +153,13 @@ void VoteCollector::await_votes() {
 
 void VoteCollector::request_removal(ShardId shard_id, ReplicaLocation follower,
                                     const ErrorInfo& cause) {
-  if (removal_wait_.has_timed_out()) throw Error(cause);
+  // If the leader has lost its connection too, the follower is probably not at fault. An abort then
+  // costs less than a replica.
+  const NodeIndex leader_node = shards_.at(shard_id).leader.node_index;
+  if (!get_node_status(leader_node).is_reachable(voters_.at(leader_node).generation) ||
+      removal_wait_.has_timed_out()) {
+    throw Error(cause);
+  }
   request_replica_removal(shard_id, follower);
 }
 

@@ -20,8 +20,10 @@ struct WrittenShard {
 };
 using WrittenShards = std::map<ShardId, WrittenShard>;
 
-// Throws kSerializationFailure if one of the shards has had another leader since it was written.
-// That leader knew neither the transaction's row locks nor its rows.
+// Throws kSerializationFailure if the shard has had another leader since it was written. That
+// leader knew neither the transaction's row locks nor its rows, and the former one lacks later
+// commits.
+void check_leader_epoch(ShardId shard_id, const WrittenShard& written, const ShardMap& map);
 void check_leader_epochs(const WrittenShards& shards, const ShardMap& map);
 
 // A session's bounded wait for a map that omits a failed replica.
@@ -52,6 +54,8 @@ class VoteCollector {
  private:
   struct Voter {
     PrepareTransaction request;
+    // Of the node's connection when the request was sent.
+    uint32_t generation = 0;
     // Reset when the vote or the error has arrived.
     std::optional<PendingReply> reply;
     std::optional<ErrorInfo> error;
@@ -61,7 +65,7 @@ class VoteCollector {
   [[nodiscard]] bool are_followers_reachable(const ShardMap& map);
   void receive_replies();
   [[nodiscard]] bool has_voted(ShardId shard_id, ReplicaLocation replica);
-  // Throws an error that names `cause` once the commit has waited too long for removals.
+  // Throws an error that names `cause` if the commit must not wait for the removal.
   void request_removal(ShardId shard_id, ReplicaLocation follower, const ErrorInfo& cause);
 
   const WrittenShards& shards_;
