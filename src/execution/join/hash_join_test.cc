@@ -287,6 +287,31 @@ TEST_F(HashJoinTest, JoinsOneKeyThatExceedsTheBudgetInBoundedBatches) {
   }
 }
 
+TEST_F(HashJoinTest, ReadsPayloadsOfEveryWidthByUniqueKey) {
+  constexpr uint32_t kProbeRowCount = 20'000;
+  std::mt19937_64 random(1);
+  for (const int64_t key_count : {1, 20, 300, 5000, 70'000}) {
+    for (const int64_t payload_step : {0, 1, 13, 1 << 20}) {
+      const auto key_step = static_cast<int64_t>(1 + random() % 3);
+      const auto get_key = [&](int64_t index) { return index * key_step - 7; };
+      const auto get_payload = [&](int64_t index) { return index / 4 * payload_step - 100; };
+      // Ascending keys give each batch a narrow range, and the last ones have no match.
+      const auto get_index = [&](int64_t row) { return row * (key_count + 2) / kProbeRowCount; };
+      const std::vector<Row> rows = get_rows(run(
+          builder_.make_equijoin(JoinKind::kInner, builder_.make_integer_scan(0, 2),
+                                 builder_.make_integer_scan(1, 2)),
+          {{make_integer_batch(
+               kProbeRowCount, [&](int64_t row) { return get_key(get_index(row)); }, get_index)},
+           {make_integer_batch(key_count, get_key, get_payload)}}));
+      ASSERT_EQ(rows.size(), (key_count * kProbeRowCount + key_count + 1) / (key_count + 2));
+      for (const Row& row : rows) {
+        ASSERT_TRUE(row[2] == row[0] && row[3] == Value(get_payload(std::get<int64_t>(row[1]))))
+            << key_count << " keys, step " << payload_step;
+      }
+    }
+  }
+}
+
 TEST_F(HashJoinTest, SeparatesKeysWithEqualHashes) {
   // A uuid hashes as hash_integer(low half + hash_integer(high half)).
   std::vector<Value> keys;

@@ -145,7 +145,21 @@ std::shared_ptr<uint32_t[]> JoinProber::find_first_rows(const Batch& input,
   return rows;
 }
 
+// Every row has exactly one match.
+Batch JoinProber::join_filtered_rows(Batch& input) const {
+  const Vector keys = input.columns[key_indexes_[0]];
+  Batch rows = output_projection_.probe_selector.take_columns(input);
+  for (const size_t index : output_projection_.build_indexes) {
+    rows.columns.push_back(table_.get_payload_array(index).look_up_values(keys));
+  }
+  return output_projection_.result_selector.take_columns(rows);
+}
+
 Batch JoinProber::join_unique_rows(Batch& input) {
+  if (kind_ == JoinKind::kInner && table_.has_payload_arrays() &&
+      input.columns[key_indexes_[0]].layout == Layout::kFlat) {
+    return join_filtered_rows(input);
+  }
   const uint32_t row_count = input.row_count;
   const std::shared_ptr<uint32_t[]> build_rows = find_first_rows(input, JoinTable::kKeys);
   uint32_t* rows = build_rows.get();

@@ -21,7 +21,8 @@ using BuildMatches = std::vector<std::atomic<bool>>;
 enum class ProbeState : uint8_t { kUnmatched, kMatched, kUnknown };
 
 // Joins probe batches with one table. An output batch has at most kBatchRowCount rows more than its
-// input. The constructor's arguments outlive it; `range_index` may be null.
+// input. The constructor's arguments outlive it; `range_index` may be null. If the table has a
+// filter, all input rows have passed it.
 class JoinProber final : public Transform {
  public:
   JoinProber(const JoinLayout& layout, const JoinTable& table, const RangeIndex* range_index,
@@ -54,6 +55,7 @@ class JoinProber final : public Transform {
   Batch take_probe_rows(Batch& input, std::span<const uint32_t> row_indexes) const;
   std::shared_ptr<uint32_t[]> find_first_rows(const Batch& input, JoinTable::IndexKind index_kind);
   Batch join_unique_rows(Batch& input);
+  Batch join_filtered_rows(Batch& input) const;
   void mark_build_rows(const Batch& input);
   void start_pass(const Batch& input);
   Batch join_next_pairs(const Batch& input);

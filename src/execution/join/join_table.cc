@@ -91,7 +91,7 @@ BuildJob JoinTable::make_column_job(size_t column_index) {
 }
 
 Vector JoinTable::get_flat_column(size_t column_index) const {
-  const auto& [values, codes] = columns_[column_index];
+  const auto& [values, codes, array] = columns_[column_index];
   return codes ? select_rows(*values, std::span(codes.get(), row_count_))
                : slice_rows(*values, 0, row_count_);
 }
@@ -120,10 +120,30 @@ void JoinTable::create_indexes(std::vector<BuildJob>& jobs) {
       std::make_unique<KeyIndex>(keys, candidate_count, in_column.nulls, max_task_count_));
 }
 
+bool JoinTable::try_create_payload_arrays() {
+  if (filters_.size() != 1 || !filters_[0] || !filters_[0]->is_exact() ||
+      !indexes_[kKeys]->is_unique() || indexes_[kKeys]->is_empty()) {
+    return false;
+  }
+  const Vector keys = get_flat_column(layout_.key_indexes[0]);
+  if (keys.nulls) return false;
+  for (size_t index = 0; index < columns_.size(); ++index) {
+    if (!layout_.is_payload[index]) continue;
+    auto& [values, codes, array] = columns_[index];
+    array = PayloadArray::create({keys.get_values<int64_t>(), row_count_},
+                                 filters_[0]->get_order_key_bounds(), values, codes.get());
+    if (!array) return false;
+  }
+  return true;
+}
+
 void JoinTable::finish_build() {
+  has_payload_arrays_ = try_create_payload_arrays();
   for (size_t index = 0; index < columns_.size(); ++index) {
     Column& column = columns_[index];
     if (!layout_.is_payload[index]) column = {};
+    if (!has_payload_arrays_) column.array.reset();
+    if (column.array) byte_count_ += column.array->get_byte_count();
     if (column.values) byte_count_ += column.values->get_byte_count();
     if (column.codes) byte_count_ += row_count_ * sizeof(uint32_t);
   }
@@ -133,7 +153,7 @@ void JoinTable::finish_build() {
 
 Vector JoinTable::gather_column(size_t column_index, const std::shared_ptr<uint32_t[]>& rows,
                                 uint32_t row_count) const {
-  const auto& [values, codes] = columns_[column_index];
+  const auto& [values, codes, array] = columns_[column_index];
   if (values->row_count == 1) {
     Vector constant = *values;
     constant.layout = Layout::kConstant;

@@ -6,6 +6,7 @@
 #include "common/vector.h"
 #include "execution/join/join_layout.h"
 #include "execution/join/key_index.h"
+#include "execution/join/payload_array.h"
 #include "storage/key_filter.h"
 
 namespace mpp {
@@ -38,17 +39,24 @@ class JoinTable {
   // Returns the given rows of a payload column without copying their values.
   [[nodiscard]] Vector gather_column(size_t column_index, const std::shared_ptr<uint32_t[]>& rows,
                                      uint32_t row_count) const;
+  // Returns whether each payload column has a PayloadArray. The filter is then exact.
+  [[nodiscard]] bool has_payload_arrays() const { return has_payload_arrays_; }
+  [[nodiscard]] const PayloadArray& get_payload_array(size_t column_index) const {
+    return *columns_[column_index].array;
+  }
 
  private:
   // Row i is values[codes[i]], or values[i] if there are no codes.
   struct Column {
     std::shared_ptr<const Vector> values;
     std::shared_ptr<uint32_t[]> codes;
+    std::optional<PayloadArray> array;
   };
 
   BuildJob make_column_job(size_t column_index);
   [[nodiscard]] Vector get_flat_column(size_t column_index) const;
   void create_indexes(std::vector<BuildJob>& jobs);
+  bool try_create_payload_arrays();
   void finish_build();
 
   const BuildLayout layout_;
@@ -57,6 +65,7 @@ class JoinTable {
   uint32_t row_count_ = 0;
   size_t byte_count_ = 0;
   bool are_columns_started_ = false;
+  bool has_payload_arrays_ = false;
   std::vector<Column> columns_;
   std::vector<std::unique_ptr<KeyIndex>> indexes_;
   std::vector<std::shared_ptr<const KeyFilter>> filters_;
