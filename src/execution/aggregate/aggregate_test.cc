@@ -299,6 +299,28 @@ TEST(Aggregate, KeepsManyGroupsWhileKeysAscendOrDescend) {
   }
 }
 
+// The keys outgrow 32 bits, and then one word, while they are appended. The last case has more rows
+// than are ever appended.
+TEST(Aggregate, RemovesDuplicatesOfMostlyDistinctKeys) {
+  for (const auto& [batch_count, late_shift] : {std::pair(20, 0), {20, 20}, {20, 40}, {540, 0}}) {
+    std::mt19937_64 random(1);
+    AggregationFixture fixture({TypeId::kInt64, TypeId::kInt64}, 2, kNoLimit);
+    std::vector<Batch> input;
+    for (int index = 0; index < batch_count; ++index) {
+      const auto draw_key = [&, shift = index < 15 ? 0 : late_shift] {
+        return (static_cast<int64_t>(random() % 20'000) * 100 - 1000) << shift;
+      };
+      const auto draw_code = [&] {
+        return random() % 9 == 0 ? Value() : Value(static_cast<int64_t>(random() % 3 * 10));
+      };
+      input.push_back({{generate_column(TypeId::kInt64, kBatchRowCount, draw_key),
+                        generate_column(TypeId::kInt64, kBatchRowCount, draw_code)},
+                       kBatchRowCount});
+    }
+    fixture.expect_correct_output(input, fixture.run_blocking(input, batch_count < 100 ? 2 : 1));
+  }
+}
+
 // The first key has too many values for one table. It is dense, skewed or sparse, by seed.
 TEST(Aggregate, MatchesReferenceAfterItPartitionsItsInput) {
   for (uint64_t seed = 0; seed < std::size(kRandomTypeIds) && !HasFailure(); ++seed) {

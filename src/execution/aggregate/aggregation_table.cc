@@ -69,6 +69,13 @@ AggregationTable::AggregationTable(const Aggregation& aggregation) : aggregation
   }
 }
 
+void AggregationTable::allow_duplicates() {
+  if (accumulators_.empty() &&
+      std::ranges::none_of(key_columns_, &KeyColumn::has_representatives)) {
+    index_->allow_duplicates();
+  }
+}
+
 void AggregationTable::add_batch(const Batch& batch) {
   if (batch.row_count == 0) return;
   const auto get_key = [&](size_t index) -> const Vector& {
@@ -104,6 +111,7 @@ size_t AggregationTable::get_byte_count() const {
 }
 
 bool AggregationTable::read_results(Batch& results, uint32_t max_row_count) {
+  remove_duplicates();
   const uint32_t first_group = next_result_group_;
   const uint32_t group_count = std::min(get_group_count() - first_group, max_row_count);
   if (group_count == 0) return false;

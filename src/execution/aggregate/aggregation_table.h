@@ -39,6 +39,11 @@ class AggregationTable {
   void expect_input(uint64_t row_count, uint32_t group_count) {
     index_->expect_input(row_count, group_count);
   }
+  // Lets a table without aggregates keep duplicate groups until remove_duplicates(), or until it is
+  // read. See GroupIndex::allow_duplicates().
+  void allow_duplicates();
+  void remove_duplicates() { index_->remove_duplicates(); }
+  [[nodiscard]] bool is_appending() const { return index_->is_appending(); }
   void add_batch(const Batch& batch);
   // Returns the most distinct values that an interned key has.
   [[nodiscard]] uint32_t get_max_interned_count() const;

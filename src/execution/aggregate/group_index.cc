@@ -1,5 +1,7 @@
 #include "execution/aggregate/group_index.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 #include <bit>
 #include <numeric>
@@ -22,6 +24,12 @@ constexpr uint64_t kArraySlotsPerRow = 32;
 constexpr uint64_t kArraySlotsPerGroup = 16;
 
 constexpr uint32_t kBitmapSlotsPerArraySlot = 32;
+
+// Sorting a key costs a fraction of inserting a new one into a table that exceeds the L2 cache, but
+// more than finding an existing one, and it takes longer per key the more there are.
+constexpr uint32_t kMinGroupCountToAppend = 1 << 11;
+constexpr uint32_t kMinBitCountToAppend = 22;
+constexpr uint64_t kMaxRowCountToAppend = 1 << 20;
 
 // A field takes the declared range of its part if that costs few bits, which saves computing the
 // true range of each batch.
@@ -61,9 +69,23 @@ bool are_all_equal(const Word* words, uint32_t count) {
 }
 
 template <typename T>
-T* reserve_buffer(PooledVector<T>& buffer, size_t count) {
+T* reserve_buffer(UninitializedVector<T>& buffer, size_t count) {
   if (buffer.size() < count) buffer.resize(count);
   return buffer.data();
+}
+
+// Sorts `keys`, which must not be empty, and writes the distinct ones to `output`, which may be
+// `keys`. Returns their count.
+template <typename Word>
+uint32_t sort_distinct_keys(std::span<Word> keys, uint64_t* output) {
+  hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
+  uint32_t count = 0;
+  Word previous = ~keys[0];
+  for (const Word key : keys) {
+    output[count] = key;
+    count += key != std::exchange(previous, key) ? 1 : 0;
+  }
+  return count;
 }
 
 }  // namespace
@@ -106,9 +128,14 @@ void GroupIndex::read_part(size_t part_index, uint32_t first_group,
                            std::span<int64_t> output) const {
   const Field field = fields_[part_index];
   const uint64_t* keys = keys_.data() + size_t{first_group} * word_count_;
-  for_each_row(output.size(), [=, stride = size_t{word_count_}](size_t index) {
-    output[index] = static_cast<int64_t>(field.read_value(keys + index * stride));
-  });
+  const auto read_values = [&](auto stride) {
+    for_each_row(output.size(), [=](size_t index) {
+      output[index] = static_cast<int64_t>(field.read_value(keys + index * stride));
+    });
+  };
+  // With a constant stride, the loop loads whole vectors.
+  word_count_ == 1 ? read_values(std::integral_constant<size_t, 1>())
+                   : read_values(size_t{word_count_});
 }
 
 IntegerRange GroupIndex::get_stored_range(size_t part_index) const {
@@ -154,7 +181,7 @@ bool GroupIndex::widen_fields(std::span<const KeyPart> parts, uint32_t row_count
 
 void GroupIndex::repack_keys(std::vector<Field> new_fields) {
   std::vector<uint32_t> used_bit_counts{0};
-  total_bit_count_ = 0;
+  uint32_t total_bit_count = 0;
   for (Field& field : new_fields) {
     const auto word = std::ranges::find_if(
         used_bit_counts, [&](uint32_t used) { return used + field.bit_count <= 64; });
@@ -162,16 +189,17 @@ void GroupIndex::repack_keys(std::vector<Field> new_fields) {
     if (word == used_bit_counts.end()) used_bit_counts.push_back(0);
     field.shift = field.bit_count == 0 ? 0 : used_bit_counts[field.word_index];
     used_bit_counts[field.word_index] += field.bit_count;
-    total_bit_count_ += field.bit_count;
+    total_bit_count += field.bit_count;
   }
   const size_t word_count = used_bit_counts.size();
+  if (word_count > 1 && is_appending()) stop_appending();
   const auto keeps_bits = [](const Field& before, const Field& after) {
     return before.base == after.base &&
            (before.bit_count == 0 ||
             (before.word_index == after.word_index && before.shift == after.shift));
   };
   if (word_count != word_count_ || !std::ranges::equal(fields_, new_fields, keeps_bits)) {
-    PooledVector<uint64_t> keys(group_count_ * word_count);
+    UninitializedVector<uint64_t> keys(group_count_ * word_count, 0);
     for (size_t group = 0; group < group_count_; ++group) {
       for (size_t index = 0; index < fields_.size(); ++index) {
         const Field& field = new_fields[index];
@@ -183,6 +211,7 @@ void GroupIndex::repack_keys(std::vector<Field> new_fields) {
   }
   fields_ = std::move(new_fields);
   word_count_ = word_count;
+  total_bit_count_ = total_bit_count;
 }
 
 GroupIndex::Lookup GroupIndex::choose_lookup() const {
@@ -198,11 +227,15 @@ GroupIndex::Lookup GroupIndex::choose_lookup() const {
                                                                                  : Lookup::kBitmap;
 }
 
-// Reserves capacity for `row_count` more groups.
-void GroupIndex::rebuild_lookup_table(uint32_t row_count) {
+void GroupIndex::release_lookup_table() {
   group_of_key_ = PooledVector<uint32_t>();
   key_bitmap_ = PooledVector<uint64_t>();
   hash_table_ = {};
+}
+
+// Reserves capacity for `row_count` more groups.
+void GroupIndex::rebuild_lookup_table(uint32_t row_count) {
+  release_lookup_table();
   lookup_ = choose_lookup();
   row_count =
       std::max(row_count, expected_group_count_ - std::min(expected_group_count_, group_count_));
@@ -340,9 +373,12 @@ bool GroupIndex::look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t 
   for (uint32_t word_index = 0; word_index < word_count_; ++word_index) {
     uint64_t* word = words + size_t{word_index} * row_count;
     pack_word(parts, row_count, word_index, word);
-    for_each_row(row_count, [=, kept_bits = word_index == 0 ? 0 : ~uint64_t{0}](size_t row) {
-      hashes[row] = combine_hash(hashes[row] & kept_bits, word[row]);
-    });
+    if (word_index == 0) {
+      for_each_row(row_count, [=](size_t row) { hashes[row] = combine_hash(0, word[row]); });
+    } else {
+      for_each_row(row_count,
+                   [=](size_t row) { hashes[row] = combine_hash(hashes[row], word[row]); });
+    }
   }
   const bool is_single_group = word_count_ == 1 && are_all_equal(words, row_count);
   if (is_single_group) row_count = 1;
@@ -374,6 +410,47 @@ bool GroupIndex::look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t 
   return is_single_group;
 }
 
+void GroupIndex::remove_duplicates() {
+  if (!std::exchange(has_appended_keys_, false)) return;
+  if (total_bit_count_ > 32) {
+    group_count_ = sort_distinct_keys(std::span(keys_), keys_.data());
+  } else {
+    const std::shared_ptr<uint32_t[]> narrow_keys = allocate_array<uint32_t>(group_count_);
+    for_each_row(group_count_, [output = narrow_keys.get(), keys = keys_.data()](size_t index) {
+      output[index] = keys[index];
+    });
+    group_count_ = sort_distinct_keys(std::span(narrow_keys.get(), group_count_), keys_.data());
+  }
+  keys_.resize(group_count_);
+}
+
+void GroupIndex::stop_appending() {
+  remove_duplicates();
+  keys_.shrink_to_fit();
+  lookup_ = Lookup::kNone;
+}
+
+// Starts appending at most once, after the first groups have shown that few keys repeat.
+void GroupIndex::update_appending() {
+  if (is_appending() && input_row_count_ > kMaxRowCountToAppend) {
+    stop_appending();
+  } else if (are_duplicates_allowed_ && group_count_ >= kMinGroupCountToAppend) {
+    are_duplicates_allowed_ = false;
+    if (word_count_ == 1 && total_bit_count_ >= kMinBitCountToAppend &&
+        2 * uint64_t{group_count_} >= input_row_count_) {
+      release_lookup_table();
+      lookup_ = Lookup::kAppend;
+    }
+  }
+}
+
+void GroupIndex::append_keys(std::span<const KeyPart> parts, uint32_t row_count) {
+  keys_.resize(group_count_ + row_count);
+  pack_word(parts, row_count, 0, keys_.data() + group_count_);
+  group_count_ += row_count;
+  has_appended_keys_ = true;
+}
+
 GroupedRows GroupIndex::find_groups(std::span<const KeyPart> parts, uint32_t row_count) {
   if (uint64_t{group_count_} + row_count > kMaxGroupCount) {
     throw_error(sqlstate::kProgramLimitExceeded, "an aggregation has more than {} groups in memory",
@@ -381,13 +458,19 @@ GroupedRows GroupIndex::find_groups(std::span<const KeyPart> parts, uint32_t row
   }
   input_row_count_ += row_count;
   const bool has_new_layout = widen_fields(parts, row_count);
+  first_rows_.clear();
+  if (is_appending()) {
+    append_keys(parts, row_count);
+    update_appending();
+    return {nullptr, row_count, group_count_};
+  }
   if (has_new_layout || lookup_ != choose_lookup() ||
       (lookup_ == Lookup::kHashTable && !hash_table_.has_capacity(group_count_ + row_count))) {
     rebuild_lookup_table(row_count);
   }
-  first_rows_.clear();
   if (lookup_ == Lookup::kBitmap) {
     look_up_in_bitmap(parts, row_count);
+    update_appending();
     return {nullptr, row_count, group_count_, first_rows_};
   }
   uint32_t* groups = reserve_buffer(groups_, row_count);
@@ -397,6 +480,7 @@ GroupedRows GroupIndex::find_groups(std::span<const KeyPart> parts, uint32_t row
   if (is_single_group) {
     for_each_row(row_count, [=, group = groups[0]](size_t row) { groups[row] = group; });
   }
+  update_appending();
   return {groups, row_count, group_count_, first_rows_, is_single_group};
 }
 

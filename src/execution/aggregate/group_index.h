@@ -6,7 +6,7 @@
 #include <variant>
 #include <vector>
 
-#include "common/memory_pool.h"
+#include "common/uninitialized_vector.h"
 #include "execution/containers/id_table.h"
 #include "execution/expression/vector_operations.h"
 
@@ -58,6 +58,13 @@ class GroupIndex {
     input_row_count_ = row_count;
     expected_group_count_ = group_count;
   }
+  // From now on, find_groups() only appends the keys while that is likely to be cheaper, which
+  // takes mostly distinct keys of one word. They count as groups until remove_duplicates(), which
+  // sorts and so renumbers all groups. Precondition: !reports_groups.
+  void allow_duplicates() { are_duplicates_allowed_ = true; }
+  void remove_duplicates();
+  // Returns whether find_groups() is appending keys without looking them up.
+  [[nodiscard]] bool is_appending() const { return lookup_ == Lookup::kAppend; }
   // The result is valid until the next call. Precondition: `row_count` > 0.
   GroupedRows find_groups(std::span<const KeyPart> parts, uint32_t row_count);
 
@@ -87,12 +94,13 @@ class GroupIndex {
     void resize(IntegerRange range, IntegerRange new_values);
   };
 
-  enum class Lookup : uint8_t { kNone, kArray, kBitmap, kHashTable };
+  enum class Lookup : uint8_t { kNone, kArray, kBitmap, kHashTable, kAppend };
 
   [[nodiscard]] IntegerRange get_stored_range(size_t part_index) const;
   bool widen_fields(std::span<const KeyPart> parts, uint32_t row_count);
   void repack_keys(std::vector<Field> new_fields);
   [[nodiscard]] Lookup choose_lookup() const;
+  void release_lookup_table();
   void rebuild_lookup_table(uint32_t row_count);
   template <typename Word>
   void pack_word(std::span<const KeyPart> parts, uint32_t row_count, uint32_t word_index,
@@ -100,6 +108,9 @@ class GroupIndex {
   bool look_up_in_array(std::span<const KeyPart> parts, uint32_t row_count);
   bool look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t row_count);
   void look_up_in_bitmap(std::span<const KeyPart> parts, uint32_t row_count);
+  void update_appending();
+  void stop_appending();
+  void append_keys(std::span<const KeyPart> parts, uint32_t row_count);
   void store_narrow_keys(const uint32_t* keys, uint32_t added_count);
   template <size_t kWordCount>
   void add_hashed_groups(uint32_t row_count);
@@ -107,13 +118,16 @@ class GroupIndex {
   std::vector<Field> fields_;
   bool reports_groups_;
   bool trusts_ranges_ = false;
+  bool are_duplicates_allowed_ = false;
+  // Whether keys were appended since the last remove_duplicates().
+  bool has_appended_keys_ = false;
   uint32_t word_count_ = 1;
   uint32_t total_bit_count_ = 0;
   uint32_t group_count_ = 0;
   uint32_t expected_group_count_ = 0;
   uint64_t input_row_count_ = 0;
   // `word_count_` words per group.
-  PooledVector<uint64_t> keys_;
+  UninitializedVector<uint64_t> keys_;
 
   Lookup lookup_ = Lookup::kNone;
   PooledVector<uint32_t> group_of_key_;
@@ -121,12 +135,12 @@ class GroupIndex {
   IdTable hash_table_;
 
   // Per-batch buffers. `words_` holds word 0 of all rows, then word 1, and so on.
-  PooledVector<uint32_t> groups_;
+  UninitializedVector<uint32_t> groups_;
   std::vector<uint32_t> first_rows_;
-  PooledVector<uint32_t> narrow_keys_;
+  UninitializedVector<uint32_t> narrow_keys_;
   std::vector<uint32_t> unresolved_rows_;
-  PooledVector<uint64_t> words_;
-  PooledVector<uint64_t> hashes_;
+  UninitializedVector<uint64_t> words_;
+  UninitializedVector<uint64_t> hashes_;
 };
 
 }  // namespace mpp

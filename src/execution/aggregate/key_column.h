@@ -26,6 +26,8 @@ class KeyColumn {
   void encode_keys(const Vector& column, std::vector<KeyPart>& parts);
   // Called with the first row of each group that the batch added.
   void add_groups(const Vector& column, std::span<const uint32_t> first_rows);
+  // Returns whether add_groups() keeps anything.
+  [[nodiscard]] bool has_representatives() const { return representative_builder_.has_value(); }
   // No batch may be encoded after the first call.
   Vector read_keys(const GroupIndex& index, uint32_t first_group, uint32_t group_count);
   [[nodiscard]] uint32_t get_interned_count() const {

@@ -81,17 +81,22 @@ std::optional<uint32_t> choose_key_shift(const Vector& key) {
 }  // namespace
 
 PartitionedTable::PartitionedTable(const Aggregation& aggregation)
-    : aggregation_(aggregation), single_table_(std::in_place, aggregation) {}
+    : aggregation_(aggregation), single_table_(std::in_place, aggregation) {
+  single_table_->allow_duplicates();
+}
 
 bool PartitionedTable::needs_partitions(const Batch& batch) {
   const uint32_t group_count = single_table_->get_group_count();
-  if (group_count < std::max(2 * checked_group_count_, kMinCheckedGroupCount)) return false;
+  if (group_count < std::max(2 * checked_group_count_, kMinCheckedGroupCount) ||
+      single_table_->is_appending())
+    return false;
   const uint32_t added_count = group_count - std::exchange(checked_group_count_, group_count);
   const uint64_t row_count = input_row_count_ - std::exchange(checked_row_count_, input_row_count_);
-  if (added_count == group_count) return false;
   // Uniform keys that are new at this rate have this many times the current number of values.
   const double growth_factor =
-      static_cast<double>(row_count) / static_cast<double>(row_count - added_count + 1);
+      added_count == group_count
+          ? 1
+          : static_cast<double>(row_count) / static_cast<double>(row_count - added_count + 1);
   if (group_count < 4 * kMinCheckedGroupCount && growth_factor < kMinFirstGrowthFactor)
     return false;
   const auto has_string_argument = [&](const AggregateDefinition& call) {
@@ -201,7 +206,7 @@ void PartitionedTable::merge_partition(uint32_t partition_index, const Batch* ex
 }
 
 void PartitionedTable::merge_buffered_rows() {
-  if (!partitions_) return;
+  if (!partitions_) return single_table_->remove_duplicates();
   partitions_->group_count = 0;
   for (uint32_t index = 0; index < kPartitionCount; ++index) {
     merge_partition(index);
