@@ -130,11 +130,21 @@ void clear_client_environment() {
   for (const std::string& name : names) unsetenv(name.c_str());
 }
 
+// glibc caches 7 free blocks per size and thread. A plan has hundreds, and each further one is
+// coalesced with neighbors that a scan has evicted from the CPU cache. The limit can be set only
+// when a process starts. The caller's own tunables come later, and so take precedence.
+void enlarge_allocator_cache() {
+  const char* tunables = std::getenv("GLIBC_TUNABLES");
+  const std::string own_tunables = tunables != nullptr ? std::string(":") + tunables : "";
+  setenv("GLIBC_TUNABLES", ("glibc.malloc.tcache_count=500" + own_tunables).c_str(), 1);
+}
+
 }  // namespace
 }  // namespace mppctl
 
 int main(int argument_count, char** arguments) {
   mppctl::clear_client_environment();
+  mppctl::enlarge_allocator_cache();
   CLI::App application("Starts, stops and inspects a pg_mpp cluster.", "mppctl");
   application.set_version_flag("--version", MPP_VERSION);
   application.require_subcommand(1);
