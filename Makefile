@@ -77,7 +77,7 @@ lint: configure
 	ruff check
 	mypy
 	@echo clang-tidy; printf '%s\n' $(filter %.cc,$(CPP_FILES)) | \
-	  xargs -P $(CORE_COUNT) -n 1 clang-tidy -p build --quiet --extra-arg=-w
+	  xargs -P $(CORE_COUNT) -n 1 clang-tidy -p build --quiet
 
 format: | environment
 	@clang-format -i $(CPP_FILES)

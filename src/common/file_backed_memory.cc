@@ -8,9 +8,9 @@
 
 #include <atomic>
 #include <map>
-#include <mutex>
 
 #include "common/error.h"
+#include "common/mutex.h"
 
 namespace mpp {
 namespace {
@@ -18,11 +18,11 @@ namespace {
 constinit thread_local FileBackedScope* current_scope = nullptr;
 // Lets a process without such blocks skip the mutex.
 constinit std::atomic<size_t> block_count = 0;
-constinit std::mutex blocks_mutex;
+constinit Mutex blocks_mutex;
 
 using Blocks = std::map<void*, std::unique_ptr<SpillReservation>>;
 
-Blocks& get_blocks() {
+Blocks& get_blocks() MPP_REQUIRES(blocks_mutex) {
   static absl::NoDestructor<Blocks> blocks;
   return *blocks;
 }
@@ -64,7 +64,7 @@ void* FileBackedScope::try_allocate_block(size_t byte_count) {
   reservation->add_bytes(byte_count);
   void* block = map_temporary_file(current_scope->directory_.get_path(), byte_count);
   current_scope->allocated_byte_count_ += byte_count;
-  const std::scoped_lock lock(blocks_mutex);
+  const MutexLock lock(blocks_mutex);
   get_blocks().emplace(block, std::move(reservation));
   ++block_count;
   return block;
@@ -72,7 +72,7 @@ void* FileBackedScope::try_allocate_block(size_t byte_count) {
 
 bool FileBackedScope::try_release_block(void* block, size_t byte_count) noexcept {
   if (block_count == 0) return false;
-  if (const std::scoped_lock lock(blocks_mutex); get_blocks().erase(block) == 0) return false;
+  if (const MutexLock lock(blocks_mutex); get_blocks().erase(block) == 0) return false;
   --block_count;
   munmap(block, byte_count);
   return true;

@@ -8,11 +8,11 @@
 #include <atomic>
 #include <bit>
 #include <cstdint>
-#include <mutex>
 #include <new>
 #include <utility>
 
 #include "common/file_backed_memory.h"
+#include "common/mutex.h"
 
 namespace mpp {
 namespace {
@@ -122,7 +122,7 @@ constinit thread_local FreeLists thread_lists;
 constinit thread_local size_t thread_limit_bytes = kMaxThreadCacheBytes;
 constinit FreeLists shared_lists;
 constinit std::atomic<size_t> shared_limit_bytes = 0;
-constinit std::mutex shared_mutex;
+constinit Mutex shared_mutex;
 
 struct ThreadCacheCleanup {
   ~ThreadCacheCleanup() { thread_lists.trim_lists(thread_limit_bytes = 0); }
@@ -139,7 +139,7 @@ void* allocate_block(size_t byte_count) {
   const SizeClass size_class(byte_count);
   void* block = byte_count <= kMaxThreadBlockBytes ? thread_lists.pop_block(size_class) : nullptr;
   if (block == nullptr) {
-    const std::scoped_lock lock(shared_mutex);
+    const MutexLock lock(shared_mutex);
     block = shared_lists.pop_block(size_class);
   }
   return block != nullptr ? block : create_block(size_class.byte_count);
@@ -151,14 +151,14 @@ void release_block(void* block, size_t byte_count) noexcept {
   }
   if (!kIsPoolEnabled) return ::operator delete(block, kAlignment);
   if (byte_count > kMaxThreadBlockBytes) {
-    const std::scoped_lock lock(shared_mutex);
+    const MutexLock lock(shared_mutex);
     return shared_lists.push_block(block, SizeClass(byte_count), shared_limit_bytes);
   }
   // A full cache gives up a share of all its classes. Passing on only this block would let unused
   // classes fill it, and every later allocation would contend for the shared lists.
   if (thread_lists.get_byte_count() + 2 * byte_count > thread_limit_bytes &&
       shared_limit_bytes > 0) {
-    const std::scoped_lock lock(shared_mutex);
+    const MutexLock lock(shared_mutex);
     thread_lists.evict_blocks(thread_limit_bytes / 2, [](void* evicted, SizeClass size_class) {
       shared_lists.push_block(evicted, size_class, shared_limit_bytes);
     });
@@ -168,7 +168,7 @@ void release_block(void* block, size_t byte_count) noexcept {
 }
 
 void set_block_cache_limit(size_t byte_count) {
-  const std::scoped_lock lock(shared_mutex);
+  const MutexLock lock(shared_mutex);
   shared_lists.trim_lists(shared_limit_bytes = byte_count);
 }
 

@@ -15,7 +15,7 @@ WorkerPool::WorkerPool(const std::string& name, size_t thread_count, bool has_sh
 
 void WorkerPool::submit(Task task) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (is_stopped_) return;
     tasks_.push_back(std::move(task));
   }
@@ -23,7 +23,7 @@ void WorkerPool::submit(Task task) {
 }
 
 void WorkerPool::stop() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   is_stopped_ = true;
   std::deque<Task> dropped_tasks = std::move(tasks_);
   lock.unlock();
@@ -35,8 +35,8 @@ void WorkerPool::stop() {
 
 void WorkerPool::run_tasks() {
   while (true) {
-    std::unique_lock lock(mutex_);
-    has_work_.wait(lock, [this] { return is_stopped_ || !tasks_.empty(); });
+    MutexLock lock(mutex_);
+    has_work_.wait(lock, [this]() MPP_REQUIRES(mutex_) { return is_stopped_ || !tasks_.empty(); });
     if (is_stopped_) return;
     Task task = std::move(tasks_.front());
     tasks_.pop_front();

@@ -4,10 +4,11 @@
 
 #include <condition_variable>
 #include <deque>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
+
+#include "common/mutex.h"
 
 namespace mpp {
 
@@ -27,10 +28,10 @@ class WorkerPool {
  private:
   void run_tasks();
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable has_work_;
-  std::deque<Task> tasks_;
-  bool is_stopped_ = false;
+  std::deque<Task> tasks_ ABSL_GUARDED_BY(mutex_);
+  bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<std::thread> threads_;
 };
 

@@ -83,7 +83,7 @@ std::optional<EvaluationReply> EvaluatorPool::send_request(const Expression& cal
 }
 
 std::optional<EvaluatorSocket> EvaluatorPool::IdleEvaluators::take_connection() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return pop_connection();
 }
 
@@ -102,9 +102,9 @@ std::optional<EvaluatorSocket> EvaluatorPool::IdleEvaluators::pop_connection() {
 
 EvaluatorSocket EvaluatorPool::IdleEvaluators::take_connection_in_order(
     const EvaluationContext& context) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto position = waiters_.insert(waiters_.end(), &context);
-  const absl::Cleanup leave = [&] {
+  const absl::Cleanup leave = [&]() MPP_REQUIRES(mutex_) {
     waiters_.erase(position);
     connection_added_.notify_all();
   };
@@ -119,13 +119,14 @@ EvaluatorSocket EvaluatorPool::IdleEvaluators::take_connection_in_order(
 }
 
 void EvaluatorPool::IdleEvaluators::wait_for_connection() {
-  std::unique_lock lock(mutex_);
-  connection_added_.wait_for(lock, kMaxWaitTime, [this] { return !connections_.empty(); });
+  MutexLock lock(mutex_);
+  connection_added_.wait_for(lock, kMaxWaitTime,
+                             [this]() MPP_REQUIRES(mutex_) { return !connections_.empty(); });
 }
 
 void EvaluatorPool::IdleEvaluators::add_connection(EvaluatorSocket connection) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     connections_.push_back(std::move(connection));
   }
   connection_added_.notify_all();

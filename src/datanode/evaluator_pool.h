@@ -2,9 +2,9 @@
 
 #include <condition_variable>
 #include <list>
-#include <mutex>
 #include <vector>
 
+#include "common/mutex.h"
 #include "datanode/evaluator_socket.h"
 
 namespace mpp {
@@ -30,14 +30,13 @@ class EvaluatorPool final : public PostgresEvaluator {
     void add_connection(EvaluatorSocket connection);
 
    private:
-    // Requires mutex_.
-    std::optional<EvaluatorSocket> pop_connection();
+    std::optional<EvaluatorSocket> pop_connection() MPP_REQUIRES(mutex_);
 
     const EvaluatorSocket listener_;
-    std::mutex mutex_;
+    Mutex mutex_;
     std::condition_variable connection_added_;
-    std::vector<EvaluatorSocket> connections_;
-    std::list<const EvaluationContext*> waiters_;
+    std::vector<EvaluatorSocket> connections_ ABSL_GUARDED_BY(mutex_);
+    std::list<const EvaluationContext*> waiters_ ABSL_GUARDED_BY(mutex_);
   };
 
   // Returns nullopt, after a wait, if no evaluator was idle.

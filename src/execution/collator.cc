@@ -9,9 +9,9 @@
 #include <cstring>
 #include <map>
 #include <memory>
-#include <mutex>
 
 #include "common/error.h"
+#include "common/mutex.h"
 
 namespace mpp {
 namespace {
@@ -86,10 +86,10 @@ class LibcCollator final : public Collator {
 
 // Returns null if the locale does not exist.
 const Collator* open_collator(bool is_icu, const std::string& locale) {
-  static std::mutex mutex;
+  static Mutex mutex;
   // Never destroyed, because executor threads may sort while the process exits.
   static auto& collators = *new std::map<std::pair<bool, std::string>, std::unique_ptr<Collator>>();
-  const std::lock_guard lock(mutex);
+  const MutexLock lock(mutex);
   std::unique_ptr<Collator>& collator = collators[{is_icu, locale}];
   if (!collator) collator = is_icu ? IcuCollator::open(locale) : LibcCollator::open(locale);
   return collator.get();

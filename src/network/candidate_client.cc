@@ -33,7 +33,7 @@ CandidateClient::~CandidateClient() {
 }
 
 std::vector<std::optional<std::string>> CandidateClient::get_replies() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return replies_;
 }
 
@@ -42,7 +42,7 @@ asio::awaitable<void> CandidateClient::repeat_request(size_t index) {
   while (true) {
     try {
       std::string reply = co_await send_request(options_.data_nodes[index]);
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       replies_[index] = std::move(reply);
       co_return;
     } catch (const std::exception&) {

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
 #include <asio/awaitable.hpp>
 #include <asio/io_context.hpp>
 
-#include <mutex>
 #include <optional>
 #include <thread>
 
+#include "common/mutex.h"
 #include "network/mesh.h"
 
 namespace mpp {
@@ -29,7 +28,7 @@ class CandidateClient {
 
   MeshOptions options_;
   const std::string request_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::vector<std::optional<std::string>> replies_ ABSL_GUARDED_BY(mutex_);
   asio::io_context io_context_{1};
   std::thread thread_;

@@ -5,10 +5,10 @@
 
 #include <algorithm>
 #include <deque>
-#include <mutex>
 #include <optional>
 
 #include "common/error.h"
+#include "common/mutex.h"
 #include "common/serialization.h"
 
 namespace mpp {
@@ -111,13 +111,13 @@ class CreditStreamManager : public StreamManager {
       : transport_(transport), options_(options) {}
 
   void open_query(QueryId query_id) override {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!is_closed(make_key(query_id))) queries_[make_key(query_id)].first_message_time.reset();
   }
 
   std::unique_ptr<StreamSender> open_sender(ExchangeId id, std::vector<Address> receivers,
                                             WakeCallback wake) override {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     auto exchange = open_exchange(id);
     exchange->sender.wake = std::move(wake);
     return std::make_unique<Sender>(*this, std::move(exchange), std::move(receivers));
@@ -125,7 +125,7 @@ class CreditStreamManager : public StreamManager {
 
   std::unique_ptr<StreamReceiver> open_receiver(ExchangeId id, std::vector<Address> senders,
                                                 WakeCallback wake) override {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     auto exchange = open_exchange(id);
     exchange->receiver.wake = std::move(wake);
     exchange->sender_count = senders.size();
@@ -141,7 +141,7 @@ class CreditStreamManager : public StreamManager {
   void close_query(QueryId query_id) override {
     // Destroyed after the lock is released, because wake callbacks may own streams.
     std::vector<WakeCallback> callbacks;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     remove_query(make_key(query_id), callbacks);
     if (const auto now = Clock::now(); now >= next_expiry_time_) {
       next_expiry_time_ = now + options_.early_message_timeout / 4;
@@ -156,7 +156,7 @@ class CreditStreamManager : public StreamManager {
   }
 
   size_t get_buffered_bytes() const override {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return buffered_bytes_;
   }
 
@@ -168,7 +168,7 @@ class CreditStreamManager : public StreamManager {
         : manager_(manager), exchange_(std::move(exchange)), receivers_(std::move(receivers)) {}
     ~Sender() override {
       WakeCallback wake;
-      const std::lock_guard lock(manager_.mutex_);
+      const MutexLock lock(manager_.mutex_);
       wake.swap(exchange_->sender.wake);
     }
 
@@ -181,7 +181,7 @@ class CreditStreamManager : public StreamManager {
       for (const Address& receiver : receivers_) manager_.send_end_marker(*exchange_, receiver);
     }
     bool is_receiver_closed(size_t receiver_index) const override {
-      const std::lock_guard lock(manager_.mutex_);
+      const MutexLock lock(manager_.mutex_);
       return exchange_->outbound_streams[make_key(receivers_.at(receiver_index))]
           .is_receiver_closed;
     }
@@ -212,14 +212,12 @@ class CreditStreamManager : public StreamManager {
     std::vector<Address> senders_;
   };
 
-  // The methods up to the next comment require mutex_.
-
-  [[nodiscard]] bool is_closed(const Key& query_key) const {
+  [[nodiscard]] bool is_closed(const Key& query_key) const MPP_REQUIRES(mutex_) {
     return closed_queries_.contains(query_key) || older_closed_queries_.contains(query_key);
   }
 
   // Returns null if the query is closed.
-  std::shared_ptr<Exchange> find_exchange(ExchangeId id, bool is_opening) {
+  std::shared_ptr<Exchange> find_exchange(ExchangeId id, bool is_opening) MPP_REQUIRES(mutex_) {
     const Key key = make_key(id.query_id);
     auto entry = queries_.find(key);
     if (entry == queries_.end()) {
@@ -233,12 +231,12 @@ class CreditStreamManager : public StreamManager {
     return exchange;
   }
 
-  std::shared_ptr<Exchange> open_exchange(ExchangeId id) {
+  std::shared_ptr<Exchange> open_exchange(ExchangeId id) MPP_REQUIRES(mutex_) {
     auto exchange = find_exchange(id, true);
     return exchange ? exchange : std::make_shared<Exchange>(id, true);
   }
 
-  void remove_query(const Key& key, std::vector<WakeCallback>& callbacks) {
+  void remove_query(const Key& key, std::vector<WakeCallback>& callbacks) MPP_REQUIRES(mutex_) {
     if (const auto entry = queries_.extract(key)) {
       for (const auto& [plan_node_id, exchange] : entry.mapped().exchanges) {
         exchange->is_query_closed = true;
@@ -253,14 +251,14 @@ class CreditStreamManager : public StreamManager {
     closed_queries_.insert(key);
   }
 
-  void discard_input(Exchange& exchange) {
+  void discard_input(Exchange& exchange) MPP_REQUIRES(mutex_) {
     exchange.is_receiver_closed = true;
     for (const auto& [sender, payload] : exchange.payloads) buffered_bytes_ -= payload.size();
     exchange.payloads.clear();
     for (auto& [key, stream] : exchange.inbound_streams) set_reservation(stream, 0);
   }
 
-  void set_reservation(InboundStream& stream, size_t byte_count) {
+  void set_reservation(InboundStream& stream, size_t byte_count) MPP_REQUIRES(mutex_) {
     reserving_stream_count_ += (byte_count > 0) - (stream.reserved_bytes > 0);
     reserved_bytes_ += byte_count - std::exchange(stream.reserved_bytes, byte_count);
   }
@@ -268,7 +266,7 @@ class CreditStreamManager : public StreamManager {
   // Returns the stream's new total credit, or 0 if it needs none now. Credit is sent only once half
   // of the window is consumed, so a short stream causes no message. The window grows while the
   // consumer keeps up with the sender, up to a fair share of the budget.
-  uint64_t renew_credit(InboundStream& stream, uint64_t payload_cost) {
+  uint64_t renew_credit(InboundStream& stream, uint64_t payload_cost) MPP_REQUIRES(mutex_) {
     const size_t initial_window = options_.initial_window_bytes;
     const size_t window = initial_window + stream.reserved_bytes;
     const uint64_t granted_bytes = std::max<uint64_t>(stream.granted_bytes, initial_window);
@@ -289,7 +287,7 @@ class CreditStreamManager : public StreamManager {
 
   // Returns whether the receiver can now make progress.
   bool accept_data(Exchange& exchange, const Address& sender, const Trailer& trailer,
-                   std::string payload) {
+                   std::string payload) MPP_REQUIRES(mutex_) {
     InboundStream& stream = exchange.inbound_streams[make_key(sender)];
     stream.row_count += trailer.row_count;
     const bool is_end = trailer.event != StreamEvent::kPayload;
@@ -321,7 +319,7 @@ class CreditStreamManager : public StreamManager {
   void deliver(const Address& source, const Trailer& trailer, std::string payload) {
     WakeCallback wake;
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       const auto exchange = find_exchange(trailer.exchange_id, false);
       if (!exchange) return;
       Waiter* waiter = &exchange->sender;
@@ -356,7 +354,7 @@ class CreditStreamManager : public StreamManager {
     Trailer trailer{exchange.id, is_last ? StreamEvent::kLastPayload : StreamEvent::kPayload,
                     row_count};
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       check_query_is_open(exchange);
       OutboundStream& stream = exchange.outbound_streams[make_key(receiver)];
       if (stream.is_receiver_closed) return SendResult::kReceiverClosed;
@@ -376,7 +374,7 @@ class CreditStreamManager : public StreamManager {
   void send_end_marker(Exchange& exchange, const Address& receiver) {
     Trailer trailer{exchange.id, StreamEvent::kEnd};
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       OutboundStream& stream = exchange.outbound_streams[make_key(receiver)];
       if (exchange.is_query_closed || stream.is_receiver_closed) return;
       if (std::exchange(stream.is_ended, true)) return;
@@ -391,7 +389,7 @@ class CreditStreamManager : public StreamManager {
     Address sender;
     uint64_t credit = 0;
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       check_query_is_open(exchange);
       if (exchange.error) throw Error(*exchange.error);
       exchange.is_receiver_selective = selected_sender != nullptr;
@@ -425,7 +423,7 @@ class CreditStreamManager : public StreamManager {
   void close_receiver(Exchange& exchange, std::vector<Address> senders) {
     WakeCallback wake;
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       wake.swap(exchange.receiver.wake);
       discard_input(exchange);
       std::erase_if(senders, [&](const Address& sender) {
@@ -447,14 +445,14 @@ class CreditStreamManager : public StreamManager {
 
   Transport& transport_;
   const StreamOptions options_;
-  mutable std::mutex mutex_;
-  absl::flat_hash_map<Key, Query> queries_;
-  absl::flat_hash_set<Key> closed_queries_;
-  absl::flat_hash_set<Key> older_closed_queries_;
-  Clock::time_point next_expiry_time_;
-  size_t reserved_bytes_ = 0;
-  size_t reserving_stream_count_ = 0;
-  size_t buffered_bytes_ = 0;
+  mutable Mutex mutex_;
+  absl::flat_hash_map<Key, Query> queries_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<Key> closed_queries_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<Key> older_closed_queries_ ABSL_GUARDED_BY(mutex_);
+  Clock::time_point next_expiry_time_ ABSL_GUARDED_BY(mutex_);
+  size_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t reserving_stream_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t buffered_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace

@@ -133,7 +133,7 @@ bool TcpMesh::is_local(const Address& address) const {
 bool TcpMesh::is_connected(NodeIndex node_index) const {
   if (node_index == options_.node_index) return true;
   const Peer& peer = node_index == kCoordinatorIndex ? peers_.back() : peers_.at(node_index);
-  const std::lock_guard lock(peer.mutex);
+  const MutexLock lock(peer.mutex);
   return peer.connection != nullptr;
 }
 
@@ -146,7 +146,7 @@ void TcpMesh::send(Message message) {
     return;
   }
   Peer& peer = get_peer(message.destination.node_index);
-  const std::lock_guard lock(peer.mutex);
+  const MutexLock lock(peer.mutex);
   if (peer.connection) {
     send_frame(*peer.connection, std::move(message));
   } else if (!is_coordinator_link(peer)) {
@@ -161,7 +161,7 @@ void TcpMesh::send(Message message) {
 
 bool TcpMesh::send_if(Message message, absl::FunctionRef<bool()> condition) {
   Peer& peer = get_peer(message.destination.node_index);
-  const std::lock_guard lock(peer.mutex);
+  const MutexLock lock(peer.mutex);
   if (!peer.connection || !condition()) return false;
   send_frame(*peer.connection, std::move(message));
   return true;
@@ -308,7 +308,7 @@ void TcpMesh::install_connection(Socket socket, HandshakeResult handshake) {
                           std::string payload) { receive_frame(peer, header, std::move(payload)); },
           .on_close = [this, &peer](const std::string& reason) { handle_close(peer, reason); }});
   {
-    const std::lock_guard lock(peer.mutex);
+    const MutexLock lock(peer.mutex);
     peer.connection = connection;
     for (Message& message : std::exchange(peer.held_messages, {})) {
       send_frame(*connection, std::move(message));
@@ -327,7 +327,7 @@ void TcpMesh::disconnect(NodeIndex node_index, const std::string& reason) {
 
 void TcpMesh::handle_close(Peer& peer, const std::string& reason) {
   {
-    const std::lock_guard lock(peer.mutex);
+    const MutexLock lock(peer.mutex);
     peer.connection = nullptr;
   }
   peer.last_error = reason;
@@ -371,7 +371,7 @@ void TcpMesh::check_connection(Peer& peer) {
 
 void TcpMesh::expire_held_messages(Peer& peer) {
   {
-    const std::lock_guard lock(peer.mutex);
+    const MutexLock lock(peer.mutex);
     if (peer.held_messages.empty() || ++peer.holding_tick_count < kTicksPerTimeout) return;
     peer.holding_tick_count = 0;
     peer.held_messages.clear();

@@ -7,9 +7,9 @@
 
 #include <deque>
 #include <list>
-#include <mutex>
 #include <thread>
 
+#include "common/mutex.h"
 #include "network/connection.h"
 #include "network/handshake.h"
 #include "network/mesh.h"
@@ -53,11 +53,11 @@ class TcpMesh : public Mesh {
         : node_index(index), reconnect_timer(io_context) {}
 
     const NodeIndex node_index;
-    mutable std::mutex mutex;
-    // Written only by the network thread, with `mutex`.
+    mutable Mutex mutex;
+    // Only the network thread writes this, with `mutex`, so it may read it without.
     std::shared_ptr<Connection> connection;
-    // Guarded by `mutex`: the messages that wait for a connection.
-    std::vector<Message> held_messages;
+    // The messages that wait for a connection.
+    std::vector<Message> held_messages ABSL_GUARDED_BY(mutex);
 
     // The rest belongs to the network thread. Timeouts count ticks instead of reading a clock, so
     // that a process does not report its peers as down after it was paused itself.

@@ -47,14 +47,14 @@ PartnerLink::~PartnerLink() {
 }
 
 void PartnerLink::set_partner(std::string connection_string, std::string standby_name) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (connection_string != connection_string_) observation_.partner.reset();
   connection_string_ = std::move(connection_string);
   standby_name_ = std::move(standby_name);
 }
 
 SuccessionObservation PartnerLink::take_observation() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   SuccessionObservation observation = observation_;
   observation_.partner.reset();
   return observation;
@@ -63,7 +63,7 @@ SuccessionObservation PartnerLink::take_observation() {
 void PartnerLink::keep_connected() {
   for (; !is_stopping_; std::this_thread::sleep_for(kPollInterval)) {
     const std::string connection_string = [&] {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       return connection_string_;
     }();
     try {
@@ -89,7 +89,7 @@ void PartnerLink::poll_partner(const std::string& connection_string) {
         begin_confirmation_round(is_first_round ? std::chrono::milliseconds(0) : kPollInterval);
     PartnerStatus status = fetch_status(connection.get());
     logged_failure_.clear();
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (connection_string != connection_string_) return;
     if (status.state.role == SuccessionRole::kStandby && status.state.own_name == standby_name_) {
       confirm_round(round_number);
@@ -112,7 +112,7 @@ PartnerStatus PartnerLink::fetch_status(PGconn* connection) {
     const Result result(PQgetResult(connection), PQclear);
     if (!result) return deserialize<PartnerStatus>(bytes);
     if (is_shutdown_error(result.get())) {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       observation_.is_partner_shut_down = true;
     }
     check_connection(PQntuples(result.get()) == 1, connection);

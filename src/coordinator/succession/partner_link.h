@@ -1,11 +1,9 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
-
 #include <atomic>
-#include <mutex>
 #include <thread>
 
+#include "common/mutex.h"
 #include "transaction/succession/succession.h"
 
 struct pg_conn;
@@ -32,7 +30,7 @@ class PartnerLink {
   void wait_for_socket(pg_conn* connection, short events) const;
 
   std::atomic<bool> is_stopping_ = false;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::string connection_string_ ABSL_GUARDED_BY(mutex_);
   std::string standby_name_ ABSL_GUARDED_BY(mutex_);
   SuccessionObservation observation_ ABSL_GUARDED_BY(mutex_);

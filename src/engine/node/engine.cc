@@ -1,9 +1,8 @@
 #include "engine/node/engine.h"
 
-#include <mutex>
-
 #include "common/backup_and_standby.h"
 #include "common/log.h"
+#include "common/mutex.h"
 #include "common/serialization.h"
 #include "engine/node/store_service.h"
 #include "engine/protocol.h"
@@ -36,7 +35,7 @@ class NodeEngine final : public Engine {
   // The mesh must outlive the threads that send, so its callbacks are disabled instead.
   ~NodeEngine() override {
     {
-      const std::lock_guard lock(callback_mutex_);
+      const MutexLock lock(callback_mutex_);
       is_stopped_ = true;
     }
     store_.handle_coordinator_disconnect();
@@ -59,7 +58,7 @@ class NodeEngine final : public Engine {
 
  private:
   void handle_message(Message message) {
-    const std::lock_guard lock(callback_mutex_);
+    const MutexLock lock(callback_mutex_);
     if (is_stopped_) return;
     const Address source = message.source;
     try {
@@ -101,7 +100,7 @@ class NodeEngine final : public Engine {
   }
 
   void handle_disconnect(NodeIndex node_index, const std::string& reason) {
-    const std::lock_guard lock(callback_mutex_);
+    const MutexLock lock(callback_mutex_);
     if (is_stopped_) return;
     queries_->handle_disconnect(node_index, reason);
     if (node_index != kCoordinatorIndex) return store_.handle_peer_disconnect(node_index, reason);
@@ -115,8 +114,8 @@ class NodeEngine final : public Engine {
     return serialize(VoteReply{candidate, store_.get_incarnation()});
   }
 
-  std::mutex callback_mutex_;
-  bool is_stopped_ = false;
+  Mutex callback_mutex_;
+  bool is_stopped_ ABSL_GUARDED_BY(callback_mutex_) = false;
   std::atomic<std::shared_ptr<std::string>> superuser_password_;
   std::unique_ptr<TcpMesh> mesh_;
   StoreService store_;

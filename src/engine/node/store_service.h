@@ -40,9 +40,9 @@ class StoreService {
   // See Engine.
   std::chrono::milliseconds run_main_thread_work();
   [[nodiscard]] std::vector<UndecidedTransaction> get_undecided_transactions() const;
-  // It is constant, so this takes no lock.
   [[nodiscard]] EpochPosition get_epoch_position();
-  [[nodiscard]] uint64_t get_incarnation() const {
+  // The incarnation is constant, so this takes no lock.
+  [[nodiscard]] uint64_t get_incarnation() const ABSL_NO_THREAD_SAFETY_ANALYSIS {
     return store_.get_participant().get_incarnation();
   }
   // For the main thread. Joins the other threads.

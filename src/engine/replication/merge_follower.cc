@@ -64,7 +64,7 @@ void MergeFollower::start_poll() {
   thread_.submit([this] {
     const std::shared_ptr<const ShardMap> map = environment_.announced_map;
     NodeStore::Lock lock = environment_.store.acquire_lock();
-    std::erase_if(cursors_, [this](const auto& entry) {
+    std::erase_if(cursors_, [this](const auto& entry) MPP_REQUIRES(environment_.store) {
       return !environment_.store.has_replica(entry.first);
     });
     const std::vector<ReplicaRecord> records = environment_.store.list_replicas();

@@ -20,7 +20,7 @@ void PeerClient::send_notification(NodeIndex node_index, ControlBody notificatio
 }
 
 std::future<ControlBody> PeerClient::send_request(NodeIndex node_index, ControlBody request) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (is_stopped_) throw Error(make_shutdown_error());
   const uint64_t request_id = next_request_id_++;
   std::future<ControlBody> reply = pending_replies_[{node_index, request_id}].get_future();
@@ -66,7 +66,7 @@ bool PeerClient::handle_reply(NodeIndex node_index, ControlMessage& message) {
       !std::holds_alternative<ReplicaManifest>(message.body)) {
     return false;
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (auto pending = pending_replies_.extract({node_index, message.request_id})) {
     pending.mapped().set_value(std::move(message.body));
   }
@@ -74,7 +74,7 @@ bool PeerClient::handle_reply(NodeIndex node_index, ControlMessage& message) {
 }
 
 void PeerClient::handle_disconnect(NodeIndex node_index, const ErrorInfo& error) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   auto pending = pending_replies_.lower_bound({node_index, 0});
   while (pending != pending_replies_.end() && pending->first.first == node_index) {
     pending->second.set_value(error);
@@ -83,7 +83,7 @@ void PeerClient::handle_disconnect(NodeIndex node_index, const ErrorInfo& error)
 }
 
 void PeerClient::stop() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_stopped_ = true;
   for (auto& [key, reply] : pending_replies_) reply.set_value(make_shutdown_error());
   pending_replies_.clear();

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
-
 #include <chrono>
 #include <future>
 #include <map>
-#include <mutex>
 
+#include "common/mutex.h"
 #include "engine/protocol.h"
 
 namespace mpp {
@@ -41,7 +39,7 @@ class PeerClient {
 
   Transport& transport_;
   const std::chrono::milliseconds reply_timeout_;
-  std::mutex mutex_;
+  Mutex mutex_;
   uint64_t next_request_id_ ABSL_GUARDED_BY(mutex_);
   // By node index and request id.
   std::map<std::pair<NodeIndex, uint64_t>, std::promise<ControlBody>> pending_replies_

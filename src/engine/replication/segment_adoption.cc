@@ -71,7 +71,7 @@ class Adoption {
   }
 
  private:
-  bool try_reserve_input(SegmentId segment_id) {
+  bool try_reserve_input(SegmentId segment_id) MPP_REQUIRES(store_) {
     if (inputs_.contains(segment_id)) return true;
     TableSegment& segment = store_.find_table(table_id_)->get_segments().at(segment_id);
     if (segment.is_being_merged || segment.versions.get_owner() != kInvalidGxid) return false;

@@ -12,7 +12,7 @@ SegmentReference SegmentExporter::export_segment(const std::shared_ptr<const Sto
     return {.metadata = stored->metadata, .bytes = stored->record_bytes};
   }
   SegmentReference reference{.metadata = stored->metadata, .content_key = get_content_key(*stored)};
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (segments_.size() >= next_sweep_size_) {
     absl::erase_if(segments_, [](const auto& entry) {
       return std::ranges::all_of(entry.second, [](const auto& each) { return each.expired(); });
@@ -28,7 +28,7 @@ SegmentReference SegmentExporter::export_segment(const std::shared_ptr<const Sto
 ReadSegmentBytesReply SegmentExporter::read_bytes(const ReadSegmentBytes& request) {
   std::shared_ptr<const StoredSegment> stored;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const auto& copy : segments_[request.content_key]) {
       if (!stored) stored = copy.lock();
     }

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <filesystem>
-#include <mutex>
 
+#include "common/mutex.h"
 #include "engine/peer_protocol.h"
 #include "storage/table/segment_builder.h"
 
@@ -34,7 +33,7 @@ class SegmentExporter {
 
  private:
   const std::filesystem::path segment_directory_;
-  std::mutex mutex_;
+  Mutex mutex_;
   // By content key. Small segments of different tables may have equal bytes.
   absl::flat_hash_map<std::string, std::vector<std::weak_ptr<const StoredSegment>>> segments_
       ABSL_GUARDED_BY(mutex_);

@@ -13,7 +13,7 @@ StagingArea::Build& StagingArea::get_build(ShardReplica build) {
 }
 
 void StagingArea::begin_round(ShardReplica build) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ReplicaId& replica_id = builds_[build.shard_id].replica_id;
   replica_id = std::max(replica_id, build.replica_id);
   get_build(build).used_keys.clear();
@@ -22,34 +22,34 @@ void StagingArea::begin_round(ShardReplica build) {
 StagingArea::Entry StagingArea::get_or_make_entry(ShardReplica build, const std::string& key,
                                                   absl::FunctionRef<Entry()> make_entry) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     Build& state = get_build(build);
     state.used_keys.insert(key);
     if (const auto entry = state.entries.find(key); entry != state.entries.end())
       return entry->second;
   }
   Entry entry = make_entry();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (entry) get_build(build).entries[key] = entry;
   return entry;
 }
 
 void StagingArea::end_round(ShardReplica build) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Build& state = get_build(build);
   std::erase_if(state.entries,
                 [&](const auto& entry) { return !state.used_keys.contains(entry.first); });
 }
 
 void StagingArea::discard_build(ShardReplica build) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto entry = builds_.find(build.shard_id);
   if (entry != builds_.end() && entry->second.replica_id <= build.replica_id) builds_.erase(entry);
 }
 
 void StagingArea::discard_idle_builds() {
   constexpr auto kIdleTimeout = std::chrono::minutes(10);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::erase_if(builds_, [&](const auto& entry) {
     return entry.second.last_use_time + kIdleTimeout < Clock::now();
   });

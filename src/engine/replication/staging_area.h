@@ -1,12 +1,10 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
-
 #include <chrono>
 #include <map>
-#include <mutex>
 #include <set>
 
+#include "common/mutex.h"
 #include "engine/replication/replica_split.h"
 
 namespace mpp {
@@ -42,7 +40,7 @@ class StagingArea {
 
   Build& get_build(ShardReplica build) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::map<ShardId, Build> builds_ ABSL_GUARDED_BY(mutex_);
 };
 

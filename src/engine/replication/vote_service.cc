@@ -95,7 +95,7 @@ void VoteService::send_write_sets(const Requester& requester, PrepareTransaction
     }
   }
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     Transaction& transaction = transactions_[gxid];
     transaction.has_sent_write_sets = true;
     transaction.tracker.expect_write_sets(std::move(request.followed_shards));
@@ -107,7 +107,7 @@ void VoteService::send_write_sets(const Requester& requester, PrepareTransaction
 
 void VoteService::handle(const Requester& requester, ShardWriteSet write_set) {
   const NodeIndex leader_node = requester.address.node_index;
-  if (const std::lock_guard lock(mutex_);
+  if (const MutexLock lock(mutex_);
       !transactions_[write_set.gxid].tracker.begin_write_set(write_set.replica)) {
     return;
   }
@@ -141,7 +141,7 @@ std::shared_ptr<const StoredSegment> VoteService::import_segment(
     Gxid gxid, NodeIndex leader_node, const SegmentReference& reference) {
   FetchedSegment offered;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto transaction = transactions_.find(gxid);
     if (transaction == transactions_.end()) throw make_ended_error(gxid);
     if (auto entry = transaction->second.offered_segments.extract(reference.content_key)) {
@@ -172,7 +172,7 @@ void VoteService::offer_file(Gxid gxid, ShardId shard_id,
 void VoteService::handle(const Requester& requester, OfferSegment offer) {
   std::promise<std::shared_ptr<const StoredSegment>> result;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     transactions_[offer.gxid].offered_segments[offer.segment.content_key] = result.get_future();
   }
   prefetch_threads_.submit([this, leader_node = requester.address.node_index,
@@ -189,7 +189,7 @@ void VoteService::handle(const Requester& requester, OfferSegment offer) {
 }
 
 void VoteService::update_transaction(Gxid gxid, absl::FunctionRef<void(Transaction&)> update) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto entry = transactions_.find(gxid);
   if (entry == transactions_.end()) return;
   Transaction& transaction = entry->second;
@@ -225,7 +225,7 @@ void VoteService::probe_late_write_sets() {
   const Clock::time_point now = Clock::now();
   std::vector<std::pair<NodeIndex, Gxid>> probes;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (auto& [gxid, transaction] : transactions_) {
       if (!transaction.vote || now < transaction.next_probe_time) continue;
       transaction.next_probe_time = now + kProbeInterval;
@@ -266,14 +266,14 @@ void VoteService::handle_peer_disconnect(NodeIndex node_index, const ErrorInfo& 
 }
 
 std::vector<Gxid> VoteService::list_transactions() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto gxids = std::views::keys(transactions_);
   return {gxids.begin(), gxids.end()};
 }
 
 void VoteService::forget_transactions(std::span<const Gxid> gxids) {
   for (const Gxid gxid : gxids) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     const auto entry = transactions_.extract(gxid);
     lock.unlock();
     if (!entry) continue;
@@ -286,7 +286,9 @@ void VoteService::forget_transactions(std::span<const Gxid> gxids) {
 void VoteService::forget_ended_transactions() {
   std::vector<Gxid> gxids = list_transactions();
   NodeStore::Lock lock = environment_.store.acquire_lock();
-  std::erase_if(gxids, [this](Gxid gxid) { return !environment_.store.has_ended(gxid); });
+  std::erase_if(gxids, [this](Gxid gxid) MPP_REQUIRES(environment_.store) {
+    return !environment_.store.has_ended(gxid);
+  });
   lock.unlock();
   forget_transactions(gxids);
 }

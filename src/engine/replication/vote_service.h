@@ -2,8 +2,8 @@
 
 #include <future>
 #include <map>
-#include <mutex>
 
+#include "common/mutex.h"
 #include "engine/replication/replication_environment.h"
 #include "engine/replication/write_set.h"
 #include "engine/replication/write_set_tracker.h"
@@ -71,7 +71,7 @@ class VoteService {
   TransactionQueues& queues_;
   InlinePolicy inline_policy_;
   // Never held together with the store's lock.
-  std::mutex mutex_;
+  Mutex mutex_;
   std::map<Gxid, Transaction> transactions_ ABSL_GUARDED_BY(mutex_);
   // For write sets that need segment reads, and for those that need transfers or many reads.
   WorkerPool short_threads_;

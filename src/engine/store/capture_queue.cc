@@ -11,19 +11,13 @@ constexpr auto kRequestInterval = std::chrono::milliseconds(200);
 
 void CaptureQueue::capture_tables(const TransactionContext& transaction,
                                   std::vector<TableRead> reads, Callback done) {
-  std::vector<Capture> captures;
-  captures.push_back({transaction, std::move(reads), std::move(done), Clock::now() + timeout_});
-  run_captures(std::unique_lock(mutex_), std::move(captures));
+  run_captures(Capture{transaction, std::move(reads), std::move(done), Clock::now() + timeout_});
 }
 
-void CaptureQueue::retry_captures() {
-  std::unique_lock lock(mutex_);
-  std::vector<Capture> captures = std::exchange(waiting_, {});
-  run_captures(std::move(lock), std::move(captures));
-}
+void CaptureQueue::retry_captures() { run_captures(std::nullopt); }
 
 void CaptureQueue::fail_captures(const ErrorInfo& error) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::vector<Capture> captures = std::exchange(waiting_, {});
   lock.unlock();
   for (const Capture& capture : captures) capture.done({}, error);
@@ -55,7 +49,14 @@ bool CaptureQueue::try_capture(Capture& capture, std::set<Gxid>& requested) try 
   return true;
 }
 
-void CaptureQueue::run_captures(std::unique_lock<std::mutex> lock, std::vector<Capture> captures) {
+void CaptureQueue::run_captures(std::optional<Capture> new_capture) {
+  MutexLock lock(mutex_);
+  std::vector<Capture> captures;
+  if (new_capture) {
+    captures.push_back(std::move(*new_capture));
+  } else {
+    captures.swap(waiting_);
+  }
   std::set<Gxid> requested;
   std::vector<Capture> completed;
   for (Capture& capture : captures) {

@@ -2,11 +2,11 @@
 
 #include <chrono>
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <vector>
 
+#include "common/mutex.h"
 #include "engine/query_manager.h"
 #include "storage/table/node_store.h"
 
@@ -45,15 +45,16 @@ class CaptureQueue {
 
   // Returns true when `capture` has its tables or an error. Otherwise it may add to `requested`.
   bool try_capture(Capture& capture, std::set<Gxid>& requested);
-  // Tries `captures`, and keeps those that must wait. Releases `lock` before any callback.
-  void run_captures(std::unique_lock<std::mutex> lock, std::vector<Capture> captures);
+  // Tries `new_capture`, or without one all waiting captures, and keeps those that must wait. Calls
+  // the callbacks without a lock.
+  void run_captures(std::optional<Capture> new_capture);
 
   NodeStore& store_;
   const std::chrono::milliseconds timeout_;
   const std::function<void(std::vector<Gxid>)> request_outcomes_;
   // Precedes the store's lock.
-  std::mutex mutex_;
-  std::vector<Capture> waiting_;
+  Mutex mutex_;
+  std::vector<Capture> waiting_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace mpp

@@ -8,7 +8,7 @@ namespace mpp {
 
 void GroupCommit::run_after_flush(std::function<void()> callback, bool is_vote) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (is_stopped_) return;
     flush_callbacks_.push_back(std::move(callback));
     has_vote_ |= is_vote;
@@ -19,7 +19,7 @@ void GroupCommit::run_after_flush(std::function<void()> callback, bool is_vote) 
 
 void GroupCommit::release_file(std::string file_name) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     // At shutdown, the files that records still name are released too.
     if (is_stopped_) return;
     released_files_.push_back(std::move(file_name));
@@ -29,7 +29,7 @@ void GroupCommit::release_file(std::string file_name) {
 
 void GroupCommit::flush_changes(NodeStore& store, const SegmentFiles& files) {
   // Taken before the changes, so that the flush includes all that they depend on.
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto callbacks = std::exchange(flush_callbacks_, {});
   const auto released_files = std::exchange(released_files_, {});
   const bool has_vote = std::exchange(has_vote_, false);
@@ -58,7 +58,7 @@ void GroupCommit::flush_changes(NodeStore& store, const SegmentFiles& files) {
 }
 
 void GroupCommit::stop() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_stopped_ = true;
   flush_callbacks_.clear();
 }

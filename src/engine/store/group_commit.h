@@ -1,10 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "common/mutex.h"
 #include "storage/durable_store.h"
 #include "storage/table/node_store.h"
 #include "storage/table/segment_files.h"
@@ -32,13 +32,13 @@ class GroupCommit {
  private:
   DurableStore& durable_store_;
   std::function<void()> wake_main_thread_;
-  std::mutex mutex_;
-  std::vector<std::function<void()>> flush_callbacks_;
-  bool has_vote_ = false;
-  std::vector<std::string> released_files_;
+  Mutex mutex_;
+  std::vector<std::function<void()>> flush_callbacks_ ABSL_GUARDED_BY(mutex_);
+  bool has_vote_ ABSL_GUARDED_BY(mutex_) = false;
+  std::vector<std::string> released_files_ ABSL_GUARDED_BY(mutex_);
   // Released files that a backup keeps. Only the main thread uses this.
   std::vector<std::string> retained_files_;
-  bool is_stopped_ = false;
+  bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace mpp

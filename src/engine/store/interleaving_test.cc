@@ -54,10 +54,12 @@ class Scenario {
     return RowWriter(node.environment).write_rows(request);
   }
 
-  // Runs `action`, and then optionally a merge, at the segment read with that index.
+  // Runs `action`, and then optionally a merge, at the segment read with that index. They take
+  // no lock, because they run on the reader's thread, which may hold it.
   void interleave(int read_index, bool is_merged, const std::function<void()>& action) {
+    const NodeStore::Lock lock = node.store.acquire_lock();
     Table& table = *node.store.find_table({kTestReplica, schema.storage_id});
-    const auto on_read = [=, this, &table] {
+    const auto on_read = [=, this, &table]() ABSL_NO_THREAD_SAFETY_ANALYSIS {
       if (is_interleaving_ || read_count_++ != read_index) return;
       is_interleaving_ = true;
       const absl::Cleanup resume = [this] { is_interleaving_ = false; };
@@ -101,7 +103,8 @@ void run_interleavings(const std::function<void(Scenario&)>& action,
 
 TEST(InterleavingTest, LockerFindsTheVersionOfAnUpdateThatCommitsMeanwhile) {
   run_interleavings(
-      [](Scenario& scenario) { scenario.node.store.settle(Scenario::kUpdater, true); },
+      [](Scenario& scenario)
+          ABSL_NO_THREAD_SAFETY_ANALYSIS { scenario.node.store.settle(Scenario::kUpdater, true); },
       [](Scenario& scenario) {
         const AcquireRowLocks request{{Scenario::kRequester},
                                       kTestReplica,
@@ -128,7 +131,9 @@ TEST(InterleavingTest, InsertSeesAKeyThatIsInsertedMeanwhile) {
 TEST(InterleavingTest, InsertSeesAKeyWhoseUpdateIsSettledMeanwhile) {
   for (const bool is_committed : {false, true}) {
     run_interleavings(
-        [&](Scenario& scenario) { scenario.node.store.settle(Scenario::kUpdater, is_committed); },
+        [&](Scenario& scenario) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+          scenario.node.store.settle(Scenario::kUpdater, is_committed);
+        },
         [](Scenario& scenario) {
           EXPECT_TRUE(scenario
                           .write({{Scenario::kRequester},

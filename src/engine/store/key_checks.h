@@ -12,7 +12,8 @@ namespace mpp {
 // Returns a reply that names a duplicate key or a blocking transaction, or nullopt if `gxid` may
 // insert rows with these keys. Releases `lock` while it reads segments; the answer holds until the
 // caller releases it.
-std::optional<WriteRowsReply> find_key_conflict(NodeStore& store, NodeStore::Lock& lock,
+std::optional<WriteRowsReply> find_key_conflict(NodeStore& store,
+                                                NodeStore::Lock& lock MPP_REQUIRES(store),
                                                 TableId table_id, Gxid gxid,
                                                 std::span<const UniqueKeySet> key_sets);
 

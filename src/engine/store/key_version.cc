@@ -29,8 +29,9 @@ Visibility get_visibility(const StoredVersion& version, const TransactionContext
   return may_be_deleted ? Visibility::kUnknown : Visibility::kVisible;
 }
 
-KeyVersion search_versions(NodeStore& store, NodeStore::Lock& lock, const LockRowByKey& request,
-                           const UniqueKeySet& key_set, KeyProbe::Versions probed_versions) {
+KeyVersion search_versions(NodeStore& store, NodeStore::Lock& lock MPP_REQUIRES(store),
+                           const LockRowByKey& request, const UniqueKeySet& key_set,
+                           KeyProbe::Versions probed_versions) {
   KeyProbe key_probe(store, lock, {request.replica, request.schema.storage_id}, {&key_set, 1},
                      probed_versions);
   const auto results = key_probe.probe_table([&](const ProbeTarget& target) {
@@ -54,7 +55,8 @@ KeyVersion search_versions(NodeStore& store, NodeStore::Lock& lock, const LockRo
 // Each update of a transaction adds a small segment, which cannot be merged before the commit. If
 // it updates one row repeatedly, the newest of those segments with the key has the visible version.
 std::optional<StoredVersion> find_own_recent_version(NodeStore& store, const LockRowByKey& request,
-                                                     const UniqueKeySet& key_set) {
+                                                     const UniqueKeySet& key_set)
+    MPP_REQUIRES(store) {
   // These bound the work under the store's lock.
   constexpr size_t kMaxSegmentCount = 64;
   constexpr uint32_t kMaxRowCount = 16;

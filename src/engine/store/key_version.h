@@ -18,6 +18,7 @@ struct KeyVersion {
 // Finds the version with request.key that the transaction's snapshot sees. Gives no
 // answer if that depends on an outcome that has not arrived, or on the transaction's own deletions.
 // Releases `lock` meanwhile. Throws if the snapshot is not covered.
-KeyVersion find_key_version(NodeStore& store, NodeStore::Lock& lock, const LockRowByKey& request);
+KeyVersion find_key_version(NodeStore& store, NodeStore::Lock& lock MPP_REQUIRES(store),
+                            const LockRowByKey& request);
 
 }  // namespace mpp

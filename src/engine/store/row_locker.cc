@@ -75,7 +75,10 @@ class RowLocker {
     NodeStore::Lock lock = store_.acquire_lock();
     store_.observe_transaction(transaction_);
     find_all_versions(lock);
-    return resolve_rows(std::move(lock));
+    RowVersionsReply reply = resolve_rows();
+    lock.unlock();
+    encode_batch(read_rows(addresses_), reply.rows);
+    return reply;
   }
 
   RowVersionsReply serve_key(const LockRowByKey& request) {
@@ -84,7 +87,10 @@ class RowLocker {
     const KeyVersion key = find_key_version(store_, lock, request);
     if (!key.version) return {.is_key_absent = key.is_absent};
     select_version(lock, *key.version);
-    return resolve_rows(std::move(lock));
+    RowVersionsReply reply = resolve_rows();
+    lock.unlock();
+    encode_batch(read_rows(addresses_), reply.rows);
+    return reply;
   }
 
  private:
@@ -95,7 +101,9 @@ class RowLocker {
     [[nodiscard]] bool empty() const { return by_row_id.empty() && by_origin.empty(); }
   };
 
-  void find_versions(NodeStore::Lock& lock, const RowIdSet& row_ids, const RowIdSet& origins) {
+  // The analysis cannot tell that `lock` belongs to a member.
+  void find_versions(NodeStore::Lock& lock, const RowIdSet& row_ids, const RowIdSet& origins)
+      MPP_REQUIRES(store_) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     const auto is_relevant = [&](const TableSegment& segment) {
       return row_ids.overlaps(segment.stored->metadata) ||
              (origins.get_size() > 0 && may_hold_newer_versions(segment));
@@ -130,7 +138,7 @@ class RowLocker {
   }
 
   // Finds the requested rows, and the newest versions of those that are deleted.
-  void find_all_versions(NodeStore::Lock& lock) {
+  void find_all_versions(NodeStore::Lock& lock) MPP_REQUIRES(store_) {
     const RowIdSet row_ids(row_ids_);
     RowIdSet origins({});
     for (int attempt = 0;; ++attempt) {
@@ -148,23 +156,20 @@ class RowLocker {
     }
   }
 
-  void select_version(NodeStore::Lock& lock, const StoredVersion& version) {
+  void select_version(NodeStore::Lock& lock, const StoredVersion& version) MPP_REQUIRES(store_) {
     row_ids_ = {version.identity.row_id};
     if (version.deleter != kInvalidGxid) return find_all_versions(lock);
     versions_.by_row_id.emplace(version.identity.row_id, version);
   }
 
-  RowVersionsReply resolve_rows(NodeStore::Lock lock) {
+  RowVersionsReply resolve_rows() MPP_REQUIRES(store_) {
     store_.check_coverage(transaction_.snapshot);
     table_ =
         options_.mode ? &store_.open_table(transaction_, table_id_) : store_.find_table(table_id_);
     RowVersionsReply reply;
-    std::vector<RowAddress> addresses;
     for (const RowId row_id : row_ids_) {
-      reply.results.push_back(resolve_row(row_id, addresses.emplace_back()));
+      reply.results.push_back(resolve_row(row_id, addresses_.emplace_back()));
     }
-    lock.unlock();
-    encode_batch(read_rows(addresses), reply.rows);
     return reply;
   }
 
@@ -290,6 +295,7 @@ class RowLocker {
   const Options options_;
   const Gxid gxid_;
   std::vector<RowId> row_ids_;
+  std::vector<RowAddress> addresses_;
   Table* table_ = nullptr;
   VersionMaps versions_;
   // Set at the first conflict if the request stops there.

@@ -33,7 +33,7 @@ class RowIdSet {
 // Calls `describe(const StoredSegment&, std::vector<uint32_t> positions)` for the rows of each
 // segment that have one of `row_ids`, and returns its results as probe_segments() does.
 template <typename Describe>
-auto probe_row_ids(NodeStore& store, NodeStore::Lock& lock, TableId table_id,
+auto probe_row_ids(NodeStore& store, NodeStore::Lock& lock MPP_REQUIRES(store), TableId table_id,
                    const RowIdSet& row_ids, Describe describe) {
   return probe_segments(
       store, lock, table_id,

@@ -11,17 +11,19 @@ TransactionQueues::TransactionQueues(WriteEnvironment& environment, size_t threa
       bulk_threads_("mpp-load", thread_count + 2) {}
 
 void TransactionQueues::submit(Gxid gxid, Cost cost, Request request) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto entry = queues_.find(gxid);
   const std::shared_ptr<Queue> queue =
       entry != queues_.end() ? entry->second : std::make_shared<Queue>(gxid, environment_);
   if (gxid != kInvalidGxid) queues_.try_emplace(gxid, queue);
   queue->requests.emplace_back(cost, std::move(request));
-  if (!std::exchange(queue->is_running, true)) run_requests(std::move(lock), queue);
+  if (std::exchange(queue->is_running, true)) return;
+  lock.unlock();
+  run_requests(queue);
 }
 
-void TransactionQueues::run_requests(std::unique_lock<std::mutex> lock,
-                                     const std::shared_ptr<Queue>& queue) {
+void TransactionQueues::run_requests(const std::shared_ptr<Queue>& queue) {
+  MutexLock lock(mutex_);
   while (!queue->requests.empty()) {
     auto [cost, request] = std::move(queue->requests.front());
     queue->requests.pop_front();
@@ -35,7 +37,7 @@ void TransactionQueues::run_requests(std::unique_lock<std::mutex> lock,
         } else {
           std::exchange(request, nullptr)(queue->writer);
         }
-        run_requests(std::unique_lock(mutex_), queue);
+        run_requests(queue);
       });
     }
     request(queue->writer);
@@ -51,7 +53,7 @@ void TransactionQueues::run_short_requests(Request request, Queue& queue) {
   const SendBatch batch;
   for (int request_count = 1;; ++request_count) {
     std::exchange(request, nullptr)(queue.writer);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (request_count == kMaxBatchRequestCount || queue.requests.empty() ||
         queue.requests.front().first != Cost::kShort)
       return;
@@ -62,7 +64,7 @@ void TransactionQueues::run_short_requests(Request request, Queue& queue) {
 
 void TransactionQueues::discard_buffers(const std::function<bool(Gxid)>& has_ended) {
   std::vector<std::shared_ptr<Queue>> discarded;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   absl::erase_if(queues_, [&](const auto& entry) {
     if (entry.second->is_running || !has_ended(entry.first)) return false;
     discarded.push_back(entry.second);

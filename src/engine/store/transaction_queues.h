@@ -6,8 +6,8 @@
 #include <deque>
 #include <functional>
 #include <memory>
-#include <mutex>
 
+#include "common/mutex.h"
 #include "common/worker_pool.h"
 #include "engine/store/row_writer.h"
 
@@ -48,14 +48,14 @@ class TransactionQueues {
   };
 
   // Precondition: `lock` is held, and the caller has set is_running.
-  void run_requests(std::unique_lock<std::mutex> lock, const std::shared_ptr<Queue>& queue);
+  void run_requests(const std::shared_ptr<Queue>& queue);
   // Runs `request`, and the requests of cost kShort that directly follow it.
   void run_short_requests(Request request, Queue& queue);
 
   WriteEnvironment& environment_;
   // Precedes the store's lock.
-  std::mutex mutex_;
-  absl::flat_hash_map<Gxid, std::shared_ptr<Queue>> queues_;
+  Mutex mutex_;
+  absl::flat_hash_map<Gxid, std::shared_ptr<Queue>> queues_ ABSL_GUARDED_BY(mutex_);
   WorkerPool short_threads_;
   WorkerPool bulk_threads_;
 };

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <utility>
 
+#include "common/mutex.h"
 #include "execution/aggregate/result_partitions.h"
 
 namespace mpp {
@@ -52,12 +53,12 @@ class HashAggregate final : public BlockingOperator {
         (writer_count_ > 1 && table->table.get_group_count() >= kMinPartitionedGroupCount)) {
       return partition_table(std::move(table), true);
     }
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     tables_.push_back(std::move(table));
   }
 
-  // Leaves either one final table or only partitions. Precondition: `mutex_` is held.
-  void prepare_output() {
+  // Leaves either one final table or only partitions.
+  void prepare_output() MPP_REQUIRES(mutex_) {
     if (is_partitioned_) {
       for (TablePointer& table : std::exchange(tables_, {})) {
         partition_set_->add_results(table->table, true);
@@ -76,7 +77,7 @@ class HashAggregate final : public BlockingOperator {
 
   // Sets one of its arguments, or neither if no work is left.
   void claim_work(TablePointer& final_table, PartitionPointer& partition) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!std::exchange(is_output_prepared_, true)) prepare_output();
     if (!tables_.empty()) {
       final_table = std::move(std::exchange(tables_, {}).front());
@@ -94,10 +95,10 @@ class HashAggregate final : public BlockingOperator {
   std::once_flag partition_set_flag_;
   std::optional<PartitionSet> partition_set_;
 
-  std::mutex mutex_;
-  std::vector<TablePointer> tables_;
-  std::vector<PartitionPointer> partitions_;
-  bool is_output_prepared_ = false;
+  Mutex mutex_;
+  std::vector<TablePointer> tables_ ABSL_GUARDED_BY(mutex_);
+  std::vector<PartitionPointer> partitions_ ABSL_GUARDED_BY(mutex_);
+  bool is_output_prepared_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 class HashAggregate::Writer final : public SinkWriter {

@@ -26,7 +26,7 @@ bool read_joined_results(PartitionedTable& table, Batch& results) {
 }  // namespace
 
 void ResultPartition::add_batch(Batch batch, bool may_retain) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const size_t retained_byte_count = reservation_.get_byte_count();
   if (may_retain && reservation_.resize(retained_byte_count + batch.get_byte_count())) {
     batches_.push_back(std::move(batch));
@@ -38,6 +38,7 @@ void ResultPartition::add_batch(Batch batch, bool may_retain) {
 }
 
 bool ResultPartition::read_batch(Batch& batch) {
+  const MutexLock lock(mutex_);
   if (!batches_.empty()) {
     batch = std::move(batches_.front());
     batches_.pop_front();

@@ -2,9 +2,9 @@
 
 #include <deque>
 #include <memory>
-#include <mutex>
 #include <vector>
 
+#include "common/mutex.h"
 #include "execution/aggregate/partitioned_table.h"
 #include "execution/spill_file.h"
 
@@ -27,11 +27,11 @@ class ResultPartition {
  private:
   OperatorContext context_;
   uint32_t level_;
-  std::mutex mutex_;
-  std::deque<Batch> batches_;
-  MemoryReservation reservation_;
-  std::unique_ptr<SpillFile> file_;
-  bool is_file_rewound_ = false;
+  Mutex mutex_;
+  std::deque<Batch> batches_ ABSL_GUARDED_BY(mutex_);
+  MemoryReservation reservation_ ABSL_GUARDED_BY(mutex_);
+  std::unique_ptr<SpillFile> file_ ABSL_GUARDED_BY(mutex_);
+  bool is_file_rewound_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 // Splits results by the hash of their keys, so that each partition can be merged on its own.

@@ -2,10 +2,10 @@
 
 #include <chrono>
 #include <list>
-#include <mutex>
 
 #include "common/batch_codec.h"
 #include "common/error.h"
+#include "common/mutex.h"
 #include "execution/containers/batch_buffer.h"
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/local_queue.h"
@@ -48,9 +48,9 @@ struct SenderState {
   std::atomic<uint64_t> row_count = 0;
 
   // The rows that finished writers had not sent. They are merged into the last messages.
-  std::mutex mutex;
-  BatchBuffer remainder;
-  std::vector<EncodedRows> encoded_remainders;
+  Mutex mutex;
+  BatchBuffer remainder ABSL_GUARDED_BY(mutex);
+  std::vector<EncodedRows> encoded_remainders ABSL_GUARDED_BY(mutex);
 
   void count_rows(uint32_t added_count) {
     if (exchange.max_row_count == 0 || (row_count += added_count) <= exchange.max_row_count) return;
@@ -98,14 +98,14 @@ class ExchangeWriter final : public PipelineWriter {
 
   void finish() override {
     {
-      const std::lock_guard lock(state_.mutex);
+      const MutexLock lock(state_.mutex);
       state_.remainder.append_buffer(std::exchange(buffer_, {}));
       if (is_last_ || state_.remainder.get_byte_count() >= buffer_limit_bytes_) {
         std::swap(buffer_, state_.remainder);
       }
     }
     encode_buffer();
-    const std::lock_guard lock(state_.mutex);
+    const MutexLock lock(state_.mutex);
     state_.encoded_remainders.resize(partition_count_);
     for (size_t index = 0; index < partition_count_; ++index) {
       EncodedRows remainder = std::exchange(state_.encoded_remainders[index], {});

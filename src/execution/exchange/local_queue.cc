@@ -4,7 +4,7 @@ namespace mpp {
 
 SendResult LocalQueue::send(Batch& batch) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (is_closed_) return SendResult::kReceiverClosed;
     if (batches_.size() >= kMaxBatchCount) return SendResult::kBlocked;
     batches_.push_back(std::move(batch));
@@ -15,14 +15,14 @@ SendResult LocalQueue::send(Batch& batch) {
 
 void LocalQueue::finish() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_finished_ = true;
   }
   wake_receiver_();
 }
 
 ReceiveResult LocalQueue::receive(Batch& batch) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (batches_.empty()) return is_finished_ ? ReceiveResult::kFinished : ReceiveResult::kBlocked;
   const bool was_full = batches_.size() >= kMaxBatchCount;
   batch = std::move(batches_.front());
@@ -34,7 +34,7 @@ ReceiveResult LocalQueue::receive(Batch& batch) {
 
 void LocalQueue::close() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_closed_ = true;
     batches_.clear();
   }

@@ -2,8 +2,8 @@
 
 #include <atomic>
 #include <deque>
-#include <mutex>
 
+#include "common/mutex.h"
 #include "common/vector.h"
 #include "network/stream.h"
 
@@ -28,9 +28,9 @@ class LocalQueue {
 
   const WakeCallback wake_sender_;
   const WakeCallback wake_receiver_;
-  std::mutex mutex_;
-  std::deque<Batch> batches_;
-  bool is_finished_ = false;
+  Mutex mutex_;
+  std::deque<Batch> batches_ ABSL_GUARDED_BY(mutex_);
+  bool is_finished_ ABSL_GUARDED_BY(mutex_) = false;
   std::atomic<bool> is_closed_ = false;
 };
 

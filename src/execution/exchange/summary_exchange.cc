@@ -291,18 +291,18 @@ const SummaryExchange::CachedFilter* SummaryExchange::find_cached_filter(
 
 void SummaryExchange::run_when_finished(std::function<void()> callback) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!is_finished_) return callbacks_.push_back(std::move(callback));
   }
   callback();
 }
 
 void SummaryExchange::finish() {
-  {
-    const std::lock_guard lock(mutex_);
-    is_finished_ = true;
-  }
-  for (const auto& callback : std::exchange(callbacks_, {})) callback();
+  MutexLock lock(mutex_);
+  is_finished_ = true;
+  const auto callbacks = std::exchange(callbacks_, {});
+  lock.unlock();
+  for (const auto& callback : callbacks) callback();
 }
 
 }  // namespace mpp

@@ -10,10 +10,10 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "common/integer_range.h"
+#include "common/mutex.h"
 #include "execution/join/join_table_cache.h"
 #include "execution/pipeline/pipeline.h"
 
@@ -68,9 +68,9 @@ class SummaryExchange {
   std::map<uint32_t, BoundsFilter> bounds_filters_;
   std::map<uint32_t, CachedFilter> cached_filters_;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::atomic<bool> is_finished_ = false;
-  std::vector<std::function<void()>> callbacks_;
+  std::vector<std::function<void()>> callbacks_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace mpp

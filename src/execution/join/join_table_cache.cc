@@ -102,7 +102,7 @@ uint64_t JoinTableCache::get_fingerprint(const TableSnapshot& table) {
   const bool is_small = table.get_totals().row_count <= kMaxFingerprintedRowCount;
   uint64_t sum = 0;
   for (const ShardSnapshot& shard : table.shards) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (!fingerprints_by_content_id_.contains(shard.content_id)) {
       lock.unlock();
       const uint64_t fingerprint =
@@ -163,7 +163,7 @@ JoinTableCache::Key JoinTableCache::make_filter_key(const PlanNode& build_node, 
 
 std::pair<std::shared_ptr<const KeyFilter>, uint64_t> JoinTableCache::find_filter(
     std::string_view definition) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto position = entries_by_definition_.find(definition);
   if (position == entries_by_definition_.end()) return {};
   entries_.splice(entries_.begin(), entries_, position->second);
@@ -171,7 +171,7 @@ std::pair<std::shared_ptr<const KeyFilter>, uint64_t> JoinTableCache::find_filte
 }
 
 std::shared_ptr<const JoinTable> JoinTableCache::find_table(const Key& key) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto position = entries_by_definition_.find(key.definition);
   if (position == entries_by_definition_.end() ||
       position->second->key.content_id != key.content_id) {
@@ -198,12 +198,12 @@ void JoinTableCache::add_entry(Entry new_entry) {
   if (byte_count > limit_bytes_ / 4) return;
   // Destroyed after the lock is released.
   std::list<Entry> removed_entries;
-  const auto remove_entry = [&](std::list<Entry>::iterator entry) {
+  const auto remove_entry = [&](std::list<Entry>::iterator entry) MPP_REQUIRES(mutex_) {
     byte_count_ -= entry->byte_count;
     entries_by_definition_.erase(entry->key.definition);
     removed_entries.splice(removed_entries.end(), entries_, entry);
   };
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto position = entries_by_definition_.find(key.definition);
   if (position != entries_by_definition_.end()) {
     // The content id of a filter is a hash, which has no order.

@@ -4,10 +4,10 @@
 
 #include <list>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 
+#include "common/mutex.h"
 #include "execution/join/join_table.h"
 #include "execution/query_execution.h"
 
@@ -62,12 +62,13 @@ class JoinTableCache {
   void add_entry(Entry new_entry);
 
   const size_t limit_bytes_;
-  std::mutex mutex_;
-  size_t byte_count_ = 0;
-  absl::flat_hash_map<uint64_t, uint64_t> fingerprints_by_content_id_;
+  Mutex mutex_;
+  size_t byte_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  absl::flat_hash_map<uint64_t, uint64_t> fingerprints_by_content_id_ ABSL_GUARDED_BY(mutex_);
   // Most recently used first.
-  std::list<Entry> entries_;
-  absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> entries_by_definition_;
+  std::list<Entry> entries_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> entries_by_definition_
+      ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace mpp

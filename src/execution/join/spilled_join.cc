@@ -1,6 +1,7 @@
 #include "execution/join/spilled_join.h"
 
 #include "common/hash.h"
+#include "common/mutex.h"
 #include "execution/join/batch_generator.h"
 #include "execution/join/join_prober.h"
 
@@ -82,7 +83,7 @@ class SpilledJoin final : public Source {
   };
 
   std::optional<PartitionPair> take_pair() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (pairs_.empty()) return std::nullopt;
     PartitionPair pair = std::move(pairs_.back());
     pairs_.pop_back();
@@ -135,7 +136,7 @@ class SpilledJoin final : public Source {
       }
       writer.flush();
     }
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     collect_pairs(layout_.join.kind, build, probe, level, pairs_);
   }
 
@@ -175,8 +176,8 @@ class SpilledJoin final : public Source {
   const OperatorContext& context_;
   const JoinLayout& layout_;
   BuildLayout build_layout_;
-  std::mutex mutex_;
-  std::vector<PartitionPair> pairs_;
+  Mutex mutex_;
+  std::vector<PartitionPair> pairs_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace
@@ -202,7 +203,7 @@ void SpilledSide::Writer::flush() {
       const size_t count = std::min<size_t>(row_indexes.size(), 2 * kBatchRowCount);
       const Batch batch = select_rows(rows, row_indexes.first(count));
       row_indexes = row_indexes.subspan(count);
-      const std::lock_guard lock(side_.mutexes_[index]);
+      const MutexLock lock(side_.mutexes_[index]);
       auto& [file, row_count] = side_.partitions_[index];
       if (!file) file = SpillFile::create(side_.context_.spill_directory);
       row_count += count;

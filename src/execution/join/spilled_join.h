@@ -5,9 +5,9 @@
 
 #include <array>
 #include <memory>
-#include <mutex>
 #include <vector>
 
+#include "common/mutex.h"
 #include "execution/containers/batch_buffer.h"
 #include "execution/join/join_layout.h"
 #include "execution/operator.h"
@@ -48,7 +48,7 @@ class SpilledSide {
   const OperatorContext& context_;
   const std::vector<size_t> key_indexes_;
   const int level_;
-  std::array<std::mutex, kSpillPartitionCount> mutexes_;
+  std::array<Mutex, kSpillPartitionCount> mutexes_;
   std::array<SpilledRows, kSpillPartitionCount> partitions_;
 };
 

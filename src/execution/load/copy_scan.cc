@@ -1,7 +1,7 @@
 #include <map>
-#include <mutex>
 
 #include "common/batch_codec.h"
+#include "common/mutex.h"
 #include "common/serialization.h"
 #include "execution/load/copy_parser.h"
 #include "execution/load/load_operators.h"
@@ -25,12 +25,12 @@ class DefaultsReceiver {
             {get_session_address(slice)}, slice.wake)) {}
 
   void add_chunk(ParsedChunk chunk) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     chunks_.emplace(chunk.report.sequence, std::move(chunk));
   }
 
   [[nodiscard]] size_t get_chunk_count() const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return chunks_.size();
   }
 
@@ -40,7 +40,7 @@ class DefaultsReceiver {
     if (stream_->receive(payload) != ReceiveResult::kPayload) return false;
     const auto defaults = deserialize<ChunkDefaults>(payload);
     Batch values = decode_batch(defaults.rows);
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     auto entry = chunks_.extract(defaults.sequence);
     lock.unlock();
     if (!entry || entry.mapped().report.row_count != values.row_count) {
@@ -59,8 +59,8 @@ class DefaultsReceiver {
  private:
   const WakeCallback wake_;
   const std::unique_ptr<StreamReceiver> stream_;
-  mutable std::mutex mutex_;
-  std::map<uint64_t, ParsedChunk> chunks_;
+  mutable Mutex mutex_;
+  std::map<uint64_t, ParsedChunk> chunks_ ABSL_GUARDED_BY(mutex_);
 };
 
 class ChunkSource final : public Source {

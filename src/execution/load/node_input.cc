@@ -157,7 +157,7 @@ NodeInput::NodeInput(const CopyScanOperator& scan, const CopySource& source, Wak
       error = std::current_exception();
     }
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       error_ = std::move(error);
       is_finished_ = true;
     }
@@ -167,7 +167,7 @@ NodeInput::NodeInput(const CopyScanOperator& scan, const CopySource& source, Wak
 
 NodeInput::~NodeInput() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_stopped_ = true;
   }
   has_room_.notify_one();
@@ -180,8 +180,10 @@ void NodeInput::read_input() {
   CopyChunker chunker(scan_.format, scan_.chunk_bytes);
   while (std::optional<CopyChunk> chunk =
              chunker.read_chunk(std::bind_front(&InputStream::read_bytes, &stream))) {
-    std::unique_lock lock(mutex_);
-    has_room_.wait(lock, [this] { return is_stopped_ || chunks_.size() < kMaxQueuedChunkCount; });
+    MutexLock lock(mutex_);
+    has_room_.wait(lock, [this]() MPP_REQUIRES(mutex_) {
+      return is_stopped_ || chunks_.size() < kMaxQueuedChunkCount;
+    });
     chunks_.push_back(std::move(*chunk));
     const bool was_empty = chunks_.size() == 1;
     lock.unlock();
@@ -191,7 +193,7 @@ void NodeInput::read_input() {
 }
 
 ReceiveResult NodeInput::receive_chunk(CopyChunk& chunk) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (error_) std::rethrow_exception(error_);
   if (chunks_.empty()) return is_finished_ ? ReceiveResult::kFinished : ReceiveResult::kBlocked;
   chunk = std::move(chunks_.front());

@@ -4,9 +4,9 @@
 #include <condition_variable>
 #include <deque>
 #include <exception>
-#include <mutex>
 #include <thread>
 
+#include "common/mutex.h"
 #include "execution/load/copy_lines.h"
 #include "execution/plan.h"
 #include "network/stream.h"
@@ -30,11 +30,11 @@ class NodeInput {
   const CopyScanOperator& scan_;
   const CopySource& source_;
   const WakeCallback wake_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable has_room_;
-  std::deque<CopyChunk> chunks_;
-  std::exception_ptr error_;
-  bool is_finished_ = false;
+  std::deque<CopyChunk> chunks_ ABSL_GUARDED_BY(mutex_);
+  std::exception_ptr error_ ABSL_GUARDED_BY(mutex_);
+  bool is_finished_ ABSL_GUARDED_BY(mutex_) = false;
   std::atomic<bool> is_stopped_ = false;
   std::thread thread_;
 };

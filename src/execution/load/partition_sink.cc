@@ -104,6 +104,7 @@ std::unique_ptr<PipelineWriter> PartitionDirectory::create_sink() {
 }
 
 std::vector<RelationRowCounts> PartitionDirectory::list_row_counts() const {
+  const MutexLock lock(mutex_);
   std::vector<RelationRowCounts> relations;
   for (const auto& [relation_oid, partition] : partitions_) {
     relations.push_back(
@@ -113,14 +114,14 @@ std::vector<RelationRowCounts> PartitionDirectory::list_row_counts() const {
 }
 
 PartitionDirectory::Partition* PartitionDirectory::find_partition(uint32_t relation_oid) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto [entry, is_new] = partitions_.try_emplace(relation_oid);
   if (is_new) queued_oids_.push_back(relation_oid);
   return entry->second.get();
 }
 
 void PartitionDirectory::exchange_messages() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!queued_oids_.empty()) {
     std::string report =
         serialize(WriteReport{.node_index = context_.slice.query.environment.node_index,

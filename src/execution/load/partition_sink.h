@@ -1,9 +1,9 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <optional>
 
+#include "common/mutex.h"
 #include "execution/load/table_sink.h"
 #include "execution/load/write_report.h"
 
@@ -35,10 +35,10 @@ class PartitionDirectory {
   const WriteContext& context_;
   const size_t column_index_;
   const std::unique_ptr<StreamReceiver> descriptions_;
-  std::mutex mutex_;
+  mutable Mutex mutex_;
   // An entry is null while it is requested.
-  std::map<uint32_t, std::unique_ptr<Partition>> partitions_;
-  std::vector<uint32_t> queued_oids_;
+  std::map<uint32_t, std::unique_ptr<Partition>> partitions_ ABSL_GUARDED_BY(mutex_);
+  std::vector<uint32_t> queued_oids_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace mpp

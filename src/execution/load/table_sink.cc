@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
-#include <mutex>
 
 #include "common/batch_codec.h"
+#include "common/mutex.h"
 #include "common/serialization.h"
 #include "execution/containers/batch_buffer.h"
 #include "execution/load/violation_finder.h"
@@ -20,11 +20,11 @@ constexpr size_t kMaxPendingRequestsPerShard = 3;
 
 // Shared with the store's callbacks, which may outlive the query.
 struct PendingWrites {
-  std::mutex mutex;
-  size_t request_count = 0;
-  std::optional<ErrorInfo> error;
+  Mutex mutex;
+  size_t request_count ABSL_GUARDED_BY(mutex) = 0;
+  std::optional<ErrorInfo> error ABSL_GUARDED_BY(mutex);
   // Serialized WriteReports.
-  std::deque<std::string> reports;
+  std::deque<std::string> reports ABSL_GUARDED_BY(mutex);
 };
 
 // Some columns of some input rows, which are held until they are worth a message.
@@ -118,7 +118,7 @@ class TableSink final : public PipelineWriter {
   }
 
   SinkState flush() override {
-    std::unique_lock lock(pending_->mutex);
+    MutexLock lock(pending_->mutex);
     if (pending_->error) throw Error(*pending_->error);
     while (!pending_->reports.empty()) {
       // Only this task removes reports, and a deque keeps its elements in place.
@@ -175,7 +175,7 @@ class TableSink final : public PipelineWriter {
     report.node_index = slice_.query.environment.node_index;
     report.relation_oid = write_.relation_oid;
     std::string payload = serialize(report);
-    const std::lock_guard lock(pending_->mutex);
+    const MutexLock lock(pending_->mutex);
     pending_->reports.push_back(std::move(payload));
   }
 
@@ -249,7 +249,7 @@ class TableSink final : public PipelineWriter {
 
   void buffer_rows(BufferedRows rows) {
     {
-      const std::lock_guard lock(pending_->mutex);
+      const MutexLock lock(pending_->mutex);
       ++pending_->request_count;
     }
     slice_.query.environment.buffer_rows(
@@ -257,7 +257,7 @@ class TableSink final : public PipelineWriter {
         [pending = pending_, wake = slice_.wake, relation_oid = write_.relation_oid](
             std::string unwritten_rows, std::optional<ErrorInfo> error) {
           {
-            const std::lock_guard lock(pending->mutex);
+            const MutexLock lock(pending->mutex);
             --pending->request_count;
             if (error && !pending->error) pending->error = std::move(error);
             if (!unwritten_rows.empty()) {

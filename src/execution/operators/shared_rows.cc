@@ -115,14 +115,14 @@ void SharedRows::add_scan(WakeCallback wake) {
 
 void SharedRows::remove_scan() {
   if (--scan_count_ > 0) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   batches_.clear();
   file_.reset();
   reservation_.resize(0);
 }
 
 void SharedRows::add_batch(Batch batch) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!has_scans()) return;
   const bool is_within_budget =
       reservation_.resize(reservation_.get_byte_count() + batch.get_byte_count());

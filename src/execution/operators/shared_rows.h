@@ -3,9 +3,9 @@
 // The rows of a SharedPlan in one process: one slice stores them, and shared scans read them.
 
 #include <memory>
-#include <mutex>
 #include <vector>
 
+#include "common/mutex.h"
 #include "execution/pipeline/pipeline.h"
 #include "execution/spill_file.h"
 
@@ -35,9 +35,9 @@ class SharedRows {
   std::atomic<size_t> scan_count_ = 0;
   std::atomic<bool> is_finished_ = false;
 
-  // Once is_finished_ is set, scans read the rows without it.
-  std::mutex mutex_;
-  MemoryReservation reservation_;
+  // Also guards `batches_` and `file_` until `is_finished_` is set. Scans then read them freely.
+  Mutex mutex_;
+  MemoryReservation reservation_ ABSL_GUARDED_BY(mutex_);
   std::vector<Batch> batches_;
   std::unique_ptr<SpillFile> file_;
 };

@@ -108,6 +108,7 @@ QueryRuntime::Slice& QueryRuntime::add_slice(const PlanNode& node) {
   slice.context.wake = [weak_runtime = weak_from_this(), &slice] {
     if (const auto runtime = weak_runtime.lock()) runtime->wake_slice(slice);
   };
+  const MutexLock lock(mutex_);
   // The plan is visited top-down, so producers end up before their consumers.
   ready_items_.push_front({&slice});
   ++unfinished_slice_count_;
@@ -151,7 +152,7 @@ void QueryRuntime::add_slices(const PlanNode& node, Slice* enclosing_slice) {
 
 void QueryRuntime::wake_slice(Slice& slice) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     ++slice.wake_count;
     if (slice.blocked_tasks.empty()) return;
     for (PipelineTask* task : slice.blocked_tasks) ready_items_.push_back({&slice, task});
@@ -166,7 +167,7 @@ void QueryRuntime::wake_slices() {
 
 void QueryRuntime::cancel(std::exception_ptr error) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (error_ || is_finished_) return;
     error_ = std::move(error);
     context_.evaluation.is_cancelled = true;
@@ -177,57 +178,63 @@ void QueryRuntime::cancel(std::exception_ptr error) {
 bool QueryRuntime::run_tasks(TaskClock::time_point deadline) {
   // A slice's last rows, its end markers and the query's result then share one write per peer.
   std::optional<SendBatch> send_batch;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (!error_ && !ready_items_.empty()) {
     const WorkItem item = ready_items_.front();
     ready_items_.pop_front();
-    run_item(item, deadline, lock, send_batch);
+    const uint64_t wake_count = item.slice->wake_count;
+    const bool has_work_for_other_threads = !ready_items_.empty() && context_.max_task_count > 1;
+    ++running_item_count_;
+    lock.unlock();
+    if (has_work_for_other_threads) callbacks_.on_ready();
+    TaskResult result = TaskResult::kFinished;
+    std::exception_ptr error;
+    try {
+      result = run_item(item, deadline, send_batch);
+    } catch (...) {
+      error = std::current_exception();
+    }
+    lock.lock();
+    --running_item_count_;
+    if (error) {
+      if (!error_) error_ = std::move(error);
+      context_.evaluation.is_cancelled = true;
+    } else {
+      finish_item(item, result, wake_count);
+    }
     if (TaskClock::now() >= deadline) break;
   }
   if (!error_ && unfinished_slice_count_ > 0) return !ready_items_.empty();
   if (is_finished_ || running_item_count_ > 0) return false;
   is_finished_ = true;
+  const std::exception_ptr error = error_;
   lock.unlock();
   destroy_operators();
-  callbacks_.on_finished(*this, error_);
+  callbacks_.on_finished(*this, error);
   return false;
 }
 
-void QueryRuntime::run_item(WorkItem item, TaskClock::time_point deadline,
-                            std::unique_lock<std::mutex>& lock,
-                            std::optional<SendBatch>& send_batch) {
+TaskResult QueryRuntime::run_item(WorkItem item, TaskClock::time_point deadline,
+                                  std::optional<SendBatch>& send_batch) {
   Slice& slice = *item.slice;
-  const uint64_t wake_count = slice.wake_count;
-  const bool has_work_for_other_threads = !ready_items_.empty() && context_.max_task_count > 1;
-  ++running_item_count_;
-  lock.unlock();
-  if (has_work_for_other_threads) callbacks_.on_ready();
   if (slice.sender == nullptr || !slice.sender->is_input_finished()) {
     send_batch.reset();
   } else if (!send_batch) {
     send_batch.emplace();
   }
-
-  TaskResult result = TaskResult::kFinished;
-  std::exception_ptr error;
-  try {
-    if (item.task == nullptr) {
-      start_next_pipeline(slice);
-    } else if (slice.sender == nullptr || !slice.sender->is_closed()) {
-      result = item.task->run(deadline);
-    } else {
-      slice.context.wake();
-    }
-  } catch (...) {
-    error = std::current_exception();
+  if (item.task == nullptr) {
+    start_next_pipeline(slice);
+  } else if (slice.sender == nullptr || !slice.sender->is_closed()) {
+    return item.task->run(deadline);
+  } else {
+    slice.context.wake();
   }
+  return TaskResult::kFinished;
+}
 
-  lock.lock();
-  --running_item_count_;
-  if (error) {
-    if (!error_) error_ = std::move(error);
-    context_.evaluation.is_cancelled = true;
-  } else if (item.task == nullptr) {
+void QueryRuntime::finish_item(WorkItem item, TaskResult result, uint64_t wake_count) {
+  Slice& slice = *item.slice;
+  if (item.task == nullptr) {
     slice.unfinished_task_count = slice.tasks.size();
     for (const auto& task : slice.tasks) ready_items_.push_front({&slice, task.get()});
     if (slice.tasks.empty()) --unfinished_slice_count_;

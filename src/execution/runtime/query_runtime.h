@@ -4,9 +4,9 @@
 #include <exception>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <vector>
 
+#include "common/mutex.h"
 #include "execution/pipeline/pipeline.h"
 #include "execution/runtime/pipeline_task.h"
 
@@ -54,8 +54,10 @@ class QueryRuntime : public std::enable_shared_from_this<QueryRuntime> {
   void add_shared_slices();
   void add_slices(const PlanNode& node, Slice* enclosing_slice);
   void wake_slice(Slice& slice);
-  void run_item(WorkItem item, TaskClock::time_point deadline, std::unique_lock<std::mutex>& lock,
-                std::optional<SendBatch>& send_batch);
+  TaskResult run_item(WorkItem item, TaskClock::time_point deadline,
+                      std::optional<SendBatch>& send_batch) ABSL_LOCKS_EXCLUDED(mutex_);
+  // Queues what follows from the item's `result`. `wake_count` is the slice's before the item ran.
+  void finish_item(WorkItem item, TaskResult result, uint64_t wake_count) MPP_REQUIRES(mutex_);
   void start_next_pipeline(Slice& slice);
   void destroy_operators();
 
@@ -63,12 +65,12 @@ class QueryRuntime : public std::enable_shared_from_this<QueryRuntime> {
   const Callbacks callbacks_;
   std::vector<std::unique_ptr<Slice>> slices_;
 
-  std::mutex mutex_;
-  std::deque<WorkItem> ready_items_;
-  size_t running_item_count_ = 0;
-  size_t unfinished_slice_count_ = 0;
-  std::exception_ptr error_;
-  bool is_finished_ = false;
+  Mutex mutex_;
+  std::deque<WorkItem> ready_items_ ABSL_GUARDED_BY(mutex_);
+  size_t running_item_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t unfinished_slice_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::exception_ptr error_ ABSL_GUARDED_BY(mutex_);
+  bool is_finished_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace mpp

@@ -37,7 +37,7 @@ void MorselQueue::join_running_scans() {
 }
 
 ReadResult MorselQueue::pop_morsel(Morsel& morsel, std::shared_ptr<const SegmentLoad>& load) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (range_.begin_group == range_.end_group) {
     load = range_load_ = nullptr;
     if (const ReadResult result = start_next_range(); result != ReadResult::kBatch) return result;
@@ -73,7 +73,7 @@ ReadResult MorselQueue::start_next_range() {
 }
 
 void MorselQueue::take_remaining_groups(Morsel& morsel) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (morsel.segment_index != range_.segment_index ||
       (morsel.end_group != range_.begin_group && morsel.begin_group != range_.end_group)) {
     return;
@@ -84,7 +84,7 @@ void MorselQueue::take_remaining_groups(Morsel& morsel) {
 }
 
 void MorselQueue::defer_morsel(SegmentLoad load) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!client_) client_ = background_reads_.loader->add_client(background_reads_.wake);
   background_reads_.loader->submit_load(client_, std::move(load),
                                         segments_.size() - next_segment_index_, reader_count_);

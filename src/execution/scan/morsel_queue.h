@@ -1,8 +1,8 @@
 #pragma once
 
-#include <mutex>
 #include <vector>
 
+#include "common/mutex.h"
 #include "execution/scan/segment_loader.h"
 #include "execution/scan/segment_pruning.h"
 
@@ -34,23 +34,22 @@ class MorselQueue {
   void defer_morsel(SegmentLoad load);
 
  private:
-  // Requires `mutex_`.
-  ReadResult start_next_range();
+  ReadResult start_next_range() MPP_REQUIRES(mutex_);
 
   std::vector<ScanSegment> segments_;
   const BackgroundReads background_reads_;
   const bool is_reversed_;
   std::atomic<size_t> reader_count_ = 0;
 
-  std::mutex mutex_;
-  size_t next_segment_index_ = 0;
+  Mutex mutex_;
+  size_t next_segment_index_ ABSL_GUARDED_BY(mutex_) = 0;
   // The row groups that are being handed out, and their load.
-  Morsel range_;
-  std::shared_ptr<const SegmentLoad> range_load_;
+  Morsel range_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const SegmentLoad> range_load_ ABSL_GUARDED_BY(mutex_);
   // Null until a morsel is deferred.
-  std::shared_ptr<SegmentLoader::Client> client_;
-  size_t deferred_count_ = 0;
-  size_t max_deferred_count_;
+  std::shared_ptr<SegmentLoader::Client> client_ ABSL_GUARDED_BY(mutex_);
+  size_t deferred_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t max_deferred_count_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace mpp

@@ -50,7 +50,7 @@ TopRowsThreshold::Rank TopRowsThreshold::find_guaranteed_rank(const SegmentTree&
 }
 
 bool TopRowsThreshold::is_rank_needed(Rank rank) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return ranks_.size() < requirement_.row_count || rank < ranks_.top() ||
          (are_ties_needed_ && rank == ranks_.top());
 }
@@ -58,8 +58,8 @@ bool TopRowsThreshold::is_rank_needed(Rank rank) const {
 void TopRowsThreshold::add_emitted_rows(const Vector& values) {
   const Vector flat = flatten_vector(values);
   const Rank best_rank = get_best_rank(compute_column_bounds(column_number_, flat));
-  const std::scoped_lock lock(mutex_);
-  const auto is_improvement = [this](Rank rank) {
+  const MutexLock lock(mutex_);
+  const auto is_improvement = [this](Rank rank) MPP_REQUIRES(mutex_) {
     return ranks_.size() < requirement_.row_count || rank < ranks_.top();
   };
   if (!is_improvement(best_rank)) return;

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <mutex>
 #include <queue>
 #include <vector>
 
+#include "common/mutex.h"
 #include "execution/operator.h"
 #include "storage/segment_tree.h"
 
@@ -36,9 +36,9 @@ class TopRowsThreshold {
   const size_t column_index_;
   const ColumnNumber column_number_;
   const bool are_ties_needed_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   // The lowest ranks, at most `row_count` of them.
-  std::priority_queue<Rank> ranks_;
+  std::priority_queue<Rank> ranks_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace mpp

@@ -55,7 +55,7 @@ class ExternalSorter::Writer final : public SinkWriter {
     finish_run();
     // Merging in memory saves little once some runs are on disk, and other operators need memory.
     if (!spilled_runs_.empty()) spill_memory_runs();
-    const std::lock_guard lock(sorter_.runs_mutex_);
+    const MutexLock lock(sorter_.runs_mutex_);
     sorter_.merge_bytes_per_run_ =
         std::max(sorter_.merge_bytes_per_run_, kMergeBatchesPerRun * max_row_bytes_);
     std::ranges::move(memory_runs_, std::back_inserter(sorter_.runs_));
@@ -159,6 +159,7 @@ void ExternalSorter::advance_intermediate_merge() {
 }
 
 bool ExternalSorter::read_batch(Batch& batch) {
+  const MutexLock lock(runs_mutex_);
   const MemoryBudget& budget = context_.memory_budget;
   size_t max_run_count = std::clamp<size_t>(
       std::max(budget.get_limit_bytes() / 8, 8 * kMergeBytesPerRun) / merge_bytes_per_run_, 2, 128);

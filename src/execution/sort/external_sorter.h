@@ -2,10 +2,10 @@
 
 #include <deque>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "common/mutex.h"
 #include "execution/operator.h"
 #include "execution/sort/sorted_run.h"
 
@@ -29,8 +29,8 @@ class ExternalSorter {
  private:
   class Writer;
 
-  std::unique_ptr<SortedRun> merge_oldest_runs(size_t run_count);
-  void advance_intermediate_merge();
+  std::unique_ptr<SortedRun> merge_oldest_runs(size_t run_count) MPP_REQUIRES(runs_mutex_);
+  void advance_intermediate_merge() MPP_REQUIRES(runs_mutex_);
 
   const OperatorContext context_;
   std::vector<ColumnId> columns_;
@@ -38,9 +38,9 @@ class ExternalSorter {
   const uint64_t row_limit_;
   const uint32_t max_run_row_count_;
 
-  std::mutex runs_mutex_;
-  std::deque<std::unique_ptr<SortedRun>> runs_;
-  size_t merge_bytes_per_run_ = 0;
+  Mutex runs_mutex_;
+  std::deque<std::unique_ptr<SortedRun>> runs_ ABSL_GUARDED_BY(runs_mutex_);
+  size_t merge_bytes_per_run_ ABSL_GUARDED_BY(runs_mutex_) = 0;
 
   std::unique_ptr<SortedRun> current_merge_;
   // Receives `current_merge_` unless that is the final one.

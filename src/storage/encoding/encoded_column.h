@@ -2,10 +2,10 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <vector>
 
+#include "common/mutex.h"
 #include "common/vector.h"
 #include "storage/encoding/column_collector.h"
 #include "storage/encoding/compact_bytes.h"
@@ -139,7 +139,7 @@ class EncodedColumn : public CachedObject {
   // The memory of this column without its loaded extents and nested columns.
   size_t own_byte_count_;
   // Held while chunks are loaded, so that concurrent readers load each once.
-  mutable std::mutex load_mutex_;
+  mutable Mutex load_mutex_;
   std::unique_ptr<EncodedColumn> dictionary_column_;
   std::unique_ptr<EncodedColumn> index_column_;
   // Once this is set, under `load_mutex_`, `dictionary_` does not change.

@@ -3,9 +3,10 @@
 #include <absl/container/btree_set.h>
 
 #include <map>
-#include <mutex>
 #include <string>
 #include <vector>
+
+#include "common/mutex.h"
 
 namespace mpp {
 
@@ -27,9 +28,9 @@ class DamageReport {
   [[nodiscard]] std::vector<DamagedFile> list_damaged_files() const;
 
  private:
-  mutable std::mutex mutex_;
-  absl::btree_multiset<std::string> file_names_;
-  std::map<std::string, std::string> messages_by_file_name_;
+  mutable Mutex mutex_;
+  absl::btree_multiset<std::string> file_names_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, std::string> messages_by_file_name_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace mpp

@@ -16,6 +16,7 @@ std::vector<MergedSegment> execute_merge(
     const std::function<void()>& pause = [] {});
 
 // Installs `outputs`; none reports a failure, which delays the next attempt. Requires the lock.
-void finish_merge(NodeStore& store, const MergePlan& plan, std::span<const MergedSegment> outputs);
+void finish_merge(NodeStore& store, const MergePlan& plan, std::span<const MergedSegment> outputs)
+    MPP_REQUIRES(store);
 
 }  // namespace mpp

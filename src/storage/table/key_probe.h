@@ -14,12 +14,13 @@ class KeyProbe {
   enum class Versions { kUndeleted, kAll };
 
   // Releases `lock` meanwhile. `key_sets` must outlive this object.
-  KeyProbe(NodeStore& store, NodeStore::Lock& lock, TableId table_id,
+  KeyProbe(NodeStore& store, NodeStore::Lock& lock MPP_REQUIRES(store), TableId table_id,
            std::span<const UniqueKeySet> key_sets, Versions versions = Versions::kUndeleted);
 
-  // As probe_segments(), for a `probe` that calls find_matches(). Requires the lock.
+  // As probe_segments(), for a `probe` that calls find_matches(). The caller holds the lock
+  // that it passed to the constructor, which the analysis cannot follow into a member.
   template <typename Probe>
-  auto probe_table(Probe probe) {
+  auto probe_table(Probe probe) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     const auto is_relevant = [this](const TableSegment& segment) {
       return versions_ == Versions::kAll ||
              segment.versions.get_deleted_count() < segment.stored->metadata.row_count;

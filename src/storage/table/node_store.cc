@@ -13,7 +13,7 @@ NodeStore::NodeStore(NodeIndex node_index, uint64_t incarnation, DurableStore& s
     : participant_(node_index, incarnation) {
   std::vector<std::pair<RecordId, Record>> records;
   bool is_version1_disk = false;
-  store.load_records([&](uint64_t record_id, std::string_view value) {
+  store.load_records([&](uint64_t record_id, std::string_view value) MPP_REQUIRES(this) {
     is_version1_disk |= record_id == kNodeRecordId && is_version1_record(value);
     records.emplace_back(record_id, decode_record(record_id, value));
     log_.reserve_id(record_id);
@@ -50,7 +50,7 @@ void NodeStore::restore_record(RecordId record_id, Record& record, SegmentFiles&
     participant_.restore_prepared(prepared->gxid, prepared->prepared_at);
     Writer& writer = writers_[prepared->gxid];
     writer.record_id = record_id;
-    const auto restore_writer = [&](TableId table_id) -> Table& {
+    const auto restore_writer = [&](TableId table_id) MPP_REQUIRES(this) -> Table& {
       writer.table_ids.insert(table_id);
       Table& table = get_or_create_table(table_id);
       table.add_writer(prepared->gxid);
@@ -256,7 +256,8 @@ std::vector<TableId> NodeStore::list_table_ids(std::span<const StorageId> storag
       if (tables_.contains(table_id)) table_ids.push_back(table_id);
     }
   }
-  std::erase_if(table_ids, [this](TableId table_id) { return !has_replica(table_id.replica); });
+  std::erase_if(table_ids, [this](TableId table_id)
+                               MPP_REQUIRES(this) { return !has_replica(table_id.replica); });
   return table_ids;
 }
 

@@ -3,12 +3,12 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <ranges>
 #include <set>
 #include <span>
 #include <vector>
 
+#include "common/mutex.h"
 #include "storage/table/table.h"
 #include "transaction/participant.h"
 
@@ -17,108 +17,117 @@ namespace mpp {
 // All replicas, tables and undecided transactions of a data node. After the constructor it does no
 // I/O: its durable changes accumulate until take_changes(). Every method except acquire_lock()
 // requires the lock, which must not be held while segments are read or written.
-class NodeStore {
+class ABSL_LOCKABLE NodeStore {
  public:
-  using Lock = std::unique_lock<std::mutex>;
+  using Lock = MutexLock;
   using Tables = std::map<TableId, Table>;
 
   // Recovers from `store`. Reads no segment.
   NodeStore(NodeIndex node_index, uint64_t incarnation, DurableStore& store, SegmentFiles& files);
 
-  [[nodiscard]] Lock acquire_lock() const { return Lock(mutex_); }
-  std::vector<RecordChange> take_changes() { return log_.take_changes(); }
+  [[nodiscard]] Lock acquire_lock() const MPP_ACQUIRES(this) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    return Lock(mutex_);
+  }
+  std::vector<RecordChange> take_changes() MPP_REQUIRES(this) { return log_.take_changes(); }
 
   // Returns, once, the files that no record named at the start.
-  std::vector<std::string> take_orphan_file_names() {
+  std::vector<std::string> take_orphan_file_names() MPP_REQUIRES(this) {
     return std::exchange(orphan_file_names_, {});
   }
 
   // Replicas. These methods are defined in node_store_replicas.cc.
 
   // Returns whether the node holds a complete replica with exactly this id.
-  [[nodiscard]] bool has_replica(ShardReplica replica) const;
+  [[nodiscard]] bool has_replica(ShardReplica replica) const MPP_REQUIRES(this);
   // Throws the error of is_replica_refusal() unless has_replica().
-  void check_replica(ShardReplica replica) const;
+  void check_replica(ShardReplica replica) const MPP_REQUIRES(this);
   // As check_replica(), and also throws if an earlier call for the replica had a higher epoch.
-  void check_leader_epoch(ShardReplica replica, uint32_t leader_epoch);
-  [[nodiscard]] std::vector<ReplicaRecord> list_replicas() const;
+  void check_leader_epoch(ShardReplica replica, uint32_t leader_epoch) MPP_REQUIRES(this);
+  [[nodiscard]] std::vector<ReplicaRecord> list_replicas() const MPP_REQUIRES(this);
   [[nodiscard]] std::vector<std::shared_ptr<const StoredSegment>> list_segments(
-      ShardReplica replica);
+      ShardReplica replica) MPP_REQUIRES(this);
   // Returns the prepared transactions that have written to the replica.
-  [[nodiscard]] std::vector<Gxid> find_prepared_writers(ShardReplica replica) const;
+  [[nodiscard]] std::vector<Gxid> find_prepared_writers(ShardReplica replica) const
+      MPP_REQUIRES(this);
   // Returns the changes of the transactions that this node has settled as committed.
-  [[nodiscard]] ReplicaImage export_replica(ShardReplica replica);
+  [[nodiscard]] ReplicaImage export_replica(ShardReplica replica) MPP_REQUIRES(this);
   // Creates the replica in place of the shard's replica with a lower id, and raises the vote
   // number. Does nothing if the node has the replica. Throws if it has one with a higher id.
-  void install_replica(ShardReplica replica, ReplicaImage image);
+  void install_replica(ShardReplica replica, ReplicaImage image) MPP_REQUIRES(this);
   // Removes the shard's replica unless its id exceeds replica.replica_id.
-  void drop_replica(ShardReplica replica);
+  void drop_replica(ShardReplica replica) MPP_REQUIRES(this);
   // Makes all replicas incomplete. Their records and files remain.
-  void invalidate_replicas();
+  void invalidate_replicas() MPP_REQUIRES(this);
 
   // Statements.
 
   // Checks the incarnation, and drops the writes and locks of newly aborted subtransactions.
-  void observe_transaction(const TransactionContext& transaction);
+  void observe_transaction(const TransactionContext& transaction) MPP_REQUIRES(this);
   // Returns the table for a write or row lock. Throws if the transaction may not write, or if the
   // node lacks the replica.
-  Table& open_table(const TransactionContext& transaction, TableId table_id);
+  Table& open_table(const TransactionContext& transaction, TableId table_id) MPP_REQUIRES(this);
   // Returns null if the table has no rows, or if the node lacks the replica. A caller that takes
   // null for an empty table must call check_replica() under the same hold of the lock.
-  Table* find_table(TableId table_id);
+  Table* find_table(TableId table_id) MPP_REQUIRES(this);
   // The table is removed when the transaction is settled as committed.
-  void drop_table(const TransactionContext& transaction, TableId table_id);
+  void drop_table(const TransactionContext& transaction, TableId table_id) MPP_REQUIRES(this);
 
   // Two-phase commit.
 
   // Returns the replicas in which the undecided transaction has written, locked or dropped.
-  [[nodiscard]] std::set<ShardReplica> list_written_replicas(Gxid gxid) const;
+  [[nodiscard]] std::set<ShardReplica> list_written_replicas(Gxid gxid) const MPP_REQUIRES(this);
   // The transaction can then no longer write to the replica, since the followers would miss that.
-  [[nodiscard]] std::vector<TableWrites> export_writes(Gxid gxid, ShardReplica replica);
+  [[nodiscard]] std::vector<TableWrites> export_writes(Gxid gxid, ShardReplica replica)
+      MPP_REQUIRES(this);
   // Votes yes or throws. The vote counts once the current changes are flushed.
-  void prepare(const TransactionContext& transaction, int64_t prepared_at);
-  void settle(Gxid gxid, bool is_committed);
+  void prepare(const TransactionContext& transaction, int64_t prepared_at) MPP_REQUIRES(this);
+  void settle(Gxid gxid, bool is_committed) MPP_REQUIRES(this);
   // Returns whether the node refuses all further writes and votes of the transaction.
-  [[nodiscard]] bool has_ended(Gxid gxid) const {
+  [[nodiscard]] bool has_ended(Gxid gxid) const MPP_REQUIRES(this) {
     return participant_.has_ended(gxid, coverage_.floor);
   }
-  void set_epoch(EpochPosition epoch);
-  void raise_vote_number(uint64_t min_vote_number);
+  void set_epoch(EpochPosition epoch) MPP_REQUIRES(this);
+  void raise_vote_number(uint64_t min_vote_number) MPP_REQUIRES(this);
   // Shrinks the coverage, aborts abandoned transactions and prepares a report of the others.
-  void synchronize(const LiveSnapshots& live_snapshots);
+  void synchronize(const LiveSnapshots& live_snapshots) MPP_REQUIRES(this);
 
   // Background work.
 
   // Runs Table::clean_up for the tables of all complete replicas.
-  void clean_up();
+  void clean_up() MPP_REQUIRES(this);
   // `handler` is called under the lock when Table::note_key_searches() returns true.
-  void set_key_directory_handler(std::function<void(TableId, std::vector<ColumnSchema>)> handler) {
+  void set_key_directory_handler(std::function<void(TableId, std::vector<ColumnSchema>)> handler)
+      MPP_REQUIRES(this) {
     key_directory_handler_ = std::move(handler);
   }
   void note_key_searches(TableId table_id, std::span<const ColumnSchema> columns,
-                         UncoveredSearches searches);
+                         UncoveredSearches searches) MPP_REQUIRES(this);
   // Returns the tables that were written or committed to since the last call.
-  std::vector<TableId> take_written_table_ids();
+  std::vector<TableId> take_written_table_ids() MPP_REQUIRES(this);
   // Returns the tables of the storages in all complete replicas; all tables for no storage.
   [[nodiscard]] std::vector<TableId> list_table_ids(
-      std::span<const StorageId> storage_ids = {}) const;
+      std::span<const StorageId> storage_ids = {}) const MPP_REQUIRES(this);
 
   // Reads.
 
   // Throws unless the stamps that were read so far are valid for `snapshot`.
-  void check_coverage(const DistributedSnapshot& snapshot) const;
+  void check_coverage(const DistributedSnapshot& snapshot) const MPP_REQUIRES(this);
   // Returns the prepared transactions whose outcomes a statement needs before capture_table().
   // Throws if its snapshot is not covered, or if the node lacks one of the replicas.
   std::set<Gxid> find_unknown_outcomes(const TransactionContext& transaction,
-                                       std::span<const TableRead> reads);
+                                       std::span<const TableRead> reads) MPP_REQUIRES(this);
   // Precondition: find_unknown_outcomes() returned nothing under the same hold of the lock.
   std::shared_ptr<const TableSnapshot> capture_table(const TransactionContext& transaction,
-                                                     const TableRead& read);
+                                                     const TableRead& read) MPP_REQUIRES(this);
 
-  [[nodiscard]] const Participant& get_participant() const { return participant_; }
-  [[nodiscard]] const NodeRecord& get_node_record() const { return node_record_; }
+  [[nodiscard]] const Participant& get_participant() const MPP_REQUIRES(this) {
+    return participant_;
+  }
+  [[nodiscard]] const NodeRecord& get_node_record() const MPP_REQUIRES(this) {
+    return node_record_;
+  }
   // Also for an incomplete replica.
-  std::ranges::subrange<Tables::iterator> get_tables(ShardReplica replica) {
+  std::ranges::subrange<Tables::iterator> get_tables(ShardReplica replica) MPP_REQUIRES(this) {
     return {tables_.lower_bound({replica, 0}), tables_.upper_bound({replica, UINT64_MAX})};
   }
 
@@ -147,25 +156,26 @@ class NodeStore {
     uint64_t content_id = 0;
   };
 
-  void restore_record(RecordId record_id, Record& record, SegmentFiles& files);
-  void add_replica(ShardReplica replica);
-  void shrink_coverage(const LiveSnapshots& live_snapshots);
-  Table& get_or_create_table(TableId table_id);
-  void erase_table(TableId table_id);
-  void write_node_record();
+  void restore_record(RecordId record_id, Record& record, SegmentFiles& files) MPP_REQUIRES(this);
+  void add_replica(ShardReplica replica) MPP_REQUIRES(this);
+  void shrink_coverage(const LiveSnapshots& live_snapshots) MPP_REQUIRES(this);
+  Table& get_or_create_table(TableId table_id) MPP_REQUIRES(this);
+  void erase_table(TableId table_id) MPP_REQUIRES(this);
+  void write_node_record() MPP_REQUIRES(this);
 
-  mutable std::mutex mutex_;
-  RecordLog log_;
-  Participant participant_;
-  NodeRecord node_record_;
-  LiveSnapshots coverage_;
-  std::map<ShardId, Replica> replicas_;
-  Tables tables_;
-  std::map<Gxid, Writer> writers_;
-  std::set<TableId> written_table_ids_;
-  std::map<StorageId, CombinedContent> combined_contents_;
-  std::vector<std::string> orphan_file_names_;
-  std::function<void(TableId, std::vector<ColumnSchema>)> key_directory_handler_;
+  mutable Mutex mutex_;
+  RecordLog log_ ABSL_GUARDED_BY(this);
+  Participant participant_ ABSL_GUARDED_BY(this);
+  NodeRecord node_record_ ABSL_GUARDED_BY(this);
+  LiveSnapshots coverage_ ABSL_GUARDED_BY(this);
+  std::map<ShardId, Replica> replicas_ ABSL_GUARDED_BY(this);
+  Tables tables_ ABSL_GUARDED_BY(this);
+  std::map<Gxid, Writer> writers_ ABSL_GUARDED_BY(this);
+  std::set<TableId> written_table_ids_ ABSL_GUARDED_BY(this);
+  std::map<StorageId, CombinedContent> combined_contents_ ABSL_GUARDED_BY(this);
+  std::vector<std::string> orphan_file_names_ ABSL_GUARDED_BY(this);
+  std::function<void(TableId, std::vector<ColumnSchema>)> key_directory_handler_
+      ABSL_GUARDED_BY(this);
 };
 
 }  // namespace mpp

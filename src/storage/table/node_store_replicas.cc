@@ -109,7 +109,7 @@ void NodeStore::drop_replica(ShardReplica replica) {
   while (const auto tables = get_tables(dropped)) erase_table(tables.front().first);
   // The coordinator may no longer know the outcomes of the transactions on an old disk. They do not
   // matter for a transaction that has no writes left on this node.
-  const auto is_held = [this](ShardReplica written) {
+  const auto is_held = [this](ShardReplica written) MPP_REQUIRES(this) {
     const auto other = replicas_.find(written.shard_id);
     return other != replicas_.end() && other->second.record.replica == written;
   };

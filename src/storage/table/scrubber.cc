@@ -17,7 +17,7 @@ Scrubber::Scrubber(std::filesystem::path directory, DamageReport& report, ScrubO
 
 Scrubber::~Scrubber() {
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     is_stopped_ = true;
   }
   stop_requested_.notify_one();
@@ -58,8 +58,9 @@ uint64_t Scrubber::verify_file(const std::string& file_name) {
 }
 
 bool Scrubber::wait_for_duration(std::chrono::duration<double> duration) {
-  std::unique_lock lock(mutex_);
-  return !stop_requested_.wait_for(lock, duration, [this] { return is_stopped_; });
+  MutexLock lock(mutex_);
+  return !stop_requested_.wait_for(lock, duration,
+                                   [this]() MPP_REQUIRES(mutex_) { return is_stopped_; });
 }
 
 }  // namespace mpp

@@ -3,9 +3,9 @@
 #include <chrono>
 #include <condition_variable>
 #include <filesystem>
-#include <mutex>
 #include <thread>
 
+#include "common/mutex.h"
 #include "storage/io/damage_report.h"
 
 namespace mpp {
@@ -35,9 +35,9 @@ class Scrubber {
   const std::filesystem::path directory_;
   DamageReport& report_;
   const ScrubOptions options_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable stop_requested_;
-  bool is_stopped_ = false;
+  bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;
   std::thread thread_;
 };
 

@@ -47,7 +47,7 @@ struct ProbeResult {
 // therefore complete for the table as it is when the function returns. Each segment is tested only
 // once, so `is_relevant` must hold for every segment for which it may come to hold.
 template <typename IsRelevant, typename Probe>
-auto probe_segments(NodeStore& store, NodeStore::Lock& lock, TableId table_id,
+auto probe_segments(NodeStore& store, NodeStore::Lock& lock MPP_REQUIRES(store), TableId table_id,
                     IsRelevant is_relevant, Probe probe, const SegmentSelection& selection) {
   constexpr int kMaxUnlockedRounds = 8;
   constexpr uint64_t kMaxLockedRowCount = 1024;
@@ -75,16 +75,20 @@ auto probe_segments(NodeStore& store, NodeStore::Lock& lock, TableId table_id,
     }
     const bool is_last_round = targets.empty() || round == kMaxUnlockedRounds ||
                                (round > 0 && row_count <= kMaxLockedRowCount);
-    if (!is_last_round) lock.unlock();
-    for (const ProbeTarget& target : targets) {
-      auto matches = probe(target);
-      if (!matches.empty()) results.push_back({target.segment_id, nullptr, std::move(matches)});
-    }
+    const auto probe_targets = [&] {
+      for (const ProbeTarget& target : targets) {
+        auto matches = probe(target);
+        if (!matches.empty()) results.push_back({target.segment_id, nullptr, std::move(matches)});
+      }
+    };
     if (is_last_round) {
+      probe_targets();
       std::erase_if(results, [&](const auto& each) { return !segments.contains(each.segment_id); });
       for (auto& result : results) result.segment = &segments.at(result.segment_id);
       return results;
     }
+    lock.unlock();
+    probe_targets();
     targets.clear();
     lock.lock();
   }

@@ -104,7 +104,7 @@ void NodeSupervisor::disconnect(NodeRoute route, std::string reason) {
 }
 
 std::vector<NodeMessage> NodeSupervisor::take_messages() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::exchange(messages_, {});
 }
 
@@ -206,7 +206,7 @@ void NodeSupervisor::handle_message(Message message) {
     }
     record_vote_number(status, control.body);
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       messages_.push_back({node_index, std::move(control)});
     }
     wake_main_thread_();

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <functional>
-#include <mutex>
 #include <vector>
 
+#include "common/mutex.h"
 #include "coordinator/cluster/dispatcher/node_prober.h"
 #include "coordinator/cluster/dispatcher/session_router.h"
 #include "coordinator/cluster/shared/cluster_file.h"
@@ -79,8 +79,8 @@ class NodeSupervisor {
   std::atomic<uint64_t> next_request_id_ = generate_random_id();
   std::atomic<bool> is_superseded_ = false;
   std::vector<Node> nodes_{kMaxNodeCount};
-  std::mutex mutex_;
-  std::vector<NodeMessage> messages_;
+  Mutex mutex_;
+  std::vector<NodeMessage> messages_ ABSL_GUARDED_BY(mutex_);
   TcpMesh mesh_;
   asio::steady_timer heartbeat_timer_{mesh_.get_io_context()};
   SessionRouter router_;

@@ -1,8 +1,8 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 
 #include <list>
-#include <mutex>
 
+#include "common/mutex.h"
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "postgres/error_boundary.h"
@@ -17,11 +17,11 @@ namespace {
 
 // This process's copy of ControlState::published_map.
 struct MapCache {
-  std::mutex mutex;
-  uint64_t version = 0;
-  std::shared_ptr<const ShardMap> map;
+  Mutex mutex;
+  uint64_t version ABSL_GUARDED_BY(mutex) = 0;
+  std::shared_ptr<const ShardMap> map ABSL_GUARDED_BY(mutex);
   // The last one is current. The others keep references valid, and only a resize adds one.
-  std::list<std::vector<ClusterNode>> node_lists = {get_configured_nodes()};
+  std::list<std::vector<ClusterNode>> node_lists ABSL_GUARDED_BY(mutex) = {get_configured_nodes()};
 };
 
 struct CachedMap {
@@ -32,7 +32,7 @@ struct CachedMap {
 CachedMap read_cache() {
   // Never destroyed, because the dispatcher's threads may outlive the static objects.
   static MapCache& cache = *new MapCache;
-  const std::lock_guard lock(cache.mutex);
+  const MutexLock lock(cache.mutex);
   const SharedMessage<PublishedMap>& message = get_control_state().published_map;
   if (const uint64_t version = message.get_version(); version != cache.version) {
     PublishedMap published = message.read_value();
