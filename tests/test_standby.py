@@ -289,3 +289,21 @@ def test_promotion_after_a_failover_that_the_standby_has_missed(tmp_path):
         # Rows travel between the data nodes, which must agree on the primaries.
         hosts.execute("CREATE TABLE copied WITH (mpp.distributed_by = 'balance') AS TABLE accounts")
         assert hosts.execute(make_balance_query("copied")) == [(2,)]
+
+
+def test_rebalance_times_out_while_the_standby_is_down(tmp_path):
+    with Hosts(tmp_path / "hosts", has_mirrors=True) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        node = hosts.data_nodes[0]
+        node.kill()
+        listed_query = "SELECT 1 FROM mpp.shards WHERE node = 'data0' AND state <> 'stale'"
+        wait_until(lambda: hosts.execute(DEPOSIT) == [], ignored_errors=(psycopg.Error,))
+        wait_until(lambda: not hosts.execute(listed_query))
+        hosts.standby.kill()
+        hosts.run("start", node, "--timeout=1", check=False)
+        result = hosts.run("rebalance", hosts.coordinator, "--timeout=2", check=False)
+        assert "the standby is not connected" in result.stderr
+        hosts.run("start", hosts.standby)
+        hosts.run("start", node)
+        hosts.run("rebalance", hosts.coordinator)

@@ -13,13 +13,19 @@ constexpr int kConnectTimeoutSeconds = 3;
 constexpr std::chrono::milliseconds kPollInterval{100};
 constexpr std::chrono::seconds kProgressInterval{2};
 
+// A running job counts as progress, because a copy may take long, unless it has failed before or
+// cannot end: every change of the shard map waits for an attached standby.
 constexpr char kBalanceQuery[] = R"(
     SELECT unbalanced_shard_count, (SELECT count(*) FROM mpp.shards WHERE state = 'obsolete'),
            running_job_count,
-           coalesce(last_error, (SELECT min(format('node "%s" is %s: %s', name, state, last_error))
-                                 FROM mpp.nodes WHERE state <> 'up')),
-           running_job_count > 0 AND last_error IS NULL
-    FROM mpp.balance)";
+           coalesce(job_error, (SELECT min(format('node "%s" is %s: %s', name, state, last_error))
+                                FROM mpp.nodes WHERE state <> 'up')),
+           running_job_count > 0 AND job_error IS NULL
+    FROM mpp.balance, coalesce(
+        (SELECT 'the standby is not connected; start it, or run "mppctl detach-standby"'
+         FROM mpp.standby WHERE state IN ('attached', 'attaching')
+           AND NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_priority > 0)),
+        last_error) job_error)";
 
 std::vector<size_t> list_data_indexes(const std::vector<Server>& servers) {
   std::vector<size_t> indexes;
