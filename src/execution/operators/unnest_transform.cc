@@ -87,14 +87,18 @@ class UnnestTransform final : public Transform {
 
   void call_function() {
     first_row_ = input_row_;
-    const uint32_t row_count = end_row_ - first_row_;
-    Batch arguments = slice_rows(arguments_, arguments_.row_count - row_count, row_count);
+    const uint32_t remaining_count = end_row_ - first_row_;
+    Batch arguments = slice_rows(arguments_, arguments_.row_count - remaining_count,
+                                 std::min(remaining_count, max_call_row_count_));
     arguments.columns.push_back(
         make_constant_vector(TypeId::kInt64, ordinal_, arguments.row_count));
     const Vector reply =
         evaluation_.postgres_evaluator->evaluate(unnest_.call, arguments, evaluation_);
     const auto result = deserialize<SetFunctionResult>(std::get<std::string>(reply.get_value(0)));
     finished_end_row_ = first_row_ + result.finished_row_count;
+    max_call_row_count_ = result.finished_row_count < arguments.row_count
+                              ? 2 * result.finished_row_count + 1
+                              : std::max(max_call_row_count_, 2 * arguments.row_count);
     results_ = decode_batch(result.rows);
     results_.columns.back() = flatten_vector(results_.columns.back());
     result_offset_ = 0;
@@ -123,6 +127,8 @@ class UnnestTransform final : public Transform {
   // The results that were emitted for `input_row_`.
   int64_t ordinal_ = 0;
 
+  // A call may return early, and its unfinished rows are then sent again. This bounds that waste.
+  uint32_t max_call_row_count_ = kBatchRowCount;
   // The last call, whose arguments started at input row `first_row_`.
   uint32_t first_row_ = 0;
   // The call has returned all results of the input rows before this one.
