@@ -17,7 +17,7 @@ PYTEST = pytest -n $(PYTEST_JOBS) --dist worksteal --durations 20
 CTEST = ctest --output-on-failure --no-tests=error --timeout 900 -j $(CORE_COUNT) --test-dir
 
 .PHONY: build configure environment test unit-test integration-test sanitize sanitize-address \
-  sanitize-thread sanitize-integration upgrade-test lint format demo package clean
+  sanitize-thread sanitized-build sanitize-integration upgrade-test lint format demo package clean
 .NOTPARALLEL:
 
 build: configure
@@ -48,9 +48,12 @@ build-previous/Makefile:
 	mkdir -p $(@D)
 	git archive 7d6d4fd | tar -x -C $(@D)
 
-upgrade-test: build build-previous/Makefile
-	$(MAKE) -C build-previous build TARGETS="pg_mpp mppctl extension_script"
-	MPP_PREVIOUS_BIN_DIRECTORY=$(CURDIR)/build-previous/build/bin $(PYTEST) -m previous_release
+build-previous/build/bin/mppctl: build-previous/Makefile
+	$(MAKE) -C build-previous build TARGETS="pg_mpp extension_script mppctl"
+
+MPP_PREVIOUS_BIN_DIRECTORY ?= build-previous/build/bin
+upgrade-test: build $(MPP_PREVIOUS_BIN_DIRECTORY)/mppctl
+	MPP_PREVIOUS_BIN_DIRECTORY=$(abspath $(MPP_PREVIOUS_BIN_DIRECTORY)) $(PYTEST) -m previous_release
 
 build-asan/build.ninja: | environment
 	$(CONFIGURE) -DMPP_SANITIZE=address,undefined
@@ -62,14 +65,16 @@ sanitize: sanitize-address sanitize-thread
 sanitize-address: build-asan/build.ninja
 sanitize-thread: build-tsan/build.ninja
 # These simulations have one thread.
-sanitize-thread: CTEST_ARGUMENTS = --exclude-regex '^(Simulation|Stream)Test[.]'
+sanitize-thread: CTEST_ARGUMENTS = --exclude-regex '^(Parts/Simulation|Stream)Test[.]'
 sanitize-address sanitize-thread:
 	ninja -C $(<D) unit_tests
 	$(CTEST) $(<D) $(CTEST_ARGUMENTS)
 
-sanitize-integration: build-asan/build.ninja
+sanitized-build: build-asan/build.ninja
 	ninja -C $(<D)
-	MPP_BIN_DIRECTORY=$(CURDIR)/$(<D)/bin $(PYTEST) -m 'not needs_release_build and not previous_release' $(PYTEST_ARGUMENTS)
+
+sanitize-integration: sanitized-build
+	MPP_BIN_DIRECTORY=$(CURDIR)/build-asan/bin $(PYTEST) -m 'not needs_release_build and not previous_release' $(PYTEST_ARGUMENTS)
 
 lint: configure
 	@echo clang-format; clang-format --dry-run --Werror $(CPP_FILES)

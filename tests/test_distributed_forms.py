@@ -130,7 +130,9 @@ def test_windows_without_partition(events, subtests, order):
         f"percent_rank() OVER (ORDER BY {peers}) + cume_dist() OVER (ORDER BY {peers})",
         f"ntile(7) OVER (ORDER BY {order}) + ntile(50000) OVER (ORDER BY {order})",
         f"avg(amount) FILTER (WHERE kind > 2) OVER (ORDER BY {peers})",
-        f"min(id) OVER (ORDER BY {order} ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
+        # PostgreSQL takes quadratic time for min() if the frame's start moves.
+        f"min(id) OVER (ORDER BY {order} ROWS UNBOUNDED PRECEDING)",
+        f"sum(id) OVER (ORDER BY {order} ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
         f"lag(id) OVER (ORDER BY {order}) + lead(amount, 2, -1) OVER (ORDER BY {order})",
         f"sum(reading) OVER (ORDER BY {order} ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING)",
         f"round(var_pop(reading) OVER (ORDER BY {order} ROWS 2 PRECEDING) + 0.001)",

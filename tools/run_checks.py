@@ -10,17 +10,16 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
-from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
 LOG_DIRECTORY = Path("build/logs")
 # These stages start servers whose timeouts are real, so they get the processor first.
-SERVER_STAGES = ["unit-test", "integration-test"]
-COMPILER_STAGES = ["lint", "sanitize-address", "sanitize-thread"]
-# This stage runs last and alone, because it uses the build of sanitize-address.
-SANITIZED_SERVER_STAGE = "sanitize-integration"
+SERVER_STAGES = ["unit-test", "integration-test", "sanitize-integration"]
+# Builds the extension for sanitize-integration, and the tests of sanitize-address.
+SANITIZED_BUILD_STAGE = "sanitized-build"
 MIN_CONCURRENT_CORE_COUNT = 8
 # A third build of the engine costs 25 CPU-minutes.
 MIN_THREAD_SANITIZER_CORE_COUNT = 4
@@ -42,10 +41,12 @@ def run_stage(name: str) -> StageResult:
     start_time = time.monotonic()
     log_path = LOG_DIRECTORY / f"{name}.log"
     command = ["timeout", "--verbose", "--kill-after=30", str(STAGE_TIMEOUT_SECONDS)]
-    if name in COMPILER_STAGES:
+    if name not in SERVER_STAGES:
         command += ["nice"]
     # The caller has built everything; two ninja processes must not share a directory.
-    command += ["make", "--no-print-directory", "--old-file=build", "--old-file=configure", name]
+    built_targets = {"build", "configure", SANITIZED_BUILD_STAGE} - {name}
+    command += ["make", "--no-print-directory", name]
+    command += [f"--old-file={target}" for target in built_targets]
     with log_path.open("w") as log:
         exit_code = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
     result = StageResult(
@@ -80,24 +81,35 @@ def report_skipped_stage(name: str, core_count: int) -> None:
     print(f"{name}: skipped on {core_count} cores; `make {name}` runs it")
 
 
+def run_stages_concurrently() -> list[StageResult]:
+    """The integration tests mostly wait, so the compilers and the other tests run beside them."""
+    with ThreadPoolExecutor() as pool:
+        plain_tests = pool.submit(run_stages, ["unit-test", "integration-test"])
+        results = run_stages([SANITIZED_BUILD_STAGE])
+        other_checks = pool.submit(run_stages, ["lint", "sanitize-address", "sanitize-thread"])
+        results += plain_tests.result()
+        return results + run_stages(["sanitize-integration"]) + other_checks.result()
+
+
+def run_stages_in_sequence(core_count: int) -> list[StageResult]:
+    names = ["lint", "sanitize-address", "sanitize-thread", "unit-test", "integration-test"]
+    report_skipped_stage("sanitize-integration", core_count)
+    if core_count < MIN_THREAD_SANITIZER_CORE_COUNT:
+        names.remove("sanitize-thread")
+        report_skipped_stage("sanitize-thread", core_count)
+    return run_stages(names)
+
+
 def run_all_stages() -> list[StageResult]:
     core_count = len(os.sched_getaffinity(0))
-    worker_count = 2 if core_count >= MIN_CONCURRENT_CORE_COUNT else 1
-    compiler_stages = list(COMPILER_STAGES)
-    if core_count < MIN_THREAD_SANITIZER_CORE_COUNT:
-        compiler_stages.remove("sanitize-thread")
-        report_skipped_stage("sanitize-thread", core_count)
     with tempfile.TemporaryDirectory(prefix="pg_mpp_", ignore_cleanup_errors=True) as directory:
         # If the tests run as root, the servers run as another user.
         os.chmod(directory, 0o1777)
         os.environ["TMPDIR"] = directory
         try:
-            groups = ThreadPool(worker_count).map(run_stages, [compiler_stages, SERVER_STAGES])
             if core_count >= MIN_CONCURRENT_CORE_COUNT:
-                groups.append(run_stages([SANITIZED_SERVER_STAGE]))
-            else:
-                report_skipped_stage(SANITIZED_SERVER_STAGE, core_count)
-            return [result for group in groups for result in group]
+                return run_stages_concurrently()
+            return run_stages_in_sequence(core_count)
         finally:
             kill_processes(directory)
 

@@ -617,13 +617,18 @@ class Simulation {
   std::map<uint64_t, std::vector<Account>> contents_;
 };
 
-// The environment variable MPP_SIMULATION_SEED_COUNT makes the run longer.
-TEST(SimulationTest, MatchesTheModelUnderDelayLossAndCrashes) {
+// The seeds are divided into parts, which CTest runs in parallel.
+constexpr uint64_t kPartCount = 10;
+class SimulationTest : public testing::TestWithParam<uint64_t> {};
+
+// The environment variable MPP_SIMULATION_SEED_COUNT sets the number of seeds of each part.
+TEST_P(SimulationTest, MatchesTheModelUnderDelayLossAndCrashes) {
   const char* setting = std::getenv("MPP_SIMULATION_SEED_COUNT");
-  const uint64_t seed_count = setting == nullptr ? 100 : std::stoull(setting);
+  const uint64_t seed_count = setting == nullptr ? 10 : std::stoull(setting);
   size_t commit_count = 0;
   size_t map_change_count = 0;
-  for (uint64_t seed = 0; seed < seed_count && !HasFailure(); ++seed) {
+  for (uint64_t index = 0; index < seed_count && !HasFailure(); ++index) {
+    const uint64_t seed = index * kPartCount + GetParam();
     SCOPED_TRACE(seed);
     Simulation simulation(seed);
     for (int step = 0; step < 20000 && !HasFailure(); ++step) simulation.run_step();
@@ -636,6 +641,8 @@ TEST(SimulationTest, MatchesTheModelUnderDelayLossAndCrashes) {
   if (setting != nullptr)
     fmt::print("{} commits and {} changes of the shard map\n", commit_count, map_change_count);
 }
+
+INSTANTIATE_TEST_SUITE_P(Parts, SimulationTest, testing::Range<uint64_t>(0, kPartCount));
 
 }  // namespace
 }  // namespace mpp
