@@ -26,8 +26,7 @@ if(MPP_SANITIZE)
   add_compile_options(-fsanitize=${MPP_SANITIZE} -fno-sanitize-recover=all)
   # With these checks, GCC rejects Abseil's constant comparisons of function addresses with null.
   add_compile_options(-fno-sanitize=null,nonnull-attribute,returns-nonnull-attribute)
-  # Keeps the layout of Abseil's hash maps equal to that in its unsanitized library.
-  add_compile_definitions(NDEBUG_SANITIZER)
+  add_compile_options(-include ${CMAKE_SOURCE_DIR}/tools/unsanitized_abseil.h)
   # Asio uses fences, which GCC warns that ThreadSanitizer ignores.
   add_compile_options(-Wno-tsan)
   add_link_options(-fsanitize=${MPP_SANITIZE})
