@@ -75,6 +75,24 @@ TEST_F(VoteServiceTest, NewLeaderHasTheLocksAndRowIdsOfPreparedTransactions) {
   EXPECT_GT(follower.insert(next, {{3, 0}}).first_row_id, last_row_id);
 }
 
+TEST_F(VoteServiceTest, UpdateInheritsNoKeyFromAnAbortedRowWithTheSameId) {
+  const TransactionContext aborted = begin();
+  const RowId row_id = insert(aborted, {{7, 0}}).first_row_id;
+  prepare_on_both(aborted);
+  settle(aborted, false);
+  synchronize();
+  restart();
+  commit_on_both([&](const auto& transaction) {
+    ASSERT_EQ(insert(transaction, {{1, 0}, {7, 0}}).first_row_id, row_id);
+  });
+  // The follower takes over before it has learned of the abort.
+  TransactionContext next = begin();
+  next.incarnations.clear();
+  ASSERT_EQ(follower.lock_row(next, row_id, RowLockMode::kExclusive).status, RowStatus::kOk);
+  EXPECT_TRUE(has_conflict(follower.call<WriteRowsReply>(WriteRows{
+      next, follower.replica, schema, {row_id}, {}, encode_accounts({{7, 1}}), {row_id}})));
+}
+
 TEST_F(VoteServiceTest, DropAndAbortRemoveTheFilesOfTheFollower) {
   insert_on_both(make_accounts(0, 500));
   const TransactionContext aborted = begin();

@@ -80,10 +80,8 @@ class RowClaimer {
                       });
     store.check_coverage(transaction_.snapshot);
     Table& table = store.open_table(transaction_, table_id);
-    // A new leader may still hold the rows of an aborted transaction, whose ids were reused.
     std::erase_if(results, [this](const auto& result) {
-      const Gxid owner = result.segment->versions.get_owner();
-      return owner != kInvalidGxid && owner != transaction_.gxid;
+      return has_other_owner(*result.segment, transaction_.gxid);
     });
     for (auto& [segment_id, segment, claims] : results) {
       const Conflicts conflicts = find_conflicts(table.get_locks(), segment->versions, claims);

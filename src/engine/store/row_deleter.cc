@@ -39,7 +39,7 @@ Gxid RowDeleter::delete_rows(std::vector<RowId> deleted_row_ids, bool is_moved) 
     const TableSegment& segment = *results[index].segment;
     PositionSet& positions = marks[index];
     positions -= segment.versions.get_own_deletions(transaction_.gxid);
-    if (role_ == Role::kLeader) {
+    if (role_ == Role::kLeader && !has_other_owner(segment, transaction_.gxid)) {
       replaced_rows_.push_back({segment.stored, {positions.begin(), positions.end()}});
     }
     table.delete_rows(transaction_, results[index].segment_id, std::move(positions), is_moved);

@@ -30,6 +30,14 @@ class RowIdSet {
   std::vector<RowId> row_ids_;
 };
 
+// Returns whether an undecided transaction other than `requester` has inserted the segment. A row
+// id does not identify such a row: the transaction may have aborted on a former leader, which then
+// gave the same id to a committed row.
+inline bool has_other_owner(const TableSegment& segment, Gxid requester) {
+  const Gxid owner = segment.versions.get_owner();
+  return owner != kInvalidGxid && owner != requester;
+}
+
 // Calls `describe(const StoredSegment&, std::vector<uint32_t> positions)` for the rows of each
 // segment that have one of `row_ids`, and returns its results as probe_segments() does.
 template <typename Describe>
