@@ -9,3 +9,9 @@ def test_random_queries_equal_postgresql(connection, seed):
     assert outcome.differences == []
     assert outcome.nonempty_count >= 60
     assert outcome.distributed_count >= 100
+
+
+def test_random_queries_on_a_large_table_equal_postgresql(connection):
+    outcome = compare_random_queries(connection, 0, query_count=25, large_row_count=20_000)
+    assert outcome.differences == []
+    assert outcome.nonempty_count >= 10

@@ -9,13 +9,13 @@ import psycopg
 from random_sql.comparison import compare_random_queries
 
 
-def run_seed(connection_string, seed, query_count):
+def run_seed(connection_string, seed, query_count, large_row_count):
     database = f"random_sql_{seed}"
     with psycopg.connect(connection_string, autocommit=True) as admin:
         admin.execute(f"DROP DATABASE IF EXISTS {database}")
         admin.execute(f"CREATE DATABASE {database}")
         with psycopg.connect(connection_string, dbname=database, autocommit=True) as connection:
-            outcome = compare_random_queries(connection, seed, query_count)
+            outcome = compare_random_queries(connection, seed, query_count, large_row_count)
         # The tables of a failing seed remain for inspection.
         if not outcome.differences:
             admin.execute(f"DROP DATABASE {database}")
@@ -29,11 +29,16 @@ def main():
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--queries-per-seed", type=int, default=500)
     parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument(
+        "--large-rows", type=int, default=0, help="rows of the largest table, such as 100000"
+    )
     args = parser.parse_args()
     compared_count = nonempty_count = distributed_count = difference_count = 0
     with ProcessPoolExecutor(args.jobs) as pool:
         futures = [
-            pool.submit(run_seed, args.connection_string, seed, args.queries_per_seed)
+            pool.submit(
+                run_seed, args.connection_string, seed, args.queries_per_seed, args.large_rows
+            )
             for seed in range(args.first_seed, args.first_seed + args.seeds)
         ]
         for future in futures:

@@ -1,12 +1,16 @@
 """Runs the random queries of a seed on both kinds of table."""
 
 import random
+from collections import Counter
 from dataclasses import dataclass, field
 
 import psycopg
 
+from harness.explain import iterate_nodes
 from random_sql.hazards import HazardGenerator
 from random_sql.schemas import DISTRIBUTED_SCHEMA, REFERENCE_SCHEMA, create_tables
+
+MAX_RESULT_ROW_COUNT = 300_000
 
 
 @dataclass
@@ -22,24 +26,35 @@ def fetch_result(connection, schema, query):
     """Return the column types and the rows, as the server's text."""
     connection.execute(f"SET search_path = {schema}")
     result = connection.execute(query.sql).pgresult
+    if result.ntuples > MAX_RESULT_ROW_COUNT:
+        raise psycopg.DataError(f"the result has {result.ntuples} rows")
     columns = range(result.nfields)
     rows = [tuple(result.get_value(row, c) for c in columns) for row in range(result.ntuples)]
     return [result.ftype(c) for c in columns], rows if query.is_ordered else sorted(rows, key=repr)
 
 
-def compare_random_queries(connection, seed, query_count):
+def estimate_cost(connection, query):
+    """Return PostgreSQL's cost for the reference tables, including the parts that it may skip."""
+    connection.execute(f"SET search_path = {REFERENCE_SCHEMA}")
+    ((plans,),) = connection.execute(f"EXPLAIN (FORMAT json) {query.sql}")
+    return max(node["Total Cost"] for node in iterate_nodes(plans[0]["Plan"]))
+
+
+def compare_random_queries(connection, seed, query_count, large_row_count=0):
     rng = random.Random(seed)
     connection.prepare_threshold = None
     connection.execute("SET jit = off")
     # A parallel plan would change the order of the reference rows.
     connection.execute("SET max_parallel_workers_per_gather = 0")
     connection.execute(f"SET mpp.consolidated_node_count = {seed % 3}")
-    tables = create_tables(rng, connection)
+    tables = create_tables(rng, connection, large_row_count)
     outcome = Outcome()
     while outcome.compared_count < query_count:
         query = HazardGenerator(rng, tables).draw_query(depth=2)
         try:
             connection.execute("SET statement_timeout = '2s'")
+            if large_row_count and estimate_cost(connection, query) > large_row_count:
+                continue
             expected = fetch_result(connection, REFERENCE_SCHEMA, query)
         except (
             psycopg.DataError,
@@ -62,8 +77,8 @@ def compare_random_queries(connection, seed, query_count):
         top_node = connection.execute(f"EXPLAIN {query.sql}").fetchone()[0]
         outcome.distributed_count += top_node.startswith("Custom Scan (MppQuery)")
         if actual != expected:
-            missing = [row for row in expected[1] if row not in actual[1]]
-            extra = [row for row in actual[1] if row not in expected[1]]
+            missing = list(Counter(expected[1]) - Counter(actual[1]))
+            extra = list(Counter(actual[1]) - Counter(expected[1]))
             outcome.differences.append(
                 f"seed {seed}: {len(actual[1])} rows, expected {len(expected[1])};"
                 f" missing {missing[:2]}, extra {extra[:2]}\n{query.sql}"

@@ -1,5 +1,6 @@
 """Random tables, created once with the mpp access method and once as heap tables."""
 
+import itertools
 from dataclasses import dataclass
 
 DISTRIBUTED_SCHEMA = "random_mpp"
@@ -31,6 +32,18 @@ COLUMN_TYPES = {
     "boolean": ("bool", ["true", "false"], ["true"]),
     "uuid": ("uuid", UUIDS, ["ffffffff-ffff-ffff-ffff-ffffffffffff"]),
 }
+# Per SQL type, a value that is computed from the non-negative integer {}, for large tables.
+COMPUTED_VALUES = {
+    "smallint": "{} % 30000 - 3",
+    "integer": "{} - 3",
+    "bigint": "{} * 7 - 3",
+    "numeric(12,2)": "({} - 8) * 0.25",
+    "float8": "({} - 8) * 0.25",
+    "text": "(ARRAY['a', 'rail ', 'é'])[{0} % 3 + 1] || {0}",
+    "varchar(12)": "'ab' || {}",
+    "date": "date '2024-01-31' + {} % 3000",
+    "timestamp": "timestamp '2024-02-29' + {} * interval '90 min'",
+}
 
 
 @dataclass(frozen=True)
@@ -54,7 +67,38 @@ def draw_options(rng, column_names, has_primary_key):
     return f"WITH ({', '.join(options)})" if options else ""
 
 
-def create_table(rng, connection, name):
+def draw_small_inserts(rng, sql_types, null_probability):
+    row_ids = list(range(rng.choice([0, 1, *[8, 20, 20, 30, 40] * 3])))
+    while row_ids:
+        rows = [
+            [str(row_ids.pop())] + [draw_literal(rng, t, null_probability) for t in sql_types]
+            for _ in range(rng.randint(1, len(row_ids)))
+        ]
+        yield "INSERT INTO {} VALUES " + ", ".join(f"({', '.join(row)})" for row in rows)
+
+
+def draw_column_values(rng, sql_type, row_count, null_probability):
+    """Return an expression of the row's id, whose values are uniform, skewed or ascending."""
+    if sql_type not in COMPUTED_VALUES or rng.random() < 0.3:
+        literals = ", ".join(draw_literal(rng, sql_type, null_probability) for _ in range(20))
+        return f"(ARRAY[{literals}])[abs(hashint4(id + {rng.randrange(10**6)}) % 20) + 1]"
+    value_count = rng.choice([2, 12, 200, 3000, row_count])
+    uniform = f"abs(hashint4(id + {rng.randrange(10**6)}) % {value_count})"
+    number = rng.choice(
+        [uniform, f"({uniform} >> id % 8)", f"(id / {row_count // value_count + 1})"]
+    )
+    is_null = f"abs(hashint4(-id - {rng.randrange(10**6)}) % 100) < {100 * null_probability}"
+    return f"CASE WHEN NOT {is_null} THEN {COMPUTED_VALUES[sql_type].format(number)} END"
+
+
+def draw_large_inserts(rng, sql_types, null_probability, row_count):
+    values = ", ".join(draw_column_values(rng, t, row_count, null_probability) for t in sql_types)
+    bounds = [0, *sorted(rng.sample(range(1, row_count), rng.randrange(3))), row_count]
+    for start, end in itertools.pairwise(bounds):
+        yield f"INSERT INTO {{}} SELECT id, {values} FROM generate_series({start}, {end - 1}) id"
+
+
+def create_table(rng, connection, name, large_row_count):
     column_types = {"id": "integer", "k": rng.choice(["smallint", "integer", "bigint"])}
     column_types |= {f"c{index}": rng.choice(list(COLUMN_TYPES)) for index in range(5)}
     has_primary_key = rng.random() < 0.5
@@ -62,17 +106,13 @@ def create_table(rng, connection, name):
     columns += ", PRIMARY KEY (id)" if has_primary_key else ""
     options = draw_options(rng, list(column_types), has_primary_key)
     method = "USING heap" if rng.random() < 0.08 else f"USING mpp {options}"
-    statements = []
     null_probability = rng.choice([0, 0.1, 0.3])
-    row_ids = list(range(rng.choice([0, 1, *[8, 20, 20, 30, 40] * 3])))
-    while row_ids:
-        row_count = rng.randint(1, len(row_ids))
-        rows = [
-            [str(row_ids.pop())]
-            + [draw_literal(rng, t, null_probability) for t in list(column_types.values())[1:]]
-            for _ in range(row_count)
-        ]
-        statements.append("INSERT INTO {} VALUES " + ", ".join(f"({', '.join(r)})" for r in rows))
+    sql_types = list(column_types.values())[1:]
+    statements = list(
+        draw_large_inserts(rng, sql_types, null_probability, large_row_count)
+        if large_row_count
+        else draw_small_inserts(rng, sql_types, null_probability)
+    )
     statements.append(f"DELETE FROM {{}} WHERE id % 11 = {rng.randrange(20)}")
     statements.append(f"UPDATE {{}} SET k = id % 4 WHERE id % 7 = {rng.randrange(14)}")
     statements.append(rng.choice(["ANALYZE {}", "VACUUM ANALYZE {}"]))
@@ -89,8 +129,12 @@ def create_table(rng, connection, name):
     return Table(name, column_types)
 
 
-def create_tables(rng, connection):
+def create_tables(rng, connection, large_row_count=0):
+    """With `large_row_count`, one table has that many rows, and another a hundredth of them."""
     for schema in [DISTRIBUTED_SCHEMA, REFERENCE_SCHEMA]:
         connection.execute(f"DROP SCHEMA IF EXISTS {schema} CASCADE")
         connection.execute(f"CREATE SCHEMA {schema}")
-    return [create_table(rng, connection, f"t{index}") for index in range(5)]
+    row_counts = [large_row_count, large_row_count // 100, 0, 0, 0]
+    if large_row_count:
+        row_counts = row_counts[:3]
+    return [create_table(rng, connection, f"t{i}", count) for i, count in enumerate(row_counts)]
