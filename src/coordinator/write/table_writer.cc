@@ -26,7 +26,7 @@ TableWriter::TableWriter(std::shared_ptr<const TableDescriptor> table, CommandId
   if (duplicate_key_action != DuplicateKeyAction::kReportIndexBuild) {
     note_table_change(table_->relation_oid);
   }
-  // Waiters use the subtransaction's xid.
+  // Other sessions wait for this subtransaction's xid, so it must have one before it holds a row.
   call_postgres([] { GetCurrentTransactionId(); });
   // A query that is planned before the first rows are sent must already read them on the leader.
   if (table_->placement == Placement::kReplicated) register_written_shard(kReplicatedShardId);

@@ -52,7 +52,8 @@ std::vector<NodeIndex> NodeMonitor::update_nodes(const ControlOptions& options, 
     Poll& poll = polls_[index];
     if ((!node.connection.is_up || node.is_evicted) && minority_time_ != now)
       node.repair_timer += elapsed_;
-    // Only new answers show that the same fault has not hit the other nodes.
+    // The fault that disconnected a node may have affected others too, so their earlier reports no
+    // longer prove that they are up.
     if (!disconnected_nodes.empty()) expire_report(index);
     if (!node.connection.is_up || poll.request_id != 0 || now < poll.next_time) continue;
     poll = {environment_.send_request(index, node.connection.generation, ListReplicas{}), now,

@@ -61,7 +61,8 @@ void ShardController::run_step(ControlTime now) {
       monitor_.update_nodes(options_, now, editor_.get_published().map.version);
   jobs_.advance_jobs(now, disconnected_nodes);
   if (!is_upgrade_pending()) {
-    // A session that still waits repeats its report. One whose leader was disconnected aborts.
+    // Old reports of missing votes can be dropped: a session that still waits repeats its report,
+    // and a session whose leader was disconnected aborts.
     std::erase_if(missing_votes_, [&](const auto& entry) {
       const Shard* shard = editor_.get_next().map.find_shard(entry.first.second.shard_id);
       return now > entry.second + options_.removal_delay || shard == nullptr ||

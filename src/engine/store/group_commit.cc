@@ -28,7 +28,8 @@ void GroupCommit::release_file(std::string file_name) {
 }
 
 void GroupCommit::flush_changes(NodeStore& store, const SegmentFiles& files) {
-  // Taken before the changes, so that the flush includes all that they depend on.
+  // The callbacks are taken before the store's changes, so that the flush includes every change
+  // that precedes a callback.
   MutexLock lock(mutex_);
   const auto callbacks = std::exchange(flush_callbacks_, {});
   const auto released_files = std::exchange(released_files_, {});
@@ -48,7 +49,8 @@ void GroupCommit::flush_changes(NodeStore& store, const SegmentFiles& files) {
   if (has_vote) hit_fault_point("vote_after_flush");
   for (const auto& callback : callbacks) callback();
   if (has_vote) hit_fault_point("vote_after_reply");
-  // Asked after the records are erased, so that a backup which starts later does not name them.
+  // The check for a running backup follows the removal of the records, so a backup that starts
+  // after the check does not list these files.
   retained_files_.insert(retained_files_.end(), released_files.begin(), released_files.end());
   if (retained_files_.empty() || !durable_store_.can_remove_files()) return;
   for (const std::string& file_name : std::exchange(retained_files_, {})) {

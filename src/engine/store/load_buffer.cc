@@ -76,7 +76,8 @@ WriteRowsReply LoadBuffer::start_build() {
     std::packaged_task<std::unique_ptr<SegmentInsertion>()> task(
         [rows = std::exchange(rows_, CompactRows(type_ids_)),
          insertion = std::make_unique<SegmentInsertion>(environment_, target_)]() mutable {
-          // The future keeps the captures alive, so they are moved out.
+          // The future keeps the lambda's captures alive. Moving them out frees their memory when
+          // the build ends.
           auto pending = std::move(insertion);
           pending->build(std::move(rows));
           return has_conflict(pending->install()) ? std::move(pending) : nullptr;

@@ -17,7 +17,7 @@ RowLockMode get_lock_mode(bool is_exclusive) {
 
 // The rows of one segment that cannot be claimed.
 struct Conflicts {
-  // Deleted by another transaction, and by this one.
+  // The rows that another transaction has deleted, and the rows that this transaction has deleted.
   PositionSet changed_positions;
   PositionSet own_positions;
   // Locked by another transaction. Indexed by RowClaim::is_exclusive.

@@ -146,7 +146,8 @@ void RowService::handle(const Requester& requester, DropStorages request) {
 }
 
 void RowService::handle(const Requester& requester, RollbackSubtransactions request) {
-  // The locks go at once, also if the transaction has a long request running.
+  // The row locks are released immediately, even if a long request of the transaction is still
+  // running.
   {
     const NodeStore::Lock lock = store_.acquire_lock();
     store_.observe_transaction(request.transaction);

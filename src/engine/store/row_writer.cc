@@ -84,7 +84,8 @@ WriteRowsReply RowWriter::append_rows(const InsertionTarget& target, Batch rows,
 WriteRowsReply RowWriter::flush_rows(const FlushBufferedRows& request) {
   roll_back(request.transaction);
   {
-    // A restart would have lost the buffers.
+    // This checks the transaction's incarnation, because a restart of the node would have lost its
+    // buffers.
     const NodeStore::Lock lock = environment_.store.acquire_lock();
     environment_.store.observe_transaction(request.transaction);
   }

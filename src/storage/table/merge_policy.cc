@@ -33,7 +33,7 @@ constexpr size_t kMaxOverlapTestCount = 8192;
 struct Candidate {
   SegmentId segment_id;
   TableSegment* segment;
-  // Of the rows that are not dead.
+  // The number of rows that are not dead.
   uint64_t row_count;
   uint64_t byte_count;
 };
@@ -164,7 +164,8 @@ std::vector<Candidate> choose_overlapping(Table& table, const Candidate& seed,
     byte_count += candidates[index].byte_count;
     const size_t output_count = count_outputs(row_count, byte_count, policy);
     if (output_count > (metadata.design.order_by.empty() ? 1 : kMaxOutputCount)) break;
-    // Otherwise each small newcomer would get the full segments of its range rewritten.
+    // Without this test, each small new segment would cause a rewrite of the full segments that it
+    // overlaps.
     const bool is_worthwhile =
         output_count == 1 ? is_balanced
                           : row_count > (kMinFullInputCount - 1) * candidates[index].row_count;

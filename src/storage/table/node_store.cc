@@ -18,7 +18,8 @@ NodeStore::NodeStore(NodeIndex node_index, uint64_t incarnation, DurableStore& s
     records.emplace_back(record_id, decode_record(record_id, value));
     log_.reserve_id(record_id);
   });
-  // A record refers only to records of the alternatives that precede its own.
+  // The records are restored by kind, because each refers only to kinds that precede its own in the
+  // variant.
   std::ranges::sort(records, {},
                     [](const auto& entry) { return std::pair(entry.second.index(), entry.first); });
   std::set<std::string> used_file_names;

@@ -146,7 +146,8 @@ void SessionRouter::forward_to_nodes(Session& session, std::span<const NodeRoute
                                      Channel channel, std::string payload) {
   bool is_message_dropped = false;
   for (const NodeRoute& route : routes) {
-    // Set first, so that the loss of the node either drops the message or wakes the session.
+    // This flag is set before the message is sent. If the node is lost meanwhile, either the send
+    // fails or the session is notified.
     session.has_used_node.at(route.node_index) = true;
     send_queued_outcomes_to_node(mesh_, route.node_index);
     is_message_dropped |= !send_on_route(

@@ -46,7 +46,8 @@ bool ShardControl::handle_message(const NodeMessage& message) {
         return false;
       },
       message.control.body);
-  // A report can wait for the next regular step.
+  // A node's report of its replicas is not urgent, so it does not wake the controller before its
+  // next regular step.
   has_event_ |= is_handled && !std::holds_alternative<ListReplicasReply>(message.control.body);
   return is_handled;
 }
@@ -155,7 +156,8 @@ bool ShardControl::try_publish_layout(const ClusterLayout& layout) {
 
 bool ShardControl::try_acquire_lock(ShardLockKind kind, ShardId shard_id) {
   const bool is_acquired = try_acquire_exclusive_shard_lock(kind, shard_id);
-  // The last holder wakes the dispatcher.
+  // If the lock is not free yet, the last session that holds it wakes the dispatcher when it
+  // releases it.
   has_event_ |= !is_acquired;
   return is_acquired;
 }

@@ -118,7 +118,7 @@ class Session : public Transport {
 
   std::unique_ptr<StreamManager> create_streams() {
     StreamOptions options = get_stream_options();
-    // Hundreds of sessions have a budget each.
+    // Each of hundreds of sessions has its own budget, so it must be smaller than a data node's.
     options.budget_bytes = std::min(options.budget_bytes, size_t{2} << 20);
     // handle_message() drops the late messages.
     options.closed_query_count = 8;
@@ -245,7 +245,7 @@ void try_notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notif
     get_session().queue_notification(routes, std::move(notification), Urgency::kImmediate);
     get_session().link.try_flush();
   } catch (const std::bad_alloc&) {
-    // Equivalent to the loss of the message.
+    // The error is ignored, because the protocol already recovers from a lost message.
   }
 }
 

@@ -39,7 +39,7 @@ struct TransactionState {
   // The leaders of those shards and, once the votes are requested, their followers.
   std::vector<NodeIndex> participants;
   SubTransactionId last_started_subtransaction_id = TopSubTransactionId;
-  // The highest id with writes that are not rolled back, or a bound above it.
+  // An upper bound of the ids of the subtransactions whose writes have not been rolled back.
   SubTransactionId last_written_subtransaction_id = InvalidSubTransactionId;
   bool has_used_shared_table = false;
   bool has_voted = false;
@@ -155,13 +155,15 @@ void run_phase_one() {
   state.has_voted = true;
   if (state.participants.empty()) return flush_writes();
 
-  // A node stores the id with its vote, and takes a coordinator that lacks it for an old disk.
+  // A node stores the gxid with its vote. If a crash then lost the gxid from the WAL, the node
+  // would conclude that the coordinator has an old disk.
   make_gxid_durable(state.logged_gxid);
   hit_fault_point("commit_before_prepare");
   VoteCollector votes(state.written_shards);
   state.participants = votes.list_voters();
   votes.request_votes(state.context);
-  // A node votes after its earlier requests, whatever their results, so those are checked here.
+  // A node votes even if an earlier write of the transaction has failed, so the session must check
+  // the replies to those writes before it commits.
   flush_writes();
   votes.await_votes();
   hit_fault_point("commit_after_votes");
@@ -188,7 +190,7 @@ void run_phase_two(bool is_committed) noexcept {
         SettleTransactions{{{gxid, is_committed}}, is_committed ? XactLastCommitEnd : 0});
     hit_fault_point("commit_after_settle");
   } catch (const std::exception&) {
-    // Equivalent to the loss of the message.
+    // The error is ignored, because the protocol already recovers from a lost message.
   }
 }
 

@@ -23,7 +23,7 @@ namespace {
 struct Slot {
   // The session's latest transaction that wrote in a subtransaction.
   std::atomic<Gxid> gxid;
-  // Of the innermost open subtransaction that has writes, or invalid.
+  // The xid of the innermost open subtransaction that has writes; invalid if there is none.
   std::atomic<TransactionId> subtransaction_xid;
   std::atomic<uint64_t> rollback_count;
 };
@@ -74,7 +74,8 @@ void wait_for_lock_release(Gxid gxid) {
       std::ranges::find(all_slots, gxid, [](const Slot& entry) { return entry.gxid.load(); });
   if (slot != all_slots.end()) {
     const TransactionId xid = slot->subtransaction_xid;
-    // The rollback may have come after the node's reply.
+    // The holder may have rolled back its subtransaction after the node reported the conflict. The
+    // request is therefore repeated once for each new rollback.
     const std::pair rollback{gxid, slot->rollback_count.load()};
     if (rollback.second > 0 && std::exchange(last_seen_rollback, rollback) != rollback) return;
     // XactLockTableWait() would go on to wait for the parent.

@@ -55,12 +55,13 @@ constexpr int kLoadPriorityIncrease = 3;
 enum class GrantState : uint8_t {
   kNone,
   kQueued,
-  // In the order of the queue.
+  // The query was admitted in the order of the queue.
   kGranted,
   // For a query that is expected to be short, while long holders or a lack of memory block the
   // queue.
   kGrantedAsShort,
-  // For a query that is much cheaper than a holder, or has a higher priority.
+  // The query was admitted ahead of its turn, because it is much cheaper than a running query or
+  // has a higher priority.
   kGrantedToOvertake,
   kGrantedAsLoad,
 };
@@ -268,7 +269,7 @@ void leave_queue() noexcept {
       queue->member_count -= std::ranges::remove(get_members(), MyProcNumber).size();
     });
   } catch (const std::bad_alloc&) {
-    // The dispatcher admits the next query instead.
+    // The error is ignored, because the dispatcher's periodic pass also admits the next query.
   }
 }
 

@@ -12,7 +12,8 @@ constexpr std::chrono::milliseconds kMaxOutcomeDelay{10};
 
 // Lock-free, so that a paused session cannot block the others.
 struct alignas(64) NodeQueue {
-  // Raised before the gxid is stored.
+  // A session raises this before it stores its gxid, so a reader of the gxid sees a position that
+  // covers the commit.
   std::atomic<uint64_t> commit_position = 0;
   // kInvalidGxid marks a free slot.
   std::array<std::atomic<Gxid>, 15> gxids{};

@@ -27,7 +27,7 @@ namespace {
 // A sequence lock: the session never waits, and a paused session cannot block the reader. It is
 // followed by the words, in which each snapshot is its id count and its ids.
 struct Slot {
-  // Odd during a change.
+  // A sequence lock: the value is odd while the session changes the slot.
   std::atomic<uint64_t> version;
   std::atomic<bool> has_used_nodes;
   std::atomic<bool> is_truncated;
