@@ -10,6 +10,8 @@ PYTEST_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 4 ? 2 : $(CORE_COUNT) > 32 ? 16
 VERSION := $(shell awk '/^project/ { print $$3 }' CMakeLists.txt)
 PACKAGE := pg_mpp-$(VERSION)
 CPP_FILES = $(shell find src tools bench -name '*.cc' -o -name '*.h')
+# Only the sanitized build has a compile command for the excluded file.
+TIDY_FILES = $(filter-out tools/sanitized_servers.cc,$(filter %.cc,$(CPP_FILES)))
 CONFIGURE = cmake -S . -B $(@D) -G Ninja -DCMAKE_BUILD_TYPE=Release \
   -DCMAKE_PREFIX_PATH=$(ENVIRONMENT) -DCMAKE_CXX_COMPILER_LAUNCHER=$(ENVIRONMENT)/bin/ccache \
   -DCMAKE_CXX_COMPILER=$$(echo $(ENVIRONMENT)/bin/*-conda-linux-gnu-g++)
@@ -81,7 +83,7 @@ lint: configure
 	ruff format --check
 	ruff check
 	mypy
-	@echo clang-tidy; printf '%s\n' $(filter %.cc,$(CPP_FILES)) | \
+	@echo clang-tidy; printf '%s\n' $(TIDY_FILES) | \
 	  xargs -P $(CORE_COUNT) -n 1 clang-tidy -p build --quiet
 
 format: | environment
