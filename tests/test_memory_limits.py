@@ -97,6 +97,37 @@ def test_sessions_share_one_budget_on_the_coordinator(start_cluster):
     assert not is_spilled()
 
 
+def count_engine_read_bytes(cluster):
+    (pid,) = cluster.data_nodes[0].get_worker_pids("pg_mpp engine")
+    return int(re.findall(r"rchar: (\d+)", Path(f"/proc/{pid}/io").read_text())[0])
+
+
+@pytest.mark.parametrize(("target", "is_cached"), [("4GB", True), ("48MB", False)])
+def test_cache_exceeds_the_limit_up_to_the_resident_target(start_cluster, target, is_cached):
+    settings = {"mpp.memory_limit": "4MB", "mpp.resident_memory_target": target}
+    cluster = start_cluster(1, settings | {"mpp.scrub_rate": 0})
+    row_count = 4_000_000
+    cluster.execute(
+        "CREATE TABLE items AS"
+        " SELECT hashint8extended(id, 1) AS low, hashint8extended(id, 2) AS high"
+        f" FROM (SELECT generate_series(1, {row_count}) AS id)"
+    )
+    query = "SELECT bit_xor(low), bit_xor(high) FROM items"
+    expected = cluster.execute(
+        "SELECT bit_xor(hashint8extended(id, 1)), bit_xor(hashint8extended(id, 2))"
+        f" FROM generate_series(1, {row_count}) id"
+    )
+
+    def measure_scan():
+        initial_count = count_engine_read_bytes(cluster)
+        assert cluster.execute(query) == expected
+        return count_engine_read_bytes(cluster) - initial_count
+
+    measure_scan()
+    # Each row has 16 bytes.
+    wait_until(lambda: (measure_scan() < row_count) == is_cached)
+
+
 def test_stalled_clients_and_idle_cursors_do_not_stop_other_sessions(cluster):
     initial_memory_mb = get_engine_memory_mb(cluster)
     for _ in range(STALLED_CLIENT_COUNT // 2):

@@ -31,6 +31,8 @@ namespace mpp {
 namespace {
 
 constexpr std::chrono::milliseconds kStatisticsInterval{1000};
+// How soon a large segment cache gives way to other memory.
+constexpr std::chrono::milliseconds kCacheResizeInterval{50};
 
 // Static destructors would run under the engine's threads. Joining the threads first is no
 // alternative, since FATAL can strike while the main thread holds one of their mutexes; and the
@@ -67,10 +69,16 @@ EngineOptions make_engine_options() {
           .wake_main_thread = [latch = MyLatch] { SetLatch(latch); }};
 }
 
+// Free blocks are worth less than cached segments once these do not all fit.
+void resize_block_cache() {
+  const size_t limit_ratio = does_segment_cache_replace_page_cache() ? 16 : 4;
+  set_block_cache_limit(std::min(get_memory_limit_bytes() / limit_ratio, kMaxBlockCacheBytes));
+}
+
 // A fresh page costs a fault and zeroing, and on a virtual machine a fault in the hypervisor too.
 void retain_freed_memory() {
   constexpr size_t kMaxMmapThreshold = 32 << 20;
-  set_block_cache_limit(std::min(get_memory_limit_bytes() / 4, kMaxBlockCacheBytes));
+  resize_block_cache();
   const auto heap_bytes =
       static_cast<int>(std::min(get_memory_limit_bytes() / 16, kMaxMmapThreshold));
   mallopt(M_MMAP_THRESHOLD, heap_bytes);
@@ -78,13 +86,26 @@ void retain_freed_memory() {
   mallopt(M_TOP_PAD, 2 * heap_bytes);
 }
 
-// malloc() keeps free blocks in the middle of its heaps, where large arrays cannot reuse them.
-void release_excess_memory() {
+// Returns the resident anonymous bytes of this process.
+size_t measure_resident_bytes() {
   size_t page_count = 0;
   size_t resident_page_count = 0;
   size_t file_page_count = 0;
   std::ifstream("/proc/self/statm") >> page_count >> resident_page_count >> file_page_count;
-  if ((resident_page_count - file_page_count) * getpagesize() >
+  return (resident_page_count - file_page_count) * getpagesize();
+}
+
+// Gives the segment cache what the rest of the process leaves of mpp.resident_memory_target. The
+// kernel's figure also covers what no budget counts, such as merges and fragmentation.
+void resize_segment_cache() {
+  const size_t limit_bytes = get_resident_memory_target_bytes() + get_segment_cache_usage();
+  extend_segment_cache(limit_bytes - std::min(limit_bytes, measure_resident_bytes()));
+  resize_block_cache();
+}
+
+// malloc() keeps free blocks in the middle of its heaps, where large arrays cannot reuse them.
+void release_excess_memory() {
+  if (measure_resident_bytes() >
       std::max(get_memory_limit_bytes(),
                get_segment_cache_usage() + get_memory_limit_bytes() / 2)) {
     malloc_trim(0);
@@ -102,17 +123,26 @@ void run_engine() {
   Engine& engine = *Engine::create(make_engine_options(), store, *new EvaluatorPool).release();
   request_short_time_slice();
   auto next_report_time = std::chrono::steady_clock::now();
+  auto next_resize_time = next_report_time;
   while (!ShutdownRequestPending) {
     if (const auto verifier = engine.take_superuser_password()) store_superuser_password(*verifier);
     const std::chrono::milliseconds timeout = engine.run_main_thread_work();
     answer_status_requests(engine);
+    const auto now = std::chrono::steady_clock::now();
+    const bool is_cache_large = get_resident_memory_target_bytes() > 0 &&
+                                get_segment_cache_usage() > get_memory_limit_bytes() / 2;
+    if (now >= next_resize_time && get_resident_memory_target_bytes() > 0) {
+      resize_segment_cache();
+      next_resize_time = now + (is_cache_large ? kCacheResizeInterval : kStatisticsInterval);
+    }
     // Autovacuum learns of the record table's dead rows only from these reports.
-    if (const auto now = std::chrono::steady_clock::now(); now >= next_report_time) {
+    if (now >= next_report_time) {
       call_postgres([] { pgstat_report_stat(true); });
       release_excess_memory();
       next_report_time = now + kStatisticsInterval;
     }
-    if (!ShutdownRequestPending) wait_for_event(std::min(timeout, kStatisticsInterval));
+    if (ShutdownRequestPending) break;
+    wait_for_event(std::min(timeout, is_cache_large ? kCacheResizeInterval : kStatisticsInterval));
   }
 }
 

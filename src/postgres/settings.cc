@@ -39,6 +39,7 @@ char* fault_directory;
 int peer_timeout_ms;
 bool is_loopback_encrypted;
 int memory_limit_kb;
+int resident_memory_target_kb;
 int exchange_memory_kb;
 int stream_window_bytes;
 int executor_thread_count;
@@ -114,6 +115,9 @@ void define_cluster_settings() {
                  &peer_timeout_ms, 5000, 100, GUC_UNIT_MS);
   define_integer("mpp.memory_limit", "Memory for the joins, aggregates and sorts of a data node.",
                  &memory_limit_kb, 256 << 10, 64, GUC_UNIT_KB);
+  define_integer("mpp.resident_memory_target",
+                 "Size of a data node's engine up to which its cache may exceed mpp.memory_limit.",
+                 &resident_memory_target_kb, 0, 0, GUC_UNIT_KB);
   define_integer("mpp.exchange_memory", "Memory for received rows that are not yet consumed.",
                  &exchange_memory_kb, 64 << 10, 1, GUC_UNIT_KB);
   define_integer("mpp.stream_window", "Initial credit of every stream.", &stream_window_bytes,
@@ -215,6 +219,9 @@ StreamOptions get_stream_options() {
           .initial_window_bytes = static_cast<size_t>(stream_window_bytes)};
 }
 
+size_t get_resident_memory_target_bytes() {
+  return static_cast<size_t>(resident_memory_target_kb) << 10;
+}
 size_t get_memory_limit_bytes() { return static_cast<size_t>(memory_limit_kb) << 10; }
 
 size_t get_scrub_bytes_per_second() { return static_cast<size_t>(scrub_rate_kb) << 10; }

@@ -35,6 +35,8 @@ std::chrono::milliseconds get_peer_timeout();
 StreamOptions get_stream_options();
 // mpp.memory_limit: what the operators of one data node may hold together.
 size_t get_memory_limit_bytes();
+// mpp.resident_memory_target: the size up to which the segment cache fills the engine's process.
+size_t get_resident_memory_target_bytes();
 // mpp.executor_threads: the executor thread count of one data node.
 size_t get_executor_thread_count();
 // mpp.segment_file_min_rows: see EngineOptions.

@@ -14,7 +14,10 @@
 namespace mppctl {
 namespace {
 
-// The rest is for sessions and the page cache, from which segments are scanned.
+// The segment cache fills the engine up to this size. The rest is for the server's other processes,
+// the page cache and sudden allocations.
+constexpr uint64_t kResidentMemoryPercent = 80;
+constexpr uint64_t kOtherProcessMegabytes = 48;
 constexpr uint64_t kOperatorMemoryPercent = 35;
 constexpr uint64_t kExchangeMemoryPercent = 5;
 // A load holds up to three times the write buffer.
@@ -62,6 +65,12 @@ void add_resource_settings(const ClusterConfig& config, const NodeConfig& node,
   const uint64_t share = megabytes / std::max<size_t>(server_count, 1);
   settings["mpp.memory_limit"] =
       format_megabytes(std::max<uint64_t>(share * kOperatorMemoryPercent / 100, 16));
+  // A user's own limit also bounds the cache.
+  if (!config.settings.contains("mpp.memory_limit") &&
+      !node.settings.contains("mpp.memory_limit")) {
+    settings["mpp.resident_memory_target"] = format_megabytes(
+        (share - std::min(share, kOtherProcessMegabytes)) * kResidentMemoryPercent / 100);
+  }
   settings["mpp.exchange_memory"] =
       format_megabytes(std::clamp<uint64_t>(share * kExchangeMemoryPercent / 100, 8, 256));
   settings["mpp.write_buffer"] =

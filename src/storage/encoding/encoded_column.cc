@@ -446,7 +446,9 @@ void EncodedColumn::load_extent(uint32_t begin_group, uint32_t end_group) const 
     ++end;
   }
   const ByteRange range = get_group_range(begin_group, end);
-  const SharedBytes extent = source_->read_range(range);
+  // A single chunk may have been prefetched into the page cache.
+  const SharedBytes extent =
+      source_->read_range(range, end > begin_group + 1 && does_segment_cache_replace_page_cache());
   for (uint32_t group = begin_group; group < end; ++group) {
     const Chunk& chunk = chunks_[group];
     const char* data = extent.data.get() + (chunk.range.offset - range.offset);

@@ -3,7 +3,6 @@
 #include <absl/base/no_destructor.h>
 
 #include <algorithm>
-#include <chrono>
 #include <random>
 #include <utility>
 #include <vector>
@@ -11,16 +10,19 @@
 namespace mpp {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
-// Access counts are halved once per period, but only while the cache evicts.
-constexpr auto kAgingPeriod = std::chrono::seconds(30);
+// Access counts are halved whenever this many times the capacity has been evicted. A period in
+// seconds would forget most accesses where a report takes minutes.
+constexpr size_t kAgingTurnoverCount = 16;
 constexpr uint16_t kMaxAccessCount = 1023;
 // One read request costs as much as transferring this many bytes.
 constexpr double kRequestCostBytes = 64 << 10;
-constexpr int kEvictionSampleCount = 24;
+// A sample ends when it has this many evictable objects that outweigh a request. Most slots may
+// hold only the directory of a column.
+constexpr size_t kLargeSampleCount = 24;
+constexpr size_t kMaxSampleCount = 192;
 
 constinit std::atomic<size_t> capacity_bytes = size_t{256} << 20;
+constinit std::atomic<size_t> extension_bytes = 0;
 constinit std::atomic<size_t> used_bytes = 0;
 constinit std::atomic<uint16_t> current_period = 0;
 
@@ -57,15 +59,16 @@ class SegmentCache {
   // destructor may remove slots of its own.
   UntypedCacheSlot::Pointer evict_object() {
     const std::scoped_lock lock(mutex_);
-    if (const Clock::time_point now = Clock::now(); now >= next_aging_time_) {
+    if (evicted_bytes_ / kAgingTurnoverCount > get_segment_cache_capacity()) {
       ++current_period;
-      next_aging_time_ = now + kAgingPeriod;
+      evicted_bytes_ = 0;
     }
     UntypedCacheSlot* victim = nullptr;
     std::unique_lock<std::mutex> victim_lock;
     double min_priority = 0;
-    const size_t sample_count = std::min<size_t>(kEvictionSampleCount, slots_.size());
-    for (size_t index = 0; index < sample_count; ++index) {
+    const size_t sample_count = std::min(kMaxSampleCount, slots_.size());
+    size_t large_count = 0;
+    for (size_t index = 0; index < sample_count && large_count < kLargeSampleCount; ++index) {
       UntypedCacheSlot& slot =
           *slots_[sample_count == slots_.size() ? index : random_() % slots_.size()];
       if (&slot == victim) continue;
@@ -74,6 +77,7 @@ class SegmentCache {
       if (!slot_lock || slot.object_.use_count() > 1) continue;
       age_access_count(slot);
       const auto byte_count = static_cast<double>(slot.object_->get_charged_bytes() + 1);
+      if (byte_count > kRequestCostBytes && sample_count < slots_.size()) ++large_count;
       const double priority = (slot.access_count_ + 0.25) * (1 + kRequestCostBytes / byte_count);
       if (victim != nullptr && priority >= min_priority) continue;
       victim = &slot;
@@ -81,6 +85,7 @@ class SegmentCache {
       min_priority = priority;
     }
     if (victim == nullptr) return nullptr;
+    evicted_bytes_ += victim->object_->get_charged_bytes();
     if (UntypedCacheSlot::Pointer reduced = victim->object_->make_reduced_copy()) {
       return std::exchange(victim->object_, std::move(reduced));
     }
@@ -99,7 +104,8 @@ class SegmentCache {
   std::mutex mutex_;
   std::vector<UntypedCacheSlot*> slots_;
   std::minstd_rand random_;
-  Clock::time_point next_aging_time_;
+  // In the current aging period.
+  size_t evicted_bytes_ = 0;
 };
 
 void set_segment_cache_capacity(size_t byte_count) {
@@ -107,10 +113,23 @@ void set_segment_cache_capacity(size_t byte_count) {
   trim_segment_cache();
 }
 
+void extend_segment_cache(size_t byte_count) {
+  extension_bytes = byte_count - std::min<size_t>(byte_count, capacity_bytes);
+  trim_segment_cache();
+}
+
+size_t get_segment_cache_capacity() { return capacity_bytes + extension_bytes; }
+
+bool is_segment_cache_full() { return used_bytes > get_segment_cache_capacity() / 4 * 3; }
+
+bool does_segment_cache_replace_page_cache() {
+  return extension_bytes > 0 && is_segment_cache_full();
+}
+
 size_t get_segment_cache_usage() { return used_bytes; }
 
 void trim_segment_cache() {
-  while (used_bytes > capacity_bytes && SegmentCache::get_instance().evict_object()) {
+  while (used_bytes > get_segment_cache_capacity() && SegmentCache::get_instance().evict_object()) {
   }
 }
 

@@ -66,14 +66,15 @@ uint64_t SegmentSource::measure_size() const {
   return status.st_size;
 }
 
-SharedBytes SegmentSource::read_range(ByteRange range) const {
+SharedBytes SegmentSource::read_range(ByteRange range, bool bypasses_page_cache) const {
   if (is_in_memory()) {
     return SharedBytes{{window_.data, window_.data.get() + (range.offset - window_offset_)},
                        range.byte_count};
   }
   const OpenFile file(*this);
-  const uint64_t alignment = options_.bypasses_page_cache ? kDirectAlignment : 1;
-  if (options_.bypasses_page_cache) fcntl(file.descriptor, F_SETFL, O_DIRECT);
+  bypasses_page_cache |= options_.bypasses_page_cache;
+  const uint64_t alignment = bypasses_page_cache ? kDirectAlignment : 1;
+  if (bypasses_page_cache) fcntl(file.descriptor, F_SETFL, O_DIRECT);
   // Read-ahead would fetch up to megabytes of other columns.
   posix_fadvise(file.descriptor, 0, 0, POSIX_FADV_RANDOM);
 

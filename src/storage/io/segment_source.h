@@ -53,7 +53,7 @@ class SegmentSource {
 
   // All methods below throw Error if the file cannot be read or ends too early.
   [[nodiscard]] uint64_t measure_size() const;
-  [[nodiscard]] SharedBytes read_range(ByteRange range) const;
+  [[nodiscard]] SharedBytes read_range(ByteRange range, bool bypasses_page_cache = false) const;
   // Returns a source in memory that has only `range`, at the same offsets.
   [[nodiscard]] std::shared_ptr<const SegmentSource> read_window(ByteRange range) const;
   // Makes the kernel start reading `range` into the page cache.
