@@ -8,7 +8,7 @@ namespace {
 
 constexpr uint32_t kMorselGroupCount = 8;
 // The more loads a scan offers, the more of them it can share. It starts with few, because it may
-// stop early or prove to be selective, and offers four times as many after each finished one.
+// stop early or prove to be selective, and offers 16 times as many after each finished one.
 constexpr size_t kInitialDeferredCount = 2;
 constexpr size_t kMaxDeferredCount = 256;
 
@@ -59,7 +59,7 @@ ReadResult MorselQueue::start_next_range() {
   if (auto load = deferred_count_ > 0 ? background_reads_.loader->take_finished_load(*client_)
                                       : std::nullopt) {
     --deferred_count_;
-    max_deferred_count_ = std::min(kMaxDeferredCount, 4 * max_deferred_count_);
+    max_deferred_count_ = std::min(kMaxDeferredCount, 16 * max_deferred_count_);
     range_ = load->morsel;
     range_load_ = std::make_shared<SegmentLoad>(std::move(*load));
     return ReadResult::kBatch;

@@ -1,6 +1,9 @@
 #include "execution/scan/segment_loader.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <thread>
 
 #include "storage/encoding/encoded_column.h"
 
@@ -11,9 +14,15 @@ namespace {
 // those loads in the cache.
 constexpr auto kMaxPinDuration = std::chrono::seconds(2);
 // The weight of a scan grows by its initial value for each such period in which it is not served.
-constexpr std::chrono::duration<double> kAgingPeriod(0.5);
+constexpr std::chrono::duration<double> kAgingPeriod(4);
 // A scan joins the reads of others until it has this many times the loads that it asks for itself.
 constexpr size_t kSharedLoadFactor = 3;
+// A load cannot be evicted before its scans have read it. Read-ahead stops when such loads have an
+// eighth of the cache, and all loads stop at half of it, or at the minimum.
+constexpr size_t kReadAheadCacheRatio = 8;
+constexpr size_t kPinnedCacheRatio = 2;
+constexpr size_t kMinPinnedBytes = size_t{16} << 20;
+constexpr auto kPinnedPollInterval = std::chrono::milliseconds(2);
 
 // Returns false if the file cannot be read.
 bool try_execute_load(SegmentLoad& load) try {
@@ -36,8 +45,8 @@ struct SegmentLoader::Client {
   [[nodiscard]] size_t count_untaken_loads() const { return running_count + finished_loads.size(); }
 
   // A read is worth most to the scans that it brings closest to their end.
-  [[nodiscard]] double compute_weight(Clock::time_point now) const {
-    if (count_untaken_loads() >= read_ahead_count) return 0;
+  [[nodiscard]] double compute_weight(Clock::time_point now, bool is_reading_ahead) const {
+    if (count_untaken_loads() >= (is_reading_ahead ? read_ahead_count : 1)) return 0;
     return (1 + (now - last_service_time) / kAgingPeriod) /
            static_cast<double>(1 + waiting_count + unexamined_count);
   }
@@ -49,6 +58,8 @@ struct SegmentLoader::Client {
   size_t waiting_count = 0;
   size_t running_count = 0;
   std::deque<SegmentLoad> finished_loads;
+  // Those of the load that the scan took last.
+  std::vector<std::weak_ptr<const EncodedColumn>> taken_columns;
   double weight = 0;
 };
 
@@ -83,6 +94,7 @@ std::optional<SegmentLoad> SegmentLoader::take_finished_load(Client& client) {
   if (client.finished_loads.empty()) return std::nullopt;
   SegmentLoad load = std::move(client.finished_loads.front());
   client.finished_loads.pop_front();
+  client.taken_columns.assign(load.loaded_columns.begin(), load.loaded_columns.end());
   if (client.waiting_count > 0) start_worker();
   return load;
 }
@@ -120,7 +132,16 @@ void SegmentLoader::start_worker() {
 void SegmentLoader::run_loads() {
   while (true) {
     std::unique_lock lock(mutex_);
-    std::vector<Request> requests = take_best_requests();
+    unpin_stalled_loads(Clock::now());
+    const size_t pinned_bytes = count_pinned_bytes();
+    const size_t capacity = get_segment_cache_capacity();
+    if (pinned_bytes > std::max(capacity / kPinnedCacheRatio, kMinPinnedBytes)) {
+      lock.unlock();
+      std::this_thread::sleep_for(kPinnedPollInterval);
+      continue;
+    }
+    std::vector<Request> requests =
+        take_best_requests(pinned_bytes <= capacity / kReadAheadCacheRatio);
     if (requests.empty()) {
       --worker_count_;
       return;
@@ -139,10 +160,24 @@ void SegmentLoader::run_loads() {
   }
 }
 
-std::vector<SegmentLoader::Request> SegmentLoader::take_best_requests() {
+size_t SegmentLoader::count_pinned_bytes() const {
+  absl::flat_hash_set<const EncodedColumn*> columns;
+  size_t byte_count = 0;
+  const auto add_column = [&](const std::shared_ptr<const EncodedColumn>& column) {
+    if (column && columns.insert(column.get()).second) byte_count += column->get_charged_bytes();
+  };
+  for (const auto& client : clients_) {
+    for (const SegmentLoad& load : client->finished_loads)
+      std::ranges::for_each(load.loaded_columns, add_column);
+    for (const auto& column : client->taken_columns) add_column(column.lock());
+  }
+  return byte_count;
+}
+
+std::vector<SegmentLoader::Request> SegmentLoader::take_best_requests(bool is_reading_ahead) {
   const Clock::time_point now = Clock::now();
-  unpin_stalled_loads(now);
-  for (const auto& client : clients_) client->weight = client->compute_weight(now);
+  for (const auto& client : clients_)
+    client->weight = client->compute_weight(now, is_reading_ahead);
   auto best_entry = requests_.end();
   // Among equal weights, the first segment in a scan's order wins.
   std::pair<double, size_t> best_score{0, SIZE_MAX};
@@ -174,6 +209,7 @@ void SegmentLoader::unpin_stalled_loads(Clock::time_point now) {
   for (const auto& client : clients_) {
     if (now - client->last_service_time < kMaxPinDuration) continue;
     for (SegmentLoad& load : client->finished_loads) load.loaded_columns.clear();
+    client->taken_columns.clear();
   }
 }
 

@@ -71,9 +71,10 @@ class SegmentLoader {
   };
 
   void run_loads();
-  // These three require `mutex_`.
+  // These four require `mutex_`.
   void start_worker();
-  std::vector<Request> take_best_requests();
+  std::vector<Request> take_best_requests(bool is_reading_ahead);
+  [[nodiscard]] size_t count_pinned_bytes() const;
   void unpin_stalled_loads(Clock::time_point now);
 
   const size_t thread_count_;
