@@ -27,6 +27,10 @@ constexpr double kMinStalledFraction = 0.85;
 constexpr double kMaxMedianStalledFraction = 0.4;
 constexpr double kStallAveragingTime = 0.5;
 
+// The average outlasts most quarantines, during which a node has no scans.
+constexpr double kDiskWaitAveragingTime = 20;
+constexpr double kMinDiskBoundFraction = 0.1;
+
 // The duration doubles each time that a node fails again within kMaxQuarantineDuration.
 constexpr double kMinQuarantineDuration = 2;
 constexpr double kMaxQuarantineDuration = 32;
@@ -52,6 +56,9 @@ void FailureDetector::handle_reply(NodeIndex node_index, const ProbeNodeReply& r
     node.stalled_fraction =
         std::lerp(activity.stalled_seconds / activity.elapsed_seconds, node.stalled_fraction,
                   std::exp(-activity.elapsed_seconds / kStallAveragingTime));
+    node.disk_wait_fraction =
+        std::lerp(activity.waiting_scan_count > 0 ? 1.0 : 0.0, node.disk_wait_fraction,
+                  std::exp(-activity.elapsed_seconds / kDiskWaitAveragingTime));
   }
   const double delay = now - *node.last_probe_time;
   const double slow_time = std::max(kMinSlowTime, kSlowFactor * median_round_trip_time_);
@@ -67,6 +74,14 @@ void FailureDetector::handle_reply(NodeIndex node_index, const ProbeNodeReply& r
   }
 }
 
+bool FailureDetector::is_cluster_disk_bound() const {
+  std::vector<double> fractions;
+  for (const Node& node : nodes_) {
+    if (node.input.is_up) fractions.push_back(node.disk_wait_fraction);
+  }
+  return find_lower_median(std::move(fractions)) > kMinDiskBoundFraction;
+}
+
 void FailureDetector::update_quarantines(double now) {
   std::vector<double> stalled_fractions;
   size_t quarantine_count = 0;
@@ -77,7 +92,8 @@ void FailureDetector::update_quarantines(double now) {
     if (node.quarantine_reason != AvoidanceReason::kNone) ++quarantine_count;
     if (node.input.is_up) stalled_fractions.push_back(node.stalled_fraction);
   }
-  const bool are_most_running = find_lower_median(stalled_fractions) < kMaxMedianStalledFraction;
+  const bool are_most_running =
+      find_lower_median(stalled_fractions) < kMaxMedianStalledFraction && !is_cluster_disk_bound();
   for (Node& node : nodes_) {
     if (quarantine_count * kNodesPerQuarantine >= stalled_fractions.size()) return;
     const bool is_stalled = are_most_running && node.stalled_fraction > kMinStalledFraction;

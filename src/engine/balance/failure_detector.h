@@ -38,6 +38,9 @@ class FailureDetector {
   [[nodiscard]] double get_round_trip_time(NodeIndex node_index) const {
     return nodes_[node_index].round_trip_time;
   }
+  // Returns whether scans often wait for the disk on most nodes. A node that takes over reads then
+  // has to read their data again and again.
+  [[nodiscard]] bool is_cluster_disk_bound() const;
 
  private:
   struct Node {
@@ -50,8 +53,9 @@ class FailureDetector {
     double round_trip_time = 0;
     // One bit for each of the latest probes.
     std::bitset<25> slow_probes;
-    // An exponential moving average.
+    // Exponential moving averages. The second is of the replies that report waiting scans.
     double stalled_fraction = 0;
+    double disk_wait_fraction = 0;
     std::vector<NodeIndex> unreachable_peers;
 
     // A slow node looks healthy once it has no work, so it stays avoided until `quarantine_end`.

@@ -64,6 +64,15 @@ TEST_F(FailureDetectorTest, SilentNodeIsAvoidedUntilItAnswers) {
   EXPECT_EQ(advance_time(0.1), Reasons());
 }
 
+TEST_F(FailureDetectorTest, StalledNodeIsNotAvoidedInADiskBoundCluster) {
+  for (SimulatedNode& node : nodes_) node.reply.activity.waiting_scan_count = 3;
+  advance_time(5);
+  nodes_[3].reply.activity.stalled_seconds = 0.2;
+  EXPECT_EQ(advance_time(5), Reasons());
+  for (SimulatedNode& node : nodes_) node.reply.activity.waiting_scan_count = 0;
+  EXPECT_EQ(advance_time(60), Reasons({{3, kStalled}}));
+}
+
 TEST_F(FailureDetectorTest, NoNodeIsAvoidedWhenAllAreSlow) {
   advance_time(1);
   for (SimulatedNode& node : nodes_) {

@@ -25,6 +25,9 @@ constexpr double kMinBusyFraction = 0.04;
 constexpr double kMinBalancedBusyFraction = 0.15;
 constexpr double kMinCost = 0.25;
 constexpr double kMaxCost = 64;
+// In a disk-bound cluster, a moved unit is taken to cost this many times as much: its reads find
+// no cached data, displace others, and are shared by fewer queries.
+constexpr double kUncachedReadCost = 2.5;
 // A node keeps its units while its load is within this factor of the ideal one.
 constexpr double kLoadTolerance = 1.04;
 // A move must leave the receiving node with at most this fraction of the giving node's load.
@@ -42,9 +45,9 @@ void ReadBalancer::add_activity(NodeIndex node_index, const NodeActivity& activi
 }
 
 void ReadBalancer::rebalance(std::shared_ptr<const ShardMap> map,
-                             const std::vector<bool>& usable_nodes) {
+                             const std::vector<bool>& usable_nodes, bool is_disk_bound) {
   nodes_.resize(usable_nodes.size());
-  update_costs();
+  update_costs(is_disk_bound);
   for (size_t index = 0; index < nodes_.size(); ++index)
     nodes_[index].is_usable = usable_nodes[index];
   if (map != map_) install_map(std::move(map));
@@ -61,7 +64,7 @@ void ReadBalancer::rebalance(std::shared_ptr<const ShardMap> map,
                             reduce_highest_loads(total_share / total_speed));
 }
 
-void ReadBalancer::update_costs() {
+void ReadBalancer::update_costs(bool is_disk_bound) {
   std::vector<double> busy_fractions_per_share;
   for (const Node& node : nodes_) {
     if (!node.is_usable || node.activity.elapsed_seconds == 0 || node.share <= 0) continue;
@@ -85,8 +88,9 @@ void ReadBalancer::update_costs() {
     if (node.is_usable) max_busy_fraction = std::max(max_busy_fraction, node.busy_fraction);
   }
   for (Node& node : nodes_) {
-    const double cost = std::max(node.busy_fraction, kMinBusyFraction) /
-                        std::max(node.expected_busy_fraction, kMinBusyFraction);
+    double cost = std::max(node.busy_fraction, kMinBusyFraction) /
+                  std::max(node.expected_busy_fraction, kMinBusyFraction);
+    if (is_disk_bound) cost = std::max(1.0, cost / kUncachedReadCost);
     node.cost =
         max_busy_fraction < kMinBalancedBusyFraction ? 1 : std::clamp(cost, kMinCost, kMaxCost);
   }

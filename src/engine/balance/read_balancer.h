@@ -18,8 +18,10 @@ class ReadBalancer {
  public:
   // Accumulates until the next round.
   void add_activity(NodeIndex node_index, const NodeActivity& activity);
-  // Runs one round. `usable_nodes` is indexed by node, and covers all nodes of `map`.
-  void rebalance(std::shared_ptr<const ShardMap> map, const std::vector<bool>& usable_nodes);
+  // Runs one round. `usable_nodes` is indexed by node, and covers all nodes of `map`. In a
+  // disk-bound cluster, only a much slower node loses reads.
+  void rebalance(std::shared_ptr<const ShardMap> map, const std::vector<bool>& usable_nodes,
+                 bool is_disk_bound = false);
 
   // `shard_position` is an index into the shards of the last round's map.
   [[nodiscard]] NodeIndex get_reading_node(size_t shard_position, size_t phase) const {
@@ -61,7 +63,7 @@ class ReadBalancer {
     NodeIndex target = 0;
   };
 
-  void update_costs();
+  void update_costs(bool is_disk_bound);
   void install_map(std::shared_ptr<const ShardMap> map);
   void evacuate_unusable_nodes();
   // Returns the highest load that remains.

@@ -57,7 +57,7 @@ class ReadBalancerTest : public testing::TestWithParam<uint32_t> {
             node, {kRoundSeconds, kRoundSeconds * std::min(1.0, noise * times[node] / max_time)});
       }
       efficiency += static_cast<double>(unit_nodes.size()) / max_time / capacity / round_count;
-      balancer_.rebalance(map_, usable_nodes_);
+      balancer_.rebalance(map_, usable_nodes_, is_disk_bound_);
     }
     return efficiency;
   }
@@ -66,6 +66,7 @@ class ReadBalancerTest : public testing::TestWithParam<uint32_t> {
   std::vector<double> speeds_ = std::vector(kNodeCount, 1.0);
   std::vector<bool> usable_nodes_ = std::vector(kNodeCount, true);
   std::shared_ptr<const ShardMap> map_;
+  bool is_disk_bound_ = false;
   ReadBalancer balancer_;
 };
 
@@ -94,6 +95,17 @@ TEST_P(ReadBalancerTest, SlowNodeLosesReadsAndRegainsThem) {
   speeds_[GetParam()] = 1;
   run_rounds(120);
   EXPECT_LE(count_moved_units(leaders), leaders.size() / 100);
+}
+
+TEST_P(ReadBalancerTest, DiskBoundClusterMovesOnlyTheReadsOfAMuchSlowerNode) {
+  is_disk_bound_ = true;
+  const std::vector<NodeIndex> leaders = list_unit_nodes();
+  for (double& speed : speeds_) speed = std::uniform_real_distribution(1.0, 2.0)(generator_);
+  run_rounds(60);
+  EXPECT_EQ(count_moved_units(leaders), 0);
+  speeds_[GetParam()] = 0.1;
+  run_rounds(60);
+  EXPECT_LE(std::ranges::count(list_unit_nodes(), GetParam()), 2 * kReadPhaseCount);
 }
 
 TEST_P(ReadBalancerTest, ReadsOfALostNodeSpreadBeyondItsPeers) {

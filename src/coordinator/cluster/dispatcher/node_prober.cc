@@ -100,7 +100,7 @@ bool NodeProber::detect_failures(double now) {
 }
 
 void NodeProber::balance_reads(const std::shared_ptr<const ShardMap>& map) {
-  balancer_.rebalance(map, usable_nodes_);
+  balancer_.rebalance(map, usable_nodes_, detector_.is_cluster_disk_bound());
   ReadRouting& routing = get_read_routing();
   uint32_t max_waiting_count = 0;
   for (size_t index = 0; index < inputs_.size(); ++index) {
