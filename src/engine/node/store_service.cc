@@ -133,6 +133,7 @@ void StoreService::capture_tables(const TransactionContext& transaction,
   } catch (const Error& error) {
     return done({}, replies_.add_node_name(error.get_info()));
   }
+  compactor_.note_query();
   captures_.capture_tables(
       transaction, std::move(reads),
       [this, done = std::move(done)](TableSnapshots tables, std::optional<ErrorInfo> error) {

@@ -17,6 +17,8 @@ constexpr size_t kBusyMinInputCount = 6;
 constexpr size_t kPeriodicMinInputCount = 4;
 // Large merges pause for up to this multiple of their duration, which leaves the core to queries.
 constexpr int kLargeMergePauseFactor = 2;
+// A node without a new query or change for this long counts as idle.
+constexpr auto kIdleDuration = std::chrono::seconds(5);
 
 void log_failure(std::string_view action) {
   write_log(fmt::format("{} failed: {}", action, describe_current_exception().message));
@@ -27,9 +29,11 @@ void log_failure(std::string_view action) {
 // Measures the work of the calling thread since its creation.
 class Compactor::MergeTimer {
  public:
-  // A merge that had a core and the disk to itself delayed no query, and needs no pause.
-  [[nodiscard]] Clock::time_point compute_resume_time() const {
+  // A merge that had a core and the disk to itself, or shared them only with other background
+  // work, delayed no query and needs no pause.
+  [[nodiscard]] Clock::time_point compute_resume_time(Clock::time_point last_request_time) const {
     const Clock::time_point now = Clock::now();
+    if (now > last_request_time + kIdleDuration) return now;
     const Clock::duration elapsed = now - start_time_;
     const Clock::duration waiting_time = elapsed - (get_cpu_time() - start_cpu_time_);
     return now + kLargeMergePauseFactor * std::min(elapsed, 2 * waiting_time);
@@ -54,6 +58,7 @@ Compactor::Compactor(NodeStore& store, const SegmentBuilder& builder, uint64_t m
       may_run_large_merges_(std::move(may_run_large_merges)) {}
 
 void Compactor::note_change() {
+  last_request_time_ = Clock::now();
   if (++change_count_ % kChangesPerMergeCheck != 0 || is_small_merge_queued_.exchange(true)) return;
   small_merge_thread_.submit([this] {
     is_small_merge_queued_ = false;
@@ -78,7 +83,7 @@ void Compactor::start_maintenance() {
     large_merge_thread_.submit([this] {
       if (const MergeTimer timer; Clock::now() >= next_large_merge_time_) {
         merge_tables(list_tables(), {MergeSize::kLarge, kPeriodicMinInputCount, max_merge_bytes_});
-        next_large_merge_time_ = timer.compute_resume_time();
+        next_large_merge_time_ = timer.compute_resume_time(last_request_time_);
       }
       is_large_merge_queued_ = false;
     });
@@ -133,7 +138,7 @@ void Compactor::clean_up() {
 }
 
 void Compactor::pause_merge(MergeTimer& timer) const {
-  const Clock::time_point resume_time = timer.compute_resume_time();
+  const Clock::time_point resume_time = timer.compute_resume_time(last_request_time_);
   while (!is_stopped_ && vacuum_count_ == 0 && Clock::now() < resume_time) {
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }

@@ -19,6 +19,8 @@ class Compactor {
 
   // Call after each write or commit; every few calls start the merges of small segments.
   void note_change();
+  // Call when a query starts; large merges pause only while there are queries or changes.
+  void note_query() { last_request_time_ = Clock::now(); }
   // Call after the coverage has changed; starts cleanup and all merges.
   void start_maintenance();
   // Cleans and merges the storage as far as possible, then calls `done`.
@@ -46,6 +48,7 @@ class Compactor {
   const uint64_t max_merge_bytes_;
   const std::function<bool(ShardId)> may_run_large_merges_;
   std::atomic<uint64_t> change_count_ = 0;
+  std::atomic<Clock::time_point> last_request_time_;
   std::atomic<bool> is_small_merge_queued_ = false;
   std::atomic<bool> is_cleanup_queued_ = false;
   std::atomic<bool> is_large_merge_queued_ = false;
