@@ -19,6 +19,9 @@ constexpr uint32_t kMaxColumnCount = 1 << 15;
 
 // Enough for the header of a segment with several hundred columns.
 constexpr uint64_t kHeaderReadBytes = 4096;
+// Enough for the directory of a column and a small dictionary, or for a whole small column.
+constexpr uint64_t kDirectoryPrefetchBytes = 16 << 10;
+constexpr size_t kMaxPrefetchedRowCount = 16;
 
 // The verified header, with a cache slot for each column.
 class SegmentHeader : public CachedObject {
@@ -154,6 +157,17 @@ class LazySegment final : public Segment {
   }
 
  private:
+  void prefetch_directories(std::span<const ColumnSchema> columns) const override {
+    const std::shared_ptr<const SegmentHeader> header = get_header();
+    for (const auto& [column_number, type_id, range, column] : header->get_entries()) {
+      if (std::ranges::count(columns, column_number, &ColumnSchema::column_number) == 0 ||
+          column.find()) {
+        continue;
+      }
+      source_->prefetch_range({range.offset, std::min(range.byte_count, kDirectoryPrefetchBytes)});
+    }
+  }
+
   [[nodiscard]] std::shared_ptr<const SegmentHeader> get_header() const {
     return header_.get_or_create([this] {
       return source_->run_verification(
@@ -247,6 +261,22 @@ std::shared_ptr<const Segment> Segment::open_file(const std::filesystem::path& p
 
 std::shared_ptr<const Segment> Segment::from_bytes(std::string_view bytes) {
   return std::make_shared<LazySegment>(std::make_shared<SegmentSource>(bytes));
+}
+
+void Segment::prefetch_rows(std::span<const ColumnSchema> columns,
+                            std::span<const uint32_t> positions) const {
+  if (positions.size() > kMaxPrefetchedRowCount || !is_segment_cache_full() ||
+      get_row_count() <= kMaxSmallRowCount) {
+    return;
+  }
+  prefetch_directories(columns);
+  for (const ColumnSchema& column : columns) {
+    const auto encoded = open_column(column, CacheAccess::kRepeated);
+    for (const uint32_t position : positions) {
+      if (encoded && position < encoded->get_row_count())
+        encoded->prefetch_group(position / kRowGroupRowCount);
+    }
+  }
 }
 
 Vector Segment::read_rows(const ColumnSchema& column, std::span<const uint32_t> positions) const {

@@ -63,6 +63,10 @@ class Segment {
     return open_column(column, CacheAccess::kFirst);
   }
 
+  // Makes the disk read concurrently what read_rows() would request one column after the other.
+  // Does nothing for many rows, or unless the segment cache is full.
+  void prefetch_rows(std::span<const ColumnSchema> columns,
+                     std::span<const uint32_t> positions) const;
   // Precondition: `positions` is ascending. The result may keep the segment's bytes alive.
   [[nodiscard]] Vector read_rows(const ColumnSchema& column,
                                  std::span<const uint32_t> positions) const;
@@ -71,6 +75,10 @@ class Segment {
   // once if the bounds of the column exclude keys.range.
   [[nodiscard]] std::vector<uint32_t> find_rows(const ColumnSchema& column,
                                                 const Vector& keys) const;
+
+ private:
+  // Makes the kernel start reading the directories of the columns that are not cached.
+  virtual void prefetch_directories(std::span<const ColumnSchema> /*columns*/) const {}
 };
 
 }  // namespace mpp

@@ -36,7 +36,7 @@ VoteService::VoteService(ReplicationEnvironment& environment, TransactionQueues&
                          size_t thread_count)
     : environment_(environment),
       queues_(queues),
-      short_threads_("mpp-vote", thread_count, /*has_short_tasks=*/true),
+      short_threads_("mpp-vote", thread_count + 1, /*has_short_tasks=*/true),
       bulk_threads_("mpp-bulk-vote", thread_count + 3) {}
 
 void VoteService::stop() {

@@ -26,6 +26,7 @@ ReadByKeyReply read_rows_by_key(const TableSnapshot& table, const ReadByKey& req
                     [&](uint32_t position) { return deleted_positions->contains(position); });
     }
     if (positions.empty()) return;
+    segment->prefetch_rows(request.columns, positions);
     Batch rows{.row_count = static_cast<uint32_t>(positions.size())};
     rows.columns.reserve(request.columns.size());
     for (const ColumnSchema& column : request.columns) {

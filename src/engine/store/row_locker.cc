@@ -261,6 +261,7 @@ class RowLocker {
       std::ranges::sort(rows.positions);
       rows.positions.erase(std::unique(rows.positions.begin(), rows.positions.end()),
                            rows.positions.end());
+      if (stored != nullptr) stored->segment->prefetch_rows(schema_.columns, rows.positions);
       rows.first_row = std::exchange(row_count, row_count + rows.positions.size());
     }
     Batch batch{.row_count = row_count};

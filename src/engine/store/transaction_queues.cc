@@ -4,10 +4,11 @@
 
 namespace mpp {
 
-// A bulk request may wait for a build, so there are spare threads for the others.
+// A short request may wait for the disk, and a bulk request for a build, so there are spare threads
+// for the others.
 TransactionQueues::TransactionQueues(WriteEnvironment& environment, size_t thread_count)
     : environment_(environment),
-      short_threads_("mpp-request", thread_count, /*has_short_tasks=*/true),
+      short_threads_("mpp-request", thread_count + 3, /*has_short_tasks=*/true),
       bulk_threads_("mpp-load", thread_count + 2) {}
 
 void TransactionQueues::submit(Gxid gxid, Cost cost, Request request) {
