@@ -31,26 +31,27 @@ SETTINGS = {
 
 
 @pytest.fixture
-def machines(tmp_path):
-    """Three data nodes with two copies of each row, a spare machine, and a standby."""
+def machines(tmp_path, mirror_count):
+    """One data node more than a row has copies, a spare machine, and a standby."""
     try:
-        network = Network(host_count=6)
+        network = Network(host_count=5 + mirror_count)
     except OSError as error:
         pytest.skip(f"cannot create network namespaces: {error}")
-    with start_machines(tmp_path / "machines", network, 1, SETTINGS) as machines:
+    with start_machines(tmp_path / "machines", network, mirror_count, SETTINGS) as machines:
         yield machines
     for node in machines.nodes:
         assert not re.findall("PANIC|Segmentation fault|Aborted", node.read_log())
 
 
 @pytest.mark.parametrize(
-    "first_pairs",
+    ("mirror_count", "first_pairs"),
     [
-        ["split sites + kill node", "cut nodes + isolate coordinator"],
-        ["resize + kill coordinator", "old disk + damage files"],
-        ["backup + stop node", "promote + empty disk"],
+        (1, ["split sites + kill node", "cut nodes + isolate coordinator"]),
+        (1, ["resize + kill coordinator", "old disk + damage files"]),
+        (1, ["backup + stop node", "promote + empty disk"]),
+        (2, ["hang disk + cancel statements", "slow link + crash copy"]),
     ],
-    ids=["partitions", "resize", "procedures"],
+    ids=["partitions", "resize", "procedures", "three_copies"],
 )
 def test_pairs_of_faults_violate_no_guarantee(machines, first_pairs):
     injector = MachineFaultInjector(machines, f"{SEED} {first_pairs}", MAX_FAULT_DURATION)

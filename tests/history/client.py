@@ -13,12 +13,14 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from history.events import EventLog, Failure, Wait
 
+APPLICATION_NAME = "history"
 RETRY_DELAY = 0.2
 MIN_RECORDED_WAIT = 0.5
 
 # Both ends detect a silently lost connection, and the server releases that session's locks. There
 # is no statement_timeout, which would hide a hang.
 CONNECTION_DEFAULTS = {
+    "application_name": APPLICATION_NAME,
     "connect_timeout": 3,
     "keepalives_idle": 2,
     "keepalives_interval": 1,

@@ -7,22 +7,33 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from threading import Event
+from typing import Literal
 
 import psycopg
 
 from harness import Node, wait_until
 from harness.accounts import run_in_background
+from history.client import APPLICATION_NAME
 from history.faults import CRASH_POINTS
 from history.machines import Machines, get_host
 
 Fault = AbstractContextManager[object]
 
 SHARD_MAP_CRASH_POINTS = ("shard_map_before_flush", "shard_map_after_flush")
+REPLICATION_FAULT_POINTS = (
+    "write_set_before_apply",
+    "segment_before_send",
+    "replica_after_round",
+    "replica_before_install",
+    "replica_before_drop",
+)
+SIGNAL_INTERVAL = 0.05
 RECOVERY_TIMEOUT = 120
 HEALTH_QUERY = """
     SELECT (SELECT array_agg(name || ' is ' || state) FROM mpp.nodes WHERE state <> 'up'),
@@ -68,9 +79,14 @@ class MachineFaultInjector:
             "pause node": lambda: self._draw_node().pause(),
             "pause coordinator": lambda: self._coordinator.pause(),
             "pause standby": lambda: self._standby.pause(),
-            "crash node": lambda: self._arm_crash(self._draw_node(), CRASH_POINTS["node"]),
-            "crash commit": lambda: self._arm_crash(self._coordinator, CRASH_POINTS["coordinator"]),
-            "crash map change": lambda: self._arm_crash(self._coordinator, SHARD_MAP_CRASH_POINTS),
+            "crash node": lambda: self._arm_fault(self._draw_node(), CRASH_POINTS["node"]),
+            "crash commit": lambda: self._arm_fault(self._coordinator, CRASH_POINTS["coordinator"]),
+            "crash map change": lambda: self._arm_fault(self._coordinator, SHARD_MAP_CRASH_POINTS),
+            "crash copy": lambda: self._arm_fault(self._draw_node(), REPLICATION_FAULT_POINTS),
+            "hang disk": lambda: self._arm_fault(self._draw_node(), ["vote_before_flush"], "pause"),
+            "cancel statements": lambda: self._signal_sessions("pg_cancel_backend"),
+            "terminate sessions": lambda: self._signal_sessions("pg_terminate_backend"),
+            "slow link": lambda: machines.network.limit_bandwidth(get_host(self._draw_node())),
             "isolate node": lambda: self._isolate_servers(self._draw_node()),
             "isolate coordinator": lambda: self._isolate_servers(self._coordinator),
             "split sites": self._split_sites,
@@ -80,6 +96,7 @@ class MachineFaultInjector:
             "empty disk": lambda: self._replace_disk(is_empty=True),
             "old disk": lambda: self._replace_disk(is_empty=False),
             "damage files": self._damage_files,
+            "stop cluster": self._stop_cluster,
             "stop node": lambda: self._run_procedure("stop", self._draw_node()),
             "stop coordinator": lambda: self._run_procedure("stop", self._coordinator),
             "rebalance": lambda: self._run_procedure("rebalance", self._coordinator),
@@ -134,11 +151,41 @@ class MachineFaultInjector:
         yield
 
     @contextmanager
-    def _arm_crash(self, node: Node, point_names: tuple[str, ...]) -> Iterator[None]:
+    def _arm_fault(
+        self, node: Node, point_names: Sequence[str], action: Literal["crash", "pause"] = "crash"
+    ) -> Iterator[None]:
         point_name = self._generator.choice(point_names)
-        node.arm_fault(point_name, "crash")
+        node.arm_fault(point_name, action)
         yield
         node.disarm_fault(point_name)
+
+    @contextmanager
+    def _signal_sessions(self, function_name: str) -> Iterator[None]:
+        """Keeps signaling one of the recorder's running statements, preferably a COMMIT."""
+        statement = (
+            f"SELECT {function_name}(pid) FROM (SELECT pid FROM pg_stat_activity"
+            f" WHERE state = 'active' AND application_name = '{APPLICATION_NAME}'"
+            " ORDER BY random() - (query = 'COMMIT')::integer * 0.5 LIMIT 1) victim"
+        )
+        is_finished = Event()
+
+        def send_signals() -> None:
+            while not is_finished.wait(SIGNAL_INTERVAL):
+                with suppress(psycopg.Error):
+                    self._machines.execute(statement)
+
+        run_in_background(send_signals)
+        try:
+            yield
+        finally:
+            is_finished.set()
+
+    @contextmanager
+    def _stop_cluster(self) -> Iterator[None]:
+        with ExitStack() as commands:
+            for node in (*self._machines.coordinators, *self._machines.data_nodes):
+                commands.enter_context(self._run_procedure("stop", node))
+            yield
 
     def _cut_links(self, side: list[Node], other_side: list[Node]) -> Fault:
         """Drops the packets of both directions, or with equal probability those of one."""

@@ -47,7 +47,7 @@ class Network:
             with restore_namespace():
                 check_system_call(libc.unshare(CLONE_NEWNET))
                 self._descriptors[host] = open_current_namespace()
-        self._run_ip_commands(ROUTER, ["link set lo up", f"address add {ROUTER} dev lo"])
+        self._run_commands(ROUTER, ["link set lo up", f"address add {ROUTER} dev lo"])
         with self.enter_host(ROUTER), open("/proc/sys/net/ipv4/ip_forward", "w") as file:
             file.write("1")
         for index, host in enumerate(self.hosts):
@@ -72,11 +72,21 @@ class Network:
         rules = [
             f"from {source} to {target} priority {priority} blackhole" for source, target in links
         ]
-        self._run_ip_commands(ROUTER, [f"rule add {rule}" for rule in rules])
+        self._run_commands(ROUTER, [f"rule add {rule}" for rule in rules])
         try:
             yield
         finally:
-            self._run_ip_commands(ROUTER, [f"rule delete {rule}" for rule in rules])
+            self._run_commands(ROUTER, [f"rule delete {rule}" for rule in rules])
+
+    @contextmanager
+    def limit_bandwidth(self, host: str) -> Iterator[None]:
+        """Delivers at most 1 Mbit/s to `host` until the block ends."""
+        queue = f"dev host{self.hosts.index(host)} root"
+        self._run_commands(ROUTER, [f"qdisc add {queue} tbf rate 1mbit burst 64k latency 1s"], "tc")
+        try:
+            yield
+        finally:
+            self._run_commands(ROUTER, [f"qdisc delete {queue}"], "tc")
 
     def _connect_host(self, host: str, device: str) -> None:
         namespace_path = f"/proc/{os.getpid()}/fd/{self._descriptors[host]}"
@@ -91,9 +101,11 @@ class Network:
             "link set eth0 up",
             f"route add default via {ROUTER}",
         ]
-        self._run_ip_commands(ROUTER, router_commands)
-        self._run_ip_commands(host, host_commands)
+        self._run_commands(ROUTER, router_commands)
+        self._run_commands(host, host_commands)
 
-    def _run_ip_commands(self, host: str, commands: list[str]) -> None:
+    def _run_commands(self, host: str, commands: list[str], program: str = "ip") -> None:
         with self.enter_host(host):
-            subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+            subprocess.run(
+                [program, "-batch", "-"], input="\n".join(commands), text=True, check=True
+            )
