@@ -7,6 +7,7 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/transaction.h"
+#include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/write/transaction_writes.h"
 #include "coordinator/write/writer_wait.h"
 #include "postgres/error_boundary.h"
@@ -31,6 +32,10 @@ constexpr size_t kBulkRowCount = 1000;
 // check after every deadlock_timeout, and the bulk writer only after this many.
 constexpr int kBulkDeadlockTimeoutFactor = 3;
 
+// Deadlocks on a contended row come in series, one for each transaction in its queue. For twice
+// deadlock_timeout after one, waiters check this many times sooner.
+constexpr int kRepeatedDeadlockTimeoutDivisor = 20;
+
 constexpr int kVictimCheckIntervalMs = 20;
 
 // A bulk writer holds this lock. PostgreSQL's own tokens for speculative insertions are never 0.
@@ -47,6 +52,11 @@ bool is_bulk_writer(Gxid gxid) {
     LockRelease(&tag, ShareLock, false);
     return false;
   });
+}
+
+bool is_last_deadlock_recent() {
+  const std::chrono::steady_clock::time_point time = get_shared_state().last_deadlock_time;
+  return std::chrono::steady_clock::now() - time < 2 * std::chrono::milliseconds(DeadlockTimeout);
 }
 
 TimeoutId get_deadlock_check_timeout() {
@@ -178,13 +188,22 @@ void RowWaiter::wait_for_holder(ShardId shard_id, const RowResult& conflict) {
     enable_timeout_every(
         timeout_id, TimestampTzPlusMilliseconds(GetCurrentTimestamp(), 2 * int64{DeadlockTimeout}),
         DeadlockTimeout);
+  } else if (is_last_deadlock_recent()) {
+    DeadlockTimeout = std::max(DeadlockTimeout / kRepeatedDeadlockTimeoutDivisor, 1);
   }
-  if (!queue_tag_ && can_queue(mode_)) {
-    ItemPointerData tag = make_item_pointer(make_row_locator(shard_id, conflict.origin));
-    call_postgres([&] { LockTuple(relation_, &tag, ExclusiveLock); });
-    queue_tag_ = tag;
+  try {
+    if (!queue_tag_ && can_queue(mode_)) {
+      ItemPointerData tag = make_item_pointer(make_row_locator(shard_id, conflict.origin));
+      call_postgres([&] { LockTuple(relation_, &tag, ExclusiveLock); });
+      queue_tag_ = tag;
+    }
+    wait_for_writer(conflict.gxid, lock_shard_leader(shard_id).node_index);
+  } catch (const Error& error) {
+    if (error.get_info().sqlstate == kDeadlockDetected &&
+        !get_transaction_writes().is_deadlock_victim)
+      get_shared_state().last_deadlock_time = std::chrono::steady_clock::now();
+    throw;
   }
-  wait_for_writer(conflict.gxid, lock_shard_leader(shard_id).node_index);
 }
 
 }  // namespace mpp

@@ -85,6 +85,8 @@ struct SharedState {
   std::atomic<uint64_t> stalled_heartbeat = 0;
   // When a session last sent a large request, which may replace many row versions.
   std::atomic<std::chrono::steady_clock::time_point> last_bulk_request_time;
+  // When a wait for a row lock last ended with a deadlock error.
+  std::atomic<std::chrono::steady_clock::time_point> last_deadlock_time;
   std::array<NodeStatus, kMaxNodeCount> nodes;
 };
 
