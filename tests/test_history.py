@@ -9,6 +9,7 @@ from collections import Counter
 
 from harness.explain import explain, find_nodes
 from history import statements
+from history.events import load_history
 from history.failover_faults import FailoverInjector
 from history.faults import FaultInjector
 from history.recorder import RecorderOptions, prepare_history, record_workload
@@ -54,13 +55,10 @@ def test_random_failovers_violate_no_guarantee(start_cluster):
     assert_no_violation(cluster, injector, injector.connection_string)
 
 
-def test_checker_detects_a_server_that_drops_writes(cluster, tmp_path):
+def record_with_dropped_writes(cluster, path, duration):
+    """Returns whether a transaction was acknowledged although its entries were dropped."""
     options = RecorderOptions(
-        cluster.get_connection_string(),
-        tmp_path / "history.jsonl",
-        duration=3,
-        writer_count=4,
-        process_count=1,
+        cluster.get_connection_string(), path, duration, writer_count=4, process_count=1
     )
     prepare_history(options)
     cluster.execute(
@@ -73,7 +71,17 @@ def test_checker_detects_a_server_that_drops_writes(cluster, tmp_path):
     )
     record_workload(options)
     cluster.execute("DROP SCHEMA history_check CASCADE")
-    assert "wrong totals" in check_recording(options.output)[1]
+    return any(
+        item.outcome == "committed" and item.inserted_batch
+        for item in load_history(path).transactions
+        if (item.sequence * options.writer_count + item.writer_id) % 16 == 0
+    )
+
+
+def test_checker_detects_a_server_that_drops_writes(cluster, tmp_path):
+    path = tmp_path / "history.jsonl"
+    assert any(record_with_dropped_writes(cluster, path, duration) for duration in (3, 12, 48))
+    assert "wrong totals" in check_recording(path)[1]
 
 
 def test_workload_reaches_the_distributed_paths(cluster):
