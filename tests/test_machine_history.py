@@ -4,15 +4,18 @@ With MPP_HISTORY_DURATION (seconds), the listed pairs are followed by random one
 MPP_HISTORY_SEED selects. The tests need the permission to create network namespaces.
 """
 
+import itertools
 import os
 import re
 import time
 
+import psycopg
 import pytest
 
+from harness import wait_until
 from harness.accounts import run_in_background
 from history.machine_faults import MachineFaultInjector
-from history.machines import start_machines
+from history.machines import get_host, start_machines
 from history.network import Network
 from history.runs import check_recording, record_in_background, record_restored_state
 from history.twin_tables import run_twin_workload
@@ -73,3 +76,33 @@ def test_pairs_of_faults_violate_no_guarantee(machines, first_pairs):
     history, violations = check_recording(path, injector.damage_periods)
     assert violations == set()
     assert any(read.kind == "read committed" for read in history.reads)
+
+
+@pytest.mark.parametrize("mirror_count", [1])
+def test_clients_leave_a_coordinator_on_the_minority_site(machines):
+    coordinator, standby = machines.coordinators
+    first, *others = machines.data_nodes
+    links = list(
+        itertools.product(map(get_host, [coordinator, first]), map(get_host, [standby, *others]))
+    )
+    machines.execute("CREATE TABLE notes (id integer)")
+    wait_until(lambda: machines.execute("SELECT state FROM mpp.standby") == [("attached",)])
+    idle, writer = (psycopg.connect(machines.get_connection_string()) for _ in range(2))
+    writer.execute("CREATE TABLE lost_notes (id integer) USING heap")
+    with machines.network.drop_packets([*links, *(link[::-1] for link in links)]):
+        commit = run_in_background(writer.commit)
+        assert isinstance(commit.exception(60), psycopg.OperationalError)
+        with pytest.raises(psycopg.errors.AdminShutdown):
+            idle.execute("SELECT")
+        assert machines.find_roles() == (standby, coordinator)
+        wait_until(
+            lambda: machines.execute("INSERT INTO notes SELECT generate_series(1, 100)") == [],
+            ignored_errors=(psycopg.Error,),
+        )
+        # An operator can still inspect the server.
+        parameters = {"host": get_host(coordinator), "target_session_attrs": "any"}
+        with psycopg.connect(machines.get_connection_string(), **parameters) as connection:
+            assert connection.execute("SELECT count(*) FROM mpp.nodes").fetchall() == [(3,)]
+    assert machines.execute("SELECT count(*), to_regclass('lost_notes') FROM notes") == [
+        (100, None)
+    ]

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/cluster/shared/standby.h"
+#include "coordinator/succession/client_redirection.h"
 #include "coordinator/succession/read_confirmation.h"
 #include "postgres/error_boundary.h"
 
@@ -113,6 +114,9 @@ int put_message(char type, const char* body, size_t byte_count) {
       if (pending_round_number != 0 && INTERRUPTS_CAN_BE_PROCESSED()) {
         call_cpp(confirm_pending_round);
       }
+      break;
+    case PqMsg_BackendKeyData:
+      call_cpp(redirect_new_client);
       break;
     case PqMsg_BindComplete:
     case PqMsg_ReadyForQuery:

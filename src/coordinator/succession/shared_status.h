@@ -15,6 +15,8 @@ struct SharedStatus {
   bool has_lost_election = false;
   // The election record that the partner last reported, or 0.
   uint64_t partner_election_id = 0;
+  // See Succession::may_be_superseded().
+  bool may_be_superseded = false;
 };
 
 // Called from _PG_init.

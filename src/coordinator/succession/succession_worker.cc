@@ -11,6 +11,7 @@
 #include "common/serialization.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/standby.h"
+#include "coordinator/succession/client_redirection.h"
 #include "coordinator/succession/partner_link.h"
 #include "coordinator/succession/read_confirmation.h"
 #include "coordinator/succession/result_gate.h"
@@ -123,15 +124,22 @@ class SuccessionWorker final : SuccessionEnvironment {
       return false;
     }
     previous_elections_ = std::exchange(elections_, {});
-    succession_.run_tick(
-        observation, {convert_to_ticks(detachment_delay_ms), convert_to_ticks(promotion_delay_ms)});
+    const SuccessionDelays delays{convert_to_ticks(detachment_delay_ms),
+                                  convert_to_ticks(promotion_delay_ms)};
+    succession_.run_tick(observation, delays);
     if (const auto& partner = observation.partner) {
       partner_election_id_ = partner->state.records.empty() ? 0 : partner->state.records.back().id;
     }
     PartnerStatus status = succession_.get_status();
     status.wal_position = wal_position;
     // From here on, a standby that has won confirms no more reads.
-    publish_status({status, succession_.has_lost_election(), partner_election_id_});
+    const bool may_be_superseded = succession_.may_be_superseded(delays);
+    publish_status(
+        {status, succession_.has_lost_election(), partner_election_id_, may_be_superseded});
+    if (!std::exchange(may_be_superseded_, may_be_superseded) && may_be_superseded) {
+      write_log("terminating the clients' sessions, because the standby may have been promoted");
+      terminate_client_sessions();
+    }
     apply_state(status.state, observation.is_in_recovery);
     if (succession_.is_superseded()) {
       stop_superseded_coordinator();
@@ -236,6 +244,7 @@ class SuccessionWorker final : SuccessionEnvironment {
   uint64_t partner_election_id_ = 0;
   std::optional<SuccessionRole> logged_role_;
   bool has_requested_promotion_ = false;
+  bool may_be_superseded_ = false;
 };
 
 void run_worker() {

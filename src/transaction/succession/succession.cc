@@ -131,15 +131,23 @@ void Succession::count_unhealthy_ticks(bool has_partner_answered, bool is_replic
   stalled_tick_count_ = has_heard_partner_ && is_replication_stalled ? stalled_tick_count_ + 1 : 0;
 }
 
+bool Succession::has_enough_voters() const {
+  return std::ranges::all_of(state_.records, [](const ElectionRecord& record) {
+    return record.voters.size() >= kMinAutomaticVoterCount;
+  });
+}
+
+bool Succession::may_be_superseded(SuccessionDelays delays) const {
+  return state_.role == SuccessionRole::kPrimary && has_enough_voters() &&
+         delays.promotion_tick_count > 0 && silent_tick_count_ >= delays.promotion_tick_count;
+}
+
 bool Succession::is_election_due(const SuccessionObservation& observation,
                                  int delay_tick_count) const {
   if (observation.command >= OperatorCommand::kContinueAlone) return true;
   // A standby whose recovery was ended by pg_promote() commits nothing until it has won.
   if (state_.role == SuccessionRole::kStandby && !observation.is_in_recovery) return true;
-  const auto has_enough_voters = [](const ElectionRecord& record) {
-    return record.voters.size() >= kMinAutomaticVoterCount;
-  };
-  return delay_tick_count > 0 && std::ranges::all_of(state_.records, has_enough_voters) &&
+  return delay_tick_count > 0 && has_enough_voters() &&
          std::max(silent_tick_count_, stalled_tick_count_) >=
              int64_t{delay_tick_count} * (has_heard_partner_ ? 1 : kStartupDelayFactor);
 }

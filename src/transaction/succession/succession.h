@@ -79,6 +79,9 @@ class Succession {
   [[nodiscard]] bool has_lost_election() const { return has_lost_election_; }
   // Whether this coordinator's standby has reported its own promotion.
   [[nodiscard]] bool is_superseded() const { return is_superseded_; }
+  // Whether this coordinator's standby has been silent, and could not be detached, for so long that
+  // it has probably been promoted.
+  [[nodiscard]] bool may_be_superseded(SuccessionDelays delays) const;
 
  private:
   void run_alone(const SuccessionObservation& observation);
@@ -89,6 +92,7 @@ class Succession {
   void append_record(const SuccessionObservation& observation);
   [[nodiscard]] bool is_own_standby(const std::optional<PartnerStatus>& partner) const;
   void count_unhealthy_ticks(bool has_partner_answered, bool is_replication_stalled);
+  [[nodiscard]] bool has_enough_voters() const;
   [[nodiscard]] bool is_election_due(const SuccessionObservation& observation,
                                      int delay_tick_count) const;
   // Returns whether the server may continue alone.

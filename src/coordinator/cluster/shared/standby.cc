@@ -1,5 +1,7 @@
 #include "coordinator/cluster/shared/standby.h"
 
+#include <sys/socket.h>
+
 #include <csignal>
 #include <fstream>
 #include <utility>
@@ -13,6 +15,7 @@
 extern "C" {
 #include "access/xact.h"
 #include "access/xlog.h"
+#include "libpq/libpq-be.h"
 #include "replication/syncrep.h"
 #include "replication/walsender_private.h"
 #include "storage/latch.h"
@@ -161,6 +164,8 @@ bool finish_commit_replication(bool is_committed) noexcept {
   if (wait_for_standby(XactLastCommitEnd, 0ms)) return true;
   SharedState& shared = get_shared_state();
   raise_atomic(shared.early_visible_commit_position, XactLastCommitEnd);
+  // The client gets no further message, and should not wait for the end of this process.
+  if (ProcDiePending && MyProcPort != nullptr) shutdown(MyProcPort->sock, SHUT_RDWR);
   while (!wait_for_standby(XactLastCommitEnd, kShutdownPollInterval)) {
     if (ProcDiePending && shared.dispatcher_process_number < 0) return false;
   }
