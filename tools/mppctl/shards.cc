@@ -86,7 +86,8 @@ void hand_over_shards(const ClusterConfig& config, const std::vector<Server>& se
       absl::StrJoin(indexes, ", "));
   if (!wait_while_false(config, query, deadline)) {
     fmt::print(stderr,
-               "Not all shards were handed over in time; their open transactions will fail.\n");
+               "Not all shards were handed over in time. Their open transactions will fail, and "
+               "those without another replica are unavailable until the next start.\n");
   }
 }
 

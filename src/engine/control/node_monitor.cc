@@ -85,6 +85,8 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
   const ControlTime limit = median > kMaxMedianLatency
                                 ? ControlTime::max()
                                 : std::max(options.slow_flush_latency, kSlowLatencyFactor * median);
+  const bool is_any_node_stopping =
+      std::ranges::any_of(nodes_, [](const Node& node) { return node.connection.is_stopping; });
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     Node& node = nodes_[index];
     LatencyHistory& history = latency_histories_[index];
@@ -111,7 +113,8 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
       history.readmission_time =
           now_ + kMinReadmissionDelay *
                      (1 << std::min(history.eviction_count - 1, kMaxReadmissionDoublingCount));
-    node.is_evicted = now_ < history.readmission_time;
+    // The stopping node may have the only replica of the shards that the two had shared.
+    node.is_evicted = now_ < history.readmission_time && !is_any_node_stopping;
   }
 }
 

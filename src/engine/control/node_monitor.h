@@ -45,7 +45,8 @@ class NodeMonitor {
   std::vector<NodeIndex> update_nodes(const ControlOptions& options, ControlTime now,
                                       ReplicaId map_version);
   // Evicts at most one node whose flushes are far slower than those of the others, and readmits it
-  // when they have been fast for a while. `is_transferring` excuses a node's latency.
+  // when they have been fast for a while, or for another node's stop. `is_transferring` excuses a
+  // node's latency.
   void update_evictions(const ControlOptions& options,
                         absl::FunctionRef<bool(NodeIndex)> is_transferring);
   // Returns false if the reply does not answer a request of this object.

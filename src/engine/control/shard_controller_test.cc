@@ -328,6 +328,16 @@ TEST(ShardControllerTest, MissingVoteIsForgottenWhenTheLeaderIsDisconnected) {
   EXPECT_EQ(cluster.layout.map.shards[0].replicas, shard.replicas);
 }
 
+TEST(ShardControllerTest, EvictedNodeTakesOverFromAStoppingOne) {
+  ModelCluster cluster(4, 2);
+  cluster.nodes[1].connection.flush_latency = 900ms;
+  cluster.run_for(10s);
+  ASSERT_EQ(cluster.count_replicas(1), 0);
+  cluster.nodes[0].connection.is_stopping = true;
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.count_replicas(0), 0);
+}
+
 TEST(ShardControllerTest, DrainedNodeKeepsTheReplicatedShardWhileItLeads) {
   ModelCluster cluster(4, 2);
   cluster.options.nodes[3].is_drained = true;
