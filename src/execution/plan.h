@@ -278,6 +278,13 @@ enum class ExchangeKind : uint8_t {
   kConsolidate,  // Each sender's rows are one partition, whose number is the sender's position.
 };
 
+// How a broadcast uses the copy of its rows that each receiver may keep for later queries.
+enum class BroadcastCaching : uint8_t {
+  kNone,
+  kFill,  // The rows are sent, and the join above caches its table.
+  kRead,  // Nothing is sent. Raises kCachedBroadcastMissing unless all have the snapshot's version.
+};
+
 // The child is a slice that runs on `senders`. Preserves order only with `merge_keys`.
 struct ExchangeOperator {
   ExchangeKind kind = ExchangeKind::kGather;
@@ -301,11 +308,16 @@ struct ExchangeOperator {
   // Unless 0, a sender with more rows raises one of the errors below; see
   // planner/exchange_limits.h.
   uint64_t max_row_count = 0;
+  // Only for a kBroadcast of an unfiltered scan, as a join's build side, from and to all nodes.
+  BroadcastCaching caching = BroadcastCaching::kNone;
+  // With `caching`: identifies the table and its columns in the session's BroadcastHistory.
+  uint64_t cache_id = 0;
 };
 
 namespace sqlstate {
 inline constexpr std::string_view kGatherLimitExceeded = "54M01";
 inline constexpr std::string_view kBroadcastLimitExceeded = "54M02";
+inline constexpr std::string_view kCachedBroadcastMissing = "54M03";
 }  // namespace sqlstate
 
 // No children. Data nodes only; never in the optimizer's input. Emits the rows of a COPY input that
@@ -404,6 +416,12 @@ struct PlanNode {
   // Over all nodes.
   double estimated_row_count = 0;
 };
+
+// Returns null unless `node` is an exchange with `caching`.
+inline const ExchangeOperator* find_cached_broadcast(const PlanNode& node) {
+  const auto* exchange = std::get_if<ExchangeOperator>(&node.operation);
+  return exchange != nullptr && exchange->caching != BroadcastCaching::kNone ? exchange : nullptr;
+}
 
 // A tree whose rows are stored in the processes that compute them, for SharedScanOperators.
 struct SharedPlan {

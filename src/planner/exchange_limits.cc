@@ -20,6 +20,15 @@ enum class ResultTiming : uint8_t {
   kUnknown,
 };
 
+ResultTiming get_input_timing(PlanNode& node, size_t child_index) {
+  if (get_operator<AppendOperator>(node)) return ResultTiming::kUnknown;
+  const auto* grouping = get_operator<AggregateOperator>(node);
+  const bool is_consumed_first =
+      (grouping != nullptr && !grouping->is_partial) || get_operator<WindowOperator>(node) ||
+      get_operator<SortOperator>(node) || (get_operator<JoinOperator>(node) && child_index == 1);
+  return is_consumed_first ? ResultTiming::kAfterCompletion : ResultTiming::kImmediately;
+}
+
 class LimitAssignment {
  public:
   explicit LimitAssignment(const OptimizerInput& input) : input_(input) {}
@@ -55,15 +64,6 @@ class LimitAssignment {
   }
 
  private:
-  static ResultTiming get_input_timing(PlanNode& node, size_t child_index) {
-    if (get_operator<AppendOperator>(node)) return ResultTiming::kUnknown;
-    const auto* grouping = get_operator<AggregateOperator>(node);
-    const bool is_consumed_first =
-        (grouping != nullptr && !grouping->is_partial) || get_operator<WindowOperator>(node) ||
-        get_operator<SortOperator>(node) || (get_operator<JoinOperator>(node) && child_index == 1);
-    return is_consumed_first ? ResultTiming::kAfterCompletion : ResultTiming::kImmediately;
-  }
-
   const OptimizerInput& input_;
   bool has_unknown_timing_ = false;
 };
@@ -83,6 +83,17 @@ void finish_row_limits(QueryPlan& plan, const OptimizerInput& input) {
   for (SharedPlan& shared : plan.shared_plans) {
     assignment.finish_limits(shared.root, assignment.get_shared_plan_timing());
   }
+}
+
+bool has_streaming_append(PlanNode& node) {
+  for (size_t index = 0; index < node.children.size(); ++index) {
+    const ResultTiming timing = get_input_timing(node, index);
+    if (timing == ResultTiming::kUnknown ||
+        (timing == ResultTiming::kImmediately && has_streaming_append(node.children[index]))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool has_row_limits(QueryPlan& plan) {

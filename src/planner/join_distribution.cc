@@ -1,5 +1,6 @@
 #include "planner/join_distribution.h"
 
+#include "execution/join/join_layout.h"
 #include "planner/plan_tree.h"
 
 namespace mpp {
@@ -7,6 +8,10 @@ namespace {
 
 constexpr double kCacheHitFraction = 0.9;
 constexpr double kMaxCachedRowsPerProbeRow = 200;
+// The nodes wait for each other to agree on the version of a cached broadcast.
+constexpr double kVersionCheckCost = 1e6;
+// A more selective join gains more from passing its filter to the probe side's scan.
+constexpr double kMinMatchFractionForCachedBroadcast = 0.5;
 
 // Returns whether the join emits a row of `side` only together with a row of the other side. Only
 // then may every node have a copy of it.
@@ -32,6 +37,7 @@ class DistributionEnumerator {
         if (get_side(side).max_key_frequency > 0) spread_side(side);
       }
       repartition_both_sides();
+      read_cached_broadcast();
     }
     const Motion gather{Motion::Kind::kBroadcast};
     emit_distribution({gather, gather}, make_single_distribution(kCoordinatorIndex));
@@ -90,6 +96,25 @@ class DistributionEnumerator {
     std::array<Motion, 2> motions;
     motions[side].kind = Motion::Kind::kBroadcast;
     emit_distribution(motions, get_partitioned_result(1 - side, target));
+  }
+
+  void read_cached_broadcast() {
+    const JoinSide& probe = get_side(0);
+    const RowVolume* build_rows = get_side(1).cached_rows;
+    if (build_rows == nullptr || !probe.distribution.is_partitioned() ||
+        !can_copy_side(join_.kind, 1) ||
+        (!needs_unmatched_probe_rows(join_.kind) &&
+         join_.output_row_count < kMinMatchFractionForCachedBroadcast * probe.rows.row_count)) {
+      return;
+    }
+    const double probe_cost =
+        CostModel::get_join_cost(
+            costs_.get_local_rows(probe.rows.row_count, probe.distribution), *build_rows,
+            costs_.get_local_rows(join_.output_row_count, probe.distribution), true) -
+        CostModel::get_join_cost(0, *build_rows, 0, true);
+    visit_({{Motion{}, Motion{Motion::Kind::kCachedBroadcast}},
+            get_partitioned_result(0, probe.distribution),
+            probe_cost + kVersionCheckCost});
   }
 
   void repartition_side(size_t side) {

@@ -22,6 +22,8 @@ struct JoinSide {
   double max_row_count = 1e15;
   // The fraction of the rows that have the most frequent key, or 0 if unknown.
   double max_key_frequency = 0;
+  // Set if the side may be a cached broadcast, which has these rows.
+  const RowVolume* cached_rows = nullptr;
 };
 
 struct JoinInput {
@@ -34,7 +36,7 @@ struct JoinInput {
 
 // How one side reaches the nodes of the join.
 struct Motion {
-  enum class Kind : uint8_t { kNone, kBroadcast, kRepartition };
+  enum class Kind : uint8_t { kNone, kBroadcast, kCachedBroadcast, kRepartition };
   Kind kind = Kind::kNone;
   ColumnList keys;
   // kRepartition: the rows of frequent keys are spread, and those of the other side are copied.

@@ -7,6 +7,8 @@
 #include <limits>
 
 #include "common/error.h"
+#include "planner/broadcast_history.h"
+#include "planner/cached_broadcasts.h"
 #include "planner/exchange_limits.h"
 #include "planner/join_distribution.h"
 #include "planner/join_step.h"
@@ -32,6 +34,9 @@ struct Candidate {
   // In the order of the JoinStep; null for a single relation.
   const Candidate* inputs[2] = {};
   bool is_swapped = false;
+  // The relations that are cached broadcasts.
+  RelationSet cached_relations = 0;
+  double row_count = 0;
 };
 
 struct RelationGroup {
@@ -60,12 +65,45 @@ class JoinOrderSearch {
       : graph_(graph), plan_(plan), estimator_(estimator), costs_(costs), exchanges_(exchanges) {}
 
   Subplan choose_order() {
+    BroadcastHistory* history = costs_.get_options().broadcast_history;
+    cacheable_tables_.resize(graph_.relations.size());
+    for (size_t index = 0; history != nullptr && index < cacheable_tables_.size(); ++index) {
+      cacheable_tables_[index] = describe_cacheable_table(graph_, index, estimator_, costs_);
+    }
+    const Candidate* best = search_orders();
+    // The search assumes that every table is cached. It is repeated without each one that is not.
+    RelationSet confirmed_relations = 0;
+    while (const RelationSet unconfirmed = best->cached_relations & ~confirmed_relations) {
+      const int index = std::countr_zero(unconfirmed);
+      confirmed_relations |= RelationSet{1} << index;
+      CacheableTable table = *cacheable_tables_[index];
+      if (history->is_cached(table.cache_id)) continue;
+      cacheable_tables_[index].reset();
+      const Candidate* alternative = search_orders();
+      const double saving = (alternative->method.cost - best->method.cost) / table.fill_cost;
+      if (saving > 0 && !costs_.get_options().is_only_explained &&
+          history->add_forgone_saving(table.cache_id, saving)) {
+        table.caching = BroadcastCaching::kFill;
+        cacheable_tables_[index] = table;
+      } else {
+        best = alternative;
+      }
+    }
+    return build_subplan(*best);
+  }
+
+ private:
+  // The candidates of earlier searches stay valid.
+  const Candidate* search_orders() {
+    groups_.clear();
     std::vector<RelationSet> components;
     for (const JoinRelation& relation : graph_.relations) {
       const RelationSet set = components.emplace_back(RelationSet{1} << components.size());
       groups_[set] = {{relation.subplan.get_row_count(), estimate_row_bytes(set)},
                       {&candidates_.emplace_back(
-                          Candidate{set, {.distribution = relation.subplan.distribution}})}};
+                          Candidate{.relations = set,
+                                    .method = {.distribution = relation.subplan.distribution},
+                                    .row_count = relation.subplan.get_row_count()})}};
     }
     const RelationSet all_relations = (components.back() << 1) - 1;
     if (components.size() > kMaxExhaustiveRelationCount) {
@@ -76,14 +114,12 @@ class JoinOrderSearch {
     }
     for (const bool allows_cross_products : {false, true}) {
       search_exhaustively(components, allows_cross_products);
-      if (groups_.contains(all_relations))
-        return build_subplan(*groups_[all_relations].candidates[0]);
+      if (groups_.contains(all_relations)) return groups_[all_relations].candidates[0];
     }
     throw_error(sqlstate::kInternalError, "no valid order exists for a join of {} relations",
                 graph_.relations.size());
   }
 
- private:
   double estimate_row_bytes(RelationSet relations) {
     double byte_count = 0;
     for (const auto& [column, consumers] : graph_.column_consumers) {
@@ -123,6 +159,12 @@ class JoinOrderSearch {
         if (is_scan) result.max_row_count = subplan.domain_row_count;
         result.is_cacheable = is_scan && subplan.domain_row_count <= kMaxCachedRowCount &&
                               subplan.is_unique_in(result.keys);
+        const auto& table = cacheable_tables_[std::countr_zero(input.relations)];
+        const auto is_computed = [&](const KeyPair& key) { return key.expressions[side]; };
+        if (table && result.is_cacheable && step.conditions.empty() &&
+            std::ranges::none_of(step.keys, is_computed)) {
+          result.cached_rows = &table->rows;
+        }
       }
       if (result.keys.size() == 1 && distribution.is_partitioned()) {
         const ColumnEstimate& key = estimator_.get_column(result.keys[0]);
@@ -142,9 +184,16 @@ class JoinOrderSearch {
                             step.is_coordinator_only()};
       enumerate_join_distributions(input, costs_, [&](JoinDistribution method) {
         method.cost += left.method.cost + right.method.cost;
-        add_candidate(
-            group,
-            {left.relations | right.relations, std::move(method), {&left, &right}, is_swapped});
+        RelationSet cached_relations = left.cached_relations | right.cached_relations;
+        if (method.motions[1].kind == Motion::Kind::kCachedBroadcast) {
+          cached_relations |= (is_swapped ? left : right).relations;
+        }
+        add_candidate(group, {left.relations | right.relations,
+                              std::move(method),
+                              {&left, &right},
+                              is_swapped,
+                              cached_relations,
+                              group.rows.row_count});
       });
     }
   }
@@ -274,15 +323,18 @@ class JoinOrderSearch {
         }
       }
       const Motion& motion = candidate.method.motions[child_index];
-      if (side == 1 && motion.kind != Motion::Kind::kNone && projection.empty()) {
+      if (motion.kind == Motion::Kind::kCachedBroadcast) {
+        add_cached_broadcast(
+            *cacheable_tables_[std::countr_zero(candidate.inputs[side]->relations)], exchanges_,
+            input, join);
+      } else if (side == 1 && motion.kind != Motion::Kind::kNone && projection.empty()) {
         remove_repeated_keys(step, keys, input);
       }
       if (motion.kind == Motion::Kind::kBroadcast) {
         const bool was_partitioned = input.distribution.is_partitioned();
         exchanges_.broadcast_rows(input, candidate.method.distribution);
         // From about that many rows on, repartitioning both sides would be faster.
-        const double other_row_count =
-            groups_[candidate.inputs[1 - side]->relations].rows.row_count;
+        const double other_row_count = candidate.inputs[1 - side]->row_count;
         if (was_partitioned && !step.keys.empty()) {
           propose_row_limit(input.node,
                             kBroadcastTolerance * other_row_count / costs_.get_node_count());
@@ -296,12 +348,12 @@ class JoinOrderSearch {
       children[child_index] = std::move(input.node);
     }
     PlanNode node = make_node(std::move(join), std::move(children[0]), std::move(children[1]));
-    node.estimated_row_count = groups_[candidate.relations].rows.row_count;
+    node.estimated_row_count = candidate.row_count;
     std::vector<Expression> filters;
     for (const JoinPredicate* filter : step.filters) filters.push_back(filter->expression);
     return {.node = add_filter(std::move(node), std::move(filters)),
             .distribution = candidate.method.distribution,
-            .domain_row_count = groups_[candidate.relations].rows.row_count};
+            .domain_row_count = candidate.row_count};
   }
 
   JoinGraph& graph_;
@@ -309,6 +361,8 @@ class JoinOrderSearch {
   CardinalityEstimator& estimator_;
   const CostModel& costs_;
   const ExchangeBuilder& exchanges_;
+  // By relation.
+  std::vector<std::optional<CacheableTable>> cacheable_tables_;
   std::deque<Candidate> candidates_;
   absl::node_hash_map<RelationSet, RelationGroup> groups_;
 };

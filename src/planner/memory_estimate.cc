@@ -20,6 +20,7 @@ double estimate_held_bytes(const QueryPlan& plan, const PlanNode& node, double s
   constexpr double kStreamBytes = 32 << 10;
   const auto estimate_table_bytes = [&](const PlanNode& rows) {
     const auto* exchange = std::get_if<ExchangeOperator>(&rows.operation);
+    if (exchange != nullptr && exchange->caching == BroadcastCaching::kRead) return 0.0;
     const bool is_copied = exchange != nullptr && exchange->kind == ExchangeKind::kBroadcast;
     return rows.estimated_row_count * (is_copied && share > 0 ? 1 : share) *
            (kHashEntryBytes + kColumnBytes * static_cast<double>(rows.output_columns.size()));

@@ -56,7 +56,7 @@ std::vector<ColumnId> rewrite_tree(QueryPlan& plan, PlanNode& root, const Optimi
 
 }  // namespace
 
-QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input) {
+QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input) {
   plan.node_count = input.node_count;
   const std::vector<ColumnId> expected_columns = plan.root.output_columns;
   const std::vector<ColumnId> columns = rewrite_tree(plan, plan.root, input);
@@ -71,6 +71,11 @@ QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input) {
   }
   share_common_subplans(plan, input);
   prune_plan(plan, remove_duplicates(columns));
+  // A cache miss needs a restart.
+  if (!input.options.can_restart || input.options.avoids_broadcasts ||
+      has_streaming_append(plan.root)) {
+    input.options.broadcast_history = nullptr;
+  }
   plan.root = distribute_plan(plan, std::move(plan.root), input);
   prune_plan(plan, remove_duplicates(columns));
   distribute_shared_plans(plan);

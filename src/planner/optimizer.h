@@ -10,6 +10,6 @@ namespace mpp {
 // The input has no exchanges and no correlated references. Scans list at least the columns that are
 // used. External scans have their estimated_row_count set. An order is guaranteed only for a sort
 // that has nothing but filters, projections and limits between it and the root or a limit.
-QueryPlan optimize_plan(QueryPlan plan, const OptimizerInput& input);
+QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input);
 
 }  // namespace mpp

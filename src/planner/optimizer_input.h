@@ -44,6 +44,8 @@ class SelectivityEstimator {
                                                   double min_fraction) = 0;
 };
 
+class BroadcastHistory;
+
 struct OptimizerOptions {
   // The caller starts again if an exchange exceeds its row limit; see exchange_limits.h.
   bool can_restart = false;
@@ -53,6 +55,11 @@ struct OptimizerOptions {
   bool avoids_broadcasts = false;
   // The result is written to a distributed table, which keeps no order.
   bool is_result_stored = false;
+  // Null rules out cached broadcasts. With them, the caller must also start again after
+  // kCachedBroadcastMissing, and report the outcome to the history.
+  BroadcastHistory* broadcast_history = nullptr;
+  // The plan will not run, so the history is only read.
+  bool is_only_explained = false;
 };
 
 struct OptimizerInput {

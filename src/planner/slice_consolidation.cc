@@ -72,6 +72,8 @@ class SliceProfile {
   void add_node(PlanNode& node, double fraction) {
     if (auto* exchange = get_operator<ExchangeOperator>(node)) {
       exchanges_.push_back(&node);
+      // Every node must get, or already has, the rows of a cached broadcast.
+      if (exchange->caching != BroadcastCaching::kNone) is_movable_ = false;
       if (exchange->kind != ExchangeKind::kRepartition) return;
       if (exchange->senders.front() == kShardNodes) ++repartition_count_;
       work_ += fraction *

@@ -15,6 +15,7 @@
 #include "engine/plan_codec.h"
 #include "execution/operators/returned_rows.h"
 #include "execution/spill_file.h"
+#include "planner/cached_broadcasts.h"
 #include "planner/memory_estimate.h"
 #include "planner/node_placeholders.h"
 #include "postgres/error_boundary.h"
@@ -219,6 +220,8 @@ class RetryingQuery final : public DistributedQuery {
  private:
   [[nodiscard]] std::shared_ptr<const QueryPlan> assign_nodes() const {
     auto assigned_plan = std::make_shared<QueryPlan>(*plan_);
+    // After the first row, a cache miss could not be answered with another plan.
+    if (!returned_rows_.is_empty()) remove_broadcast_caching(*assigned_plan);
     assign_plan_to_replicas(*assigned_plan);
     return assigned_plan;
   }

@@ -28,6 +28,7 @@ constexpr const char* kForwardedSettings[] = {"TimeZone",
                                               "temp_file_limit"};
 
 bool enable_query_pushdown = true;
+bool enable_cached_broadcasts = true;
 int session_memory_limit_kb;
 int consolidated_node_count;
 char* node_libraries;
@@ -49,6 +50,11 @@ void define_query_settings() {
       "mpp.enable_query_pushdown", "Runs joins, aggregates and sorts on the data nodes.",
       "When off, the data nodes only scan and filter.", &enable_query_pushdown, true, PGC_USERSET,
       GUC_EXPLAIN, nullptr, invalidate_cached_plans, nullptr);
+  DefineCustomBoolVariable(
+      "mpp.enable_cached_broadcasts",
+      "Lets the data nodes keep copies of small partitioned tables.",
+      "A join that recurs while its table is unchanged then needs no exchange.",
+      &enable_cached_broadcasts, true, PGC_USERSET, GUC_EXPLAIN, nullptr, nullptr, nullptr);
   DefineCustomIntVariable(
       "mpp.session_memory_limit",
       "Memory for the joins, aggregates and sorts of a query on the coordinator.",
@@ -72,6 +78,8 @@ uint32_t get_consolidated_node_count() { return consolidated_node_count; }
 std::string_view get_node_libraries() { return node_libraries; }
 
 bool is_query_pushdown_enabled() { return enable_query_pushdown; }
+
+bool are_cached_broadcasts_enabled() { return enable_cached_broadcasts; }
 
 size_t get_session_memory_limit_bytes() {
   return std::min(static_cast<size_t>(session_memory_limit_kb) << 10, get_memory_limit_bytes());

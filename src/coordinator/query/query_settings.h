@@ -12,6 +12,9 @@ void define_query_settings();
 // mpp.enable_query_pushdown: whether joins, aggregates and sorts may run in the engine.
 bool is_query_pushdown_enabled();
 
+// mpp.enable_cached_broadcasts: see planner/cached_broadcasts.h.
+bool are_cached_broadcasts_enabled();
+
 // mpp.packet_sharing_node_count.
 uint32_t get_packet_sharing_node_count();
 // mpp.consolidated_node_count: see OptimizerInput.

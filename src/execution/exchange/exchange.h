@@ -51,6 +51,11 @@ inline bool is_partitioned_by(const ExchangeOperator& exchange, ColumnId column_
   return exchange.kind == ExchangeKind::kRepartition && exchange.keys == std::vector{column_id};
 }
 
+// Such an exchange has no sending slice and no streams.
+inline bool is_read_from_cache(const PlanNode& exchange_node) {
+  return std::get<ExchangeOperator>(exchange_node.operation).caching == BroadcastCaching::kRead;
+}
+
 // Sends `bytes` to each receiver as the only message of its stream, which never blocks.
 void send_only_message(StreamSender& stream, size_t receiver_count, const std::string& bytes,
                        uint32_t row_count);

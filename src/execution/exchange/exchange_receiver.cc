@@ -15,6 +15,11 @@ class ReceiverSource final : public Source {
       : type_ids_(slice.query.get_type_ids(node.output_columns)), plan_node_id_(node.id) {
     const QueryEnvironment& environment = slice.query.environment;
     const auto& exchange = std::get<ExchangeOperator>(node.operation);
+    if (slice.query.cached_broadcasts.contains(node.id)) {
+      awaited_summaries_ = slice.query.summaries.get();
+      awaited_summaries_->run_when_finished(slice.wake);
+    }
+    if (is_read_from_cache(node)) return;
     std::vector<Address> senders =
         get_remote_addresses(environment, get_senders(exchange, environment.node_index));
     if (!senders.empty()) {
@@ -80,7 +85,8 @@ class ReceiverSource final : public Source {
     const ReceiveResult local =
         local_queue_ ? local_queue_->receive(batch) : ReceiveResult::kFinished;
     if (local == ReceiveResult::kPayload) return ReadResult::kBatch;
-    return remote == ReceiveResult::kFinished && local == ReceiveResult::kFinished
+    return remote == ReceiveResult::kFinished && local == ReceiveResult::kFinished &&
+                   (awaited_summaries_ == nullptr || awaited_summaries_->is_finished())
                ? ReadResult::kFinished
                : ReadResult::kBlocked;
   }
@@ -89,6 +95,8 @@ class ReceiverSource final : public Source {
   uint32_t plan_node_id_;
   std::unique_ptr<StreamReceiver> stream_;
   std::shared_ptr<LocalQueue> local_queue_;
+  // The join above a cached broadcast needs the version of its rows.
+  SummaryExchange* awaited_summaries_ = nullptr;
 };
 
 }  // namespace

@@ -55,6 +55,7 @@ void plan_subtree(const PlanNode& node, QueryContext& query) {
   const auto* join = std::get_if<JoinOperator>(&node.operation);
   const bool is_selective =
       join != nullptr && !needs_unmatched_probe_rows(join->kind) &&
+      find_cached_broadcast(node.children[1]) == nullptr &&
       node.estimated_row_count <= kMaxPassFraction * node.children[0].estimated_row_count;
   for (size_t index = 0; is_selective && index < join->left_keys.size(); ++index) {
     const auto add_filter = [&](const PlanNode& source, ColumnId column_id) {

@@ -13,9 +13,11 @@
 
 namespace mpp {
 
-// A consolidation passes all rows, so that a filter made of them can be cached.
+// A consolidation passes all rows, so that a filter made of them can be cached, and so does a
+// cached broadcast.
 inline bool accepts_remote_filter(const ExchangeOperator* exchange) {
-  return exchange != nullptr && exchange->kind != ExchangeKind::kConsolidate;
+  return exchange != nullptr && exchange->kind != ExchangeKind::kConsolidate &&
+         exchange->caching == BroadcastCaching::kNone;
 }
 
 // Fills query.remote_filters from the plan's estimates, alike in every process.

@@ -4,7 +4,7 @@
 #include "common/serialization.h"
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/remote_filter.h"
-#include "execution/join/join_layout.h"
+#include "execution/join/hash_join.h"
 #include "execution/operators/operators.h"
 #include "execution/scan/key_bounds.h"
 #include "storage/encoding/order_key.h"
@@ -20,8 +20,10 @@ constexpr double kMaxProbeRowsPerBuildRow = 8;
 struct CacheState {
   // The fingerprint of this node's part of the dimension; 0 if unknown.
   uint64_t content_id = 0;
-  // The CachedFilter::key.content_id of the filter that this node has, or 0.
+  // The content id of the filter or join table that this node has, or 0.
   uint64_t cached_content_id = 0;
+
+  [[nodiscard]] bool is_hit() const { return content_id != 0 && cached_content_id == content_id; }
 };
 
 struct NodeSummary {
@@ -32,8 +34,8 @@ struct NodeSummary {
 // What all nodes receive.
 struct MergedSummary {
   std::vector<IntegerRange> bounds;
-  // For each cached filter: the content id of the whole dimension, and that of the filter if all
-  // nodes have the same.
+  // For each cached filter, then each cached broadcast: the content id of the whole dimension, and
+  // that of the cached object if all nodes have the same.
   std::vector<CacheState> cache_states;
 };
 
@@ -75,6 +77,12 @@ std::optional<std::pair<const PlanNode*, ColumnId>> find_source_scan(
   const auto* exchange = std::get_if<ExchangeOperator>(&target->operation);
   if (exchange == nullptr) return std::nullopt;
   return find_source_scan(target->children[0], target_column_id, exchange->senders, participants);
+}
+
+[[noreturn]] void throw_cache_miss(const PlanNode& exchange_node) {
+  throw_error(sqlstate::kCachedBroadcastMissing,
+              "a data node does not have the current rows of exchange {} in its cache",
+              exchange_node.id);
 }
 
 bool is_plain_integer(TypeId type_id) {
@@ -161,6 +169,13 @@ class SummaryExchange::Operator final : public PhysicalOperator {
       std::tie(cached.filter, state.cached_content_id) =
           environment.join_table_cache->find_filter(cached.key.definition);
     }
+    for (const PlanNode* node : exchange_.cached_broadcasts_) {
+      CachedBroadcast& cached = slice_.query.cached_broadcasts.at(node->id);
+      CacheState& state = summary_.cache_states.emplace_back(cached.content_id);
+      if (state.content_id == 0 || !is_read_from_cache(*node)) continue;
+      std::tie(cached.table, state.cached_content_id) =
+          environment.join_table_cache->find_any_table(cached.definition);
+    }
   }
 
   template <typename Summary>
@@ -183,10 +198,12 @@ class SummaryExchange::Operator final : public PhysicalOperator {
     auto state = merged.cache_states.begin();
     for (auto& [exchange_node_id, cached] : exchange_.cached_filters_) {
       cached.key.content_id = state->content_id;
-      if (state->content_id == 0 || state->cached_content_id != state->content_id) {
-        cached.filter.reset();
-      }
+      if (!state->is_hit()) cached.filter.reset();
       ++state;
+    }
+    for (const PlanNode* node : exchange_.cached_broadcasts_) {
+      if (is_read_from_cache(*node) && !state->is_hit()) throw_cache_miss(*node);
+      slice_.query.cached_broadcasts.at(node->id).content_id = state++->content_id;
     }
     exchange_.finish();
   }
@@ -207,13 +224,32 @@ class SummaryExchange::Operator final : public PhysicalOperator {
   std::optional<MergedSummary> merged_;
 };
 
-std::shared_ptr<SummaryExchange> SummaryExchange::create(const QueryContext& query) {
+std::shared_ptr<SummaryExchange> SummaryExchange::create(QueryContext& query) {
   if (query.environment.node_index == kCoordinatorIndex) return nullptr;
   auto exchange = std::make_shared<SummaryExchange>();
+  // These go first, because only they cannot run without summaries.
+  visit_roots(*query.plan,
+              [&](const PlanNode& root) { exchange->plan_cached_broadcasts(query, root); });
   visit_roots(*query.plan, [&](const PlanNode& root) { exchange->plan_subtree(query, root); });
   const bool is_participant =
       std::ranges::count(exchange->participants_, query.environment.node_index) > 0;
   return is_participant ? exchange : nullptr;
+}
+
+void SummaryExchange::plan_cached_broadcasts(QueryContext& query, const PlanNode& node) {
+  for (const PlanNode& child : node.children) {
+    const ExchangeOperator* exchange = find_cached_broadcast(child);
+    if (exchange == nullptr) {
+      plan_cached_broadcasts(query, child);
+    } else if (add_participants(*exchange)) {
+      JoinTableCache::Key key = JoinTableCache::make_broadcast_key(
+          child.children[0], make_join_layout(query, node, node.output_columns), query.environment);
+      query.cached_broadcasts[child.id] = {std::move(key.definition), key.content_id};
+      cached_broadcasts_.push_back(&child);
+    } else if (is_read_from_cache(child)) {
+      throw_cache_miss(child);
+    }
+  }
 }
 
 void SummaryExchange::plan_subtree(const QueryContext& query, const PlanNode& node) {

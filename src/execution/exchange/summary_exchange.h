@@ -6,6 +6,7 @@
 //
 // - Bounds filters: the bounds of a join's probe keys, applied below an exchange on its build side.
 // - Cached remote filters: whether every node has a filter over the current rows of a dimension.
+// - Cached broadcasts: the version of a table, and whether every node has a copy of that version.
 
 #include <functional>
 #include <map>
@@ -38,8 +39,9 @@ class SummaryExchange {
   };
 
   // Decides alike in every process. Returns null if this process has no part in an all-gather.
+  // Adds the entries of query.cached_broadcasts, which are complete once is_finished() is true.
   // Precondition: query.remote_filters is filled.
-  static std::shared_ptr<SummaryExchange> create(const QueryContext& query);
+  static std::shared_ptr<SummaryExchange> create(QueryContext& query);
 
   // The root of a slice of its own.
   std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice);
@@ -56,6 +58,7 @@ class SummaryExchange {
  private:
   class Operator;
 
+  void plan_cached_broadcasts(QueryContext& query, const PlanNode& node);
   void plan_subtree(const QueryContext& query, const PlanNode& node);
   void plan_bounds_filter(const PlanNode& join_node, size_t key_index);
   // Returns false unless the exchange has the same senders as all other chosen ones.
@@ -67,6 +70,7 @@ class SummaryExchange {
   // By exchange node id; summaries list them in this order.
   std::map<uint32_t, BoundsFilter> bounds_filters_;
   std::map<uint32_t, CachedFilter> cached_filters_;
+  std::vector<const PlanNode*> cached_broadcasts_;
 
   Mutex mutex_;
   std::atomic<bool> is_finished_ = false;

@@ -23,36 +23,6 @@ std::vector<ColumnId> list_payload_columns(const PlanNode& node, size_t child_in
   return intersect_columns(output_columns, node.children[child_index].output_columns);
 }
 
-JoinLayout make_layout(const QueryContext& query, const PlanNode& node,
-                       const std::vector<ColumnId>& output_columns) {
-  const auto& join = std::get<JoinOperator>(node.operation);
-  JoinLayout layout{*query.plan, join, output_columns,
-                    list_payload_columns(node, 0, output_columns),
-                    list_payload_columns(node, 1, output_columns)};
-  BuildLayout& build = layout.build;
-  build.is_payload.assign(layout.build_columns.size(), true);
-  add_columns(layout.probe_columns, join.left_keys);
-  add_columns(layout.build_columns, join.right_keys);
-  if (join.in_columns) {
-    add_columns(layout.probe_columns, std::span(&join.in_columns->first, 1));
-    add_columns(layout.build_columns, std::span(&join.in_columns->second, 1));
-    build.in_column_index = find_column_index(layout.build_columns, join.in_columns->second);
-  }
-  build.is_payload.resize(layout.build_columns.size(), has_range_conditions(layout));
-  build.type_ids = query.get_type_ids(layout.build_columns);
-  build.key_indexes = find_column_indexes(layout.build_columns, join.right_keys);
-  for (const auto& [exchange_node_id, filter] : query.remote_filters) {
-    if (filter.join_node_id == node.id)
-      build.is_payload[build.key_indexes[filter.key_index]] = true;
-  }
-  for (const ColumnId key : join.left_keys) {
-    build.needs_filter.push_back(!needs_unmatched_probe_rows(join.kind) &&
-                                 can_apply_join_filter(node.children[0], key));
-  }
-  build.has_null_row = extends_probe_rows(join.kind);
-  return layout;
-}
-
 // Runs jobs, each on one reader, and emits no rows.
 class JobSource final : public Source {
  public:
@@ -161,7 +131,7 @@ class HashJoin final : public PhysicalOperator {
         counters_(slice.get_counters(node)),
         probe_input_(slice, node.children[0]),
         build_input_(slice, node.children[1]),
-        layout_(make_layout(slice.query, node, requirements.columns)),
+        layout_(make_join_layout(slice.query, node, requirements.columns)),
         reservation_(context_.memory_budget),
         build_buffer_(reservation_),
         spilled_build_(context_, layout_.build.key_indexes, 0) {
@@ -212,7 +182,8 @@ class HashJoin final : public PhysicalOperator {
       });
       return pipeline;
     }
-    if (build_buffer_.is_spilling()) return std::nullopt;
+    use_cached_broadcast();
+    if (table_ || build_buffer_.is_spilling()) return std::nullopt;
     if (!new_table_) {
       new_table_ = std::make_shared<JoinTable>(layout_.build, build_buffer_.take_batches(),
                                                slice_.query.max_task_count);
@@ -233,6 +204,19 @@ class HashJoin final : public PhysicalOperator {
     reservation_.resize(table_->get_byte_count());
     if (cache_key_) slice_.query.environment.join_table_cache->add_table(*cache_key_, table_);
     return std::nullopt;
+  }
+
+  // Precondition: the build input has finished.
+  void use_cached_broadcast() {
+    const auto entry = slice_.query.cached_broadcasts.find(context_.node.children[1].id);
+    if (entry == slice_.query.cached_broadcasts.end()) return;
+    const auto& [definition, content_id, table] = entry->second;
+    table_ = table;
+    if (table_) {
+      slice_.get_counters(context_.node.children[1]).row_count += table_->get_row_count();
+    } else if (content_id != 0) {
+      cache_key_ = {definition, content_id, true};
+    }
   }
 
   void open_probe_input() {
@@ -334,6 +318,39 @@ class HashJoin final : public PhysicalOperator {
 };
 
 }  // namespace
+
+JoinLayout make_join_layout(const QueryContext& query, const PlanNode& node,
+                            const std::vector<ColumnId>& output_columns) {
+  const auto& join = std::get<JoinOperator>(node.operation);
+  const bool is_cached = find_cached_broadcast(node.children[1]) != nullptr;
+  JoinLayout layout{
+      *query.plan, join, output_columns, list_payload_columns(node, 0, output_columns),
+      list_payload_columns(node, 1, is_cached ? node.output_columns : output_columns)};
+  // Queries share a cached table only if its columns have the same order.
+  if (is_cached) std::ranges::sort(layout.build_columns);
+  BuildLayout& build = layout.build;
+  build.is_payload.assign(layout.build_columns.size(), true);
+  add_columns(layout.probe_columns, join.left_keys);
+  add_columns(layout.build_columns, join.right_keys);
+  if (join.in_columns) {
+    add_columns(layout.probe_columns, std::span(&join.in_columns->first, 1));
+    add_columns(layout.build_columns, std::span(&join.in_columns->second, 1));
+    build.in_column_index = find_column_index(layout.build_columns, join.in_columns->second);
+  }
+  build.is_payload.resize(layout.build_columns.size(), !is_cached && has_range_conditions(layout));
+  build.type_ids = query.get_type_ids(layout.build_columns);
+  build.key_indexes = find_column_indexes(layout.build_columns, join.right_keys);
+  for (const auto& [exchange_node_id, filter] : query.remote_filters) {
+    if (filter.join_node_id == node.id)
+      build.is_payload[build.key_indexes[filter.key_index]] = true;
+  }
+  for (const ColumnId key : join.left_keys) {
+    build.needs_filter.push_back(!is_cached && !needs_unmatched_probe_rows(join.kind) &&
+                                 can_apply_join_filter(node.children[0], key));
+  }
+  build.has_null_row = extends_probe_rows(join.kind);
+  return layout;
+}
 
 std::unique_ptr<PhysicalOperator> make_hash_join(const SliceContext& slice, const PlanNode& node,
                                                  InputRequirements requirements) {

@@ -145,40 +145,63 @@ bool JoinTableCache::is_cacheable(const PlanNode& build_node) {
   return DefinitionWriter(definition).write_subtree(build_node) != nullptr;
 }
 
+uint64_t JoinTableCache::find_fingerprint(const ScanOperator& scan,
+                                          const QueryEnvironment& environment) {
+  const auto table = environment.tables.find(scan.storage_id);
+  if (table == environment.tables.end() || environment.join_table_cache == nullptr ||
+      std::ranges::count(table->second->shards, 0, &ShardSnapshot::content_id) > 0) {
+    return 0;
+  }
+  return environment.join_table_cache->get_fingerprint(*table->second);
+}
+
 JoinTableCache::Key JoinTableCache::make_filter_key(const PlanNode& build_node, ColumnId column_id,
                                                     bool are_keys_partitioned,
                                                     const QueryEnvironment& environment) {
   // The definition of a table starts with an operator index instead.
-  Key key{"filter"};
+  Key key{.definition = "filter", .is_fingerprint = true};
   DefinitionWriter writer(key.definition);
-  const auto table = environment.tables.find(writer.write_subtree(build_node)->storage_id);
-  if (table != environment.tables.end() && environment.join_table_cache != nullptr &&
-      std::ranges::count(table->second->shards, 0, &ShardSnapshot::content_id) == 0) {
-    key.content_id = environment.join_table_cache->get_fingerprint(*table->second);
-  }
+  key.content_id = find_fingerprint(*writer.write_subtree(build_node), environment);
   writer.write_column(column_id);
   ByteWriter(key.definition).write(std::tie(are_keys_partitioned, environment.settings));
   return key;
 }
 
-std::pair<std::shared_ptr<const KeyFilter>, uint64_t> JoinTableCache::find_filter(
-    std::string_view definition) {
+JoinTableCache::Key JoinTableCache::make_broadcast_key(const PlanNode& build_node,
+                                                       const JoinLayout& layout,
+                                                       const QueryEnvironment& environment) {
+  Key key{.definition = "broadcast", .is_fingerprint = true};
+  DefinitionWriter writer(key.definition);
+  key.content_id = find_fingerprint(*writer.write_subtree(build_node), environment);
+  ByteWriter(key.definition).write(layout.build);
+  for (const ColumnId column_id : layout.build_columns) writer.write_column(column_id);
+  return key;
+}
+
+JoinTableCache::Entry JoinTableCache::find_entry(std::string_view definition) {
   const MutexLock lock(mutex_);
   const auto position = entries_by_definition_.find(definition);
   if (position == entries_by_definition_.end()) return {};
   entries_.splice(entries_.begin(), entries_, position->second);
-  return {entries_.front().filter, entries_.front().key.content_id};
+  const Entry& entry = entries_.front();
+  return {{.content_id = entry.key.content_id}, entry.table, entry.filter};
+}
+
+std::pair<std::shared_ptr<const KeyFilter>, uint64_t> JoinTableCache::find_filter(
+    std::string_view definition) {
+  Entry entry = find_entry(definition);
+  return {std::move(entry.filter), entry.key.content_id};
+}
+
+std::pair<std::shared_ptr<const JoinTable>, uint64_t> JoinTableCache::find_any_table(
+    std::string_view definition) {
+  Entry entry = find_entry(definition);
+  return {std::move(entry.table), entry.key.content_id};
 }
 
 std::shared_ptr<const JoinTable> JoinTableCache::find_table(const Key& key) {
-  const MutexLock lock(mutex_);
-  const auto position = entries_by_definition_.find(key.definition);
-  if (position == entries_by_definition_.end() ||
-      position->second->key.content_id != key.content_id) {
-    return nullptr;
-  }
-  entries_.splice(entries_.begin(), entries_, position->second);
-  return entries_.front().table;
+  Entry entry = find_entry(key.definition);
+  return entry.key.content_id == key.content_id ? std::move(entry.table) : nullptr;
 }
 
 void JoinTableCache::add_table(Key key, std::shared_ptr<const JoinTable> table) {
@@ -206,8 +229,7 @@ void JoinTableCache::add_entry(Entry new_entry) {
   const MutexLock lock(mutex_);
   const auto position = entries_by_definition_.find(key.definition);
   if (position != entries_by_definition_.end()) {
-    // The content id of a filter is a hash, which has no order.
-    if (new_entry.table && position->second->key.content_id >= key.content_id) return;
+    if (!key.is_fingerprint && position->second->key.content_id >= key.content_id) return;
     remove_entry(position->second);
   }
   while (byte_count_ + byte_count > limit_bytes_) remove_entry(std::prev(entries_.end()));

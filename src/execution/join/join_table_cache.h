@@ -22,6 +22,8 @@ class JoinTableCache {
     // also lists the shards, so that a node keeps one table for each set of shards that it reads.
     std::string definition;
     uint64_t content_id = 0;
+    // `content_id` is a hash, so a greater one is not newer.
+    bool is_fingerprint = false;
   };
 
   // Returns nullopt unless `build_node` only filters and projects one small table, with native
@@ -36,10 +38,16 @@ class JoinTableCache {
   static Key make_filter_key(const PlanNode& build_node, ColumnId column_id,
                              bool are_keys_partitioned, const QueryEnvironment& environment);
 
+  // The same for the join table of the broadcast of `build_node`.
+  static Key make_broadcast_key(const PlanNode& build_node, const JoinLayout& layout,
+                                const QueryEnvironment& environment);
+
   explicit JoinTableCache(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
   // Returns null if there is no table for the key.
   std::shared_ptr<const JoinTable> find_table(const Key& key);
+  // Returns the table and the content id that it was added with, or null and 0.
+  std::pair<std::shared_ptr<const JoinTable>, uint64_t> find_any_table(std::string_view definition);
   // Replaces the table of any older content. Ignores a table that is large or has duplicate keys.
   void add_table(Key key, std::shared_ptr<const JoinTable> table);
   // Returns the filter and the content id that it was added with, or null and 0.
@@ -59,6 +67,10 @@ class JoinTableCache {
   // Returns an odd number. The sum of these numbers, each less 1, over nodes that together read all
   // shards identifies the table's rows, whichever replicas they are read from.
   uint64_t get_fingerprint(const TableSnapshot& table);
+  // Returns 0 if the fingerprint of this node's rows is unknown.
+  static uint64_t find_fingerprint(const ScanOperator& scan, const QueryEnvironment& environment);
+  // Returns a copy without the definition, which is empty if there is no entry.
+  Entry find_entry(std::string_view definition);
   void add_entry(Entry new_entry);
 
   const size_t limit_bytes_;

@@ -82,6 +82,7 @@ class PhysicalOperator {
   virtual std::optional<Pipeline> get_next_pipeline() = 0;
 };
 
+class JoinTable;
 class LocalQueue;
 class SharedRows;
 class SummaryExchange;
@@ -101,6 +102,16 @@ struct RemoteFilter {
   bool is_build_filtered = false;
 };
 
+// The build side of a join above an exchange with ExchangeOperator::caching. Complete when the
+// exchange's receiver has finished.
+struct CachedBroadcast {
+  // The fields of a JoinTableCache::Key. `content_id` is 0 if the version is unknown.
+  std::string definition;
+  uint64_t content_id = 0;
+  // Set with kRead.
+  std::shared_ptr<const JoinTable> table;
+};
+
 // What the operators of one query share in one process. The maps are filled before any task runs.
 struct QueryContext {
   std::shared_ptr<const QueryPlan> plan;
@@ -113,6 +124,7 @@ struct QueryContext {
   absl::node_hash_map<uint32_t, PlanNodeCounters> counters;
   absl::node_hash_map<uint32_t, std::shared_ptr<LocalQueue>> local_queues;
   absl::node_hash_map<uint32_t, RemoteFilter> remote_filters;
+  absl::node_hash_map<uint32_t, CachedBroadcast> cached_broadcasts;
   // By index of the shared plan.
   absl::node_hash_map<uint32_t, std::shared_ptr<SharedRows>> shared_rows;
   // Null if the query needs none in this process.

@@ -334,6 +334,13 @@ class NodeValidator {
             "the exchange kind is unknown, or a gather has several receivers");
     require(exchange.kind != ExchangeKind::kRepartition || !plan_.shards.empty(),
             "a plan with a repartition has no shards");
+    const auto* scan = std::get_if<ScanOperator>(&node_.children[0].operation);
+    require(
+        exchange.caching == BroadcastCaching::kNone ||
+            (exchange.caching <= BroadcastCaching::kRead &&
+             exchange.kind == ExchangeKind::kBroadcast && exchange.senders == exchange.receivers &&
+             scan != nullptr && scan->filters.empty() && scan->sample_fraction >= 1),
+        "a cached exchange is not the broadcast of a whole table among its nodes");
     const auto* sort = std::get_if<SortOperator>(&node_.children[0].operation);
     require(exchange.merge_keys.empty() || (sort != nullptr && sort->keys == exchange.merge_keys &&
                                             exchange.receivers == std::vector{kCoordinatorIndex} &&
@@ -369,6 +376,10 @@ void validate_subtree(const QueryPlan& plan, const PlanNode& node,
   }
   const auto* exchange = std::get_if<ExchangeOperator>(&node.operation);
   for (const PlanNode& child : node.children) {
+    validator.require(find_cached_broadcast(child) == nullptr ||
+                          (std::holds_alternative<JoinOperator>(node.operation) &&
+                           &child == &node.children.back()),
+                      "a cached broadcast is not the build side of a join");
     validate_subtree(plan, child, exchange != nullptr ? exchange->senders : processes, node_count,
                      readable_plan_count, plan_node_ids);
   }

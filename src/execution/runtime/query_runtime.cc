@@ -135,7 +135,8 @@ void QueryRuntime::add_slices(const PlanNode& node, Slice* enclosing_slice) {
   Slice* child_slice = enclosing_slice;
   if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation)) {
     const NodeIndex node_index = context_.environment.node_index;
-    const bool is_sender = std::ranges::count(exchange->senders, node_index);
+    const bool is_sender =
+        std::ranges::count(exchange->senders, node_index) > 0 && !is_read_from_cache(node);
     child_slice = is_sender ? &add_slice(node) : nullptr;
     if (is_sender && std::ranges::count(get_receivers(*exchange, node_index), node_index) > 0) {
       context_.local_queues[node.id] =
@@ -283,6 +284,7 @@ void QueryRuntime::destroy_operators() {
   context_.local_queues.clear();
   context_.shared_rows.clear();
   context_.summaries.reset();
+  context_.cached_broadcasts.clear();
   context_.environment.tables.clear();
 }
 

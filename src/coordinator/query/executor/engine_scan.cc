@@ -11,7 +11,9 @@
 #include "coordinator/query/planning/scan_paths.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/scan_plan.h"
+#include "coordinator/query/shared_broadcast_history.h"
 #include "coordinator/write/transaction_writes.h"
+#include "planner/cached_broadcasts.h"
 #include "planner/exchange_limits.h"
 #include "planner/plan_tree.h"
 #include "planner/speculation.h"
@@ -38,6 +40,8 @@ EngineScan::EngineScan(CustomScanState* state)
       node_(as<CustomScan>(state->ss.ps.plan)),
       query_fields_(is_table_scan() ? get_field<List>(node_->custom_private, kReductionField)
                                     : node_->custom_private) {
+  if (are_cached_broadcasts_enabled()) options_.broadcast_history = &get_broadcast_history();
+  options_.is_only_explained = (state->ss.ps.state->es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) != 0;
   memory_ = call_postgres([&] {
     return AllocSetContextCreate(state->ss.ps.state->es_query_cxt, "mpp binder",
                                  ALLOCSET_DEFAULT_SIZES);
@@ -117,7 +121,7 @@ void EngineScan::prepare_plan() {
          return contain_volatile_functions(get_field<Node>(query_fields_, kQueryField));
        }));
   optimize_bound_query(bound_, state_->ss.ps.state->es_snapshot, options_);
-  has_row_limits_ = has_row_limits(bound_.plan);
+  may_restart_ = has_row_limits(bound_.plan) || !list_cached_broadcasts(bound_.plan).empty();
   // The filters of a plain table scan run in PostgreSQL's order.
   has_speculative_errors_ = query_fields_ != NIL && has_speculative_errors(bound_.plan);
   if (destination_ && !destination_->redirect_plan(bound_.plan)) {
@@ -145,22 +149,35 @@ void EngineScan::finish_postgres_statements() {
   }
 }
 
+bool EngineScan::avoid_failed_exchange(const std::string& code) {
+  if (code == sqlstate::kCachedBroadcastMissing && plan_ && options_.broadcast_history != nullptr) {
+    for (const ExchangeOperator* exchange : list_cached_broadcasts(*plan_)) {
+      options_.broadcast_history->record_miss(exchange->cache_id);
+    }
+    options_.broadcast_history = nullptr;
+    return true;
+  }
+  return (code == sqlstate::kBroadcastLimitExceeded &&
+          !std::exchange(options_.avoids_broadcasts, true)) ||
+         (code == sqlstate::kGatherLimitExceeded && !std::exchange(options_.avoids_gathers, true));
+}
+
 void EngineScan::start_query() {
   while (true) {
     try {
-      return start_attempt();
+      start_attempt();
+      break;
     } catch (const Error& error) {
-      const std::string& code = error.get_info().sqlstate;
-      const bool is_broadcast = code == sqlstate::kBroadcastLimitExceeded;
-      bool& is_avoided = is_broadcast ? options_.avoids_broadcasts : options_.avoids_gathers;
-      if ((!is_broadcast && code != sqlstate::kGatherLimitExceeded) ||
-          dynamic_cast<const PostgresError*>(&error) != nullptr ||
-          std::exchange(is_avoided, true)) {
+      if (dynamic_cast<const PostgresError*>(&error) != nullptr ||
+          !avoid_failed_exchange(error.get_info().sqlstate)) {
         throw;
       }
     }
     held_batches_.clear();
     plan_.reset();
+  }
+  for (const ExchangeOperator* exchange : list_cached_broadcasts(*plan_)) {
+    get_broadcast_history().record_success(exchange->cache_id, exchange->caching);
   }
 }
 
@@ -226,7 +243,7 @@ void EngineScan::start_engine_query() {
   }
   query_ = DistributedQuery::start(plan_, state_->ss.ps.state->es_snapshot, std::move(sources),
                                    state_->ss.ps.instrument != nullptr);
-  if (has_speculative_errors_ || has_row_limits_) hold_back_batches();
+  if (has_speculative_errors_ || may_restart_) hold_back_batches();
 }
 
 void EngineScan::stop_query() {

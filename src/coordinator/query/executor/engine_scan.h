@@ -80,6 +80,9 @@ class EngineScan {
   void finish_postgres_statements();
   void start_query();
   void start_attempt();
+  // Changes the options so that the next plan cannot fail with the SQLSTATE `code`. Returns false
+  // if it is not the error of an exchange, or that was tried.
+  bool avoid_failed_exchange(const std::string& code);
   void start_engine_query();
   void hold_back_batches();
   void repeat_in_postgres(const Error& error);
@@ -106,7 +109,8 @@ class EngineScan {
   std::shared_ptr<const QueryPlan> plan_;
   OptimizerOptions options_;
   bool has_speculative_errors_ = false;
-  bool has_row_limits_ = false;
+  // An exchange of the plan can fail, after which the query is optimized again.
+  bool may_restart_ = false;
   // It moves to `unused_destination_` if it does not redirect the plan.
   std::unique_ptr<RowDestination> destination_;
   std::unique_ptr<RowDestination> unused_destination_;

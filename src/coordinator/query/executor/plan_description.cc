@@ -33,6 +33,7 @@ constexpr const char* kWindowFunctionNames[] = {
     "",      "row_number", "rank", "dense_rank",  "percent_rank", "cume_dist",
     "ntile", "lag",        "lead", "first_value", "last_value",   "nth_value"};
 constexpr const char* kExchangeNames[] = {"Gather", "Repartition", "Broadcast", "Consolidate"};
+constexpr const char* kCachingNames[] = {"", "Fill", "Read"};
 
 template <typename Enum>
 const char* get_name(std::span<const char* const> names, Enum value) {
@@ -321,7 +322,8 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
                                  exchange.frequent_key_hashes.empty()
                                      ? ""
                                      : std::to_string(exchange.frequent_key_hashes.size())},
-                                {"Merge Key", format_sort_keys(exchange.merge_keys)}}};
+                                {"Merge Key", format_sort_keys(exchange.merge_keys)},
+                                {"Cache", get_name(kCachingNames, exchange.caching)}}};
           }},
       node.operation);
   std::erase_if(description.details, [](const auto& detail) { return detail.second.empty(); });

@@ -6,6 +6,7 @@
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/session_memory.h"
+#include "coordinator/query/shared_broadcast_history.h"
 
 extern "C" {
 #include "optimizer/paths.h"
@@ -67,6 +68,7 @@ void add_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* ent
 void initialize_queries() {
   define_query_settings();
   initialize_session_memory();
+  initialize_broadcast_history();
   set_interrupt_handler(check_for_interrupts);
   RegisterCustomScanMethods(&kQueryScanMethods);
   RegisterCustomScanMethods(&kTableScanMethods);
