@@ -185,7 +185,8 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
     }
     if (state_ != State::kRunning) return false;
     lock.unlock();
-    const SendDelay::SessionScope delay_scope(request_.shares_packets);
+    const SendDelay::Scope delay_scope(request_.shares_packets ? &pool_->get_send_delay()
+                                                               : nullptr);
     const bool is_ready = runtime_->run_tasks(deadline);
     manager_.resize_segment_cache();
     return is_ready;

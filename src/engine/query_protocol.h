@@ -23,7 +23,7 @@ struct StartQuery {
   bool is_analyzed = false;
   // Of the session; identifies the query in QueryProgress.
   int32_t pid = 0;
-  // The rows for the session, and QueryFinished, may wait for those of other queries.
+  // The query's small messages may wait for those of other queries.
   bool shares_packets = false;
   // See JobQueue.
   int32_t priority = 0;

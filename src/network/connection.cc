@@ -150,9 +150,8 @@ void Connection::send(const FrameHeader& header, std::string payload) {
     send_activity_.has_sent_frame = true;
     send_activity_.has_message_in_flight |= has_channel(header.kind);
     if (is_write_blocked_) return;
-    const bool is_delayable = header.session_id == 0 ? header.kind == FrameKind::kStreamData
-                                                     : SendDelay::SessionScope::is_active();
-    if (is_delayable && unflushed_byte_count_ < kMaxDelayedBytes &&
+    // A sender may be waiting for credit.
+    if (header.kind != FrameKind::kStreamCredit && unflushed_byte_count_ < kMaxDelayedBytes &&
         SendDelay::try_delay_flush(weak_from_this())) {
       return;
     }

@@ -17,6 +17,7 @@
 #include <thread>
 
 #include "network/candidate_client.h"
+#include "network/connection.h"
 #include "network/send_delay.h"
 
 namespace mpp {
@@ -318,24 +319,22 @@ TEST_P(MeshTest, DelayedRowsLeaveWithAFlushOrWithALaterMessage) {
         {.destination = {0}, .channel = Channel::kStreamData, .payload = std::move(payload)});
   };
   SendDelay delay;
-  SendDelay::attach_thread(&delay);
-  delay.set_max_delay(std::chrono::hours(1));
+  const SendDelay::Scope scope(&delay);
+  EXPECT_TRUE(delay.set_max_delay(std::chrono::hours(1)).empty());
 
   send_rows("first");
-  EXPECT_TRUE(delay.has_frames());
   sender.mesh->send({.destination = {0}, .payload = "control"});
   EXPECT_THAT(receiver.wait_for(&TestNode::messages, 2),
               testing::Contains(testing::Field(&Message::payload, "first")));
 
   send_rows("second");
-  delay.set_max_delay({});
+  SendDelay::Connections connections = delay.set_max_delay({});
+  flush_connections(connections);
   EXPECT_EQ(receiver.wait_for(&TestNode::messages, 3)[2].payload, "second");
 
-  delay.set_max_delay(std::chrono::hours(1));
+  EXPECT_TRUE(delay.set_max_delay(std::chrono::hours(1)).empty());
   send_rows(std::string(100'000, 'x'));
-  EXPECT_FALSE(delay.has_frames());
   EXPECT_EQ(receiver.wait_for(&TestNode::messages, 4)[3].payload.size(), 100'000U);
-  SendDelay::attach_thread(nullptr);
 }
 
 TEST_P(MeshTest, MessageToAnAbsentDataNodeIsReportedAsLost) {

@@ -2,23 +2,16 @@
 
 #include <utility>
 
-#include "network/connection.h"
-
 namespace mpp {
 namespace {
 
 thread_local SendDelay* thread_instance = nullptr;
-thread_local bool is_session_scope_active = false;
 
 }  // namespace
 
-SendDelay::SessionScope::SessionScope(bool is_enabled) { is_session_scope_active = is_enabled; }
+SendDelay::Scope::Scope(SendDelay* delay) { thread_instance = delay; }
 
-SendDelay::SessionScope::~SessionScope() { is_session_scope_active = false; }
-
-bool SendDelay::SessionScope::is_active() { return is_session_scope_active; }
-
-void SendDelay::attach_thread(SendDelay* delay) { thread_instance = delay; }
+SendDelay::Scope::~Scope() { thread_instance = nullptr; }
 
 bool SendDelay::try_delay_flush(std::weak_ptr<Connection> connection) {
   SendDelay* delay = thread_instance;
@@ -30,20 +23,11 @@ bool SendDelay::try_delay_flush(std::weak_ptr<Connection> connection) {
   return true;
 }
 
-void SendDelay::set_max_delay(Clock::duration max_delay) {
-  std::vector<std::weak_ptr<Connection>> expired_connections;
-  {
-    const std::lock_guard lock(mutex_);
-    max_delay_ = max_delay;
-    if (connections_.empty() || Clock::now() - first_frame_time_ < max_delay) return;
-    expired_connections.swap(connections_);
-  }
-  flush_connections(expired_connections);
-}
-
-bool SendDelay::has_frames() const {
+SendDelay::Connections SendDelay::set_max_delay(Clock::duration max_delay) {
   const std::lock_guard lock(mutex_);
-  return !connections_.empty();
+  max_delay_ = max_delay;
+  if (connections_.empty() || Clock::now() - first_frame_time_ < max_delay) return {};
+  return std::exchange(connections_, {});
 }
 
 }  // namespace mpp

@@ -6,12 +6,16 @@
 #include <utility>
 
 #include "common/thread.h"
+#include "network/connection.h"
 
 namespace mpp {
 namespace {
 
 // Long enough to amortize reloading the caches after a switch between queries.
 constexpr TaskClock::duration kTimeSlice = std::chrono::milliseconds(4);
+// Per job that is queued for a thread. The receivers are then probably as busy as this node.
+constexpr std::chrono::milliseconds kSendDelayPerJob{25};
+constexpr std::chrono::milliseconds kMaxSendDelay{150};
 
 std::chrono::nanoseconds get_processor_time(std::thread& thread) {
   clockid_t clock{};
@@ -107,10 +111,11 @@ void ExecutorPool::run_next_job(Worker& worker, Lock& lock) {
     waiting_workers_.erase(entry);
     // The job may have other work, or other waiting workers.
     queue_.push_job(std::move(job), false, update_time_);
-    return;
+    return update_send_delay(lock);
   }
   worker.job = std::move(job);
   worker.slice_start = update_time_;
+  update_send_delay(lock);
   lock.unlock();
   current_worker_ = &worker;
   const bool is_ready = worker.job->run(worker.slice_start + kTimeSlice);
@@ -124,6 +129,17 @@ void ExecutorPool::run_next_job(Worker& worker, Lock& lock) {
   // This may be the last reference, and the job's destructor may schedule other jobs.
   lock.unlock();
   worker.job.reset();
+  lock.lock();
+}
+
+// Every removal from the queue is followed by this call, so no frame waits while the queue is
+// empty.
+void ExecutorPool::update_send_delay(Lock& lock) {
+  SendDelay::Connections connections = send_delay_.set_max_delay(std::min<TaskClock::duration>(
+      kMaxSendDelay, kSendDelayPerJob * queue_.get_job_count() / thread_count_));
+  if (connections.empty()) return;
+  lock.unlock();
+  flush_connections(connections);
   lock.lock();
 }
 

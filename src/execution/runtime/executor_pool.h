@@ -9,6 +9,7 @@
 
 #include "execution/runtime/job_queue.h"
 #include "execution/time_slice.h"
+#include "network/send_delay.h"
 
 namespace mpp {
 
@@ -33,6 +34,8 @@ class ExecutorPool {
     std::chrono::nanoseconds processor_time{};
   };
   [[nodiscard]] WorkTimes get_work_times();
+  // Its delay grows with the number of queued jobs, and is zero if there is none.
+  [[nodiscard]] SendDelay& get_send_delay() { return send_delay_; }
 
  private:
   friend class BlockingScope;
@@ -53,6 +56,8 @@ class ExecutorPool {
   // The remaining methods require mutex_.
   void start_worker();
   void run_next_job(Worker& worker, Lock& lock);
+  // May release `lock` temporarily.
+  void update_send_delay(Lock& lock);
   void end_time_slice(Worker& worker);
   void suspend_worker(Worker& worker);
   void wait_for_turn(Worker& worker, Lock& lock);
@@ -64,6 +69,7 @@ class ExecutorPool {
   std::mutex mutex_;
   std::condition_variable queue_changed_;
   JobQueue queue_;
+  SendDelay send_delay_;
   bool is_stopped_ = false;
   const size_t thread_count_;
   size_t busy_thread_count_ = 0;

@@ -55,6 +55,7 @@ class JobQueue {
   std::shared_ptr<Job> pop_job();
   void add_run_time(Job& job, TaskClock::duration run_time);
   [[nodiscard]] bool is_empty() const { return job_count_ == 0; }
+  [[nodiscard]] size_t get_job_count() const { return job_count_; }
 
  private:
   struct Level {
