@@ -14,6 +14,7 @@ namespace mpp {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+using Seconds = std::chrono::duration<double>;
 
 // The first repetition starts at once. Later ones wait for twice as long each time, because the
 // dispatcher may not yet know of a loss that another node has reported.
@@ -28,10 +29,16 @@ constexpr int kMaxDamageCount = 8;
 constexpr std::chrono::seconds kMapChangeTimeout{10};
 constexpr int kMapPollMilliseconds = 20;
 constexpr int kMaxMoveCount = 2;
-// An attempt that is older moves only after a delay of this fraction of its excess age, so that a
-// short silence does not discard much work.
-constexpr std::chrono::seconds kMaxImmediateMoveAge{5};
-constexpr double kMoveDelayFraction = 0.25;
+
+// Returns how long an attempt of `age` keeps waiting for a node that has become avoided. A move
+// discards the work of all nodes, so the delay grows with the age. It grows sooner if the node is
+// only slow: that node still makes progress, and an overload can be the reason for its verdict.
+Seconds get_move_delay(AvoidanceReason reason, Seconds age) {
+  const bool is_slow =
+      reason == AvoidanceReason::kSlowNetwork || reason == AvoidanceReason::kStalled;
+  const Seconds delay = (age - Seconds(5)) / 4;
+  return is_slow ? std::max(delay, std::min(2 * (age - Seconds(1)), Seconds(20))) : delay;
+}
 
 bool has_followers(const Shard& shard) { return shard.replicas.size() > 1; }
 
@@ -106,10 +113,10 @@ bool ReadRetry::should_move(std::span<const NodeIndex> node_indexes,
   bool is_decision_postponed = false;
   for (const NodeIndex index : node_indexes) {
     const ReadRouting::Node& node = routing.nodes[index];
-    if (node.avoidance_reason == AvoidanceReason::kNone) continue;
+    const AvoidanceReason reason = node.avoidance_reason;
+    if (reason == AvoidanceReason::kNone) continue;
     const Clock::time_point avoided_since = node.avoided_since;
-    if (Clock::now() - avoided_since <
-        kMoveDelayFraction * (avoided_since - start_time_ - kMaxImmediateMoveAge)) {
+    if (Clock::now() - avoided_since < get_move_delay(reason, avoided_since - start_time_)) {
       is_decision_postponed = true;
     } else if (std::ranges::count(choose_nodes(), index) == 0) {
       ++move_count_;
