@@ -11,8 +11,9 @@
 namespace mpp {
 namespace {
 
-// Long enough to amortize reloading the caches after a switch between queries.
-constexpr TaskClock::duration kTimeSlice = std::chrono::milliseconds(4);
+// Long enough to amortize reloading the caches after a switch between queries; see
+// journal/main-job-on-shards.md.
+constexpr TaskClock::duration kTimeSlice = std::chrono::milliseconds(16);
 // Per job that is queued for a thread. The receivers are then probably as busy as this node.
 constexpr std::chrono::milliseconds kSendDelayPerJob{25};
 constexpr std::chrono::milliseconds kMaxSendDelay{150};
