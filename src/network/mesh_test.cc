@@ -314,12 +314,12 @@ TEST_P(MeshTest, DelayedRowsLeaveWithAFlushOrWithALaterMessage) {
   TestNode receiver(make_options(0));
   TestNode sender(make_options(1));
   sender.wait_for(&TestNode::connections);
+  SendDelay delay;
   const auto send_rows = [&](std::string payload) {
+    const SendDelay::Scope scope(&delay);
     sender.mesh->send(
         {.destination = {0}, .channel = Channel::kStreamData, .payload = std::move(payload)});
   };
-  SendDelay delay;
-  const SendDelay::Scope scope(&delay);
   EXPECT_TRUE(delay.set_max_delay(std::chrono::hours(1)).empty());
 
   send_rows("first");
@@ -329,11 +329,13 @@ TEST_P(MeshTest, DelayedRowsLeaveWithAFlushOrWithALaterMessage) {
 
   send_rows("second");
   SendDelay::Connections connections = delay.set_max_delay({});
+  EXPECT_FALSE(connections.empty());
   flush_connections(connections);
   EXPECT_EQ(receiver.wait_for(&TestNode::messages, 3)[2].payload, "second");
 
   EXPECT_TRUE(delay.set_max_delay(std::chrono::hours(1)).empty());
   send_rows(std::string(100'000, 'x'));
+  EXPECT_TRUE(delay.set_max_delay({}).empty());
   EXPECT_EQ(receiver.wait_for(&TestNode::messages, 4)[3].payload.size(), 100'000U);
 }
 
