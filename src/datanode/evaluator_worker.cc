@@ -1,8 +1,10 @@
 // A background worker that runs PostgreSQL expressions for the engine's threads.
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/resource.h>
 
 #include <atomic>
+#include <fstream>
 
 #include "common/batch_codec.h"
 #include "common/batch_limiter.h"
@@ -176,7 +178,12 @@ class RequestHandler {
 };
 
 [[noreturn]] void run_evaluator(EvaluatorKind kind) {
-  if (kind == EvaluatorKind::kBackground) lower_thread_priority();
+  if (kind == EvaluatorKind::kBackground) {
+    lower_thread_priority();
+    // Each worker has its own session. If Linux groups processes by session, it compares the nice
+    // values of the groups instead.
+    std::ofstream("/proc/self/autogroup") << getpriority(PRIO_PROCESS, 0);
+  }
   RequestHandler handler(kind);
   for (auto retry_delay = 5ms;; retry_delay = std::min(retry_delay * 2, 200ms)) {
     if (const std::optional<EvaluatorSocket> connection =
