@@ -153,15 +153,10 @@ void IntegerStream::decode(const RowSelection& selection, int64_t* values) const
       values += row_count;
     });
   }
-  decode_blocks(selection, values);
-}
-
-void IntegerStream::decode_blocks(const RowSelection& selection, int64_t* values) const {
-  LinearBlock blocks[kRowGroupWordCount];
   for (uint32_t word = selection.get_begin_word(); word < selection.get_end_word(); ++word) {
-    if (selection.get_words()[word] != 0) blocks[word] = get_block(word);
+    const uint64_t mask = selection.get_words()[word];
+    if (mask != 0) values += unpack_block(get_block(word), mapping_, mask, values);
   }
-  unpack_blocks(blocks, mapping_, selection, values);
 }
 
 void IntegerStream::decode_narrow(const RowSelection& selection, uint32_t* values) const {

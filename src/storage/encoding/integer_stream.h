@@ -60,7 +60,6 @@ class IntegerStream {
   // Calls visit(value, first row, end row) for the runs, clipped to the words of `selection`.
   template <typename Visitor>
   void visit_runs(const RowSelection& selection, Visitor visit) const;
-  void decode_blocks(const RowSelection& selection, int64_t* values) const;
   void skip_blocks(const IntegerPredicate& predicate, RowSelection& selection) const;
 
   Encoding encoding_ = Encoding::kConstant;

@@ -1,6 +1,5 @@
 // The filters of packed_kernels.h.
 
-#include <algorithm>
 #include <utility>
 
 #include "common/simd_targets.h"
@@ -18,51 +17,22 @@ HWY_BEFORE_NAMESPACE();
 namespace mpp::HWY_NAMESPACE {
 namespace {
 
-// Returns one bit for each of 64 codes.
-template <typename Code, typename Test>
-HWY_INLINE uint64_t test_codes(const Code* codes, const Test& test) {
-  uint64_t matches = 0;
-#pragma GCC unroll 16
-  for (uint32_t row = 0; row < 64; row += kLaneCount) {
-    matches |= hn::BitsFromMask(kCodeTag, test(load_codes(codes + row))) << row;
-  }
-  return matches;
-}
-
-// Tests only the selected rows, which suits sparse selections and expensive tests.
+// Unpacks only the selected rows, which suits sparse selections and expensive tests.
 template <typename Test>
 HWY_INLINE void filter_selected(PackedArray array, RowSelection& selection, const Test& test) {
+  HWY_ALIGN uint32_t codes[kRowGroupRowCount + 64];
+  mpp::unpack_codes(array, selection, codes);
   uint64_t bits[kRowGroupWordCount + 2];
-  uint32_t tested_count = 0;
-  const auto test_up_to = [&](const auto* codes, uint32_t end_index) HWY_ATTR {
-    for (; tested_count + 64 <= end_index; tested_count += 64) {
-      bits[tested_count / 64] = test_codes(codes + tested_count, test);
+  const uint32_t row_count = selection.get_row_count();
+  for (uint32_t word = 0; word < get_word_count(row_count); ++word) {
+    uint64_t matches = 0;
+#pragma GCC unroll 16
+    for (uint32_t row = 0; row < 64; row += kLaneCount) {
+      const auto is_match = test(hn::Load(kCodeTag, codes + word * 64 + row));
+      matches |= hn::BitsFromMask(kCodeTag, is_match) << row;
     }
-  };
-  if (prefers_gather(selection)) {
-    HWY_ALIGN uint32_t codes[kRowGroupRowCount + 64];
-    mpp::unpack_codes(array, selection, codes);
-    test_up_to(codes, selection.get_row_count() + 63);
-    return selection.retain_bits(bits);
+    bits[word] = matches;
   }
-  // The tests of a few words run while the prefetches of their unpacking are outstanding. They lag
-  // behind, because a load that spans several recent stores would wait for them.
-  constexpr uint32_t kStepWordCount = 8;
-  visit_compression_tag(array, [&]<typename Tag>(Tag) HWY_ATTR {
-    HWY_ALIGN hn::TFromD<Tag> codes[kRowGroupRowCount + 64];
-    const WordUnpacker<Tag> unpacker(array);
-    const uint32_t end_word = selection.get_end_word();
-    auto* output = codes;
-    for (uint32_t word = selection.get_begin_word(); word < end_word;) {
-      const uint32_t stored_count = output - codes;
-      for (const uint32_t step_end = std::min(word + kStepWordCount, end_word); word < step_end;
-           ++word) {
-        output = unpacker.compress_codes(word, selection.get_words()[word], output);
-      }
-      test_up_to(codes, stored_count);
-    }
-    test_up_to(codes, selection.get_row_count() + 63);
-  });
   selection.retain_bits(bits);
 }
 

@@ -47,6 +47,15 @@ HWY_INLINE uint64_t deposit_word_bits(uint64_t bits, uint64_t mask) {
 
 HWY_INLINE uint32_t count_word_bits(uint64_t word) { return __builtin_popcountll(word); }
 
+// Stores the lanes that the low bits of `mask_bits` select, and returns their count.
+template <typename Tag>
+HWY_INLINE uint32_t store_selected(Tag tag, hn::Vec<Tag> vector, uint64_t mask_bits,
+                                   hn::TFromD<Tag>* output) {
+  mask_bits &= (uint64_t{1} << hn::MaxLanes(tag)) - 1;
+  hn::StoreU(hn::CompressBits(vector, reinterpret_cast<const uint8_t*>(&mask_bits)), tag, output);
+  return count_word_bits(mask_bits);
+}
+
 // Calls visit(code) for each selected row. A cache line costs over twice as much in irregular loads
 // as in a sequential read, so if they touch many lines, they request those of the next row group.
 template <typename Visitor>
@@ -76,6 +85,20 @@ HWY_INLINE void gather_codes(PackedArray array, const RowSelection& selection, V
   visit_rows.template operator()<0>();
 }
 
+// Unpacks all rows of the words of `selection`, and stores the selected ones.
+template <typename Tag>
+HWY_INLINE void compress_codes(Tag tag, PackedArray array, const RowSelection& selection,
+                               hn::TFromD<Tag>* codes) {
+  const WordUnpacker<Tag> unpacker(array);
+  const uint32_t end_word = selection.get_end_word();
+  for (uint32_t word = selection.get_begin_word(); word < end_word; ++word) {
+    const uint64_t mask = selection.get_words()[word];
+    unpacker.visit_codes(word, [&](hn::Vec<Tag> vector, uint32_t row) HWY_ATTR {
+      codes += store_selected(tag, vector, mask >> row, codes);
+    });
+  }
+}
+
 // Calls visit(codes) for each vector. Precondition: selection.has_only_full_words().
 template <typename Visitor>
 HWY_INLINE void visit_all_codes(PackedArray array, const RowSelection& selection,
@@ -87,39 +110,30 @@ HWY_INLINE void visit_all_codes(PackedArray array, const RowSelection& selection
   }
 }
 
-// Calls visit(codes) for each vector of the selected rows' codes.
-template <typename Visitor>
-HWY_INLINE void visit_selected_codes(PackedArray array, const RowSelection& selection,
-                                     const Visitor& visit) {
-  const auto visit_buffer = [&](const auto* codes) HWY_ATTR {
+void unpack_codes(PackedArray array, const RowSelection& selection, uint32_t* codes) {
+  // A selected row costs about as much as a vector of all rows.
+  if (selection.is_sparse(64 / kLaneCount)) {
+    return gather_codes(array, selection, [&](uint64_t code) { *codes++ = code; });
+  }
+  if (selection.has_only_full_words()) {
+    return visit_all_codes(array, selection, [&](CodeVector vector) HWY_ATTR {
+      hn::StoreU(vector, kCodeTag, codes);
+      codes += kLaneCount;
+    });
+  }
+#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX3_DL
+  if (array.bit_width <= 16) {
+    HWY_ALIGN uint16_t short_codes[kRowGroupRowCount + 64];
+    compress_codes(ShortCodeTag(), array, selection, short_codes);
     const uint32_t row_count = selection.get_row_count();
     for (uint32_t index = 0; index < row_count; index += kLaneCount) {
-      visit(load_codes(codes + index));
+      const auto vector = hn::Load(hn::Rebind<uint16_t, CodeTag>(), short_codes + index);
+      hn::StoreU(hn::PromoteTo(kCodeTag, vector), kCodeTag, codes + index);
     }
-  };
-  if (prefers_gather(selection)) {
-    HWY_ALIGN uint32_t codes[kRowGroupRowCount + kOutputPaddingCount];
-    gather_codes(array, selection, [output = codes](uint64_t code) mutable { *output++ = code; });
-    return visit_buffer(codes);
+    return;
   }
-  if (selection.has_only_full_words()) return visit_all_codes(array, selection, visit);
-  visit_compression_tag(array, [&]<typename Tag>(Tag) HWY_ATTR {
-    HWY_ALIGN hn::TFromD<Tag> codes[kRowGroupRowCount + 64];
-    const WordUnpacker<Tag> unpacker(array);
-    const uint32_t end_word = selection.get_end_word();
-    auto* output = codes;
-    for (uint32_t word = selection.get_begin_word(); word < end_word; ++word) {
-      output = unpacker.compress_codes(word, selection.get_words()[word], output);
-    }
-    visit_buffer(codes);
-  });
-}
-
-void unpack_codes(PackedArray array, const RowSelection& selection, uint32_t* codes) {
-  visit_selected_codes(array, selection, [&](CodeVector vector) HWY_ATTR {
-    hn::StoreU(vector, kCodeTag, codes);
-    codes += kLaneCount;
-  });
+#endif
+  compress_codes(kCodeTag, array, selection, codes);
 }
 
 HWY_INLINE hn::Vec<ValueTag> scale_codes(hn::Vec<ValueTag> codes, const CodeMapping& mapping) {
@@ -165,18 +179,6 @@ void unpack_wide_values(PackedArray array, CodeMapping mapping, const RowSelecti
   }
 }
 
-// Writes one vector of values, after which the next ones follow at `output + count`.
-HWY_INLINE auto make_value_writer(CodeMapping mapping, uint64_t*& output) {
-  const auto max_code = hn::Set(kCodeTag, std::min<uint64_t>(mapping.max_code, UINT32_MAX));
-  return [=, &output](CodeVector codes, uint32_t count = kLaneCount) HWY_ATTR {
-    codes = hn::Min(codes, max_code);
-    hn::StoreU(scale_codes(hn::PromoteLowerTo(kValueTag, codes), mapping), kValueTag, output);
-    hn::StoreU(scale_codes(hn::PromoteUpperTo(kValueTag, codes), mapping), kValueTag,
-               output + kValueLaneCount);
-    output += count;
-  };
-}
-
 void unpack_values(PackedArray array, CodeMapping mapping, const RowSelection& selection,
                    int64_t* values) {
   if (array.bit_width > kMaxNarrowBitWidth) {
@@ -185,52 +187,39 @@ void unpack_values(PackedArray array, CodeMapping mapping, const RowSelection& s
                         [&](uint64_t code) { *values++ = mapping.get_value(code); });
   }
   auto* output = reinterpret_cast<uint64_t*>(values);
-  const auto write_values = make_value_writer(mapping, output);
-  if (selection.has_only_full_words() || selection.is_sparse(44)) {
-    return visit_selected_codes(array, selection, write_values);
-  }
+  const auto max_code = hn::Set(kCodeTag, std::min<uint64_t>(mapping.max_code, UINT32_MAX));
+  const auto store_values = [&](CodeVector codes, uint32_t count = kLaneCount) HWY_ATTR {
+    codes = hn::Min(codes, max_code);
+    hn::StoreU(scale_codes(hn::PromoteLowerTo(kValueTag, codes), mapping), kValueTag, output);
+    hn::StoreU(scale_codes(hn::PromoteUpperTo(kValueTag, codes), mapping), kValueTag,
+               output + kValueLaneCount);
+    output += count;
+  };
   // In one pass, the stores overlap with the wait for memory.
-  const WordUnpacker unpacker(array);
-  const uint32_t end_word = selection.get_end_word();
-  for (uint32_t word = selection.get_begin_word(); word < end_word; ++word) {
-    const uint64_t mask = selection.get_words()[word];
-    unpacker.visit_codes(word, [&](CodeVector codes, uint32_t row) HWY_ATTR {
-      const uint64_t bits = mask >> row & ((1 << kLaneCount) - 1);
-      write_values(hn::CompressBits(codes, reinterpret_cast<const uint8_t*>(&bits)),
-                   count_word_bits(bits));
-    });
+  if (selection.has_only_full_words()) return visit_all_codes(array, selection, store_values);
+  if (!selection.is_sparse(44)) {
+    const WordUnpacker unpacker(array);
+    const uint32_t end_word = selection.get_end_word();
+    for (uint32_t word = selection.get_begin_word(); word < end_word; ++word) {
+      const uint64_t mask = selection.get_words()[word];
+      unpacker.visit_codes(word, [&](CodeVector codes, uint32_t row) HWY_ATTR {
+        const uint64_t bits = mask >> row & ((1 << kLaneCount) - 1);
+        store_values(hn::CompressBits(codes, reinterpret_cast<const uint8_t*>(&bits)),
+                     count_word_bits(bits));
+      });
+    }
+    return;
   }
-}
-
-// Computes the codes modulo 2^32. Precondition: mapping.max_code is below that.
-HWY_INLINE void unpack_narrow_blocks(const LinearBlock* blocks, CodeMapping mapping,
-                                     const RowSelection& selection, uint64_t* values) {
   HWY_ALIGN uint32_t codes[kRowGroupRowCount + kOutputPaddingCount];
-  uint32_t* output = codes;
-  for (uint32_t word = selection.get_begin_word(); word < selection.get_end_word(); ++word) {
-    const uint64_t mask = selection.get_words()[word];
-    if (mask == 0) continue;
-    const LinearBlock& block = blocks[word];
-    const auto intercept = hn::Set(kCodeTag, static_cast<uint32_t>(block.intercept));
-    const auto whole_slope = hn::Set(kCodeTag, static_cast<uint32_t>(block.slope >> 6));
-    const auto fractional_slope = hn::Set(kCodeTag, block.slope % 64);
-    const WordUnpacker unpacker(
-        PackedArray{block.residuals.data, std::min(block.residuals.bit_width, kMaxNarrowBitWidth)});
-    unpacker.visit_codes(0, [&](CodeVector residuals, uint32_t row) HWY_ATTR {
-      const auto rows = hn::Iota(kCodeTag, row);
-      const auto line = hn::Add(hn::MulAdd(rows, whole_slope, intercept),
-                                hn::ShiftRight<6>(hn::Mul(rows, fractional_slope)));
-      output += store_selected(kCodeTag, hn::Add(line, residuals), mask >> row, output);
-    });
-  }
-  const auto write_values = make_value_writer(mapping, values);
-  for (const uint32_t* input = codes; input < output; input += kLaneCount) {
-    write_values(load_codes(input));
+  HWY_NAMESPACE::unpack_codes(array, selection, codes);
+  const uint32_t row_count = selection.get_row_count();
+  for (uint32_t index = 0; index < row_count; index += kLaneCount) {
+    store_values(hn::Load(kCodeTag, codes + index));
   }
 }
 
-HWY_INLINE uint32_t unpack_block(const LinearBlock& block, CodeMapping mapping, uint64_t mask,
-                                 int64_t* values) {
+uint32_t unpack_block(const LinearBlock& block, CodeMapping mapping, uint64_t mask,
+                      int64_t* values) {
   const uint32_t row_count = count_word_bits(mask);
   auto* output = reinterpret_cast<uint64_t*>(values);
   if (block.slope == 0 && block.residuals.bit_width == 0) {
@@ -259,17 +248,6 @@ HWY_INLINE uint32_t unpack_block(const LinearBlock& block, CodeMapping mapping, 
     }
   }
   return row_count;
-}
-
-void unpack_blocks(const LinearBlock* blocks, CodeMapping mapping, const RowSelection& selection,
-                   int64_t* values) {
-  if (mapping.max_code <= UINT32_MAX && !prefers_gather(selection)) {
-    return unpack_narrow_blocks(blocks, mapping, selection, reinterpret_cast<uint64_t*>(values));
-  }
-  for (uint32_t word = selection.get_begin_word(); word < selection.get_end_word(); ++word) {
-    const uint64_t mask = selection.get_words()[word];
-    if (mask != 0) values += unpack_block(blocks[word], mapping, mask, values);
-  }
 }
 
 uint32_t count_set_bits(const uint64_t* words, uint32_t word_count) {
@@ -426,9 +404,9 @@ void unpack_values(PackedArray array, CodeMapping mapping, const RowSelection& s
   MPP_DISPATCH(unpack_values, array, mapping, selection, values);
 }
 
-void unpack_blocks(const LinearBlock* blocks, CodeMapping mapping, const RowSelection& selection,
-                   int64_t* values) {
-  MPP_DISPATCH(unpack_blocks, blocks, mapping, selection, values);
+uint32_t unpack_block(const LinearBlock& block, CodeMapping mapping, uint64_t mask,
+                      int64_t* values) {
+  MPP_DISPATCH(unpack_block, block, mapping, mask, values);
 }
 
 uint32_t count_set_bits(const uint64_t* words, uint32_t word_count) {

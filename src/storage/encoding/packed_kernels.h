@@ -71,10 +71,9 @@ void unpack_codes(PackedArray array, const RowSelection& selection, uint32_t* co
 // Writes the values of the selected rows.
 void unpack_values(PackedArray array, CodeMapping mapping, const RowSelection& selection,
                    int64_t* values);
-// Writes the values of the selected rows. `blocks` is indexed by word, and is read only for the
-// words that have such rows.
-void unpack_blocks(const LinearBlock* blocks, CodeMapping mapping, const RowSelection& selection,
-                   int64_t* values);
+// Writes the values of the rows in `mask`, and returns their count.
+uint32_t unpack_block(const LinearBlock& block, CodeMapping mapping, uint64_t mask,
+                      int64_t* values);
 
 // Keeps the rows whose code is in [min_code, max_code].
 // Precondition for both filters: bit_width <= kMaxNarrowBitWidth.

@@ -134,15 +134,6 @@ class LaneUnpacker {
 
 #endif
 
-// Stores the lanes that the low bits of `mask_bits` select, and returns their count.
-template <typename Tag>
-HWY_INLINE uint32_t store_selected(Tag tag, hn::Vec<Tag> vector, uint64_t mask_bits,
-                                   hn::TFromD<Tag>* output) {
-  mask_bits &= (uint64_t{1} << hn::MaxLanes(tag)) - 1;
-  hn::StoreU(hn::CompressBits(vector, reinterpret_cast<const uint8_t*>(&mask_bits)), tag, output);
-  return __builtin_popcountll(mask_bits);
-}
-
 template <typename Tag = CodeTag>
 class WordUnpacker {
  public:
@@ -166,43 +157,11 @@ class WordUnpacker {
     }
   }
 
-  // Stores the codes of the rows in `mask`, and returns the end of the output.
-  HWY_INLINE hn::TFromD<Tag>* compress_codes(uint32_t word, uint64_t mask,
-                                             hn::TFromD<Tag>* codes) const {
-    visit_codes(word, [&](hn::Vec<Tag> vector, uint32_t row)
-                          HWY_ATTR { codes += store_selected(Tag(), vector, mask >> row, codes); });
-    return codes;
-  }
-
  private:
   PackedArray array_;
   ptrdiff_t prefetch_offset_;
   LaneUnpacker<Tag> even_, odd_;
 };
-
-// Calls function(tag) with the lanes in which the codes are compressed fastest.
-template <typename Function>
-HWY_INLINE void visit_compression_tag([[maybe_unused]] PackedArray array,
-                                      const Function& function) {
-#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX3_DL
-  if (array.bit_width <= 16) return function(ShortCodeTag());
-#endif
-  function(kCodeTag);
-}
-
-template <typename Code>
-HWY_INLINE CodeVector load_codes(const Code* codes) {
-  if constexpr (sizeof(Code) == sizeof(uint32_t)) {
-    return hn::LoadU(kCodeTag, codes);
-  } else {
-    return hn::PromoteTo(kCodeTag, hn::LoadU(hn::Rebind<Code, CodeTag>(), codes));
-  }
-}
-
-// Returns whether unpacking all rows of `selection` costs more than a load per selected row.
-HWY_INLINE bool prefers_gather(const RowSelection& selection) {
-  return selection.is_sparse(64 / kLaneCount);
-}
 
 }  // namespace mpp::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
