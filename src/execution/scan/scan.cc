@@ -43,8 +43,8 @@ class ScanReader final : public SourceReader {
   }
 
  private:
-  // The spare rows let most selective row groups be decoded at once.
-  [[nodiscard]] uint32_t get_capacity() const { return target_row_count_ * 3 / 2; }
+  // The spare rows let most row groups be decoded at once, and any of a narrow scan.
+  [[nodiscard]] uint32_t get_capacity() const { return target_row_count_ * 2; }
 
   void update_thresholds(const Batch& batch) {
     const std::vector<size_t>& indexes = state_.output_column_indexes;

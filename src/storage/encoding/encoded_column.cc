@@ -298,7 +298,6 @@ Match EncodedColumn::match_column(const IntegerPredicate& predicate, bool accept
 
 Match EncodedColumn::match_group(uint32_t group_index, const IntegerPredicate& predicate,
                                  bool accepts_null) const {
-  prefetch_chunk_header(group_index + 1);
   return chunks_[group_index].summary.match(predicate, accepts_null);
 }
 
