@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 
+#include "common/prefetch.h"
 #include "common/simd_targets.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -59,10 +60,9 @@ uint32_t look_up_rows(std::span<const uint32_t> table, const uint32_t* indexes, 
           for (const uint32_t lane : lanes) all_bits |= lane;
         });
   }
-  // Scalar loads are faster than the compiler's emulation of a gather.
-#pragma GCC novector
-#pragma GCC unroll 8
-  for (; row < row_count; ++row) all_bits |= output[row] = table[indexes[row]];
+  visit_with_prefetch(
+      row, row_count, table.size_bytes(), [=](size_t index) { return &table[indexes[index]]; },
+      [=, &all_bits](size_t index) { all_bits |= output[index] = table[indexes[index]]; });
   return all_bits;
 }
 

@@ -3,6 +3,8 @@
 #include <array>
 #include <utility>
 
+#include "common/prefetch.h"
+
 namespace mpp {
 namespace {
 
@@ -11,6 +13,9 @@ constexpr size_t kLaneCount = 4;
 // previous store. Rows then take turns among this many replicas of the matrix.
 constexpr size_t kReplicaCount = 4;
 constexpr uint32_t kMinRowsPerReplicatedGroup = 32;
+constexpr size_t kPrefetchDistance = 64;
+// Summing a run of rows of one group costs about as much as scattering this many rows.
+constexpr uint32_t kMinRowsPerRun = 128;
 
 using Lanes4 = int64_t __attribute__((vector_size(32), aligned(8), may_alias));
 using Lanes2 = int64_t __attribute__((vector_size(16), aligned(8), may_alias));
@@ -22,6 +27,8 @@ struct Scatter {
   int64_t* counters;
   size_t group_stride;
   size_t replica_stride;
+  // Whether the counters exceed the cache. They are then not replicated.
+  bool needs_prefetch;
   std::array<const int64_t*, kLaneCount> columns;
 };
 
@@ -34,6 +41,11 @@ MPP_VECTORIZED void add_rows(const Scatter scatter) noexcept {
            offset * scatter.replica_stride;
   };
   for (; row + 4 <= scatter.row_count; row += 4) {
+    if (scatter.needs_prefetch && row + kPrefetchDistance + 4 <= scatter.row_count) {
+      for (size_t offset = 0; offset < 4; ++offset) {
+        __builtin_prefetch(locate(kPrefetchDistance + offset));
+      }
+    }
     if constexpr (kWidth == 1) {
       for (size_t offset = 0; offset < 4; ++offset) *locate(offset) += columns[0][row + offset];
     } else if constexpr (kWidth == 2) {
@@ -102,7 +114,9 @@ void CounterMatrix::scatter_addends(const GroupedRows& rows) {
                     .row_count = rows.row_count,
                     .counters = (is_replicated ? replicas_ : counters_).data() + first,
                     .group_stride = stride_,
-                    .replica_stride = is_replicated ? counters_.size() : 0};
+                    .replica_stride = is_replicated ? counters_.size() : 0,
+                    .needs_prefetch = !is_replicated &&
+                                      counters_.size() * sizeof(int64_t) > kMaxCachedTableBytes};
     const size_t width = std::min(addends_.size() - first, kLaneCount);
     scatter.columns.fill(zeros_.data());
     for (size_t lane = 0; lane < width; ++lane) {
@@ -127,19 +141,43 @@ void CounterMatrix::scatter_addends(const GroupedRows& rows) {
   });
 }
 
+void CounterMatrix::add_run(uint32_t group, uint32_t begin_row, uint32_t end_row) {
+  for (size_t column = 0; column < addends_.size(); ++column) {
+    const auto* values = static_cast<const int64_t*>(addends_[column].values.get());
+    get_counter(group, column) += values == nullptr
+                                      ? addends_[column].constant * (end_row - begin_row)
+                                      : sum_rows<int64_t>(end_row - begin_row, [=](size_t offset) {
+                                          return values[begin_row + offset];
+                                        });
+  }
+}
+
+bool CounterMatrix::try_add_runs(const GroupedRows& rows) {
+  const uint32_t* groups = rows.groups;
+  const auto ends_run = [=](size_t row) { return groups[row] != groups[row + 1]; };
+  constexpr uint32_t kSampleRowCount = 32;
+  if (rows.row_count < kMinRowsPerRun || sum_rows<uint32_t>(kSampleRowCount, ends_run) > 1) {
+    return false;
+  }
+  collect_set_rows(make_mask(rows.row_count - 1, ends_run).get(), rows.row_count - 1, last_rows_);
+  if (last_rows_.size() * kMinRowsPerRun > rows.row_count) return false;
+  last_rows_.push_back(rows.row_count - 1);
+  uint32_t begin_row = 0;
+  for (const uint32_t last_row : last_rows_) {
+    add_run(groups[last_row], std::exchange(begin_row, last_row + 1), last_row + 1);
+  }
+  return true;
+}
+
 void CounterMatrix::add_batch(const GroupedRows& rows) {
   resize_groups(rows.group_count);
   if (addends_.empty()) return;
-  if (!rows.is_single_group) scatter_addends(rows);
-  for (size_t column = 0; column < addends_.size(); ++column) {
-    const Addends addends = std::exchange(addends_[column], {});
-    if (!rows.is_single_group) continue;
-    const auto* values = static_cast<const int64_t*>(addends.values.get());
-    get_counter(rows.groups[0], column) +=
-        values == nullptr
-            ? addends.constant * rows.row_count
-            : sum_rows<int64_t>(rows.row_count, [=](size_t row) { return values[row]; });
+  if (rows.is_single_group) {
+    add_run(rows.groups[0], 0, rows.row_count);
+  } else if (!try_add_runs(rows)) {
+    scatter_addends(rows);
   }
+  for (Addends& addends : addends_) addends = {};
 }
 
 Vector CounterMatrix::read_column(size_t column, TypeId type_id, uint32_t first_group,

@@ -38,6 +38,9 @@ class CounterMatrix {
   };
 
   void resize_groups(uint32_t group_count);
+  void add_run(uint32_t group, uint32_t begin_row, uint32_t end_row);
+  // Adds nothing and returns false unless the rows form long runs of equal groups.
+  bool try_add_runs(const GroupedRows& rows);
   void scatter_addends(const GroupedRows& rows);
 
   std::vector<Addends> addends_;
@@ -49,6 +52,8 @@ class CounterMatrix {
   Counters replicas_;
   Counters zeros_;
   Counters ones_;
+  // Of the runs of the current batch.
+  std::vector<uint32_t> last_rows_;
 };
 
 }  // namespace mpp

@@ -9,6 +9,7 @@
 
 #include "common/error.h"
 #include "common/integer_range.h"
+#include "common/prefetch.h"
 #include "common/table_lookup.h"
 
 namespace mpp {
@@ -317,12 +318,12 @@ void GroupIndex::look_up_in_bitmap(std::span<const KeyPart> parts, uint32_t row_
   const Mask is_first = allocate_array<uint8_t>(row_count);
   uint8_t* flags = is_first.get();
   uint64_t* bitmap = key_bitmap_.data();
-  for (uint32_t row = 0; row < row_count; ++row) {
-    const uint32_t key = keys[row];
-    const uint64_t word = bitmap[key / 64];
-    bitmap[key / 64] = word | uint64_t{1} << key % 64;
-    flags[row] = ~word >> key % 64 & 1;
-  }
+  const auto locate = [=](size_t row) { return bitmap + keys[row] / 64; };
+  visit_with_prefetch(0, row_count, key_bitmap_.size() * sizeof(uint64_t), locate, [=](size_t row) {
+    const uint32_t shift = keys[row] % 64;
+    const uint64_t word = std::exchange(*locate(row), *locate(row) | uint64_t{1} << shift);
+    flags[row] = ~word >> shift & 1;
+  });
   collect_set_rows(flags, row_count, first_rows_);
   store_narrow_keys(keys, first_rows_.size());
 }
@@ -391,10 +392,12 @@ bool GroupIndex::look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t 
     const uint64_t* expected = words + word * row_count;
     const size_t stride = word_count_;
     const uint32_t last_group = group_count_ - 1;
-    for_each_row(row_count, [=](size_t row) {
-      groups[row] |= -static_cast<uint32_t>(stored[std::min(groups[row], last_group) * stride] !=
-                                            expected[row]);
-    });
+    const auto locate = [=](size_t row) {
+      return stored + std::min(groups[row], last_group) * stride;
+    };
+    visit_with_prefetch(
+        0, row_count, word == 0 ? keys_.size() * sizeof(uint64_t) : 0, locate,
+        [=](size_t row) { groups[row] |= -static_cast<uint32_t>(*locate(row) != expected[row]); });
   }
   const Mask is_unresolved = make_mask(row_count, [=](size_t row) { return groups[row] == kNoId; });
   collect_set_rows(is_unresolved.get(), row_count, unresolved_rows_);
@@ -434,10 +437,11 @@ void GroupIndex::stop_appending() {
 void GroupIndex::update_appending() {
   if (is_appending() && input_row_count_ > kMaxRowCountToAppend) {
     stop_appending();
-  } else if (are_duplicates_allowed_ && group_count_ >= kMinGroupCountToAppend) {
+  } else if (are_duplicates_allowed_ && group_count_ >= kMinGroupCountToAppend &&
+             total_bit_count_ >= kMinBitCountToAppend) {
     are_duplicates_allowed_ = false;
-    if (word_count_ == 1 && total_bit_count_ >= kMinBitCountToAppend &&
-        2 * uint64_t{group_count_} >= input_row_count_) {
+    if (word_count_ == 1 &&
+        input_row_count_ <= std::min(kMaxRowCountToAppend / 4, 2 * uint64_t{group_count_})) {
       release_lookup_table();
       lookup_ = Lookup::kAppend;
     }

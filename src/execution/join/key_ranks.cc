@@ -1,5 +1,6 @@
 #include "execution/join/key_ranks.h"
 
+#include "common/prefetch.h"
 #include "common/simd.h"
 
 namespace mpp {
@@ -16,15 +17,16 @@ MPP_VECTORIZED uint32_t KeyRanks::assign_ranks() {
 MPP_VECTORIZED void KeyRanks::replace_by_ranks(std::span<uint32_t> offsets,
                                                uint32_t other_rank) const {
   const Block* blocks = blocks_.data();
-#pragma GCC unroll 4
-  for (uint32_t& offset : offsets) {
-    const Block block = blocks[offset / kBlockSize];
+  const auto locate = [=](size_t index) { return blocks + offsets[index] / kBlockSize; };
+  visit_with_prefetch(0, offsets.size(), get_byte_count(), locate, [=](size_t index) {
+    uint32_t& offset = offsets[index];
+    const Block block = *locate(index);
     // The offset's own bit becomes the highest.
     const uint32_t bits = block.members << (~offset % kBlockSize);
     const auto member_mask = static_cast<uint32_t>(static_cast<int32_t>(bits) >> 31);
     offset =
         ((block.first_rank + std::popcount(bits) - 1) & member_mask) | (other_rank & ~member_mask);
-  }
+  });
 }
 
 }  // namespace mpp

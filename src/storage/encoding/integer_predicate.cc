@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/hash.h"
+#include "common/prefetch.h"
 #include "common/simd.h"
 #include "storage/encoding/compact_bytes.h"
 #include "storage/encoding/packed_kernels.h"
@@ -18,6 +19,8 @@ constexpr size_t kMaxLinearIntervalCount = 8;
 constexpr size_t kMaxPruningValueCount = 4096;
 // match_range() reads at most this many bits of a bitmap.
 constexpr uint64_t kMaxMatchedBitCount = 1 << 16;
+// Positions in a bitmap or a Bloom filter are computed for this many values at a time.
+constexpr size_t kStepCount = 1024;
 
 // Clearing and filling the bitmap must not cost much more than reading the values.
 bool is_bitmap_suitable(IntegerRange bounds, uint64_t value_count) {
@@ -34,8 +37,8 @@ uint32_t get_bloom_bits(uint64_t hash) {
 // Calls `visit(value index, word index, bits)` for each value. Hashing is a separate loop so that
 // it is vectorized, and the cache misses then overlap.
 template <typename Visitor>
-void visit_bloom_words(std::span<const int64_t> values, uint32_t index_mask, Visitor visit) {
-  constexpr size_t kStepCount = 256;
+void visit_bloom_words(std::span<const int64_t> values, const uint32_t* words, uint32_t index_mask,
+                       Visitor visit) {
   uint32_t indexes[kStepCount];
   uint32_t bits[kStepCount];
   for (size_t offset = 0; offset < values.size(); offset += kStepCount) {
@@ -45,20 +48,22 @@ void visit_bloom_words(std::span<const int64_t> values, uint32_t index_mask, Vis
       indexes[index] = hash & index_mask;
       bits[index] = get_bloom_bits(hash);
     }
-    for (size_t index = 0; index < count; ++index)
-      visit(offset + index, indexes[index], bits[index]);
+    visit_with_prefetch(
+        0, count, size_t{index_mask} * sizeof(uint32_t),
+        [&](size_t index) { return words + indexes[index]; },
+        [&](size_t index) { visit(offset + index, indexes[index], bits[index]); });
   }
 }
 
 MPP_VECTORIZED void fill_bloom(std::span<const int64_t> values, uint32_t* words,
                                uint32_t index_mask) {
-  visit_bloom_words(values, index_mask,
+  visit_bloom_words(values, words, index_mask,
                     [=](size_t /*index*/, uint32_t word, uint32_t bits) { words[word] |= bits; });
 }
 
 MPP_VECTORIZED void test_bloom(std::span<const int64_t> values, const uint32_t* words,
                                uint32_t index_mask, uint8_t* __restrict flags) {
-  visit_bloom_words(values, index_mask, [=](size_t index, uint32_t word, uint32_t bits) {
+  visit_bloom_words(values, words, index_mask, [=](size_t index, uint32_t word, uint32_t bits) {
     flags[index] = (words[word] & bits) == bits;
   });
 }
@@ -67,10 +72,16 @@ MPP_VECTORIZED void test_bitmap(std::span<const int64_t> values, IntegerRange bo
                                 const uint32_t* words, uint8_t* __restrict flags) {
   // The padding after the last bit is clear.
   const uint64_t end_bit = get_span(bounds) + 1;
-  for (size_t index = 0; index < values.size(); ++index) {
-    const auto bit =
-        static_cast<uint32_t>(std::min(get_span({bounds.min, values[index]}), end_bit));
-    flags[index] = words[bit / 32] >> bit % 32 & 1;
+  uint32_t bits[kStepCount];
+  for (size_t offset = 0; offset < values.size(); offset += kStepCount) {
+    const size_t count = std::min(kStepCount, values.size() - offset);
+    for (size_t index = 0; index < count; ++index) {
+      bits[index] = std::min(get_span({bounds.min, values[offset + index]}), end_bit);
+    }
+    const auto locate = [&](size_t index) { return words + bits[index] / 32; };
+    visit_with_prefetch(0, count, end_bit / 8, locate, [&](size_t index) {
+      flags[offset + index] = *locate(index) >> bits[index] % 32 & 1;
+    });
   }
 }
 
