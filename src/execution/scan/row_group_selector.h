@@ -39,6 +39,10 @@ class RowGroupSelector {
   // has a loader.
   ReadResult select_next_group(RowSelection& selection);
 
+  // Returns whether select_next_group() would stay in the current segment.
+  [[nodiscard]] bool has_next_group_in_morsel() const {
+    return morsel_.begin_group < morsel_.end_group;
+  }
   [[nodiscard]] SegmentCursor& get_cursor() { return cursor_; }
   [[nodiscard]] size_t get_segment_index() const { return morsel_.segment_index; }
   [[nodiscard]] uint32_t get_group_index() const { return group_index_; }

@@ -1,3 +1,4 @@
+#include <array>
 #include <chrono>
 #include <utility>
 
@@ -16,6 +17,11 @@ constexpr auto kMaxReadDuration = std::chrono::milliseconds(1);
 // Longer batches halve the operators' cost per batch, and still fit the L2 cache if they are
 // narrow.
 constexpr size_t kMaxLongBatchColumnCount = 8;
+
+struct SelectedGroup {
+  RowSelection rows;
+  uint32_t group_index = 0;
+};
 
 class ScanReader final : public SourceReader {
  public:
@@ -59,19 +65,59 @@ class ScanReader final : public SourceReader {
   ReadResult collect_rows() {
     std::optional<Clock::time_point> deadline;
     while (row_count_ < target_row_count_ && encoded_byte_count_ < kMaxBatchStringBytes) {
-      if (!unread_rows_.is_empty()) {
+      if (!unread_->rows.is_empty()) {
         if (needs_new_batch()) break;
         collect_unread_rows();
         continue;
       }
-      const ReadResult result = selector_.select_next_group(unread_rows_);
+      const ReadResult result = select_next_group();
       if (result != ReadResult::kBatch) return result;
-      if (row_count_ + unread_rows_.get_row_count() >= target_row_count_) continue;
+      if (row_count_ + unread_->rows.get_row_count() >= target_row_count_) continue;
       const Clock::time_point now = Clock::now();
       if (!deadline) deadline = now + kMaxReadDuration;
       if (now > *deadline) break;
     }
     return ReadResult::kBatch;
+  }
+
+  ReadResult select_group(SelectedGroup& group) {
+    const ReadResult result = selector_.select_next_group(group.rows);
+    group.group_index = selector_.get_group_index();
+    return result;
+  }
+
+  // Loading a few rows of a column takes the latency of memory and of a TLB miss. So the filters
+  // run on the next row group while those loads are outstanding.
+  ReadResult select_next_group() {
+    if (!lookahead_->rows.is_empty()) {
+      std::swap(unread_, lookahead_);
+    } else if (const ReadResult result = select_group(*unread_); result != ReadResult::kBatch) {
+      return result;
+    }
+    if (selector_.has_next_group_in_morsel() && prefetch_sparse_rows()) select_group(*lookahead_);
+    return ReadResult::kBatch;
+  }
+
+  // Returns whether it has requested any rows.
+  bool prefetch_sparse_rows() {
+    constexpr size_t kMaxChunkBytes = kRowGroupRowCount * sizeof(int64_t);
+    const auto& [rows, group_index] = *unread_;
+    const size_t min_chunk_bytes = rows.get_row_count() * kMinBytesPerSparseRow;
+    if (rows.is_empty() || min_chunk_bytes > kMaxChunkBytes) return false;
+    bool has_prefetched = false;
+    for (const size_t index : state_.output_column_indexes) {
+      const EncodedColumn* column = selector_.get_cursor().find_encoded_column(index);
+      if (column == nullptr ||
+          column->get_byte_count() < min_chunk_bytes * selector_.get_cursor().get_group_count() ||
+          (column->get_physical_type() != PhysicalType::kInt64 && !column->has_dictionary()) ||
+          !column->is_group_in_memory(group_index) ||
+          column->get_group_null_count(group_index) > 0) {
+        continue;
+      }
+      column->open_integers(group_index).prefetch_rows(rows);
+      has_prefetched = true;
+    }
+    return has_prefetched;
   }
 
   // Small segments share batches. A large one starts its own, to keep its dictionaries, and
@@ -94,24 +140,24 @@ class ScanReader final : public SourceReader {
 
   void collect_unread_rows() {
     if (collectors_.empty()) {
-      row_count_ += unread_rows_.get_row_count();
-      return unread_rows_.clear();
+      row_count_ += unread_->rows.get_row_count();
+      return unread_->rows.clear();
     }
     const uint32_t max_row_count = kMaxBatchStringBytes / encoded_bytes_per_row_ + 1;
     const bool does_all_fit =
-        unread_rows_.get_row_count() <= std::min(get_capacity() - row_count_, max_row_count);
+        unread_->rows.get_row_count() <= std::min(get_capacity() - row_count_, max_row_count);
     if (!does_all_fit) {
-      partial_rows_.take_prefix(unread_rows_,
+      partial_rows_.take_prefix(unread_->rows,
                                 std::min(target_row_count_ - row_count_, max_row_count));
     }
-    const RowSelection& rows = does_all_fit ? unread_rows_ : partial_rows_;
+    const RowSelection& rows = does_all_fit ? unread_->rows : partial_rows_;
     for (size_t index = 0; index < collectors_.size(); ++index) {
-      selector_.get_cursor().read_group(state_.output_column_indexes[index],
-                                        selector_.get_group_index(), rows, collectors_[index]);
+      selector_.get_cursor().read_group(state_.output_column_indexes[index], unread_->group_index,
+                                        rows, collectors_[index]);
     }
     row_count_ += rows.get_row_count();
     encoded_byte_count_ += rows.get_row_count() * encoded_bytes_per_row_;
-    if (does_all_fit) unread_rows_.clear();
+    if (does_all_fit) unread_->rows.clear();
   }
 
   ScanState& state_;
@@ -124,8 +170,11 @@ class ScanReader final : public SourceReader {
   size_t encoded_bytes_per_row_ = 1;
   size_t batch_segment_index_ = SIZE_MAX;
   bool is_batch_segment_large_ = false;
+  std::array<SelectedGroup, 2> groups_;
   // The passing rows of the current row group that are not yet in a batch.
-  RowSelection unread_rows_;
+  SelectedGroup* unread_ = &groups_.front();
+  // Unless it is empty, the next row group, which is in the same segment.
+  SelectedGroup* lookahead_ = &groups_.back();
   RowSelection partial_rows_;
 };
 

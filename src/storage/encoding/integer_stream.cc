@@ -159,6 +159,13 @@ void IntegerStream::decode(const RowSelection& selection, int64_t* values) const
   }
 }
 
+void IntegerStream::prefetch_rows(const RowSelection& selection) const {
+  if (encoding_ != Encoding::kPacked) return;
+  for (const uint32_t row : selection.get_row_indexes()) {
+    __builtin_prefetch(codes_.data + row * codes_.bit_width / 8, 0, 2);
+  }
+}
+
 void IntegerStream::decode_narrow(const RowSelection& selection, uint32_t* values) const {
   if (encoding_ == Encoding::kPacked) {
     unpack_codes(codes_, selection, values);

@@ -37,6 +37,8 @@ class IntegerStream {
   void decode(const RowSelection& selection, int64_t* values) const;
   // Precondition: the bounds fit in 32 unsigned bits.
   void decode_narrow(const RowSelection& selection, uint32_t* values) const;
+  // Requests the cache lines that decode() will read, if the values are packed.
+  void prefetch_rows(const RowSelection& selection) const;
   void filter(const IntegerPredicate& predicate, RowSelection& selection) const;
 
   // Values are part of the segment format, except kConstant, which the bounds imply.

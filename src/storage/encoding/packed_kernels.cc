@@ -79,9 +79,10 @@ HWY_INLINE void gather_codes(PackedArray array, const RowSelection& selection, V
       visit(array.get_code(row));
     }
   };
-  const size_t line_count = byte_count / kCacheLineBytes;
-  if (line_count <= rows.size()) return visit_rows.template operator()<1>();
-  if (line_count <= 3 * rows.size()) return visit_rows.template operator()<3>();
+  if (byte_count <= rows.size() * kCacheLineBytes) return visit_rows.template operator()<1>();
+  if (byte_count <= rows.size() * kMinBytesPerSparseRow) {
+    return visit_rows.template operator()<kMinBytesPerSparseRow / kCacheLineBytes>();
+  }
   visit_rows.template operator()<0>();
 }
 

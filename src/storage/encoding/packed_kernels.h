@@ -18,6 +18,9 @@ inline constexpr size_t kOutputPaddingCount = 16;
 // The widest codes that are unpacked and filtered in 32-bit lanes.
 inline constexpr uint32_t kMaxNarrowBitWidth = 32;
 
+// With more bytes per selected row, the kernels do not prefetch the next row group.
+inline constexpr size_t kMinBytesPerSparseRow = 192;
+
 // Returns 0 to 56, or 64, so that any code can be read with one unaligned 64-bit load.
 uint32_t get_bit_width(uint64_t max_code);
 
