@@ -70,14 +70,16 @@ HWY_INLINE void gather_codes(PackedArray array, const RowSelection& selection, V
   const uint8_t* ahead = next_group + selection.get_begin_word() * word_byte_count;
   const auto visit_rows = [&]<size_t kPrefetchCount>() HWY_ATTR {
     const size_t stride = byte_count / std::max<size_t>(1, rows.size() * kPrefetchCount) + 1;
+    visit_prefetch_locality<2>(prefers_non_temporal_prefetch(), [&](auto locality) HWY_ATTR {
 #pragma GCC novector
 #pragma GCC unroll 4
-    for (const uint32_t row : rows) {
-      for (size_t index = 0; index < kPrefetchCount; ++index, ahead += stride) {
-        __builtin_prefetch(ahead, 0, 2);
+      for (const uint32_t row : rows) {
+        for (size_t index = 0; index != kPrefetchCount; ++index, ahead += stride) {
+          __builtin_prefetch(ahead, 0, locality());
+        }
+        visit(array.get_code(row));
       }
-      visit(array.get_code(row));
-    }
+    });
   };
   if (byte_count <= rows.size() * kCacheLineBytes) return visit_rows.template operator()<1>();
   if (byte_count <= rows.size() * kMinBytesPerSparseRow) {

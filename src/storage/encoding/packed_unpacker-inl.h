@@ -9,6 +9,7 @@
 #include <hwy/highway.h>
 
 #include <bit>
+#include <type_traits>
 
 #include "storage/encoding/packed_kernels.h"
 
@@ -30,6 +31,23 @@ inline constexpr CodeTag kCodeTag;
 inline constexpr uint32_t kLaneCount = hn::MaxLanes(kCodeTag);
 // Hardware prefetchers stop at page boundaries; this distance also reaches the next row group.
 inline constexpr ptrdiff_t kPrefetchDistanceBytes = 8192;
+
+// On AMD such a line passes through the L2 cache and skips the L3, which then keeps the tables of
+// joins and aggregates. On Intel it stays only in the L1, and would be evicted before its use.
+HWY_INLINE bool prefers_non_temporal_prefetch() {
+#if HWY_ARCH_X86_64
+  return __builtin_cpu_is("amd");
+#else
+  return false;
+#endif
+}
+
+// Calls `function` with the locality argument of __builtin_prefetch() as a constant.
+template <int kTemporalLocality, typename Function>
+HWY_INLINE void visit_prefetch_locality(bool is_non_temporal, const Function& function) {
+  if (is_non_temporal) return function(std::integral_constant<int, 0>());
+  function(std::integral_constant<int, kTemporalLocality>());
+}
 
 #if HWY_TARGET == HWY_AVX2
 
@@ -149,17 +167,22 @@ class WordUnpacker {
   template <typename Visitor>
   HWY_INLINE void visit_codes(uint32_t word, const Visitor& visit) const {
     const uint8_t* data = array_.data + size_t{word} * 8 * array_.bit_width;
+    visit_prefetch_locality<3>(is_non_temporal_, [&](auto locality) HWY_ATTR {
+#pragma GCC unroll 16
+      for (uint32_t row = 0; row < 64; row += hn::MaxLanes(Tag())) {
+        __builtin_prefetch(data + row * array_.bit_width / 8 + prefetch_offset_, 0, locality());
+      }
+    });
 #pragma GCC unroll 16
     for (uint32_t row = 0; row < 64; row += hn::MaxLanes(Tag())) {
-      const uint8_t* vector_data = data + row * array_.bit_width / 8;
-      __builtin_prefetch(vector_data + prefetch_offset_);
-      visit((row % 8 == 0 ? even_ : odd_).unpack(vector_data), row);
+      visit((row % 8 == 0 ? even_ : odd_).unpack(data + row * array_.bit_width / 8), row);
     }
   }
 
  private:
   PackedArray array_;
   ptrdiff_t prefetch_offset_;
+  bool is_non_temporal_ = prefers_non_temporal_prefetch();
   LaneUnpacker<Tag> even_, odd_;
 };
 
