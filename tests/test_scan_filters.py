@@ -1,6 +1,9 @@
 """Filters that run on encoded data, or prune by bounds, keep the rows that PostgreSQL keeps."""
 
 import itertools
+import re
+
+import pytest
 
 OPERATORS = ["=", "<>", "<", "<=", ">", ">="]
 CONSTANTS = {
@@ -44,3 +47,32 @@ def test_comparisons_with_constants(oracle):
                 f"SELECT (SELECT count(*) FROM facts WHERE {condition}),"
                 f" (SELECT count(*) FROM facts WHERE {column} IS NULL OR NOT {condition})"
             )
+
+
+def test_sparse_rows_of_consecutive_row_groups_are_all_returned(oracle):
+    oracle.execute("CREATE TABLE readings (id int, sensor int, level bigint, note int)")
+    oracle.execute(
+        "INSERT INTO readings SELECT i, i * 7919::bigint % 1009, hashint4(i), nullif(i % 3, 0)"
+        " FROM generate_series(1, 400000) i"
+    )
+    oracle.assert_same_result("SELECT id, level, note FROM readings WHERE sensor = 5")
+    oracle.assert_same_result(
+        "SELECT id, level FROM readings WHERE sensor < 3 AND id / 30000 % 2 = 0"
+    )
+    oracle.assert_same_result(
+        "SELECT level FROM readings WHERE sensor = 5 ORDER BY level DESC LIMIT 7"
+    )
+
+
+@pytest.mark.parametrize("is_enabled", [True, False])
+def test_a_dimension_is_scanned_again_only_without_the_join_cache(start_cluster, is_enabled):
+    cluster = start_cluster(node_count=1, settings={"mpp.enable_join_cache": str(is_enabled)})
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE colors WITH (mpp.replicated) AS SELECT 1 AS id")
+    connection.execute("CREATE TABLE items AS SELECT i % 2 AS id FROM generate_series(1, 9999) i")
+    connection.execute("ANALYZE colors, items")
+    query = "SELECT count(*) FROM items JOIN colors USING (id)"
+    assert connection.execute(query).fetchall() == [(5000,)]
+    plan = "\n".join(line for (line,) in connection.execute(f"EXPLAIN ANALYZE {query}"))
+    scanned_group_count = re.findall(r"Scan on colors.*?Row Groups Scanned: (\d+)", plan, re.DOTALL)
+    assert scanned_group_count == ["0" if is_enabled else "1"]

@@ -92,7 +92,7 @@ class NodeQueryManager final : public QueryManager {
         buffer_rows_(std::move(buffer_rows)),
         claim_rows_(std::move(claim_rows)),
         memory_budget_(options_.memory_limit_bytes),
-        join_table_cache_(options_.memory_limit_bytes / 4),
+        join_table_cache_(options_.is_join_cache_enabled ? options_.memory_limit_bytes / 4 : 0),
         streams_(StreamManager::create(mesh, options_.streams)),
         pool_(std::make_shared<ExecutorPool>(options_.thread_count)) {
     resize_segment_cache();

@@ -27,6 +27,8 @@ struct QueryManagerOptions {
   size_t memory_limit_bytes = size_t{256} << 20;
   std::filesystem::path spill_directory;
   StreamOptions streams;
+  // If not set, every query builds its own join tables and remote filters.
+  bool is_join_cache_enabled = true;
 };
 
 // A data node's running queries, with their executor threads and streams. The methods do not block

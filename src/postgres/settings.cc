@@ -37,6 +37,7 @@ char* listen_address;
 char* secret_file;
 char* fault_directory;
 int peer_timeout_ms;
+bool enable_join_cache = true;
 bool is_loopback_encrypted;
 int memory_limit_kb;
 int resident_memory_target_kb;
@@ -111,6 +112,9 @@ void define_cluster_settings() {
   DefineCustomBoolVariable("mpp.encrypt_loopback", "Uses TLS also between nodes on one machine.",
                            "Connections between machines always use TLS.", &is_loopback_encrypted,
                            false, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable(
+      "mpp.enable_join_cache", "Lets a data node keep join tables and filters for later queries.",
+      nullptr, &enable_join_cache, true, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
   define_integer("mpp.peer_timeout", "Silence after which another node counts as down.",
                  &peer_timeout_ms, 5000, 100, GUC_UNIT_MS);
   define_integer("mpp.memory_limit", "Memory for the joins, aggregates and sorts of a data node.",
@@ -232,6 +236,7 @@ size_t get_executor_thread_count() { return executor_thread_count; }
 
 uint32_t get_segment_file_min_rows() { return segment_file_min_rows; }
 
+bool is_join_cache_enabled() { return enable_join_cache; }
 size_t get_write_buffer_bytes() { return static_cast<size_t>(write_buffer_kb) << 10; }
 
 size_t get_reserved_disk_bytes() { return static_cast<size_t>(reserved_disk_kb) << 10; }
