@@ -106,3 +106,19 @@ def test_clients_leave_a_coordinator_on_the_minority_site(machines):
     assert machines.execute("SELECT count(*), to_regclass('lost_notes') FROM notes") == [
         (100, None)
     ]
+
+
+@pytest.mark.parametrize("mirror_count", [2])
+def test_cluster_continues_on_one_side_of_a_partition_among_the_data_nodes(machines):
+    """Each side has two of the four nodes, and therefore a replica of every shard."""
+    hosts = list(map(get_host, machines.data_nodes))
+    links = [*itertools.product(hosts[:2], hosts[2:]), *itertools.product(hosts[2:], hosts[:2])]
+    machines.execute(
+        "CREATE TABLE pairs AS SELECT id, id AS next FROM generate_series(1, 99999) id"
+    )
+    query = "SELECT count(*) FROM pairs a JOIN pairs b ON a.id = b.next"
+    with machines.network.drop_packets(links):
+        update = "UPDATE pairs SET next = id + 1"
+        wait_until(lambda: machines.execute(update) == [], ignored_errors=(psycopg.Error,))
+        rows = wait_until(lambda: machines.execute(query), ignored_errors=(psycopg.Error,))
+    assert rows == [(99998,)]

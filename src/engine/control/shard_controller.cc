@@ -210,10 +210,27 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
                replica != shard.replicas[0] &&
                has_answered_since(shard.get_leader_node(), vote->second)) {
       // Without the leader's answer, the cause may be the loss of the leader.
+      if (try_replace_partitioned_leader(shard, replica)) return;
       remove_replica(shard, replica.node_index, "it did not vote");
       unreachable_followers_.emplace(replica.node_index, shard.id);
     }
   }
+}
+
+// Removing the follower instead would leave shards on both sides of a partition, and no query could
+// reach them all. The commits that wait for its vote fail, because the leader epoch changes.
+bool ShardController::try_replace_partitioned_leader(const Shard& shard, ReplicaLocation follower) {
+  const NodeIndex leader_node = shard.get_leader_node();
+  if (!monitor_.get_node(leader_node).connection.is_partitioned ||
+      monitor_.get_node(follower.node_index).connection.is_partitioned ||
+      !is_healthy(shard.id, follower)) {
+    return false;
+  }
+  editor_.change_leader(shard.id, follower.node_index);
+  remove_replica(shard, leader_node, "the node is cut off from another one");
+  std::erase_if(missing_votes_,
+                [&](const auto& entry) { return entry.first.second.shard_id == shard.id; });
+  return true;
 }
 
 void ShardController::remove_replica(const Shard& shard, NodeIndex node_index,

@@ -59,6 +59,7 @@ class ShardController {
   [[nodiscard]] bool is_fully_replicated(const ClusterLayout& layout, const Shard& shard) const;
 
   void remove_failed_replicas(const Shard& shard);
+  bool try_replace_partitioned_leader(const Shard& shard, ReplicaLocation follower);
   void remove_replica(const Shard& shard, NodeIndex node_index, std::string_view reason);
   void update_targets();
   void start_copies(const Shard& shard);

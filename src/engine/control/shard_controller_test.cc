@@ -328,6 +328,16 @@ TEST(ShardControllerTest, MissingVoteIsForgottenWhenTheLeaderIsDisconnected) {
   EXPECT_EQ(cluster.layout.map.shards[0].replicas, shard.replicas);
 }
 
+TEST(ShardControllerTest, MissingVoteReplacesALeaderOnTheAvoidedSideOfAPartition) {
+  ModelCluster cluster(4, 2);
+  const Shard shard = cluster.layout.map.shards[0];
+  cluster.nodes[shard.get_leader_node()].connection.is_partitioned = true;
+  cluster.controller->report_missing_vote(shard.id, shard.replicas[1]);
+  for (int step = 0; step < 15 && cluster.layout.map.shards[0].replicas == shard.replicas; ++step)
+    cluster.run_for(100ms);
+  EXPECT_EQ(cluster.layout.map.shards[0].replicas, std::vector{shard.replicas[1]});
+}
+
 TEST(ShardControllerTest, EvictedNodeTakesOverFromAStoppingOne) {
   ModelCluster cluster(4, 2);
   cluster.nodes[1].connection.flush_latency = 900ms;
