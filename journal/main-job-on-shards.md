@@ -1,0 +1,73 @@
+# The main job on 64 machines with shards
+
+## Problem
+
+Release 0.1.0 ran 93,500 reports an hour on 64 one-core machines with mirrors and the writes. DuckDB 2.0.1
+ran a median of 46,300 on each of them with 1/64 of the rows (30,800 to 66,300), so the goal of 4.5 times
+DuckDB allows a node 17 ms per report. It took 38 ms.
+
+## Where a node's time goes
+
+Each report alone, with 80 saturating sessions and no writes, on the first build with shards and balanced
+reads. "Wall" is the inverse of the rate. The shares are means over the nodes, from `/proc/stat`.
+
+| Report | Weight | Wall (ms) | User | Kernel | Stolen | Idle |
+|---|---|---|---|---|---|---|
+| `claim_exposure` | 3% | 315 | 41% | 29% | 15% | 14% |
+| `trial_balance` | 3% | 85 | 75% | 5% | 1% | 18% |
+| `active_customers` | 6% | 67 | 33% | 26% | 8% | 33% |
+| `claims_by_carrier` | 6% | 59 | 35% | 31% | 9% | 24% |
+| `full_star` | 8% | 47 | 47% | 22% | 9% | 20% |
+| `top_customers` | 10% | 39 | 44% | 23% | 8% | 23% |
+| `brand_history` | 6% | 33 | 58% | 13% | 4% | 24% |
+| The other five | 58% | 3 to 11 | 47% to 65% | 8% to 16% | 1% | 24% to 34% |
+| The mix | | 29 to 31 | 51% | 22% | 10% | 16% |
+
+Stolen time had been blamed on other guests. It is 1% without exchanges and grows with the traffic, so it
+is mostly the host's work for the node's own packets. The network thus takes about 30% of a node. A profile
+of one node agrees: executor 61%, tunnel 13%, network thread 3%, idle 18%.
+
+This bounds the rate. The five reports with exchanges are a third of the traffic and two thirds of the time.
+With a free network and no idle time, the 15 ms of user time alone would have allowed 240,000 an hour, and
+with this network and no idle time 145,000. Both halves had to shrink; [bytes-between-nodes.md](bytes-between-nodes.md)
+and the entries on execution record those changes.
+
+## Scheduling and packets
+
+Each setting was switched for 20 s on the running cluster, with 100 to 130 sessions and no writes. Slots with
+equal settings differ by about 3%.
+
+| Change | Reports per hour | Without it | Decision |
+|---|---|---|---|
+| Time slices of 16 ms instead of 4 | 130,300; 131,400; 133,400 | 126,900; 124,900; 128,000 | Kept. A switch between queries evicts their hash tables from the processor's cache |
+| 50 ms | 129,600 | 133,400 at 16 ms | No gain |
+| A busy executor holds small frames for up to 60, 150 or 300 ms | 124,200; 122,100; 112,000 | 116,400 to 126,600; 114,100 | Kept for the coordinator, whose CPU fell from 145% to 109% of a core at 300 ms |
+| 60 or 100 admitted queries instead of 30 | 114,100; 113,900 | 110,900; 113,400 | No gain |
+| Fewer receivers for a consolidated slice: streams 4 times as costly; also down to 4 nodes; 16 times, down to 2 | 110,500; 107,300; 99,000 | 110,700 to 114,100 | Lost: the receivers become the slowest nodes |
+
+**Wrong guess:** that holding frames would halve the packets between data nodes. They fell only from 26 to 23
+per report and node. Half of them are acknowledgements, and the others already average 30 kB, because three
+large repartitions dominate. At this size bytes matter, not packets.
+
+Idle time stays at 10% to 17%. At any moment one node has none, and the balancer's step is 4% of a node,
+or 10% of a slow one, while the machines' speeds change within seconds.
+
+## An overload that restarted every query
+
+With 32 `claim_exposure` reports at once, no report finished for 12 s, and the next ones took 42 s. Single nodes
+answered probes late because of the incoming rows, and were taken to have a slow link. Each verdict moved all
+running queries, which discarded their work and added to the load. A query now waits for a merely slow node
+for twice its age beyond one second. The same load then ran steadily at 11,200 to 11,500 an hour.
+
+## Nice values and automatic groups
+
+Beside a slow regular expression, the reports' p99 was 4.3 s although its evaluator had the nice value 10.
+PostgreSQL gives each process its own session, and Linux by default schedules sessions as groups of equal
+weight. The evaluator now lowers its group's value too. For the same reason, three busy loops in one shell
+take only half of a core from a node; the test of a slow machine starts each in its own session.
+
+## Scans after the segment cache
+
+`brand_history` rose from 18 to 26 ms on one node when segments moved from mapped files into the cache. The
+kernels prefetched past the end of a chunk, where the next row group no longer was. Prefetching the next
+chunk by its address restored the time. One core reads 24 GB/s from small pages and 27 to 30 from huge ones.
