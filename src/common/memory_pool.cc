@@ -44,8 +44,17 @@ struct SizeClass {
   size_t byte_count = 0;
 };
 
+// An aligned allocation of glibc before 2.38 cannot reuse a freed block of the same size, so the
+// heap can grow with every request. The byte before the block is its offset in the allocation.
+void* create_heap_block(size_t byte_count) {
+  auto* allocation = static_cast<uint8_t*>(::operator new(byte_count + kCacheLineBytes));
+  const size_t offset = kCacheLineBytes - reinterpret_cast<uintptr_t>(allocation) % kCacheLineBytes;
+  allocation[offset - 1] = offset;
+  return allocation + offset;
+}
+
 void* create_block(size_t byte_count) {
-  if (byte_count < kHugePageBytes) return ::operator new(byte_count, kAlignment);
+  if (byte_count < kHugePageBytes) return create_heap_block(byte_count);
   void* mapping = mmap(nullptr, byte_count + kHugePageBytes, PROT_READ | PROT_WRITE,
                        MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mapping == MAP_FAILED) throw std::bad_alloc();
@@ -59,7 +68,8 @@ void* create_block(size_t byte_count) {
 
 void destroy_block(void* block, size_t byte_count) {
   if (byte_count < kHugePageBytes) {
-    ::operator delete(block, kAlignment);
+    auto* bytes = static_cast<uint8_t*>(block);
+    ::operator delete(bytes - bytes[-1]);
   } else {
     munmap(block, byte_count);
   }
