@@ -12,6 +12,7 @@
 #include "common/prefetch.h"
 #include "common/serialization.h"
 #include "common/simd.h"
+#include "common/string_copy.h"
 #include "common/string_equality.h"
 
 namespace mpp {
@@ -87,10 +88,9 @@ MPP_VECTORIZED bool has_small_alphabet(std::span<const uint8_t> bytes) {
 // Writes the common prefix, the lengths of the suffixes, and their bytes as integers.
 void encode_strings(std::span<const std::string_view> strings, std::string& output) {
   std::string_view prefix = strings.empty() ? "" : strings[0].substr(0, kMaxPrefixLength);
-  for (size_t index = 1; index < strings.size(); ++index) {
+  for (size_t index = 1; index < strings.size() && !prefix.empty(); ++index) {
     prefetch_string(strings[std::min(index + kPrefetchDistance, strings.size() - 1)]);
-    if (prefix.empty() || are_values_equal(strings[index].substr(0, prefix.size()), prefix))
-      continue;
+    if (has_prefix(strings[index], prefix)) continue;
     prefix = {prefix.begin(), std::ranges::mismatch(prefix, strings[index]).in1};
   }
   ByteWriter(output).write(static_cast<uint8_t>(prefix.size()));
@@ -101,16 +101,21 @@ void encode_strings(std::span<const std::string_view> strings, std::string& outp
     byte_count += lengths[index] = strings[index].size() - prefix.size();
   }
   encode_integers<uint32_t>(lengths, output);
-  const std::shared_ptr<char[]> bytes = allocate_array<char>(byte_count);
-  char* cursor = bytes.get();
-  for (const std::string_view text : strings) {
-    cursor = std::ranges::copy(text.substr(prefix.size()), cursor).out;
+  // The suffixes follow a flag that says whether they are packed.
+  const size_t flag_offset = output.size();
+  output.resize(flag_offset + 1 + byte_count);
+  char* const begin = output.data() + flag_offset + 1;
+  char* cursor = begin;
+  for (size_t index = 0; index < strings.size(); ++index) {
+    prefetch_string(strings[std::min(index + kPrefetchDistance, strings.size() - 1)]);
+    cursor = copy_string_bytes({strings[index].data() + prefix.size(), lengths[index]}, cursor);
   }
-  const std::span suffixes(reinterpret_cast<const uint8_t*>(bytes.get()), byte_count);
-  const uint8_t is_packed = has_small_alphabet(suffixes) ? 1 : 0;
-  ByteWriter(output).write(is_packed);
-  if (is_packed == 1) return encode_integers(suffixes, output);
-  output.append(bytes.get(), byte_count);
+  if (!has_small_alphabet({reinterpret_cast<const uint8_t*>(begin), byte_count})) return;
+  const std::shared_ptr<uint8_t[]> suffixes = allocate_array<uint8_t>(byte_count);
+  std::memcpy(suffixes.get(), begin, byte_count);
+  output.resize(flag_offset + 1);
+  output.back() = 1;
+  encode_integers<uint8_t>({suffixes.get(), byte_count}, output);
 }
 
 Vector decode_strings(ByteReader& reader, uint32_t count) {
@@ -129,7 +134,9 @@ Vector decode_strings(ByteReader& reader, uint32_t count) {
   Vector vector = make_flat_vector(TypeId::kText, count);
   char* cursor = bytes.get();
   for (uint32_t index = 0; index < count; suffix += lengths[index++]) {
-    if (!prefix.empty()) std::copy_n(suffix, lengths[index], std::ranges::copy(prefix, cursor).out);
+    if (!prefix.empty()) {
+      copy_string_bytes({suffix, lengths[index]}, copy_string_bytes(prefix, cursor));
+    }
     vector.get_values<std::string_view>()[index] = {cursor, prefix.size() + lengths[index]};
     cursor += prefix.size() + lengths[index];
   }
@@ -140,7 +147,8 @@ Vector decode_strings(ByteReader& reader, uint32_t count) {
 // Returns the flat string vector as a dictionary vector if at most half its rows are distinct.
 Vector deduplicate_strings(const Vector& vector) {
   if (vector.row_count < kMinDeduplicatedRowCount) return vector;
-  absl::flat_hash_map<std::string_view, uint32_t> codes_by_text;
+  absl::flat_hash_map<std::string_view, uint32_t, absl::Hash<std::string_view>, ValueEquality>
+      codes_by_text;
   std::optional<uint32_t> null_code;
   std::vector<uint32_t> entries;
   const std::shared_ptr<uint32_t[]> codes = allocate_array<uint32_t>(vector.row_count);

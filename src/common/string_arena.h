@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "common/memory_pool.h"
+#include "common/string_copy.h"
 
 namespace mpp {
 
@@ -39,8 +40,8 @@ class StringArena {
   }
   std::string_view copy_string(std::string_view text) {
     if (text.empty()) return "";
-    return {static_cast<char*>(std::memcpy(allocate(text.size()), text.data(), text.size())),
-            text.size()};
+    char* const copy = allocate(text.size());
+    return {copy, copy_string_bytes(text, copy)};
   }
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
 

@@ -9,6 +9,7 @@
 #include <functional>
 #include <set>
 
+#include "common/decimal.h"
 #include "common/error.h"
 #include "common/hash.h"
 #include "common/serialization.h"
@@ -149,6 +150,40 @@ TEST(SegmentTest, CompressesDistinctTexts) {
   const std::string bytes = encode_one_column(column);
   EXPECT_LT(bytes.size(), byte_count / 3);
   expect_identical_rows(Segment::from_bytes(bytes)->read_column({1, {TypeId::kText}}), column);
+}
+
+TEST(SegmentTest, RestoresNumberedTextsOfEveryWidth) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 400; ++round) {
+    const std::string prefix(random() % 10, '#');
+    const size_t min_digit_count = 1 + random() % 12;
+    const auto limit = static_cast<uint64_t>(get_power_of_ten(1 + static_cast<int>(random() % 12)));
+    std::vector<Value> texts(300);
+    for (Value& text : texts) {
+      text = fmt::format("{}{:0{}}", prefix, random() % limit >> random() % 8, min_digit_count);
+    }
+    // The neighbors of the digits in ASCII are no digits.
+    if (round % 4 == 0) std::get<std::string>(texts[7]).back() = round % 8 == 0 ? '/' : ':';
+    const Vector column = make_vector(TypeId::kText, texts);
+    expect_identical_rows(
+        Segment::from_bytes(encode_one_column(column))->read_column({1, {TypeId::kText}}), column);
+  }
+}
+
+TEST(SegmentTest, EncodesADictionaryVectorLikeItsRows) {
+  std::mt19937_64 random(1);
+  for (const uint32_t entry_count : {3, 400, 900, 5000}) {
+    std::vector<Value> entries(entry_count);
+    for (Value& entry : entries) {
+      if (random() % 10 > 0) entry = fmt::format("entry {}.", random() % 300);
+    }
+    constexpr uint32_t kRowCount = 1000;
+    const auto codes = allocate_array<uint32_t>(kRowCount);
+    std::generate_n(codes.get(), kRowCount, [&] { return random() % entry_count; });
+    const Vector column = make_dictionary_vector(
+        std::make_shared<Vector>(make_vector(TypeId::kText, entries)), codes, kRowCount);
+    EXPECT_EQ(encode_one_column(column), encode_one_column(flatten_vector(column)));
+  }
 }
 
 TEST(SegmentTest, StoresHugeOpaqueValues) {

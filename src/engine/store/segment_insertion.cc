@@ -24,7 +24,8 @@ void SegmentInsertion::build(CompactRows compact_rows) {
     const bool is_loaded =
         index == target_.schema.columns.size() || rows.batch.row_count > kMaxSegmentRowCount ||
         std::ranges::count(key_columns, target_.schema.columns[index].column_number) > 0;
-    rows.batch.columns.push_back(is_loaded ? compact_rows.read_column(index) : Vector{type_id});
+    rows.batch.columns.push_back(is_loaded ? flatten_vector(compact_rows.read_column(index))
+                                           : Vector{type_id});
   }
   rows.compact_rows = std::make_shared<CompactRows>(std::move(compact_rows));
   build_segments(std::move(rows), Numbering::kStoredOrder);

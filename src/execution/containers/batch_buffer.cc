@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/hash.h"
+#include "common/string_views.h"
 #include "storage/schema.h"
 
 namespace mpp {
@@ -48,6 +49,19 @@ std::optional<Vector> try_concatenate_codes(std::span<const Batch> batches, size
     end = std::copy_n(batch.columns[column_index].codes.get(), batch.row_count, end);
   }
   return make_dictionary_vector(dictionary, std::move(codes), row_count);
+}
+
+// Keeps the owners of flat strings, so that no string is copied.
+std::optional<Vector> try_concatenate_views(std::span<const Batch> batches, size_t column_index) {
+  const auto has_views = [&](const Batch& batch) {
+    const Vector& column = batch.columns[column_index];
+    return column.layout == Layout::kFlat &&
+           get_physical_type(column.type_id) == PhysicalType::kString;
+  };
+  if (!std::ranges::all_of(batches, has_views)) return std::nullopt;
+  std::vector<Vector> parts;
+  for (const Batch& batch : batches) parts.push_back(batch.columns[column_index]);
+  return concatenate_string_views(parts);
 }
 
 }  // namespace
@@ -132,6 +146,7 @@ Batch BatchBuffer::take_rows() {
   } else {
     for (size_t index = 0; index < batches_.front().columns.size(); ++index) {
       std::optional<Vector> column = try_concatenate_codes(batches_, index, result.row_count);
+      if (!column) column = try_concatenate_views(batches_, index);
       result.columns.push_back(column ? std::move(*column)
                                       : concatenate_column(batches_, index, result.row_count));
     }

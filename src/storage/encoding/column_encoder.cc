@@ -8,6 +8,7 @@
 #include "common/decimal.h"
 #include "common/hash.h"
 #include "common/integer_range.h"
+#include "common/string_equality.h"
 #include "storage/encoding/column_format.h"
 #include "storage/encoding/integer_stream.h"
 #include "storage/encoding/order_key.h"
@@ -25,6 +26,7 @@ constexpr uint32_t kMinSummarizedRowCount = 16;
 constexpr uint32_t kMinIndexedRowCount = 512;
 // An index costs 32 bits per row, so a lookup may test this many packed bits without one.
 constexpr double kMaxExaminedBitCount = 1 << 20;
+constexpr uint32_t kNoCode = UINT32_MAX;
 
 struct Dictionary {
   Vector entries;
@@ -66,32 +68,72 @@ bool has_selective_bounds(const Vector& flat) {
   return weighted_span * 4 < static_cast<double>(get_span(bounds)) * flat.row_count;
 }
 
+uint32_t get_small_entry_limit(const Vector& column) {
+  return std::min(kMaxSmallDictionaryEntryCount, column.row_count / 2);
+}
+
+// `column` is flat or has a dictionary, whose entries are then hashed only once. Returns nullopt if
+// it has no values, or more than `max_entry_count` distinct ones.
 template <typename T>
-std::optional<Dictionary> try_build_dictionary(const Vector& flat, bool is_lookup_column) {
-  uint32_t max_entry_count = std::min(kMaxSmallDictionaryEntryCount, flat.row_count / 2);
+std::optional<Dictionary> build_dictionary(const Vector& column, uint32_t max_entry_count) {
+  constexpr uint32_t kPrefetchDistance = 16;
+  constexpr size_t kMinPrefetchedEntryCount = 1 << 14;
+  const Vector& values = column.dictionary ? *column.dictionary : column;
+  const auto get_index = [source_codes = column.codes.get()](uint32_t row) {
+    return source_codes != nullptr ? source_codes[row] : row;
+  };
+  Vector codes = make_flat_vector(TypeId::kInt64, column.row_count);
+  if (values.nulls) codes.nulls = allocate_array<uint8_t>(column.row_count);
+  absl::flat_hash_map<T, uint32_t, absl::Hash<T>, ValueEquality> codes_by_value;
+  std::vector<uint32_t> codes_by_index(column.dictionary ? values.row_count : 0, kNoCode);
+  std::vector<uint32_t> entry_indexes;
+  for (uint32_t row = 0; row < column.row_count; ++row) {
+    const uint32_t index = get_index(row);
+    if (values.nulls && (codes.nulls[row] = values.nulls[index]) != 0) continue;
+    uint32_t row_code = kNoCode;
+    uint32_t& code = codes_by_index.empty() ? row_code : codes_by_index[index];
+    if (code == kNoCode) {
+      if (entry_indexes.size() >= kMinPrefetchedEntryCount &&
+          row + kPrefetchDistance < column.row_count) {
+        codes_by_value.prefetch(values.get_values<T>()[get_index(row + kPrefetchDistance)]);
+      }
+      code = codes_by_value.try_emplace(values.get_values<T>()[index], entry_indexes.size())
+                 .first->second;
+    }
+    codes.get_values<int64_t>()[row] = code;
+    if (code < entry_indexes.size()) continue;
+    if (entry_indexes.size() == max_entry_count) return std::nullopt;
+    entry_indexes.push_back(index);
+  }
+  if (entry_indexes.empty()) return std::nullopt;
+  Vector entries = select_rows(values, entry_indexes);
+  entries.nulls = nullptr;
+  return Dictionary{std::move(entries), std::move(codes)};
+}
+
+// `flat` has the rows of `source`.
+template <typename T>
+std::optional<Dictionary> try_build_dictionary(const Vector& source, const Vector& flat,
+                                               bool is_lookup_column) {
+  uint32_t max_entry_count = get_small_entry_limit(flat);
   const uint32_t large_entry_count =
       std::min(kMaxLargeDictionaryEntryCount, flat.row_count / kMinRowsPerLargeDictionaryEntry);
   if (large_entry_count > max_entry_count && !is_lookup_column && !has_selective_bounds<T>(flat)) {
     max_entry_count = large_entry_count;
   }
   if (has_too_many_values<T>(flat, max_entry_count)) return std::nullopt;
-  Vector codes = make_flat_vector(TypeId::kInt64, flat.row_count);
-  codes.nulls = flat.nulls;
-  absl::flat_hash_map<T, uint32_t> codes_by_value;
-  std::vector<uint32_t> entry_rows;
-  for (uint32_t row = 0; row < flat.row_count; ++row) {
-    if (flat.nulls && flat.nulls[row] != 0) continue;
-    const auto [entry, is_new] =
-        codes_by_value.try_emplace(flat.get_values<T>()[row], entry_rows.size());
-    codes.get_values<int64_t>()[row] = entry->second;
-    if (!is_new) continue;
-    if (entry_rows.size() == max_entry_count) return std::nullopt;
-    entry_rows.push_back(row);
+  const bool repeats_entries = source.dictionary && source.dictionary->row_count < flat.row_count;
+  return build_dictionary<T>(repeats_entries ? source : flat, max_entry_count);
+}
+
+// Returns nullopt unless `column` has a string dictionary that is certain to be small enough.
+std::optional<Dictionary> try_reuse_dictionary(const Vector& column) {
+  if (!column.dictionary || get_physical_type(column.type_id) != PhysicalType::kString ||
+      column.row_count < kMinSummarizedRowCount ||
+      column.dictionary->row_count > get_small_entry_limit(column)) {
+    return std::nullopt;
   }
-  if (entry_rows.empty()) return std::nullopt;
-  Vector entries = select_rows(flat, entry_rows);
-  entries.nulls = nullptr;
-  return Dictionary{std::move(entries), std::move(codes)};
+  return build_dictionary<std::string_view>(column, column.dictionary->row_count);
 }
 
 // Integers stay plain unless their first row group is too wide for the 32-bit kernels.
@@ -105,17 +147,18 @@ bool has_wide_integers(const Vector& flat) {
   return bytes.size() * 8 > values.size() * kMaxNarrowBitWidth;
 }
 
-std::optional<Dictionary> choose_dictionary(const Vector& flat, bool is_lookup_column) {
+std::optional<Dictionary> choose_dictionary(const Vector& source, const Vector& flat,
+                                            bool is_lookup_column) {
   if (flat.row_count < kMinSummarizedRowCount || flat.type_id == TypeId::kNumeric) {
     return std::nullopt;
   }
   switch (flat.physical_type) {
     case PhysicalType::kString:
-      return try_build_dictionary<std::string_view>(flat, is_lookup_column);
+      return try_build_dictionary<std::string_view>(source, flat, is_lookup_column);
     case PhysicalType::kInt128:
-      return try_build_dictionary<Int128>(flat, is_lookup_column);
+      return try_build_dictionary<Int128>(source, flat, is_lookup_column);
     case PhysicalType::kInt64:
-      return has_wide_integers(flat) ? try_build_dictionary<int64_t>(flat, is_lookup_column)
+      return has_wide_integers(flat) ? try_build_dictionary<int64_t>(source, flat, is_lookup_column)
                                      : std::nullopt;
     default:
       return std::nullopt;
@@ -176,6 +219,7 @@ class ColumnWriter {
  public:
   explicit ColumnWriter(bool has_checksums) : has_checksums_(has_checksums) {}
 
+  // With a `dictionary`, only the type and the size of `flat` are read, so it may have any layout.
   void write_column(const Vector& flat, const Dictionary* dictionary, const Vector* index,
                     std::string& output) {
     const Vector& stored = dictionary != nullptr ? dictionary->codes : flat;
@@ -241,8 +285,12 @@ class ColumnWriter {
 }  // namespace
 
 void encode_column(const Vector& column, ColumnOptions options, std::string& output) {
+  std::optional<Dictionary> dictionary = try_reuse_dictionary(column);
+  if (dictionary && !options.is_lookup_column) {
+    return ColumnWriter(options.has_checksums).write_column(column, &*dictionary, nullptr, output);
+  }
   const Vector flat = narrow_numeric(flatten_vector(column));
-  const std::optional<Dictionary> dictionary = choose_dictionary(flat, options.is_lookup_column);
+  if (!dictionary) dictionary = choose_dictionary(column, flat, options.is_lookup_column);
   std::optional<Vector> index;
   if (options.is_lookup_column && needs_index(flat)) index = build_index(flat);
   ColumnWriter(options.has_checksums)

@@ -1,6 +1,9 @@
 #include <algorithm>
+#include <bit>
 #include <charconv>
 
+#include "common/string_copy.h"
+#include "common/string_equality.h"
 #include "storage/encoding/integer_stream.h"
 #include "storage/encoding/symbol_table.h"
 #include "storage/encoding/value_streams.h"
@@ -16,24 +19,56 @@ constexpr uint32_t kMaxPrefixLength = 255;
 
 bool is_digit(char character) { return character >= '0' && character <= '9'; }
 
+// These two convert between a number below 10^8 and its 8 digits, as the bytes 0 to 9 of a
+// little-endian word. Each step splits or joins all groups of digits at once.
+constexpr uint64_t kZeroCharacters = 0x3030303030303030;
+constexpr uint64_t kWordNumberLimit = 100'000'000;
+
+uint64_t split_digits(uint64_t number) {
+  const uint64_t fours = number / 10'000 | number % 10'000 << 32;
+  const uint64_t high_pairs = fours * 10'486 >> 20 & 0x0000007F0000007F;
+  const uint64_t pairs = high_pairs | (fours - high_pairs * 100) << 16;
+  const uint64_t tens = pairs * 103 >> 10 & 0x000F000F000F000F;
+  return tens | (pairs - tens * 10) << 8;
+}
+
+uint64_t join_digits(uint64_t digits) {
+  const uint64_t pairs = (digits * 10 + (digits >> 8)) & 0x00FF00FF00FF00FF;
+  const uint64_t fours = (pairs * 100 + (pairs >> 16)) & 0x0000FFFF0000FFFF;
+  return (fours * 10'000 + (fours >> 32)) & 0xFFFFFFFF;
+}
+
+// Returns the number in the last `digit_count` bytes of `text`, or -1 if one is no digit.
+int64_t parse_suffix(std::string_view text, size_t digit_count) {
+  uint64_t word = 0;
+  if (digit_count <= sizeof word && text.size() >= sizeof word) {
+    std::memcpy(&word, text.data() + text.size() - sizeof word, sizeof word);
+    const uint64_t digits = (word ^ kZeroCharacters) & ~uint64_t{0}
+                                                           << 8 * (sizeof word - digit_count);
+    const bool has_only_digits =
+        ((digits | (digits + 0x0606060606060606)) & 0xF0F0F0F0F0F0F0F0) == 0;
+    return has_only_digits ? static_cast<int64_t>(join_digits(digits)) : -1;
+  }
+  bool has_only_digits = true;
+  for (const char character : text.substr(text.size() - digit_count)) {
+    has_only_digits &= is_digit(character);
+    word = word * 10 + (character - '0');
+  }
+  return has_only_digits ? static_cast<int64_t>(word) : -1;
+}
+
 // Every string must be `prefix` followed by a number, zero-padded to `min_digit_count` digits.
 bool try_parse_numbers(std::span<const std::string_view> values, std::string_view prefix,
                        size_t min_digit_count, int64_t* numbers) {
-  for (std::string_view value : values) {
-    if (!value.starts_with(prefix)) return false;
-    value.remove_prefix(prefix.size());
-    if (value.empty() || value.size() > kMaxDigitCount ||
-        (value.size() > min_digit_count && value[0] == '0')) {
+  for (const std::string_view value : values) {
+    if (!has_prefix(value, prefix)) return false;
+    const size_t digit_count = value.size() - prefix.size();
+    if (digit_count == 0 || digit_count > kMaxDigitCount ||
+        ((digit_count > min_digit_count) & (value[prefix.size()] == '0'))) {
       return false;
     }
-    uint64_t number = 0;
-    bool has_only_digits = true;
-    for (const char character : value) {
-      has_only_digits &= is_digit(character);
-      number = number * 10 + (character - '0');
-    }
-    if (!has_only_digits) return false;
-    *numbers++ = static_cast<int64_t>(number);
+    *numbers = parse_suffix(value, digit_count);
+    if (*numbers++ < 0) return false;
   }
   return true;
 }
@@ -74,10 +109,18 @@ void decode_numbers(CompactReader& reader, uint32_t value_count, const RowSelect
   std::ranges::fill(digits, '0');
   char* const first_digit = digits + kMaxNumberLength;
   for (uint32_t index = 0; index < selection.get_row_count(); ++index) {
-    const char* end = std::to_chars(first_digit, std::end(digits), numbers[index]).ptr;
-    const size_t digit_count = std::max<size_t>(end - first_digit, min_digit_count);
-    std::memcpy(text, prefix.data(), prefix.size());
-    std::memcpy(text + prefix.size(), end - digit_count, kMaxNumberLength);
+    char* const output = copy_string_bytes(prefix, text);
+    size_t digit_count = std::max<size_t>(min_digit_count, 1);
+    if (static_cast<uint64_t>(numbers[index]) < kWordNumberLimit && digit_count <= 8) {
+      const uint64_t word = split_digits(numbers[index]);
+      digit_count = std::max<size_t>(digit_count, 8 - std::countr_zero(word) / 8);
+      const uint64_t characters = (word | kZeroCharacters) >> 8 * (8 - digit_count);
+      std::memcpy(output, &characters, sizeof characters);
+    } else {
+      const char* end = std::to_chars(first_digit, std::end(digits), numbers[index]).ptr;
+      digit_count = std::max<size_t>(end - first_digit, digit_count);
+      std::memcpy(output, end - digit_count, kMaxNumberLength);
+    }
     values[index] = {text, prefix.size() + digit_count};
     text += prefix.size() + digit_count;
   }

@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <numeric>
+#include <utility>
 
 #include "common/integer_range.h"
 #include "common/simd.h"
+#include "common/string_views.h"
 #include "common/vector_builder.h"
 
 namespace mpp {
@@ -43,7 +46,9 @@ std::shared_ptr<T[]> widen_integers(const Narrow& integers, size_t count) {
 }  // namespace
 
 CompactRows::CompactRows(std::span<const TypeId> type_ids)
-    : type_ids_(type_ids.begin(), type_ids.end()), pieces_(type_ids.size()) {}
+    : type_ids_(type_ids.begin(), type_ids.end()),
+      pieces_(type_ids.size()),
+      dictionary_uses_(type_ids.size()) {}
 
 char* CompactRows::allocate(size_t byte_count) {
   constexpr size_t kAlignment = alignof(Int128);
@@ -93,7 +98,7 @@ CompactRows::Piece CompactRows::store_flat_vector(const Vector& flat) {
       char* cursor = allocate(byte_count);
       piece.bytes = cursor;
       for (uint32_t row = 0; row < row_count; ++row) {
-        cursor = std::copy_n(values[row].data(), lengths[row], cursor);
+        cursor = copy_string_bytes({values[row].data(), lengths[row]}, cursor);
       }
     } else {
       piece.bytes = reinterpret_cast<const char*>(copy_array(values.data(), row_count));
@@ -102,39 +107,42 @@ CompactRows::Piece CompactRows::store_flat_vector(const Vector& flat) {
   return piece;
 }
 
-CompactRows::Piece CompactRows::store_vector(const Vector& vector) {
-  if (vector.layout != Layout::kDictionary || vector.dictionary->row_count > vector.row_count / 2) {
-    const Vector flat = flatten_vector(vector);
-    byte_count_ += flat.get_byte_count();
-    return store_flat_vector(flat);
-  }
+CompactRows::Piece CompactRows::store_vector(const Vector& vector, size_t column_index) {
+  const size_t byte_count = count_flat_bytes(vector);
+  byte_count_ += byte_count;
+  DictionaryUse& use = dictionary_uses_[column_index];
+  if (vector.dictionary != use.dictionary.lock() || !vector.dictionary) use = {vector.dictionary};
+  if (!vector.dictionary) return store_flat_vector(flatten_vector(vector));
+  use.row_count += vector.row_count;
+  use.byte_count += byte_count;
+  // A dictionary is stored once, when its rows have cost as much as it does. Only strings are read
+  // without loading it again for each piece.
   const Vector& dictionary = *vector.dictionary;
-  Piece piece = store_flat_vector(dictionary);
+  const bool is_string = get_physical_type(vector.type_id) == PhysicalType::kString;
+  if (!use.is_stored && (is_string ? use.row_count < dictionary.row_count ||
+                                         use.byte_count < dictionary.get_byte_count()
+                                   : vector.row_count < 2 * dictionary.row_count)) {
+    return store_flat_vector(flatten_vector(vector));
+  }
+  Piece piece = use.is_stored ? pieces_[column_index].back() : store_flat_vector(dictionary);
+  piece.repeats_dictionary = std::exchange(use.is_stored, is_string);
   piece.code_count = vector.row_count;
   piece.codes = narrow_integers<uint32_t>({vector.codes.get(), vector.row_count},
                                           {0, dictionary.row_count - 1});
-  if (dictionary.physical_type != PhysicalType::kString) {
-    byte_count_ += dictionary.get_byte_count() / dictionary.row_count * vector.row_count;
-    return piece;
-  }
-  for (const uint32_t code : std::span(vector.codes.get(), vector.row_count)) {
-    byte_count_ +=
-        sizeof(std::string_view) + dictionary.get_values<std::string_view>()[code].size();
-  }
   return piece;
 }
 
 void CompactRows::append_batch(const Batch& batch) {
   if (batch.row_count == 0) return;
   for (size_t index = 0; index < pieces_.size(); ++index) {
-    pieces_[index].push_back(store_vector(batch.columns[index]));
+    pieces_[index].push_back(store_vector(batch.columns[index], index));
   }
   byte_count_ += pieces_.size() * sizeof(Piece);
   row_count_ += batch.row_count;
 }
 
 // The result is valid for as long as this object.
-Vector CompactRows::load_piece(const Piece& piece, TypeId type_id) const {
+Vector CompactRows::load_values(const Piece& piece, TypeId type_id) const {
   const auto borrow = [this]<typename T>(const T* array) {
     return array == nullptr ? nullptr : std::shared_ptr<T[]>(arena_, const_cast<T*>(array));
   };
@@ -157,39 +165,55 @@ Vector CompactRows::load_piece(const Piece& piece, TypeId type_id) const {
   } else {
     flat.values = borrow(piece.bytes);
   }
-  if (piece.code_count == 0) return flat;
-  return select_rows(
-      flat, {widen_integers<uint32_t>(piece.codes, piece.code_count).get(), piece.code_count});
+  return flat;
+}
+
+Vector CompactRows::read_strings(std::span<const Piece> pieces, TypeId type_id) const {
+  std::vector<Vector> parts;
+  for (const Piece& piece : pieces) {
+    if (!piece.repeats_dictionary) parts.push_back(load_values(piece, type_id));
+  }
+  Vector values = concatenate_string_views(parts);
+  values.string_owner = arena_;
+  if (std::ranges::count(pieces, 0U, &Piece::code_count) == std::ssize(pieces)) return values;
+  std::shared_ptr<uint32_t[]> codes = allocate_array<uint32_t>(row_count_);
+  uint32_t* output = codes.get();
+  uint32_t end_entry = 0;
+  for (const Piece& piece : pieces) {
+    if (!piece.repeats_dictionary) end_entry += piece.row_count;
+    if (piece.code_count == 0) {
+      std::iota(output, output + piece.row_count, end_entry - piece.row_count);
+      output += piece.row_count;
+      continue;
+    }
+    NarrowIntegers shifted = piece.codes;
+    shifted.base += end_entry - piece.row_count;
+    output = std::copy_n(widen_integers<uint32_t>(shifted, piece.code_count).get(),
+                         piece.code_count, output);
+  }
+  return make_dictionary_vector(std::make_shared<Vector>(std::move(values)), std::move(codes),
+                                row_count_);
 }
 
 Vector CompactRows::read_column(size_t column_index) const {
   const TypeId type_id = type_ids_[column_index];
   const std::vector<Piece>& pieces = pieces_[column_index];
-  if (get_physical_type(type_id) != PhysicalType::kString) {
-    VectorBuilder builder(type_id);
-    for (const Piece& piece : pieces) {
-      builder.append_vector(load_piece(piece, type_id));
-      // Only now, because a numeric's first piece sets the scale and drops the capacity.
-      builder.reserve_rows(row_count_ - builder.get_row_count());
-    }
-    return builder.finish();
-  }
   // A VectorBuilder would copy the bytes of the strings.
-  Vector column = make_flat_vector(type_id, row_count_);
-  column.string_owner = arena_;
-  if (std::ranges::any_of(pieces, [](const Piece& piece) { return piece.nulls != nullptr; })) {
-    column.nulls = allocate_array<uint8_t>(row_count_);
-    std::fill_n(column.nulls.get(), row_count_, 0);
+  if (get_physical_type(type_id) == PhysicalType::kString && !pieces.empty()) {
+    return read_strings(pieces, type_id);
   }
-  uint32_t offset = 0;
+  VectorBuilder builder(type_id);
   for (const Piece& piece : pieces) {
-    const Vector part = load_piece(piece, type_id);
-    std::copy_n(part.get_values<std::string_view>(), part.row_count,
-                column.get_values<std::string_view>() + offset);
-    if (part.nulls) std::copy_n(part.nulls.get(), part.row_count, &column.nulls[offset]);
-    offset += part.row_count;
+    Vector values = load_values(piece, type_id);
+    if (piece.code_count > 0) {
+      values = select_rows(values, {widen_integers<uint32_t>(piece.codes, piece.code_count).get(),
+                                    piece.code_count});
+    }
+    builder.append_vector(values);
+    // Only now, because a numeric's first piece sets the scale and drops the capacity.
+    builder.reserve_rows(row_count_ - builder.get_row_count());
   }
-  return column;
+  return builder.finish();
 }
 
 }  // namespace mpp

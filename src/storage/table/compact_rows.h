@@ -23,7 +23,8 @@ class CompactRows {
   // Of the rows as flat vectors.
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] std::span<const TypeId> get_type_ids() const { return type_ids_; }
-  // Returns a flat vector, which may keep this object's memory alive.
+  // The result may keep this object's memory alive. It is flat, except that strings which arrived
+  // as dictionaries are a dictionary vector.
   [[nodiscard]] Vector read_column(size_t column_index) const;
 
  private:
@@ -47,6 +48,16 @@ class CompactRows {
     // If not 0, the fields above describe a dictionary, and the rows are these codes.
     uint32_t code_count = 0;
     NarrowIntegers codes;
+    // The dictionary is that of the previous piece.
+    bool repeats_dictionary = false;
+  };
+  // The dictionary that a column's latest batches have in common.
+  struct DictionaryUse {
+    std::weak_ptr<const Vector> dictionary;
+    size_t row_count = 0;
+    // Of these rows as flat vectors.
+    size_t byte_count = 0;
+    bool is_stored = false;
   };
 
   char* allocate(size_t byte_count);
@@ -55,11 +66,14 @@ class CompactRows {
   template <typename T>
   NarrowIntegers narrow_integers(std::span<const T> values, IntegerRange range);
   Piece store_flat_vector(const Vector& flat);
-  Piece store_vector(const Vector& vector);
-  [[nodiscard]] Vector load_piece(const Piece& piece, TypeId type_id) const;
+  Piece store_vector(const Vector& vector, size_t column_index);
+  // Returns the piece's rows, or the entries if it has codes.
+  [[nodiscard]] Vector load_values(const Piece& piece, TypeId type_id) const;
+  [[nodiscard]] Vector read_strings(std::span<const Piece> pieces, TypeId type_id) const;
 
   std::vector<TypeId> type_ids_;
   std::vector<std::vector<Piece>> pieces_;
+  std::vector<DictionaryUse> dictionary_uses_;
   std::shared_ptr<StringArena> arena_ = std::make_shared<StringArena>();
   uint32_t row_count_ = 0;
   size_t byte_count_ = 0;

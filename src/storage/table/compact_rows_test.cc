@@ -41,5 +41,23 @@ TEST(CompactRowsTest, ReturnsTheRowsThatABatchBuilderReturns) {
   }
 }
 
+TEST(CompactRowsTest, StoresADictionaryOfSeveralBatchesOnce) {
+  const std::vector<Value> entries{"first", Value(), "second", "third"};
+  const auto dictionary = std::make_shared<const Vector>(make_vector(TypeId::kText, entries));
+  CompactRows rows(std::vector{TypeId::kText});
+  constexpr uint32_t kRowCount = 40;
+  for (uint32_t row = 0; row < kRowCount; ++row) {
+    const auto codes = allocate_array<uint32_t>(1);
+    codes[0] = row % entries.size();
+    rows.append_batch({{make_dictionary_vector(dictionary, codes, 1)}, 1});
+  }
+  const Vector column = rows.read_column(0);
+  ASSERT_EQ(column.layout, Layout::kDictionary);
+  EXPECT_LE(column.dictionary->row_count, 3 * entries.size());
+  for (uint32_t row = 0; row < kRowCount; ++row) {
+    EXPECT_TRUE(column.get_value(row) == entries[row % entries.size()]) << "row " << row;
+  }
+}
+
 }  // namespace
 }  // namespace mpp

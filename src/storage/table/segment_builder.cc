@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "common/hash.h"
+#include "common/string_views.h"
 #include "storage/table/cluster_order.h"
 
 namespace mpp {
@@ -193,7 +194,7 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(
   const std::vector<ColumnNumber> bounded_columns = choose_bounded_columns(rows, metadata.design);
   const auto load_column = [&](size_t index) {
     Vector column = rows.load_column(index);
-    metadata.decoded_byte_count += column.get_byte_count();
+    metadata.decoded_byte_count += count_flat_bytes(column);
     const ColumnNumber number = rows.column_numbers[index];
     if (has_comparable_bounds(column.type_id) && std::ranges::count(bounded_columns, number) > 0) {
       metadata.column_bounds.push_back(compute_column_bounds(number, flatten_vector(column)));
