@@ -7,8 +7,8 @@ import pytest
 
 from harness import wait_until
 
-# to_char and regular expressions have no native kernel.
-EVALUATED_QUERY = "SELECT max(to_char(moment, 'YYYY-MM-DD HH24')) FROM t"
+# This template has no native kernel.
+EVALUATED_QUERY = "SELECT max(to_char(moment, 'IYYY-MM-DD HH24')) FROM t"
 CREATE_MOMENTS = """
     CREATE TABLE t AS
     SELECT n, timestamptz '2024-01-01 00:00Z' AS moment, 'a' || n AS v

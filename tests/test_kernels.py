@@ -125,7 +125,9 @@ TIME_UNITS = "microseconds milliseconds second minute hour"
 DATE_FIELDS = DATE_UNITS + " isoyear epoch dow isodow doy"
 LIKE_PATTERNS = ["", "%", "a", "a%", "%a", "%ab%", "%a%b %", "_", "_%_", "a_%_b", "%_a_%", "%ä_"]
 LIKE_PATTERNS += [r"%\%%", r"%\\_", r"%\_a%", "%ß%", "%Σ_%ı", "%%b a%%A"]
+DATETIME_TEMPLATES = ["YYYY-MM", 'YYYY-"Q"Q', "yyyymmdd", "Dy, DD Mon", "Day|Month|HH24:MI:SS"]
 ZONED_EXPRESSIONS = [
+    *expand("to_char(tz_a, '{}')", DATETIME_TEMPLATES),
     *expand("{}_a::{}", "d ts", "timestamptz"),
     *expand("tz_a::{}", "date timestamp"),
     *expand("tz_a {} {}", "+ -", ["iv_b", "interval '1 day'", "interval '1 mon'"]),
@@ -173,6 +175,7 @@ EXPRESSIONS = {
         *expand("date_part('{}', {}_a)", f"{TIME_UNITS} epoch", "ts t iv"),
         *expand("d_a {} ts_b", COMPARISONS),
         *expand("{}_a AT TIME ZONE '{}'", "ts tz", "UTC Europe/Dublin"),
+        *expand("to_char(ts_a, '{}')", DATETIME_TEMPLATES),
         *["iv_a + iv_b", "-iv_a", "d_a + t_b", "d_a::timestamp", "ts_a::date", "d_a::text"],
         "date_trunc('Months', d_a::timestamp)::date",
         *ZONED_EXPRESSIONS,
@@ -317,6 +320,12 @@ def test_time_zones_match_postgresql(loaded_oracle):
         loaded_oracle.execute(f"SET TimeZone = '{zone}'")
         for expression in ZONED_EXPRESSIONS:
             assert_same_behavior(loaded_oracle, expression)
+
+
+def test_similar_datetime_templates_match_postgresql(loaded_oracle):
+    parts = ["YYYY", "Y", "MM", "Mon", "DD", "D", "Dy", "SS", "MI", "Q", "th", ",", '"', "\\"]
+    for template in expand("{}{}", parts, parts):
+        loaded_oracle.assert_same_outcome(f"SELECT to_char(ts_a, '{template}') FROM operands")
 
 
 def test_aggregates_match_postgresql(loaded_oracle):

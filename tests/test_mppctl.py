@@ -181,7 +181,7 @@ def test_moved_runtime_needs_no_other_file(directory, port):
     subprocess.run([mppctl, "start", *layout], check=True, capture_output=True)
     with connect(cluster, port) as connection:
         connection.execute("CREATE TABLE t AS SELECT timestamptz '2024-01-01 00:00Z' AS moment")
-        query = "SELECT to_char(moment AT TIME ZONE 'Asia/Tokyo', 'HH24') FROM t"
+        query = "SELECT to_char(moment AT TIME ZONE 'Asia/Tokyo', 'HH12') FROM t"
         assert connection.execute(query).fetchone() == ("09",)
         ((bin_directory,),) = connection.execute(
             "SELECT setting FROM pg_config WHERE name = 'BINDIR'"

@@ -73,6 +73,18 @@ def test_random_patterns_match_postgresql(oracle, seed):
     assert native_count > 40
 
 
+def test_patterns_that_end_with_a_wildcard_match_postgresql(oracle):
+    generator = random.Random(0)
+    create_texts(oracle, generator)
+    prefixes = ["", "^", *(generate_pattern(generator) for _ in range(40))]
+    for prefix in prefixes:
+        for suffix in [".*", ".*$", ".*?$", ".+$", "(.*)$", "[^/]*$", "|a.*"]:
+            pattern = sql.Literal(prefix + suffix).as_string()
+            oracle.assert_same_result(
+                f"SELECT body, {', '.join(FUNCTIONS).format(pattern)} FROM texts"
+            )
+
+
 def test_random_syntax_matches_postgresql(oracle):
     generator = random.Random(0)
     create_texts(oracle, generator)

@@ -79,7 +79,7 @@ def test_sessions_keep_their_rules_after_a_time_zone_update(tmp_path, private_ru
         cluster.start()
         cluster.execute("CREATE TABLE events AS SELECT timestamptz '2030-07-01 12:00+00' AS time")
         native_query = "SELECT extract(hour FROM time)::int FROM events"
-        evaluator_query = "SELECT to_char(time, 'HH24')::int FROM events"
+        evaluator_query = "SELECT to_char(time, 'FMHH24')::int FROM events"
         old_session = cluster.connect(options="-c TimeZone=America/Denver")
         assert old_session.execute(evaluator_query).fetchall() == [(6,)]
         for path in list(private_runtime.rglob("America/Denver")):

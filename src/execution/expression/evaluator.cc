@@ -5,6 +5,7 @@
 #include "execution/expression/evaluation_slicer.h"
 #include "execution/expression/kernel.h"
 #include "execution/expression/node.h"
+#include "execution/expression/run_evaluation.h"
 #include "execution/time_slice.h"
 
 namespace mpp {
@@ -37,6 +38,8 @@ class KernelNode final : public ExpressionNode {
   KernelNode(Kernel kernel, const Expression& call, const CompilationScope& scope)
       : kernel_(std::move(kernel)),
         type_id_(call.type.id),
+        is_evaluated_per_run_(call.kind == ExpressionKind::kFunction && !call.is_volatile &&
+                              KernelRegistry::find_entry(call)->traits.is_expensive),
         context_(scope.context),
         children_(compile_arguments(call, scope)) {}
 
@@ -49,8 +52,12 @@ class KernelNode final : public ExpressionNode {
       is_constant &= arguments.back().layout == Layout::kConstant;
     }
     if (!is_constant) {
-      return std::ranges::any_of(arguments, has_long_numerics) ? evaluate_cancellably(arguments)
-                                                               : kernel_(arguments);
+      const auto call_kernel = [this](Arguments rows) {
+        return std::ranges::any_of(rows, has_long_numerics) ? evaluate_cancellably(rows)
+                                                            : kernel_(rows);
+      };
+      return is_evaluated_per_run_ ? evaluate_per_run(arguments, call_kernel)
+                                   : call_kernel(arguments);
     }
     for (Vector& argument : arguments) argument.row_count = 1;
     Vector result = decode_dictionary(kernel_(arguments));
@@ -86,6 +93,7 @@ class KernelNode final : public ExpressionNode {
 
   Kernel kernel_;
   TypeId type_id_;
+  bool is_evaluated_per_run_;
   const EvaluationContext& context_;
   std::vector<NodePointer> children_;
 };
@@ -119,6 +127,12 @@ class PostgresCallNode final : public ExpressionNode {
         arguments.columns[0].layout == Layout::kDictionary) {
       return evaluate_distinct_codes(arguments.columns[0]);
     }
+    const auto call_evaluator = [this](Arguments rows) {
+      return context_.postgres_evaluator->evaluate(
+          call_, {{rows.begin(), rows.end()}, rows[0].row_count}, context_);
+    };
+    if (!call_.is_volatile && !children_.empty())
+      return evaluate_per_run(arguments.columns, call_evaluator);
     return context_.postgres_evaluator->evaluate(call_, arguments, context_);
   }
 

@@ -58,6 +58,7 @@ const KernelEntry* KernelRegistry::find_entry(const Expression& call) {
     register_regex_kernels(*instance);
     register_list_kernels(*instance);
     register_statistics_kernels(*instance);
+    register_datetime_format_kernels(*instance);
     register_equality_key_kernels(*instance);
     return instance;
   }();

@@ -159,6 +159,7 @@ void register_float_kernels(KernelRegistry& registry);
 void register_numeric_kernels(KernelRegistry& registry);
 void register_datetime_kernels(KernelRegistry& registry);
 void register_datetime_field_kernels(KernelRegistry& registry);
+void register_datetime_format_kernels(KernelRegistry& registry);
 void register_string_kernels(KernelRegistry& registry);
 void register_like_kernels(KernelRegistry& registry);
 void register_regex_kernels(KernelRegistry& registry);

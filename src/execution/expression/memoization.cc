@@ -54,8 +54,10 @@ class MemoizedNode final : public ExpressionNode {
   void set_domain(std::shared_ptr<const Vector> domain, uint32_t row_count) {
     domain_ = std::move(domain);
     integer_bounds_.reset();
+    // The rows that an evaluated domain has served pay for the next one, so a scan that reads most
+    // rows of each segment evaluates no value twice.
+    if (is_lazy_ || !results_) unamortized_row_count_ = row_count;
     discard_results();
-    unamortized_row_count_ = row_count;
   }
 
   void discard_results() {

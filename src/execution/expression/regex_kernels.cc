@@ -55,6 +55,7 @@ class Matcher {
       : pattern_(std::move(pattern)),
         ignores_case_(ignores_case),
         has_classes_(translation.has_classes),
+        omits_remainder_(translation.omits_remainder),
         ascii_regex_(translation.pattern, make_options(!translation.has_exact_submatches)),
         submatch_count_(std::min(submatch_count, ascii_regex_.NumberOfCapturingGroups() + 1)) {}
 
@@ -70,6 +71,9 @@ class Matcher {
       if (!regex.Match(text, offset, text.size(), RE2::UNANCHORED, submatches_.data(),
                        submatch_count_))
         return;
+      if (omits_remainder_ && submatch_count_ > 0) {
+        submatches_[0] = {submatches_[0].begin(), text.end()};
+      }
       visit(submatches_);
       if (!is_global) return;
       offset = submatches_[0].end() - text.begin();
@@ -115,6 +119,7 @@ class Matcher {
   const std::string pattern_;
   const bool ignores_case_;
   const bool has_classes_;
+  const bool omits_remainder_;
   const RE2 ascii_regex_;
   const int submatch_count_;
   std::optional<RE2> unicode_regex_;

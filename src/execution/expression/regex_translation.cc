@@ -309,6 +309,22 @@ bool has_latest_match(const Term& root) {
   return true;
 }
 
+// Removes a final .* or .*$, which matches after any prefix, and returns whether there was one.
+// Finding submatches costs RE2 about 10 ns for each matched byte.
+bool remove_remainder(Term& root) {
+  if (root.alternatives.size() != 1) return false;
+  Sequence& terms = root.alternatives[0];
+  const size_t anchor_count = !terms.empty() && terms.back().kind == Term::Kind::kEnd ? 1 : 0;
+  if (terms.size() <= anchor_count) return false;
+  const Term& last = terms[terms.size() - anchor_count - 1];
+  if (last.kind != Term::Kind::kSet || last.has_class || last.min_count != 0 ||
+      last.max_count != kUnbounded || !complement_set(last.members).empty()) {
+    return false;
+  }
+  terms.resize(terms.size() - anchor_count - 1);
+  return true;
+}
+
 }  // namespace
 
 void set_character_class(std::string_view name, CharacterPredicate predicate) {
@@ -319,9 +335,10 @@ std::optional<TranslatedRegex> translate_regex(std::string_view pattern, RegexOp
   if (pattern.size() > kMaxPatternBytes) return std::nullopt;
   TranslatedRegex result;
   try {
-    const Term root = Parser(pattern, options, result).parse_pattern();
-    if (write_term(root, result.pattern) > kMaxPatternSize) return std::nullopt;
+    Term root = Parser(pattern, options, result).parse_pattern();
     result.has_exact_submatches = result.is_greedy && has_latest_match(root);
+    result.omits_remainder = remove_remainder(root);
+    if (write_term(root, result.pattern) > kMaxPatternSize) return std::nullopt;
   } catch (const UnsupportedPattern&) {
     return std::nullopt;
   }

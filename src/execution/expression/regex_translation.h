@@ -39,6 +39,8 @@ struct TranslatedRegex {
   bool is_greedy = true;
   // RE2's default rule gives PostgreSQL's match and submatches.
   bool has_exact_submatches = false;
+  // `pattern` lacks a final .* or .*$, so every match must be extended to the end of the text.
+  bool omits_remainder = false;
 };
 
 // Returns nullopt if `pattern` is invalid, large, or has a feature that RE2 lacks.

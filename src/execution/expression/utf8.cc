@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <hwy/highway.h>
 
 #include <array>
 
@@ -18,6 +19,29 @@ CaseTable& get_case_table(LetterCase letter_case) {
 }
 
 }  // namespace
+
+int64_t count_characters(std::string_view text) {
+  namespace hn = hwy::HWY_NAMESPACE;
+  constexpr size_t kBlockSize = 16;
+  if (text.size() < kBlockSize) return std::ranges::count_if(text, starts_character);
+  const hn::FixedTag<int8_t, kBlockSize> tag;
+  const auto find_starts = [&](size_t offset) {
+    const auto bytes = hn::LoadU(tag, reinterpret_cast<const int8_t*>(text.data()) + offset);
+    return hn::Gt(bytes, hn::Set(tag, static_cast<int8_t>(0xBF)));
+  };
+  const auto count_lanes = [&](auto mask) {
+    const hn::RebindToUnsigned<decltype(tag)> unsigned_tag;
+    return hn::SumsOf8(hn::BitCast(unsigned_tag, hn::IfThenElseZero(mask, hn::Set(tag, 1))));
+  };
+  // The last block overlaps the previous one, so that no load passes the end of the text.
+  const size_t last_offset = text.size() - kBlockSize;
+  auto counts =
+      count_lanes(hn::AndNot(hn::FirstN(tag, -text.size() % kBlockSize), find_starts(last_offset)));
+  for (size_t offset = 0; offset < last_offset; offset += kBlockSize) {
+    counts = hn::Add(counts, count_lanes(find_starts(offset)));
+  }
+  return static_cast<int64_t>(hn::ReduceSum(hn::DFromV<decltype(counts)>(), counts));
+}
 
 void set_case_mappings(const CaseMapping& lower, const CaseMapping& upper) {
   get_case_table(LetterCase::kLower) = {lower.begin(), lower.end()};

@@ -11,9 +11,7 @@ namespace mpp {
 
 constexpr bool starts_character(char byte) { return (static_cast<uint8_t>(byte) & 0xC0) != 0x80; }
 
-inline int64_t count_characters(std::string_view text) {
-  return std::ranges::count_if(text, starts_character);
-}
+int64_t count_characters(std::string_view text);
 
 // Returns the first `count` characters, or all if there are fewer.
 inline std::string_view take_characters(std::string_view text, int64_t count) {
