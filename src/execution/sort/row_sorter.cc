@@ -12,6 +12,7 @@
 
 #include "common/decimal.h"
 #include "common/integer_range.h"
+#include "common/memory_pool.h"
 #include "execution/sort/row_order.h"
 #include "storage/encoding/compact_bytes.h"
 #include "storage/encoding/order_key.h"
@@ -27,7 +28,7 @@ constexpr size_t kMinSimdSortCount = 32;
 
 // Either the words of one or more integer fields, or a string column.
 struct KeyLevel {
-  std::vector<uint64_t> words;
+  PooledVector<uint64_t> words;
   int bit_count = 0;
   std::optional<Vector> strings;
   std::optional<RowComparator> comparator;
@@ -65,22 +66,13 @@ class RowSorter {
 
   std::vector<uint32_t> sort() {
     std::vector<uint32_t> row_indexes(row_count_);
-    const int index_bit_count = std::bit_width(row_count_);
     if (levels_.empty()) {
       std::iota(row_indexes.begin(), row_indexes.end(), 0);
-    } else if (levels_.size() == 1 && !levels_[0].strings &&
-               levels_[0].bit_count + index_bit_count <= 64) {
-      std::vector<uint64_t>& words = levels_[0].words;
-      for (uint32_t row = 0; row < row_count_; ++row)
-        words[row] = words[row] << index_bit_count | row;
-      hwy::VQSort(words.data(), words.size(), hwy::SortAscending());
-      const uint64_t index_mask = (uint64_t{1} << index_bit_count) - 1;
-      for (uint32_t row = 0; row < row_count_; ++row) row_indexes[row] = words[row] & index_mask;
+    } else if (!levels_[0].strings) {
+      sort_by_prefix(row_indexes);
     } else {
-      std::vector<hwy::K64V64> entries(row_count_);
-      for (uint32_t row = 0; row < row_count_; ++row) entries[row].value = row;
-      sort_range(entries, 0, 0);
-      for (uint32_t row = 0; row < row_count_; ++row) row_indexes[row] = entries[row].value;
+      std::iota(row_indexes.begin(), row_indexes.end(), 0);
+      sort_completely(row_indexes);
     }
     return row_indexes;
   }
@@ -121,7 +113,7 @@ class RowSorter {
     if (bounds.min >= bounds.max) return;
     const int bit_count = std::bit_width(get_span(bounds));
     if (levels_.empty() || levels_.back().strings || levels_.back().bit_count + bit_count > 64) {
-      levels_.push_back({.words = std::vector<uint64_t>(row_count_)});
+      levels_.push_back({.words = PooledVector<uint64_t>(row_count_)});
     }
     levels_.back().bit_count += bit_count;
     uint64_t* words = levels_.back().words.data();
@@ -132,6 +124,48 @@ class RowSorter {
       words[row] =
           words[row] << (bit_count - 1) << 1 | (nulls != nullptr && nulls[row] != 0 ? 0 : field);
     }
+  }
+
+  // Sorts words of the key's leading bits and the row index, which is twice as fast as sorting
+  // entries, and then the rows whose leading bits are equal.
+  void sort_by_prefix(std::span<uint32_t> row_indexes) {
+    const int index_bit_count = std::bit_width(row_count_);
+    PooledVector<uint64_t> words(row_count_);
+    int free_bit_count = 64 - index_bit_count;
+    size_t complete_level_count = 0;
+    for (const KeyLevel& level : levels_) {
+      if (level.strings || free_bit_count == 0) break;
+      const int bit_count = std::min(level.bit_count, free_bit_count);
+      const int dropped_bit_count = level.bit_count - bit_count;
+      for (uint32_t row = 0; row < row_count_; ++row) {
+        words[row] = words[row] << bit_count | level.words[row] >> dropped_bit_count;
+      }
+      free_bit_count -= bit_count;
+      if (dropped_bit_count == 0) ++complete_level_count;
+    }
+    for (uint32_t row = 0; row < row_count_; ++row)
+      words[row] = words[row] << index_bit_count | row;
+    hwy::VQSort(words.data(), words.size(), hwy::SortAscending());
+    const uint64_t index_mask = (uint64_t{1} << index_bit_count) - 1;
+    for (uint32_t row = 0; row < row_count_; ++row) row_indexes[row] = words[row] & index_mask;
+    if (complete_level_count == levels_.size()) return;
+    visit_ties(
+        std::span(words),
+        [=](uint64_t left, uint64_t right) { return (left ^ right) <= index_mask; },
+        [&](std::span<uint64_t> ties) {
+          sort_completely(row_indexes.subspan(ties.data() - words.data(), ties.size()),
+                          complete_level_count);
+        });
+  }
+
+  // The rows are tied in the levels before `level_index`.
+  void sort_completely(std::span<uint32_t> row_indexes, size_t level_index = 0) {
+    entries_.resize(row_indexes.size());
+    for (size_t index = 0; index < entries_.size(); ++index)
+      entries_[index].value = row_indexes[index];
+    sort_range(entries_, level_index, 0);
+    for (size_t index = 0; index < entries_.size(); ++index)
+      row_indexes[index] = entries_[index].value;
   }
 
   // Sorts entries that are tied in all earlier levels, and in `offset` bytes of this level.
@@ -191,8 +225,8 @@ class RowSorter {
         [&](Entries ties) { sort_range(ties, level_index + 1, 0); });
   }
 
-  template <typename Equal, typename Visitor>
-  static void visit_ties(Entries entries, Equal are_equal, Visitor visit) {
+  template <typename Entry, typename Equal, typename Visitor>
+  static void visit_ties(std::span<Entry> entries, Equal are_equal, Visitor visit) {
     for (size_t begin = 0, end = 1; begin < entries.size(); begin = end++) {
       while (end < entries.size() && are_equal(entries[begin], entries[end])) ++end;
       if (end - begin > 1) visit(entries.subspan(begin, end - begin));
@@ -201,6 +235,7 @@ class RowSorter {
 
   uint32_t row_count_;
   std::vector<KeyLevel> levels_;
+  PooledVector<hwy::K64V64> entries_;
 };
 
 }  // namespace
