@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "execution/aggregate/partitioned_table.h"
-#include "execution/aggregate/repeat_sampler.h"
 #include "execution/pipeline/columns.h"
 
 namespace mpp {
@@ -26,12 +25,6 @@ constexpr double kMinInputFactor = 8;
 constexpr double kMinRepeatCount = 32;
 // Grouping is tried again, with a longer sample, after this many times the rows of the last one.
 constexpr uint64_t kBypassFactor = 32;
-
-// A table with this many groups that is not partitioned has local or interned keys.
-constexpr uint64_t kLocalityCheckGroupCount = (1 << 16) + (1 << 13);
-constexpr uint64_t kCachedGroupCount = 1 << 15;
-// Small tables are given up once this fraction of their groups repeats an earlier table's.
-constexpr double kMaxReemittedFraction = 0.25;
 
 struct Sample {
   double row_count = 0;
@@ -60,10 +53,9 @@ class PartialAggregate final : public Transform {
         budget_(context.memory_budget),
         expected_row_count_(
             std::get<AggregateOperator>(context.node.operation).estimated_rows_per_node /
-            static_cast<double>(set_count)),
-        expected_group_fraction_(context.node.estimated_row_count /
-                                 std::max(context.node.children[0].estimated_row_count, 1.0)) {
-    if (expected_group_fraction_ < kMaxGroupFractionForLongSample) {
+            static_cast<double>(set_count)) {
+    if (context.node.estimated_row_count <
+        kMaxGroupFractionForLongSample * context.node.children[0].estimated_row_count) {
       min_sample_row_count_ = kFirstLongSampleRowCount;
     }
     start_table();
@@ -77,17 +69,14 @@ class PartialAggregate final : public Transform {
       return TransformResult::kNeedsInput;
     }
     const bool is_full = !table_->add_batch(input);
-    if (!is_full && !emitted_keys_ && table_->table.get_input_row_count() >= next_sample_row_count_) {
-      check_sample();
-    }
-    is_draining_ = is_full || bypass_row_count_ > 0 || exceeds_cached_size();
+    if (!is_full && table_->table.get_input_row_count() >= next_sample_row_count_) check_sample();
+    is_draining_ = is_full || bypass_row_count_ > 0;
     return is_draining_ ? drain_table(output) : TransformResult::kNeedsInput;
   }
 
   bool flush(Batch& output) override {
     Batch results;
     if (!table_->table.read_results(results)) return false;
-    if (emitted_keys_) emitted_keys_->add_rows(std::span(results.columns).first(aggregation_.key_types.size()));
     output = aggregation_.select_output_columns(results);
     return true;
   }
@@ -99,23 +88,6 @@ class PartialAggregate final : public Transform {
     next_sample_row_count_ = min_sample_row_count_ / kSampleFactor;
     drained_group_count_ = 0;
     is_draining_ = false;
-  }
-
-  // If equal keys are close together in the input, a series of tables that fit the CPU cache
-  // removes nearly as many rows as one large table. The series is tried if its first table has
-  // already done better than the optimizer expects from a complete one.
-  bool exceeds_cached_size() {
-    const PartitionedTable& table = table_->table;
-    if (emitted_keys_) return table.get_group_count() >= kCachedGroupCount;
-    if (table.get_group_count() < kLocalityCheckGroupCount || std::exchange(is_locality_checked_, true)) {
-      return false;
-    }
-    const double repeat_fraction = make_sample(table.get_group_count()).get_repeat_fraction();
-    if (!table.is_partitioned() && repeat_fraction >= kMinRepeatFraction &&
-        1 - repeat_fraction < expected_group_fraction_) {
-      emitted_keys_.emplace();
-    }
-    return emitted_keys_.has_value();
   }
 
   [[nodiscard]] Sample make_sample(uint64_t group_count) const {
@@ -147,13 +119,9 @@ class PartialAggregate final : public Transform {
       drained_group_count_ += output.row_count;
       return TransformResult::kHasMoreOutput;
     }
-    const bool has_few_repeats =
-        make_sample(drained_group_count_).get_repeat_fraction() < kMinRepeatFraction;
-    if (emitted_keys_ && emitted_keys_->get_repeat_fraction() > kMaxReemittedFraction) {
-      emitted_keys_.reset();
+    if (make_sample(drained_group_count_).get_repeat_fraction() < kMinRepeatFraction) {
+      start_bypass();
     }
-    // A small table is cheap, and its rows may be a short unclustered part of the input.
-    if (has_few_repeats && !emitted_keys_) start_bypass();
     start_table();
     return TransformResult::kNeedsInput;
   }
@@ -161,11 +129,7 @@ class PartialAggregate final : public Transform {
   const Aggregation aggregation_;
   MemoryBudget& budget_;
   const double expected_row_count_;
-  const double expected_group_fraction_;
   std::optional<BudgetedTable> table_;
-  // Set while tables are emitted at kCachedGroupCount.
-  std::optional<RepeatSampler> emitted_keys_;
-  bool is_locality_checked_ = false;
   uint64_t min_sample_row_count_ = kFirstSampleRowCount;
   uint64_t next_sample_row_count_ = 0;
   Sample last_sample_;

@@ -26,7 +26,6 @@ class PartitionedTable {
   // A lower bound, which is exact after merge_buffered_rows(). Without keys it is always 1.
   [[nodiscard]] uint64_t get_group_count() const;
   [[nodiscard]] uint64_t get_input_row_count() const { return input_row_count_; }
-  [[nodiscard]] bool is_partitioned() const { return partitions_ != nullptr; }
   [[nodiscard]] size_t get_byte_count() const;
   [[nodiscard]] size_t get_buffered_byte_count() const {
     return partitions_ ? partitions_->rows.get_byte_count() : 0;
