@@ -20,14 +20,13 @@ Decimal trim_decimal(Integer unscaled, int scale) {
   return {unscaled, scale};
 }
 
-// Such keys repeat, and interning them once per dictionary entry leaves a narrow integer per row.
+}  // namespace
+
 bool has_wide_dictionary(const Vector& column) {
   const IntegerRange range = column.range.value_or(IntegerRange{});
   return column.layout == Layout::kDictionary && (column.physical_type == PhysicalType::kInt128 ||
                                                   Int128{range.max} - range.min > UINT32_MAX);
 }
-
-}  // namespace
 
 KeyColumn::KeyColumn(TypeId type_id, size_t first_part_index)
     : type_id_(type_id),

@@ -10,6 +10,9 @@
 
 namespace mpp {
 
+// Such keys repeat, and interning them once per dictionary entry leaves a narrow integer per row.
+bool has_wide_dictionary(const Vector& column);
+
 // Converts one grouping column to integer key parts, which are equal exactly if the values are
 // equal in SQL, and back.
 //

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "execution/aggregate/code_aggregate.h"
 #include "execution/aggregate/partitioned_table.h"
 #include "execution/pipeline/columns.h"
 
@@ -25,6 +26,10 @@ constexpr double kMinInputFactor = 8;
 constexpr double kMinRepeatCount = 32;
 // Grouping is tried again, with a longer sample, after this many times the rows of the last one.
 constexpr uint64_t kBypassFactor = 32;
+// A CodeAggregate is considered when a table has this many groups.
+constexpr uint64_t kCodeCheckGroupCount = 1 << 14;
+// It is given up once this fraction of its groups repeats an earlier one.
+constexpr double kMaxReemittedFraction = 0.3;
 
 struct Sample {
   double row_count = 0;
@@ -53,9 +58,10 @@ class PartialAggregate final : public Transform {
         budget_(context.memory_budget),
         expected_row_count_(
             std::get<AggregateOperator>(context.node.operation).estimated_rows_per_node /
-            static_cast<double>(set_count)) {
-    if (context.node.estimated_row_count <
-        kMaxGroupFractionForLongSample * context.node.children[0].estimated_row_count) {
+            static_cast<double>(set_count)),
+        expected_group_fraction_(context.node.estimated_row_count /
+                                 std::max(context.node.children[0].estimated_row_count, 1.0)) {
+    if (expected_group_fraction_ < kMaxGroupFractionForLongSample) {
       min_sample_row_count_ = kFirstLongSampleRowCount;
     }
     start_table();
@@ -63,6 +69,14 @@ class PartialAggregate final : public Transform {
 
   TransformResult transform(Batch& input, Batch& output) override {
     if (is_draining_) return drain_table(output);
+    if (code_aggregate_) {
+      if (code_aggregate_->get_reemitted_fraction() <= kMaxReemittedFraction &&
+          code_aggregate_->get_removed_fraction() >= kMinRepeatFraction / 2) {
+        return code_aggregate_->transform(input, output);
+      }
+      if (code_aggregate_->flush(output)) return TransformResult::kHasMoreOutput;
+      code_aggregate_.reset();
+    }
     if (bypass_row_count_ > 0) {
       bypass_row_count_ -= input.row_count;
       output = aggregation_.select_output_columns(aggregation_.aggregate_single_rows(input));
@@ -70,13 +84,15 @@ class PartialAggregate final : public Transform {
     }
     const bool is_full = !table_->add_batch(input);
     if (!is_full && table_->table.get_input_row_count() >= next_sample_row_count_) check_sample();
-    is_draining_ = is_full || bypass_row_count_ > 0;
+    is_draining_ = is_full || bypass_row_count_ > 0 || try_start_code_aggregate(input);
     return is_draining_ ? drain_table(output) : TransformResult::kNeedsInput;
   }
 
   bool flush(Batch& output) override {
     Batch results;
-    if (!table_->table.read_results(results)) return false;
+    if (!table_->table.read_results(results)) {
+      return !is_draining_ && code_aggregate_ && code_aggregate_->flush(output);
+    }
     output = aggregation_.select_output_columns(results);
     return true;
   }
@@ -88,6 +104,20 @@ class PartialAggregate final : public Transform {
     next_sample_row_count_ = min_sample_row_count_ / kSampleFactor;
     drained_group_count_ = 0;
     is_draining_ = false;
+  }
+
+  // If this small table has already removed more rows than the optimizer expects from a complete
+  // one, equal keys are close together in the input, and mostly share a dictionary.
+  bool try_start_code_aggregate(const Batch& input) {
+    const uint64_t group_count = table_->table.get_group_count();
+    if (group_count < kCodeCheckGroupCount || std::exchange(was_code_aggregate_considered_, true))
+      return false;
+    const double repeat_fraction = make_sample(group_count).get_repeat_fraction();
+    const bool is_promising = repeat_fraction >= kMinRepeatFraction &&
+                              1 - repeat_fraction < expected_group_fraction_ &&
+                              CodeAggregate::has_large_dictionary(aggregation_, input);
+    if (is_promising) code_aggregate_.emplace(aggregation_, budget_);
+    return is_promising;
   }
 
   [[nodiscard]] Sample make_sample(uint64_t group_count) const {
@@ -129,7 +159,11 @@ class PartialAggregate final : public Transform {
   const Aggregation aggregation_;
   MemoryBudget& budget_;
   const double expected_row_count_;
+  const double expected_group_fraction_;
   std::optional<BudgetedTable> table_;
+  // Takes all input while it is set.
+  std::optional<CodeAggregate> code_aggregate_;
+  bool was_code_aggregate_considered_ = false;
   uint64_t min_sample_row_count_ = kFirstSampleRowCount;
   uint64_t next_sample_row_count_ = 0;
   Sample last_sample_;
