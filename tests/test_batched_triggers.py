@@ -1,5 +1,6 @@
 """Foreign key checks, the inserts of row triggers and row locks are sent in batches."""
 
+import itertools
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -112,11 +113,15 @@ def test_inserts_of_a_trigger_keep_their_visibility_and_errors(oracle, timing, b
         "SELECT count(*) FROM (SELECT id FROM t ORDER BY id LIMIT 800 FOR UPDATE)",
     ],
 )
-def test_many_rows_are_locked_in_the_order_of_the_result(connect, query):
+@pytest.mark.parametrize("bounds", [[], [0, 300, 700, 1000]], ids=["plain", "partitioned"])
+def test_many_rows_are_locked_in_the_order_of_the_result(connect, query, bounds):
     locker, holder, monitor = connect(), connect(), connect()
     locker.execute(
-        "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 900)"
+        f"CREATE TABLE t (id int PRIMARY KEY) {'PARTITION BY RANGE (id)' if bounds else ''}"
     )
+    for low, high in itertools.pairwise(bounds):
+        locker.execute(f"CREATE TABLE t_{low} PARTITION OF t FOR VALUES FROM ({low}) TO ({high})")
+    locker.execute("INSERT INTO t SELECT generate_series(1, 900)")
     unlocked = "SELECT count(*), min(id) FROM (SELECT id FROM t FOR UPDATE SKIP LOCKED)"
     holder.execute("BEGIN; SELECT FROM t WHERE id = 500 FOR UPDATE")
     with ThreadPoolExecutor(1) as executor:

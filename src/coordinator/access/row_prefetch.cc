@@ -217,20 +217,24 @@ void prefetch_for_modification(ModifyTableState* node) {
                      std::move(sort_columns));
 }
 
-// Locking ahead in one of several tables would change the order of the locks.
+// Locking ahead in one of several joined tables would change the order of the locks. Partitions
+// have a mark each, but a row belongs to only one of them.
 void prefetch_for_locks(LockRowsState* node, size_t consumed_row_count) {
-  if (list_length(node->lr_arowMarks) != 1) return;
-  const auto* mark = static_cast<ExecAuxRowMark*>(linitial(node->lr_arowMarks));
-  const ExecRowMark& row_mark = *mark->rowmark;
-  if (!is_distributed_table(row_mark.relation)) return;
-  // RowMarkType lists the modes from the strongest to the weakest.
-  const auto mode = static_cast<RowLockMode>(ROW_MARK_KEYSHARE - row_mark.markType);
-  LockPlan plan{.ctid_column = mark->ctidAttNo,
-                .table_oid_column = mark->toidAttNo,
-                .consumed_row_count = consumed_row_count};
-  plan.targets[row_mark.relid] = {
-      row_mark.relation, make_request(node->ps.state, mode, row_mark.waitPolicy != LockWaitSkip)};
-  find_key_condition(outerPlanState(node), plan);
+  LockPlan plan{.consumed_row_count = consumed_row_count};
+  foreach_ptr(ExecAuxRowMark, mark, node->lr_arowMarks) {
+    const ExecRowMark& row_mark = *mark->rowmark;
+    if (row_mark.prti != static_cast<ExecAuxRowMark*>(linitial(node->lr_arowMarks))->rowmark->prti)
+      return;
+    if (!is_distributed_table(row_mark.relation)) continue;
+    // RowMarkType lists the modes from the strongest to the weakest.
+    const auto mode = static_cast<RowLockMode>(ROW_MARK_KEYSHARE - row_mark.markType);
+    plan.ctid_column = mark->ctidAttNo;
+    plan.table_oid_column = mark->toidAttNo;
+    plan.targets[row_mark.relid] = {
+        row_mark.relation, make_request(node->ps.state, mode, row_mark.waitPolicy != LockWaitSkip)};
+  }
+  if (plan.targets.empty()) return;
+  if (list_length(node->lr_arowMarks) == 1) find_key_condition(outerPlanState(node), plan);
   // In a cursor, rows are locked only as they are consumed.
   if (consumed_row_count == 0 && !plan.key_condition) return;
   plan.is_existence_test = has_only_constants(outerPlan(node->ps.plan)->targetlist);
