@@ -51,6 +51,39 @@ def test_colocated_and_replicated_joins_move_no_rows(get_operators):
     assert operators.index("Gather") < operators.index("Partial Aggregate")
 
 
+def test_keys_that_other_keys_determine_are_computed_per_group(oracle, get_operators):
+    for keys, key_count in [
+        ("account_id, account_id - 1, 'x' || account_id, 7 AS seven", 1),
+        ("account_id + region_id, account_id, region_id, amount", 3),
+        ("-account_id, abs(account_id), region_id, 1 / (region_id + 1)", 3),
+        ("id::float8, -(id::float8), region_id, region_id * 2", 3),
+    ]:
+        query = f"SELECT {keys}, sum(account_id - 1) FROM orders GROUP BY 1, 2, 3, 4"
+        assert "Aggregate" in get_operators(query)
+        (aggregate,) = find_nodes(explain(oracle.mpp, query), "Aggregate")
+        assert len(aggregate["Group Key"].split(", ")) == key_count, query
+    for targets in ["count(*)", "1 / region_id"]:
+        query = f"SELECT {targets} FROM orders GROUP BY region_id, 1 / region_id"
+        assert oracle.assert_same_error(query) == "22012"
+
+
+@pytest.mark.parametrize("link", ["<", "<=", ">", ">=", "<>"])
+@pytest.mark.parametrize("bound", ["<", ">=", "="])
+def test_bounds_pass_through_inequality_conditions(oracle, get_operators, link, bound):
+    for query in [
+        """SELECT o.id, EXISTS (SELECT FROM payments p
+                                WHERE p.order_id {} o.id AND p.amount = o.amount)
+           FROM orders o WHERE o.id {} 150""",
+        """SELECT o.id, p.order_id FROM orders o LEFT JOIN payments p
+           ON p.order_id {} o.id AND p.amount = o.amount WHERE o.id {} 150""",
+    ]:
+        assert "Scan" in get_operators(query.format(link, bound))
+        scans = find_nodes(explain(oracle.mpp, query.format(link, bound)), "Scan")
+        assert sum("150" in str(scan.get("Filter")) for scan in scans) == 1 + (
+            link[0] == bound[0] and link != "<>"
+        )
+
+
 def test_a_selective_dimension_is_broadcast(get_operators):
     operators = get_operators(
         "SELECT count(*) FROM orders o JOIN accounts a ON a.id = o.account_id WHERE a.tier = 7"

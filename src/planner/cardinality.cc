@@ -22,6 +22,10 @@ bool is_range_comparison(const Expression& filter) {
          filter.comparison >= Comparison::kLess;
 }
 
+bool is_inequality(const Expression& filter) {
+  return filter.kind == ExpressionKind::kCompare && filter.comparison == Comparison::kNotEqual;
+}
+
 // Returns whether the function maps many values to one, as date_trunc, extract and substr do.
 bool is_bucketing_function(std::string_view name) {
   constexpr std::string_view kNameParts[] = {"trunc", "extract", "_part", "substr", "mod"};
@@ -88,8 +92,20 @@ double CardinalityEstimator::describe_scan(const ScanOperator& scan) {
   for (const auto& [column_id, filters] : column_filters) {
     const double column_selectivity = estimate_selectivity(filters);
     selectivity *= column_selectivity;
-    double& distinct_count = get_column(column_id).distinct_count;
-    distinct_count = std::max(distinct_count * column_selectivity, 1.0);
+    ColumnEstimate& column = get_column(column_id);
+    if (filters.size() > 1 || !is_inequality(filters[0])) {
+      column.distinct_count = std::max(column.distinct_count * column_selectivity, 1.0);
+      continue;
+    }
+    // One value is removed, however many rows have it. It is often a dominant placeholder.
+    column.distinct_count = std::max(column.distinct_count - 1, 1.0);
+    const bool removes_most_common_value = column_selectivity <= 1 - 0.99 * column.max_frequency;
+    const double share = column_selectivity / input_.node_count / 2;
+    if (removes_most_common_value && column.max_frequency > share && input_.estimator != nullptr &&
+        input_.estimator->list_frequent_values(scan.table_index, column.column_number, share)
+                .size() == 1) {
+      column.max_frequency = 0;
+    }
   }
   return scan_row_counts_[scan.table_index] = std::max(table_row_count * selectivity, 1.0);
 }

@@ -61,6 +61,17 @@ bool has_single_row(PlanNode& node) {
   return aggregate != nullptr && aggregate->keys.empty() && !aggregate->is_partial;
 }
 
+// Returns the comparisons with constants in the filters at the top of `node`.
+Filters list_applied_comparisons(PlanNode& node) {
+  if (get_operator<ProjectOperator>(node) != nullptr)
+    return list_applied_comparisons(node.children[0]);
+  const auto* filter = get_operator<FilterOperator>(node);
+  if (filter == nullptr || filter->is_barrier) return {};
+  Filters comparisons = split_conjuncts(filter->filters);
+  std::erase_if(comparisons, std::not_fn(is_constant_comparison));
+  return comparisons;
+}
+
 class FilterPushdown {
  public:
   explicit FilterPushdown(QueryPlan& plan) : plan_(plan) {}
@@ -262,9 +273,11 @@ class FilterPushdown {
           merge_filters(drops_left_rows ? extract_filters_on(conditions, columns[0]) : Filters{},
                         extract_filters_on(filters, columns[0]));
       pushed[1] = extract_filters_on(conditions, columns[1]);
+      // The binder puts the join of a subquery in the target list above the WHERE clause.
+      Filters applied = drops_left_rows ? Filters{} : list_applied_comparisons(node.children[0]);
       for (const size_t side : {1, 0}) {
         std::vector<const Expression*> facts;
-        for (const Filters* list : {&pushed[0], &pushed[1], &conditions}) {
+        for (const Filters* list : {&pushed[0], &pushed[1], &conditions, &applied}) {
           for (const Expression& fact : *list) facts.push_back(&fact);
         }
         if (side == 1 || drops_left_rows)

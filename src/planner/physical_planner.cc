@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "planner/aggregate_lowering.h"
 #include "planner/append_distribution.h"
+#include "planner/derived_keys.h"
 #include "planner/exchange_limits.h"
 #include "planner/join_order.h"
 #include "planner/range_windows.h"
@@ -225,6 +226,12 @@ class PhysicalPlanner {
   }
 
   Subplan plan_operator(AggregateOperator& grouping, PlanNode& node, Requirement requirement) {
+    if (ProjectOperator derived = remove_derived_keys(grouping, node);
+        !derived.expressions.empty()) {
+      Subplan subplan = plan_node(std::move(node), std::move(requirement));
+      add_expressions(subplan, std::move(derived));
+      return subplan;
+    }
     Subplan subplan = plan_node(std::move(node.children[0]), {.grouping_keys = grouping.keys});
     const double row_count = subplan.get_row_count();
     const double group_count = estimator_.estimate_group_count(grouping.keys, row_count);

@@ -191,24 +191,45 @@ std::optional<Expression> derive_disjunction(const Expression& filter, const Col
   return combine_operands(kOr, remove_duplicates(std::move(branches)));
 }
 
+namespace {
+
+// Returns whether `bound`, a comparison of a column with a constant, also holds for operand `side`
+// of `link` if it holds for the other one. Both operands of `link` are columns.
+bool transfers_bound(const Expression& link, size_t side, const Expression& bound) {
+  if (link.comparison == Comparison::kEqual) return true;
+  const auto get_direction = [](Comparison comparison) {
+    return static_cast<int>(comparison >= Comparison::kGreater) -
+           static_cast<int>(comparison == Comparison::kLess ||
+                            comparison == Comparison::kLessEqual);
+  };
+  const int direction = get_direction(link.comparison) * (side == 0 ? 1 : -1);
+  return bound.kind == kCompare && direction != 0 && direction == get_direction(bound.comparison) &&
+         link.arguments[0].type.id == link.arguments[1].type.id;
+}
+
+}  // namespace
+
 std::vector<Expression> derive_constant_comparisons(std::span<const Expression* const> facts) {
-  std::vector<const Expression*> equalities;
+  std::vector<const Expression*> links;
   for (const Expression* fact : facts) {
-    if (is_column_equality(*fact)) equalities.push_back(fact);
+    if (fact->kind == kCompare && fact->arguments[0].kind == kColumn &&
+        fact->arguments[1].kind == kColumn) {
+      links.push_back(fact);
+    }
   }
   std::vector<Expression> derived;
   for (const Expression* fact : facts) {
     if (!is_constant_comparison(*fact)) continue;
-    std::vector<ColumnId> equal_columns{fact->arguments[0].column_id};
-    for (size_t index = 0; index < equal_columns.size(); ++index) {
-      for (const Expression* equality : equalities) {
+    std::vector<ColumnId> bounded_columns{fact->arguments[0].column_id};
+    for (size_t index = 0; index < bounded_columns.size(); ++index) {
+      for (const Expression* link : links) {
         for (const size_t side : {0, 1}) {
-          const Expression& other = equality->arguments[1 - side];
-          if (equality->arguments[side].column_id != equal_columns[index] ||
-              contains(equal_columns, other.column_id)) {
+          const Expression& other = link->arguments[side];
+          if (link->arguments[1 - side].column_id != bounded_columns[index] ||
+              !transfers_bound(*link, side, *fact) || contains(bounded_columns, other.column_id)) {
             continue;
           }
-          equal_columns.push_back(other.column_id);
+          bounded_columns.push_back(other.column_id);
           derived.emplace_back(*fact).arguments[0] = other;
         }
       }

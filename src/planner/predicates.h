@@ -25,7 +25,8 @@ bool is_null_rejecting(const Expression& filter, const ColumnSet& columns);
 // Returns an error-free filter on `columns` that the OR `filter` implies, if there is one.
 std::optional<Expression> derive_disjunction(const Expression& filter, const ColumnSet& columns);
 
-// Returns the constant comparisons that follow from `facts` by their column equalities.
+// Returns the constant comparisons that follow from `facts` by their comparisons of two
+// columns.
 std::vector<Expression> derive_constant_comparisons(std::span<const Expression* const> facts);
 
 }  // namespace mpp
