@@ -254,14 +254,29 @@ class RankedAggregation {
   absl::flat_hash_map<std::tuple<std::vector<ColumnId>, ColumnId, bool, Oid>, Ranking> rankings_;
 };
 
-// Floats rarely repeat, and the partial states of some aggregates are wider than their arguments.
+bool is_mode(const RankedCall& call) { return call.aggregate->aggfnoid == F_MODE; }
+
+// Floats rarely repeat, unless percentile_cont() has converted integers to them.
+bool may_have_repeated_values(const QueryPlan& plan, const RankedCall& call) {
+  if (is_mode(call) || !is_float(plan.column_types[call.value_column].id)) return true;
+  const auto* cast = as<FuncExpr>(linitial_node(TargetEntry, call.aggregate->args)->expr);
+  return IsA(cast, FuncExpr) && (cast->funcid == F_FLOAT8_INT2 || cast->funcid == F_FLOAT8_INT4 ||
+                                 cast->funcid == F_FLOAT8_INT8);
+}
+
+// The partial states of moments and lists are wider than their arguments. Moments are merged only
+// for modes, which are asked of values that repeat.
 bool is_merging_useful(const QueryPlan& plan, const AggregateOperator& grouping,
                        std::span<const RankedCall> ranked_calls) {
-  return !ranked_calls.empty() && std::ranges::none_of(ranked_calls, [&](const RankedCall& call) {
-    return call.aggregate->aggfnoid != F_MODE && is_float(plan.column_types[call.value_column].id);
-  }) && std::ranges::none_of(grouping.aggregates, [](const Aggregate& aggregate) {
-    return aggregate.is_distinct || aggregate.function > AggregateFunction::kAnyValue;
-  });
+  const AggregateFunction widest_function = std::ranges::all_of(ranked_calls, is_mode)
+                                                ? AggregateFunction::kMoments
+                                                : AggregateFunction::kAnyValue;
+  return !ranked_calls.empty() &&
+         std::ranges::all_of(ranked_calls,
+                             std::bind_front(may_have_repeated_values, std::cref(plan))) &&
+         std::ranges::none_of(grouping.aggregates, [&](const Aggregate& aggregate) {
+           return aggregate.is_distinct || aggregate.function > widest_function;
+         });
 }
 
 }  // namespace
