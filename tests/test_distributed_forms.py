@@ -4,6 +4,8 @@ import re
 
 import pytest
 
+from harness.explain import explain, find_nodes
+
 ROW_COUNT = 30_000
 
 
@@ -63,6 +65,8 @@ def test_any_mix_of_aggregates(events, subtests):
         " count(DISTINCT events), stddev(DISTINCT reading)::real",
         "corr(reading, amount)::real, regr_intercept(reading, amount)::real, regr_count(1, amount)",
         'max(chr(90 + amount) COLLATE "unicode"), min(chr(85 + amount)::char(3) COLLATE "unicode")',
+        "mode() WITHIN GROUP (ORDER BY label), corr(reading, amount)::real",
+        "percentile_cont(0.3) WITHIN GROUP (ORDER BY amount), count(*)",
         "sum(amount + 1), sum(amount + -7) FILTER (WHERE id < 9), sum(DISTINCT amount + 2)",
     ]:
         for grouping in ["kind", "ROLLUP (kind), label"]:
@@ -141,6 +145,26 @@ def test_windows_without_partition(events, subtests, order):
         with subtests.test(query):
             events.assert_same_result(query)
             assert "key_sample" in explain_analyze(events.mpp, "VERBOSE " + query)
+
+
+def test_functions_of_partition_totals(events):
+    events.assert_same_result(
+        """SELECT id, round((amount - avg(amount) OVER w) / stddev(amount) OVER w, 9),
+                  sqrt(sum(amount * 1.0) FILTER (WHERE kind > 0) OVER w), md5(max(label) OVER w)
+           FROM events WINDOW w AS (PARTITION BY kind, label)"""
+    )
+
+
+def test_runs_of_equal_arguments_keep_their_representations(oracle):
+    oracle.execute(
+        """CREATE TABLE runs WITH (mpp.order_by = 'id') AS
+           SELECT i AS id, (ARRAY[1.0, 1.00, NULL, 0])[1 + i / 50 % 4] AS amount,
+                  (ARRAY['0', '-0', 'NaN']::float8[])[1 + i / 70 % 3] AS reading
+           FROM generate_series(1, 5000) i"""
+    )
+    oracle.assert_same_result(
+        "SELECT id, amount::text, power(reading, 3), format('%s %s', amount, reading) FROM runs"
+    )
 
 
 def test_as_of_joins_have_one_match_per_row(events, subtests):
@@ -285,6 +309,21 @@ def test_partitions_with_one_layout_share_a_scan(partitioned):
     join = "SELECT count(*) FROM logs a JOIN logs b ON a.size = b.id WHERE b.day BETWEEN 6 AND 19"
     for statement in [join, "DELETE FROM logs WHERE id = 9", join]:
         partitioned.assert_same_result(statement)
+
+
+def test_a_shared_scan_of_partitions_reads_tableoid(partitioned):
+    query = "SELECT tableoid::regclass::text, count(*), sum(id) FROM logs GROUP BY tableoid"
+    assert "Partitions: 19" in assert_stays_on_nodes(partitioned, query)
+    partitioned.mpp.execute("SET mpp.bulk_modification_rows = 0")
+    for statement in [
+        "UPDATE logs SET size = size + 2, day = day + 1 WHERE id % 3 = 0 AND day BETWEEN 6 AND 18",
+        """DELETE FROM logs a USING logs b
+           WHERE a.id = b.id + 1 AND b.size = 4 AND a.day BETWEEN 6 AND 19""",
+    ]:
+        scans = find_nodes(explain(partitioned.mpp, statement), "Scan")
+        assert any(int(scan.get("Partitions", 0)) in (13, 14) for scan in scans)
+        partitioned.assert_same_result(statement)
+        partitioned.assert_same_result("SELECT tableoid::regclass::text, * FROM logs")
 
 
 def test_row_security_of_the_parent_hides_the_row_counts_of_partitions(partitioned):

@@ -46,6 +46,8 @@ struct ScanOperator {
   bool is_replicated = false;
   // Emits the DistinctSample of each column, possibly several times, instead of rows (for ANALYZE).
   bool emits_distinct_samples = false;
+  // Empty, or the value of kPartitionOidColumn for each of `partition_storage_ids`.
+  std::vector<uint32_t> partition_oids;
 };
 
 // No children. Constant rows.

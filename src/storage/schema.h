@@ -28,6 +28,8 @@ inline constexpr ColumnNumber kRowIdColumn = -1;
 inline constexpr ColumnNumber kOriginColumn = -2;
 // Not stored: scans return make_row_locator(shard id, row id).
 inline constexpr ColumnNumber kRowLocatorColumn = -3;
+// Not stored: a scan of several partitions returns the OID of the row's partition.
+inline constexpr ColumnNumber kPartitionOidColumn = -4;
 
 using RowId = int64_t;
 // A shard of a table can use 350,000 row ids per second for 100 years.

@@ -25,6 +25,8 @@ struct ShardSnapshot {
   std::shared_ptr<const KeyDirectories> key_directories;
   // Not 0 if the rows are exactly the committed ones.
   uint64_t content_id = 0;
+  // Only in the union of several partitions: the value of kPartitionOidColumn.
+  uint32_t partition_oid = 0;
 };
 
 // Exactly the rows of one table, in one or several shards, that one statement sees. Immutable.

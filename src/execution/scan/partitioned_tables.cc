@@ -8,13 +8,17 @@ void add_unions(const PlanNode& node, decltype(QueryEnvironment::tables)& tables
   const auto* scan = std::get_if<ScanOperator>(&node.operation);
   if (scan == nullptr || scan->partition_storage_ids.empty()) return;
   auto table = std::make_shared<TableSnapshot>();
-  for (const StorageId storage_id : scan->partition_storage_ids) {
-    const auto partition = tables.find(storage_id);
+  for (size_t index = 0; index < scan->partition_storage_ids.size(); ++index) {
+    const auto partition = tables.find(scan->partition_storage_ids[index]);
     if (partition == tables.end()) return;
-    std::ranges::copy(partition->second->shards, std::back_inserter(table->shards));
+    for (const ShardSnapshot& shard : partition->second->shards) {
+      // Content ids are unique only within one storage. Without them, no scan result is cached.
+      table->shards.push_back(
+          {.segments = shard.segments,
+           .key_directories = shard.key_directories,
+           .partition_oid = scan->partition_oids.empty() ? 0 : scan->partition_oids.at(index)});
+    }
   }
-  // Content ids are unique only within one storage. Without them, no result of the scan is cached.
-  for (ShardSnapshot& shard : table->shards) shard.content_id = 0;
   tables[scan->storage_id] = std::move(table);
 }
 

@@ -145,7 +145,7 @@ void RowGroupSelector::apply_filters(RowSelection& selection) {
 bool RowGroupSelector::begin_segment() {
   CacheAccess access = load_ ? CacheAccess::kRepeated : CacheAccess::kFirst;
   if (state_.scan.sample_fraction < 1) access = CacheAccess::kTransient;
-  cursor_.set_segment(*segment_->visible, access);
+  cursor_.set_segment(*segment_->visible, segment_->partition_oid, access);
   // Evaluating a dictionary is wasted if the bounds of another column exclude the segment.
   for (const bool is_dictionary_pass : {false, true}) {
     for (const std::unique_ptr<ScanFilter>& filter : filters_) {

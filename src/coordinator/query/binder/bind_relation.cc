@@ -134,16 +134,31 @@ PlanNode Binder::bind_virtual_columns(Relation relation, int index, PlanNode nod
 
 void Binder::add_system_columns(PlanNode& scan, const RangeTblEntry& entry, bool has_table_oid,
                                 std::vector<ColumnId>& columns) {
-  const Oid table_oid = bound_.tables[get_operator<ScanOperator>(scan)->table_index].relation_oid;
+  auto& operation = std::get<ScanOperator>(scan.operation);
+  const BoundTable& table = bound_.tables[operation.table_index];
   columns.push_back(add_row_locator(scan));
+  const Type type = get_engine_type(OIDOID, -1);
+  const Value datum = DatumConverter(type).to_value(ObjectIdGetDatum(table.relation_oid), false);
+  Expression table_oid = make_constant(datum, type);
+  Expression integer_oid = make_int64(table.relation_oid);
+  if (has_table_oid && !table.partition_oids.empty()) {
+    operation.partition_oids = table.partition_oids;
+    // A node builds one union for each id, and that of a scan without OIDs would lack them.
+    operation.storage_id ^= 1;
+    const ColumnId column_id = add_column(kInt64Type, table.alias.c_str(), "tableoid");
+    operation.columns.push_back({column_id, {kPartitionOidColumn, kInt64Type}});
+    integer_oid = make_column(plan_, column_id);
+    table_oid = make_relabel(
+        make_function("encode_datum", {TypeId::kText},
+                      {integer_oid, make_int64(std::ssize(std::get<std::string>(datum)))}),
+        type);
+  }
   if (entry.tablesample != nullptr) {
     scan = add_filter(std::move(scan), {bind_sample_filter(entry.tablesample, columns.back())});
   }
   if (!has_table_oid) return;
-  const Type type = get_engine_type(OIDOID, -1);
-  const Value datum = DatumConverter(type).to_value(ObjectIdGetDatum(table_oid), false);
-  columns.push_back(project_expression(plan_, scan, make_constant(datum, type)));
-  columns.push_back(project_expression(plan_, scan, make_int64(table_oid)));
+  columns.push_back(project_expression(plan_, scan, std::move(table_oid)));
+  columns.push_back(project_expression(plan_, scan, std::move(integer_oid)));
 }
 
 void Binder::add_partition(ScanOperator& scan, Oid relation_oid, StorageId storage_id) {
@@ -189,7 +204,7 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
   List* member_oids = list_members(parent.get(), index, scope);
   const bool reads_table_oid =
       contains(scope.system_attributes, std::pair(index, TableOidAttributeNumber));
-  const bool can_merge = !reads_table_oid && list_length(member_oids) > kMinMergedPartitionCount;
+  const bool can_merge = list_length(member_oids) > kMinMergedPartitionCount;
   // The members with the parent's column numbers and the layout of this table share its scan.
   std::shared_ptr<const TableDescriptor> merged_table;
   size_t merged_index = 0;
