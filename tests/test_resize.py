@@ -177,6 +177,7 @@ def test_hosts_are_added_drained_and_removed(tmp_path):
         hosts.coordinator.kill()
         hosts.promote()
         assert hosts.execute(REPORT) == rows
+        hosts.run("backup", hosts.coordinator, "--to", tmp_path / "backup")
         hosts.run("attach-standby", hosts.standby)
         hosts.start()
 
@@ -186,6 +187,9 @@ def test_hosts_are_added_drained_and_removed(tmp_path):
         hosts.run("resize", hosts.coordinator)
         assert not list_segment_files(removed)
         hosts.run("stop", removed)
+        # The coordinator's start does not wait for the drained node.
+        hosts.run("stop", hosts.coordinator)
+        hosts.run("start", hosts.coordinator)
         assert list_copy_counts(hosts) == [2] * 16
         hosts.data_nodes[1].kill()
         assert hosts.execute(REPORT) == rows

@@ -194,7 +194,9 @@ class Backup {
   [[nodiscard]] PartWriter make_part_writer(const std::string& node_name,
                                             std::set<mpp::ShardId> shard_ids) const {
     const auto node = std::ranges::find(config_.nodes, node_name, &NodeConfig::name);
-    if (node == config_.nodes.end()) throw_error("the cluster has no node \"{}\"", node_name);
+    if (node == config_.nodes.end())
+      throw_error("the configuration has no node \"{}\"; pass the current one with --config",
+                  node_name);
     const std::string name = get_backup_node_name(node->data_index);
     PartWriter part{
         &*node, std::move(shard_ids), output_directory_ / name, {}, options_.is_backup_on_nodes};
@@ -382,7 +384,7 @@ class Backup {
 
 void back_up_cluster(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
-  const ClusterConfig config = read_stored_config(directory);
+  const ClusterConfig config = update_node_list(read_stored_config(directory), options);
   const std::optional<Server> coordinator = find_local_coordinator(config, directory);
   if (!coordinator) {
     throw_error("a backup runs beside the coordinator, but none is running on host \"{}\"",

@@ -21,6 +21,11 @@ ClusterConfig read_stored_config(const fs::path& directory) {
   return config;
 }
 
+ClusterConfig update_node_list(ClusterConfig stored, const Options& options) {
+  if (!options.config_path.empty()) stored.nodes = read_config(options.config_path).nodes;
+  return stored;
+}
+
 fs::path get_cluster_directory(const Options& options) {
   fs::path directory = options.directory;
   if (directory.empty() && !options.config_path.empty()) {
@@ -59,7 +64,7 @@ void stop_cluster(const Options& options) {
   std::vector<Server> servers = select_servers(config, directory, options.node_names);
   if (!options.is_immediate && std::ranges::none_of(servers, is_acting_coordinator)) {
     constexpr int kMaxHandoverSeconds = 30;
-    hand_over_shards(config, servers,
+    hand_over_shards(update_node_list(config, options), servers,
                      Clock::now() + std::chrono::seconds(
                                         std::min(options.timeout_seconds, kMaxHandoverSeconds)));
   }
@@ -76,7 +81,7 @@ void stop_cluster(const Options& options) {
 }
 
 void rebalance_cluster(const Options& options) {
-  wait_for_balance(read_stored_config(get_cluster_directory(options)),
+  wait_for_balance(update_node_list(read_stored_config(get_cluster_directory(options)), options),
                    std::chrono::seconds(options.timeout_seconds));
   fmt::print("The cluster is balanced.\n");
 }

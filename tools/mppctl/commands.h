@@ -41,6 +41,9 @@ struct Options {
 fs::path get_cluster_directory(const Options& options);
 // Returns the description of an existing cluster, with its secret and password.
 ClusterConfig read_stored_config(const fs::path& directory);
+// Replaces the nodes by those of --config, if it is given. A machine's stored description lacks the
+// nodes that were added, and a standby that was moved, since its servers started.
+ClusterConfig update_node_list(ClusterConfig stored, const Options& options);
 // Throws unless the servers that both descriptions have agree in name and order.
 void check_same_nodes(const ClusterConfig& stored, const ClusterConfig& config);
 // Combines the options with the description of the existing cluster, if there is one.

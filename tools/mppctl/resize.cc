@@ -23,7 +23,7 @@ ClusterConfig resolve_target(const Options& options, const ClusterConfig& stored
   if (options.data_node_count) {
     set_data_node_count(target, *options.data_node_count);
   } else {
-    target.nodes = read_config(options.config_path).nodes;
+    target = update_node_list(stored, options);
     check_same_nodes(stored, target);
   }
   validate_config(target);

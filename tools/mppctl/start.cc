@@ -180,7 +180,8 @@ void wait_for_data_nodes(const ClusterConfig& config, const fs::path& directory,
     problems.clear();
     bool is_refused = false;
     for (const auto& row : connection.execute_statement(
-             "SELECT name, state, last_error FROM mpp.nodes WHERE state <> 'up'")) {
+             "SELECT name, state, last_error FROM mpp.nodes WHERE state <> 'up' "
+             "AND (NOT is_drained OR name IN (SELECT node FROM mpp.shards))")) {
       if (!expected_names.contains(row[0])) continue;
       problems += fmt::format("\n  node \"{}\" is {}: {}", row[0], row[1], row[2]);
       is_refused |= row[1] == "refused";
