@@ -8,7 +8,7 @@ import pytest
 from harness import wait_until
 from harness.accounts import create_accounts, make_balance_query
 from harness.explain import explain, find_nodes
-from harness.relay import Relay
+from harness.relay import relay_first_node
 from history.runs import check_recording, record_in_background
 
 BALANCE = make_balance_query()
@@ -19,19 +19,12 @@ REPARTITIONING_QUERY = "SELECT count(*) FROM links a JOIN links b ON a.id = b.ne
 PEER_TIMEOUT = 2
 DIRECTIONS = ["inbound", "outbound", "both"]
 # The addresses at which the coordinator and data1 reach data0.
-RELAY_HOSTS = {"coordinator": "127.0.0.2", "data1": "127.0.0.3"}
 
 
 @pytest.fixture(scope="module")
 def relayed_cluster(start_module_cluster):
     cluster = start_module_cluster(2, {"mpp.peer_timeout": f"{PEER_TIMEOUT}s"})
-    engine_port = cluster.data_nodes[0].port + 1
-    relays = {name: Relay(host, "127.0.0.1", engine_port) for name, host in RELAY_HOSTS.items()}
-    data_nodes = cluster.fetch_value("SHOW mpp.data_nodes")
-    for node in (cluster.coordinator, cluster.data_nodes[1]):
-        relayed_nodes = data_nodes.replace("127.0.0.1", RELAY_HOSTS[node.name], 1)
-        cluster.execute(f"ALTER SYSTEM SET mpp.data_nodes = '{relayed_nodes}'", node)
-    cluster.restart()
+    relays = relay_first_node(cluster)
     cluster.execute(
         "CREATE TABLE links WITH (mpp.distributed_by = 'id') AS"
         f" SELECT id, id + 1 AS next_id FROM generate_series(0, {LINK_COUNT}) id"

@@ -15,14 +15,13 @@ from harness import wait_until
 from harness.accounts import run_in_background
 from harness.explain import explain, find_nodes, set_estimated_row_counts
 from harness.node import send_signal
-from harness.relay import Relay
+from harness.relay import relay_first_node
 from harness.shards import list_copy_counts, list_shards, wait_for_balance
 
 ROW_COUNT = 300_000
 ENGINE = "pg_mpp engine"
 SETTINGS = {"mpp.peer_timeout": "10min", "mpp.failover_delay": "10min", "mpp.executor_threads": 1}
 # The addresses at which the coordinator and data1 reach data0.
-RELAY_HOSTS = {"coordinator": "127.0.0.2", "data1": "127.0.0.3"}
 SCHEMA = f"""
     CREATE TABLE links (id integer PRIMARY KEY, next_id integer, label text);
     INSERT INTO links SELECT id, id + 1, md5(id::text) FROM generate_series(1, {ROW_COUNT}) id;
@@ -38,13 +37,7 @@ JOIN_QUERY = """
 
 def start_relayed_cluster(start_cluster, settings):
     cluster = start_cluster(4, settings, has_mirrors=True)
-    engine_port = cluster.data_nodes[0].port + 1
-    relays = {name: Relay(host, "127.0.0.1", engine_port) for name, host in RELAY_HOSTS.items()}
-    data_nodes = cluster.fetch_value("SHOW mpp.data_nodes")
-    for node in (cluster.coordinator, cluster.data_nodes[1]):
-        relayed_nodes = data_nodes.replace("127.0.0.1", RELAY_HOSTS[node.name], 1)
-        cluster.execute(f"ALTER SYSTEM SET mpp.data_nodes = '{relayed_nodes}'", node)
-    cluster.restart()
+    relays = relay_first_node(cluster)
     wait_for_balance(cluster)
     cluster.execute(SCHEMA)
     assert find_nodes(explain(cluster.connect(), JOIN_QUERY), "Repartition")

@@ -5,6 +5,10 @@ import time
 from contextlib import suppress
 from threading import Event, Thread
 
+from harness.cluster import Cluster
+
+RELAY_HOSTS = {"coordinator": "127.0.0.2", "data1": "127.0.0.3"}
+
 
 class Relay:
     """Forwards the connections to (`host`, `port`) to the same port of `target_host`.
@@ -60,3 +64,15 @@ class Relay:
         is_open.wait()
         with suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)
+
+
+def relay_first_node(cluster: Cluster) -> dict[str, Relay]:
+    """Restarts `cluster` so that the coordinator and data1 each reach data0 through a relay."""
+    engine_port = cluster.data_nodes[0].port + 1
+    relays = {name: Relay(host, "127.0.0.1", engine_port) for name, host in RELAY_HOSTS.items()}
+    data_nodes = cluster.fetch_value("SHOW mpp.data_nodes")
+    for node in (cluster.coordinator, cluster.data_nodes[1]):
+        relayed_nodes = data_nodes.replace("127.0.0.1", RELAY_HOSTS[node.name], 1)
+        cluster.execute(f"ALTER SYSTEM SET mpp.data_nodes = '{relayed_nodes}'", node)
+    cluster.restart()
+    return relays
