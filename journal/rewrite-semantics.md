@@ -7,6 +7,10 @@ queries had found none of them, because their expressions could not fail, could 
 and never relied on an implied order. With `tests/random_sql/hazards.py` and a few new expression
 templates, 359 of 2,000 random queries differ on version 0.1.0.
 
+Tables of up to 40 rows never reach packed filters, dictionaries or segment files, so `--large-rows` adds one
+large table. A query whose estimated cost in PostgreSQL is high is skipped, because waiting for the reference's
+timeout made the first run too slow to finish.
+
 ## Errors for values that the result does not need
 
 Filter pushdown, join ordering, decorrelation, projections below CASE and batches past a LIMIT all
@@ -23,6 +27,12 @@ the coordinator has reached that row. Two things limit this. `has_speculative_er
 errors in select lists and aggregates real, and the binder still guards the common forms (CASE, FILTER,
 LATERAL with WHERE, partial functions behind a correlation), which therefore stay on the nodes. The test is per plan, not
 per expression; marking the failing expression would spare more repetitions.
+
+The first analysis took every row of the plan's root as needed. It missed that a LIMIT, a cursor, `SELECT INTO`
+or a PostgreSQL plan above the engine may stop early, and that the sort which restores the order of a UNION ALL
+reads branches that PostgreSQL never starts. The random queries did not find this, since they discard a query
+whose reference fails and seldom put a failing row behind a limit; statements written for this purpose did.
+Treating every cursor as speculative made it hold back its first 64 MB, so that now needs a sort in the plan.
 
 Rows that have been sent cannot be recalled, so a speculative plan holds back 64 MB. Holding back all rows
 would make a cursor wait for the whole result.

@@ -46,6 +46,30 @@ def test_queries_return_their_rows(parts):
         parts.assert_same_result(query)
 
 
+def test_rows_that_are_never_fetched_raise_no_error(parts):
+    ordered = "(SELECT * FROM parts ORDER BY id OFFSET 0) ordered"
+    shares = f"SELECT 10000 / divisor AS share FROM {ordered}"
+    parts.execute(
+        f"""
+        CREATE FUNCTION fetch_by_sql() RETURNS int LANGUAGE sql AS '{shares}';
+        CREATE FUNCTION fetch_by_spi() RETURNS int LANGUAGE plpgsql
+            AS 'DECLARE result int; BEGIN {shares} INTO result; RETURN result; END';
+        """
+    )
+    for statement in [
+        f"SELECT id FROM {ordered} WHERE 10000 / divisor > 0 LIMIT 3",
+        "SELECT 1 UNION ALL SELECT sum(1 / divisor) FROM parts LIMIT 1",
+        "(SELECT id FROM parts ORDER BY 1) UNION ALL (SELECT 1 / divisor FROM parts ORDER BY 1)"
+        " LIMIT 2",
+        f"SELECT ARRAY(SELECT 1), share FROM ({shares} OFFSET 0) shares LIMIT 2",
+        "SELECT fetch_by_sql(), fetch_by_spi()",
+        f"BEGIN; DECLARE rows CURSOR FOR {shares}",
+        "FETCH 3 rows",
+    ]:
+        parts.assert_same_result(statement, is_ordered=True)
+    assert parts.assert_same_error("FETCH ALL rows") == "22012"
+
+
 def test_needed_values_still_raise_their_errors(parts):
     query = SHARES.replace("<> 0", "<> 1")
     for statement in [query, f"INSERT INTO results {query}"]:

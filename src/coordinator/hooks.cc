@@ -20,6 +20,7 @@
 #include "coordinator/load/insert_select.h"
 #include "coordinator/modify/modify_planner.h"
 #include "coordinator/modify/modify_scan.h"
+#include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/succession/result_gate.h"
 #include "coordinator/write/transaction_writes.h"
@@ -114,7 +115,11 @@ void run_as_modification(const QueryDesc* query, absl::FunctionRef<void()> run) 
 }
 
 void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
-  if (row_limit != 0) apply_row_limit(query->planstate);
+  if (row_limit != 0) {
+    apply_row_limit(query->planstate);
+  } else if (EngineScan* scan = find_engine_scan(query->planstate)) {
+    scan->expect_all_rows();
+  }
   install_row_prefetch(query, row_limit == 0);
   run_with_statement_snapshot([&] {
     run_as_modification(query, [&] {

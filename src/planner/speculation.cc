@@ -28,6 +28,8 @@ class DemandAnalysis {
     }
     const auto* append = std::get_if<AppendOperator>(&node.operation);
     if (append == nullptr && node.children.size() == 1) return is_speculative(node.children[0]);
+    // The sort may only restore the order of the branches, of which PostgreSQL runs the first few.
+    if (is_below_limited_sort_) rows_ = RowDemand::kUnknown;
     for (size_t child_index = 0; child_index < node.children.size(); ++child_index) {
       std::vector<ColumnId> columns;
       for (size_t index = 0; append != nullptr && index < append->columns.size(); ++index) {
@@ -127,7 +129,14 @@ class DemandAnalysis {
     return false;
   }
 
+  bool check_operator(const LimitOperator& limit, const PlanNode& /*node*/) {
+    if (limit.row_limit == 0) rows_ = RowDemand::kUnknown;
+    if (limit.row_limit && rows_ == RowDemand::kAll) rows_ = RowDemand::kPrefix;
+    return false;
+  }
+
   bool check_operator(const SortOperator& sort, const PlanNode& /*node*/) {
+    is_below_limited_sort_ |= rows_ == RowDemand::kPrefix;
     demand_whole_input();
     for (const SortKey& key : sort.keys) columns_.insert(key.column_id);
     return false;
@@ -151,12 +160,21 @@ class DemandAnalysis {
   RowDemand rows_;
   // The columns whose values the query needs in each of those rows.
   ColumnSet columns_;
+  bool is_below_limited_sort_ = false;
 };
+
+bool has_sort(const PlanNode& node) {
+  return std::holds_alternative<SortOperator>(node.operation) ||
+         std::ranges::any_of(node.children, has_sort);
+}
 
 }  // namespace
 
-bool has_speculative_errors(const QueryPlan& plan) {
-  return DemandAnalysis(RowDemand::kAll, plan.root.output_columns).is_speculative(plan.root) ||
+bool has_speculative_errors(const QueryPlan& plan, bool may_stop_early) {
+  // Without an order, any row may be the first. Such a result streams instead of being held back.
+  const RowDemand rows =
+      may_stop_early && has_sort(plan.root) ? RowDemand::kPrefix : RowDemand::kAll;
+  return DemandAnalysis(rows, plan.root.output_columns).is_speculative(plan.root) ||
          std::ranges::any_of(plan.shared_plans, [](const SharedPlan& shared) {
            return DemandAnalysis(RowDemand::kUnknown, {}).is_speculative(shared.root);
          });

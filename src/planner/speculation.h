@@ -8,6 +8,7 @@ namespace mpp {
 // depend on. The engine evaluates whole batches, runs filters early and joins subqueries for all
 // outer rows at once, so it computes values that a row-at-a-time executor skips. If this returns
 // false, every error of an expression is also an error of the query in PostgreSQL.
-bool has_speculative_errors(const QueryPlan& plan);
+// `may_stop_early` says that the consumer, such as a cursor, may read only the first rows.
+bool has_speculative_errors(const QueryPlan& plan, bool may_stop_early);
 
 }  // namespace mpp

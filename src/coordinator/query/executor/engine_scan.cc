@@ -123,7 +123,8 @@ void EngineScan::prepare_plan() {
   optimize_bound_query(bound_, state_->ss.ps.state->es_snapshot, options_);
   may_restart_ = has_row_limits(bound_.plan) || !list_cached_broadcasts(bound_.plan).empty();
   // The filters of a plain table scan run in PostgreSQL's order.
-  has_speculative_errors_ = query_fields_ != NIL && has_speculative_errors(bound_.plan);
+  has_speculative_errors_ =
+      query_fields_ != NIL && has_speculative_errors(bound_.plan, may_stop_early_ && !destination_);
   if (destination_ && !destination_->redirect_plan(bound_.plan)) {
     unused_destination_ = std::move(destination_);
   }

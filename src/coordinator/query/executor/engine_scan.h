@@ -47,6 +47,8 @@ class EngineScan {
   void set_destination(std::unique_ptr<RowDestination> destination) {
     destination_ = std::move(destination);
   }
+  // Declares that all rows will be fetched, so that the error of a late row is not speculative.
+  void expect_all_rows() { may_stop_early_ = false; }
   // For a table scan that emits ctid: the rows with other locators need not be returned.
   // Precondition: no row was fetched.
   void restrict_to_rows(std::vector<int64_t> locators) { needed_locators_ = std::move(locators); }
@@ -108,6 +110,7 @@ class EngineScan {
   BoundQuery bound_;
   std::shared_ptr<const QueryPlan> plan_;
   OptimizerOptions options_;
+  bool may_stop_early_ = true;
   bool has_speculative_errors_ = false;
   // An exchange of the plan can fail, after which the query is optimized again.
   bool may_restart_ = false;
