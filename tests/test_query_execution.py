@@ -103,6 +103,34 @@ def test_hidden_rows_reach_no_expression(connection, analyst, pushdown, relation
         assert fetch_value(connection, join) == 3000
 
 
+@pytest.mark.parametrize("relation", ["accounts", "public_accounts"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT id FROM {} WHERE {} FOR UPDATE",
+        "UPDATE {} SET balance = 0 WHERE {}",
+        "DELETE FROM {} WHERE {}",
+        "DELETE FROM {} a USING branches b WHERE a.branch = b.id AND {}",
+        "MERGE INTO {} a USING branches b ON a.branch = b.id AND {} WHEN MATCHED THEN DELETE",
+        "SELECT ARRAY(SELECT id) FROM {} WHERE {}",
+    ],
+)
+def test_cheap_filter_does_not_precede_a_costly_policy(connection, analyst, relation, statement):
+    policy = "md5(branch::text) <> '' AND md5(owner) <> md5('secret')"
+    connection.execute(f"""
+        CREATE VIEW public_accounts WITH (security_barrier) AS SELECT * FROM accounts
+            WHERE {policy};
+        CREATE POLICY visible ON accounts USING ({policy});
+        ALTER TABLE accounts ENABLE ROW LEVEL SECURITY;
+        CREATE FUNCTION reveal(owner text) RETURNS bool IMMUTABLE COST 0.001 LANGUAGE plpgsql
+            AS 'BEGIN RETURN owner::int > 0; END';
+        GRANT ALL ON accounts, branches, public_accounts TO {analyst};
+        SET ROLE {analyst}""")
+    for condition in ("reveal(owner)", "owner::int > 0", "1 / (1 - branch % 2) = 1"):
+        with connection.transaction(force_rollback=True):
+            assert connection.execute(statement.format(relation, condition)).rowcount == 3000
+
+
 def test_cached_plan_follows_schema_changes(accounts):
     accounts.execute("""
         SET plan_cache_mode = force_generic_plan;

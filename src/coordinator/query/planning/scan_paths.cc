@@ -107,7 +107,10 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
   foreach_node(RestrictInfo, restriction, restrictions) {
     if (restriction->pseudoconstant) continue;
     // An earlier filter that runs here may be the guard of this one.
-    const bool is_error_allowed = scan->scan.plan.qual == NIL && !are_failing_filters_local;
+    // The nodes apply their filters in any order, so an error there could reveal a row that a
+    // policy of a lower level hides.
+    const bool is_error_allowed = scan->scan.plan.qual == NIL && !are_failing_filters_local &&
+                                  restriction_is_securely_promotable(restriction, relation);
     if (bms_is_subset(restriction->clause_relids, relation->relids) &&
         can_push_down(root, relation, restriction, min_local_security_level, is_error_allowed)) {
       scan->custom_exprs = lappend(scan->custom_exprs, restriction->clause);
