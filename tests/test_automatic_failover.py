@@ -125,6 +125,26 @@ def test_coordinator_with_an_old_disk_does_not_detach_the_standby(hosts):
     assert hosts.fetch_balance() == 1
 
 
+def test_empty_machine_creates_no_cluster_while_its_partner_is_silent(tmp_path):
+    with Hosts(tmp_path / "hosts", node_count=3) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        empty = hosts.coordinator
+        empty.destroy()
+        shutil.rmtree(empty.data_directory.parent)
+        hosts.promote()
+        with ExitStack() as pauses:
+            for silent_nodes in ([hosts.coordinator], hosts.data_nodes):
+                for node in silent_nodes:
+                    pauses.enter_context(node.pause())
+                refusal = hosts.run("start", empty, "--timeout=1", check=False)
+                assert "no new cluster is created" in refusal.stderr
+                assert not empty.data_directory.exists()
+        hosts.run("start", empty)
+        hosts.wait_for_attachment()
+        assert hosts.fetch_balance() == 0
+
+
 def test_pg_promote_commits_nothing_without_the_election(hosts):
     with ExitStack() as pauses:
         for node in hosts.data_nodes:

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 #include <random>
 
 #include "common/backup_and_standby.h"
@@ -112,20 +113,58 @@ std::string describe_superseded(const Server& server) {
       server.get_node().name);
 }
 
-// Returns whether a server without a data directory is to become the standby.
-bool must_copy_partner(const ClusterConfig& config, const fs::path& directory,
-                       const Server& server) {
+// Returns why a new cluster must not be created, or nothing if most data nodes on the other hosts
+// answer and no coordinator has ever used one of those.
+std::string find_obstacle_to_new_cluster(const ClusterConfig& config) {
+  std::vector<NodeConfig> nodes(config.get_data_nodes().begin(), config.get_data_nodes().end());
+  std::erase_if(nodes, [&](const NodeConfig& node) { return node.host == config.local_host; });
+  std::vector<std::string> errors(nodes.size());
+  std::atomic<bool> is_any_used = false;
+  run_in_parallel(nodes.size(), [&](size_t index) {
+    try {
+      if (connect_to_node(config, nodes[index], kConnectTimeoutSeconds)
+              .fetch_value("SELECT EXISTS (TABLE mpp_internal.records)") == "t") {
+        is_any_used = true;
+      }
+    } catch (const std::runtime_error& error) {
+      errors[index] = error.what();
+    }
+  });
+  if (is_any_used) return "the data nodes belong to an existing cluster";
+  std::erase(errors, "");
+  return errors.empty() || 2 * errors.size() < nodes.size() ? "" : errors[0];
+}
+
+// Returns whether a server without a data directory is to become the standby. The partner's silence
+// does not show that the cluster is new, and clients would take an empty coordinator for the real
+// one.
+bool must_copy_partner(const ClusterConfig& config, const fs::path& directory, const Server& server,
+                       Clock::time_point deadline) {
   const NodeConfig& partner = *config.find_partner(server.get_node());
-  std::optional<PartnerState> state = probe_partner(config, server);
-  if (const Server local(partner, directory); !state && local.has_data_directory()) {
-    state = PartnerState{is_replica(local)};
+  const bool is_standby = server.get_node().role == Role::kStandby;
+  std::optional<PartnerState> state;
+  std::string obstacle;
+  const auto is_decided = [&] {
+    state = probe_partner(config, server);
+    if (const Server local(partner, directory); !state && local.has_data_directory()) {
+      state = PartnerState{is_replica(local)};
+    }
+    if (state || is_standby) return true;
+    obstacle = find_obstacle_to_new_cluster(config);
+    return obstacle.empty();
+  };
+  if (!wait_until(is_decided, deadline)) {
+    throw_error(
+        "node \"{}\" has no data, its partner \"{}\" did not answer within --timeout, and no new "
+        "cluster is created: {}",
+        server.get_node().name, partner.name, obstacle);
   }
   if (state && state->is_replica) {
     throw_error(
         "node \"{}\" has no data, but its standby \"{}\" has; run \"mppctl promote\" there first",
         server.get_node().name, partner.name);
   }
-  return state || server.get_node().role == Role::kStandby;
+  return state || is_standby;
 }
 
 // Returns the one server of this machine, of the coordinator's pair, that satisfies `predicate`.
@@ -252,6 +291,7 @@ std::optional<Server> find_local_coordinator(const ClusterConfig& config,
 std::optional<Server> extract_unattached_standby(const ClusterConfig& config,
                                                  const fs::path& directory, const Options& options,
                                                  std::vector<Server>& servers) {
+  const auto deadline = Clock::now() + std::chrono::seconds(options.timeout_seconds);
   std::optional<Server> standby;
   std::erase_if(servers, [&](const Server& server) {
     if (!server.get_node().is_coordinator() || !config.find_partner(server.get_node())) {
@@ -265,7 +305,7 @@ std::optional<Server> extract_unattached_standby(const ClusterConfig& config,
     const bool is_unattached =
         options.is_attaching_standby ||
         (server.has_data_directory() ? is_replica(server) && !has_file(server, kAttachedFileName)
-                                     : must_copy_partner(config, directory, server));
+                                     : must_copy_partner(config, directory, server, deadline));
     if (is_unattached) standby = server;
     return is_unattached;
   });
