@@ -47,7 +47,7 @@ def test_queries_return_their_rows(parts):
 
 
 def test_rows_that_are_never_fetched_raise_no_error(parts):
-    ordered = "(SELECT * FROM parts ORDER BY id OFFSET 0) ordered"
+    ordered = "(SELECT * FROM parts WHERE id > 4990 ORDER BY id OFFSET 0) ordered"
     shares = f"SELECT 10000 / divisor AS share FROM {ordered}"
     parts.execute(
         f"""

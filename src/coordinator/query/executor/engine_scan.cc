@@ -229,7 +229,8 @@ void EngineScan::repeat_in_postgres(const Error& error) {
   PlannedStmt* statement = plan_without_speculation(get_field<Query>(query_fields_, kQueryField));
   repetition_ =
       std::make_unique<PostgresStatement>(statement, state_->ss.ps.state, resource_owner_);
-  read_repetition_ = repetition_->create_reader();
+  // Reading ahead could raise the error again, for a row that is never fetched.
+  read_repetition_ = repetition_->create_reader(may_stop_early_ ? 1 : kBatchRowCount);
 }
 
 void EngineScan::start_engine_query() {

@@ -31,7 +31,7 @@ PostgresStatement::PostgresStatement(PlannedStmt* statement, EState* parent,
   });
 }
 
-ExternalSource PostgresStatement::create_reader() {
+ExternalSource PostgresStatement::create_reader(uint32_t max_row_count) {
   std::vector<TypeId> type_ids;
   std::vector<DatumConverter> converters;
   for (int index = 0; index < query_->tupDesc->natts; ++index) {
@@ -39,12 +39,12 @@ ExternalSource PostgresStatement::create_reader() {
     type_ids.push_back(type.id);
     converters.emplace_back(type);
   }
-  return [this, type_ids, converters, reader_index = reader_count_++,
+  return [this, max_row_count, type_ids, converters, reader_index = reader_count_++,
           is_finished = false](Batch& batch) mutable {
     BatchBuilder builder(type_ids);
     call_with_own_resources([&] {
       MemoryContext caller_context = CurrentMemoryContext;
-      while (!is_finished && builder.get_row_count() < kBatchRowCount &&
+      while (!is_finished && builder.get_row_count() < max_row_count &&
              builder.get_byte_count() < kMaxBatchBytes) {
         MemoryContextSwitchTo(query_->estate->es_query_cxt);
         ResetPerTupleExprContext(query_->estate);

@@ -20,7 +20,8 @@ class PostgresStatement {
   PostgresStatement(PlannedStmt* statement, EState* parent, ResourceOwner parent_owner);
 
   // The plan runs once, however many readers it has. All are created before the first one reads.
-  ExternalSource create_reader();
+  // A reader evaluates up to `max_row_count` rows at once.
+  ExternalSource create_reader(uint32_t max_row_count = kBatchRowCount);
   [[nodiscard]] QueryDesc* get_query_descriptor() const { return query_; }
   void finish();
   // Releases the resources of a plan that may have failed, without running it further.
