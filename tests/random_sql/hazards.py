@@ -99,6 +99,9 @@ class HazardGenerator(QueryGenerator):
         value, condition = self.rng.choice(
             [("count(*)", f" AND 100 / {inner}.id > 5"), (f"max(ln({inner}.id))::int", "")]
         )
+        if not inner_table.is_distributed:
+            # PostgreSQL's own scan divides first, so its success would depend on the join order.
+            condition = ""
         subquery = (
             f"(SELECT {value} FROM {inner_table.name} {inner}"
             f" WHERE {inner}.id = {outer}.id + 1{condition})"

@@ -50,6 +50,7 @@ COMPUTED_VALUES = {
 class Table:
     name: str
     column_types: dict
+    is_distributed: bool
 
 
 def draw_literal(rng, sql_type, null_probability=0.0):
@@ -126,7 +127,7 @@ def create_table(rng, connection, name, large_row_count):
         " 'reltuples', %s::real)",
         [DISTRIBUTED_SCHEMA, name, 10 ** rng.choice([1, 3, 6, 8, 9])],
     )
-    return Table(name, column_types)
+    return Table(name, column_types, method != "USING heap")
 
 
 def create_tables(rng, connection, large_row_count=0):
