@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <deque>
-#include <mutex>
 #include <utility>
 
 #include "common/fault_point.h"
+#include "common/mutex.h"
 #include "engine/plan_codec.h"
 #include "engine/protocol.h"
 #include "execution/join/join_table_cache.h"
@@ -155,10 +155,10 @@ class NodeQueryManager final : public QueryManager {
   TaskClock::time_point activity_time_ = TaskClock::now();
   ExecutorPool::WorkTimes work_times_;
 
-  std::mutex mutex_;
-  std::map<QueryId, std::shared_ptr<Query>> queries_;
+  Mutex mutex_;
+  std::map<QueryId, std::shared_ptr<Query>> queries_ ABSL_GUARDED_BY(mutex_);
   // Those that succeeded and exchanged rows with other data nodes, oldest first.
-  std::deque<FinishedQuery> finished_queries_;
+  std::deque<FinishedQuery> finished_queries_ ABSL_GUARDED_BY(mutex_);
 };
 
 // Only run() uses the manager, so the other methods are safe after the pool has stopped.
@@ -173,14 +173,22 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
         memory_budget_(manager.memory_budget_.get_limit_bytes(), &manager.memory_budget_) {}
 
   bool run(TaskClock::time_point deadline) override {
-    std::unique_lock lock(mutex_);
-    if (state_ == State::kReceived) prepare(lock);
+    MutexLock lock(mutex_);
+    if (state_ == State::kReceived) {
+      state_ = State::kPreparing;
+      lock.unlock();
+      const std::exception_ptr error = try_prepare();
+      lock.lock();
+      if (!error_) error_ = error;
+      state_ = is_capture_done_ ? State::kCaptured : State::kCapturing;
+    }
     if (state_ == State::kCaptured && !error_) create_runtime();
     if (error_ && (state_ == State::kCapturing || state_ == State::kCaptured)) {
       state_ = State::kFailed;
       tables_.clear();
+      const std::exception_ptr error = error_;
       lock.unlock();
-      finish(error_, {});
+      finish(error, {});
       return false;
     }
     if (state_ != State::kRunning) return false;
@@ -193,7 +201,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   }
 
   void cancel(const Error& error) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     is_cancelled_ = true;
     const bool is_running = state_ == State::kRunning;
     if (!is_running && !error_) error_ = std::make_exception_ptr(error);
@@ -206,7 +214,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   // decoded, so the decision about an earlier disconnect is made then.
   void handle_disconnect(NodeIndex node_index, const Error& error) {
     if (node_index != kCoordinatorIndex) {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       if (is_peer_.empty()) early_disconnects_.try_emplace(node_index, error);
       if (is_peer_.empty() || !is_peer_[node_index]) return;
     }
@@ -214,7 +222,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   }
 
   [[nodiscard]] QueryProgress get_progress() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     QueryProgress progress{.pid = request_.pid,
                            .memory_bytes = memory_budget_.get_used_bytes(),
                            .row_group_count = row_group_count_};
@@ -230,18 +238,11 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
  private:
   enum class State { kReceived, kPreparing, kCapturing, kCaptured, kRunning, kFailed };
 
-  void prepare(std::unique_lock<std::mutex>& lock) {
-    state_ = State::kPreparing;
-    lock.unlock();
-    std::exception_ptr error;
-    try {
-      decode_plan_and_capture();
-    } catch (...) {
-      error = std::current_exception();
-    }
-    lock.lock();
-    if (!error_) error_ = error;
-    state_ = is_capture_done_ ? State::kCaptured : State::kCapturing;
+  std::exception_ptr try_prepare() try {
+    decode_plan_and_capture();
+    return nullptr;
+  } catch (...) {
+    return std::current_exception();
   }
 
   void decode_plan_and_capture() {
@@ -255,7 +256,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
     }
     collect_dependencies(*plan_, plan_->root, manager_.node_index_, false, dependencies);
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       is_peer_ = dependencies.is_peer;
       scanned_storage_ids_ = std::move(dependencies.scanned_storage_ids);
       for (const auto& [node_index, error] : early_disconnects_) {
@@ -273,7 +274,7 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
 
   void complete_capture(TableSnapshots tables, std::optional<ErrorInfo> error) {
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       tables_ = std::move(tables);
       is_capture_done_ = true;
       if (error && !error_) error_ = std::make_exception_ptr(Error(std::move(*error)));
@@ -285,13 +286,12 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
 
   // A write that followed the cancellation could also follow the transaction's vote.
   void buffer_rows(const WriteOperator& write, BufferedRows rows, BufferRowsCallback done) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (is_cancelled_) throw Error(sqlstate::kQueryCanceled, "the query was cancelled");
     manager_.buffer_rows_(write, std::move(rows), std::move(done));
   }
 
-  // Called with mutex_ held.
-  void create_runtime() {
+  void create_runtime() MPP_REQUIRES(mutex_) {
     try {
       add_partitioned_tables(*plan_, tables_);
       for (const StorageId storage_id : scanned_storage_ids_) {
@@ -347,18 +347,19 @@ class NodeQueryManager::Query final : public ExecutorPool::Job,
   MemoryBudget memory_budget_;
   std::shared_ptr<const QueryPlan> plan_;
 
-  std::mutex mutex_;
-  State state_ = State::kReceived;
+  Mutex mutex_;
+  State state_ ABSL_GUARDED_BY(mutex_) = State::kReceived;
+  // Set once, under `mutex_`, before the query can finish.
   std::vector<bool> is_peer_;
-  std::map<NodeIndex, Error> early_disconnects_;
-  std::vector<StorageId> scanned_storage_ids_;
-  uint64_t row_group_count_ = 0;
-  bool is_capture_done_ = false;
-  bool is_cancelled_ = false;
-  TableSnapshots tables_;
+  std::map<NodeIndex, Error> early_disconnects_ ABSL_GUARDED_BY(mutex_);
+  std::vector<StorageId> scanned_storage_ids_ ABSL_GUARDED_BY(mutex_);
+  uint64_t row_group_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_capture_done_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_cancelled_ ABSL_GUARDED_BY(mutex_) = false;
+  TableSnapshots tables_ ABSL_GUARDED_BY(mutex_);
   // The first error before kRunning.
-  std::exception_ptr error_;
-  // Constant from kRunning on.
+  std::exception_ptr error_ ABSL_GUARDED_BY(mutex_);
+  // Set under `mutex_`, and constant from kRunning on.
   std::shared_ptr<QueryRuntime> runtime_;
 };
 
@@ -376,7 +377,7 @@ NodeQueryManager::~NodeQueryManager() {
 
 std::vector<std::shared_ptr<NodeQueryManager::Query>> NodeQueryManager::get_queries(QueryId first,
                                                                                     QueryId last) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<std::shared_ptr<Query>> queries;
   for (auto entry = queries_.lower_bound(first); entry != queries_.end() && entry->first <= last;
        ++entry) {
@@ -389,7 +390,7 @@ void NodeQueryManager::start_query(StartQuery request) {
   const QueryId query_id = request.query_id;
   auto query = std::make_shared<Query>(*this, std::move(request));
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!queries_.try_emplace(query_id, query).second) return;
   }
   streams_->open_query(query_id);
@@ -431,7 +432,7 @@ void NodeQueryManager::handle_disconnect(NodeIndex node_index, const std::string
   // The last rows of a finished query may be lost. A peer that starts the query only now has not
   // noticed that, and would wait for them for ever.
   const SendBatch send_batch;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::erase_if(finished_queries_, [&](const FinishedQuery& query) {
     if (query.is_peer[node_index]) send_result({query.query_id, error.get_info()});
     return query.is_peer[node_index];
@@ -442,7 +443,7 @@ void NodeQueryManager::finish_query(QueryFinished result, std::vector<bool> is_p
   const QueryId query_id = result.query_id;
   streams_->close_query(query_id);
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     queries_.erase(query_id);
     const TaskClock::time_point now = TaskClock::now();
     while (!finished_queries_.empty() && finished_queries_.front().time + retention_time_ < now) {

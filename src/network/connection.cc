@@ -62,7 +62,7 @@ void Connection::start() { handle_received_bytes(0); }
 void Connection::close(const std::string& reason) {
   const auto self = shared_from_this();
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (std::exchange(is_closed_, true)) return;
     asio::error_code ignored;
     socket_.close(ignored);
@@ -78,7 +78,7 @@ bool Connection::is_retransmitting() {
 }
 
 Connection::Activity Connection::take_activity() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const Activity received = std::exchange(receive_activity_, {});
   const Activity sent = std::exchange(send_activity_, {});
   return {.has_received_bytes = received.has_received_bytes,
@@ -109,7 +109,7 @@ void Connection::handle_received_bytes(size_t byte_count) {
     if (!tls_) {
       decode(byte_count);
     } else {
-      std::unique_lock lock(mutex_);
+      MutexLock lock(mutex_);
       tls_->add_received_ciphertext({ciphertext_buffer_.get(), byte_count});
       while (const size_t plaintext_bytes = tls_->decrypt(decoder_.get_read_buffer())) {
         lock.unlock();
@@ -134,7 +134,7 @@ void Connection::decode(size_t byte_count) {
 void Connection::send(const FrameHeader& header, std::string payload) {
   const bool is_in_batch = deferred_flushes.batch_depth > 0;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (is_closed_) return;
     auto& queue = header.kind == FrameKind::kStreamData ? data_queue_ : control_queue_;
     if (queue.empty() || !queue.back().tail.empty() || queue.back().head.size() >= kWriteBytes) {
@@ -167,7 +167,7 @@ void Connection::send(const FrameHeader& header, std::string payload) {
 }
 
 void Connection::flush() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_flush_scheduled_ = false;
   if (!is_closed_ && !is_write_blocked_) write_buffers();
 }
@@ -230,7 +230,7 @@ void Connection::wait_until_writable() {
   socket_.async_wait(Socket::wait_write,
                      [self = shared_from_this()](const asio::error_code& error) {
                        if (error) return self->close(error.message());
-                       const std::lock_guard lock(self->mutex_);
+                       const MutexLock lock(self->mutex_);
                        self->is_write_blocked_ = false;
                        if (!self->is_closed_) self->write_buffers();
                      });

@@ -6,9 +6,9 @@
 #include <deque>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "common/mutex.h"
 #include "network/frame.h"
 #include "network/tls_session.h"
 
@@ -61,10 +61,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void handle_received_bytes(size_t byte_count);
   void decode(size_t byte_count);
   void wait_until_writable();
-  // The next three require mutex_.
-  void fill_write_buffers();
-  void append_write_buffer(std::string bytes);
-  void write_buffers();
+  void fill_write_buffers() MPP_REQUIRES(mutex_);
+  void append_write_buffer(std::string bytes) MPP_REQUIRES(mutex_);
+  void write_buffers() MPP_REQUIRES(mutex_);
 
   Socket socket_;
   const Callbacks callbacks_;
@@ -72,20 +71,20 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::unique_ptr<char[]> ciphertext_buffer_;
   Activity receive_activity_;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   const std::unique_ptr<TlsSession> tls_;
-  std::deque<FrameGroup> control_queue_;
-  std::deque<FrameGroup> data_queue_;
+  std::deque<FrameGroup> control_queue_ ABSL_GUARDED_BY(mutex_);
+  std::deque<FrameGroup> data_queue_ ABSL_GUARDED_BY(mutex_);
   // Bytes whose order on the wire is fixed.
-  std::deque<std::string> write_buffers_;
-  size_t write_offset_ = 0;
+  std::deque<std::string> write_buffers_ ABSL_GUARDED_BY(mutex_);
+  size_t write_offset_ ABSL_GUARDED_BY(mutex_) = 0;
   // The payload bytes that were queued since the last call of write_buffers().
-  size_t unflushed_byte_count_ = 0;
-  Activity send_activity_;
-  bool is_flush_scheduled_ = false;
+  size_t unflushed_byte_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  Activity send_activity_ ABSL_GUARDED_BY(mutex_);
+  bool is_flush_scheduled_ ABSL_GUARDED_BY(mutex_) = false;
   // The io_context continues the writing, or closes the connection.
-  bool is_write_blocked_ = false;
-  // Written only by the thread of the io_context.
+  bool is_write_blocked_ ABSL_GUARDED_BY(mutex_) = false;
+  // Written only by the thread of the io_context, under `mutex_`.
   bool is_closed_ = false;
 };
 

@@ -16,7 +16,7 @@ SendDelay::Scope::~Scope() { thread_instance = nullptr; }
 bool SendDelay::try_delay_flush(std::weak_ptr<Connection> connection) {
   SendDelay* delay = thread_instance;
   if (delay == nullptr) return false;
-  const std::lock_guard lock(delay->mutex_);
+  const MutexLock lock(delay->mutex_);
   if (delay->max_delay_ == Clock::duration::zero()) return false;
   if (delay->connections_.empty()) delay->first_frame_time_ = Clock::now();
   delay->connections_.push_back(std::move(connection));
@@ -24,7 +24,7 @@ bool SendDelay::try_delay_flush(std::weak_ptr<Connection> connection) {
 }
 
 SendDelay::Connections SendDelay::set_max_delay(Clock::duration max_delay) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   max_delay_ = max_delay;
   if (connections_.empty() || Clock::now() - first_frame_time_ < max_delay) return {};
   return std::exchange(connections_, {});

@@ -2,8 +2,9 @@
 
 #include <chrono>
 #include <memory>
-#include <mutex>
 #include <vector>
+
+#include "common/mutex.h"
 
 namespace mpp {
 
@@ -39,10 +40,10 @@ class SendDelay {
 
  private:
   // Acquired after the mutex of a connection.
-  std::mutex mutex_;
-  Clock::duration max_delay_{};
-  Clock::time_point first_frame_time_;
-  Connections connections_;
+  Mutex mutex_;
+  Clock::duration max_delay_ ABSL_GUARDED_BY(mutex_){};
+  Clock::time_point first_frame_time_ ABSL_GUARDED_BY(mutex_);
+  Connections connections_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace mpp

@@ -1,8 +1,8 @@
 #include "execution/join/hash_join.h"
 
-#include <mutex>
 #include <numeric>
 
+#include "common/mutex.h"
 #include "execution/join/join_prober.h"
 #include "execution/join/join_table_cache.h"
 #include "execution/join/spilled_join.h"
@@ -55,7 +55,7 @@ class BuildBuffer {
 
   void add_batch(Batch batch) {
     const size_t byte_count = JoinTable::estimate_byte_count(batch);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     batches_.push_back(std::move(batch));
     if (!reservation_.resize(reservation_.get_byte_count() + byte_count)) is_spilling_ = true;
   }
@@ -63,7 +63,7 @@ class BuildBuffer {
   // Removes a batch if the join is spilling.
   std::optional<Batch> take_spilled_batch() {
     if (!is_spilling_) return std::nullopt;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (batches_.empty()) return std::nullopt;
     Batch batch = std::move(batches_.back());
     batches_.pop_back();
@@ -73,12 +73,15 @@ class BuildBuffer {
 
   [[nodiscard]] bool is_spilling() const { return is_spilling_; }
   // Precondition: all writers have finished.
-  std::vector<Batch> take_batches() { return std::move(batches_); }
+  std::vector<Batch> take_batches() {
+    const MutexLock lock(mutex_);
+    return std::move(batches_);
+  }
 
  private:
-  std::mutex mutex_;
+  Mutex mutex_;
   MemoryReservation& reservation_;
-  std::vector<Batch> batches_;
+  std::vector<Batch> batches_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> is_spilling_ = false;
 };
 

@@ -31,7 +31,7 @@ constinit thread_local ExecutorPool::Worker* ExecutorPool::current_worker_ = nul
 
 ExecutorPool::ExecutorPool(size_t thread_count)
     : queue_(thread_count), thread_count_(thread_count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   while (workers_.size() < thread_count) start_worker();
 }
 
@@ -44,22 +44,21 @@ void ExecutorPool::start_worker() {
 
 void ExecutorPool::stop() {
   JobQueue dropped_jobs(thread_count_);
-  {
-    const std::lock_guard lock(mutex_);
-    is_stopped_ = true;
-    std::swap(dropped_jobs, queue_);
-    for (Worker& worker : workers_) worker.resumed.notify_one();
-  }
-  queue_changed_.notify_all();
+  MutexLock lock(mutex_);
+  is_stopped_ = true;
+  std::swap(dropped_jobs, queue_);
   // No worker starts or is removed once is_stopped_ is set.
-  for (Worker& worker : workers_) worker.thread.join();
-  workers_.clear();
+  std::list<Worker> workers = std::exchange(workers_, {});
+  for (Worker& worker : workers) worker.resumed.notify_one();
+  lock.unlock();
+  queue_changed_.notify_all();
+  for (Worker& worker : workers) worker.thread.join();
   if (exited_thread_.joinable()) exited_thread_.join();
 }
 
 void ExecutorPool::schedule(const std::shared_ptr<Job>& job, bool is_urgent) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (is_stopped_ || !queue_.push_job(job, is_urgent, TaskClock::now())) return;
     if (busy_thread_count_ == thread_count_) return;
   }
@@ -67,7 +66,7 @@ void ExecutorPool::schedule(const std::shared_ptr<Job>& job, bool is_urgent) {
 }
 
 ExecutorPool::WorkTimes ExecutorPool::get_work_times() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   update_busy_time(TaskClock::now());
   WorkTimes times{.busy_time = busy_time_};
   if (is_stopped_) return times;
@@ -162,7 +161,8 @@ void ExecutorPool::wait_for_turn(Worker& worker, Lock& lock) {
     waiting_workers_.emplace(worker.job.get(), &worker);
     queue_.push_job(worker.job, false, TaskClock::now());
     queue_changed_.notify_one();
-    worker.resumed.wait(lock, [&] { return worker.is_resumed || is_stopped_; });
+    worker.resumed.wait(lock,
+                        [&]() MPP_REQUIRES(mutex_) { return worker.is_resumed || is_stopped_; });
   }
   update_busy_time(worker.slice_start = TaskClock::now());
   if (!std::exchange(worker.is_resumed, false)) ++busy_thread_count_;
@@ -185,7 +185,7 @@ void yield_time_slice() {
 
 BlockingScope::BlockingScope(Accounting accounting) : accounting_(accounting) {
   if (ExecutorPool::Worker* worker = ExecutorPool::current_worker_) {
-    const std::lock_guard lock(worker->pool.mutex_);
+    const MutexLock lock(worker->pool.mutex_);
     worker->pool.suspend_worker(*worker);
   }
 }

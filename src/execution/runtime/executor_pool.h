@@ -4,9 +4,9 @@
 #include <list>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <thread>
 
+#include "common/mutex.h"
 #include "execution/runtime/job_queue.h"
 #include "execution/time_slice.h"
 #include "network/send_delay.h"
@@ -50,38 +50,37 @@ class ExecutorPool {
     std::condition_variable resumed;
     bool is_resumed = false;
   };
-  using Lock = std::unique_lock<std::mutex>;
+  using Lock = MutexLock;
 
   void run_jobs(std::list<Worker>::iterator worker);
-  // The remaining methods require mutex_.
-  void start_worker();
-  void run_next_job(Worker& worker, Lock& lock);
-  // May release `lock` temporarily.
-  void update_send_delay(Lock& lock);
-  void end_time_slice(Worker& worker);
-  void suspend_worker(Worker& worker);
-  void wait_for_turn(Worker& worker, Lock& lock);
-  void update_busy_time(TaskClock::time_point now);
+  void start_worker() MPP_REQUIRES(mutex_);
+  // These two release `lock` temporarily, which the analysis cannot relate to a member.
+  void run_next_job(Worker& worker, Lock& lock) MPP_REQUIRES(mutex_) ABSL_NO_THREAD_SAFETY_ANALYSIS;
+  void update_send_delay(Lock& lock) MPP_REQUIRES(mutex_) ABSL_NO_THREAD_SAFETY_ANALYSIS;
+  void end_time_slice(Worker& worker) MPP_REQUIRES(mutex_);
+  void suspend_worker(Worker& worker) MPP_REQUIRES(mutex_);
+  void wait_for_turn(Worker& worker, Lock& lock) MPP_REQUIRES(mutex_);
+  void update_busy_time(TaskClock::time_point now) MPP_REQUIRES(mutex_);
 
   // Set while the thread runs a job.
   static constinit thread_local Worker* current_worker_;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable queue_changed_;
-  JobQueue queue_;
+  JobQueue queue_ ABSL_GUARDED_BY(mutex_);
   SendDelay send_delay_;
-  bool is_stopped_ = false;
+  bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;
   const size_t thread_count_;
-  size_t busy_thread_count_ = 0;
-  std::chrono::nanoseconds busy_time_{};
-  TaskClock::time_point update_time_ = TaskClock::now();
-  std::list<Worker> workers_;
-  size_t suspended_worker_count_ = 0;
+  size_t busy_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::chrono::nanoseconds busy_time_ ABSL_GUARDED_BY(mutex_){};
+  TaskClock::time_point update_time_ ABSL_GUARDED_BY(mutex_) = TaskClock::now();
+  std::list<Worker> workers_ ABSL_GUARDED_BY(mutex_);
+  size_t suspended_worker_count_ ABSL_GUARDED_BY(mutex_) = 0;
   // The suspended workers that are ready to continue. Their jobs are in queue_.
-  std::multimap<const Job*, Worker*> waiting_workers_;
+  std::multimap<const Job*, Worker*> waiting_workers_ ABSL_GUARDED_BY(mutex_);
   // The spare thread that exited last. It joins its predecessor.
   std::thread exited_thread_;
-  std::chrono::nanoseconds exited_processor_time_{};
+  std::chrono::nanoseconds exited_processor_time_ ABSL_GUARDED_BY(mutex_){};
 };
 
 }  // namespace mpp

@@ -257,7 +257,7 @@ Vector EncodedColumn::copy_entries(const Vector& entries) const {
 
 const std::shared_ptr<const Vector>& EncodedColumn::get_dictionary() const {
   if (is_dictionary_decoded_.load(std::memory_order_acquire)) return dictionary_;
-  const std::scoped_lock lock(load_mutex_);
+  const MutexLock lock(load_mutex_);
   if (!dictionary_) {
     dictionary_ = std::make_shared<Vector>(copy_entries(dictionary_column_->read_all_rows()));
     charge_bytes(dictionary_->get_byte_count());
@@ -437,7 +437,7 @@ void EncodedColumn::load_groups(uint32_t begin_group, uint32_t end_group) const 
 }
 
 void EncodedColumn::load_extent(uint32_t begin_group, uint32_t end_group) const {
-  const std::scoped_lock lock(load_mutex_);
+  const MutexLock lock(load_mutex_);
   if (chunks_[begin_group].is_loaded) return;
   uint32_t end = begin_group + 1;
   while (end < end_group && !chunks_[end].is_loaded &&

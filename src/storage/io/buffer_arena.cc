@@ -10,13 +10,13 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <utility>
 #include <vector>
 
 #include "common/memory_pool.h"
+#include "common/mutex.h"
 #include "storage/io/segment_cache.h"
 
 namespace mpp {
@@ -78,7 +78,7 @@ class FreeRanges {
 class BufferArena {
  public:
   char* allocate_bytes(size_t byte_count) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (small_page_deadline_ && Clock::now() > *small_page_deadline_) {
       small_page_deadline_.reset();
       advise_regions();
@@ -96,7 +96,7 @@ class BufferArena {
 
   void release_bytes(std::span<char> range) {
     ASAN_POISON_MEMORY_REGION(range.data(), range.size());
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     allocated_bytes_ -= range.size();
     resident_ranges_.add_range(range);
     while (resident_ranges_.get_byte_count() > kMinRetainedBytes + allocated_bytes_ / 16) {
@@ -107,12 +107,12 @@ class BufferArena {
  private:
   using Clock = std::chrono::steady_clock;
 
-  void advise_regions() const {
+  void advise_regions() const MPP_REQUIRES(mutex_) {
     for (const std::span<char> region : regions_)
       madvise(region.data(), region.size(), small_page_deadline_ ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
   }
 
-  void reserve_region(size_t byte_count) {
+  void reserve_region(size_t byte_count) MPP_REQUIRES(mutex_) {
     void* region = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE,
                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (region == MAP_FAILED) throw std::bad_alloc();
@@ -120,7 +120,7 @@ class BufferArena {
     advise_regions();
   }
 
-  void return_pages(std::span<char> range) {
+  void return_pages(std::span<char> range) MPP_REQUIRES(mutex_) {
     if (does_segment_cache_replace_page_cache() &&
         !std::exchange(small_page_deadline_, Clock::now() + kSmallPageDuration)) {
       advise_regions();
@@ -133,13 +133,13 @@ class BufferArena {
     unbacked_ranges_.add_range(range);
   }
 
-  std::mutex mutex_;
+  Mutex mutex_;
   // Free ranges that still have their pages, and those whose pages the kernel has taken back.
-  FreeRanges resident_ranges_;
-  FreeRanges unbacked_ranges_;
-  size_t allocated_bytes_ = 0;
-  std::vector<std::span<char>> regions_;
-  std::optional<Clock::time_point> small_page_deadline_;
+  FreeRanges resident_ranges_ ABSL_GUARDED_BY(mutex_);
+  FreeRanges unbacked_ranges_ ABSL_GUARDED_BY(mutex_);
+  size_t allocated_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::vector<std::span<char>> regions_ ABSL_GUARDED_BY(mutex_);
+  std::optional<Clock::time_point> small_page_deadline_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace

@@ -85,7 +85,7 @@ asio::awaitable<void> SessionRouter::accept_sessions() {
 }
 
 void SessionRouter::add_session(stream_protocol::socket socket) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto session = sessions_.emplace(sessions_.end());
   session->has_used_node = std::vector<std::atomic<bool>>(node_count_);
   session->connection = std::make_shared<Connection>(
@@ -103,7 +103,7 @@ void SessionRouter::add_session(stream_protocol::socket socket) {
 
 void SessionRouter::handle_frame(Session& session, const FrameHeader& header, std::string payload) {
   if (session.id == 0) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     session.id = header.session_id;
     sessions_by_id_[session.id] = &session;
   }
@@ -168,13 +168,13 @@ void SessionRouter::remove_session(std::list<Session>::iterator session) {
     message.source.session_id = session->id;
     send_on_route(mesh_, {index, get_node_status(index).get_generation()}, std::move(message));
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   sessions_by_id_.erase(session->id);
   sessions_.erase(session);
 }
 
 void SessionRouter::forward_to_session(Message message) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto entry = sessions_by_id_.find(message.destination.session_id);
   if (entry == sessions_by_id_.end()) return;
   entry->second->connection->send(
@@ -183,14 +183,14 @@ void SessionRouter::forward_to_session(Message message) {
 }
 
 void SessionRouter::wake_sessions_of_node(NodeIndex node_index) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (Session& session : sessions_) {
     if (session.has_used_node[node_index]) wake_session(*session.connection);
   }
 }
 
 void SessionRouter::announce_node_loss(NodeIndex node_index) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (Session& session : sessions_) {
     if (session.has_used_node[node_index].exchange(false)) wake_session(*session.connection);
   }

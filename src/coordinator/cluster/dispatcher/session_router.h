@@ -6,11 +6,11 @@
 
 #include <list>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <thread>
 #include <vector>
 
+#include "common/mutex.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "network/tcp_mesh.h"
 
@@ -75,9 +75,9 @@ class SessionRouter {
   std::vector<DelayedMessage> delayed_messages_;
   asio::steady_timer delay_timer_{io_context_};
   // Only the router's thread changes the two containers, with this mutex.
-  std::mutex mutex_;
+  Mutex mutex_;
   std::list<Session> sessions_;
-  absl::flat_hash_map<uint64_t, Session*> sessions_by_id_;
+  absl::flat_hash_map<uint64_t, Session*> sessions_by_id_ ABSL_GUARDED_BY(mutex_);
   std::thread thread_;
 };
 
