@@ -99,6 +99,12 @@ std::vector<ColumnId> remove_column_aliases(PlanNode& root, std::vector<ColumnId
 
 void prune_columns(PlanNode& node, std::vector<ColumnId> output_columns) {
   remove_unused_definitions(node, {output_columns.begin(), output_columns.end()});
+  // A sort above the window may have been dropped because of is_sorted_by_window().
+  if (auto* window = get_operator<WindowOperator>(node);
+      window != nullptr && window->functions.empty() && window->partition_keys.empty() &&
+      !window->order_keys.empty() && !window->is_input_sorted) {
+    node.operation = SortOperator{std::exchange(window->order_keys, {})};
+  }
   if (has_no_effect(node, output_columns)) {
     replace_by_child(node);
     return prune_columns(node, std::move(output_columns));

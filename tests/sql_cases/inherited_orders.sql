@@ -9,3 +9,5 @@ SELECT max(price ORDER BY term_id), max(price ORDER BY term_id DESC) FROM terms 
 WITH sorted AS (SELECT (ARRAY[1e17, -1e17, 1, 1])[term_id]::float8 AS amount FROM terms ORDER BY term_id) SELECT sum(amount) FROM sorted;
 SELECT price FROM terms WHERE term_id = 2 INTERSECT SELECT price FROM terms WHERE term_id = 1;
 WITH counted AS (SELECT term_id, duration, count(*) OVER (PARTITION BY duration) FROM terms) SELECT * FROM counted WHERE extract(month FROM duration) = 1 UNION ALL SELECT * FROM counted WHERE term_id = 4 ORDER BY 1;
+SELECT term_id FROM (SELECT term_id, row_number() OVER () FROM (SELECT * FROM terms ORDER BY term_id DESC) sorted LIMIT 3) numbered;
+SELECT term_id FROM (SELECT term_id, lag(price) OVER () FROM (SELECT * FROM terms ORDER BY term_id % 2, term_id) sorted OFFSET 1) shifted;
