@@ -301,6 +301,16 @@ def test_restore_onto_another_node_count(cluster, tmp_path, node_count):
         assert restored.fetch_value(BALANCE) == 1
 
 
+def test_interrupted_restore_is_repeated_and_starts_no_empty_cluster(cluster, tmp_path):
+    backup, directory = tmp_path / "backup", tmp_path / "restored"
+    back_up(cluster, backup)
+    # A command that is killed while it copies leaves such a directory.
+    shutil.copytree(backup / "data0", directory / "data0.restore")
+    assert "was interrupted" in run_mppctl("start", "--dir", directory, check=False).stderr
+    with restore(backup, directory) as restored:
+        assert restored.fetch_value(BALANCE) == 0
+
+
 def test_restore_onto_a_node_that_lacks_its_listed_replicas(start_cluster, tmp_path):
     """A backup stores each shard once, but its map lists all replicas."""
     cluster = start_cluster(4, has_mirrors=True)

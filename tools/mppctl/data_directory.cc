@@ -69,6 +69,10 @@ fs::path get_staging_directory(const fs::path& data_directory) {
 
 }  // namespace
 
+fs::path get_restore_directory(const Server& server) {
+  return fs::weakly_canonical(server.get_data_directory()).string() + kRestoreExtension;
+}
+
 void set_owner(const fs::path& path, std::optional<Account> account) {
   if (!account) return;
   check_system_call(lchown(path.c_str(), account->user_id, account->group_id),

@@ -11,6 +11,11 @@ namespace mppctl {
 inline constexpr char kSettingsFileName[] = "mpp.conf";
 // Exists once the extension has been created.
 inline constexpr char kExtensionMarkerName[] = "mpp_extension_created";
+inline constexpr char kRestoreExtension[] = ".restore";
+
+// Returns the directory in which a restore collects the server's files. It remains if the command
+// is killed, and the next restore replaces it.
+fs::path get_restore_directory(const Server& server);
 
 // Does nothing without an account, and does not follow a symbolic link.
 void set_owner(const fs::path& path, std::optional<Account> account);

@@ -113,6 +113,7 @@ void check_target_is_empty(const fs::path& directory) {
   for (const auto& entry : fs::directory_iterator(directory)) {
     if (entry.path().filename() == "lock" || entry.path().filename() == "runtime") continue;
     if (entry.is_directory() && fs::is_empty(entry.path())) continue;
+    if (entry.path().extension() == kRestoreExtension) continue;
     throw_error("cannot restore into \"{}\", which is not empty: it has \"{}\"", directory.string(),
                 entry.path().filename().string());
   }
@@ -120,10 +121,6 @@ void check_target_is_empty(const fs::path& directory) {
 
 std::string get_node_name_in_backup(const NodeConfig& node) {
   return node.is_coordinator() ? kBackupCoordinatorName : get_backup_node_name(node.data_index);
-}
-
-fs::path get_staging_directory(const Server& server) {
-  return fs::weakly_canonical(server.get_data_directory()).string() + ".restore";
 }
 
 // Moves the verified files into place. A data node gets a new host directory around them.
@@ -134,7 +131,7 @@ void install_servers(const ClusterConfig& config, const std::vector<Server>& ser
                 [](const Server& server) { return server.get_node().is_coordinator(); });
   create_data_directories(data_servers, context, config.password, true);
   for (const Server& server : servers) {
-    const fs::path source = get_staging_directory(server);
+    const fs::path source = get_restore_directory(server);
     const fs::path target = fs::weakly_canonical(server.get_data_directory());
     if (server.get_node().is_coordinator()) {
       fs::rename(source, target);
@@ -180,7 +177,7 @@ size_t restore_files(Options options, const fs::path& directory) {
   const LaunchContext context = make_launch_context(config, directory, options);
   const absl::Cleanup remove_staging_directories = [&] {
     std::error_code ignored;
-    for (const Server& server : servers) fs::remove_all(get_staging_directory(server), ignored);
+    for (const Server& server : servers) fs::remove_all(get_restore_directory(server), ignored);
   };
   {
     Progress progress("Restored");
@@ -198,7 +195,7 @@ size_t restore_files(Options options, const fs::path& directory) {
       progress.expected_bytes += backup.measure_node(get_node_name_in_backup(server.get_node()));
     }
     run_in_parallel(servers.size(), [&](size_t index) {
-      const fs::path target = get_staging_directory(servers[index]);
+      const fs::path target = get_restore_directory(servers[index]);
       fs::remove_all(target);
       backup.copy_node(get_node_name_in_backup(servers[index].get_node()), target, context.account,
                        progress);

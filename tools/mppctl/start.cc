@@ -222,6 +222,11 @@ void start_cluster(const Options& options) {
   ClusterConfig config = resolve_config(options, stored);
   const std::vector<Server> local_servers = select_servers(config, directory, {});
   std::vector<Server> servers = select_servers(config, directory, options.node_names);
+  for (const Server& server : local_servers) {
+    if (stored || !fs::exists(get_restore_directory(server))) continue;
+    throw_error("the restore into \"{}\" was interrupted; repeat it, or remove that directory",
+                directory.string());
+  }
   // The other hosts learn of a resize from their configuration file.
   if (stored && !config.has_standby() &&
       std::ranges::any_of(local_servers, is_acting_coordinator)) {
