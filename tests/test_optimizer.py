@@ -84,6 +84,25 @@ def test_bounds_pass_through_inequality_conditions(oracle, get_operators, link, 
         )
 
 
+def test_left_joins_without_an_effect_are_removed(get_operators):
+    account = "LEFT JOIN accounts a ON a.id = o.account_id"
+    totals = "(SELECT order_id, amount, count(*) FROM payments GROUP BY 1, 2) p"
+    for target, joins, scan_count in [
+        ("o.id", account, 1),
+        ("o.id", f"{account} AND a.tier > o.id LEFT JOIN regions r ON r.id = a.tier", 1),
+        ("r.name", f"{account} LEFT JOIN regions r ON r.id = o.region_id", 2),
+        ("r.name", f"{account} LEFT JOIN regions r ON r.id = a.tier", 3),
+        ("o.id", f"{account} WHERE a.id IS NULL", 2),
+        ("o.id", "LEFT JOIN accounts a ON a.id = a.tier + o.region_id", 2),
+        ("o.id", "LEFT JOIN accounts a ON a.tier = o.region_id", 2),
+        ("o.id", "JOIN accounts a ON a.id = o.account_id", 2),
+        ("o.id", f"LEFT JOIN {totals} ON p.order_id = o.id AND p.amount = o.amount", 1),
+        ("o.id", f"LEFT JOIN {totals} ON p.order_id = o.id", 2),
+    ]:
+        query = f"SELECT {target} FROM orders o {joins}"
+        assert get_operators(query).count("Scan") == scan_count, query
+
+
 def test_a_selective_dimension_is_broadcast(get_operators):
     operators = get_operators(
         "SELECT count(*) FROM orders o JOIN accounts a ON a.id = o.account_id WHERE a.tier = 7"

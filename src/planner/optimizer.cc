@@ -7,6 +7,7 @@
 #include "planner/eager_aggregation.h"
 #include "planner/exchange_limits.h"
 #include "planner/filter_pushdown.h"
+#include "planner/join_removal.h"
 #include "planner/physical_planner.h"
 #include "planner/plan_tree.h"
 #include "planner/shared_plans.h"
@@ -71,6 +72,7 @@ QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input) {
   }
   share_common_subplans(plan, input);
   prune_plan(plan, remove_duplicates(columns));
+  remove_unused_joins(plan, input);
   // A cache miss needs a restart.
   if (!input.options.can_restart || input.options.avoids_broadcasts ||
       has_streaming_append(plan.root)) {
