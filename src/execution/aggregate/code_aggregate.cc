@@ -60,6 +60,9 @@ void CodeAggregate::start_table(Dictionaries dictionaries, size_t input_column_c
     code_aggregation_.key_types[index] = TypeId::kInt64;
   }
   table_.emplace(code_aggregation_, budget_);
+  if (table_count_ > 0) {
+    table_->table.expect_input(input_row_count_ / table_count_, group_count_ / table_count_);
+  }
 }
 
 TransformResult CodeAggregate::transform(Batch& input, Batch& output) {
@@ -83,6 +86,7 @@ bool CodeAggregate::flush(Batch& output) {
   if (!table_->table.read_results(results)) {
     input_row_count_ += table_->table.get_input_row_count();
     group_count_ += std::exchange(table_group_count_, 0);
+    ++table_count_;
     table_.reset();
     return false;
   }

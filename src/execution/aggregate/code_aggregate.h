@@ -47,8 +47,10 @@ class CodeAggregate final : public Transform {
   bool is_table_closed_ = false;
   RepeatSampler emitted_keys_;
   // Of the tables that have been emitted completely.
+  uint64_t table_count_ = 0;
   uint64_t input_row_count_ = 0;
   uint64_t group_count_ = 0;
+  // The groups that the current table has emitted.
   uint64_t table_group_count_ = 0;
 };
 

@@ -368,6 +368,26 @@ void GroupIndex::add_hashed_groups(uint32_t row_count) {
   first_rows_.resize(group_count_ - old_group_count);
 }
 
+// Removes from unresolved_rows_, and returns, the rows that have the key of their predecessor. In
+// clustered input, add_hashed_groups() could not predict whether a row is new.
+std::vector<uint32_t> GroupIndex::remove_repeated_rows(uint8_t* is_unresolved, uint32_t row_count) {
+  std::vector<uint32_t> repeated_rows;
+  if (unresolved_rows_.size() <= row_count / 8) return repeated_rows;
+  const Mask is_repeated = make_mask(row_count, [=](size_t row) { return is_unresolved[row]; });
+  uint8_t* flags = is_repeated.get();
+  flags[0] = 0;
+  for (size_t word_index = 0; word_index < word_count_; ++word_index) {
+    for_each_row(row_count - 1, [=, word = words_.data() + word_index * row_count](size_t row) {
+      flags[row + 1] &= word[row] == word[row + 1];
+    });
+  }
+  collect_set_rows(flags, row_count, repeated_rows);
+  if (repeated_rows.empty()) return repeated_rows;
+  for_each_row(row_count, [=](size_t row) { is_unresolved[row] ^= flags[row]; });
+  collect_set_rows(is_unresolved, row_count, unresolved_rows_);
+  return repeated_rows;
+}
+
 bool GroupIndex::look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t row_count) {
   uint64_t* words = reserve_buffer(words_, size_t{row_count} * word_count_);
   uint64_t* hashes = reserve_buffer(hashes_, row_count);
@@ -401,6 +421,7 @@ bool GroupIndex::look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t 
   }
   const Mask is_unresolved = make_mask(row_count, [=](size_t row) { return groups[row] == kNoId; });
   collect_set_rows(is_unresolved.get(), row_count, unresolved_rows_);
+  const std::vector<uint32_t> repeated_rows = remove_repeated_rows(is_unresolved.get(), row_count);
   if (word_count_ == 1) {
     add_hashed_groups<1>(row_count);
   } else if (word_count_ == 2) {
@@ -410,6 +431,7 @@ bool GroupIndex::look_up_in_hash_table(std::span<const KeyPart> parts, uint32_t 
   } else {
     add_hashed_groups<0>(row_count);
   }
+  for (const uint32_t row : repeated_rows) groups[row] = groups[row - 1];
   return is_single_group;
 }
 

@@ -114,6 +114,7 @@ class GroupIndex {
   void store_narrow_keys(const uint32_t* keys, uint32_t added_count);
   template <size_t kWordCount>
   void add_hashed_groups(uint32_t row_count);
+  std::vector<uint32_t> remove_repeated_rows(uint8_t* is_unresolved, uint32_t row_count);
 
   std::vector<Field> fields_;
   bool reports_groups_;

@@ -19,6 +19,10 @@ class PartitionedTable {
   // `aggregation` outlives the table.
   explicit PartitionedTable(const Aggregation& aggregation);
 
+  // See AggregationTable::expect_input().
+  void expect_input(uint64_t row_count, uint32_t group_count) {
+    single_table_->expect_input(row_count, group_count);
+  }
   void add_batch(const Batch& batch);
   // Aggregates the buffered rows.
   void merge_buffered_rows();
