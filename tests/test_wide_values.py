@@ -57,14 +57,18 @@ def cluster(start_module_cluster):
     return cluster
 
 
+def read_peak_memory_mb(pid):
+    """Also resets the peak, for the next test."""
+    (peak_kb,) = re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())
+    Path(f"/proc/{pid}/clear_refs").write_text("5")
+    return int(peak_kb) >> 10
+
+
 def assert_memory_is_bounded(cluster, connection):
     node = cluster.data_nodes[0]
     pids = node.get_worker_pids("pg_mpp engine") + node.get_worker_pids("pg_mpp evaluator")
     for pid in [*pids, connection.info.backend_pid]:
-        (peak_kb,) = re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())
-        # Resets the peak for the next test.
-        Path(f"/proc/{pid}/clear_refs").write_text("5")
-        assert int(peak_kb) >> 10 < MAX_PROCESS_MEMORY_MB
+        assert read_peak_memory_mb(pid) < MAX_PROCESS_MEMORY_MB
 
 
 @pytest.mark.needs_release_build
@@ -89,6 +93,21 @@ def test_value_beyond_the_memory_limit_is_refused(cluster, query):
     with pytest.raises(psycopg.errors.OutOfMemory, match=r"mpp\.memory_limit"):
         connection.execute(query)
     assert_memory_is_bounded(cluster, connection)
+
+
+@pytest.mark.needs_release_build
+def test_analyze_does_not_keep_all_wide_values(start_cluster):
+    cluster = start_cluster(1, {"mpp.write_buffer": "16MB", "autovacuum": "off"})
+    cluster.execute(
+        "CREATE TABLE pages AS"
+        " SELECT id, id || repeat('x', 400000) AS body FROM generate_series(1, 2000) id"
+    )
+    connection = cluster.connect()
+    connection.execute("ANALYZE pages")
+    assert read_peak_memory_mb(connection.info.backend_pid) < MAX_PROCESS_MEMORY_MB
+    assert connection.execute(
+        "SELECT null_frac, n_distinct FROM pg_stats WHERE tablename = 'pages' AND attname = 'id'"
+    ).fetchall() == [(0, -1)]
 
 
 def start_spilling_cluster(start_cluster):

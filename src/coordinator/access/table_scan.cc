@@ -12,6 +12,7 @@
 extern "C" {
 #include "access/tsmapi.h"
 #include "commands/vacuum.h"
+#include "miscadmin.h"
 #include "nodes/execnodes.h"
 #include "pgstat.h"
 }
@@ -100,6 +101,7 @@ class TableScan {
 
   bool fetch_sample_row(TupleTableSlot* slot, double& live_row_count) {
     const bool has_row = fetch_row(slot);
+    if (has_row) limit_wide_values(slot);
     // The nodes' row count is exact, but omits the rows of this transaction.
     if (sample_fraction_ == 1 && has_row) live_row_count += block_fraction_;
     if (sample_fraction_ < 1 && !has_row) live_row_count += committed_row_count_ * block_fraction_;
@@ -110,6 +112,20 @@ class TableScan {
   }
 
  private:
+  // PostgreSQL keeps the whole sample in memory, where a heap table's wide values would be TOAST
+  // pointers. Once such values have filled maintenance_work_mem, further ones are sampled as NULL.
+  void limit_wide_values(TupleTableSlot* slot) {
+    for (int index = 0; index < slot->tts_tupleDescriptor->natts; ++index) {
+      if (slot->tts_isnull[index] || TupleDescAttr(slot->tts_tupleDescriptor, index)->attlen != -1)
+        continue;
+      const size_t byte_count = VARSIZE_ANY(DatumGetPointer(slot->tts_values[index]));
+      if (byte_count <= BLCKSZ) continue;
+      wide_sample_bytes_ += byte_count;
+      slot->tts_isnull[index] =
+          wide_sample_bytes_ > static_cast<size_t>(maintenance_work_mem) * 1024;
+    }
+  }
+
   // end_scan() releases the snapshot. After an error its resource owner does, before this object
   // is destroyed.
   Snapshot replace_owned_snapshot() {
@@ -146,6 +162,7 @@ class TableScan {
   double sample_fraction_ = 1;
   double block_fraction_ = 1;
   double committed_row_count_ = 0;
+  size_t wide_sample_bytes_ = 0;
 };
 
 TableScan& get_scan(TableScanDesc descriptor) {
