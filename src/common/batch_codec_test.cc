@@ -40,6 +40,20 @@ TEST(BatchCodec, RoundTripsIntegersOfEveryWidthSlopeAndDivisor) {
   }
 }
 
+TEST(BatchCodec, RoundTripsAscendingIntegersWithDescentsAndOverflow) {
+  std::mt19937_64 random(4);
+  for (int iteration = 0; iteration < 3000; ++iteration) {
+    uint64_t value = random() >> random() % 64;
+    const uint64_t gap_mask = ~uint64_t{0} >> random() % 64;
+    const uint64_t descent_interval = 2 + random() % 200;
+    measure_bits_per_row(TypeId::kInt64, 1 + random() % 600, [&](int64_t) -> Value {
+      value +=
+          random() % descent_interval == 0 ? -(random() >> random() % 64) : random() & gap_mask;
+      return static_cast<int64_t>(value);
+    });
+  }
+}
+
 TEST(BatchCodec, PacksIntegers) {
   std::mt19937_64 random(2);
   const auto draw = [&](int64_t limit) { return static_cast<int64_t>(random() % limit); };
@@ -49,6 +63,8 @@ TEST(BatchCodec, PacksIntegers) {
   EXPECT_LT(measure([&](int64_t) { return draw(1 << 17) - 5; }), 17.5);
   EXPECT_LT(measure([&](int64_t) { return draw(1 << 10) * 1'000'000 + 7; }), 10.5);
   EXPECT_LT(measure([&](int64_t row_index) { return row_index * 100 + draw(300); }), 13.5);
+  int64_t sum = 0;
+  EXPECT_LT(measure([&](int64_t) { return sum += draw(1 << 6); }), 6.5);
   EXPECT_LT(measure([&](int64_t) { return draw(2) == 0 ? Value() : Value(draw(8)); }), 4.5);
   EXPECT_LT(measure_bits_per_row(TypeId::kUuid, kRowCount,
                                  [&](int64_t) { return Int128{draw(256) - 128}; }),

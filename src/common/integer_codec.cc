@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/simd.h"
+#include "common/vector.h"
 
 namespace mpp {
 namespace {
@@ -25,6 +26,10 @@ constexpr uint64_t kMinDivisor = 16;
 constexpr uint8_t kBlockwiseTag = 0xFF;
 // Followed by a base, a divisor and an array of quotients.
 constexpr uint8_t kDividedTag = 0xFE;
+// Followed by the first value, and by the array of each later value less the one before it.
+constexpr uint8_t kGapsTag = 0xFD;
+// These decide whether to try gaps. Random values, and long runs of equal ones, do better without.
+constexpr size_t kSampledGapCount = 32;
 
 // Zigzag and base-128 encoding, so that small magnitudes of either sign are short.
 void write_varint(uint64_t value, std::string& output) {
@@ -284,8 +289,8 @@ void encode_undivided(std::span<const int64_t> values, std::pair<int64_t, int64_
   if (!encode_blockwise(values, bit_width, output)) encode_uniform(values, bounds, output);
 }
 
-void encode_wide_integers(std::span<const int64_t> values, std::string& output) {
-  const auto bounds = find_bounds(values);
+void encode_without_gaps(std::span<const int64_t> values, std::pair<int64_t, int64_t> bounds,
+                         std::string& output) {
   const auto min = static_cast<uint64_t>(bounds.first);
   const uint64_t divisor =
       values.size() < kBlockValueCount ? 1 : find_divisor(values, min, bounds.second - min);
@@ -298,6 +303,47 @@ void encode_wide_integers(std::span<const int64_t> values, std::string& output) 
   write_varint(min, output);
   write_varint(divisor, output);
   encode_undivided(quotients, {0, static_cast<int64_t>((bounds.second - min) / divisor)}, output);
+}
+
+// Precondition: there are more than kSampledGapCount values.
+bool is_mostly_ascending(std::span<const int64_t> values) {
+  const size_t stride = (values.size() - 1) / kSampledGapCount;
+  size_t ascent_count = 0;
+  size_t descent_count = 0;
+  for (size_t index = 0; index < kSampledGapCount * stride; index += stride) {
+    ascent_count += values[index + 1] > values[index] ? 1 : 0;
+    descent_count += values[index + 1] < values[index] ? 1 : 0;
+  }
+  return ascent_count >= kSampledGapCount / 4 && 4 * descent_count <= ascent_count;
+}
+
+MPP_VECTORIZED void compute_gaps(std::span<const int64_t> values, int64_t* __restrict gaps) {
+  for (size_t index = 0; index + 1 < values.size(); ++index) {
+    gaps[index] = static_cast<int64_t>(static_cast<uint64_t>(values[index + 1]) - values[index]);
+  }
+}
+
+// Returns false, and appends nothing, unless the values mostly ascend and their gaps are shorter.
+bool encode_gaps(std::span<const int64_t> values, uint32_t uniform_width, std::string& output) {
+  if (values.size() < 2 * kSampledGapCount || uniform_width < 4 || !is_mostly_ascending(values)) {
+    return false;
+  }
+  const std::shared_ptr<int64_t[]> gap_array = allocate_array<int64_t>(values.size() - 1);
+  compute_gaps(values, gap_array.get());
+  const std::span<const int64_t> gaps(gap_array.get(), values.size() - 1);
+  const size_t offset = output.size();
+  ByteWriter(output).write(kGapsTag);
+  write_varint(values[0], output);
+  encode_without_gaps(gaps, find_bounds(gaps), output);
+  if (output.size() - offset < get_packed_size(values.size(), uniform_width - 1)) return true;
+  output.resize(offset);
+  return false;
+}
+
+void encode_wide_integers(std::span<const int64_t> values, std::string& output) {
+  const auto bounds = find_bounds(values);
+  const uint8_t bit_width = get_code_width(static_cast<uint64_t>(bounds.second) - bounds.first);
+  if (!encode_gaps(values, bit_width, output)) encode_without_gaps(values, bounds, output);
 }
 
 // Returns whether the next byte is `tag`, and consumes it if so.
@@ -318,12 +364,20 @@ void decode_undivided(ByteReader& reader, std::span<int64_t> values) {
   }
 }
 
-void decode_wide_integers(ByteReader& reader, std::span<int64_t> values) {
+void decode_without_gaps(ByteReader& reader, std::span<int64_t> values) {
   if (!read_tag(reader, kDividedTag)) return decode_undivided(reader, values);
   const uint64_t base = read_varint(reader);
   const uint64_t divisor = read_varint(reader);
   decode_undivided(reader, values);
   for (int64_t& value : values) value = static_cast<int64_t>(base + value * divisor);
+}
+
+void decode_wide_integers(ByteReader& reader, std::span<int64_t> values) {
+  if (values.empty() || !read_tag(reader, kGapsTag)) return decode_without_gaps(reader, values);
+  values[0] = static_cast<int64_t>(read_varint(reader));
+  decode_without_gaps(reader, values.subspan(1));
+  uint64_t sum = 0;
+  for (int64_t& value : values) value = static_cast<int64_t>(sum += value);
 }
 
 }  // namespace
