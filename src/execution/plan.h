@@ -314,6 +314,8 @@ struct ExchangeOperator {
   BroadcastCaching caching = BroadcastCaching::kNone;
   // With `caching`: identifies the table and its columns in the session's BroadcastHistory.
   uint64_t cache_id = 0;
+  // kRepartition: the senders spend time on ordering rows by key, which shortens their encoding.
+  bool orders_sent_rows = false;
 };
 
 namespace sqlstate {

@@ -27,6 +27,13 @@ void assign_node_ids(PlanNode& node, uint32_t& next_id) {
   for (PlanNode& child : node.children) assign_node_ids(child, next_id);
 }
 
+// Partial groups have no order that would help to encode their other columns.
+void order_partial_groups(PlanNode& node) {
+  auto* exchange = get_operator<ExchangeOperator>(node);
+  if (exchange == nullptr || exchange->kind != ExchangeKind::kRepartition) return;
+  exchange->orders_sent_rows = get_operator<AggregateOperator>(node.children[0]) != nullptr;
+}
+
 // Makes the root emit `expected`, given that it emits their equivalents `actual`.
 PlanNode restore_output_columns(const QueryPlan& plan, PlanNode root,
                                 const std::vector<ColumnId>& expected,
@@ -85,6 +92,7 @@ QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input) {
   uint32_t next_id = 0;
   visit_roots(plan, [&](PlanNode& root) {
     consolidate_slices(plan, root, input);
+    if (input.are_sent_bytes_costly) visit_plan(root, order_partial_groups);
     assign_node_ids(root, next_id);
   });
   finish_row_limits(plan, input);

@@ -72,6 +72,8 @@ struct OptimizerInput {
   uint32_t running_query_count = 0;
   // Unless 0, replaces the cost-based number of nodes for each slice that need not run on all.
   uint32_t consolidated_node_count = 0;
+  // Sending a byte between data nodes costs far more than copying it.
+  bool are_sent_bytes_costly = false;
   SelectivityEstimator* estimator = nullptr;
 };
 

@@ -27,8 +27,13 @@ constexpr const char* kForwardedSettings[] = {"TimeZone",
                                               "quote_all_identifiers",
                                               "temp_file_limit"};
 
+enum AutomaticSwitch : uint8_t { kOff, kOn, kAuto };
+constexpr config_enum_entry kAutomaticSwitchValues[] = {
+    {"off", kOff, false}, {"on", kOn, false}, {"auto", kAuto, false}, {}};
+
 bool enable_query_pushdown = true;
 bool enable_cached_broadcasts = true;
+int order_sent_groups = kAuto;
 int session_memory_limit_kb;
 int consolidated_node_count;
 char* node_libraries;
@@ -55,6 +60,11 @@ void define_query_settings() {
       "Lets the data nodes keep copies of small partitioned tables.",
       "A join that recurs while its table is unchanged then needs no exchange.",
       &enable_cached_broadcasts, true, PGC_USERSET, GUC_EXPLAIN, nullptr, nullptr, nullptr);
+  DefineCustomEnumVariable("mpp.order_sent_groups",
+                           "Orders repartitioned groups by key, which takes time and saves bytes.",
+                           "With auto, they are ordered if the data nodes are on several hosts.",
+                           &order_sent_groups, kAuto, kAutomaticSwitchValues, PGC_USERSET,
+                           GUC_EXPLAIN, nullptr, nullptr, nullptr);
   DefineCustomIntVariable(
       "mpp.session_memory_limit",
       "Memory for the joins, aggregates and sorts of a query on the coordinator.",
@@ -80,6 +90,13 @@ std::string_view get_node_libraries() { return node_libraries; }
 bool is_query_pushdown_enabled() { return enable_query_pushdown; }
 
 bool are_cached_broadcasts_enabled() { return enable_cached_broadcasts; }
+
+bool should_order_sent_groups() {
+  if (order_sent_groups != kAuto) return order_sent_groups == kOn;
+  const std::vector<Endpoint>& nodes = get_data_nodes();
+  return std::ranges::any_of(nodes,
+                             [&](const Endpoint& node) { return node.host != nodes[0].host; });
+}
 
 size_t get_session_memory_limit_bytes() {
   return std::min(static_cast<size_t>(session_memory_limit_kb) << 10, get_memory_limit_bytes());

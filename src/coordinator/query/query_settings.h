@@ -15,6 +15,9 @@ bool is_query_pushdown_enabled();
 // mpp.enable_cached_broadcasts: see planner/cached_broadcasts.h.
 bool are_cached_broadcasts_enabled();
 
+// mpp.order_sent_groups: by default, whether the data nodes are on several hosts.
+bool should_order_sent_groups();
+
 // mpp.packet_sharing_node_count.
 uint32_t get_packet_sharing_node_count();
 // mpp.consolidated_node_count: see OptimizerInput.
