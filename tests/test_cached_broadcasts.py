@@ -1,9 +1,14 @@
 """Joins with a hashed table of which the data nodes cache a copy, checked against PostgreSQL."""
 
+from functools import partial
+from threading import Event
+
 import pytest
 
+from harness.accounts import run_in_background
 from harness.explain import explain, find_nodes, set_estimated_row_counts
 from harness.oracle import Oracle
+from harness.waiting import wait_until
 
 SCHEMA = """
 CREATE TABLE accounts (id integer PRIMARY KEY, name text NOT NULL, tier integer)
@@ -146,6 +151,30 @@ def test_an_old_snapshot_does_not_read_a_newer_copy(oracle, connect, connect_ref
     for _ in range(20):
         assert sorted(oracle.assert_same_result(query)) != sorted(old_rows)
     reader.execute("COMMIT")
+
+
+def test_concurrent_queries_see_one_snapshot_of_both_tables(oracle, connect):
+    query = "SELECT sum(a.tier + o.amount) FROM orders o JOIN accounts a ON a.id = o.account_id"
+    expected_rows = oracle.mpp.execute(query).fetchall()
+    is_stopped = Event()
+
+    def read_until_stopped(connection):
+        while not is_stopped.is_set():
+            assert connection.execute(query).fetchall() == expected_rows
+
+    readers = [run_in_background(partial(read_until_stopped, connect())) for _ in range(3)]
+    try:
+        for account_id in range(10, 18):
+            wait_until(lambda: get_caching(oracle, query) == "Read")
+            # Readers may plan with the copy before this commits, and run afterwards.
+            oracle.mpp.execute(
+                f"UPDATE accounts SET tier = tier + 1 WHERE id = {account_id};"
+                f"UPDATE orders SET amount = amount - 1 WHERE account_id = {account_id}"
+            )
+    finally:
+        is_stopped.set()
+        for reader in readers:
+            reader.result()
 
 
 def test_a_table_that_changes_often_is_rarely_sent(oracle):

@@ -169,3 +169,27 @@ def test_rows_of_a_consolidated_slice_are_written_on_their_own_nodes(oracle, sta
     # A row on another node than that of its key would have no match.
     oracle.mpp.execute("RESET mpp.consolidated_node_count")
     oracle.assert_same_result("SELECT * FROM orders o FULL JOIN refunds r ON r.id = o.id")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT account_id, sum(amount), min(label) FROM visits GROUP BY 1",
+        "SELECT count(*), sum(v.amount) FROM visits v FULL JOIN orders o ON o.id = v.account_id",
+    ],
+    ids=["groups", "join"],
+)
+def test_rows_in_key_order_take_fewer_bytes(explain, oracle, query):
+    oracle.execute("CREATE TABLE visits (account_id integer, amount integer, label text)")
+    oracle.execute(
+        "INSERT INTO visits SELECT nullif(n * 7919 % 1000003, 7919), n % 7, 'label ' || n % 3"
+        " FROM generate_series(1, 100000) n"
+    )
+    oracle.execute("ANALYZE visits")
+    set_estimated_row_counts(oracle.mpp, {"visits": 1e8})
+
+    def measure_bytes(setting):
+        oracle.mpp.execute(f"SET mpp.order_sent_rows = {setting}")
+        return get_repartition(explain(query))["Sent Bytes"]
+
+    assert measure_bytes("on") < 0.9 * measure_bytes("off")

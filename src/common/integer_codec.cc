@@ -314,7 +314,7 @@ bool is_mostly_ascending(std::span<const int64_t> values) {
     ascent_count += values[index + 1] > values[index] ? 1 : 0;
     descent_count += values[index + 1] < values[index] ? 1 : 0;
   }
-  return ascent_count >= kSampledGapCount / 4 && 4 * descent_count <= ascent_count;
+  return ascent_count >= kSampledGapCount / 4 && 2 * descent_count <= ascent_count;
 }
 
 MPP_VECTORIZED void compute_gaps(std::span<const int64_t> values, int64_t* __restrict gaps) {

@@ -27,11 +27,12 @@ void assign_node_ids(PlanNode& node, uint32_t& next_id) {
   for (PlanNode& child : node.children) assign_node_ids(child, next_id);
 }
 
-// Partial groups have no order that would help to encode their other columns.
-void order_partial_groups(PlanNode& node) {
+// Ordering shortens one column, and permuting takes time for each.
+void order_narrow_rows(PlanNode& node) {
+  constexpr size_t kMaxColumnCount = 6;
   auto* exchange = get_operator<ExchangeOperator>(node);
   if (exchange == nullptr || exchange->kind != ExchangeKind::kRepartition) return;
-  exchange->orders_sent_rows = get_operator<AggregateOperator>(node.children[0]) != nullptr;
+  exchange->orders_sent_rows = node.output_columns.size() <= kMaxColumnCount;
 }
 
 // Makes the root emit `expected`, given that it emits their equivalents `actual`.
@@ -92,7 +93,7 @@ QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input) {
   uint32_t next_id = 0;
   visit_roots(plan, [&](PlanNode& root) {
     consolidate_slices(plan, root, input);
-    if (input.are_sent_bytes_costly) visit_plan(root, order_partial_groups);
+    if (input.are_sent_bytes_costly) visit_plan(root, order_narrow_rows);
     assign_node_ids(root, next_id);
   });
   finish_row_limits(plan, input);

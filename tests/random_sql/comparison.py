@@ -47,6 +47,7 @@ def compare_random_queries(connection, seed, query_count, large_row_count=0):
     # A parallel plan would change the order of the reference rows.
     connection.execute("SET max_parallel_workers_per_gather = 0")
     connection.execute(f"SET mpp.consolidated_node_count = {seed % 3}")
+    connection.execute(f"SET mpp.order_sent_rows = {'on' if seed % 2 else 'off'}")
     tables = create_tables(rng, connection, large_row_count)
     outcome = Outcome()
     while outcome.compared_count < query_count:

@@ -33,7 +33,7 @@ constexpr config_enum_entry kAutomaticSwitchValues[] = {
 
 bool enable_query_pushdown = true;
 bool enable_cached_broadcasts = true;
-int order_sent_groups = kAuto;
+int order_sent_rows = kAuto;
 int session_memory_limit_kb;
 int consolidated_node_count;
 char* node_libraries;
@@ -60,11 +60,10 @@ void define_query_settings() {
       "Lets the data nodes keep copies of small partitioned tables.",
       "A join that recurs while its table is unchanged then needs no exchange.",
       &enable_cached_broadcasts, true, PGC_USERSET, GUC_EXPLAIN, nullptr, nullptr, nullptr);
-  DefineCustomEnumVariable("mpp.order_sent_groups",
-                           "Orders repartitioned groups by key, which takes time and saves bytes.",
-                           "With auto, they are ordered if the data nodes are on several hosts.",
-                           &order_sent_groups, kAuto, kAutomaticSwitchValues, PGC_USERSET,
-                           GUC_EXPLAIN, nullptr, nullptr, nullptr);
+  DefineCustomEnumVariable(
+      "mpp.order_sent_rows", "Orders repartitioned rows by key, which takes time and saves bytes.",
+      "With auto, they are ordered if the data nodes are on several hosts.", &order_sent_rows,
+      kAuto, kAutomaticSwitchValues, PGC_USERSET, GUC_EXPLAIN, nullptr, nullptr, nullptr);
   DefineCustomIntVariable(
       "mpp.session_memory_limit",
       "Memory for the joins, aggregates and sorts of a query on the coordinator.",
@@ -89,10 +88,10 @@ std::string_view get_node_libraries() { return node_libraries; }
 
 bool is_query_pushdown_enabled() { return enable_query_pushdown; }
 
-bool are_cached_broadcasts_enabled() { return enable_cached_broadcasts; }
+bool are_cached_broadcasts_enabled() { return enable_cached_broadcasts && is_join_cache_enabled(); }
 
-bool should_order_sent_groups() {
-  if (order_sent_groups != kAuto) return order_sent_groups == kOn;
+bool should_order_sent_rows() {
+  if (order_sent_rows != kAuto) return order_sent_rows == kOn;
   const std::vector<Endpoint>& nodes = get_data_nodes();
   return std::ranges::any_of(nodes,
                              [&](const Endpoint& node) { return node.host != nodes[0].host; });

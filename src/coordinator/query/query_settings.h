@@ -12,11 +12,11 @@ void define_query_settings();
 // mpp.enable_query_pushdown: whether joins, aggregates and sorts may run in the engine.
 bool is_query_pushdown_enabled();
 
-// mpp.enable_cached_broadcasts: see planner/cached_broadcasts.h.
+// mpp.enable_cached_broadcasts and mpp.enable_join_cache: see planner/cached_broadcasts.h.
 bool are_cached_broadcasts_enabled();
 
-// mpp.order_sent_groups: by default, whether the data nodes are on several hosts.
-bool should_order_sent_groups();
+// mpp.order_sent_rows: by default, whether the data nodes are on several hosts.
+bool should_order_sent_rows();
 
 // mpp.packet_sharing_node_count.
 uint32_t get_packet_sharing_node_count();

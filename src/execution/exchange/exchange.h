@@ -41,7 +41,8 @@ inline Address get_address(const QueryEnvironment& environment, NodeIndex node_i
 std::span<const NodeIndex> get_receivers(const ExchangeOperator& exchange, NodeIndex sender);
 std::span<const NodeIndex> get_senders(const ExchangeOperator& exchange, NodeIndex receiver);
 
-// Groups the rows of a repartition by the position of their receiver.
+// Groups the rows of a repartition by the position of their receiver; with
+// `orders_sent_rows`, as partition_in_key_order() does.
 // The rows of frequent keys that are not copied go to the receiver at `own_position`.
 RowPartitions partition_by_receiver(const ShardAssignment& shards, const ExchangeOperator& exchange,
                                     const Batch& rows, std::span<const size_t> key_indexes,

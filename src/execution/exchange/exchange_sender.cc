@@ -8,7 +8,6 @@
 #include "common/mutex.h"
 #include "execution/containers/batch_buffer.h"
 #include "execution/exchange/exchange.h"
-#include "execution/exchange/key_order.h"
 #include "execution/exchange/local_queue.h"
 #include "execution/exchange/remote_filter.h"
 #include "execution/exchange/row_splitter.h"
@@ -58,10 +57,6 @@ struct SenderState {
     throw_error(exchange.kind == ExchangeKind::kBroadcast ? sqlstate::kBroadcastLimitExceeded
                                                           : sqlstate::kGatherLimitExceeded,
                 "an exchange has more than max_row_count ({}) rows", exchange.max_row_count);
-  }
-  [[nodiscard]] bool are_keys_sent() const {
-    return std::ranges::all_of(key_indexes,
-                               [&](size_t index) { return index < sent_column_count; });
   }
   [[nodiscard]] size_t get_stream_index(size_t receiver_index) const {
     return receiver_index - (receiver_index > local_index ? 1 : 0);
@@ -188,7 +183,9 @@ class ExchangeWriter final : public PipelineWriter {
     const RowPartitions partitions = partition_by_receiver(state_.shards, state_.exchange, rows,
                                                            state_.key_indexes, own_position);
     rows.columns.resize(state_.sent_column_count);
-    std::vector<Batch> parts = split_rows(rows, partitions);
+    std::vector<Batch> parts = state_.exchange.orders_sent_rows
+                                   ? split_permuted_rows(rows, partitions)
+                                   : split_rows(rows, partitions);
     for (size_t index = 0; index < partition_count_; ++index) {
       if (parts[index].row_count > 0) add_rows(std::move(parts[index]), index);
     }
@@ -208,9 +205,6 @@ class ExchangeWriter final : public PipelineWriter {
 
   void add_rows(Batch rows, size_t partition_index) {
     if (!list_streams(partition_index).empty()) {
-      if (state_.exchange.orders_sent_rows && state_.are_keys_sent()) {
-        rows = order_rows_by_key(std::move(rows), state_.key_indexes);
-      }
       unsent_rows_[partition_index].row_count += rows.row_count;
       encode_batch(rows, unsent_rows_[partition_index].payload);
     }

@@ -1,9 +1,8 @@
 #include "execution/exchange/key_order.h"
 
-#include <hwy/contrib/sort/vqsort.h>
-
 #include <algorithm>
 #include <bit>
+#include <functional>
 
 #include "common/integer_range.h"
 #include "common/min_and_max.h"
@@ -13,48 +12,75 @@ namespace mpp {
 namespace {
 
 // Ordering n rows saves about log2(n) - 3 bits of each.
-constexpr uint32_t kMinRowCount = 128;
-// A sorted word has 32 bits: the highest bits of the key, then the row index. With more rows, too
-// few bits of the key would remain to tell them apart, so they are sorted in runs.
-constexpr uint32_t kMaxRunRowCount = 1 << 15;
+constexpr uint32_t kMinRowsPerPartition = 64;
 
-void sort_run(const int64_t* keys, IntegerRange bounds, uint32_t first_row,
-              std::span<uint32_t> row_indexes) {
-  const int index_width = std::bit_width(row_indexes.size() - 1);
-  const int key_shift = std::max<int>(std::bit_width(get_span(bounds)) + index_width - 32, 0);
-  uint32_t* words = row_indexes.data();
-  for_each_row(row_indexes.size(), [=, min = static_cast<uint64_t>(bounds.min)](size_t row) {
-    words[row] = (keys[first_row + row] - min) >> key_shift << index_width | row;
-  });
-  hwy::VQSort(words, row_indexes.size(), hwy::SortAscending());
-  for_each_row(row_indexes.size(), [=, mask = (uint32_t{1} << index_width) - 1](size_t index) {
-    words[index] = first_row + (words[index] & mask);
-  });
+struct OrderKey {
+  // Flat.
+  Vector values;
+  IntegerRange bounds;
+};
+
+// Returns whether the first and the last rows each cover a small part of `bounds`, so that the
+// column is encoded in narrow blocks.
+bool is_clustered(const Vector& flat, IntegerRange bounds) {
+  constexpr uint32_t kSampleRowCount = kMinRowsPerPartition;
+  constexpr uint64_t kMinNarrowingFactor = 16;
+  const int64_t* values = flat.get_values<int64_t>();
+  const IntegerRange first = find_min_and_max(values, kSampleRowCount);
+  const IntegerRange last =
+      find_min_and_max(values + flat.row_count - kSampleRowCount, kSampleRowCount);
+  const bool are_disjoint = first.max < last.min || last.max < first.min;
+  return are_disjoint &&
+         std::max(get_span(first), get_span(last)) < get_span(bounds) / kMinNarrowingFactor;
+}
+
+// The bounds are equal if no integer key is out of order, or ordering would scatter a clustered
+// column. Precondition: there are at least kMinRowsPerPartition rows.
+OrderKey choose_order_key(const Batch& rows, std::span<const size_t> key_indexes) {
+  OrderKey widest;
+  for (size_t index = 0; index < rows.columns.size(); ++index) {
+    const Vector& column = rows.columns[index];
+    if (column.physical_type != PhysicalType::kInt64 || column.layout == Layout::kConstant)
+      continue;
+    Vector values = flatten_vector(column);
+    const IntegerRange bounds = find_min_and_max(values.get_values<int64_t>(), rows.row_count);
+    if (std::ranges::count(key_indexes, index) == 0) {
+      if (is_clustered(values, bounds)) return {};
+    } else if (get_span(bounds) > get_span(widest.bounds)) {
+      widest = {std::move(values), bounds};
+    }
+  }
+  const int64_t* keys = widest.values.get_values<int64_t>();
+  return std::is_sorted(keys, keys + widest.values.row_count) ? OrderKey() : widest;
 }
 
 }  // namespace
 
-Batch order_rows_by_key(Batch rows, std::span<const size_t> key_indexes) {
-  if (rows.row_count < kMinRowCount) return rows;
-  const int64_t* keys = nullptr;
-  IntegerRange bounds;
-  for (const size_t index : key_indexes) {
-    Vector& column = rows.columns[index];
-    if (column.physical_type != PhysicalType::kInt64 || column.layout == Layout::kConstant)
-      continue;
-    column = flatten_vector(column);
-    const IntegerRange range = find_min_and_max(column.get_values<int64_t>(), rows.row_count);
-    if (get_span(range) <= get_span(bounds)) continue;
-    keys = column.get_values<int64_t>();
-    bounds = range;
+// One counting sort does both jobs: each partition has a bucket for each range of the key, with one
+// or two rows on average. The order within a bucket would save under a bit per row.
+RowPartitions partition_in_key_order(std::vector<uint64_t> partition_indexes,
+                                     size_t partition_count, const Batch& rows,
+                                     std::span<const size_t> key_indexes) {
+  const size_t mean_row_count = rows.row_count / partition_count;
+  const OrderKey key =
+      mean_row_count < kMinRowsPerPartition ? OrderKey() : choose_order_key(rows, key_indexes);
+  const uint64_t key_span = get_span(key.bounds);
+  if (key_span == 0)
+    return partition_rows(std::move(partition_indexes), partition_count, std::identity());
+  const int shift = std::bit_width(key_span / mean_row_count);
+  const uint64_t bucket_count = (key_span >> shift) + 1;
+  for_each_row(rows.row_count,
+               [=, buckets = partition_indexes.data(), values = key.values.get_values<int64_t>(),
+                min = static_cast<uint64_t>(key.bounds.min)](size_t row) {
+                 buckets[row] = buckets[row] * bucket_count + ((values[row] - min) >> shift);
+               });
+  RowPartitions partitions =
+      partition_rows(std::move(partition_indexes), partition_count * bucket_count, std::identity());
+  for (size_t index = 1; index <= partition_count; ++index) {
+    partitions.offsets[index] = partitions.offsets[index * bucket_count];
   }
-  if (keys == nullptr || std::is_sorted(keys, keys + rows.row_count)) return rows;
-  const std::shared_ptr<uint32_t[]> row_indexes = allocate_array<uint32_t>(rows.row_count);
-  for (uint32_t row = 0; row < rows.row_count; row += kMaxRunRowCount) {
-    sort_run(keys, bounds, row,
-             {row_indexes.get() + row, std::min(kMaxRunRowCount, rows.row_count - row)});
-  }
-  return select_rows(rows, {row_indexes.get(), rows.row_count});
+  partitions.offsets.resize(partition_count + 1);
+  return partitions;
 }
 
 }  // namespace mpp

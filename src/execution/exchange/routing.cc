@@ -2,6 +2,7 @@
 
 #include "common/error.h"
 #include "execution/exchange/exchange.h"
+#include "execution/exchange/key_order.h"
 
 namespace mpp {
 namespace {
@@ -103,9 +104,14 @@ RowPartitions partition_by_receiver(const ShardAssignment& shards, const Exchang
   const BucketIndex buckets(shards);
   const auto get_position = [&](uint64_t hash) { return positions[buckets.find_position(hash)]; };
   std::vector<uint64_t> hashes = hash_batch(rows, key_indexes);
-  return exchange.frequent_key_hashes.empty()
-             ? partition_rows(std::move(hashes), exchange.receivers.size(), get_position)
-             : partition_skewed_rows(exchange, std::move(hashes), own_position, get_position);
+  if (!exchange.frequent_key_hashes.empty()) {
+    return partition_skewed_rows(exchange, std::move(hashes), own_position, get_position);
+  }
+  if (!exchange.orders_sent_rows) {
+    return partition_rows(std::move(hashes), exchange.receivers.size(), get_position);
+  }
+  std::ranges::transform(hashes, hashes.begin(), get_position);
+  return partition_in_key_order(std::move(hashes), exchange.receivers.size(), rows, key_indexes);
 }
 
 std::vector<Address> get_remote_addresses(const QueryEnvironment& environment,

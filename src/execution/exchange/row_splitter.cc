@@ -66,4 +66,14 @@ std::vector<Batch> split_rows(const Batch& rows, const RowPartitions& partitions
   return batches;
 }
 
+std::vector<Batch> split_permuted_rows(const Batch& rows, const RowPartitions& partitions) {
+  const Batch permuted = select_rows(rows, partitions.row_indexes);
+  std::vector<Batch> batches;
+  for (size_t index = 0; index + 1 < partitions.offsets.size(); ++index) {
+    batches.push_back(
+        slice_rows(permuted, partitions.offsets[index], partitions.get_rows(index).size()));
+  }
+  return batches;
+}
+
 }  // namespace mpp

@@ -340,7 +340,7 @@ void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions
       .can_all_nodes_read_replicated_tables = can_all_nodes_read_replicated_tables(),
       .running_query_count = estimate_running_query_count(),
       .consolidated_node_count = get_consolidated_node_count(),
-      .are_sent_bytes_costly = should_order_sent_groups()};
+      .are_sent_bytes_costly = should_order_sent_rows()};
   bound.is_replanned = options.avoids_gathers || options.avoids_broadcasts;
   bool is_joined = false;
   visit_roots(bound.plan, [&](PlanNode& root) {
