@@ -238,6 +238,12 @@ bool is_header_valid(const VectorHeader& header) {
   return header.physical_type <= PhysicalType::kInt128 && header.scale <= kMaxDecimalDigits;
 }
 
+MPP_VECTORIZED uint32_t find_max_code(std::span<const uint32_t> codes) {
+  uint32_t max_code = 0;
+  for (const uint32_t code : codes) max_code = code > max_code ? code : max_code;
+  return max_code;
+}
+
 Vector decode_vector(ByteReader& reader, uint32_t row_count, bool must_be_flat) {
   const auto header = reader.read<VectorHeader>();
   reader.require(is_header_valid(header) && (!must_be_flat || header.layout == Layout::kFlat) &&
@@ -247,10 +253,8 @@ Vector decode_vector(ByteReader& reader, uint32_t row_count, bool must_be_flat) 
     const auto entry_count = reader.read<uint32_t>();
     auto dictionary = std::make_shared<Vector>(decode_vector(reader, entry_count, true));
     const std::shared_ptr<uint32_t[]> codes = decode_array<uint32_t>(reader, row_count);
-    uint32_t max_code = 0;
-    for (const uint32_t code : std::span(codes.get(), row_count))
-      max_code = std::max(max_code, code);
-    reader.require(row_count == 0 || max_code < entry_count, "a dictionary code is out of range");
+    reader.require(row_count == 0 || find_max_code({codes.get(), row_count}) < entry_count,
+                   "a dictionary code is out of range");
     return make_dictionary_vector(std::move(dictionary), codes, row_count);
   }
   const uint32_t count = header.layout == Layout::kConstant ? 1 : row_count;

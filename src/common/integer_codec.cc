@@ -317,10 +317,14 @@ bool is_mostly_ascending(std::span<const int64_t> values) {
   return ascent_count >= kSampledGapCount / 4 && 2 * descent_count <= ascent_count;
 }
 
-MPP_VECTORIZED void compute_gaps(std::span<const int64_t> values, int64_t* __restrict gaps) {
+// Returns the number of descents.
+MPP_VECTORIZED size_t compute_gaps(std::span<const int64_t> values, int64_t* __restrict gaps) {
+  size_t descent_count = 0;
   for (size_t index = 0; index + 1 < values.size(); ++index) {
     gaps[index] = static_cast<int64_t>(static_cast<uint64_t>(values[index + 1]) - values[index]);
+    descent_count += values[index + 1] < values[index] ? 1 : 0;
   }
+  return descent_count;
 }
 
 // Returns false, and appends nothing, unless the values mostly ascend and their gaps are shorter.
@@ -329,7 +333,8 @@ bool encode_gaps(std::span<const int64_t> values, uint32_t uniform_width, std::s
     return false;
   }
   const std::shared_ptr<int64_t[]> gap_array = allocate_array<int64_t>(values.size() - 1);
-  compute_gaps(values, gap_array.get());
+  // Random values pass the sample in 1 of 40 arrays.
+  if (3 * compute_gaps(values, gap_array.get()) > values.size()) return false;
   const std::span<const int64_t> gaps(gap_array.get(), values.size() - 1);
   const size_t offset = output.size();
   ByteWriter(output).write(kGapsTag);
