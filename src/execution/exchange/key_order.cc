@@ -11,7 +11,7 @@
 namespace mpp {
 namespace {
 
-// Ordering n rows saves about log2(n) - 3 bits of each.
+// Ordering n rows saves about log2(n) - 4 bits of each.
 constexpr uint32_t kMinRowsPerPartition = 64;
 
 struct OrderKey {

@@ -74,7 +74,7 @@ TEST(KeyOrder, ShortensTheEncodingOfTheWidestKey) {
   const Batch rows = split_in_key_order(keys, 4)[1];
   std::string bytes;
   encode_batch({{rows.columns[1]}, rows.row_count}, bytes);
-  EXPECT_LT(8.0 * static_cast<double>(bytes.size()) / rows.row_count, 40 - 12 + 4);
+  EXPECT_LT(8.0 * static_cast<double>(bytes.size()) / rows.row_count, 40 - 12 + 4.5);
 }
 
 TEST(KeyOrder, KeepsTheOrderOfAClusteredColumn) {

@@ -1,5 +1,7 @@
 // Which process of an exchange gets which rows.
 
+#include <bit>
+
 #include "common/error.h"
 #include "execution/exchange/exchange.h"
 #include "execution/exchange/key_order.h"
@@ -25,6 +27,31 @@ std::vector<uint32_t> list_receiver_positions(const ShardAssignment& shards,
   for (const ShardRoute& route : shards) positions.push_back(positions_by_node[route.node_index]);
   return positions;
 }
+
+// Maps a hash to the position of its receiver with one load.
+class ReceiverTable {
+ public:
+  ReceiverTable(const ShardAssignment& shards, std::span<const uint32_t> positions_by_shard) {
+    uint32_t boundary_bits = kBucketCount;
+    for (const ShardRoute& route : shards) boundary_bits |= route.first_bucket;
+    shift_ = std::countr_zero(boundary_bits);
+    positions_.reserve(kBucketCount >> shift_);
+    for (size_t index = 0; index < shards.size(); ++index) {
+      const uint32_t end =
+          index + 1 < shards.size() ? shards[index + 1].first_bucket : kBucketCount;
+      positions_.resize(end >> shift_, positions_by_shard[index]);
+    }
+  }
+
+  [[nodiscard]] size_t get_position(uint64_t hash) const {
+    return positions_[get_bucket(hash) >> shift_];
+  }
+
+ private:
+  // No shard starts within the buckets that differ only in this many low bits.
+  int shift_ = 0;
+  std::vector<uint16_t> positions_;
+};
 
 // Returns, for each row, the position in `shards` of the shard that its locator names. The rows
 // with a NULL are spread over all shards.
@@ -101,8 +128,8 @@ RowPartitions partition_by_receiver(const ShardAssignment& shards, const Exchang
                           exchange.receivers.size(),
                           [&](uint64_t shard_position) { return positions[shard_position]; });
   }
-  const BucketIndex buckets(shards);
-  const auto get_position = [&](uint64_t hash) { return positions[buckets.find_position(hash)]; };
+  const ReceiverTable receivers(shards, positions);
+  const auto get_position = [&](uint64_t hash) { return receivers.get_position(hash); };
   std::vector<uint64_t> hashes = hash_batch(rows, key_indexes);
   if (!exchange.frequent_key_hashes.empty()) {
     return partition_skewed_rows(exchange, std::move(hashes), own_position, get_position);
