@@ -73,7 +73,7 @@ sender is no smaller than packed offsets, and a merged bitmap would have to leav
 So the nodes cache the merged filter. Whether all of them hold the current one travels with the
 bounds. A change to the dimension costs one full transfer per distinct filter.
 
-Caching whole broadcast tables was not built. Only `full_star` would use it: 25 variants of about
+Caching whole broadcast tables was built [later](cached-broadcasts.md). It seemed that only `full_star` would use it: 25 variants of about
 25 MB per node, each sent again after a dimension update, to save an estimated 0.4 MB per node and
 query.
 
@@ -101,9 +101,37 @@ nodes cache its join table. With a tenth of the build cost, the report sends 1,4
 1,574. Its CPU relative to an unchanged report, in alternating runs, was 1.18, 1.12, 1.02 against
 1.19, 1.18, 1.12.
 
+## Rows in key order
+
+A repartition may send its rows in any order, and a sorted key is encoded as gaps. The method is that of
+[cached-broadcasts.md](cached-broadcasts.md); with more than 8 receivers each gets fewer rows per buffer,
+and the saving is smaller.
+
+| kB sent per node; CPU (ms) | Unordered | Ordered |
+|---|---|---|
+| top_customers | 448; 20.4, 20.7, 20.5 | 413; 20.5, 21.4, 20.7 |
+| active_customers | 673; 15.9, 15.6, 16.0 | 565; 17.1, 16.6, 17.1 |
+| claims_by_carrier | 483; 12.9, 13.6, 13.8 | 420; 12.7, 12.6, 13.4 |
+| claim_exposure | 3,517; 106.8, 107.2, 109.6 | 2,892; 105.0, 103.9, 104.7 |
+
+The two reports with claims get faster even here, presumably because the receivers' lookups are more
+local. `active_customers` pays 10 ns per byte saved, and so only breaks even on a network: its partial
+aggregation had meanwhile begun to sort some of its keys. Ordering is therefore off if all data nodes
+share a host.
+
+- **Gaps alone**, without ordering, took `active_customers` from 836 to 802 kB, and changed no other report.
+- **A full sort** of each receiver's rows (VQSort on 32-bit words, then a second gather) took it from 802
+  to 598 kB for 2.2 ms. One counting sort by receiver and key range, in place of the partitioning pass,
+  gave 615 kB for 1.0 ms. The sort is the commit "Sort each receiver's partial groups by key before
+  encoding them".
+- **Wrong guess:** that `claim_exposure` could go from 22 to 4 bits per key. It had 16, because its
+  groups are partitioned by high bits, and a receiver sees only every nth key, which adds log2(n) bits.
+- **One table load** for a row's receiver, instead of a search for its shard, took that step from 3.2% to
+  1.5% of `active_customers`, in three profiles each.
+- **Not built:** fetching the payload of only the matching claims. The key is half of each row, and the
+  fetch needs two more all-to-all rounds of about 12 ms to save under 3 ms.
+
 ## What did not help, and what remains
 
 - An 8 MB instead of a 4 MB partitioning buffer halves the messages of a large repartition. CPU was
   1,881, 1,821, 1,845 ms against 1,541, 1,522, 1,600, while a control query slowed by 6%.
-- Not tried: ordering each message of partial groups by its key, which should save about 6 of 40
-  bits per row.
