@@ -42,13 +42,27 @@ void split_values(const Vector& flat, const RowPartitions& partitions,
   }
 }
 
-}  // namespace
+void append_selected_rows(const Vector& column, const RowPartitions& partitions,
+                          std::span<Batch> batches) {
+  for (size_t index = 0; index < batches.size(); ++index) {
+    if (batches[index].row_count == 0) continue;
+    batches[index].columns.push_back(select_rows(column, partitions.get_rows(index)));
+  }
+}
 
-std::vector<Batch> split_rows(const Batch& rows, const RowPartitions& partitions) {
+// The batches have no columns yet.
+std::vector<Batch> make_partition_batches(const RowPartitions& partitions) {
   std::vector<Batch> batches(partitions.offsets.size() - 1);
   for (size_t index = 0; index < batches.size(); ++index) {
     batches[index].row_count = partitions.get_rows(index).size();
   }
+  return batches;
+}
+
+}  // namespace
+
+std::vector<Batch> split_rows(const Batch& rows, const RowPartitions& partitions) {
+  std::vector<Batch> batches = make_partition_batches(partitions);
   const std::vector<uint32_t> chunk_ends = find_chunk_ends(partitions);
   for (const Vector& column : rows.columns) {
     if (rows.row_count > kChunkRowCount && column.layout == Layout::kFlat && !column.nulls &&
@@ -58,21 +72,15 @@ std::vector<Batch> split_rows(const Batch& rows, const RowPartitions& partitions
       });
       continue;
     }
-    for (size_t index = 0; index < batches.size(); ++index) {
-      if (batches[index].row_count == 0) continue;
-      batches[index].columns.push_back(select_rows(column, partitions.get_rows(index)));
-    }
+    append_selected_rows(column, partitions, batches);
   }
   return batches;
 }
 
 std::vector<Batch> split_permuted_rows(const Batch& rows, const RowPartitions& partitions) {
-  const Batch permuted = select_rows(rows, partitions.row_indexes);
-  std::vector<Batch> batches;
-  for (size_t index = 0; index + 1 < partitions.offsets.size(); ++index) {
-    batches.push_back(
-        slice_rows(permuted, partitions.offsets[index], partitions.get_rows(index).size()));
-  }
+  std::vector<Batch> batches = make_partition_batches(partitions);
+  // Each column stays cached while all partitions take their rows from it.
+  for (const Vector& column : rows.columns) append_selected_rows(column, partitions, batches);
   return batches;
 }
 
