@@ -39,6 +39,9 @@ def test_queries_return_their_rows(parts):
         f"SELECT id % 3, sum(share), ARRAY(SELECT 1) FROM ({SHARES}) s GROUP BY 1",
         "SELECT (SELECT max(1 / divisor) FROM parts) FROM results",
         "SELECT invert(0) FROM results",
+        # Only the coordinator evaluates the guard, on groups that the nodes form.
+        "SELECT max(id) FROM (SELECT id, CASE WHEN is_valid THEN share END FROM (SELECT id,"
+        " 100 / divisor AS share, pg_input_is_valid(divisor::text, 'int') AS is_valid FROM parts))",
         "SELECT (SELECT id FROM parts) FROM results",
         "SELECT s.* FROM parts JOIN (SELECT id, 1 / divisor, ARRAY(SELECT id) FROM local_parts) s"
         " USING (id) WHERE parts.divisor = 7",
@@ -106,6 +109,7 @@ def test_common_guards_and_certain_errors_need_no_repetition(cluster, parts):
     for query, sqlstate in [
         ("SELECT sum(id) / sum(divisor) FROM parts GROUP BY divisor", "22012"),
         ("SELECT id FROM parts WHERE 1 / divisor > 0", "22012"),
+        ("SELECT count(*) FROM parts GROUP BY 1 / divisor", "22012"),
         (
             "SELECT (SELECT count(*) FROM parts p WHERE p.id = o.id AND 9 / p.divisor > 1)"
             " FROM parts o WHERE id < 9",

@@ -120,7 +120,11 @@ class DemandAnalysis {
 
   bool check_operator(const AggregateOperator& grouping, const PlanNode& /*node*/) {
     demand_whole_input();
-    columns_ = {grouping.keys.begin(), grouping.keys.end()};
+    // The optimizer also groups partially by the operands of expressions that may not be needed.
+    const ColumnSet demanded_columns = std::exchange(columns_, {});
+    for (const ColumnId key : grouping.keys) {
+      if (!grouping.is_partial || demanded_columns.contains(key)) columns_.insert(key);
+    }
     for (const Aggregate& aggregate : grouping.aggregates) {
       if (const auto input = aggregate.filter ? aggregate.filter : aggregate.argument) {
         columns_.insert(*input);
