@@ -105,17 +105,17 @@ nodes cache its join table. With a tenth of the build cost, the report sends 1,4
 
 A repartition may send its rows in any order, and a sorted key is encoded as gaps. The method is that of
 [cached-broadcasts.md](cached-broadcasts.md); with more than 8 receivers each gets fewer rows per buffer,
-and the saving is smaller.
+and the saving should be smaller.
 
 | kB sent per node; CPU (ms) | Unordered | Ordered |
 |---|---|---|
-| top_customers | 448; 20.4, 20.7, 20.5 | 413; 20.5, 21.4, 20.7 |
-| active_customers | 673; 15.9, 15.6, 16.0 | 565; 17.1, 16.6, 17.1 |
-| claims_by_carrier | 483; 12.9, 13.6, 13.8 | 420; 12.7, 12.6, 13.4 |
-| claim_exposure | 3,517; 106.8, 107.2, 109.6 | 2,892; 105.0, 103.9, 104.7 |
+| top_customers | 448; 20.1, 20.1, 19.7 | 413; 19.8, 20.2, 19.7 |
+| active_customers | 673; 15.4, 15.4, 15.3 | 565; 15.6, 16.2, 16.1 |
+| claims_by_carrier | 483; 13.0, 13.6, 13.0 | 420; 12.7, 13.4, 12.8 |
+| claim_exposure | 3,517; 104.4, 105.3, 106.9 | 2,892; 100.4, 102.7, 102.0 |
 
 The two reports with claims get faster even here, presumably because the receivers' lookups are more
-local. `active_customers` pays 10 ns per byte saved, and so only breaks even on a network: its partial
+local. `active_customers` pays about 6 ns per byte saved, and so gains little on a network: its partial
 aggregation had meanwhile begun to sort some of its keys. Ordering is therefore off if all data nodes
 share a host.
 
@@ -128,8 +128,8 @@ share a host.
   groups are partitioned by high bits, and a receiver sees only every nth key, which adds log2(n) bits.
 - **One table load** for a row's receiver, instead of a search for its shard, took that step from 3.2% to
   1.5% of `active_customers`, in three profiles each.
-- **Not built:** fetching the payload of only the matching claims. The key is half of each row, and the
-  fetch needs two more all-to-all rounds of about 12 ms to save under 3 ms.
+- **Not built:** fetching the payload of only the matching claims. The key is half of each row, so by
+  estimate it needs two more all-to-all rounds of 12 ms to save under 3 ms.
 
 ## What did not help, and what remains
 

@@ -41,6 +41,9 @@ costs 16 savings, no period from 1 to 99 queries per change loses 5% of a saving
 of 250 gains over 85%. The simulation does not charge for restarts, of which there is one per query
 that was queued when the table changed.
 
+In 55 s of the main job on 8 nodes with 16 million shipments, 40 analysts and a change of `customers` every
+10 s, 89 of 110 sampled plans read the copy, and all 100 replayed reports equaled DuckDB's answers.
+
 ## What failed
 
 - Resetting once a copy had saved *its own* cost lost 12% at a period of 21: a copy that broke even was
