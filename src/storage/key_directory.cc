@@ -42,6 +42,13 @@ void sort_and_deduplicate(std::vector<uint64_t>& values) {
   values.erase(std::ranges::unique(values).begin(), values.end());
 }
 
+bool overlaps_any_segment(const SegmentTree& segments, SegmentTree::BoundsTest test) {
+  bool is_found = false;
+  segments.visit_segments([&](BoundsList bounds) { return !is_found && test(bounds); },
+                          [&](const VisibleSegment&, BoundsList) { is_found = true; });
+  return is_found;
+}
+
 }  // namespace
 
 LookupKeys::LookupKeys(const Vector& first_column, std::span<const uint64_t> hashes)
@@ -255,16 +262,19 @@ std::vector<KeyCandidate> select_key_candidates(const SegmentTree& segments,
   auto directory = keys.get_hashes().size() <= kMaxNumberedKeyCount
                        ? find_key_directory(directories, columns)
                        : nullptr;
+  const auto test_bounds = [&](BoundsList bounds) {
+    return keys.may_overlap(get_bounds(bounds, columns.front().column_number));
+  };
   try {
-    if (directory) candidates = directory->find_candidates(keys);
+    // A batch of new, ascending keys would read a page of each hash table for every key.
+    if (directory && (keys.get_hashes().size() == 1 || overlaps_any_segment(segments, test_bounds)))
+      candidates = directory->find_candidates(keys);
   } catch (const Error&) {
     // All segments then count as uncovered, which gets the directory rebuilt.
     directory = nullptr;
   }
   segments.visit_segments(
-      [&](BoundsList bounds) {
-        return keys.may_overlap(get_bounds(bounds, columns.front().column_number));
-      },
+      test_bounds,
       [&](const VisibleSegment& segment, BoundsList) {
         candidates.push_back({segment.segment_id});
         if (segment.row_count < kMinHashedRowCount) return;

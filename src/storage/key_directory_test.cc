@@ -5,6 +5,7 @@
 
 #include <fstream>
 #include <map>
+#include <numeric>
 #include <random>
 
 #include "common/hash.h"
@@ -105,6 +106,21 @@ TEST_F(KeyDirectoryTest, RecoversItsFilesAndSurvivesTheirDamage) {
   build_directory();
   EXPECT_EQ(check_lookups(), 0);
   EXPECT_FALSE(fs::exists(copy));
+}
+
+TEST_F(KeyDirectoryTest, KeysBeyondAllBoundsReadNoHashTable) {
+  for (int index = 0; index < 40; ++index) add_segment(2000, [&] { return random_() >> 8; });
+  build_directory();
+  set_segment_cache_capacity(0);
+  set_segment_cache_capacity(size_t{256} << 20);
+  const size_t initial_usage = get_segment_cache_usage();
+  const Vector keys = make_flat_vector(TypeId::kInt64, 2);
+  std::iota(keys.get_values<int64_t>(), keys.get_values<int64_t>() + 2, int64_t{1} << 60);
+  uint64_t hashes[2];
+  hash_keys({&keys, 1}, hashes);
+  EXPECT_TRUE(
+      select_key_candidates(tree_, &directories_, columns_, {keys, hashes}, uncovered_).empty());
+  EXPECT_EQ(get_segment_cache_usage(), initial_usage);
 }
 
 TEST_F(KeyDirectoryTest, WideSegmentsDoNotGetDisjointOnesHashed) {
