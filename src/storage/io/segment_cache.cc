@@ -22,7 +22,9 @@ constexpr size_t kLargeSampleCount = 24;
 constexpr size_t kMaxSampleCount = 192;
 
 constinit std::atomic<size_t> capacity_bytes = size_t{256} << 20;
-constinit std::atomic<size_t> extension_bytes = 0;
+// Negative while the process is larger than its target.
+constinit std::atomic<int64_t> adjustment_bytes = 0;
+constinit std::atomic<bool> is_adjusted = false;
 constinit std::atomic<size_t> used_bytes = 0;
 constinit std::atomic<uint16_t> current_period = 0;
 
@@ -114,16 +116,20 @@ void set_segment_cache_capacity(size_t byte_count) {
 }
 
 void extend_segment_cache(size_t byte_count) {
-  extension_bytes = byte_count - std::min<size_t>(byte_count, capacity_bytes);
+  is_adjusted = byte_count > 0;
+  adjustment_bytes = is_adjusted ? static_cast<int64_t>(byte_count - capacity_bytes) : 0;
   trim_segment_cache();
 }
 
-size_t get_segment_cache_capacity() { return capacity_bytes + extension_bytes; }
+size_t get_segment_cache_capacity() {
+  const auto byte_count = static_cast<int64_t>(capacity_bytes.load());
+  return std::max(byte_count + adjustment_bytes, byte_count / 2);
+}
 
 bool is_segment_cache_full() { return used_bytes > get_segment_cache_capacity() / 4 * 3; }
 
 bool does_segment_cache_replace_page_cache() {
-  return extension_bytes > 0 && is_segment_cache_full();
+  return is_adjusted && is_segment_cache_full();
 }
 
 size_t get_segment_cache_usage() { return used_bytes; }

@@ -52,8 +52,11 @@ TEST_F(SegmentCacheTest, ExtensionOutlastsAChangeOfTheCapacity) {
   EXPECT_TRUE(does_segment_cache_replace_page_cache());
   set_segment_cache_capacity(20 * kObjectBytes);
   EXPECT_EQ(get_segment_cache_usage(), 70 * kObjectBytes);
+  extend_segment_cache(1);
+  EXPECT_EQ(get_segment_cache_usage(), 10 * kObjectBytes);
+  EXPECT_TRUE(does_segment_cache_replace_page_cache());
   extend_segment_cache(0);
-  EXPECT_EQ(get_segment_cache_usage(), 20 * kObjectBytes);
+  EXPECT_EQ(get_segment_cache_capacity(), 20 * kObjectBytes);
   EXPECT_FALSE(does_segment_cache_replace_page_cache());
 }
 
