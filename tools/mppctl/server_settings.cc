@@ -123,6 +123,8 @@ Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
                      {"max_connections", "20"},
                      {"max_files_per_process", "200"},
                      {"io_method", "sync"},
+                     // Crash recovery would otherwise flush each segment file by itself.
+                     {"recovery_init_sync_method", "syncfs"},
                      {"max_logical_replication_workers", "0"},
                      {"autovacuum_naptime", "10s"},
                      {"min_wal_size", "32MB"},
