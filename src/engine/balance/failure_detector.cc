@@ -30,6 +30,9 @@ constexpr double kStallAveragingTime = 0.5;
 // The average outlasts most quarantines, during which a node has no scans.
 constexpr double kDiskWaitAveragingTime = 20;
 constexpr double kMinDiskBoundFraction = 0.1;
+// Queries in a disk-bound cluster take seconds, and avoiding a node repeats them on cold caches.
+// The times after which a node is silent or slow are then this many times longer.
+constexpr double kDiskBoundDelayFactor = 8;
 
 // The duration doubles each time that a node fails again within kMaxQuarantineDuration.
 constexpr double kMinQuarantineDuration = 2;
@@ -61,7 +64,7 @@ void FailureDetector::handle_reply(NodeIndex node_index, const ProbeNodeReply& r
                   std::exp(-activity.elapsed_seconds / kDiskWaitAveragingTime));
   }
   const double delay = now - *node.last_probe_time;
-  const double slow_time = std::max(kMinSlowTime, kSlowFactor * median_round_trip_time_);
+  const double slow_time = std::max(delay_factor_ * kMinSlowTime, kSlowFactor * median_round_trip_time_);
   if (!node.is_probe_padded) {
     node.round_trip_time = delay;
     if (node.reason == AvoidanceReason::kSilent) (node.slow_probes <<= 1).set(0);
@@ -149,9 +152,10 @@ std::vector<FailureDetector::Probe> FailureDetector::update_nodes(std::span<cons
     if (node.input.is_up) delays.push_back(std::max(node.round_trip_time, get_pending_time(node)));
   }
   median_round_trip_time_ = find_lower_median(std::move(delays));
+  delay_factor_ = is_cluster_disk_bound() ? kDiskBoundDelayFactor : 1;
   update_quarantines(now);
 
-  const double silent_time = std::max(kMinSilentTime, kSilentFactor * median_round_trip_time_);
+  const double silent_time = std::max(delay_factor_ * kMinSilentTime, kSilentFactor * median_round_trip_time_);
   std::vector<AvoidanceReason> reasons;
   for (const Node& node : nodes_) {
     reasons.push_back(get_pending_time(node) > silent_time ? AvoidanceReason::kSilent

@@ -71,6 +71,7 @@ class FailureDetector {
 
   std::vector<Node> nodes_;
   double median_round_trip_time_ = 0;
+  double delay_factor_ = 1;
 };
 
 }  // namespace mpp

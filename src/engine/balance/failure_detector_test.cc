@@ -64,11 +64,13 @@ TEST_F(FailureDetectorTest, SilentNodeIsAvoidedUntilItAnswers) {
   EXPECT_EQ(advance_time(0.1), Reasons());
 }
 
-TEST_F(FailureDetectorTest, StalledNodeIsNotAvoidedInADiskBoundCluster) {
+TEST_F(FailureDetectorTest, StalledOrBrieflySilentNodeIsNotAvoidedInADiskBoundCluster) {
   for (SimulatedNode& node : nodes_) node.reply.activity.waiting_scan_count = 3;
   advance_time(5);
   nodes_[3].reply.activity.stalled_seconds = 0.2;
-  EXPECT_EQ(advance_time(5), Reasons());
+  nodes_[5].latency = 1;
+  EXPECT_EQ(advance_time(3), Reasons());
+  nodes_[5].latency = 0;
   for (SimulatedNode& node : nodes_) node.reply.activity.waiting_scan_count = 0;
   EXPECT_EQ(advance_time(60), Reasons({{3, kStalled}}));
 }
