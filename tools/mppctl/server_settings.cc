@@ -16,7 +16,7 @@ namespace {
 
 // The segment cache fills the engine up to this size. The rest is for the server's other processes,
 // the page cache and sudden allocations.
-constexpr uint64_t kResidentMemoryPercent = 80;
+constexpr uint64_t kResidentMemoryPercent = 75;
 constexpr uint64_t kOtherProcessMegabytes = 48;
 constexpr uint64_t kOperatorMemoryPercent = 35;
 constexpr uint64_t kExchangeMemoryPercent = 5;
