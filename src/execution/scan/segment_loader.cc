@@ -13,8 +13,8 @@ namespace {
 // A scan that takes no finished load for this long, such as that of an idle cursor, stops keeping
 // those loads in the cache.
 constexpr auto kMaxPinDuration = std::chrono::seconds(2);
-// The weight of a scan grows by its initial value for each such period in which it is not served.
-constexpr std::chrono::duration<double> kAgingPeriod(4);
+// The weight of a scan grows by its initial value in each such period since its first load.
+constexpr std::chrono::duration<double> kAgingPeriod(0.5);
 // A scan joins the reads of others until it has this many times the loads that it asks for itself.
 constexpr size_t kSharedLoadFactor = 3;
 // A load cannot be evicted before its scans have read it. Read-ahead stops when such loads have an
@@ -47,12 +47,13 @@ struct SegmentLoader::Client {
   // A read is worth most to the scans that it brings closest to their end.
   [[nodiscard]] double compute_weight(Clock::time_point now, bool is_reading_ahead) const {
     if (count_untaken_loads() >= (is_reading_ahead ? read_ahead_count : 1)) return 0;
-    return (1 + (now - last_service_time) / kAgingPeriod) /
+    return (1 + (now - start_time) / kAgingPeriod) /
            static_cast<double>(1 + waiting_count + unexamined_count);
   }
 
   const std::function<void()> wake;
-  Clock::time_point last_service_time = Clock::now();
+  const Clock::time_point start_time = Clock::now();
+  Clock::time_point last_service_time = start_time;
   size_t read_ahead_count = 0;
   size_t unexamined_count = 0;
   size_t waiting_count = 0;
