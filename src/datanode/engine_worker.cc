@@ -100,7 +100,7 @@ size_t measure_resident_bytes() {
 // kernel's figure also covers what no budget counts, such as merges and fragmentation.
 void resize_segment_cache() {
   const size_t limit_bytes = get_resident_memory_target_bytes() + get_segment_cache_usage();
-  extend_segment_cache(limit_bytes - std::min(limit_bytes - 1, measure_resident_bytes()));
+  adjust_segment_cache_capacity(limit_bytes - std::min(limit_bytes - 1, measure_resident_bytes()));
   resize_block_cache();
 }
 

@@ -64,7 +64,8 @@ void FailureDetector::handle_reply(NodeIndex node_index, const ProbeNodeReply& r
                   std::exp(-activity.elapsed_seconds / kDiskWaitAveragingTime));
   }
   const double delay = now - *node.last_probe_time;
-  const double slow_time = std::max(delay_factor_ * kMinSlowTime, kSlowFactor * median_round_trip_time_);
+  const double slow_time =
+      std::max(delay_factor_ * kMinSlowTime, kSlowFactor * median_round_trip_time_);
   if (!node.is_probe_padded) {
     node.round_trip_time = delay;
     if (node.reason == AvoidanceReason::kSilent) (node.slow_probes <<= 1).set(0);
@@ -155,7 +156,8 @@ std::vector<FailureDetector::Probe> FailureDetector::update_nodes(std::span<cons
   delay_factor_ = is_cluster_disk_bound() ? kDiskBoundDelayFactor : 1;
   update_quarantines(now);
 
-  const double silent_time = std::max(delay_factor_ * kMinSilentTime, kSilentFactor * median_round_trip_time_);
+  const double silent_time =
+      std::max(delay_factor_ * kMinSilentTime, kSilentFactor * median_round_trip_time_);
   std::vector<AvoidanceReason> reasons;
   for (const Node& node : nodes_) {
     reasons.push_back(get_pending_time(node) > silent_time ? AvoidanceReason::kSilent

@@ -115,7 +115,7 @@ void set_segment_cache_capacity(size_t byte_count) {
   trim_segment_cache();
 }
 
-void extend_segment_cache(size_t byte_count) {
+void adjust_segment_cache_capacity(size_t byte_count) {
   is_adjusted = byte_count > 0;
   adjustment_bytes = is_adjusted ? static_cast<int64_t>(byte_count - capacity_bytes) : 0;
   trim_segment_cache();
@@ -128,9 +128,7 @@ size_t get_segment_cache_capacity() {
 
 bool is_segment_cache_full() { return used_bytes > get_segment_cache_capacity() / 4 * 3; }
 
-bool does_segment_cache_replace_page_cache() {
-  return is_adjusted && is_segment_cache_full();
-}
+bool does_segment_cache_replace_page_cache() { return is_adjusted && is_segment_cache_full(); }
 
 size_t get_segment_cache_usage() { return used_bytes; }
 

@@ -14,13 +14,13 @@ namespace mpp {
 
 // Sets the number of bytes above which unused objects are evicted, and evicts them.
 void set_segment_cache_capacity(size_t byte_count);
-// Extends the capacity to `byte_count`, if that is more. The extension then stays the same while
-// set_segment_cache_capacity() changes the rest.
-void extend_segment_cache(size_t byte_count);
+// Adjusts the capacity to `byte_count`, but to at least half of the one set above. The difference
+// then stays the same while that one changes. A `byte_count` of 0 removes the adjustment.
+void adjust_segment_cache_capacity(size_t byte_count);
 [[nodiscard]] size_t get_segment_cache_capacity();
 // Returns whether the usage is near the capacity, so that data in use may have been evicted.
 [[nodiscard]] bool is_segment_cache_full();
-// Returns whether the cache is extended and full. It then has most of the machine's memory, and
+// Returns whether the cache is adjusted and full. It then has most of the machine's memory, and
 // the page cache could only hold a second copy of a part of it.
 bool does_segment_cache_replace_page_cache();
 // Returns the bytes of all CachedObjects, including those that are in use and so not evictable.

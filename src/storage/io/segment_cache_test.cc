@@ -44,18 +44,18 @@ TEST_F(SegmentCacheTest, ScanDisplacesNeitherFrequentNorPinnedObjects) {
   for (size_t number = 0; number <= kFrequentCount; ++number) EXPECT_TRUE(slots_[number].find());
 }
 
-TEST_F(SegmentCacheTest, ExtensionOutlastsAChangeOfTheCapacity) {
-  extend_segment_cache(150 * kObjectBytes);
+TEST_F(SegmentCacheTest, AdjustmentOutlastsAChangeOfTheCapacity) {
+  adjust_segment_cache_capacity(150 * kObjectBytes);
   EXPECT_FALSE(does_segment_cache_replace_page_cache());
   for (size_t number = 0; number < 200; ++number) read_object(number);
   EXPECT_EQ(get_segment_cache_usage(), 150 * kObjectBytes);
   EXPECT_TRUE(does_segment_cache_replace_page_cache());
   set_segment_cache_capacity(20 * kObjectBytes);
   EXPECT_EQ(get_segment_cache_usage(), 70 * kObjectBytes);
-  extend_segment_cache(1);
+  adjust_segment_cache_capacity(1);
   EXPECT_EQ(get_segment_cache_usage(), 10 * kObjectBytes);
   EXPECT_TRUE(does_segment_cache_replace_page_cache());
-  extend_segment_cache(0);
+  adjust_segment_cache_capacity(0);
   EXPECT_EQ(get_segment_cache_capacity(), 20 * kObjectBytes);
   EXPECT_FALSE(does_segment_cache_replace_page_cache());
 }
