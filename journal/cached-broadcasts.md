@@ -48,6 +48,8 @@ In 55 s of the main job on 8 nodes with 16 million shipments, 40 analysts and a 
 
 - Resetting once a copy had saved *its own* cost lost 12% at a period of 21: a copy that broke even was
   followed at once by one that did not.
+- A restart at first queued for admission again. With 300 sessions on 64 machines, that gave `full_star`
+  a p99 of 24 s, against 12 to 14 s for the other reports. The session now keeps its grant.
 - Ruling out every plan with an append, because one branch could return rows before another misses,
   also ruled out ROLLUP. Only an append whose rows stream to the client matters.
 - A query that has returned rows is repeated with the same plan when a node is lost. Its copy may be

@@ -5,6 +5,7 @@
 #include <chrono>
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/cluster/shared/admission.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/key_read.h"
@@ -164,6 +165,9 @@ bool EngineScan::avoid_failed_exchange(const std::string& code) {
 }
 
 void EngineScan::start_query() {
+  // This empty request does not wait. It keeps the session's grant between attempts, so that a
+  // restart does not queue again.
+  const AdmissionGrant retained_grant(AdmissionRequest{});
   while (true) {
     try {
       start_attempt();
