@@ -202,7 +202,7 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
       remove_if_other(
           !node.is_stalled                 ? "it is damaged"
           : node.connection.is_partitioned ? "the node is cut off from another one"
-                                           : "its disk hangs",
+                                           : "its disk hangs, or the node is silent",
           [&](ReplicaLocation other) { return is_healthy(shard.id, other) || can_leader_supply; });
     } else if (const auto vote =
                    missing_votes_.find({replica.node_index, {shard.id, replica.replica_id}});
