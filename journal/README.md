@@ -1,0 +1,85 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and the wrong
+guesses. Entries describe the code of their time; [the manual](../README.md#documentation) describes today's.
+
+## Architecture and operation
+
+- [The overall architecture](architecture.md)
+- [The engine inside a PostgreSQL server](data-node-host.md)
+- [Where a table's storage id, placement and keys live](table-catalog.md)
+- [Running the servers from anywhere, as an unprivileged user](runtime-and-mppctl.md)
+- [Connections and flow control](node-connections.md)
+- [Online backup](backup.md)
+- [Restoring a dump of plain PostgreSQL](restoring-dumps.md)
+- [Recovery on a full disk](full-disk-recovery.md)
+- [Logical replication](logical-replication.md)
+- [Limits on one query's memory, disk and planning time](resource-limits.md)
+
+## Transactions and replication
+
+- [Row versions on a data node](row-versions.md)
+- [Protecting every snapshot from cleanup](live-snapshots.md)
+- [UPDATE, DELETE and row locks](row-locks.md)
+- [Commit, recovery and replaced disks](commit-and-recovery.md)
+- [Shards and voting replicas on the data node](shard-replication.md)
+- [Writes and commits by shard](shard-writes.md)
+- [The control plane of shards](shard-control.md)
+- [Choosing replicas for reads](replica-reads.md)
+- [Mirrors and failover](mirrors.md), which shards have replaced
+- [The standby coordinator](standby-coordinator.md)
+- [Automatic promotion, and no stale reads](automatic-succession.md)
+- [The cost of a round trip](round-trip-cost.md)
+- [Key lookups and two-row transfers](short-transactions.md)
+
+## Storage and writes
+
+- [Segment encodings](segment-encodings.md)
+- [The segment cache](segment-cache.md)
+- [Cooperative scans](cooperative-scans.md)
+- [Tables that grow and age](aging-and-scale.md)
+- [Unique keys and bulk loads](unique-keys-and-loads.md)
+- [Parallel COPY](parallel-copy.md)
+- [Bulk modifications on the data nodes](bulk-modifications.md)
+- [Writes that fell onto the coordinator](write-cliffs.md)
+
+## Planning
+
+- [Getting from a PostgreSQL query to the engine](query-binding.md)
+- [The optimizer](optimizer.md)
+- [Keeping PostgreSQL's errors, values and orders in rewrites](rewrite-semantics.md)
+- [Computing a repeated subplan once](shared-plans.md)
+- [Keeping reports on the data nodes](query-cliffs.md)
+- [Gaps in an analyst's workload](lateral-functions.md)
+
+## Execution
+
+- [Scan](scan.md)
+- [Exact, vectorized expressions](expression-evaluation.md)
+- [Hash joins](hash-joins.md)
+- [Range joins](range-joins.md)
+- [Grouping by integer codes](aggregation.md)
+- [Aggregations that outgrow the cache](partitioned-aggregation.md)
+- [string_agg and array_agg on the data nodes](list-aggregates.md)
+- [Text, uuid and sparse keys](wide-keys.md)
+- [Sort and window](sort-and-window.md)
+- [Dictionaries that buffered batches keep alive](buffered-dictionaries.md)
+
+## Exchanges and scheduling
+
+- [Pipelines, scheduling and exchanges](pipelines-and-exchanges.md)
+- [Bytes and messages between nodes](bytes-between-nodes.md)
+- [Slices on few nodes, and the slowest machine](slice-consolidation.md)
+- [Copies of a hashed dimension on every node](cached-broadcasts.md)
+- [Admission](admission.md)
+
+## Measurements and tests
+
+- [Checking answers while writes run](main-job-benchmark.md)
+- [The baseline, and the first measurements on real machines](measurements.md)
+- [The main job on 64 machines with shards](main-job-on-shards.md)
+- [Schemas without dense integer keys](other-workloads.md)
+- [An analyst's and an operator's work on an untuned schema](analyst-workload.md)
+- [Checking the promises](promise-check.md)
+- [PostgreSQL's regression suite on distributed tables](regression-suite.md)
+- [Intermittent test failures](intermittent-test-failures.md)
