@@ -321,21 +321,30 @@ def test_deadlock_with_a_bulk_update_aborts_the_smaller_transaction(connect):
 
 
 def test_repeated_deadlock_is_detected_before_deadlock_timeout(connect):
-    steps = []
+    # Each deadlock is a run of its own, because a step for a blocked session does not wait.
     for settings in (
         "deadlock_timeout = '10ms'",
         "deadlock_timeout = '40s'; SET lock_timeout = '30s'",
     ):
-        steps += [
+        steps = [
             ("a", f"SET deadlock_timeout = '1h'; BEGIN; {ADD_ONE} WHERE id = 1"),
             ("b", f"SET {settings}; BEGIN; {ADD_ONE} WHERE id = 2"),
             ("a", f"{ADD_ONE} WHERE id = 2; COMMIT"),
             ("b", f"{ADD_ONE} WHERE id = 1"),
             ("b", "ROLLBACK"),
         ]
-    outcomes, rows = run_interleaving(connect, SETUP.format(options=HASH), steps)
-    assert [outcome[2] for outcome in outcomes] == [None, None, None, "40P01", None] * 2
-    assert rows[:2] == [(1, 12), (2, 22)]
+        outcomes, rows = run_interleaving(connect, SETUP.format(options=HASH), steps)
+        assert [outcome[2] for outcome in outcomes] == [None, None, None, "40P01", None]
+        assert rows[:2] == [(1, 11), (2, 21)]
+
+
+def test_bulk_writer_is_recognized_again_after_a_rollback(connect):
+    bulk = connect()
+    bulk.execute("CREATE TABLE t AS SELECT generate_series(1, 2000) AS id, 0 AS value")
+    bulk.execute(f"BEGIN; SAVEPOINT first; {ADD_ONE}; ROLLBACK TO first; {ADD_ONE}")
+    assert bulk.execute(
+        "SELECT count(*) FROM pg_locks WHERE locktype = 'spectoken' AND pid = pg_backend_pid()"
+    ).fetchone() == (1,)
 
 
 def test_bulk_update_finishes_among_point_updates(connect):

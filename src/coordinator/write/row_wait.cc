@@ -104,16 +104,16 @@ size_t try_lock_in_parallel(Relation relation, std::span<const int64_t> locators
 }  // namespace
 
 void note_row_lock_request(RowLockMode mode, size_t row_count) {
-  // Waiters use the subtransaction's xid.
+  // Other sessions wait for this subtransaction's xid, so it must have one before it holds a row.
   call_postgres([] { GetCurrentTransactionId(); });
   TransactionWrites& writes = get_transaction_writes();
   writes.requested_lock_modes.set(static_cast<size_t>(mode));
-  const bool was_bulk_writer = writes.requested_lock_count >= kBulkRowCount;
   writes.requested_lock_count += row_count;
-  if (was_bulk_writer || writes.requested_lock_count < kBulkRowCount) return;
+  if (writes.requested_lock_count < kBulkRowCount) return;
   call_postgres([] {
     const LOCKTAG tag = make_bulk_writer_tag(GetTopTransactionId());
-    LockAcquire(&tag, ExclusiveLock, false, false);
+    // The rollback of a subtransaction releases the lock, but does not lower the count.
+    if (!LockHeldByMe(&tag, ExclusiveLock, false)) LockAcquire(&tag, ExclusiveLock, false, false);
   });
 }
 
