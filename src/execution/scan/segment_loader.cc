@@ -65,12 +65,12 @@ struct SegmentLoader::Client {
 };
 
 std::shared_ptr<SegmentLoader::Client> SegmentLoader::add_client(std::function<void()> wake) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return clients_.emplace_back(std::make_shared<Client>(std::move(wake)));
 }
 
 void SegmentLoader::remove_client(const std::shared_ptr<Client>& client) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::erase(clients_, client);
   if (client->waiting_count == 0) return;
   absl::erase_if(requests_, [&](auto& entry) {
@@ -81,7 +81,7 @@ void SegmentLoader::remove_client(const std::shared_ptr<Client>& client) {
 
 void SegmentLoader::submit_load(const std::shared_ptr<Client>& client, SegmentLoad load,
                                 size_t unexamined_count, size_t reader_count) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const Segment* segment = load.segment.get();
   requests_[segment].push_back({client, std::move(load)});
   ++client->waiting_count;
@@ -91,7 +91,7 @@ void SegmentLoader::submit_load(const std::shared_ptr<Client>& client, SegmentLo
 }
 
 std::optional<SegmentLoad> SegmentLoader::take_finished_load(Client& client) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (client.finished_loads.empty()) return std::nullopt;
   SegmentLoad load = std::move(client.finished_loads.front());
   client.finished_loads.pop_front();
@@ -101,22 +101,22 @@ std::optional<SegmentLoad> SegmentLoader::take_finished_load(Client& client) {
 }
 
 bool SegmentLoader::is_segment_requested(const Segment& segment) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return requests_.contains(&segment);
 }
 
 bool SegmentLoader::has_requests() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return !requests_.empty();
 }
 
 bool SegmentLoader::is_reading() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return worker_count_ > 0;
 }
 
 uint32_t SegmentLoader::count_waiting_scans() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::ranges::count_if(clients_, [](const auto& client) {
     return client->waiting_count > 0 && client->finished_loads.empty();
   });
@@ -132,7 +132,7 @@ void SegmentLoader::start_worker() {
 
 void SegmentLoader::run_loads() {
   while (true) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     unpin_stalled_loads(Clock::now());
     const size_t pinned_bytes = count_pinned_bytes();
     const size_t capacity = get_segment_cache_capacity();

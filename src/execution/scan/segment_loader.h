@@ -6,10 +6,10 @@
 #include <deque>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "common/mutex.h"
 #include "common/worker_pool.h"
 #include "storage/segment.h"
 
@@ -71,17 +71,16 @@ class SegmentLoader {
   };
 
   void run_loads();
-  // These four require `mutex_`.
-  void start_worker();
-  std::vector<Request> take_best_requests(bool is_reading_ahead);
-  [[nodiscard]] size_t count_pinned_bytes() const;
-  void unpin_stalled_loads(Clock::time_point now);
+  void start_worker() MPP_REQUIRES(mutex_);
+  std::vector<Request> take_best_requests(bool is_reading_ahead) MPP_REQUIRES(mutex_);
+  [[nodiscard]] size_t count_pinned_bytes() const MPP_REQUIRES(mutex_);
+  void unpin_stalled_loads(Clock::time_point now) MPP_REQUIRES(mutex_);
 
   const size_t thread_count_;
-  mutable std::mutex mutex_;
-  size_t worker_count_ = 0;
-  std::vector<std::shared_ptr<Client>> clients_;
-  absl::flat_hash_map<const Segment*, std::vector<Request>> requests_;
+  mutable Mutex mutex_;
+  size_t worker_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::vector<std::shared_ptr<Client>> clients_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<const Segment*, std::vector<Request>> requests_ ABSL_GUARDED_BY(mutex_);
   WorkerPool threads_;
 };
 

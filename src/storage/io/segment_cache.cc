@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "common/mutex.h"
+
 namespace mpp {
 namespace {
 
@@ -39,28 +41,27 @@ class SegmentCache {
     return *cache;
   }
 
-  // Requires the slot's mutex.
-  static void age_access_count(UntypedCacheSlot& slot) {
+  static void age_access_count(UntypedCacheSlot& slot) MPP_REQUIRES(slot.mutex_) {
     const uint16_t period = current_period.load(std::memory_order_relaxed);
     slot.access_count_ >>= std::min<uint16_t>(period - slot.access_period_, 15);
     slot.access_period_ = period;
   }
 
   void add_slot(UntypedCacheSlot& slot) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     slots_.push_back(&slot);
     slot.list_index_ = slots_.size() - 1;
   }
 
   void remove_slot(UntypedCacheSlot& slot) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (slot.list_index_ != UntypedCacheSlot::kUnlistedIndex) unlist_slot(slot);
   }
 
   // Returns null if all sampled objects are in use. The caller destroys the object, because its
-  // destructor may remove slots of its own.
-  UntypedCacheSlot::Pointer evict_object() {
-    const std::scoped_lock lock(mutex_);
+  // destructor may remove slots of its own. The analysis cannot follow the moved `victim_lock`.
+  UntypedCacheSlot::Pointer evict_object() ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    const MutexLock lock(mutex_);
     if (evicted_bytes_ / kAgingTurnoverCount > get_segment_cache_capacity()) {
       ++current_period;
       evicted_bytes_ = 0;
@@ -75,7 +76,7 @@ class SegmentCache {
           *slots_[sample_count == slots_.size() ? index : random_() % slots_.size()];
       if (&slot == victim) continue;
       // A thread that holds a slot's mutex may be waiting for `mutex_`.
-      std::unique_lock slot_lock(slot.mutex_, std::try_to_lock);
+      std::unique_lock<std::mutex> slot_lock(slot.mutex_, std::try_to_lock);
       if (!slot_lock || slot.object_.use_count() > 1) continue;
       age_access_count(slot);
       const auto byte_count = static_cast<double>(slot.object_->get_charged_bytes() + 1);
@@ -96,18 +97,18 @@ class SegmentCache {
   }
 
  private:
-  void unlist_slot(UntypedCacheSlot& slot) {
+  void unlist_slot(UntypedCacheSlot& slot) MPP_REQUIRES(mutex_) {
     slots_[slot.list_index_] = slots_.back();
     slots_.back()->list_index_ = slot.list_index_;
     slots_.pop_back();
     slot.list_index_ = UntypedCacheSlot::kUnlistedIndex;
   }
 
-  std::mutex mutex_;
-  std::vector<UntypedCacheSlot*> slots_;
-  std::minstd_rand random_;
+  Mutex mutex_;
+  std::vector<UntypedCacheSlot*> slots_ ABSL_GUARDED_BY(mutex_);
+  std::minstd_rand random_ ABSL_GUARDED_BY(mutex_);
   // In the current aging period.
-  size_t evicted_bytes_ = 0;
+  size_t evicted_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 void set_segment_cache_capacity(size_t byte_count) {
@@ -149,13 +150,13 @@ UntypedCacheSlot::~UntypedCacheSlot() {
 }
 
 UntypedCacheSlot::Pointer UntypedCacheSlot::find() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return object_;
 }
 
 UntypedCacheSlot::Pointer UntypedCacheSlot::get_or_create(absl::FunctionRef<Pointer()> create,
                                                           CacheAccess access) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   SegmentCache::age_access_count(*this);
   if (access == CacheAccess::kFirst && access_count_ < kMaxAccessCount) ++access_count_;
   if (object_) return object_;

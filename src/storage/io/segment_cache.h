@@ -8,7 +8,8 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
-#include <mutex>
+
+#include "common/mutex.h"
 
 namespace mpp {
 
@@ -74,12 +75,12 @@ class UntypedCacheSlot {
   friend class SegmentCache;
   static constexpr uint32_t kUnlistedIndex = UINT32_MAX;
 
-  std::mutex mutex_;
-  // These three are guarded by `mutex_`. The access count survives an eviction, so that an object
+  Mutex mutex_;
+  // The access count survives an eviction, so that an object
   // that is read again and again comes to displace others.
-  Pointer object_;
-  uint16_t access_count_ = 0;
-  uint16_t access_period_ = 0;
+  Pointer object_ ABSL_GUARDED_BY(mutex_);
+  uint16_t access_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint16_t access_period_ ABSL_GUARDED_BY(mutex_) = 0;
   // The index in the cache's list of occupied slots, guarded by the cache's mutex.
   uint32_t list_index_ = kUnlistedIndex;
 };

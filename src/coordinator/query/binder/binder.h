@@ -57,7 +57,7 @@ struct Scope {
   std::vector<std::pair<Node*, Expression>> computed_values;
   // The rows that expressions are evaluated on. Binding a SubLink joins the subquery to it.
   PlanNode node;
-  // The order in which PostgreSQL would have those rows; see row_order.h.
+  // The order in which PostgreSQL would have those rows; see implied_order.h.
   std::vector<SortKey> row_order;
   // The enclosing CASE, COALESCE and FILTER conditions under which the current expression is
   // evaluated.
