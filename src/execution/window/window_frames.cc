@@ -87,9 +87,15 @@ bool has_range_offset(const WindowOperator& window) {
 
 PooledVector<RowRange> compute_frames(const WindowOperator& window, const WindowLayout& layout,
                                       const Vector* order_key) {
+  PooledVector<RowRange> frames(layout.get_row_count());
+  if (window.frame_start.kind == FrameBoundKind::kUnbounded &&
+      window.frame_end.kind == FrameBoundKind::kUnbounded) {
+    layout.visit_rows(
+        [&](const WindowLayout::RowContext& context) { frames[context.row] = context.partition; });
+    return frames;
+  }
   BoundFinder begin_finder(window, layout, order_key, false);
   BoundFinder end_finder(window, layout, order_key, true);
-  PooledVector<RowRange> frames(layout.get_row_count());
   layout.visit_rows([&](const WindowLayout::RowContext& context) {
     const uint32_t begin = begin_finder.find_bound(context);
     frames[context.row] = {begin, std::max(begin, end_finder.find_bound(context))};
