@@ -18,6 +18,10 @@ constexpr uint32_t kMaxMergeInputRowCount = 1 << 17;
 constexpr uint64_t kSegmentOverheadRowCount = 8;
 // A segment is rewritten when one in this many of its rows is dead.
 constexpr uint32_t kDeadRowRatio = 4;
+// A segment of up to this many rows is cheap to rewrite, and the versions of one wide row may be
+// most of its bytes.
+constexpr uint32_t kMaxTinySegmentRowCount = 1024;
+constexpr uint32_t kTinyDeadRowRatio = 16;
 // Segments with similar bounds are merged unless one has this many times the rows of the others.
 constexpr uint64_t kMaxOverlapSizeRatio = 3;
 // Full segments are merged only if this many overlap, into at most so many outputs. Each such
@@ -39,8 +43,9 @@ struct Candidate {
 };
 
 bool has_many_dead_rows(const TableSegment& segment) {
-  return uint64_t{segment.versions.get_dead_count()} * kDeadRowRatio >=
-         segment.stored->metadata.row_count;
+  const uint32_t row_count = segment.stored->metadata.row_count;
+  const uint64_t ratio = row_count <= kMaxTinySegmentRowCount ? kTinyDeadRowRatio : kDeadRowRatio;
+  return segment.versions.get_dead_count() * ratio >= row_count;
 }
 
 bool needs_rewrite(const Candidate& candidate, const MergePolicy& policy) {
