@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <thread>
 
 #include "common/backup_and_standby.h"
 #include "common/file_limit.h"
@@ -31,8 +32,9 @@ namespace mpp {
 namespace {
 
 constexpr std::chrono::milliseconds kStatisticsInterval{1000};
-// How soon a large segment cache gives way to other memory.
-constexpr std::chrono::milliseconds kCacheResizeInterval{50};
+// How soon the segment cache gives way to other memory, if it is full and otherwise.
+constexpr std::chrono::milliseconds kFullCacheResizeInterval{10};
+constexpr std::chrono::milliseconds kCacheResizeInterval{100};
 
 // Static destructors would run under the engine's threads. Joining the threads first is no
 // alternative, since FATAL can strike while the main thread holds one of their mutexes; and the
@@ -104,6 +106,19 @@ void resize_segment_cache() {
   resize_block_cache();
 }
 
+// Has its own thread, because the main thread waits for the disk.
+[[noreturn]] void run_cache_resizer() {
+  while (true) {
+    try {
+      resize_segment_cache();
+    } catch (const std::bad_alloc&) {
+      // The capacity stays as it is until the next round.
+    }
+    std::this_thread::sleep_for(is_segment_cache_full() ? kFullCacheResizeInterval
+                                                        : kCacheResizeInterval);
+  }
+}
+
 // malloc() keeps free blocks in the middle of its heaps, where large arrays cannot reuse them.
 void release_excess_memory() {
   if (measure_resident_bytes() >
@@ -124,26 +139,19 @@ void run_engine() {
   Engine& engine = *Engine::create(make_engine_options(), store, *new EvaluatorPool).release();
   request_short_time_slice();
   auto next_report_time = std::chrono::steady_clock::now();
-  auto next_resize_time = next_report_time;
+  if (get_resident_memory_target_bytes() > 0) start_thread("mpp-cache", run_cache_resizer).detach();
   while (!ShutdownRequestPending) {
     if (const auto verifier = engine.take_superuser_password()) store_superuser_password(*verifier);
     const std::chrono::milliseconds timeout = engine.run_main_thread_work();
     answer_status_requests(engine);
     const auto now = std::chrono::steady_clock::now();
-    const bool is_cache_large = get_resident_memory_target_bytes() > 0 &&
-                                get_segment_cache_usage() > get_memory_limit_bytes() / 2;
-    if (now >= next_resize_time && get_resident_memory_target_bytes() > 0) {
-      resize_segment_cache();
-      next_resize_time = now + (is_cache_large ? kCacheResizeInterval : kStatisticsInterval);
-    }
     // Autovacuum learns of the record table's dead rows only from these reports.
     if (now >= next_report_time) {
       call_postgres([] { pgstat_report_stat(true); });
       release_excess_memory();
       next_report_time = now + kStatisticsInterval;
     }
-    if (ShutdownRequestPending) break;
-    wait_for_event(std::min(timeout, is_cache_large ? kCacheResizeInterval : kStatisticsInterval));
+    if (!ShutdownRequestPending) wait_for_event(std::min(timeout, kStatisticsInterval));
   }
 }
 
