@@ -15,11 +15,24 @@ constexpr auto kOutcomePollInterval = std::chrono::milliseconds(2);
 constexpr int kPollsPerOutcomeRequest = 50;
 // A last round starts over if a merge on the source removes a segment before it is fetched.
 constexpr int kMaxLastRoundAttemptCount = 8;
+// At full speed, a copy takes the processor or the link of its source from the queries. A move
+// therefore pauses after each segment, for this multiple of its transfer time. A repair does not.
+constexpr int kMovePauseFactor = 6;
+constexpr auto kMaxMovePause = std::chrono::seconds(3);
+constexpr uint64_t kMaxUnpacedByteCount = uint64_t{4} << 20;
 
 std::set<std::string> list_damaged_file_names(const SegmentFiles& files) {
   std::set<std::string> file_names;
   for (const auto& damaged : files.list_damaged_files()) file_names.insert(damaged.file_name);
   return file_names;
+}
+
+// Returns whether no other shard has more replicas.
+bool has_all_replicas(const ShardMap& map, ShardId shard_id) {
+  const Shard* shard = map.find_shard(shard_id);
+  return shard != nullptr && std::ranges::none_of(map.shards, [&](const Shard& other) {
+           return other.replicas.size() > shard->replicas.size();
+         });
 }
 
 }  // namespace
@@ -170,8 +183,14 @@ void ReplicaService::copy_replica(const Requester& requester, const CopyReplica&
         local != reusable.end() && (!request.verifies_local_files || is_intact(*local->second))) {
       return local->second;
     }
+    const auto start_time = std::chrono::steady_clock::now();
     auto stored = environment_.fetch_segment(source_node, reference);
     if (stored) byte_count += stored->metadata.byte_count;
+    if (!request.is_last_round && byte_count > kMaxUnpacedByteCount &&
+        has_all_replicas(*environment_.announced_map.load(), request.replica.shard_id)) {
+      std::this_thread::sleep_for(std::min<std::chrono::steady_clock::duration>(
+          kMovePauseFactor * (std::chrono::steady_clock::now() - start_time), kMaxMovePause));
+    }
     return stored;
   };
   const auto import_segment =
