@@ -76,3 +76,16 @@ them branched on the magnitude, and took 28% of `sum(freight_charge / weight_kg)
 mixed scales took 22%. For operands of at most 15 digits, one loop now does both without those
 branches. 32 million rows on 8 nodes of a loaded machine took 251 and 253 ms, against 394 and 387.
 The 128-bit division itself is a quarter of what remains.
+
+## Long texts
+
+CPU milliseconds per core for 15 million URLs on 8 nodes, on a loaded machine.
+
+| Change | Query | Before | After |
+|---|---|---|---|
+| Count characters 16 bytes at a time; an evaluated dictionary's rows pay for the next one | `avg(length(url))` | 114 | 54 |
+| Those two, and a final `.*$` is not given to RE2 | `regexp_replace` of a URL to its host | 2,350 | 827 |
+
+RE2's backtracker finds submatches byte by byte, and most bytes of such a match are the wildcard's. The
+earlier rule for dictionaries evaluated as many rows as there were entries before the entries themselves,
+again in each segment.

@@ -64,3 +64,22 @@ Queries that were written afterwards, against each new mechanism, found these.
 | CTE grouped by a float, with two filtered references | 12-18 | 268-355 | 10-12 | The shared plan gets the OR of the filters |
 | As-of join of one row, without an equality | 10-18 | | 219-272 | Kept: it sorts the table once, whereas the old plan was quadratic |
 | Median of nearly unique integers | 349-685 | | 516-615 | Kept: the partial aggregation finds no duplicates |
+
+## A workload written without knowledge of the engine
+
+A card issuer's 31 reports and 6 writes on 10 million payments were first timed unchanged, on 8 nodes and
+8 cores. The 30 reports that DuckDB 2.0.1 can run had a geometric mean of 2.5x, and three took over 3 times
+as long as there. Wall times in ms, from separate runs on a loaded machine:
+
+| Report | Cause | Mechanism | Before | After |
+|---|---|---|---|---|
+| `mode()` beside `corr()` | Moments prevented the merging of equal rows | They are merged if all ranked calls are modes | 4,074 | 89 to 113 |
+| `EXISTS` of a later payment | The build side was the whole table | Constant bounds pass through inequalities | 291 | 12 |
+| Deviation from a window's mean | A square root and a division of the totals for each row | Evaluation per run of identical arguments | 1,202 | 152 to 181 |
+| Percentiles of an integer | Its cast to a float prevented merging | The cast is recognized | 290 | 164 to 207 |
+
+One answer differed from DuckDB's, in the last digit of a rounded quotient, and equalled PostgreSQL's.
+A histogram by `floor(amount / 25)` still takes 2 to 3 times as long as on DuckDB, which divides floats: the
+column has too many values to be memoized.
+
+Left joins to a unique key whose columns are unused are now removed, as PostgreSQL does.

@@ -43,8 +43,17 @@ it takes 0.8 s. Single runs, in milliseconds:
 | 37 | 256 | 53 to 70 | 44 | 91 | 49 |
 | 1,001 | 1,058 | 726 to 834 | 51 | 2,108 | 753 |
 
-What remains is planning, and one scan operator per partition, because scans that read `tableoid` are not
-merged. The UPDATE also makes a segment for each partition and shard.
+Scans that read `tableoid` were then merged too. On 8 nodes and a loaded machine, as medians:
+
+| 1,001 partitions | One scan each | One scan | Unpartitioned |
+|---|---|---|---|
+| MERGE of 500 | 507 | 167 to 226 | 12 to 20 |
+| UPDATE of 50,000 | 2,475 | 831 to 1,104 | 24 to 44 |
+| DELETE of 500 | 212 | 94 to 114 | 10 to 32 |
+
+The target of twice the plain table's time is missed. PostgreSQL still plans and opens every partition. The
+3 million rows are 32,032 segments of 94 rows, one for each partition and shard, and the nodes capture and
+open each; the UPDATE also writes one to each. Only segments that span partitions would avoid that.
 
 ## Wrong estimates
 
@@ -62,6 +71,9 @@ Locks in the order of a result alternate between shards, which meant one round t
 shard by shard would break the order on which `ORDER BY ... FOR UPDATE` relies to avoid deadlocks. A batch
 is now requested from all shards at once in a subtransaction. At a conflict that is rolled back, and only
 the rows before the conflict are requested again.
+
+A partitioned table has a row mark for each partition, which had disabled the batches: 100,000 rows in two
+partitions took 16.8 s, and now take 0.3 to 0.4 s. Among 1,001 partitions they take 3.2 s.
 
 ## Triggers and foreign keys
 
