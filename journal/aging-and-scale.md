@@ -79,3 +79,18 @@ Sketches in each segment would cost a hash per value in every load and merge, ig
 exist for old files. Instead ANALYZE scans the columns that have many values in its sample, and the nodes
 return the 1,024 values with the lowest hashes. A skewed column with 200,000 values had been estimated at
 5,248.
+
+## Later measurements
+
+docs/sizing.md has the figures.
+
+- After a crash, PostgreSQL flushed each of 100,000 segment files, for 22 to 31 s. With `syncfs` the restart takes 4 to 6 s.
+- After 30 minutes of writes, the profile differs from a fresh table's in no function by more than 0.7% of the
+  samples. The largest differences are the removal of deleted rows and selective decoding. The goal of 90% is missed.
+- A row with a uuid key costs 1.1 times the CPU time at 250 million rows as at 10 million, but 1.9 times at 100
+  million, perhaps because hash tables were being merged then. A billion rows were not run.
+- After a bulk load, a one-core node's merges paused for the time that its own adoption of others' merges had taken
+  from them. They now pause only while there are queries or commits; the gain was not measured.
+- Late rows make the segments of an ordered load overlap once a segment covers under about three weeks. A load of
+  360 million rows into one node thus had 92% of its bytes in the backlog. Not done: bounds that ignore a few
+  outliers, and cutting a load's segments at gaps in the cluster column.

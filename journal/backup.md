@@ -66,3 +66,7 @@ With 10 million rows on four mirrored nodes and a load average of 40, central ba
 2.3 s, and those on the nodes 1.8, 1.6 and 1.9 s. One disk cannot show the gain of separate machines. An
 incremental backup stored 77 MB beside a base of 391 MB; 72 MB of that were the coordinator's files and WAL, which do not
 grow with the distributed tables.
+
+Those 72 MB were a fifth of a small backup. The coordinator's files that equal the base's are now hard links, the
+zeros after a WAL switch are holes, and a checkpoint precedes the slot, which had retained all WAL since the previous
+one. The coordinator's part of an incremental backup fell to 2 MB.

@@ -38,5 +38,44 @@ times, because few of them want the same columns and dates. Admission therefore 
 which the nodes report in their probes. A fixed limit of 120 would slow short reports whenever the data is
 in memory.
 
-Not measured: real memory pressure, commit latency, and the previous design under the same delays, which
-a preloaded library cannot apply to page faults.
+## Under real memory pressure
+
+The simulated disk had hidden a regression. Two mirrored nodes with 2 threads, 840 MB (a control group) and
+250 MB/s each had 180 million shipments, 30 sessions and the writes. These are single runs of 30 to 40 s on a
+loaded machine, each on top of the previous step, so the steps of the third row are not separated.
+
+| Build | Reports an hour | Commit p99 |
+|---|---|---|
+| 0.1.0, without mirrors | 9,090 | 0.54 s |
+| The design above | 3,240 | 2.1 s |
+| The cache fills the process up to a resident target, reads bypass the page cache, and the balancer knows a disk-bound cluster | 5,220, with one node killed for its memory | 1.4 s |
+| Pinned loads are bounded; cold rows are read by workers, all columns at once | 16,000 and 18,200 | 0.61 and 0.33 s |
+| A smaller cache of free blocks, and scans offer their segments sooner | 18,500 and 20,300 | 0.38 and 0.74 s |
+
+| Cause | How it showed |
+|---|---|
+| The cache had 35% of the memory less the operators', and the page cache held copies of the same bytes | 506 MB resident and 241 MB of page cache |
+| The network thread served single-row requests, which made about 50 serial reads each. Its probes were late, so the nodes took turns in quarantine, and one read all shards | `mpp.node_load` showed 8 and 0 shards; per-thread counts of reads |
+| Loads that busy executors had not taken could exceed the cache | The kill |
+| Each load of new keys read random pages of the key directory, which a reclustered table has | Loads took 253 ms instead of 30 ms |
+
+docs/sizing.md has the final figures. The goal of 3 times the rate of 0.1.0 is missed, at about 1.6 times. The commit p99 of about
+0.3 s misses its 250 ms too: a correction reads two cold rows, and the limiters that stood for the disks probably
+hold each request for up to 100 ms.
+
+A model of the mix, with an ideal cache and two independent nodes, gives 14,400 reports an hour for the two
+machines, where 9,000 to 10,300 were measured. In it the rate is nearly proportional to the running queries, and rises by 38% from 300 to 450 MB of cache.
+Operators, cached join tables and the heap leave the cache only about 300 of the 840 MB, so those are what to shrink next.
+
+| Tried on the two machines | Result |
+|---|---|
+| Admitting 3 times the estimated memory while scans wait, to share more | 6,840 against 10,290, probably because the operators displace the cache. It was emulated with the coordinator's `mpp.memory_limit` |
+| A weight that grows with the time since a scan's last load | Full scans took over two minutes, though with the admission above. Growth with the scan's age gains 14% in the model; a circular sweep loses 10%, and has the lowest p99 |
+| A resident target of 80% | One node stalled for 2 s and was quarantined; the cause was not found. It is now 75% |
+
+The cache was first resized by the engine's main thread. In one of two runs at 16 times the memory, an 840 MB node
+then reached 810 MB and was killed three times, probably while that thread waited for a flush. With a thread of its
+own and an interval of 10 ms, the peak was 635 MB in one run. The other figures precede that change.
+
+Nodes of 210 MB were killed for their memory within seconds, and nodes of 420 MB within a minute, also without a
+resident target; they were not tried again with the thread. What no budget counts takes about 150 MB under 30 sessions.

@@ -42,6 +42,14 @@ ms, as the median of five alternating runs:
 - ANALYZE loaded scattered single chunks, and scans of those were up to twice as slow. Samples now
   bypass the cache.
 
+## Beyond `mpp.memory_limit`
+
+Under memory pressure the page cache was no second tier, but a copy of the first. Raising `mpp.memory_limit` would
+also have let the operators grow. The cache therefore follows the process's resident size, which covers what no
+budget counts; [cooperative-scans.md](cooperative-scans.md) has the figures. Three changes came with it, and were not measured by
+themselves: access counts age with the evicted bytes instead of the time, a sample goes on until it has 24 large
+objects, and huge pages are off while the cache returns memory.
+
 ## Costs
 
 Data between the cache's size and the machine's memory is copied and verified at each use, where it was

@@ -69,6 +69,10 @@ reconciled. The times include the 3 s before obsolete replicas are dropped.
 The second run made 292 copies, which is the minimum: 192 and 24 of the replicated shard for growing, 64 for
 shrinking, and 12 for the restart. The dispatcher's idle main thread used 0.9% of a core at 24 nodes.
 
+On one-core machines, growing from 16 to 64 nodes raised the report p99 from about 1 s to 26 s while the copies ran:
+each source sent 44 MB/s at 98% of its core. A move now pauses after each segment for six times its transfer time, and a
+repair does not. The effect has not been measured.
+
 ## Not done
 
 - Shards are never merged, so a cluster that has shrunk keeps more than four per node.
