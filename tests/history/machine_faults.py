@@ -277,7 +277,9 @@ class MachineFaultInjector:
         for node in (*machines.coordinators, *data_nodes):
             if node not in self._starts and not node.get_pid():
                 self._starts[node] = run_in_background(self._start_server, node)
-        ((failures, unbalanced_count, standby_state, last_error),) = machines.execute(HEALTH_QUERY)
+        rows = machines.execute(HEALTH_QUERY)
+        assert rows, "mpp.standby is empty, because the succession worker has not started"
+        ((failures, unbalanced_count, standby_state, last_error),) = rows
         for node in data_nodes:
             current_path = get_disk_path(node, "current")
             is_refused = f"{node.name} is refused" in (failures or [])
