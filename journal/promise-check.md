@@ -31,7 +31,7 @@ Python tests are named without `test_`.
 | Refusal within seconds, with the node's name; others go on; healing without an operator | `node_outages`, `partitions`, `history` (hang, no recovery) |
 | Settling after a crash of either side or both, during recovery, after a long outage or a late vote | `two_phase_commit`, `history` (unsettled transaction) |
 | A crash at each step of compaction and cleanup | `compaction` |
-| Failover loses nothing | `history`, `mirrors`, `standby` |
+| Failover loses nothing | `history`, `machine_history`, `replicas`, `standby`, `automatic_failover` |
 | Only one of a coordinator and its standby goes on alone | `standby` |
 | A backup has all databases as of one moment, and a damaged one is refused | `backup` |
 | Six slices on 64 nodes with a slow node, skew, empty nodes, `LIMIT`, cancel and a minimal window | `query_manager_test.cc` (64 engines in one process), `backpressure` (5 servers) |
@@ -52,7 +52,7 @@ Python tests are named without `test_`.
 | A rewrite behind a lock loses rows; a rewritten partition looks empty; a paused scan meets a compacted partition | `ddl_races` |
 | Racing updates of a distribution key duplicate a row | `compaction`: concurrent writers |
 | Checkpoints miss a decision; late or orphaned prepares; recovery aborts a live one | `two_phase_commit`, `history` |
-| A commit is reported before the replica has it | `standby`, `mirrors` |
+| A commit is reported before the replica has it | `standby`, `replicas` |
 | Exchanges deadlock, hide an error, outlive a `LIMIT`, or queue without bound | `backpressure`, `query_manager_test.cc` |
 | Pinned files block loads | `compaction`: disk levels off |
 | A load repeats a block after a failure | `parallel_copy`: node failure; `history` |
@@ -126,7 +126,7 @@ The main job's corrections look up keys in a large table, and its totals are che
 **The first version of the workload deadlocked.** One statement changed up to 12 skewed accounts in the
 order of the nodes, while transfers lock in the order of the keys. Deadlocks on the hottest account
 then came in chains, each costing `deadlock_timeout`: one statement waited 18 s, of which a fault
-explains 8. The limit is now 4 accounts.
+explains 8. The limit was 4 accounts until the series were shortened (see the last section).
 
 **One violation: a statement of 71 s.** `INSERT ... ON CONFLICT DO NOTHING` of about 20,000 existing rows
 ran until a partition ended it. At REPEATABLE READ the host checks that the snapshot sees each
@@ -144,7 +144,7 @@ longer compared errors and the other rows, and does again.
 ### The runs on separate machines
 
 8 one-core data machines, the recorder at a target of 200 commits a second, and the main job with 16
-million shipments and 300 analysts. The last three rows are those of `docs/guarantees.md`.
+million shipments and 300 analysts. The next section has more about the last three rows.
 
 | Commit | Mirrors | Think time | Run | Commits a second | Longest wait | Violations | Main job's checks |
 |---|---|---|---|---|---|---|---|
@@ -167,3 +167,122 @@ run of this check had a standby on a separate machine, or destroyed a machine.
 
 The first check's runs, before the short commit paths, had no violation: 371,952 commits in
 1,860 s on 8 machines, and 95,995 in 480 s on 16 mirrored machines with a standby.
+
+### The figures of release 0.1.0
+
+The recorder asks for 200 commits a second. A gap is the longest time without any commit, and includes the fault's own duration.
+Settling is the longest time that a transaction stayed prepared while all nodes were up.
+
+On separate virtual machines: 8 data machines with one core, whose speeds differ by up to 2x, and a
+coordinator with four. The faults were power loss on one or all machines, kills, and pauses and
+partitions of 8 s in one or both directions, of data machines and of the coordinator.
+The main job ran beside the recorder, with 16 million shipments and 300 analysts. Its totals
+reconciled, and its sampled reports equal DuckDB's.
+
+| Commit | Cluster | Think time | Run | Fault count | Commits | Unknown outcomes | Longest gap | Longest wait | Settling | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 117860b | Mirrors | 40 s | 250 s | 8 | 34,634 | 5 | 8.1 s | 12.8 s | 0.5 s | 0 |
+| 625be32 | Mirrors | 40 s | 840 s | 25 | 114,898 | 38 | 9.2 s | 14.0 s | 1.8 s | 0 |
+| 625be32 | No mirrors | 20 s | 210 s | 9 | 41,997 | 6 | 4.6 s | 5.2 s | Under 0.1 s | 0 |
+
+With mirrors, each data machine ran `mppctl start` and `mppctl rebalance` every 10 s. Those runs
+reached only 137 and 139 commits a second. Without faults and those commands, the mirrored cluster held
+200 for 60 s, with its data machines 45% to 80% busy.
+
+At commit 625be32 on one shared AMD EPYC machine, where sessions also use their direct connections to the nodes, with
+the command for longer runs above (16 writers; `mpp.peer_timeout` is 2 s in the first two rows):
+
+| Faults | Run | Fault count | Commits | Unknown outcomes | Longest gap | Longest wait | Settling | Violations |
+|---|---|---|---|---|---|---|---|---|
+| Kills, crashes and pauses of up to 3 s; 3 nodes | 300 s | 155 | 59,693 | 145 | 3.1 s | 3.0 s | Under 0.1 s | 0 |
+| Failovers, destroyed disks and promotions; 2 mirrored nodes and a standby | 300 s | 63 | 59,997 | 36 | 5.0 s | 5.1 s | 2.4 s | 0 |
+| Power loss on 1 to 3 servers at once; 2 nodes | 300 s | 134 | 59,999 | 87 | 2.3 s | 1.9 s | Under 0.1 s | 0 |
+
+A REPEATABLE READ transaction stayed open while `UPDATE` replaced all 1 million rows of a table 200
+times, on 4 data nodes. Its answer never changed.
+
+| After update | 1 | 25 | 100 | 200 | 6 s after the reader ended |
+|---|---|---|---|---|---|
+| Peak of the segment files so far, relative to the table | 2.0 | 3.2 | 3.2 | 3.3 | 1.0 (current) |
+| Memory of one engine (MB) | 102 | 129 | 131 | 132 | |
+| Coordinator's disk (MB) | 40 | 40 | 40 | 40 | |
+| A new aggregate over the table (ms) | 6 | 24 | 29 | 15 | |
+
+With 100,000 rows, updated 3.6 times a second, the peak is 3.9.
+
+300 sessions ran at once on 2 data nodes with the default limits of a 4 GiB machine
+(`mpp.memory_limit` = 1,433 MB). The table has the peak anonymous memory of all of a server's processes.
+
+| Each session | Coordinator | Data node |
+|---|---|---|
+| Keeps a cursor open on a scan | 0.8 GB | 0.7 GB |
+| Keeps a cursor open on two joins with 400,000 groups each | 0.9 GB | 2.4 GB |
+| Keeps a cursor open on 100,000 sorted shipments | 3.0 GB | 0.7 GB |
+| Inserts 60,000 rows and does not commit | 0.5 GB | 0.7 GB |
+
+## The check of shards and automatic failover
+
+The workload now has 12 accounts per statement again, clients that continue from a savepoint after an
+error, and twin tables under DDL. `test_machine_history.py` gives each server a network namespace, and
+overlaps two of 35 faults and operator procedures. No history had a wrong answer or a lost commit. The
+faults below came from reading the code beside an earlier fix, from the gaps and errors in the histories,
+and from running each documented procedure after another one.
+
+| Fault | How it was found | Fix |
+|---|---|---|
+| A transaction that had written a shard read and locked it by key on the removed leader, and missed later commits. It could not commit, so no history showed it | The same check existed only for queries | The one function that returns a written shard's leader compares the epoch |
+| A pause of the coordinator removed replicas | A test failed under load | A commit had reported a follower that was only reconnecting. It now waits, and aborts if the leader was disconnected too |
+| Clients that reached both sites stayed with the coordinator on the minority side, for all 35 s of a partition | A gap on separate machines | After `mpp.promotion_delay`, it ends its sessions and reports `in_hot_standby`. Refusing connections would also lock out the operator, and stopping would lose a coordinator whose standby is gone too |
+| Two zones that were cut only from each other each kept half of the shards, and no report ran for 20.7 s of 25 s | A gap | A missing vote removes the leader instead of the follower if reads avoid the leader's side |
+| A planned stop beside an evicted node waited for 30 s, and then took the last replica of their shards | 390 errors | The stop readmits the evicted node |
+| An empty machine created a second, empty cluster if its partner did not answer within 1 s | Reading `mppctl` | It asks the data nodes first |
+| A killed restore could not be repeated, and `start` created an empty cluster in its place | Killing it | Both recognize its directories |
+| After a resize, `backup` failed on the promoted standby, and `start` timed out on a drained node | Procedures in sequence | They follow the current node list |
+
+**Deadlocks in series.** A transaction held the hottest account for 8 s, three times in a run of 62 s,
+under the recorder with five times as many 12-account statements. Both builds ran at the same time on a
+busy machine, with three seeds.
+
+| Waiters check for a deadlock | Longest wait |
+|---|---|
+| After `deadlock_timeout` | 13.1, 11.4 and 14.2 s |
+| 20 times sooner, for twice `deadlock_timeout` after any deadlock (chosen) | 9.0, 8.5 and 9.3 s |
+
+The first attempt checked at once if the holder had itself waited for `deadlock_timeout`, which keeps
+PostgreSQL's choice of victim. Two runs at a higher rate still had waits of 15.3 and 17.1 s. The logged cycles had three
+and four members, and a holder at the head of a row's queue has only just begun its wait.
+
+**Two wrong guesses.** Statements that took 8 s without a fault were taken for the workload's batches of
+20,000 rows, but those take 0.2 s. They were `MERGE`s on the coordinator with an estimate of about 100 rows; the cause
+is not isolated. A burst of 48 single transactions did not reproduce the series of deadlocks, which needs new arrivals.
+
+**The review of the ported fault tests** found one that had become weaker: the pause of the coordinator had
+moved from two nodes with a failover delay of 1 s to three with 2 s. Both now run.
+
+An upgrade from 0.1.0 also ran twice under the recorder, from a cluster that was killed under load, while the
+command and random servers were killed repeatedly. The only violations were errors 42883 from `mpp.nodes`
+before the extension was updated.
+
+### The runs
+
+On nine virtual machines, as described in `docs/guarantees.md`, at 100 commits a second. None had a violation.
+
+| Build | Faults | Run | Commits | Longest gap in commits |
+|---|---|---|---|---|
+| After the first two fixes | Single faults, a power cut, two-site and one-way partitions | 620 s | 61,405 | 35.7 s, on the minority site |
+| The same | Power loss during a resize and an attachment; a promotion during a backup; two wiped disks 83 s apart; a full disk; a stop during packet loss; clocks moved by an hour | 625 s | 62,498 | 13.7 s |
+| Before the fix for cut zones | Partitions of every shape; a paused coordinator | 535 s | 53,498 | 22.3 s |
+| 623892c | Those of `docs/guarantees.md` | 600 s | 59,999 | 22.3 s |
+| 623892c | Empty machines replace the two destroyed ones, with `mppctl start` alone | 200 s | 20,001 | Under 1 s |
+
+A coordinator that was paused for 20 s, or cut from all data nodes but not from its standby, stopped all commits for
+that long. With `connect_timeout=3`, commits resumed 14.7 s after the loss of the coordinator, because each attempt
+first waits for the dead host; the manual now recommends 2.
+
+On one machine, five runs of `test_machine_history.py` of 500 to 540 s had 288,479 commits and no violation. Two of them
+had three copies. Two more runs were cut short by pytest's timeout of 600 s, and have no final read. One at 623892c
+ended after 340 s with an error of the harness, which did not expect `mpp.standby` to be empty just after a start.
+
+On one busy machine with four data nodes, three runs each, a killed node had stopped commits for 2.0 to 2.1 s and a paused one for 5.1 to
+5.5 s. With three nodes, a paused coordinator had stopped them for 12.2 to 12.9 s, `promote` took 0.4 s, and
+`attach-standby` 3.8 to 6.9 s.
