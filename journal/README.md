@@ -64,6 +64,8 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [Text, uuid and sparse keys](wide-keys.md)
 - [Sort and window](sort-and-window.md)
 - [Dictionaries that buffered batches keep alive](buffered-dictionaries.md)
+- [The CPU cost of a report on a data node](execution-cost.md)
+- [Grouping and writing millions of long keys](text-grouping.md)
 
 ## Exchanges and scheduling
 
