@@ -83,10 +83,11 @@ def run_interleaving(connect, setup, steps):
     sessions = {name: (connect(), ThreadPoolExecutor(1)) for name, _ in steps}
     last_futures = {}
     history = []
+    pids = {name: connection.info.backend_pid for name, (connection, _) in sessions.items()}
 
     def is_settled(name):
-        pid = sessions[name][0].info.backend_pid
-        query = f"SELECT cardinality(pg_blocking_pids({pid})) > 0"
+        # A wait for another process, such as autovacuum, ends by itself.
+        query = f"SELECT pg_blocking_pids({pids[name]}) && ARRAY{list(pids.values())}"
         return last_futures[name].done() or monitor.execute(query).fetchone()[0]
 
     for name, statement in steps:
