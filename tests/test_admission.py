@@ -110,14 +110,17 @@ def test_queue_order_overtaking_and_cancellation(cluster):
 def test_load_does_not_wait_behind_queries(cluster):
     cluster.execute("CREATE TABLE loaded (body text)")
     endless_join = "SELECT count(*) FROM large a, large b WHERE a.md5 || b.md5 = ''"
-    sessions = [start_query(cluster, endless_join, "running")]
+    # Each query that turns out to be long lets one more start, up to four times the limit.
+    sessions = [start_query(cluster, endless_join, "running") for _ in range(3)]
+    assert cluster.fetch_value(LARGE_QUERY) == LARGE_ROW_COUNT
+    sessions.append(start_query(cluster, endless_join, "running"))
     # This one takes the grant for overtaking.
     sessions.append(start_query(cluster, endless_join, "running", options="-c mpp.priority=1"))
     sessions.append(start_query(cluster, endless_join, "queued"))
     with cluster.connect().cursor().copy("COPY loaded FROM STDIN") as copy:
         copy.write(("x" * 1000 + "\n") * 3000)
     assert cluster.fetch_value("SELECT count(*) FROM loaded") == 3000
-    assert cluster.fetch_value(LARGE_QUERY) == LARGE_ROW_COUNT
+    wait_for_state(cluster, sessions[-1][0], "queued")
     for connection, future in sessions:
         connection.cancel_safe()
         assert isinstance(future.exception(), psycopg.errors.QueryCanceled)
