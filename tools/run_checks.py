@@ -23,7 +23,7 @@ SANITIZED_BUILD_STAGE = "sanitized-build"
 MIN_CONCURRENT_CORE_COUNT = 8
 # A third build of the engine costs 25 CPU-minutes.
 MIN_THREAD_SANITIZER_CORE_COUNT = 4
-STAGE_TIMEOUT_SECONDS = 45 * 60
+STAGE_TIMEOUT_SECONDS = 60 * (45 if len(os.sched_getaffinity(0)) >= 4 else 120)
 FAILURE_TAIL_LINE_COUNT = 400
 SUMMARY_PATTERN = re.compile(r"^(?:\d+% tests passed.*|=+ .* in [\d.]+s.* =+)$", re.MULTILINE)
 
