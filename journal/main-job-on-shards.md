@@ -49,8 +49,44 @@ equal settings differ by about 3%.
 per report and node. Half of them are acknowledgements, and the others already average 30 kB, because three
 large repartitions dominate. At this size bytes matter, not packets.
 
-Idle time stays at 10% to 17%. At any moment one node has none, and the balancer's step is 4% of a node,
-or 10% of a slow one, while the machines' speeds change within seconds.
+Later, with the faster executor and at 131,000 to 141,000 an hour, at least 16 or 26 receivers instead of 8 gave
+135,800 to 139,800, and three times the admitted memory with 64 queries gave 132,200 and 134,700. Without packet
+sharing the rate was 139,500, and without cached broadcasts 131,300. None of these differs beyond the noise.
+
+**Idle time is not explained.** Over a minute under the writes, every node was 14% to 20% idle, so the balancer does
+its work and no machine is the limit. The nodes must therefore wait together, yet admitting more queries does not
+fill the gaps. Short stalls of single machines are a guess that was not tested.
+
+## Result
+
+| Build, with the writes | Reports per hour |
+|---|---|
+| Release 0.1.0 | 93,500 |
+| Cached broadcasts | 114,700, while a machine was lost |
+| Further executor changes | 119,300 |
+| Rows in key order; a restart keeps its admission grant | 129,900 |
+| The final build, on a new load | 120,900; 113,200; 120,700 |
+
+The versions did not alternate, five machines were replaced in between, and single machines stalled during the last
+runs, so these steps are not each change's gain. The executor's changes saved less here than on one machine: user
+time per report is still 14 ms. With this network's 8 ms and no idle time, the limit is 165,000 an hour, or 3.6x.
+Reaching 4.5x needs about half the bytes and a fifth less user time.
+
+A cache miss of a broadcast first sent its query through the admission queue again, which doubled the p99 of
+`full_star` to 24 s. It is now 14 s, like that of the other reports.
+
+## 256 machines
+
+One run, with 5.2 billion shipments and 1,000 sessions, gave 38,600 reports an hour; the totals reconciled. One
+sampled node was 33% in programs, 31% in the kernel, 12% stolen and 23% idle, and sent 134 packets per report
+instead of 21. Packets are therefore the limit at this size, although they are not at 64 nodes. A two-hop grid,
+which [slice-consolidation.md](slice-consolidation.md) rejected for 64 nodes, would send to 30 peers instead of 255
+and is the next thing to try. The failure detector also avoided about 30 nodes a minute, each of which can repeat
+running queries. The queue was 100 s long, which is more than the 80 s of warm-up, so the mix of the measured
+reports was not steady.
+
+Loading the shipments took 319 s. Two machines then lost many of their links for minutes, and `COPY ... ON_NODES`,
+which needs every node, failed until they recovered.
 
 ## An overload that restarted every query
 
