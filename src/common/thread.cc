@@ -9,8 +9,18 @@
 
 #include <csignal>
 #include <cstdint>
+#include <ctime>
 
 namespace mpp {
+namespace {
+
+std::chrono::nanoseconds read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
 
 std::thread start_thread(std::string name, std::function<void()> function) {
   constexpr size_t kMaxNameLength = 15;
@@ -50,6 +60,14 @@ void lower_thread_priority() {
   constexpr int kBackgroundNiceValue = 10;
   // On Linux, this affects only the calling thread.
   setpriority(PRIO_PROCESS, 0, kBackgroundNiceValue);
+}
+
+std::chrono::nanoseconds get_processor_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
+
+std::chrono::nanoseconds get_processor_time(std::thread& thread) {
+  clockid_t clock{};
+  if (pthread_getcpuclockid(thread.native_handle(), &clock) != 0) return {};
+  return read_clock(clock);
 }
 
 }  // namespace mpp

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <string>
 #include <thread>
@@ -17,5 +18,10 @@ void request_short_time_slice();
 
 // Gives the calling thread about a tenth of the CPU share of the others, for the rest of its life.
 void lower_thread_priority();
+
+// Returns the processor time that the calling thread has used. Async-signal-safe.
+std::chrono::nanoseconds get_processor_time();
+// Returns the processor time that `thread` has used, or 0 if it has exited.
+std::chrono::nanoseconds get_processor_time(std::thread& thread);
 
 }  // namespace mpp

@@ -48,13 +48,6 @@ struct ActiveRequest {
   std::atomic<bool> is_too_slow;
 } active_request;
 
-// Async-signal-safe.
-std::chrono::nanoseconds get_processor_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 // Runs in a signal handler. Unlike a signal from the engine, it cannot hit a later request.
 void handle_timer() {
   const EvaluatorSocket* connection = active_request.connection;

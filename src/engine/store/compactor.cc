@@ -2,11 +2,11 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <ctime>
 #include <thread>
 
 #include "common/fault_point.h"
 #include "common/log.h"
+#include "common/thread.h"
 
 namespace mpp {
 namespace {
@@ -35,19 +35,13 @@ class Compactor::MergeTimer {
     const Clock::time_point now = Clock::now();
     if (now > last_request_time + kIdleDuration) return now;
     const Clock::duration elapsed = now - start_time_;
-    const Clock::duration waiting_time = elapsed - (get_cpu_time() - start_cpu_time_);
+    const Clock::duration waiting_time = elapsed - (get_processor_time() - start_processor_time_);
     return now + kLargeMergePauseFactor * std::min(elapsed, 2 * waiting_time);
   }
 
  private:
-  static Clock::duration get_cpu_time() {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-  }
-
   Clock::time_point start_time_ = Clock::now();
-  Clock::duration start_cpu_time_ = get_cpu_time();
+  Clock::duration start_processor_time_ = get_processor_time();
 };
 
 Compactor::Compactor(NodeStore& store, const SegmentBuilder& builder, uint64_t max_merge_bytes,

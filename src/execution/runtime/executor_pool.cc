@@ -1,8 +1,5 @@
 #include "execution/runtime/executor_pool.h"
 
-#include <pthread.h>
-
-#include <cmath>
 #include <utility>
 
 #include "common/thread.h"
@@ -17,13 +14,6 @@ constexpr TaskClock::duration kTimeSlice = std::chrono::milliseconds(16);
 // Per job that is queued for a thread. The receivers are then probably as busy as this node.
 constexpr std::chrono::milliseconds kSendDelayPerJob{25};
 constexpr std::chrono::milliseconds kMaxSendDelay{150};
-
-std::chrono::nanoseconds get_processor_time(std::thread& thread) {
-  clockid_t clock{};
-  timespec time{};
-  if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
 
 }  // namespace
 
