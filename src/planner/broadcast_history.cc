@@ -12,16 +12,17 @@ constexpr double kProfitableSaving = 2;
 // A join must recur 4 times, however cheap its broadcast is.
 constexpr double kMaxSavingPerQuery = kMinRequiredSaving / 4;
 
-}  // namespace
-
-BroadcastHistory::Entry* BroadcastHistory::find_entry(uint64_t cache_id) {
-  Entry& entry = entries_[cache_id % kEntryCount];
+// Returns null if another id has replaced `cache_id` in its entry.
+auto* find_entry(auto& entries, uint64_t cache_id) {
+  auto& entry = entries[cache_id % entries.size()];
   return entry.cache_id == cache_id ? &entry : nullptr;
 }
 
+}  // namespace
+
 bool BroadcastHistory::is_cached(uint64_t cache_id) const {
-  const Entry& entry = entries_[cache_id % kEntryCount];
-  return entry.cache_id == cache_id && entry.is_cached;
+  const Entry* entry = find_entry(entries_, cache_id);
+  return entry != nullptr && entry->is_cached;
 }
 
 bool BroadcastHistory::add_forgone_saving(uint64_t cache_id, double saving) {
@@ -40,7 +41,7 @@ bool BroadcastHistory::add_forgone_saving(uint64_t cache_id, double saving) {
 }
 
 void BroadcastHistory::record_success(uint64_t cache_id, BroadcastCaching caching) {
-  Entry* entry = find_entry(cache_id);
+  Entry* entry = find_entry(entries_, cache_id);
   if (entry == nullptr) return;
   if (caching == BroadcastCaching::kFill) {
     if (!entry->is_cached.exchange(true)) entry->total_saving = 0;
@@ -51,7 +52,7 @@ void BroadcastHistory::record_success(uint64_t cache_id, BroadcastCaching cachin
 }
 
 void BroadcastHistory::record_miss(uint64_t cache_id) {
-  Entry* entry = find_entry(cache_id);
+  Entry* entry = find_entry(entries_, cache_id);
   if (entry != nullptr && entry->is_cached.exchange(false)) entry->total_saving = 0;
 }
 

@@ -40,9 +40,6 @@ class BroadcastHistory {
     std::atomic<double> required_saving = 0;
   };
 
-  // Returns null if another id has taken the entry.
-  Entry* find_entry(uint64_t cache_id);
-
   std::array<Entry, kEntryCount> entries_;
 };
 

@@ -18,11 +18,6 @@ bool is_movable_filter(const Expression& filter) {
   });
 }
 
-void add_cached_broadcasts(const PlanNode& node, std::vector<const ExchangeOperator*>& exchanges) {
-  if (const ExchangeOperator* exchange = find_cached_broadcast(node)) exchanges.push_back(exchange);
-  for (const PlanNode& child : node.children) add_cached_broadcasts(child, exchanges);
-}
-
 }  // namespace
 
 std::optional<CacheableTable> describe_cacheable_table(const JoinGraph& graph,
@@ -83,7 +78,11 @@ void remove_broadcast_caching(QueryPlan& plan) {
 
 std::vector<const ExchangeOperator*> list_cached_broadcasts(const QueryPlan& plan) {
   std::vector<const ExchangeOperator*> exchanges;
-  visit_roots(plan, [&](const PlanNode& root) { add_cached_broadcasts(root, exchanges); });
+  visit_roots(plan, [&](const PlanNode& root) {
+    visit_plan(root, [&](const PlanNode& node) {
+      if (const auto* exchange = find_cached_broadcast(node)) exchanges.push_back(exchange);
+    });
+  });
   return exchanges;
 }
 

@@ -148,6 +148,10 @@ void visit_plan(PlanNode& node, absl::FunctionRef<void(PlanNode&)> visit) {
   visit(node);
 }
 
+void visit_plan(const PlanNode& node, absl::FunctionRef<void(const PlanNode&)> visit) {
+  visit_plan(const_cast<PlanNode&>(node), [&](PlanNode& descendant) { visit(descendant); });
+}
+
 bool reads_any(const Expression& expression, const ColumnSet& columns) {
   bool is_found = false;
   visit_column_references(expression, [&](ColumnId id) { is_found |= columns.contains(id); });

@@ -56,6 +56,7 @@ Expression make_column(const QueryPlan& plan, ColumnId column_id);
 
 // Calls `visit` for `node` and its descendants, children first.
 void visit_plan(PlanNode& node, absl::FunctionRef<void(PlanNode&)> visit);
+void visit_plan(const PlanNode& node, absl::FunctionRef<void(const PlanNode&)> visit);
 
 // Tests the expressions of the filters, joins, projections and unnests in `node`.
 bool has_expression(PlanNode& node, bool (*predicate)(const Expression&));
