@@ -71,8 +71,8 @@ void define_query_settings() {
       PGC_USERSET, GUC_UNIT_KB, nullptr, nullptr, nullptr);
   DefineCustomIntVariable(
       "mpp.packet_sharing_node_count",
-      "Data nodes from which concurrent queries share the coordinator's packets.",
-      "Their plans and results then wait briefly for those of other queries.",
+      "Minimum number of data nodes for a query to share packets with concurrent queries.",
+      "Its small messages then wait briefly, on the coordinator and on the data nodes.",
       &packet_sharing_node_count, 16, 1, INT_MAX, PGC_USERSET, 0, nullptr, nullptr, nullptr);
   DefineCustomIntVariable("mpp.consolidated_node_count",
                           "Data nodes that run a slice above a repartition.",
