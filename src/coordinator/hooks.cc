@@ -22,6 +22,7 @@
 #include "coordinator/modify/modify_scan.h"
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/planning/planner_hook.h"
+#include "coordinator/succession/read_confirmation.h"
 #include "coordinator/succession/result_gate.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/error_boundary.h"
@@ -191,6 +192,7 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
 }
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
+  track_commit_phase(event == XACT_EVENT_PRE_COMMIT);
   switch (event) {
     case XACT_EVENT_PRE_COMMIT:
       await_confirmation_before_commit();

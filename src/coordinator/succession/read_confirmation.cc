@@ -75,20 +75,6 @@ void handle_termination_request(int signal_number) {
   die(signal_number);
 }
 
-void track_commit(XactEvent event, void* /*argument*/) {
-  if (event == XACT_EVENT_PRE_COMMIT) {
-    static bool has_handler = false;
-    if (!std::exchange(has_handler, true) && AmRegularBackendProcess()) {
-      pqsignal(SIGTERM, handle_termination_request);
-    }
-    commit_phase = CommitPhase::kCommitting;
-  } else if (commit_phase.exchange(CommitPhase::kNone) == CommitPhase::kTerminated) {
-    hit_fault_point("terminated_commit_visible");
-    raise_atomic(get_shared_state().early_visible_commit_position, XactLastCommitEnd);
-    --rounds->terminated_commit_count;
-  }
-}
-
 void require_visible_commits_replicated() {
   if (rounds->terminated_commit_count > 0) require_replicated(GetFlushRecPtr(nullptr));
   // Saves the lock of the replication queue for all but a session's first statement.
@@ -106,7 +92,21 @@ void initialize_read_confirmation() {
   add_shared_memory(
       "mpp read confirmation", [] { return sizeof(ConfirmationRounds); },
       [](void* memory) { rounds = new (memory) ConfirmationRounds; });
-  RegisterXactCallback(track_commit, nullptr);
+}
+
+void track_commit_phase(bool is_commit_starting) {
+  if (rounds == nullptr) return;
+  if (is_commit_starting) {
+    static bool has_handler = false;
+    if (!std::exchange(has_handler, true) && AmRegularBackendProcess()) {
+      pqsignal(SIGTERM, handle_termination_request);
+    }
+    commit_phase = CommitPhase::kCommitting;
+  } else if (commit_phase.exchange(CommitPhase::kNone) == CommitPhase::kTerminated) {
+    hit_fault_point("terminated_commit_visible");
+    raise_atomic(get_shared_state().early_visible_commit_position, XactLastCommitEnd);
+    --rounds->terminated_commit_count;
+  }
 }
 
 uint64_t request_confirmation() {

@@ -11,6 +11,11 @@ namespace mpp {
 // Called from _PG_init.
 void initialize_read_confirmation();
 
+// The first stage of every transaction callback; `is_commit_starting` is true for the pre-commit
+// event. It detects a commit that SIGTERM made visible before the standby had it, so that readers
+// wait for that commit's record. Does nothing on a server that is not configured for a standby.
+void track_commit_phase(bool is_commit_starting);
+
 // For sessions. Returns the number of a round that has not begun yet, without waiting for it.
 uint64_t request_confirmation();
 // Returns when the standby has answered `round_number` and has every visible commit, or has been
