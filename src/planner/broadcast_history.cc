@@ -35,7 +35,8 @@ bool BroadcastHistory::add_forgone_saving(uint64_t cache_id, double saving) {
   entry.saving_per_query = saving = std::min(saving, kMaxSavingPerQuery);
   if ((entry.total_saving += saving) < entry.required_saving) return false;
   entry.total_saving = 0;
-  // Also keeps other queries from sending the table while this one is queued, or if it fails.
+  // The requirement doubles until record_success() finds the broadcast profitable. That also keeps
+  // other queries from sending the table while this one is queued, or after it has failed.
   entry.required_saving = std::min(2 * entry.required_saving, kMaxRequiredSaving);
   return true;
 }

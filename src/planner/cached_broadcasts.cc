@@ -11,7 +11,9 @@ namespace {
 constexpr double kMaxRowCount = 4e6;
 constexpr double kMaxByteCount = 128e6;
 
-// Such a filter neither fails nor reveals a row, wherever it runs.
+// Returns whether `filter` may run above the join instead of in the scan. Such a filter neither
+// raises an error nor passes a row's values to PostgreSQL, so its position cannot affect the
+// result.
 bool is_movable_filter(const Expression& filter) {
   return !can_raise_error(filter) && !has_subexpression(filter, [](const Expression& expression) {
     return expression.kind == ExpressionKind::kPostgresCall;

@@ -157,7 +157,8 @@ double CardinalityEstimator::estimate_comparison(const Expression& operand, Comp
 
 double CardinalityEstimator::estimate_selectivity(std::span<const Expression> conjuncts) {
   double selectivity = 1;
-  // The tightest upper and lower bound of each column are not independent.
+  // An upper and a lower bound on one column are not independent, so the tightest pair is combined
+  // as one range instead of being multiplied.
   absl::btree_map<ColumnId, std::pair<double, double>> bounds;
   for (const Expression& filter : conjuncts) {
     const double fraction = estimate_selectivity(filter);
@@ -241,8 +242,8 @@ double CardinalityEstimator::estimate_shared_domain(ColumnId left, ColumnId righ
   if (narrow.distinct_count > wide.distinct_count) std::swap(narrow, wide);
   // An expression, such as the date of a timestamp, is taken to yield the keys of the other side.
   if (wide.is_computed && narrow.table_index) return narrow.distinct_count;
-  // A calendar can span centuries while the facts span years. A filter that leaves few of its rows
-  // is taken to select keys that are in use.
+  // A dimension can have far more keys than the fact table uses, as a calendar that spans centuries
+  // does. A filter that leaves few of its rows is assumed to select keys that are in use.
   const bool is_filtered_to_used_keys = wide.table_index &&
                                         narrow.distinct_count <= kMaxReliableDistinctCount &&
                                         scan_row_counts_[*wide.table_index] < narrow.distinct_count;

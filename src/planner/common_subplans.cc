@@ -17,8 +17,9 @@ namespace {
 
 // Each attempt compares and plans subtrees, so this bounds the planning time.
 constexpr int kMaxAttemptCount = 16;
-// A stored row must save the work of this many rows in operators. The rows of a join are wider
-// than groups, and would otherwise have been streamed.
+// A subplan is shared only if each row that it stores saves at least this many rows of work in
+// operators. The bound is higher for a join, whose rows are wider than groups and would otherwise
+// be streamed without being stored.
 constexpr double kMinWorkPerGroup = 3;
 constexpr double kMinWorkPerJoinedRow = 30;
 // Filtering a table's row, relative to passing one through an operator.

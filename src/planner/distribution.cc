@@ -72,8 +72,9 @@ double CostModel::get_broadcast_cost(RowVolume rows, const Distribution& source,
 }
 
 bool CostModel::is_gather_cheaper(RowVolume rows) const {
-  // Only a repartition's fixed cost is worth saving: all queries share the coordinator, so it must
-  // not take on work that grows with the data. It has more cores than a data node.
+  // A gather is chosen only to save the fixed cost of a repartition's streams. All queries share
+  // the coordinator, so it must not take on work that grows with the data. Its work is weighted by
+  // this factor because it usually has more cores than a data node.
   constexpr double kCoordinatorWeight = 0.25;
   return !options_.avoids_gathers &&
          (get_transfer_cost(rows) + kGroupRowCost * rows.row_count) * kCoordinatorWeight <

@@ -11,10 +11,12 @@ namespace {
 
 constexpr double kMinDimensionRowCount = 50'000;
 constexpr double kMinFactRowsPerDimensionRow = 4;
-// A more selective dimension is worth more as a filter in the fact table's scan.
+// A dimension whose filters keep a smaller fraction of its rows is joined first, because its keys
+// then filter the scan of the fact table.
 constexpr double kMinDimensionSelectivity = 0.5;
-// Unless that filter would take a broadcast or a repartition with at least this many dimension
-// rows. The executor then sends only their keys to the scan, and caches them.
+// The exception to that rule: the dimension has at least this many rows, and joining it first would
+// need a broadcast or a repartition. The executor then sends only its keys to the scan, and caches
+// them.
 constexpr double kMinRemoteFilterRowCount = 10'000;
 constexpr double kMinGroupsPerDimensionRow = 0.25;
 

@@ -71,7 +71,9 @@ class JoinOrderSearch {
       cacheable_tables_[index] = describe_cacheable_table(graph_, index, estimator_, costs_);
     }
     const Candidate* best = search_orders();
-    // The search assumes that every table is cached. It is repeated without each one that is not.
+    // The first search assumes that the nodes have cached every cacheable table. If the best plan
+    // relies on a table that they lack and that is not worth sending, the search is repeated
+    // without it.
     RelationSet confirmed_relations = 0;
     while (const RelationSet unconfirmed = best->cached_relations & ~confirmed_relations) {
       const int index = std::countr_zero(unconfirmed);

@@ -27,7 +27,8 @@ void assign_node_ids(PlanNode& node, uint32_t& next_id) {
   for (PlanNode& child : node.children) assign_node_ids(child, next_id);
 }
 
-// Ordering shortens one column, and permuting takes time for each.
+// Lets a repartition send its rows in key order if it has few columns. That shortens the encoding
+// of only the key column, while permuting the rows takes time for every column.
 void order_narrow_rows(PlanNode& node) {
   constexpr size_t kMaxColumnCount = 6;
   auto* exchange = get_operator<ExchangeOperator>(node);
@@ -81,7 +82,8 @@ QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input) {
   share_common_subplans(plan, input);
   prune_plan(plan, remove_duplicates(columns));
   remove_unused_joins(plan, input);
-  // A cache miss needs a restart.
+  // A cache miss restarts the query, so cached broadcasts are used only if a restart is possible
+  // before the first row of the result.
   if (!input.options.can_restart || input.options.avoids_broadcasts ||
       has_streaming_append(plan.root)) {
     input.options.broadcast_history = nullptr;

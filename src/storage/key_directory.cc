@@ -17,8 +17,9 @@ namespace {
 
 // A smaller segment is searched quickly, and compaction soon replaces it.
 constexpr uint32_t kMinHashedRowCount = 512;
-// A segment is hashed if its bounds contain the midpoints of more segments than this, itself
-// included. Counting overlaps instead would let a few wide segments get all others hashed.
+// The keys of a segment are entered in a hash table if its bounds contain the midpoints of more
+// than this many segments, itself included. If overlaps were counted instead, a few segments with
+// wide bounds would cause the keys of all others to be hashed.
 constexpr ptrdiff_t kMaxMidpointCount = 2;
 // These two bound the memory in which new keys are sorted, and the size of a table's footer.
 constexpr uint64_t kMaxBatchRowCount = 1 << 21;

@@ -15,7 +15,7 @@ namespace {
 
 constexpr int kPageBucketBitCount = 9;
 constexpr uint32_t kPageBucketCount = 1 << kPageBucketBitCount;
-// The mean is between half of this and this.
+// The mean number of entries per bucket is between half of this value and this value.
 constexpr uint64_t kMaxMeanBucketSize = 16;
 // The 32 bits of a stored entry have room for a member number of this many bits less than the
 // bucket number has.

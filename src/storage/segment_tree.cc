@@ -45,8 +45,8 @@ struct SegmentTree::Node {
 
   // Replaces `node` by a copy if another tree shares it.
   static Node& make_exclusive(Pointer& node) {
-    // Releasing a reference orders the reads of earlier owners before the change, which
-    // use_count() alone would not.
+    // Taking and releasing a reference synchronizes with the earlier owners on other threads, so
+    // their reads precede the change. use_count() alone is a relaxed load, and gives no such order.
     if (const Pointer reference = node; reference.use_count() > 2) {
       node = std::make_shared<Node>(*reference);
     }

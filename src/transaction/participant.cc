@@ -94,7 +94,8 @@ Participant::SettleAction Participant::settle(Gxid gxid, bool is_committed) {
   const bool was_prepared = entry->second.is_prepared();
   entries_.erase(entry);
   has_unreported_settle_ |= was_prepared;
-  // A transaction commits without this node's vote only if none of its writes here count.
+  // If the transaction committed without this node's vote, then none of its writes on this node are
+  // part of the commit, so they are discarded.
   return is_committed && was_prepared ? SettleAction::kCommit : SettleAction::kAbort;
 }
 

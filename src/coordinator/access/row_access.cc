@@ -285,7 +285,7 @@ void insert_speculatively(Relation relation, TupleTableSlot* slot, CommandId com
   });
 }
 
-// A row with a conflict was never stored, so there is nothing to take back.
+// A speculative insertion with a conflict was never stored, so there is nothing to undo.
 void complete_speculation(Relation relation, TupleTableSlot* /*slot*/, uint32 /*token*/,
                           bool has_succeeded) {
   get_transaction_writes().speculative_conflict.reset();

@@ -44,8 +44,8 @@ std::map<NodeIndex, StorageSize> measure_on_nodes(Oid relation_oid) {
                                         : ReplicaSelection::kOnePerShard);
 }
 
-// A row's node is a hash of its key, so the figures per node say more than PostgreSQL's public
-// sizes. As in pg_stats, they need the privilege to read all rows.
+// A hash of its key selects a row's node, so the figures per node reveal more about the data than
+// PostgreSQL's public sizes do. As in pg_stats, they need the privilege to read all rows.
 bool can_see_node_figures(Oid relation_oid) {
   return call_postgres([&] {
     bool is_missing = false;

@@ -87,7 +87,8 @@ class TableScan {
     if (sampled_block_count == 0) return false;
     const TableSize size = get_transaction_writes().last_table_size;
     const double row_count = std::max<double>(size.row_count, 1);
-    // A table with fewer blocks than the requested sample has rows hides the size of the request.
+    // PostgreSQL requests one block per sampled row, but no more than the table has. For a table
+    // with few blocks, the size of the sample is therefore derived from the statistics target.
     const double sample_row_count =
         std::max<double>(sampled_block_count, kSampleRowsPerTarget * default_statistics_target);
     sample_fraction_ = std::min(1.0, kSampleSurplus * sample_row_count / row_count);

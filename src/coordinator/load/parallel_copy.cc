@@ -183,7 +183,8 @@ void ParallelCopy::accept_report(ChunkReport report, InputPosition& position) {
                                static_cast<int64>(reported_row_count_));
 }
 
-// PostgreSQL reads one header, which is the first line that it gets.
+// Returns whether `entry` is the header of a further input. PostgreSQL treats only the first line
+// that it receives as a header.
 bool ParallelCopy::is_repeated_header(const PostgresLines& entry) {
   if (entry.lines.line_index > 0 || state_->opts.header_line == COPY_HEADER_FALSE) return false;
   const std::string& bytes = entry.lines.bytes;

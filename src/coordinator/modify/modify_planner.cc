@@ -296,7 +296,8 @@ PlannedStmt* plan_modification(PlannerCall call, PlannerStage next_stage) {
   PlannedStmt* planned = next_stage(call);
   if (statement != nullptr && IsA(planned->planTree, ModifyTable)) {
     auto* plan = as<ModifyTable>(planned->planTree);
-    // PostgreSQL reads only the element of each target from this list.
+    // The reason is stored for EXPLAIN at the end of this list. PostgreSQL reads only one element
+    // per target relation, so it ignores the extra one.
     if (const char* reason = plan_on_nodes(statement, target, planned)) {
       plan->fdwPrivLists = lappend(plan->fdwPrivLists, makeString(pstrdup(reason)));
     }

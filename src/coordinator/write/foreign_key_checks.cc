@@ -15,9 +15,9 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// The row cache would evict the first rows before the triggers ask for more than this many.
+// With more rows than this, the row cache would evict the first ones before their triggers run.
 constexpr size_t kMaxPendingRowCount = 100'000;
-// Fewer keys take no more round trips one by one.
+// For fewer keys, a batch takes no fewer round trips than the triggers' own lookups.
 constexpr size_t kMinPendingRowCount = 3;
 
 std::vector<ColumnSchema> select_columns(Relation relation, const ForeignKey& key) {

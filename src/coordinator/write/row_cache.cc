@@ -60,8 +60,8 @@ CachedRow* RowCache::find_row(int64_t locator) {
 
 std::pair<ShardRoute, TransactionContext> RowCache::prepare_request(ShardId shard_id,
                                                                     const RowRequest& request) {
-  // A row is read while the caller relies on other entries, so a read evicts them later than a
-  // lock.
+  // A request without a lock has twice the limit. Its caller may be relying on the entries of rows
+  // that it has just locked, so those should be evicted by the next lock request instead.
   if (owner_->byte_count_ > (request.mode ? 1 : 2) * kMaxCacheBytes) {
     for (auto& [storage_id, cache] : owner_->caches_) cache.clear();
     owner_->byte_count_ = 0;

@@ -26,7 +26,8 @@ constexpr size_t kMaxTotalBufferBytes = size_t{128} << 20;
 constexpr size_t kMaxUnacknowledgedBufferCount = 32;
 
 // Provisional locators have a shard id that no shard has. Only AFTER triggers fetch a row by its
-// provisional ctid, so the rows of other tables share one that cannot be resolved.
+// provisional ctid, so all new rows of a table without such triggers get this one locator, which
+// cannot be resolved.
 constexpr int64_t kUntrackedLocator = make_row_locator(kInvalidShardId, RowId{1} << 40);
 
 }  // namespace
@@ -128,9 +129,10 @@ class WriteBuffer {
     uint32_t end_row;
   };
 
-  // Writes and removes the leading rows of `changes`. Consecutive commands share a request, with
-  // the id of the last one, unless a snapshot lies between them. Later snapshots see all of them
-  // anyway.
+  // Writes the rows of earlier_commands_, which lead `changes`, and removes them from it.
+  // Consecutive commands share one request, with the command id of the last. That is invisible
+  // unless a held snapshot sees only some of those commands, so the request is split at each such
+  // snapshot.
   void write_earlier_commands(RowChanges& changes) {
     std::set<CommandId> snapshot_command_ids;
     visit_held_snapshots([&](Snapshot snapshot) { snapshot_command_ids.insert(snapshot->curcid); });

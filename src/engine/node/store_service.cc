@@ -189,8 +189,9 @@ void StoreService::handle(const Requester& requester, const ActivateNode& reques
   store_.raise_vote_number(request.min_vote_number);
   store_.set_epoch(request.epoch);
   replies_.activate_connection();
-  // Only now is it known that no such file is the last copy of a commit: either the records are
-  // current, or the map lists no replica on this node.
+  // Files that no record names are removed only at activation. Before it, the records could be old
+  // and such a file the last copy of a commit. Now either the records are current, or the map lists
+  // no replica on this node.
   for (std::string& file_name : store_.take_orphan_file_names()) {
     group_commit_.release_file(std::move(file_name));
   }

@@ -30,7 +30,8 @@ RowResult get_key_status(const RowVersions& versions, uint32_t position, Gxid gx
   return {};
 }
 
-// A row that holds its key is undecided if its new version has not arrived yet.
+// Changes `holder` to kBlocked if another transaction has announced an update of the row. That
+// transaction's write may still be buffered in its session.
 void apply_announced_update(const RowLocks& locks, RowId origin, Gxid gxid, RowResult& holder) {
   const Gxid updater = locks.find_announced_updater(origin);
   if (holder.status == RowStatus::kOk && updater != kInvalidGxid && updater != gxid) {
@@ -114,7 +115,8 @@ FindKeysReply find_keys(NodeStore& store, const FindKeys& request) {
       result.gxid = holder.gxid;
     }
   }
-  // The session compares each holder's creator with its snapshot, and cleanup freezes creators.
+  // The session tests whether its snapshot sees the creator of each holder. Cleanup replaces old
+  // creators by kFrozenGxid, so that test is valid only for a covered snapshot.
   store.check_coverage(request.transaction.snapshot);
   for (const auto& [row, first_row] : key_set.get_duplicates()) {
     reply.results[row] = reply.results[first_row];

@@ -38,7 +38,8 @@ ReadByKeyReply read_rows_by_key(const TableSnapshot& table, const ReadByKey& req
   for (const ShardSnapshot& shard : table.shards) {
     const UncoveredSearches searches =
         shard.visit_key_candidates(request.key_column, key, read_segment);
-    // A directory would not spare the search of the one segment that has the key.
+    // A single search is not counted, because the segment that has the key must be searched even
+    // with a key directory.
     if (searches.search_count <= 1) continue;
     const NodeStore::Lock lock = store.acquire_lock();
     store.note_key_searches({request.replica, request.storage_id}, {&request.key_column, 1},

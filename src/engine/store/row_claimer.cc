@@ -68,7 +68,8 @@ class RowClaimer {
   void run(NodeStore& store, TableId table_id) {
     const RowIdSet row_ids(row_ids_);
     NodeStore::Lock lock = store.acquire_lock();
-    // A rollback that is recorded later could remove a probed segment.
+    // Rollbacks of subtransactions are applied first. Applying them after the probe could remove a
+    // segment that its results point to.
     store.observe_transaction(transaction_);
     auto results =
         probe_row_ids(store, lock, table_id, row_ids,

@@ -8,7 +8,8 @@ Gxid RowDeleter::delete_rows(std::vector<RowId> deleted_row_ids, bool is_moved) 
   if (deleted_row_ids.empty()) return kInvalidGxid;
   const RowIdSet row_ids(std::move(deleted_row_ids));
   NodeStore::Lock lock = store_.acquire_lock();
-  // A rollback that is recorded later could remove a probed segment.
+  // Rollbacks of subtransactions are applied first. Applying them after the probe could remove a
+  // segment that its results point to.
   store_.observe_transaction(transaction_);
   auto results = probe_row_ids(
       store_, lock, table_id_, row_ids,

@@ -213,7 +213,9 @@ class RowLocker {
   [[nodiscard]] RowStatus classify_last_version(const StoredVersion& version) const {
     const bool is_moved =
         version.segment->versions.get_moved_positions().contains(version.identity.position);
-    // Skipping a row that has moved would lose an update, whereas kMoved only costs a retry.
+    // If cleanup may have removed the evidence of a move, the row is reported as moved. Reporting a
+    // moved row as deleted would lose an update, whereas a wrong kMoved only makes the client
+    // retry.
     return is_moved || table_->may_have_removed_move(version.deleter) ? RowStatus::kMoved
                                                                       : RowStatus::kDeleted;
   }

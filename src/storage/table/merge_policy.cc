@@ -24,8 +24,9 @@ constexpr uint32_t kMaxTinySegmentRowCount = 1024;
 constexpr uint32_t kTinyDeadRowRatio = 16;
 // Segments with similar bounds are merged unless one has this many times the rows of the others.
 constexpr uint64_t kMaxOverlapSizeRatio = 3;
-// Full segments are merged only if this many overlap, into at most so many outputs. Each such
-// rewrite of a row divides the overlap by at least the first number.
+// A merge with several outputs needs the rows of about kMinFullInputCount full segments that
+// overlap, and has at most kMaxOutputCount outputs. Each such rewrite of a row divides the number
+// of segments that overlap it by about kMinFullInputCount or more.
 constexpr size_t kMinFullInputCount = 4;
 constexpr size_t kMaxOutputCount = 8;
 // Sorting cannot separate the rows of a narrower range much further.
@@ -62,14 +63,16 @@ bool is_mergeable(const Candidate& candidate, const MergePolicy& policy) {
       candidate.byte_count > policy.max_byte_count / 4) {
     return false;
   }
-  // Rows that only old snapshots see will die together, and their segment is then just unlinked.
+  // A large segment whose rows are mostly deleted is not merged. Those rows become dead together
+  // when the old snapshots end, and cleanup may then remove the file without rewriting it.
   const TableSegment& segment = *candidate.segment;
   return is_small_merge(candidate.row_count, candidate.byte_count) ||
          segment.versions.get_deleted_count() <= segment.stored->metadata.row_count / 2;
 }
 
-// Returns the longest run of `candidates`, which ascend by size, in which no segment is larger than
-// the others together. Each merge then at least doubles the segment of a row.
+// Returns the longest run of `candidates`, which are sorted by size, in which no segment is larger
+// than the others together. Each merge then at least doubles the size of the segment that holds a
+// row, so a row is rewritten only a logarithmic number of times.
 std::span<const Candidate> choose_run(std::span<const Candidate> candidates,
                                       const MergePolicy& policy) {
   std::span<const Candidate> best_run;
@@ -211,7 +214,8 @@ bool is_small_merge(uint64_t row_count, uint64_t byte_count) {
 }
 
 std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy) {
-  // Merging only equal column sets needs no knowledge of which DDL has committed.
+  // Candidates are grouped by owner and by stored columns. Merging only segments with equal columns
+  // is correct whichever ALTER TABLE statements have committed, which a data node does not know.
   std::map<std::pair<Gxid, uint64_t>, std::vector<Candidate>> groups;
   std::optional<Candidate> rewrite;
   std::vector<SegmentId> segment_ids = table.get_catalog().list_merge_candidates(policy.size);

@@ -189,8 +189,9 @@ void RowVersions::set_owner(Gxid gxid, uint32_t command_id, uint32_t subtransact
 void RowVersions::add_deletions(const StampedPositions& deletions,
                                 const PositionSet& moved_positions) {
   if (deletions.empty()) return;
-  // Captures and probes may share the old set. Taking a reference orders their reads before the
-  // change, which use_count() alone would not.
+  // Captures and probes on other threads may share the old set, which is then copied. Taking a new
+  // reference synchronizes with their release of it, so their reads precede the change. use_count()
+  // alone is a relaxed load, and gives no such order.
   const bool is_shared = deleted_.use_count() > 1;
   auto deleted = std::const_pointer_cast<PositionSet>(deleted_);
   if (!deleted || is_shared) {

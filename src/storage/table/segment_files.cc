@@ -103,7 +103,8 @@ void SegmentFiles::remove_file(const std::string& file_name) const {
 
 void SegmentFiles::check_free_space(uint64_t byte_count) const {
   if (options_.reserved_disk_bytes == 0) return;
-  // No disk fills the margin within the period, so small writes can skip the system call.
+  // No disk can write kMarginByteCount within kMeasurementPeriod. If that much was free at the last
+  // measurement, small writes therefore skip the system call for that period.
   constexpr uint64_t kMaxSmallByteCount = 4096;
   constexpr uint64_t kMarginByteCount = uint64_t{2} << 30;
   constexpr std::chrono::milliseconds kMeasurementPeriod{100};

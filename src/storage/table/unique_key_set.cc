@@ -11,7 +11,8 @@ namespace mpp {
 namespace {
 
 constexpr uint32_t kEmptySlot = UINT32_MAX;
-// The tag's bits lie between those that select the slot and those that select the node.
+// The hash bits that a slot stores lie between those that select the slot and those that select the
+// shard. Both of those are nearly constant among the keys that are compared.
 constexpr int kTagShift = 16;
 constexpr uint32_t kPrefetchDistance = 16;
 

@@ -57,8 +57,9 @@ void stop_supervisor(int /*exit_code*/, Datum /*argument*/) {
   delete std::exchange(supervisor, nullptr);
 }
 
-// No node may hear of an epoch, or of a commit that recovery has made visible, that the standby
-// lacks. A coordinator whose standby has been promoted therefore waits here for ever.
+// A data node must not learn of an epoch, or of a commit that recovery has made visible, before the
+// standby has it. A coordinator whose standby has been promoted therefore never gets past this
+// wait.
 void wait_until_epoch_is_replicated() {
   const uint64_t position = GetFlushRecPtr(nullptr);
   while (!wait_for_standby(position, kStandbyPollInterval)) {
@@ -142,7 +143,8 @@ extern "C" PGDLLEXPORT void mpp_dispatcher_main(Datum /*argument*/) {
   pqsignal(SIGHUP, SignalHandlerForConfigReload);
   BackgroundWorkerUnblockSignals();
   BackgroundWorkerInitializeConnection(nullptr, nullptr, 0);
-  // The dispatcher flushes what it must by itself, and may not wait for a standby or time out.
+  // The dispatcher flushes its WAL explicitly where that matters. Its own transactions must neither
+  // block on a lost standby nor be cancelled by a timeout.
   SetConfigOption("synchronous_commit", "off", PGC_SUSET, PGC_S_OVERRIDE);
   SetConfigOption("default_transaction_isolation", "read committed", PGC_SUSET, PGC_S_OVERRIDE);
   SetConfigOption("transaction_timeout", "0", PGC_SUSET, PGC_S_OVERRIDE);

@@ -138,8 +138,9 @@ void Resolver::settle_transactions(NodeIndex node_index,
                    {.body = std::move(settlement)});
 }
 
-// The vote numbers of the reports are logged before they release pg_xact. Otherwise a disk that was
-// copied while a transaction was prepared could pass the handshake after its status is gone.
+// Raises the id below which pg_xact may be truncated. The vote numbers of the nodes' reports are
+// logged first. Otherwise a disk that was copied while a transaction was prepared could pass the
+// handshake after that transaction's status has been removed.
 void Resolver::advance_oldest_unsettled_gxid() {
   call_postgres([] { StartTransactionCommand(); });
   const bool is_paused = !exclude_commit_pause(true);

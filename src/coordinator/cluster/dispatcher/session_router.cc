@@ -19,9 +19,9 @@ namespace {
 
 using asio::local::stream_protocol;
 
-// Delayable messages leave together, in one packet per node, once there is one for this many
-// running queries. That bounds the share of the admitted queries that the delay keeps from the
-// nodes.
+// The delayed messages are sent together, in one packet per node, once their number reaches the
+// number of running queries divided by this value. That bounds the fraction of the admitted queries
+// that wait here instead of running on the nodes.
 constexpr size_t kRunningQueriesPerDelayedMessage = 8;
 constexpr std::chrono::milliseconds kMaxMessageDelay{60};
 

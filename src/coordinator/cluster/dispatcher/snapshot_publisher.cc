@@ -45,9 +45,10 @@ SnapshotPublisher::SnapshotPublisher()
     : floors_{std::make_shared<Floor>()},
       sessions_(MaxBackends, {.floor = floors_.front(), .next_floor = floors_.front()}) {}
 
-// Nodes treat the ids below a floor as finished, so those must never be assigned again. The new id
-// also advances the epoch's position after any commit, which exposes an old copy of this disk. An
-// idle coordinator uses no ids.
+// Takes a snapshot that can serve as a floor. Nodes treat the ids below a floor as finished, so
+// recovery must never assign them again; the function ensures that by making a newer id durable.
+// That id also advances EpochPosition::position after any commit, so that the nodes can expose an
+// old copy of this disk. If no other transaction has run since the last call, no id is consumed.
 std::optional<DistributedSnapshot> SnapshotPublisher::take_durable_snapshot() {
   call_postgres([] { StartTransactionCommand(); });
   DistributedSnapshot snapshot = take_snapshot();
@@ -81,9 +82,10 @@ void SnapshotPublisher::update_session(int process_number) {
     session.next_floor = floors_.back();
     if (!is_renewed && !session.snapshots.empty()) request_snapshot_registration(process_number);
   } else if (is_renewed && !current->is_truncated) {
-    // The list was complete after the previous round, except for a snapshot that was taken but not
-    // yet pushed. However long the session was paused there, it took that one after its previous
-    // renewal.
+    // The list was complete at some moment after the previous round, except for a snapshot that the
+    // session had taken but not yet pushed on the active stack. The session may have been paused in
+    // that state for any time, but it took the snapshot after its previous renewal, so the snapshot
+    // is at or after `next_floor`.
     session.floor = std::ranges::min(floors_.front(), session.next_floor, {}, &Floor::round);
     session.next_floor = floors_.back();
   } else {

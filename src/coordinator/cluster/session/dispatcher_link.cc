@@ -17,7 +17,8 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Work waits for a node that has been down for less than this, which hides a reconnection.
+// A request waits for a node that has been down for less than this time, so that a brief
+// reconnection causes no error.
 constexpr std::chrono::seconds kReconnectTimeout{2};
 constexpr int kReconnectPollMilliseconds = 5;
 constexpr int kWaitMilliseconds = 1000;
@@ -99,7 +100,8 @@ void DispatcherLink::queue_message(std::span<const NodeRoute> routes, FrameKind 
   }
 }
 
-// The dispatcher reads whether or not the session does, so this cannot deadlock.
+// The dispatcher keeps reading this socket even if the session does not read its replies, so
+// waiting only for writability cannot deadlock.
 void DispatcherLink::flush() {
   while (!socket_.write_available()) {
     wait_for_latch_or_socket(WL_SOCKET_WRITEABLE, socket_.get_descriptor(), kWaitMilliseconds);

@@ -14,9 +14,11 @@ namespace {
 
 // Keeps a saturated node eligible, so that equally saturated nodes share the work.
 constexpr double kMinIdleFraction = 0.02;
-// A slower node is idle because it reads few shards, and would delay any other work that it got.
+// A node with a higher relative cost is chosen last. It appears idle only because the balancer
+// gives it few shards, and it would delay any other work.
 constexpr double kMaxRelativeCost = 2;
-// Covers the time until the map omits a damaged replica.
+// Reads avoid a node for this long after one of them failed on a damaged file there. That gives the
+// shard controller time to remove the damaged replica from the map.
 constexpr std::chrono::seconds kDamageAvoidanceTime{2};
 
 // Returns a random key. The nodes with the lowest keys are a sample that is weighted by the square

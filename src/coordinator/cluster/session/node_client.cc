@@ -14,7 +14,8 @@
 namespace mpp {
 namespace {
 
-// Smaller amounts wait for the session's next wait, so that they share one system call.
+// Queued messages are written to the socket once they reach this size. Until then they stay queued
+// until the session waits, so that they share one system call.
 constexpr size_t kFlushBytes = size_t{32} << 10;
 // After each such amount of writes, the resolver lets the nodes clean up sooner for a while.
 constexpr size_t kBulkWriteBytes = size_t{256} << 10;
@@ -89,7 +90,8 @@ class Session : public Transport {
     }
   }
 
-  // For streams, whose destructors send too. The loss of a node is noticed by its queries.
+  // Sends a stream's message. It does not check that the node is up, because the destructors of
+  // streams call it too. The stream's query detects the loss of a node.
   void send(Message message) override {
     const NodeIndex node_index = message.destination.node_index;
     const NodeRoute route{node_index, get_node_status(node_index).get_generation()};
@@ -268,7 +270,8 @@ QueryRegistration::~QueryRegistration() {
   session.streams->close_query(query_id_);
 }
 
-// A node that has finished counts too, because QueryFinished may have overtaken its last rows.
+// A lost connection is an error even if that node has sent QueryFinished, because that message may
+// have overtaken the node's last rows.
 void QueryRegistration::check_for_errors() const {
   const Query& query = get_session().queries.at(query_id_.sequence);
   if (const auto error = get_session().find_lost_connection(query.dependency)) throw *error;

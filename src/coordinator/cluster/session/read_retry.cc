@@ -30,9 +30,10 @@ constexpr std::chrono::seconds kMapChangeTimeout{10};
 constexpr int kMapPollMilliseconds = 20;
 constexpr int kMaxMoveCount = 2;
 
-// Returns how long an attempt of `age` keeps waiting for a node that has become avoided. A move
-// discards the work of all nodes, so the delay grows with the age. It grows sooner if the node is
-// only slow: that node still makes progress, and an overload can be the reason for its verdict.
+// Returns how long an attempt that has run for `age` keeps waiting for a node that has become
+// avoided. Restarting on other replicas discards the work of all nodes, so the delay grows with the
+// age. It grows sooner if the node is only slow, because that node still makes progress, and may
+// have been classified as slow only because of an overload.
 Seconds get_move_delay(AvoidanceReason reason, Seconds age) {
   const bool is_slow =
       reason == AvoidanceReason::kSlowNetwork || reason == AvoidanceReason::kStalled;
@@ -42,7 +43,8 @@ Seconds get_move_delay(AvoidanceReason reason, Seconds age) {
 
 bool has_followers(const Shard& shard) { return shard.replicas.size() > 1; }
 
-// An attempt has then probably failed after its own wait for that shard.
+// Returns whether a shard has no replica that is up. A failed attempt has then probably waited for
+// that shard already.
 bool is_any_shard_down() {
   return std::ranges::any_of(get_shard_map()->shards, [](const Shard& shard) {
     return std::ranges::none_of(shard.replicas, [](const ReplicaLocation& replica) {

@@ -118,7 +118,8 @@ void VoteCollector::receive_replies() {
   }
 }
 
-// The commit locks keep the map from listing a replica that was not asked to vote.
+// Returns whether the replica has voted yes. If its vote has failed, requests its removal from the
+// map. voters_ has every listed replica, because the commit locks prevent the addition of one.
 bool VoteCollector::has_voted(ShardId shard_id, ReplicaLocation replica) {
   const Voter& voter = voters_.at(replica.node_index);
   if (voter.reply) return false;
@@ -134,8 +135,9 @@ void VoteCollector::await_votes() {
     receive_replies();
     const std::shared_ptr<const ShardMap> map = get_shard_map();
     check_leader_epochs(shards_, *map);
-    // A follower also fails if its leader does. It is removed only after all leaders have voted, so
-    // that a commit that must abort anyway costs no replica.
+    // The failure of a leader also makes its followers fail. Their removal is therefore requested
+    // only after all leaders have voted, so that a commit that must abort anyway removes no
+    // replica.
     if (!std::ranges::all_of(shards_, [&](const auto& entry) {
           return has_voted(entry.first, entry.second.leader);
         })) {
@@ -153,8 +155,8 @@ void VoteCollector::await_votes() {
 
 void VoteCollector::request_removal(ShardId shard_id, ReplicaLocation follower,
                                     const ErrorInfo& cause) {
-  // If the leader has lost its connection too, the follower is probably not at fault. An abort then
-  // costs less than a replica.
+  // If the leader's connection was lost too, the follower is probably not the cause. Aborting the
+  // transaction is then cheaper than removing a healthy replica and copying it again.
   const NodeIndex leader_node = shards_.at(shard_id).leader.node_index;
   if (!get_node_status(leader_node).is_reachable(voters_.at(leader_node).generation) ||
       removal_wait_.has_timed_out()) {

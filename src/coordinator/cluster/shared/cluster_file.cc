@@ -69,14 +69,17 @@ std::vector<Epoch> append_epoch(Epoch new_epoch) {
   return epochs;
 }
 
-// The records that end a recovery would hide a lost commit record of their size.
+// Returns the end of the WAL that the previous epoch left on this disk. After a recovery, that is
+// the end of the replay. The insert position would include the records that end the recovery, and
+// could thus cover the position of a commit record that this disk lacks.
 uint64_t get_previous_epoch_end() {
   const XLogRecPtr replay_end = GetXLogReplayRecPtr(nullptr);
   const bool is_first_start = get_shared_state().dispatcher_start_count == 0;
   return is_first_start && replay_end != InvalidXLogRecPtr ? replay_end : GetXLogInsertRecPtr();
 }
 
-// The ids that the end of recovery skips would hide lost transactions.
+// Returns the next transaction id that the previous epoch left on this disk. It excludes the ids
+// that gxid_block.h skips after a recovery, which could cover transactions that this disk lacks.
 Gxid get_previous_epoch_next_gxid() {
   const SharedState& shared = get_shared_state();
   if (shared.dispatcher_start_count == 0 && shared.replayed_next_gxid != kInvalidGxid) {

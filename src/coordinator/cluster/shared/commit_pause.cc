@@ -10,7 +10,8 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// No extension belongs to the invalid database. An advisory lock would be open to every role.
+// The lock tag names an extension in the invalid database, so it collides with no real object. An
+// advisory lock is unsuitable, because every role could take it and block all commits.
 bool acquire_pause_lock(LOCKMODE mode, bool is_conditional) {
   LOCKTAG tag;
   SET_LOCKTAG_OBJECT(tag, InvalidOid, ExtensionRelationId, InvalidOid, 0);

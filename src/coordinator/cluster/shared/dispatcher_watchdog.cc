@@ -13,8 +13,9 @@ namespace {
 // A multiple of mpp.peer_timeout. The slack keeps a dispatcher that is only starved of CPU time
 // from failing a session before the nodes have closed their connections.
 constexpr int kTimeoutFactor = 2;
-// The timeout once another session has failed, so that the sessions in a lock queue do not wait for
-// that timeout each. It lets a dispatcher that has just been resumed send its next heartbeat.
+// The shorter timeout that applies once another session has reported the stall. Otherwise each
+// session in a lock queue would wait for the full timeout in turn. It is long enough for a
+// dispatcher that has just been resumed to send its next heartbeat.
 constexpr int kKnownStallMilliseconds = 1000;
 
 }  // namespace

@@ -81,7 +81,8 @@ uint64_t insert_empty_wal_record() {
 LoggedGxid assign_unique_gxid() {
   const LoggedGxid logged = assign_logged_gxid();
   const Gxid durable_gxid = get_shared_state().durable_gxid;
-  // While the standby is lost, a transaction fails before it takes locks that it cannot commit.
+  // With a standby, every id is made durable at once. If the standby is lost, a transaction then
+  // fails here, before it takes row locks for a commit that could not succeed.
   if (durable_gxid == kInvalidGxid || logged.gxid >= get_gxid_block_end(durable_gxid) ||
       is_standby_required()) {
     make_gxid_durable(logged);
@@ -110,8 +111,9 @@ Outcome find_outcome(Gxid gxid) {
     LWLockAcquire(XactTruncationLock, LW_SHARED);
     if (gxid < U64FromFullTransactionId(next_xid) &&
         gxid >= widen_xid(TransamVariables->oldestClogXid, next_xid)) {
-      // In this order, because a commit sets pg_xact before it stops running. A transaction that
-      // was running at a crash has no abort mark.
+      // The process array is checked before pg_xact, because a commit sets its status in pg_xact
+      // before it leaves the array. A transaction that was running at a crash has no status there,
+      // so every finished transaction that is not marked as committed has aborted.
       if (TransactionIdIsInProgress(xid)) {
         outcome = Outcome::kRunning;
       } else {

@@ -24,10 +24,11 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// A sequence lock: the session never waits, and a paused session cannot block the reader. It is
-// followed by the words, in which each snapshot is its id count and its ids.
+// The header of one session's list. A sequence lock protects the list, so the session never waits,
+// and a paused session cannot block the dispatcher. An array of 32-bit words follows the header;
+// each snapshot in it is an id count followed by that many transaction ids.
 struct Slot {
-  // A sequence lock: the value is odd while the session changes the slot.
+  // Odd while the session changes the slot.
   std::atomic<uint64_t> version;
   std::atomic<bool> has_used_nodes;
   std::atomic<bool> is_truncated;
