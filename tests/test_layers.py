@@ -8,9 +8,9 @@ from pathlib import PurePath
 from harness import REPOSITORY_DIRECTORY
 
 SOURCE_DIRECTORY = REPOSITORY_DIRECTORY / "src"
-HOST_LAYERS = ["extension", "coordinator", "datanode", "postgres"]
+POSTGRES_LAYERS = ["extension", "coordinator", "datanode", "postgres"]
 LAYERS = [
-    *HOST_LAYERS,
+    *POSTGRES_LAYERS,
     *("engine", "planner", "execution", "storage", "transaction", "network", "common"),
 ]
 

@@ -176,7 +176,8 @@ class ExchangeWriter final : public PipelineWriter {
       rows.columns.resize(state_.sent_column_count);
       return add_rows(std::move(rows), 0);
     }
-    // A sender that is no receiver picks one for each buffer.
+    // The rows of frequent keys stay in this process. If it is not a receiver, each buffer's rows
+    // of those keys go to a pseudo-random one.
     const size_t own_position = state_.local_index != SIZE_MAX
                                     ? state_.local_index
                                     : absl::HashOf(this, ++buffer_count_) % partition_count_;

@@ -56,8 +56,9 @@ OrderKey choose_order_key(const Batch& rows, std::span<const size_t> key_indexes
 
 }  // namespace
 
-// One counting sort does both jobs: each partition has a bucket for each range of the key, with one
-// or two rows on average. The order within a bucket would save under a bit per row.
+// One counting sort both partitions and orders the rows: each partition has a bucket for each range
+// of the key, with one or two rows on average. Ordering within a bucket would save under a bit per
+// row.
 RowPartitions partition_in_key_order(std::vector<uint64_t> partition_indexes,
                                      size_t partition_count, const Batch& rows,
                                      std::span<const size_t> key_indexes) {

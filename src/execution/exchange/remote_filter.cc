@@ -17,7 +17,8 @@ constexpr double kMaxKeyCount = 1 << 22;
 // A filter that can be cached may have this many times more keys, because later queries reuse it.
 constexpr double kCachedKeyCountFactor = 4;
 
-// Keys travel in the exchange whose id is the complement of that of the rows.
+// The streams that carry the keys need their own exchange id. They use the bitwise complement of
+// the id of the exchange that they filter.
 ExchangeId get_filter_exchange_id(const QueryContext& query, const PlanNode& exchange_node) {
   return {query.environment.query_id, ~exchange_node.id};
 }
@@ -77,7 +78,7 @@ void plan_subtree(const PlanNode& node, QueryContext& query) {
   for (const PlanNode& child : node.children) plan_subtree(child, query);
 }
 
-// Returns a batch without columns if the filter is missing or too large to pay.
+// Returns a batch without columns if the filter is missing, or is too large to be worth sending.
 Batch select_sent_keys(const QueryContext& query, const PlanNode& exchange_node,
                        RemoteFilter& filter) {
   if (!filter.keys) return {};

@@ -103,7 +103,8 @@ class SummaryExchange::Operator final : public PhysicalOperator {
                                                    exchange.hub_candidates_.size()];
     is_hub_ = hub == environment.node_index;
     peers_ = get_remote_addresses(environment, is_hub_ ? participants : std::vector{hub});
-    // Remote filters use the complements of other ids; the root has none, having no join above it.
+    // The summaries use the complement of the root's id as their exchange id. No remote filter has
+    // that id, because no join is above the root.
     const ExchangeId id{environment.query_id, ~slice.query.plan->root.id};
     sender_ = environment.streams->open_sender(id, peers_, [] {});
     receiver_ = environment.streams->open_receiver(id, peers_, slice.wake);
@@ -227,7 +228,8 @@ class SummaryExchange::Operator final : public PhysicalOperator {
 std::shared_ptr<SummaryExchange> SummaryExchange::create(QueryContext& query) {
   if (query.environment.node_index == kCoordinatorIndex) return nullptr;
   auto exchange = std::make_shared<SummaryExchange>();
-  // These go first, because only they cannot run without summaries.
+  // Cached broadcasts choose the participants first. They cannot run without summaries, whereas the
+  // filters are optional.
   visit_roots(*query.plan,
               [&](const PlanNode& root) { exchange->plan_cached_broadcasts(query, root); });
   visit_roots(*query.plan, [&](const PlanNode& root) { exchange->plan_subtree(query, root); });

@@ -29,7 +29,8 @@ MPP_VECTORIZED void replace_misses(uint32_t* rows, uint32_t count, uint32_t null
 }
 
 void set_flag(std::atomic<bool>& flag) {
-  // Loading first keeps the cache line of a frequent key shared between cores.
+  // Testing the flag before the store avoids repeated writes, which would move the cache line of a
+  // frequent key between the cores.
   if (!flag.load(std::memory_order_relaxed)) flag.store(true, std::memory_order_relaxed);
 }
 

@@ -10,7 +10,8 @@
 namespace mpp {
 namespace {
 
-// A hash, a sixth of a bucket and a link.
+// Each row needs its hash, a sixth of a hash table bucket, and its link to the next row with that
+// key.
 constexpr size_t kIndexBytesPerRow = 23;
 constexpr size_t kFilterBytesPerRow = 4;
 constexpr size_t kMaxRowCount = size_t{1} << 30;

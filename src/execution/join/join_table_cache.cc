@@ -87,7 +87,8 @@ uint64_t hash_row_ids(const ShardSnapshot& shard) {
   return sum;
 }
 
-// Content ids repeat on other nodes and after a restart; the result does not.
+// Hashes the content id together with a random number of this process. Content ids repeat on other
+// nodes and after a restart, but the result does not.
 uint64_t hash_content_id(uint64_t content_id) {
   static const uint64_t process_nonce = [] {
     std::random_device device;

@@ -37,7 +37,8 @@ bool JobQueue::push_job(std::shared_ptr<Job> job, bool is_urgent, TaskClock::tim
   const std::array keys = {is_urgent ? TaskClock::time_point() : now + job->used_time_,
                            job->start_time_ + kSeniorityLossFactor * excess_time, now};
   Level& level = levels_[level_index];
-  // A level earns no credit while it has no job.
+  // A level's virtual time does not lag while it has no job. Otherwise its next job would run ahead
+  // of all other levels until it had caught up.
   level.virtual_time = std::max(level.virtual_time, virtual_time_);
   position = {level_index, level.jobs.emplace(keys[level_index % kLengthCount], std::move(job))};
   return !was_queued;

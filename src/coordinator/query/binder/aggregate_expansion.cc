@@ -84,8 +84,9 @@ class AggregateExpander {
     return make_function("divide_moments", kFloat64Type, {std::move(left), std::move(right)});
   }
 
-  // sum(x + k) is sum(x) + k * count(x), so the sums with different constants share two primitives.
-  // The extreme value of x is the first for which the addition overflows.
+  // sum(x + k) equals sum(x) + k * count(x), so sums with different constants share two primitives.
+  // If x + k overflows for any row, it does for the minimum or maximum of x, so testing that value
+  // preserves PostgreSQL's error.
   Expression expand_sum(const Expression& value) {
     const bool is_offset = value.kind == ExpressionKind::kFunction &&
                            (value.text == "int4pl" || value.text == "int24pl") &&

@@ -60,8 +60,9 @@ Query* make_entry_query(Query* parent, int index) {
   if (entry->rtekind == RTE_RELATION) {
     call_postgres([&] { ChangeVarNodes(as_node(copy->securityQuals), index, 1, 0); });
   }
-  // They let PostgreSQL use its indexes, and may guard an expression of the entry or a function
-  // that is attached to it. The engine applies them again.
+  // The entry's WHERE conjuncts are copied into the source. They let PostgreSQL use its indexes,
+  // and may guard an expression of the entry or a function that is attached to it. The engine
+  // applies them again.
   query->jointree->quals = copy_restrictions(parent, index);
   return query;
 }

@@ -143,7 +143,8 @@ void Binder::add_system_columns(PlanNode& scan, const RangeTblEntry& entry, bool
   Expression integer_oid = make_int64(table.relation_oid);
   if (has_table_oid && !table.partition_oids.empty()) {
     operation.partition_oids = table.partition_oids;
-    // A node builds one union for each id, and that of a scan without OIDs would lack them.
+    // A node builds one union of partitions per storage id. This scan needs another id, because the
+    // union of a scan that does not read tableoid has no partition OIDs.
     operation.storage_id ^= 1;
     const ColumnId column_id = add_column(kInt64Type, table.alias.c_str(), "tableoid");
     operation.columns.push_back({column_id, {kPartitionOidColumn, kInt64Type}});

@@ -39,7 +39,8 @@ Expression make_is_not_false(Expression test) {
   return make_coalesce(std::move(test), make_boolean(true));
 }
 
-// As nested CASEs, because each condition may rely on those before it.
+// Combines the guards as nested CASEs instead of an AND, because a condition may be safe to
+// evaluate only where those before it are true.
 Expression combine_guards(const std::vector<Expression>& guards) {
   Expression guard = guards.back();
   for (size_t index = guards.size() - 1; index-- > 0;) {
@@ -157,7 +158,8 @@ bool Binder::bind_as_semi_join(Node* conjunct, Scope& scope) {
   const bool is_all = sublink->subLinkType == ALL_SUBLINK;
   const bool is_anti = is_negated != is_all;
   if (is_anti && sublink->testexpr != nullptr && IsA(sublink->testexpr, OpExpr)) {
-    // NOT IN hashes as a mark join, whereas the condition of its anti join is not an equality.
+    // NOT IN becomes a mark join, which can use a hash table. As an anti join, its condition would
+    // have to include the NULL cases, and would not be an equality.
     const char* name =
         call_postgres([&] { return get_opname(as<OpExpr>(sublink->testexpr)->opno); });
     if (std::string_view(name) == (is_all ? "<>" : "=")) return false;

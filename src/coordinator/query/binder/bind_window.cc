@@ -147,7 +147,8 @@ FrameBound Binder::bind_frame_bound(const WindowClause& clause, bool is_start, T
   FrameBound bound{has_option(FRAMEOPTION_START_OFFSET_PRECEDING, FRAMEOPTION_END_OFFSET_PRECEDING)
                        ? FrameBoundKind::kPreceding
                        : FrameBoundKind::kFollowing};
-  // The choice of the executor must not depend on a parameter, so only a literal offset will do.
+  // Whether the engine can run a query must not depend on a parameter's value, so only a constant
+  // offset is supported.
   const auto* constant = as<Const>(call_postgres([&] {
     return eval_const_expressions(nullptr, is_start ? clause.startOffset : clause.endOffset);
   }));

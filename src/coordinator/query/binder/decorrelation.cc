@@ -33,8 +33,9 @@ bool is_partial_operation(const Expression& part) {
          part.arguments.back().kind != ExpressionKind::kConstant;
 }
 
-// Such an expression is kept from the rows that PostgreSQL would not evaluate. The result is right
-// without that, but only after PostgreSQL has repeated the query; see has_speculative_errors().
+// Returns whether `expression` can raise an error for ordinary data. The rewrite then avoids
+// evaluating it on rows for which PostgreSQL would not. That only saves time: after such an error,
+// PostgreSQL's executor would repeat the query; see has_speculative_errors().
 bool may_reject_input(const Expression& expression) {
   return has_subexpression(expression, [](const Expression& part) {
     return part.kind == ExpressionKind::kPostgresCall || is_partial_operation(part);
@@ -50,7 +51,8 @@ std::optional<SortKey> get_extremum_key(const AggregateOperator& grouping) {
   return SortKey{*aggregate.argument, is_max};
 }
 
-// Returns a value of `type` that no other exceeds, or that exceeds no other; NULL if none is known.
+// Returns the greatest value of `type` if `is_greatest`, and otherwise the least. Returns NULL if
+// that value is not known.
 Value get_extreme_value(Type type, bool is_greatest) {
   if (is_float(type.id)) return is_greatest ? double{NAN} : -double{INFINITY};
   if (type.id == TypeId::kNumeric || get_physical_type(type.id) != PhysicalType::kInt64) return {};
@@ -436,8 +438,8 @@ class Decorrelator {
     return nullptr;
   }
 
-  // Returns one row for each combination of identical values of the correlated columns, computed
-  // from a copy of the outer plan.
+  // Returns the domain: one row for each combination of identical values of the correlated columns,
+  // computed from a copy of the outer plan. The subquery is evaluated once per row of it.
   PlanNode make_domain(ColumnMap& domain_columns) {
     ColumnMap copied_columns;
     PlanNode copy = copy_rows(plan_, outer_, copied_columns);
