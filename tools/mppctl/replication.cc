@@ -58,13 +58,13 @@ class ReplicationConnection {
     if (PQstatus(connection_.get()) != CONNECTION_OK) throw_last_error();
   }
 
-  // Returns a field of the first row, or "" if there is none.
-  std::string execute_command(const std::string& command, int column_index = 0) {
+  // Returns the first field of the first row, or "" if there is none.
+  std::string execute_command(const std::string& command) {
     const std::unique_ptr<PGresult, decltype(&PQclear)> result(
         PQexec(connection_.get(), command.c_str()), PQclear);
     const ExecStatusType status = PQresultStatus(result.get());
     if (status != PGRES_TUPLES_OK && status != PGRES_COMMAND_OK) throw_last_error();
-    return PQntuples(result.get()) > 0 ? PQgetvalue(result.get(), 0, column_index) : "";
+    return PQntuples(result.get()) > 0 ? PQgetvalue(result.get(), 0, 0) : "";
   }
 
  private:
@@ -138,13 +138,6 @@ void reset_replication_slot(const Server& replica, const NodeConfig& source,
   }
   connection.execute_command(
       fmt::format("CREATE_REPLICATION_SLOT {} PHYSICAL (RESERVE_WAL)", slot_name));
-}
-
-std::string fetch_wal_position(const Server& replica, const NodeConfig& source,
-                               const std::string& secret) {
-  constexpr int kPositionColumnIndex = 2;
-  return ReplicationConnection(replica, source, secret)
-      .execute_command("IDENTIFY_SYSTEM", kPositionColumnIndex);
 }
 
 void create_replica(const Server& replica, const NodeConfig& source, const std::string& secret,

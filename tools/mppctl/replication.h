@@ -42,10 +42,6 @@ std::string make_replication_connection_string(const NodeConfig& source,
 void reset_replication_slot(const Server& replica, const NodeConfig& source,
                             const std::string& secret, const std::string& slot_name = kSlotName);
 
-// Returns the end of the flushed WAL of `source`, such as "0/3000060". Throws if it is unreachable.
-std::string fetch_wal_position(const Server& replica, const NodeConfig& source,
-                               const std::string& secret);
-
 // Replaces the data directory of the stopped server by a base backup of `source` that starts as a
 // replica. The old directory is removed only once the copy is complete and synced. The caller must
 // then write the server's own settings. For `name_suffix`, see kReplicaNameSuffixFileName.
