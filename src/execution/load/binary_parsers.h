@@ -28,11 +28,8 @@ inline bool receive_boolean(std::string_view bytes, int64_t& value) {
 }
 
 inline bool receive_date(std::string_view bytes, int64_t& value) {
-  // PostgreSQL's range, in days since 2000-01-01.
-  constexpr int64_t kMinDate = -2451545;
-  constexpr int64_t kMaxDate = 2145031948;
   return receive_number<int32_t>(bytes, value) &&
-         ((value >= kMinDate && value <= kMaxDate) || value == INT32_MIN || value == INT32_MAX);
+         ((value >= kMinDate && value < kEndDate) || !is_finite_date(value));
 }
 
 inline bool has_time_precision(int64_t microseconds, int32_t modifier) {

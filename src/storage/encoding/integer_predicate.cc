@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/hash.h"
+#include "common/min_and_max.h"
 #include "common/prefetch.h"
 #include "common/simd.h"
 #include "storage/encoding/compact_bytes.h"
@@ -130,14 +131,8 @@ IntervalSet make_point_intervals(std::span<const int64_t> values) {
 
 }  // namespace
 
-MPP_VECTORIZED IntegerRange compute_bounds(std::span<const int64_t> values) {
-  int64_t min = INT64_MAX;
-  int64_t max = INT64_MIN;
-  for (const int64_t value : values) {
-    min = value < min ? value : min;
-    max = value > max ? value : max;
-  }
-  return {min, max};
+IntegerRange compute_bounds(std::span<const int64_t> values) {
+  return values.empty() ? kEmptyRange : find_min_and_max(values.data(), values.size());
 }
 
 IntervalSet merge_intervals(std::vector<IntegerRange> intervals) {
