@@ -130,9 +130,9 @@ class FreeLists {
 // These have no destructors, so blocks can be released while the thread or the process exits.
 constinit thread_local FreeLists thread_lists;
 constinit thread_local size_t thread_limit_bytes = kMaxThreadCacheBytes;
-constinit FreeLists shared_lists;
-constinit std::atomic<size_t> shared_limit_bytes = 0;
 constinit Mutex shared_mutex;
+constinit FreeLists shared_lists ABSL_GUARDED_BY(shared_mutex);
+constinit std::atomic<size_t> shared_limit_bytes = 0;
 
 struct ThreadCacheCleanup {
   ~ThreadCacheCleanup() { thread_lists.trim_lists(thread_limit_bytes = 0); }
