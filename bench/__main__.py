@@ -66,13 +66,13 @@ AGING_OPTIONS: list[NumberOption] = [
 def make_number_parser(minimum: float) -> Callable[[str], float]:
     """Returns a parser for numbers of the type of `minimum`."""
 
-    def number(text: str) -> float:
+    def parse_number(text: str) -> float:
         value = type(minimum)(text)
         if not minimum <= value < float("inf"):
             raise argparse.ArgumentTypeError(f"must be at least {minimum}")
         return value
 
-    return number
+    return parse_number
 
 
 def add_command(

@@ -56,7 +56,7 @@ class Workload:
         connection.commit()
         self.acknowledged_ids.append(transfer_id)
 
-    def audit(self, connection):
+    def audit_accounts(self, connection):
         expected_ids = set(self.acknowledged_ids)
         account_count, wrong_count, ids, local_count = connection.execute(AUDIT).fetchone()
         connection.commit()
@@ -77,7 +77,7 @@ def create_tables(cluster):
 def run_workload(cluster, faults):
     """Calls each function of `faults` once the workload has made progress since the last one."""
     workload = Workload(cluster)
-    actions = 4 * [workload.transfer] + [workload.audit]
+    actions = 4 * [workload.transfer] + [workload.audit_accounts]
     clients = [run_in_background(workload.repeat, action) for action in actions]
 
     def wait_for_progress():
@@ -101,7 +101,7 @@ def run_workload(cluster, faults):
         workload.is_stopped.set()
     for client in clients:
         client.result()
-    workload.audit(cluster.connect())
+    workload.audit_accounts(cluster.connect())
     wait_until(lambda: cluster.execute("TABLE mpp.prepared_transactions") == [])
 
 

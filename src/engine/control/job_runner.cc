@@ -78,7 +78,7 @@ void JobRunner::advance_jobs(ControlTime now, std::span<const NodeIndex> disconn
   for (auto job = jobs_.begin(); job != jobs_.end();) {
     // Once the result is in the layout, only a later change of the map can undo it.
     if (job->error.empty() && job->phase != Phase::kPublishing)
-      job->error = find_obstacle(*job, disconnected_nodes);
+      job->error = find_abort_reason(*job, disconnected_nodes);
     while (job->error.empty() && advance_phase(*job)) {
     }
     if (job->error.empty() && job->phase != Phase::kDone) {
@@ -91,8 +91,8 @@ void JobRunner::advance_jobs(ControlTime now, std::span<const NodeIndex> disconn
   }
 }
 
-std::string JobRunner::find_obstacle(const RunningJob& job,
-                                     std::span<const NodeIndex> disconnected_nodes) const {
+std::string JobRunner::find_abort_reason(const RunningJob& job,
+                                         std::span<const NodeIndex> disconnected_nodes) const {
   for (const NodeIndex node_index : disconnected_nodes) {
     if (involves_node(job, node_index)) {
       return fmt::format("data node \"{}\" was disconnected", options_.nodes.at(node_index).name);

@@ -90,8 +90,8 @@ class JobRunner {
 
   [[nodiscard]] ControlTime get_lock_timeout(const ShardJob& job) const;
   [[nodiscard]] std::string describe_job(const ShardJob& job) const;
-  [[nodiscard]] std::string find_obstacle(const RunningJob& job,
-                                          std::span<const NodeIndex> disconnected_nodes) const;
+  [[nodiscard]] std::string find_abort_reason(const RunningJob& job,
+                                              std::span<const NodeIndex> disconnected_nodes) const;
   // Returns whether the job has entered another phase.
   bool advance_phase(RunningJob& job);
   void start_round(RunningJob& job, bool is_last_round);

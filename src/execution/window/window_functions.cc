@@ -29,7 +29,7 @@ Vector map_rows(const WindowCall& call, Function function) {
 
 // get_source_row(context) returns a row of `values`, or kNullRow.
 template <typename Function>
-Vector pick_rows(const WindowCall& call, const Vector& values, Function get_source_row) {
+Vector gather_rows(const WindowCall& call, const Vector& values, Function get_source_row) {
   PooledVector<uint32_t> source_rows(call.layout.get_row_count());
   call.layout.visit_rows(
       [&](const RowContext& context) { source_rows[context.row] = get_source_row(context); });
@@ -74,7 +74,7 @@ Vector evaluate_shift(const WindowCall& call, int direction) {
     builder.append_vector(call.arguments[2]);
     values = builder.finish();
   }
-  return pick_rows(call, values, [&](const RowContext& context) -> uint32_t {
+  return gather_rows(call, values, [&](const RowContext& context) -> uint32_t {
     const std::optional<int64_t> offset =
         call.arguments.size() > 1 ? get_integer(call.arguments[1], context.row) : 1;
     if (!offset) return kNullRow;
@@ -85,7 +85,7 @@ Vector evaluate_shift(const WindowCall& call, int direction) {
 }
 
 Vector evaluate_frame_value(const WindowCall& call) {
-  return pick_rows(call, call.arguments[0], [&](const RowContext& context) -> uint32_t {
+  return gather_rows(call, call.arguments[0], [&](const RowContext& context) -> uint32_t {
     const RowRange frame = call.frames[context.row];
     const std::optional<int64_t> ordinal = call.function.kind == WindowFunctionKind::kNthValue
                                                ? get_integer(call.arguments[1], context.row)

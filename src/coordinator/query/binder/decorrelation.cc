@@ -483,9 +483,9 @@ class Decorrelator {
 
 // Makes each largest subtree of `node` that cannot reject its input empty, unless a copy of
 // `demand` has a row. Barriers keep the other expressions above these subtrees.
-void gate_inputs(QueryPlan& plan, PlanNode& node, PlanNode& demand) {
+void guard_inputs(QueryPlan& plan, PlanNode& node, PlanNode& demand) {
   if (has_expression(node, may_reject_input) || !get_output_order(node).empty()) {
-    for (PlanNode& child : node.children) gate_inputs(plan, child, demand);
+    for (PlanNode& child : node.children) guard_inputs(plan, child, demand);
     return;
   }
   ColumnMap copied_columns;
@@ -508,7 +508,7 @@ void guard_uncorrelated_plan(QueryPlan& plan, PlanNode& outer, PlanNode& inner,
   if (!can_copy_optionally(plan, demand)) return;
   const ColumnId marker = project_expression(plan, demand, make_boolean(true));
   demand = make_node(AggregateOperator{{marker}}, std::move(demand));
-  gate_inputs(plan, *rows, demand);
+  guard_inputs(plan, *rows, demand);
 }
 
 }  // namespace

@@ -104,7 +104,7 @@ class RankedAggregation {
  private:
   Expression add_call(const RankedCall& call, const std::vector<ColumnId>& keys) {
     const Oid function_oid = call.aggregate->aggfnoid;
-    if (call.aggregate->aggdirectargs == NIL) return pick_first_value(call, keys);
+    if (call.aggregate->aggdirectargs == NIL) return select_first_value(call, keys);
     const std::string_view name = get_builtin_name(function_oid);
     auto* argument = as<Const>(linitial(call.aggregate->aggdirectargs));
     if (!name.starts_with("percentile_") || !IsA(argument, Const)) refuse_aggregate(function_oid);
@@ -112,27 +112,27 @@ class RankedAggregation {
         {keys, call.value_column, call.order[0].is_descending, call.aggregate->inputcollid});
     if (is_new) entry->second = rank_values(call, keys);
     const Ranking& ranking = entry->second;
-    const auto pick_percentile = [&](const Expression& fraction) {
+    const auto select_percentile = [&](const Expression& fraction) {
       return name == "percentile_cont" ? interpolate_values(ranking, fraction)
-                                       : pick_discrete_value(ranking, fraction);
+                                       : select_discrete_value(ranking, fraction);
     };
     if (argument->consttype != FLOAT8OID) {
       std::vector<Expression> elements;
       for (const double fraction : list_fractions(*argument)) {
-        elements.push_back(pick_percentile(make_float64(fraction)));
+        elements.push_back(select_percentile(make_float64(fraction)));
       }
       if (elements.empty()) refuse_aggregate(function_oid);
       return make_conditional(
           make_comparison(Comparison::kLess, make_int64(0), count_values(ranking)),
           make_result_array(*call.aggregate, std::move(elements)));
     }
-    if (argument->constisnull) return pick_percentile(make_null(kFloat64Type));
+    if (argument->constisnull) return select_percentile(make_null(kFloat64Type));
     const double fraction = DatumGetFloat8(argument->constvalue);
     if (!is_valid_fraction(fraction)) {
       throw_error(sqlstate::kNumericValueOutOfRange, "percentile value {:g} is not between 0 and 1",
                   fraction);
     }
-    return pick_percentile(make_float64(fraction));
+    return select_percentile(make_float64(fraction));
   }
 
   // Returns the aggregate that counts the values of `value_column`.
@@ -177,7 +177,7 @@ class RankedAggregation {
   }
 
   // The mode is the first value when the most frequent ones are sorted first.
-  Expression pick_first_value(const RankedCall& call, const std::vector<ColumnId>& keys) {
+  Expression select_first_value(const RankedCall& call, const std::vector<ColumnId>& keys) {
     std::vector<SortKey> order = call.order;
     if (call.aggregate->aggfnoid == F_MODE) {
       WindowOperator window{.partition_keys = keys, .frame_end = {FrameBoundKind::kUnbounded}};
@@ -188,10 +188,10 @@ class RankedAggregation {
     }
     const Expression rank =
         add_shared_ranking(plan_, node_, WindowFunctionKind::kRowNumber, keys, order);
-    return pick_value({call.value_column, rank, rank}, make_int64(1));
+    return select_value({call.value_column, rank, rank}, make_int64(1));
   }
 
-  Expression pick_value(const Ranking& ranking, const Expression& position) {
+  Expression select_value(const Ranking& ranking, const Expression& position) {
     const ColumnId filter = project_expression(
         plan_, node_,
         ranking.first_position == ranking.last_position
@@ -202,12 +202,12 @@ class RankedAggregation {
                          plan_.column_types[ranking.value_column]);
   }
 
-  Expression pick_discrete_value(const Ranking& ranking, const Expression& fraction) {
+  Expression select_discrete_value(const Ranking& ranking, const Expression& fraction) {
     const Expression one = make_float64(1);
     const Expression position =
         apply(F_CEIL_FLOAT8, {apply(F_FLOAT8MUL, {fraction, ranking.value_count})});
-    return pick_value(ranking, make_conditional(make_comparison(Comparison::kLess, position, one),
-                                                one, position));
+    return select_value(ranking, make_conditional(make_comparison(Comparison::kLess, position, one),
+                                                  one, position));
   }
 
   Expression interpolate_values(const Ranking& ranking, const Expression& fraction) {
@@ -215,12 +215,12 @@ class RankedAggregation {
     const auto get_offset = [&](const Expression& value_count) {
       return apply(F_FLOAT8MUL, {fraction, apply(F_FLOAT8MI, {value_count, one})});
     };
-    const auto pick_rounded = [&](Oid rounding) {
-      return pick_value(
+    const auto select_rounded = [&](Oid rounding) {
+      return select_value(
           ranking, apply(F_FLOAT8PL, {apply(rounding, {get_offset(ranking.value_count)}), one}));
     };
-    const Expression lower = pick_rounded(F_FLOOR_FLOAT8);
-    const Expression upper = pick_rounded(F_CEIL_FLOAT8);
+    const Expression lower = select_rounded(F_FLOOR_FLOAT8);
+    const Expression upper = select_rounded(F_CEIL_FLOAT8);
     const Expression offset = get_offset(calls_.cast_to_float64(count_values(ranking)));
     const Expression weight = apply(F_FLOAT8MI, {offset, apply(F_FLOOR_FLOAT8, {offset})});
     const auto [add, subtract, multiply] =
