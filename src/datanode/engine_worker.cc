@@ -32,13 +32,15 @@ namespace mpp {
 namespace {
 
 constexpr std::chrono::milliseconds kStatisticsInterval{1000};
-// How soon the segment cache gives way to other memory, if it is full and otherwise.
+// The intervals at which the segment cache is resized to leave room for other memory: while it is
+// full, and otherwise.
 constexpr std::chrono::milliseconds kFullCacheResizeInterval{10};
 constexpr std::chrono::milliseconds kCacheResizeInterval{100};
 
-// Static destructors would run under the engine's threads. Joining the threads first is no
-// alternative, since FATAL can strike while the main thread holds one of their mutexes; and the
-// engine needs no orderly stop, because it recovers from its durable state.
+// Exits without running static destructors, which would destroy objects that the engine's threads
+// still use. Joining those threads first could deadlock, because a FATAL error can occur while the
+// main thread holds one of their mutexes. The engine needs no orderly stop, since it recovers from
+// its durable state.
 void exit_without_destructors(int exit_code, Datum /*argument*/) { _exit(exit_code); }
 
 // Enough for the hash tables of the queries that run at one time on a small node.
@@ -72,7 +74,8 @@ EngineOptions make_engine_options() {
           .wake_main_thread = [latch = MyLatch] { SetLatch(latch); }};
 }
 
-// Free blocks are worth less than cached segments once these do not all fit.
+// Shrinks the cache of released blocks once the segment cache is full, because that memory then
+// saves more time by holding segments.
 void resize_block_cache() {
   const size_t limit_ratio = does_segment_cache_replace_page_cache() ? 16 : 4;
   set_block_cache_limit(std::min(get_memory_limit_bytes() / limit_ratio, kMaxBlockCacheBytes));
@@ -98,8 +101,9 @@ size_t measure_resident_bytes() {
   return (resident_page_count - file_page_count) * getpagesize();
 }
 
-// Gives the segment cache what the rest of the process leaves of mpp.resident_memory_target. The
-// kernel's figure also covers what no budget counts, such as merges and fragmentation.
+// Sizes the segment cache to mpp.resident_memory_target less the rest of the process's memory. It
+// uses the kernel's resident size, which also covers what no budget counts, such as merges and
+// fragmentation.
 void resize_segment_cache() {
   const size_t limit_bytes = get_resident_memory_target_bytes() + get_segment_cache_usage();
   adjust_segment_cache_capacity(limit_bytes - std::min(limit_bytes - 1, measure_resident_bytes()));

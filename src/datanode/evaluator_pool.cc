@@ -52,7 +52,8 @@ Vector EvaluatorPool::evaluate(const Expression& call, const Batch& arguments,
 std::optional<EvaluationReply> EvaluatorPool::send_request(const Expression& call,
                                                            const Batch& arguments,
                                                            const EvaluationContext& context) {
-  // It ends after the evaluator is idle again, so that a query that waits for its turn holds none.
+  // The destructor waits until the query is scheduled again. The scope is declared first so that
+  // this happens after the evaluator has been released, and a waiting query occupies none.
   std::optional<BlockingScope> blocking_scope;
   const bool is_slow = context.has_slow_rows;
   IdleEvaluators& evaluators = is_slow ? background_evaluators_ : foreground_evaluators_;

@@ -48,7 +48,8 @@ struct ActiveRequest {
   std::atomic<bool> is_too_slow;
 } active_request;
 
-// Runs in a signal handler. Unlike a signal from the engine, it cannot hit a later request.
+// Runs in the handler of the timer signal. The timer is disabled between requests, so it cannot
+// cancel a later request, as a delayed signal from the engine could.
 void handle_timer() {
   const EvaluatorSocket* connection = active_request.connection;
   if (connection == nullptr) return;

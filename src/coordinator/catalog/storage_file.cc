@@ -47,7 +47,8 @@ std::optional<StorageId> parse_page(const char* page, Oid database_oid) {
   return record.storage_id;
 }
 
-// The write precedes the WAL record, so a checkpoint either syncs the page or precedes the record.
+// The page is written before its WAL record. A concurrent checkpoint therefore either syncs the
+// page, or starts before the record, which recovery then replays.
 void write_page(SMgrRelation file, ForkNumber fork, bool is_logged, StorageId storage_id) {
   PGIOAlignedBlock page;
   PageInit(page.data, BLCKSZ, sizeof(StorageRecord));

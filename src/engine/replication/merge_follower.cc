@@ -11,10 +11,12 @@ namespace mpp {
 namespace {
 
 constexpr auto kPollInterval = std::chrono::seconds(1);
-// Small merges and the delivery of an outcome take less than the product of these two.
+// An adoption is repeated while a local segment is being merged or is undecided. Both normally end
+// within kMaxAttemptCount times kRetryInterval.
 constexpr auto kRetryInterval = std::chrono::milliseconds(50);
 constexpr int kMaxAttemptCount = 20;
-// The outputs of one merge are adopted together, so that no rest of its inputs has to be rewritten.
+// Up to this many segments are adopted together. If the outputs of one merge were adopted
+// separately, the remaining rows of its inputs would be rewritten after each.
 constexpr size_t kMaxBatchSegmentCount = 16;
 
 }  // namespace

@@ -76,7 +76,8 @@ SegmentParts split_segment(const StoredSegment& source, StorageId storage_id,
     if (positions[index].empty()) continue;
     NumberedRows part{rows.column_numbers, select_rows(rows.batch, positions[index])};
     for (Vector& column : part.batch.columns) column = flatten_vector(column);
-    // Dead rows are kept, so that replicas with the same source file get the same parts.
+    // The parts keep the dead rows, on which replicas may disagree. All replicas with the same
+    // source file therefore write identical parts, and can give them the same content key.
     const std::string content_key = hash_to_content_key(
         fmt::format("{} {} {} {} {}", get_content_key(source), parts[0].replica.shard_id,
                     parts.size(), parts[index].buckets.begin, parts[index].buckets.end));

@@ -13,7 +13,8 @@
 namespace mpp {
 namespace {
 
-// Emptying the counters takes a pass over all groups, so it needs this many rows per group.
+// Moving the counters to the carries takes a pass over all groups, so it is done only after at
+// least one row per this many groups.
 constexpr uint64_t kGroupsPerRowForCarry = 4;
 
 // The display scale of each group's sum, which is the greatest of its inputs, or kEmpty.
@@ -142,7 +143,8 @@ class ExactSumAccumulator final : public Accumulator {
     return true;
   }
 
-  // The headroom assumed that all rows went to one group, so the true one is often enough.
+  // The headroom was reduced as if all rows had gone to one group. Recomputing it from the actual
+  // counters therefore often yields enough, without a move to the 128-bit carries.
   void make_headroom(Int128 demand) {
     Int128 max_magnitude = 0;
     for (uint32_t group = 0; group < counters_.get_group_count(); ++group) {
@@ -241,7 +243,7 @@ class ExactSumAccumulator final : public Accumulator {
   AggregateDefinition call_;
   CounterMatrix& counters_;
   size_t column_;
-  // Of the counters and the carries.
+  // The scale of the counters and the carries.
   int scale_ = 0;
   // Every counter can grow by this magnitude.
   int64_t headroom_ = INT64_MAX;

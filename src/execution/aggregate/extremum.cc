@@ -134,7 +134,8 @@ class ExtremumAccumulator final : public Accumulator {
         });
       }
     }
-    // A mispredicted comparison would otherwise wait for memory, one row at a time.
+    // Prefetches the states of all rows first. Otherwise each mispredicted comparison would wait
+    // for its own cache miss.
     if (rows.group_count >= kMinPrefetchedGroupCount) {
       for (const uint32_t group : std::span(rows.groups, rows.row_count)) {
         __builtin_prefetch(&is_empty[group], 1, 2);

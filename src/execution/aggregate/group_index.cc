@@ -17,7 +17,8 @@ namespace {
 
 constexpr uint32_t kMaxGroupCount = uint32_t{1} << 30;
 
-// An array of this many slots is always used. A larger one must be paid for by rows or groups.
+// An array of up to this many slots is always used. A larger one requires enough rows or groups per
+// slot to justify initializing it.
 constexpr uint64_t kSmallArraySize = 1 << 14;
 constexpr uint64_t kCachedArraySize = 1 << 21;
 constexpr uint32_t kMaxArrayBitCount = 30;

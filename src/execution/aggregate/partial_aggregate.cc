@@ -13,8 +13,9 @@ namespace {
 
 // Grouping a row costs about this fraction of sending it to another machine and merging it there.
 constexpr double kMinRepeatFraction = 0.2;
-// The repeats are counted at each multiple of kSampleFactor, from the size before these. The second
-// applies if the optimizer expects many repeats, which may be far apart.
+// The repeats are counted whenever the input has grown by kSampleFactor, starting one step before
+// one of these sizes. The second size applies if the optimizer expects many repeats, which may be
+// far apart.
 constexpr uint64_t kFirstSampleRowCount = 1 << 15;
 constexpr uint64_t kFirstLongSampleRowCount = 1 << 19;
 constexpr uint64_t kMaxSampleRowCount = 1 << 21;

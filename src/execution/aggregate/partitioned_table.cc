@@ -104,7 +104,8 @@ bool PartitionedTable::needs_partitions(const Batch& batch) {
            (call.result_type == TypeId::kNumeric &&
             batch.columns[*call.argument_index].physical_type == PhysicalType::kString);
   };
-  // Interning is not partitioned, so it must not be what finds most of the groups.
+  // Partitioning does not speed up the interning of keys, so it is useless if one interned key has
+  // nearly as many values as there are groups.
   return growth_factor * static_cast<double>(single_table_->get_byte_count()) >=
              kMinPartitionedByteCount &&
          single_table_->get_max_interned_count() < group_count - group_count / 64 &&

@@ -7,8 +7,9 @@ namespace mpp {
 namespace {
 
 constexpr uint32_t kMorselGroupCount = 8;
-// The more loads a scan offers, the more of them it can share. It starts with few, because it may
-// stop early or prove to be selective, and offers 16 times as many after each finished one.
+// The more segments a scan has queued at the loader, the more reads it can share with other scans.
+// It starts with few, because it may stop early or prove to be selective, and the limit grows by a
+// factor of 16 after each finished load.
 constexpr size_t kInitialDeferredCount = 2;
 constexpr size_t kMaxDeferredCount = 256;
 

@@ -44,7 +44,8 @@ bool try_execute_load(SegmentLoad& load) try {
 struct SegmentLoader::Client {
   [[nodiscard]] size_t count_untaken_loads() const { return running_count + finished_loads.size(); }
 
-  // A read is worth most to the scans that it brings closest to their end.
+  // Returns how much a read for this scan counts. The weight is highest for the scans with the
+  // fewest remaining segments, so that short scans finish first.
   [[nodiscard]] double compute_weight(Clock::time_point now, bool is_reading_ahead) const {
     if (count_untaken_loads() >= (is_reading_ahead ? read_ahead_count : 1)) return 0;
     return (1 + (now - start_time) / kAgingPeriod) /

@@ -64,7 +64,8 @@ class BoundsFilter {
   std::vector<Condition> conditions_;
 };
 
-// Takes from each threshold in turn its best remaining segment.
+// Orders the segments by taking, for each threshold in turn, the remaining segment whose bounds
+// sort earliest for it.
 std::vector<ScanSegment> order_by_rank(std::span<const ScanSegment> segments,
                                        const std::deque<TopRowsThreshold>& thresholds) {
   std::vector<std::vector<std::pair<TopRowsThreshold::Rank, size_t>>> rankings;
