@@ -337,6 +337,18 @@ def test_node_failure_loads_nothing(start_cluster, action):
     assert row_count == cluster.fetch_value("SELECT count(DISTINCT id) FROM t") == 1000000
 
 
+def test_copy_on_nodes_names_a_stopped_node(start_cluster):
+    cluster = start_cluster(2, {"mpp.failover_delay": "100ms"}, has_mirrors=True)
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE t (id int)")
+    cluster.data_nodes[1].kill()
+    wait_until(lambda: cluster.execute("SELECT 1 FROM mpp.nodes WHERE state = 'down'"))
+    with pytest.raises(
+        psycopg.OperationalError, match=r"(?s)data1.*ON_NODES needs every data node"
+    ):
+        copy_on_nodes(connection, "program echo {node_index}")
+
+
 def test_enums_and_domains_equal_postgres(oracle):
     oracle.execute(f"""
         CREATE TYPE mood AS ENUM ('sad', 'ok', 'happy', '');

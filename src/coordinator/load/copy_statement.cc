@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_replace.h>
 
+#include "coordinator/cluster/session/node_client.h"
 #include "coordinator/load/copy_plan.h"
 #include "coordinator/load/parallel_copy.h"
 #include "postgres/error_boundary.h"
@@ -144,6 +145,18 @@ class CopyFeeder {
   size_t offset_ = 0;
 };
 
+void check_source_node(NodeIndex node_index) {
+  try {
+    wait_for_node(node_index);
+  } catch (const PostgresError&) {
+    throw;
+  } catch (const Error& error) {
+    throw Error(error.get_info().sqlstate, error.get_info().message,
+                "COPY with ON_NODES needs every data node, because each has a part of the input.",
+                "Start the node, or load the same input without ON_NODES.");
+  }
+}
+
 std::vector<CopySource> list_sources(const CopyStmt& statement) {
   const std::vector<Endpoint>& nodes = get_data_nodes();
   const std::string_view text = statement.filename;
@@ -160,6 +173,7 @@ std::vector<CopySource> list_sources(const CopyStmt& statement) {
                 "COPY with ON_NODES needs {node_index} in its file name or command", "",
                 "Every data node reads its own input, named by its index.");
   }
+  for (const NodeIndex node_index : list_data_nodes()) check_source_node(node_index);
   return sources;
 }
 
