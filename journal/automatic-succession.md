@@ -48,6 +48,15 @@ A cut of 10 s should not replace the coordinator, and a lost one should be repla
 because detaching needs no restart, and a standby that catches up is attached again by itself. Three runs
 with paused servers: commits resumed after 12.1 to 12.2 s and after 2.06 to 2.07 s.
 
+That left the 15 s little margin, and a partition that the standby's site won took 22 s: the new dispatcher gave
+the absent nodes the 10 s that a cluster needs after a power cut. An election shows that the nodes are running, so
+a promoted coordinator now waits only for `mpp.failover_delay`. The link repeats its TCP handshake every 0.5 s
+instead of 1 s, which allows a delay of 11 s.
+
+A coordinator that answers its standby but reaches no node is replaced too. Starting the election on its report
+alone was rejected: after a power cut of the data machines, the first nodes to return would elect the standby for
+nothing. The standby first checks that it reaches the nodes itself.
+
 ## Copies
 
 `backup_label` would identify only base backups. `mppctl` instead stores the host name, path and inode of

@@ -51,6 +51,11 @@ On one heavily loaded machine with 64 nodes, mirrors, 2 million shipments and 4 
 | The next 7 s | 65 | 0.22 | 0 |
 | The 8 s after one engine is killed | 62 | 0.25 | 0 |
 
+Fixed thresholds did not fit every cluster: on 256 saturated machines about 30 nodes a minute were avoided, and
+most sources of a resize counted as stalled. A node is now stalled only if its whole engine gets no processor, and the
+thresholds follow the number of nodes whose verdict was withdrawn within 5 s. Higher constants would have delayed the
+reaction to a lost machine in every cluster.
+
 ## Repeating a query that has returned rows
 
 PostgreSQL's executor may have consumed rows of a distributed scan although the client has seen none.

@@ -38,7 +38,8 @@ planner left 5 to 8 peers per node.
 
 **Slow nodes give up their replicas.** Reads can avoid a slow disk, but every commit that touches the node
 waits for it. Eviction trades one copy, for up to `mpp.repair_delay` and the copy's duration, for commit
-latency, so only one node is evicted, and only while all others are up. The first version also evicted a
+latency, so a node is evicted only if its shards have all their other replicas. (At first it was one node in the
+whole cluster, which let any absent machine block all evictions.) The first version also evicted a
 paused node, whose latency passed 4 s before the 5 s timeout closed its connection. It then waited 30 s for
 readmission instead of catching up. A node now counts as slow only while it answers other requests.
 
@@ -46,6 +47,12 @@ On 64 machines, two nodes that were cut from each other failed every COPY for th
 removing only the followers that had not voted left both nodes as leaders. A node on a 20 Mbit/s link raised
 the commit p99 from 230 to 550 ms without reaching the limit on flush latency. The failure detector of reads
 recognizes both cases, and its verdicts now also lead to an eviction.
+
+**A returning node was evicted again.** Three causes showed in the code. Its peers reconnect later than the
+coordinator, and the verdict on such a link could fall on either end, while only the returning end was excused. A
+verdict of a slow network that its catch-up had caused outlasted the copies by up to 32 s. And a partition doubled the
+30 s that only a slow node needs, because it looks healthy when idle. Ignoring new links altogether for 5 s failed a
+test: a missing vote then removed followers on both sides of a partition. That rule now uses the unconfirmed verdict.
 
 **The upgrade copies a promoted mirror back.** Serving the node from the mirror's machine would have changed
 the meaning of the user's `[[data]]` entries. The coordinator's check of vote numbers decides whether the

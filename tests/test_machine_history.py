@@ -108,6 +108,20 @@ def test_clients_leave_a_coordinator_on_the_minority_site(machines):
     ]
 
 
+@pytest.mark.parametrize("mirror_count", [1])
+def test_coordinator_that_reaches_only_its_standby_is_replaced(machines):
+    coordinator, standby = machines.coordinators
+    machines.execute("CREATE TABLE notes AS SELECT generate_series(1, 100) id")
+    wait_until(lambda: machines.execute("SELECT state FROM mpp.standby") == [("attached",)])
+    links = [(get_host(coordinator), get_host(node)) for node in machines.data_nodes]
+    with machines.network.drop_packets(links):
+        wait_until(lambda: not coordinator.get_pid())
+        assert machines.find_roles() == (standby, coordinator)
+        query = "SELECT count(*) FROM notes"
+        rows = wait_until(lambda: machines.execute(query), ignored_errors=(psycopg.Error,))
+    assert rows == [(100,)]
+
+
 @pytest.mark.parametrize("mirror_count", [2])
 def test_cluster_continues_on_one_side_of_a_partition_among_the_data_nodes(machines):
     """Each side has two of the four nodes, and therefore a replica of every shard."""

@@ -1,6 +1,7 @@
 #include "engine/query_manager.h"
 
 #include <algorithm>
+#include <ctime>
 #include <deque>
 #include <utility>
 
@@ -153,7 +154,8 @@ class NodeQueryManager final : public QueryManager {
   const std::shared_ptr<ExecutorPool> pool_;
   // At the last call of take_activity().
   TaskClock::time_point activity_time_ = TaskClock::now();
-  ExecutorPool::WorkTimes work_times_;
+  std::chrono::nanoseconds busy_time_{};
+  std::clock_t processor_time_ = std::clock();
 
   Mutex mutex_;
   std::map<QueryId, std::shared_ptr<Query>> queries_ ABSL_GUARDED_BY(mutex_);
@@ -414,13 +416,16 @@ NodeActivity NodeQueryManager::take_activity() {
   using Seconds = std::chrono::duration<double>;
   const TaskClock::time_point now = TaskClock::now();
   const Seconds elapsed = now - std::exchange(activity_time_, now);
-  const ExecutorPool::WorkTimes previous = std::exchange(work_times_, pool_->get_work_times());
+  const std::chrono::nanoseconds previous =
+      std::exchange(busy_time_, pool_->get_work_times().busy_time);
   const auto thread_count = static_cast<double>(options_.thread_count);
-  const Seconds busy = segment_loader_.is_reading()
-                           ? elapsed
-                           : Seconds(work_times_.busy_time - previous.busy_time) / thread_count;
-  const Seconds running =
-      Seconds(work_times_.processor_time - previous.processor_time) / thread_count;
+  const Seconds busy =
+      segment_loader_.is_reading() ? elapsed : Seconds(busy_time_ - previous) / thread_count;
+  // A node whose other threads use the processor, as in a load or a copy, is busy but not stalled.
+  const std::clock_t processor_time = std::clock();
+  const Seconds running(
+      static_cast<double>(processor_time - std::exchange(processor_time_, processor_time)) /
+      CLOCKS_PER_SEC / thread_count);
   return {elapsed.count(), busy.count(), std::max((busy - running).count(), 0.0),
           segment_loader_.count_waiting_scans()};
 }

@@ -108,14 +108,22 @@ std::vector<NodeIndex> TcpMesh::list_unreachable_peers() const {
   std::vector<NodeIndex> node_indexes;
   for (const Peer& peer : peers_) {
     if (is_coordinator_link(peer) || peer.node_index == options_.node_index) continue;
-    // Of two nodes without a connection, the one that dials reports the other.
+    // Of two nodes without a connection, the one that dials reports the other. It may not know of
+    // a timeout at the other end.
     const bool is_unreachable =
         peer.connection ? peer.silent_tick_count >= kMinSilentTickCount ||
                               (peer.unconfirmed_tick_count && peer.connection->is_retransmitting())
-                        : peer.node_index < options_.node_index;
+                        : peer.node_index < options_.node_index || has_timed_out(peer.node_index);
     if (is_unreachable) node_indexes.push_back(peer.node_index);
   }
   return node_indexes;
+}
+
+void TcpMesh::verify_connections(const std::vector<NodeIndex>& node_indexes) {
+  for (const NodeIndex node_index : node_indexes) {
+    std::optional<int>& tick_count = get_peer(node_index).unconfirmed_tick_count;
+    tick_count = tick_count.value_or(0);
+  }
 }
 
 TcpMesh::Peer& TcpMesh::get_peer(NodeIndex node_index) {

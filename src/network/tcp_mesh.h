@@ -43,6 +43,9 @@ class TcpMesh : public Mesh {
   // Returns the data nodes that are not connected, or seem not to receive this node's messages. For
   // the network thread.
   [[nodiscard]] std::vector<NodeIndex> list_unreachable_peers() const;
+  // Pings these data nodes, and closes the connection to each that stays silent. For the network
+  // thread.
+  void verify_connections(const std::vector<NodeIndex>& node_indexes);
   asio::io_context& get_io_context() { return io_context_; }
 
  private:

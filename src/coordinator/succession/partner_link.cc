@@ -18,6 +18,9 @@ constexpr std::chrono::milliseconds kPollInterval{100};
 // A connection that is silent for this many intervals is replaced. After a partition, a new one
 // works long before TCP would retransmit on the old one.
 constexpr int kMaxSilentIntervalCount = 15;
+// The same for the TCP handshake. TCP would repeat it only after a second, which is all that the
+// default mpp.promotion_delay leaves after a partition of 10 s.
+constexpr int kMaxConnectIntervalCount = 4;
 
 using Result = std::unique_ptr<PGresult, decltype(&PQclear)>;
 
@@ -124,11 +127,13 @@ PartnerStatus PartnerLink::fetch_status(PGconn* connection) {
 
 void PartnerLink::wait_for_socket(PGconn* connection, short events) const {
   pollfd request{.fd = PQsocket(connection), .events = events};
-  for (int count = 0; count < kMaxSilentIntervalCount && !is_stopping_; ++count) {
+  const int interval_count = PQstatus(connection) == CONNECTION_STARTED ? kMaxConnectIntervalCount
+                                                                        : kMaxSilentIntervalCount;
+  for (int count = 0; count < interval_count && !is_stopping_; ++count) {
     if (poll(&request, 1, kPollInterval.count()) > 0) return;
   }
   throw_error(sqlstate::kConnectionFailure, "it did not answer within {} ms",
-              kMaxSilentIntervalCount * kPollInterval.count());
+              interval_count * kPollInterval.count());
 }
 
 }  // namespace mpp

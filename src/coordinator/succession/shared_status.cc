@@ -16,8 +16,8 @@ namespace mpp {
 namespace {
 
 constexpr std::chrono::seconds kCommandLifetime{1};
-// Two election records, whose voters have host names of the maximum length.
-constexpr size_t kMaxStatusBytes = size_t{2} * kMaxNodeCount * 280;
+// Two election records and the lost nodes, with host names of the maximum length.
+constexpr size_t kMaxStatusBytes = size_t{3} * kMaxNodeCount * 280;
 
 struct StatusArea {
   std::atomic<OperatorCommand> command;

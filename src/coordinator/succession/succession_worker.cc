@@ -9,6 +9,7 @@
 #include "common/fault_point.h"
 #include "common/log.h"
 #include "common/serialization.h"
+#include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/standby.h"
 #include "coordinator/succession/client_redirection.h"
@@ -103,6 +104,17 @@ CommitProgress read_replayed_progress() {
                                                                   : GetFlushRecPtr(nullptr)};
 }
 
+std::unique_ptr<CandidateClient> start_requests(const std::vector<Voter>& voters,
+                                                const VoteRequest& request) {
+  MeshOptions options = load_mesh_options();
+  options.peer_timeout = kVoteTimeout;
+  options.data_nodes.clear();
+  for (const Voter& voter : voters) {
+    options.data_nodes.push_back({.host = voter.host, .port = voter.port});
+  }
+  return std::make_unique<CandidateClient>(std::move(options), serialize(request));
+}
+
 class SuccessionWorker final : SuccessionEnvironment {
  public:
   // Returns false if the server is being stopped.
@@ -110,6 +122,7 @@ class SuccessionWorker final : SuccessionEnvironment {
     SuccessionObservation observation = link_.take_observation();
     observation.is_in_recovery = RecoveryInProgress();
     observation.command = get_submitted_command();
+    observation.is_partner_isolated = probe_lost_majority(observation.partner);
     if (!observation.is_in_recovery) {
       monitor_.take_sample();
       observation.is_replication_stalled = monitor_.is_replication_stalled();
@@ -132,6 +145,7 @@ class SuccessionWorker final : SuccessionEnvironment {
     }
     PartnerStatus status = succession_.get_status();
     status.wal_position = wal_position;
+    if (status.state.role == SuccessionRole::kPrimary) status.lost_majority = list_lost_majority();
     // From here on, a standby that has won confirms no more reads.
     const bool may_be_superseded = succession_.may_be_superseded(delays);
     publish_status(
@@ -156,6 +170,18 @@ class SuccessionWorker final : SuccessionEnvironment {
   }
 
  private:
+  // Returns whether most nodes that the partner last reported as lost have answered this server.
+  bool probe_lost_majority(const std::optional<PartnerStatus>& partner) {
+    if (partner && partner->lost_majority != probed_nodes_) {
+      probed_nodes_ = partner->lost_majority;
+      probe_ = probed_nodes_.empty() ? nullptr : start_requests(probed_nodes_, {});
+    }
+    if (!probe_) return false;
+    const size_t silent_count =
+        std::ranges::count(probe_->get_replies(), std::optional<std::string>());
+    return 2 * silent_count < probed_nodes_.size();
+  }
+
   // Updates disk_progress_. Returns false if this is a coordinator that is behind its standby.
   bool check_own_disk(const SuccessionObservation& observation, uint64_t wal_position) {
     const SuccessionState state = succession_.get_status().state;
@@ -197,6 +223,7 @@ class SuccessionWorker final : SuccessionEnvironment {
     if (!is_in_recovery) return;
     // PostgreSQL first replays all the WAL that it has received.
     if (!std::exchange(has_requested_promotion_, true)) {
+      get_control_state().is_newly_promoted = true;
       call_postgres([] { DirectFunctionCall2(pg_promote, BoolGetDatum(false), Int32GetDatum(1)); });
     }
     // Otherwise the startup process sleeps for wal_retrieve_retry_interval before it notices.
@@ -214,16 +241,7 @@ class SuccessionWorker final : SuccessionEnvironment {
                                                       Candidate candidate) override {
     elections_.insert(previous_elections_.extract(record.id));
     std::unique_ptr<CandidateClient>& client = elections_[record.id];
-    if (!client) {
-      MeshOptions options = load_mesh_options();
-      options.peer_timeout = kVoteTimeout;
-      options.data_nodes.clear();
-      for (const Voter& voter : record.voters) {
-        options.data_nodes.push_back({.host = voter.host, .port = voter.port});
-      }
-      client = std::make_unique<CandidateClient>(
-          std::move(options), serialize(VoteRequest{record.id, candidate, disk_progress_}));
-    }
+    if (!client) client = start_requests(record.voters, {record.id, candidate, disk_progress_});
     std::vector<std::optional<VoteReply>> votes;
     for (const std::optional<std::string>& reply : client->get_replies()) {
       votes.push_back(reply ? std::optional(deserialize<VoteReply>(*reply)) : std::nullopt);
@@ -239,6 +257,8 @@ class SuccessionWorker final : SuccessionEnvironment {
   // By election id. The requests of an election end once a tick has not counted its votes.
   std::map<uint64_t, std::unique_ptr<CandidateClient>> elections_;
   std::map<uint64_t, std::unique_ptr<CandidateClient>> previous_elections_;
+  std::vector<Voter> probed_nodes_;
+  std::unique_ptr<CandidateClient> probe_;
   std::optional<CommitProgress> disk_progress_ = read_replayed_progress();
   std::optional<uint64_t> first_partner_position_;
   uint64_t partner_election_id_ = 0;
@@ -265,7 +285,7 @@ void initialize_succession() {
                           INT_MAX, PGC_SIGHUP, GUC_UNIT_MS, nullptr, nullptr, nullptr);
   DefineCustomIntVariable("mpp.promotion_delay",
                           "Silence of the coordinator after which the standby replaces it.",
-                          "0 disables automatic promotion.", &promotion_delay_ms, 12000, 0, INT_MAX,
+                          "0 disables automatic promotion.", &promotion_delay_ms, 11000, 0, INT_MAX,
                           PGC_SIGHUP, GUC_UNIT_MS, nullptr, nullptr, nullptr);
   DefineCustomStringVariable(kStandbyAddressSetting, "Address of a standby on a new machine.",
                              nullptr, &standby_address, "", PGC_SIGHUP, GUC_SUPERUSER_ONLY, nullptr,

@@ -19,4 +19,20 @@ std::vector<Voter> list_voters() {
   return available_voters.size() >= kMinAutomaticVoterCount ? available_voters : all_voters;
 }
 
+std::vector<Voter> list_lost_majority() {
+  std::vector<Voter> lost_nodes;
+  size_t active_count = 0;
+  const std::vector<ClusterNode>& nodes = get_cluster_nodes();
+  for (NodeIndex index = 0; index < nodes.size(); ++index) {
+    if (nodes[index].is_drained) continue;
+    ++active_count;
+    if (get_node_status(index).get_state() == NodeState::kDown)
+      lost_nodes.push_back({nodes[index].host, nodes[index].port});
+  }
+  // A dispatcher that stops, as in a shutdown, marks all nodes as down afterwards.
+  if (2 * lost_nodes.size() <= active_count || get_shared_state().dispatcher_process_number < 0)
+    return {};
+  return lost_nodes;
+}
+
 }  // namespace mpp

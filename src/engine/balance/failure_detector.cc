@@ -40,6 +40,19 @@ constexpr double kMaxQuarantineDuration = 32;
 // If more nodes look slow, the cause is probably the workload, and the others would be next.
 constexpr size_t kNodesPerQuarantine = 8;
 
+// A node that has come up needs this long to connect to its peers, also after a partition.
+constexpr double kPeerConnectionTime = 5;
+
+// An avoidance that ends within kMaxRetractionAge was not worth its repeated queries. Each
+// kRetractionsPerNoiseFactor nodes with such a retraction within kNoiseTime add 1 to the factor.
+// Counting nodes keeps one unstable machine from delaying the verdicts on the others.
+constexpr double kMaxRetractionAge = 5;
+constexpr double kNoiseTime = 120;
+constexpr double kRetractionsPerNoiseFactor = 3;
+constexpr double kMaxNoiseFactor = 4;
+// A partition must last this long for each unit by which the factor exceeds 1.
+constexpr double kPartitionConfirmationTime = 0.5;
+
 }  // namespace
 
 void FailureDetector::Node::start_quarantine(AvoidanceReason new_reason, double now) {
@@ -55,17 +68,18 @@ void FailureDetector::handle_reply(NodeIndex node_index, const ProbeNodeReply& r
   Node& node = nodes_[node_index];
   if (!std::exchange(node.is_probe_pending, false)) return;
   node.unreachable_peers = reply.unreachable_peers;
+  node.peer_report_time = *node.last_probe_time;
   if (const NodeActivity& activity = reply.activity; activity.elapsed_seconds > 0) {
     node.stalled_fraction =
         std::lerp(activity.stalled_seconds / activity.elapsed_seconds, node.stalled_fraction,
-                  std::exp(-activity.elapsed_seconds / kStallAveragingTime));
+                  std::exp(-activity.elapsed_seconds / (noise_factor_ * kStallAveragingTime)));
     node.disk_wait_fraction =
         std::lerp(activity.waiting_scan_count > 0 ? 1.0 : 0.0, node.disk_wait_fraction,
                   std::exp(-activity.elapsed_seconds / kDiskWaitAveragingTime));
   }
   const double delay = now - *node.last_probe_time;
   const double slow_time =
-      std::max(delay_factor_ * kMinSlowTime, kSlowFactor * median_round_trip_time_);
+      noise_factor_ * std::max(delay_factor_ * kMinSlowTime, kSlowFactor * median_round_trip_time_);
   if (!node.is_probe_padded) {
     node.round_trip_time = delay;
     if (node.reason == AvoidanceReason::kSilent) (node.slow_probes <<= 1).set(0);
@@ -110,16 +124,52 @@ void FailureDetector::update_quarantines(double now) {
   }
 }
 
+void FailureDetector::update_noise_factor(double now) {
+  const auto retraction_count = std::ranges::count_if(
+      nodes_, [&](const Node& node) { return node.retraction_time > now - kNoiseTime; });
+  noise_factor_ = std::clamp(static_cast<double>(retraction_count) / kRetractionsPerNoiseFactor,
+                             1.0, kMaxNoiseFactor);
+}
+
+void FailureDetector::set_reason(Node& node, AvoidanceReason reason, double now) const {
+  if (reason != AvoidanceReason::kPartitioned) {
+    node.partition_time.reset();
+  } else {
+    node.partition_time = node.partition_time.value_or(now);
+    const double confirmation_time = (noise_factor_ - 1) * kPartitionConfirmationTime;
+    const bool is_confirmed =
+        node.reason != AvoidanceReason::kNone || now >= *node.partition_time + confirmation_time;
+    if (!node.has_overdue_link || !is_confirmed) reason = AvoidanceReason::kNone;
+  }
+  const bool was_avoided = std::exchange(node.reason, reason) != AvoidanceReason::kNone;
+  if (reason != AvoidanceReason::kNone) return;
+  if (was_avoided && now < node.use_time + kMaxRetractionAge) node.retraction_time = now;
+  node.use_time = now;
+}
+
+std::vector<NodeIndex> FailureDetector::list_reporting_peers(NodeIndex node_index) const {
+  std::vector<NodeIndex> peers;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (std::ranges::count(nodes_[index].unreachable_peers, node_index) > 0)
+      peers.push_back(static_cast<NodeIndex>(index));
+  }
+  return peers;
+}
+
 // Computes a greedy vertex cover of the broken links between the nodes that are still in use.
-void FailureDetector::avoid_partitioned_nodes(std::vector<AvoidanceReason>& reasons) const {
+void FailureDetector::avoid_partitioned_nodes(std::vector<AvoidanceReason>& reasons) {
   const auto is_used = [&](size_t index) {
     return index < nodes_.size() && nodes_[index].input.is_up &&
            reasons[index] == AvoidanceReason::kNone;
   };
   std::vector<std::vector<size_t>> broken_links(nodes_.size());
+  for (Node& node : nodes_) node.has_overdue_link = false;
   for (size_t index = 0; index < nodes_.size(); ++index) {
     for (const NodeIndex peer : nodes_[index].unreachable_peers) {
       if (!is_used(index) || !is_used(peer) || peer == index) continue;
+      const double down_time = std::max(nodes_[index].down_time, nodes_[peer].down_time);
+      if (nodes_[index].peer_report_time >= down_time + kPeerConnectionTime)
+        nodes_[index].has_overdue_link = nodes_[peer].has_overdue_link = true;
       broken_links[index].push_back(peer);
       broken_links[peer].push_back(index);
     }
@@ -127,7 +177,7 @@ void FailureDetector::avoid_partitioned_nodes(std::vector<AvoidanceReason>& reas
   const auto get_priority = [&](const std::vector<size_t>& links) {
     const Node& node = nodes_[&links - broken_links.data()];
     return std::tuple(!links.empty(), !node.input.is_irreplaceable, links.size(),
-                      node.reason == AvoidanceReason::kPartitioned);
+                      node.partition_time.has_value());
   };
   while (true) {
     const auto links = std::ranges::max_element(broken_links, {}, get_priority);
@@ -148,16 +198,21 @@ std::vector<FailureDetector::Probe> FailureDetector::update_nodes(std::span<cons
   std::vector<double> delays;
   for (size_t index = 0; index < nodes_.size(); ++index) {
     Node& node = nodes_[index];
-    if (!inputs[index].is_up || inputs[index].generation != node.input.generation) node = {};
+    if (!inputs[index].is_up || !node.input.is_up ||
+        inputs[index].generation != node.input.generation) {
+      node = {};
+      node.down_time = now;
+    }
     node.input = inputs[index];
     if (node.input.is_up) delays.push_back(std::max(node.round_trip_time, get_pending_time(node)));
   }
   median_round_trip_time_ = find_lower_median(std::move(delays));
   delay_factor_ = is_cluster_disk_bound() ? kDiskBoundDelayFactor : 1;
+  update_noise_factor(now);
   update_quarantines(now);
 
-  const double silent_time =
-      std::max(delay_factor_ * kMinSilentTime, kSilentFactor * median_round_trip_time_);
+  const double silent_time = noise_factor_ * std::max(delay_factor_ * kMinSilentTime,
+                                                      kSilentFactor * median_round_trip_time_);
   std::vector<AvoidanceReason> reasons;
   for (const Node& node : nodes_) {
     reasons.push_back(get_pending_time(node) > silent_time ? AvoidanceReason::kSilent
@@ -168,7 +223,7 @@ std::vector<FailureDetector::Probe> FailureDetector::update_nodes(std::span<cons
   std::vector<Probe> probes;
   for (size_t index = 0; index < nodes_.size(); ++index) {
     Node& node = nodes_[index];
-    node.reason = reasons[index];
+    set_reason(node, reasons[index], now);
     if (!node.input.is_up || node.is_probe_pending ||
         (node.last_probe_time && now < *node.last_probe_time + probe_interval)) {
       continue;
@@ -177,7 +232,10 @@ std::vector<FailureDetector::Probe> FailureDetector::update_nodes(std::span<cons
     node.is_probe_pending = true;
     node.is_probe_padded =
         node.quarantine_reason == AvoidanceReason::kSlowNetwork && now >= node.quarantine_end;
-    probes.push_back({static_cast<NodeIndex>(index), node.is_probe_padded ? kPaddingBytes : 0});
+    const auto node_index = static_cast<NodeIndex>(index);
+    probes.push_back({node_index,
+                      {std::string(node.is_probe_padded ? kPaddingBytes : 0, 0),
+                       list_reporting_peers(node_index)}});
   }
   return probes;
 }

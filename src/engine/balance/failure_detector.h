@@ -24,7 +24,7 @@ class FailureDetector {
   };
   struct Probe {
     NodeIndex node_index = 0;
-    size_t padding_bytes = 0;
+    ProbeNode request;
   };
 
   // Updates the avoidance reasons, and returns the probes that the caller must send now.
@@ -34,6 +34,10 @@ class FailureDetector {
 
   [[nodiscard]] AvoidanceReason get_avoidance_reason(NodeIndex node_index) const {
     return nodes_[node_index].reason;
+  }
+  // Returns whether the node is avoided for a partition, or will be if the reports persist.
+  [[nodiscard]] bool is_partition_suspected(NodeIndex node_index) const {
+    return nodes_[node_index].partition_time.has_value();
   }
   [[nodiscard]] double get_round_trip_time(NodeIndex node_index) const {
     return nodes_[node_index].round_trip_time;
@@ -46,6 +50,11 @@ class FailureDetector {
   struct Node {
     NodeInput input;
     AvoidanceReason reason = AvoidanceReason::kNone;
+    // When the node was last down, and when it was last in use.
+    double down_time = 0;
+    double use_time = 0;
+    // When an avoidance last ended soon after it began, on the same connection.
+    std::optional<double> retraction_time;
 
     std::optional<double> last_probe_time;
     bool is_probe_pending = false;
@@ -57,6 +66,12 @@ class FailureDetector {
     double stalled_fraction = 0;
     double disk_wait_fraction = 0;
     std::vector<NodeIndex> unreachable_peers;
+    // When the probe was sent whose reply had that list, and since when the node would be avoided
+    // for such lists.
+    double peer_report_time = 0;
+    std::optional<double> partition_time;
+    // It has a broken link whose ends have both had the time to connect.
+    bool has_overdue_link = false;
 
     // A slow node looks healthy once it has no work, so it stays avoided until `quarantine_end`.
     AvoidanceReason quarantine_reason = AvoidanceReason::kNone;
@@ -67,11 +82,16 @@ class FailureDetector {
   };
 
   void update_quarantines(double now);
-  void avoid_partitioned_nodes(std::vector<AvoidanceReason>& reasons) const;
+  void update_noise_factor(double now);
+  void avoid_partitioned_nodes(std::vector<AvoidanceReason>& reasons);
+  void set_reason(Node& node, AvoidanceReason reason, double now) const;
+  [[nodiscard]] std::vector<NodeIndex> list_reporting_peers(NodeIndex node_index) const;
 
   std::vector<Node> nodes_;
   double median_round_trip_time_ = 0;
   double delay_factor_ = 1;
+  // Multiplies all thresholds while many verdicts turn out to be false.
+  double noise_factor_ = 1;
 };
 
 }  // namespace mpp

@@ -22,6 +22,7 @@ class FailureDetectorTest : public testing::Test {
     // Of the unanswered probe.
     std::optional<double> probe_time;
     double probe_bytes = 0;
+    std::vector<NodeIndex> reporting_peers;
   };
 
   // Returns the nodes that are avoided afterwards.
@@ -35,9 +36,10 @@ class FailureDetectorTest : public testing::Test {
           detector_.handle_reply(index, node.reply, now_);
         }
       }
-      for (const auto& [index, padding_bytes] : detector_.update_nodes(inputs_, now_, 0.2)) {
+      for (const auto& [index, request] : detector_.update_nodes(inputs_, now_, 0.2)) {
         nodes_[index].probe_time = now_;
-        nodes_[index].probe_bytes = static_cast<double>(padding_bytes);
+        nodes_[index].probe_bytes = static_cast<double>(request.padding.size());
+        nodes_[index].reporting_peers = request.reporting_peers;
       }
     }
     Reasons reasons;
@@ -100,9 +102,37 @@ TEST_F(FailureDetectorTest, OnlyAFewStalledNodesAreAvoided) {
   EXPECT_EQ(advance_time(5), Reasons());
 }
 
+TEST_F(FailureDetectorTest, RetractionsOnManyNodesRaiseTheThresholds) {
+  const auto is_avoided_after_hiccup = [&](NodeIndex index) {
+    nodes_[index].latency = 100;
+    const bool is_avoided = advance_time(0.7).contains(index);
+    nodes_[index].latency = 0;
+    advance_time(6);
+    return is_avoided;
+  };
+  advance_time(1);
+  for (int count = 0; count < 8; ++count) EXPECT_TRUE(is_avoided_after_hiccup(0));
+  for (NodeIndex index = 1; index < kNodeCount - 1; ++index) is_avoided_after_hiccup(index);
+  EXPECT_FALSE(is_avoided_after_hiccup(kNodeCount - 1));
+  advance_time(120);
+  EXPECT_TRUE(is_avoided_after_hiccup(kNodeCount - 1));
+}
+
+TEST_F(FailureDetectorTest, NeitherEndIsAvoidedWhileANodeThatHasComeUpConnects) {
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    nodes_[6].reply.unreachable_peers = {5};
+    for (int step = 0; step < 45; ++step) ASSERT_EQ(advance_time(0.1), Reasons());
+    nodes_[6].reply.unreachable_peers.clear();
+    advance_time(10);
+    ++inputs_[6].generation;
+  }
+}
+
 TEST_F(FailureDetectorTest, OneEndOfEachBrokenLinkIsAvoided) {
+  advance_time(5);
   nodes_[1].reply.unreachable_peers = nodes_[2].reply.unreachable_peers = {5};
   EXPECT_EQ(advance_time(1), Reasons({{5, kPartitioned}}));
+  EXPECT_EQ(nodes_[5].reporting_peers, std::vector<NodeIndex>({1, 2}));
   nodes_[2].reply.unreachable_peers.clear();
   EXPECT_EQ(advance_time(1), Reasons({{5, kPartitioned}}));
   inputs_[5].is_irreplaceable = true;

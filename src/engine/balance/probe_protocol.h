@@ -13,6 +13,9 @@ namespace mpp {
 struct ProbeNode {
   // Repeated in the reply, so that a large probe measures the bandwidth in both directions.
   std::string padding;
+  // The data nodes that report this one as unreachable. It pings them, because its own end of such
+  // a connection can be idle and still open.
+  std::vector<NodeIndex> reporting_peers;
 };
 
 // How a node's query capacity was used since the previous probe.
@@ -21,7 +24,7 @@ struct NodeActivity {
   // The mean time for which an executor thread had work, or all the time if reads from the disk are
   // queued.
   double busy_seconds = 0;
-  // The part of the busy time in which the thread was not running on a processor.
+  // The part of the busy time in which no thread of the engine was running in its place.
   double stalled_seconds = 0;
   // The scans that are waiting for their turn at the disk now.
   uint32_t waiting_scan_count = 0;

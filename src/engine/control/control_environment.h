@@ -36,6 +36,8 @@ struct NodeConnection {
   bool has_slow_network = false;
   // The node cannot reach another data node, and is the one of the two that reads avoid.
   bool is_partitioned = false;
+  // The same, but also before that verdict is confirmed.
+  bool is_partition_suspected = false;
 };
 
 struct ControlOptions {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/balance/median.h"
+
 namespace mpp {
 namespace {
 
@@ -16,9 +18,16 @@ constexpr int kMinorityDelayFactor = 15;
 constexpr int kSlowLatencyFactor = 5;
 constexpr ControlTime kEvictionDelay{4000};
 constexpr ControlTime kMaxMedianLatency{100};
-// An idle node can seem fast, so this time doubles with each of its evictions.
+// If more nodes are slow, the others could not take over their work.
+constexpr size_t kNodesPerSlowEviction = 4;
+// A verdict of FailureDetector can outlast its cause by this long.
+constexpr ControlTime kMaxNetworkVerdictAge{35000};
+// An idle node can seem fast, but a broken link stays visible. Both delays double with each
+// eviction that follows the previous readmission within kEvictionMemoryTime.
 constexpr ControlTime kMinReadmissionDelay{30000};
+constexpr ControlTime kMinPartitionReadmissionDelay{3000};
 constexpr int kMaxReadmissionDoublingCount = 6;
+constexpr ControlTime kEvictionMemoryTime{600000};
 
 }  // namespace
 
@@ -46,7 +55,10 @@ std::vector<NodeIndex> NodeMonitor::update_nodes(const ControlOptions& options, 
       polls_[index] = {};
     }
   }
-  if (!has_half_answered_since({}, options)) minority_time_ = now;
+  if (!has_half_answered_since({}, options)) {
+    minority_time_ = now;
+    has_recovery_delay_ |= !disconnected_nodes.empty();
+  }
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     Node& node = nodes_[index];
     Poll& poll = polls_[index];
@@ -62,58 +74,77 @@ std::vector<NodeIndex> NodeMonitor::update_nodes(const ControlOptions& options, 
   return disconnected_nodes;
 }
 
+bool NodeMonitor::has_recent_report(NodeIndex node_index) const {
+  return nodes_[node_index].report_time >= now_ - 2 * kPollInterval;
+}
+
+bool NodeMonitor::may_evict_node(NodeIndex node_index, const ControlOptions& options) const {
+  size_t usable_count = 0;
+  size_t evicted_count = 0;
+  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+    if (options.nodes[index].is_drained) continue;
+    usable_count += has_recent_report(index) && !nodes_[index].is_leaving() ? 1 : 0;
+    evicted_count += nodes_[index].is_evicted ? 1 : 0;
+  }
+  return options.copy_count > 1 && options.slow_flush_latency.count() > 0 &&
+         usable_count > options.copy_count &&
+         (nodes_[node_index].connection.is_partitioned ||
+          evicted_count * kNodesPerSlowEviction < evicted_count + usable_count);
+}
+
 void NodeMonitor::update_evictions(const ControlOptions& options,
-                                   absl::FunctionRef<bool(NodeIndex)> is_transferring) {
+                                   absl::FunctionRef<bool(NodeIndex)> is_transferring,
+                                   absl::FunctionRef<bool(NodeIndex)> is_redundant) {
   latency_histories_.resize(nodes_.size());
-  const auto has_recent_report = [&](const Node& node) {
-    return node.report_time >= now_ - 2 * kPollInterval;
-  };
-  std::vector<ControlTime> latencies;
-  bool may_evict = options.copy_count > 1 && options.slow_flush_latency.count() > 0;
-  for (size_t index = 0; index < nodes_.size(); ++index) {
-    const Node& node = nodes_[index];
-    if (node.is_answering()) latencies.push_back(node.connection.flush_latency);
-    // An eviction costs redundancy, so it must not add to another node's outage.
-    may_evict &= options.nodes[index].is_drained || node.repair_timer > 2 * options.repair_delay ||
-                 (has_recent_report(node) && !node.is_leaving());
+  std::vector<double> latencies;
+  for (const Node& node : nodes_) {
+    if (node.is_answering())
+      latencies.push_back(static_cast<double>(node.connection.flush_latency.count()));
   }
   if (latencies.empty()) return;
-  may_evict &= latencies.size() > options.copy_count;
-  std::ranges::sort(latencies);
-  const ControlTime median = latencies[(latencies.size() - 1) / 2];
+  const ControlTime median(static_cast<int64_t>(find_lower_median(std::move(latencies))));
   // If most nodes flush slowly, as in a bulk load, the cause is the workload and not one machine.
   const ControlTime limit = median > kMaxMedianLatency
                                 ? ControlTime::max()
                                 : std::max(options.slow_flush_latency, kSlowLatencyFactor * median);
+  // The stopping node may have the only replica of the shards that it shared with an evicted one.
   const bool is_any_node_stopping =
       std::ranges::any_of(nodes_, [](const Node& node) { return node.connection.is_stopping; });
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     Node& node = nodes_[index];
     LatencyHistory& history = latency_histories_[index];
-    node.is_stalled = node.is_answering() &&
-                      node.connection.flush_latency > std::max(limit, options.stall_timeout);
-    // A node that is only paused must be able to catch up at once when it continues.
     const NodeConnection& connection = node.connection;
-    const bool has_high_latency = connection.flush_latency > limit || connection.has_slow_network;
-    const bool is_slow =
-        has_recent_report(node) && median <= kMaxMedianLatency &&
-        (connection.is_partitioned || (has_high_latency && !is_transferring(index)));
+    node.is_stalled =
+        node.is_answering() && connection.flush_latency > std::max(limit, options.stall_timeout);
+    if (!connection.has_slow_network) {
+      history.network_excuse_end = {};
+    } else if (is_transferring(index)) {
+      history.network_excuse_end = now_ + kMaxNetworkVerdictAge;
+    }
+    const bool has_high_latency =
+        (connection.flush_latency > limit && !is_transferring(index)) ||
+        (connection.has_slow_network && now_ >= history.network_excuse_end);
+    // A node that is only paused must be able to catch up at once when it continues.
+    const bool is_slow = has_recent_report(index) && median <= kMaxMedianLatency &&
+                         (connection.is_partitioned || has_high_latency);
     // A partition stops every write that spans all nodes, so it takes only half the delay.
     const int rate = !is_slow ? -2 : connection.is_partitioned ? 2 : 1;
     history.slow_time =
         std::clamp(history.slow_time + rate * elapsed_, ControlTime(), kEvictionDelay);
-    if (history.slow_time == kEvictionDelay && !node.is_evicted &&
-        std::exchange(may_evict, false)) {
+    if (history.slow_time == kEvictionDelay && !node.is_evicted && !is_any_node_stopping &&
+        may_evict_node(index, options) && is_redundant(index)) {
       node.is_evicted = true;
+      if (now_ > history.readmission_time + kEvictionMemoryTime) history.eviction_count = 0;
       ++history.eviction_count;
     }
     if (!node.is_evicted) continue;
     node.is_stalled |= is_slow && connection.is_partitioned;
-    if (is_slow)
-      history.readmission_time =
-          now_ + kMinReadmissionDelay *
-                     (1 << std::min(history.eviction_count - 1, kMaxReadmissionDoublingCount));
-    // The stopping node may have the only replica of the shards that the two had shared.
+    if (is_slow) {
+      const ControlTime delay =
+          (has_high_latency ? kMinReadmissionDelay : kMinPartitionReadmissionDelay) *
+          (1 << std::min(history.eviction_count - 1, kMaxReadmissionDoublingCount));
+      history.readmission_time = now_ + delay;
+    }
     node.is_evicted = now_ < history.readmission_time && !is_any_node_stopping;
   }
 }
@@ -142,7 +173,8 @@ bool NodeMonitor::should_remove_replicas(NodeIndex node_index,
   if (node.connection.has_invalid_disk) return true;
   if (!has_half_answered_since(node.down_time, options)) return false;
   if (node.down_time <= minority_time_) {
-    return now_ - minority_time_ >= kRecoveryDelayFactor * options.removal_delay;
+    return now_ - minority_time_ >=
+           (has_recovery_delay_ ? kRecoveryDelayFactor : 1) * options.removal_delay;
   }
   return node.connection.has_timed_out || outage >= options.removal_delay;
 }

@@ -44,17 +44,21 @@ class NodeMonitor {
   // connection has ended since the last call.
   std::vector<NodeIndex> update_nodes(const ControlOptions& options, ControlTime now,
                                       ReplicaId map_version);
-  // Evicts at most one node whose flushes are far slower than those of the others, and readmits it
-  // when they have been fast for a while, or for another node's stop. `is_transferring` excuses a
-  // node's latency.
+  // Evicts the nodes that are far slower than the others or cut off from them, if `is_redundant`
+  // allows it. Readmits a node when it has been healthy for a while, or for another node's stop.
+  // `is_transferring` excuses a node's latency.
   void update_evictions(const ControlOptions& options,
-                        absl::FunctionRef<bool(NodeIndex)> is_transferring);
+                        absl::FunctionRef<bool(NodeIndex)> is_transferring,
+                        absl::FunctionRef<bool(NodeIndex)> is_redundant);
+  // Until most nodes are down again, a node that has not connected gets only the usual delay.
+  void skip_recovery_delay() { has_recovery_delay_ = false; }
   // Returns false if the reply does not answer a request of this object.
   bool handle_reply(NodeIndex node_index, uint64_t request_id, const ReplicaReply& reply);
   // Makes the next update_nodes() request a report.
   void expire_report(NodeIndex node_index) { polls_[node_index].next_time = {}; }
 
   [[nodiscard]] const Node& get_node(NodeIndex node_index) const { return nodes_[node_index]; }
+  [[nodiscard]] bool has_recent_report(NodeIndex node_index) const;
   // Returns whether the node has been down for long enough that its replicas should be removed.
   [[nodiscard]] bool should_remove_replicas(NodeIndex node_index,
                                             const ControlOptions& options) const;
@@ -72,9 +76,12 @@ class NodeMonitor {
     // Grows while the node is slow, and shrinks twice as fast otherwise.
     ControlTime slow_time{};
     ControlTime readmission_time{};
+    // Until then, a transfer may be the cause of NodeConnection::has_slow_network.
+    ControlTime network_excuse_end{};
     int eviction_count = 0;
   };
 
+  [[nodiscard]] bool may_evict_node(NodeIndex node_index, const ControlOptions& options) const;
   [[nodiscard]] bool has_half_answered_since(ControlTime time, const ControlOptions& options) const;
 
   ControlEnvironment& environment_;
@@ -86,6 +93,7 @@ class NodeMonitor {
   ControlTime elapsed_{};
   // The last time at which fewer than half of the nodes were answering.
   ControlTime minority_time_{};
+  bool has_recovery_delay_ = true;
 };
 
 }  // namespace mpp

@@ -68,8 +68,9 @@ void ShardController::run_step(ControlTime now) {
       return now > entry.second + options_.removal_delay || shard == nullptr ||
              !monitor_.get_node(shard->get_leader_node()).is_answering();
     });
-    monitor_.update_evictions(options_,
-                              [&](NodeIndex index) { return jobs_.count_transfers(index) > 0; });
+    monitor_.update_evictions(
+        options_, [&](NodeIndex index) { return jobs_.count_transfers(index) > 0; },
+        [&](NodeIndex index) { return is_node_redundant(index); });
     update_targets();
     std::vector<const Shard*> shards = list_shards(editor_.get_next().map);
     for (const Shard* shard : shards) remove_failed_replicas(*shard);
@@ -138,6 +139,20 @@ bool ShardController::is_node_usable(NodeIndex node_index) const {
 bool ShardController::is_healthy(ShardId shard_id, ReplicaLocation replica) const {
   return is_node_usable(replica.node_index) && has_reported(shard_id, replica) &&
          !is_damaged(shard_id, replica);
+}
+
+// An eviction for latency must not add to another node's outage. A partition is an outage itself.
+bool ShardController::is_node_redundant(NodeIndex node_index) const {
+  const size_t min_count = monitor_.get_node(node_index).connection.is_partitioned
+                               ? 1
+                               : std::max<size_t>(copy_count_ - 1, 1);
+  return std::ranges::all_of(editor_.get_next().map.shards, [&](const Shard& shard) {
+    const size_t count = std::ranges::count_if(shard.replicas, [&](ReplicaLocation other) {
+      return other.node_index != node_index && is_healthy(shard.id, other) &&
+             monitor_.has_recent_report(other.node_index);
+    });
+    return count >= min_count || shard.find_replica(node_index) == nullptr;
+  });
 }
 
 bool ShardController::has_reported(ShardId shard_id, ReplicaLocation replica) const {
@@ -221,8 +236,8 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
 // reach them all. The commits that wait for its vote fail, because the leader epoch changes.
 bool ShardController::try_replace_partitioned_leader(const Shard& shard, ReplicaLocation follower) {
   const NodeIndex leader_node = shard.get_leader_node();
-  if (!monitor_.get_node(leader_node).connection.is_partitioned ||
-      monitor_.get_node(follower.node_index).connection.is_partitioned ||
+  if (!monitor_.get_node(leader_node).connection.is_partition_suspected ||
+      monitor_.get_node(follower.node_index).connection.is_partition_suspected ||
       !is_healthy(shard.id, follower)) {
     return false;
   }

@@ -28,6 +28,8 @@ class ShardController {
   void report_missing_vote(ShardId shard_id, ReplicaLocation replica);
   // Repeats the failed jobs without further delay.
   void retry_jobs() { jobs_.clear_failures(); }
+  // For a coordinator that has just won an election, so that the nodes are not still starting.
+  void skip_recovery_delay() { monitor_.skip_recovery_delay(); }
 
   // Returns false only if no map that is or may become published lists a replica on the node.
   [[nodiscard]] bool is_node_in_use(NodeIndex node_index) const;
@@ -52,6 +54,8 @@ class ShardController {
   [[nodiscard]] bool is_damaged(ShardId shard_id, ReplicaLocation replica) const;
   [[nodiscard]] bool is_node_usable(NodeIndex node_index) const;
   [[nodiscard]] bool is_healthy(ShardId shard_id, ReplicaLocation replica) const;
+  // Returns whether the node's shards keep enough replicas for its eviction.
+  [[nodiscard]] bool is_node_redundant(NodeIndex node_index) const;
   [[nodiscard]] std::vector<NodeIndex> get_targets(const ClusterLayout& layout,
                                                    const Shard& shard) const;
   [[nodiscard]] std::vector<BucketRange> get_split_ranges(const Shard& shard) const;

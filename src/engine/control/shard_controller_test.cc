@@ -267,6 +267,48 @@ TEST(ShardControllerTest, OneSlowNodeIsEvictedUntilItRecovers) {
   cluster.expect_balanced();
 }
 
+TEST(ShardControllerTest, SlowNodesWithoutACommonShardAreEvictedTogether) {
+  ModelCluster cluster(16, 2);
+  cluster.stop_node(12);
+  for (const NodeIndex index : {0, 1, 6}) cluster.nodes[index].connection.flush_latency = 400ms;
+  cluster.run_for(15s);
+  EXPECT_EQ(cluster.count_replicas(0) + cluster.count_replicas(6), 0);
+  EXPECT_EQ(cluster.count_replicas(1), 8);
+}
+
+TEST(ShardControllerTest, PartitionedNodesAreEvictedTogetherAndReturnSoon) {
+  ModelCluster cluster(6, 3);
+  for (const NodeIndex index : {0, 1}) cluster.nodes[index].connection.is_partitioned = true;
+  cluster.run_for(4s);
+  EXPECT_EQ(cluster.count_replicas(0) + cluster.count_replicas(1), 0);
+  for (const NodeIndex index : {0, 1}) cluster.nodes[index].connection.is_partitioned = false;
+  cluster.run_for(25s);
+  cluster.expect_balanced();
+}
+
+TEST(ShardControllerTest, SlowNetworkVerdictFromACatchUpEvictsNoNode) {
+  ModelCluster cluster(8, 2);
+  cluster.stop_node(3);
+  cluster.run_for(5s);
+  cluster.start_node(3);
+  cluster.nodes[3].connection.has_slow_network = true;
+  cluster.run_for(35s);
+  cluster.expect_balanced();
+  cluster.run_for(40s);
+  EXPECT_EQ(cluster.count_replicas(3), 0);
+}
+
+TEST(ShardControllerTest, PromotedCoordinatorRemovesAbsentNodesAfterTheUsualDelay) {
+  for (const bool is_promoted : {false, true}) {
+    ModelCluster cluster(8, 2);
+    cluster.stop_node(3);
+    cluster.controller.emplace(cluster, cluster.layout, cluster.options);
+    if (is_promoted) cluster.controller->skip_recovery_delay();
+    cluster.run_for(4s);
+    EXPECT_EQ(cluster.count_replicas(3), is_promoted ? 0 : 8);
+  }
+}
+
 TEST(ShardControllerTest, HangingDiskIsRemovedUnlessAllDisksHang) {
   ModelCluster cluster(2, 2);
   for (ModelCluster::Node& node : cluster.nodes) node.connection.flush_latency = 6s;
@@ -279,6 +321,7 @@ TEST(ShardControllerTest, HangingDiskIsRemovedUnlessAllDisksHang) {
 
 TEST(ShardControllerTest, CutOffCoordinatorRemovesNothing) {
   ModelCluster cluster(8, 2);
+  cluster.controller->skip_recovery_delay();
   const ShardMap map = cluster.layout.map;
   for (ModelCluster::Node& node : cluster.nodes) node.is_silent = true;
   for (NodeIndex index = 0; index < 8; ++index) {
@@ -331,7 +374,7 @@ TEST(ShardControllerTest, MissingVoteIsForgottenWhenTheLeaderIsDisconnected) {
 TEST(ShardControllerTest, MissingVoteReplacesALeaderOnTheAvoidedSideOfAPartition) {
   ModelCluster cluster(4, 2);
   const Shard shard = cluster.layout.map.shards[0];
-  cluster.nodes[shard.get_leader_node()].connection.is_partitioned = true;
+  cluster.nodes[shard.get_leader_node()].connection.is_partition_suspected = true;
   cluster.controller->report_missing_vote(shard.id, shard.replicas[1]);
   for (int step = 0; step < 15 && cluster.layout.map.shards[0].replicas == shard.replicas; ++step)
     cluster.run_for(100ms);

@@ -81,6 +81,7 @@ class NodeEngine final : public Engine {
       return queries_->cancel_query(cancel->query_id);
     }
     if (auto* probe = std::get_if<ProbeNode>(&control.body)) {
+      mesh_->verify_connections(probe->reporting_peers);
       ProbeNodeReply reply{queries_->take_activity(), mesh_->list_unreachable_peers(),
                            std::move(probe->padding)};
       return mesh_->send(encode_control_message(source, {.body = std::move(reply)}));
@@ -108,9 +109,11 @@ class NodeEngine final : public Engine {
   }
 
   [[nodiscard]] std::string answer_candidate(std::string_view request) {
+    const auto vote_request = deserialize<VoteRequest>(request);
+    if (vote_request.election_id == 0) return {};
     const EpochPosition epoch = store_.get_epoch_position();
-    const Candidate candidate = cast_vote(kVoteFileName, deserialize<VoteRequest>(request),
-                                          {epoch.position, epoch.commit_position});
+    const Candidate candidate =
+        cast_vote(kVoteFileName, vote_request, {epoch.position, epoch.commit_position});
     return serialize(VoteReply{candidate, store_.get_incarnation()});
   }
 

@@ -87,7 +87,7 @@ void Succession::run_primary(const SuccessionObservation& observation, int delay
 void Succession::run_standby(const SuccessionObservation& observation, int delay_tick_count) {
   const std::optional<PartnerStatus>& partner = observation.partner;
   const bool is_own_coordinator = partner && partner->state.standby_name == state_.own_name;
-  count_unhealthy_ticks(is_own_coordinator, false);
+  count_unhealthy_ticks(is_own_coordinator, observation.is_partner_isolated);
   if (observation.is_partner_shut_down) has_heard_partner_ = false;
   if (partner && is_own_coordinator) {
     state_.records.clear();
@@ -125,10 +125,10 @@ bool Succession::is_own_standby(const std::optional<PartnerStatus>& partner) con
          partner->state.own_name == state_.standby_name;
 }
 
-void Succession::count_unhealthy_ticks(bool has_partner_answered, bool is_replication_stalled) {
+void Succession::count_unhealthy_ticks(bool has_partner_answered, bool is_partner_stalled) {
   has_heard_partner_ |= has_partner_answered;
   silent_tick_count_ = has_partner_answered ? 0 : silent_tick_count_ + 1;
-  stalled_tick_count_ = has_heard_partner_ && is_replication_stalled ? stalled_tick_count_ + 1 : 0;
+  stalled_tick_count_ = has_heard_partner_ && is_partner_stalled ? stalled_tick_count_ + 1 : 0;
 }
 
 bool Succession::has_enough_voters() const {
@@ -147,8 +147,11 @@ bool Succession::is_election_due(const SuccessionObservation& observation,
   if (observation.command >= OperatorCommand::kContinueAlone) return true;
   // A standby whose recovery was ended by pg_promote() commits nothing until it has won.
   if (state_.role == SuccessionRole::kStandby && !observation.is_in_recovery) return true;
+  // A coordinator reports its isolation only after the network's timeout, so the delay is shorter.
+  const int64_t stalled_tick_count =
+      state_.role == SuccessionRole::kStandby ? stalled_tick_count_ * 3 / 2 : stalled_tick_count_;
   return delay_tick_count > 0 && has_enough_voters() &&
-         std::max(silent_tick_count_, stalled_tick_count_) >=
+         std::max(silent_tick_count_, stalled_tick_count) >=
              int64_t{delay_tick_count} * (has_heard_partner_ ? 1 : kStartupDelayFactor);
 }
 

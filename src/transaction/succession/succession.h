@@ -9,13 +9,15 @@ namespace mpp {
 // With fewer voters, an old disk on a single node can give both candidates a majority.
 inline constexpr size_t kMinAutomaticVoterCount = 3;
 
-// What a server tells its partner. Every field describes durable state.
+// What a server tells its partner. Every field but the last describes durable state.
 struct PartnerStatus {
   SuccessionState state;
   // The last election in which the server requested votes without a result, or 0.
   uint64_t contested_election_id = 0;
   // The end of the WAL that a coordinator has flushed, or that a standby has replayed.
   uint64_t wal_position = 0;
+  // The data nodes that a coordinator cannot reach, if they are the majority.
+  std::vector<Voter> lost_majority = {};
 };
 
 enum class OperatorCommand : uint8_t {
@@ -37,6 +39,8 @@ struct SuccessionObservation {
   // On a coordinator: whether the standby lacks flushed WAL, and has confirmed none since the
   // previous tick.
   bool is_replication_stalled = false;
+  // On a standby: whether it reaches most nodes of its coordinator's PartnerStatus::lost_majority.
+  bool is_partner_isolated = false;
   // On a coordinator: whether a replica streams WAL with little lag.
   bool is_replica_current = false;
   // On a coordinator: the voters that a new election record would list.
@@ -91,7 +95,7 @@ class Succession {
   void renew_records(const SuccessionObservation& observation, const PartnerStatus& standby);
   void append_record(const SuccessionObservation& observation);
   [[nodiscard]] bool is_own_standby(const std::optional<PartnerStatus>& partner) const;
-  void count_unhealthy_ticks(bool has_partner_answered, bool is_replication_stalled);
+  void count_unhealthy_ticks(bool has_partner_answered, bool is_partner_stalled);
   [[nodiscard]] bool has_enough_voters() const;
   [[nodiscard]] bool is_election_due(const SuccessionObservation& observation,
                                      int delay_tick_count) const;
@@ -104,6 +108,7 @@ class Succession {
   SuccessionState state_;
   bool has_heard_partner_ = false;
   int64_t silent_tick_count_ = 0;
+  // Of a standby that flushes nothing, or of an isolated coordinator.
   int64_t stalled_tick_count_ = 0;
   // The value of SuccessionObservation::connection_count when the last record was written.
   uint64_t recorded_connection_count_ = 0;

@@ -49,6 +49,7 @@ struct Server final : SuccessionEnvironment {
     SuccessionObservation observation{.partner = std::move(partner),
                                       .connection_count = 1,
                                       .is_in_recovery = state.role == kStandby,
+                                      .is_partner_isolated = is_partner_isolated,
                                       .is_replica_current = true,
                                       .command = command};
     for (uint16_t index = 0; index < kNodeCount; ++index) {
@@ -86,6 +87,7 @@ struct Server final : SuccessionEnvironment {
   std::optional<Succession> succession;
   std::map<uint64_t, std::vector<std::optional<VoteReply>>> replies;
   NodeSet reachable_nodes;
+  bool is_partner_isolated = false;
   std::set<uint64_t> commits;
   size_t confirmed_commit_count = 0;
 };
@@ -117,6 +119,16 @@ TEST_F(SuccessionTest, MajoritySideOfAPartitionContinues) {
   EXPECT_EQ(standby.state.role, kAlone);
   EXPECT_EQ(coordinator.state.role, kPrimary);
   EXPECT_TRUE(coordinator.succession->has_lost_election());
+}
+
+TEST_F(SuccessionTest, IsolatedCoordinatorIsReplacedAlthoughItAnswers) {
+  standby.reachable_nodes = 0b111;
+  run_connected();
+  EXPECT_EQ(standby.state.role, kStandby);
+  standby.is_partner_isolated = true;
+  run_connected();
+  EXPECT_EQ(standby.state.role, kAlone);
+  EXPECT_TRUE(coordinator.succession->is_superseded());
 }
 
 TEST_F(SuccessionTest, TwoVotersElectOnlyOnCommand) {
@@ -236,6 +248,7 @@ TEST(SuccessionSimulationTest, NeverLosesACommitOrElectsTwoCoordinators) {
           break;
         default:
           servers[index]->reachable_nodes = node_set;
+          standby.is_partner_isolated = seed % 4 == 0;
           servers[index]->run_tick(std::exchange(sent_statuses[1 - index], std::nullopt));
       }
       if (coordinator.state.role == kAlone) acknowledged_commits = coordinator.commits;

@@ -72,13 +72,11 @@ bool NodeProber::detect_failures(double now) {
     inputs_[index].generation = get_node_status(index).get_generation();
     inputs_[index].is_up = get_node_status(index).is_reachable(inputs_[index].generation);
   }
-  for (const auto& [index, padding_bytes] :
-       detector_.update_nodes(inputs_, now, choose_probe_interval(now))) {
+  for (auto& [index, request] : detector_.update_nodes(inputs_, now, choose_probe_interval(now))) {
     const SendBatch batch;
     send_queued_outcomes_to_node(mesh_, index);
-    send_on_route(
-        mesh_, {index, inputs_[index].generation},
-        encode_control_message({index}, {.body = ProbeNode{std::string(padding_bytes, 0)}}));
+    send_on_route(mesh_, {index, inputs_[index].generation},
+                  encode_control_message({index}, {.body = std::move(request)}));
   }
   ReadRouting& routing = get_read_routing();
   std::vector<bool> usable_nodes;
@@ -87,6 +85,9 @@ bool NodeProber::detect_failures(double now) {
     usable_nodes.push_back(inputs_[index].is_up && reason == AvoidanceReason::kNone);
     ReadRouting::Node& node = routing.nodes[index];
     node.round_trip_seconds = detector_.get_round_trip_time(index);
+    node.is_partition_suspected = detector_.is_partition_suspected(index);
+    // A partition leads to an eviction, which must not rest on one old reply.
+    if (node.is_partition_suspected) last_read_time_ = now;
     if (node.avoidance_reason == reason) continue;
     if (node.avoidance_reason == AvoidanceReason::kNone) node.avoided_since = clock_update_time_;
     node.avoidance_reason = reason;

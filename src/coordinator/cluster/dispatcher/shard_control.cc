@@ -35,7 +35,9 @@ ControlOptions make_options(std::vector<ClusterNode> nodes) {
 ShardControl::ShardControl(NodeSupervisor& supervisor, const ClusterLayout& layout)
     : supervisor_(supervisor),
       nodes_(layout.nodes),
-      controller_(*this, layout, make_options(nodes_)) {}
+      controller_(*this, layout, make_options(nodes_)) {
+  if (get_control_state().is_newly_promoted.exchange(false)) controller_.skip_recovery_delay();
+}
 
 bool ShardControl::handle_message(const NodeMessage& message) {
   const bool is_handled = std::visit(
@@ -109,12 +111,8 @@ NodeConnection ShardControl::get_connection(NodeIndex node_index) {
   const bool is_up = status.is_reachable(generation);
   auto& stop_deadline = get_control_state().stop_deadlines[node_index];
   if (!is_up) stop_deadline = Clock::time_point();
-  if (!is_up) down_times_[node_index] = last_step_time_;
-  // A node that has just come up seems partitioned until its peers have reconnected and been
-  // probed.
-  const AvoidanceReason reason = last_step_time_ - down_times_[node_index] > get_peer_timeout()
-                                     ? get_read_routing().nodes[node_index].avoidance_reason.load()
-                                     : AvoidanceReason::kNone;
+  const ReadRouting::Node& routing = get_read_routing().nodes[node_index];
+  const AvoidanceReason reason = routing.avoidance_reason;
   return {.is_up = is_up,
           .generation = generation,
           .has_timed_out = supervisor_.has_timed_out(node_index),
@@ -122,7 +120,8 @@ NodeConnection ShardControl::get_connection(NodeIndex node_index) {
           .is_stopping = last_step_time_ < stop_deadline.load(),
           .flush_latency = status.flush_latency,
           .has_slow_network = reason == AvoidanceReason::kSlowNetwork,
-          .is_partitioned = reason == AvoidanceReason::kPartitioned};
+          .is_partitioned = reason == AvoidanceReason::kPartitioned,
+          .is_partition_suspected = routing.is_partition_suspected};
 }
 
 uint64_t ShardControl::send_request(NodeIndex node_index, uint32_t generation,

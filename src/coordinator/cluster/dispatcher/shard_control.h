@@ -36,8 +36,6 @@ class ShardControl final : private ControlEnvironment {
   uint64_t applied_nodes_version_ = 0;
   // By node: the generation of the connection and the map version of the last AnnounceShardMap.
   std::vector<std::pair<uint32_t, ReplicaId>> announcements_{kMaxNodeCount};
-  // By node: when it was last seen to be down.
-  std::vector<std::chrono::steady_clock::time_point> down_times_{kMaxNodeCount};
   // The end of the unpublished layout in the WAL; 0 while a backup's pause delays its write.
   uint64_t layout_position_ = 0;
   // Makes run_due_work() run the controller before the next regular step.

@@ -24,6 +24,9 @@ struct ControlState {
   // The value of `request_count` that `summary` reflects.
   std::atomic<uint64_t> handled_request_count = 0;
 
+  // Set by the succession worker before it ends the recovery, and reset by the dispatcher.
+  std::atomic<bool> is_newly_promoted = false;
+
   // The rest is written by sessions, which then increase this counter.
   std::atomic<uint64_t> request_count = 0;
   SharedMessage<std::vector<ClusterNode>> requested_nodes;

@@ -17,6 +17,8 @@ struct ReadRouting {
   struct Node {
     std::atomic<AvoidanceReason> avoidance_reason = AvoidanceReason::kNone;
     std::atomic<std::chrono::steady_clock::time_point> avoided_since;
+    // See FailureDetector::is_partition_suspected().
+    std::atomic<bool> is_partition_suspected = false;
     // When a read last failed on a damaged file of the node. Written by the sessions.
     std::atomic<std::chrono::steady_clock::time_point> damage_time;
     // The time that the node needs for a read, relative to the median node.
