@@ -138,3 +138,24 @@ same build with a chunk size above the input's:
 | Binary | 1,136, 926, 959 | 89, 97, 92 |
 | `WHERE` | 1,256, 1,088, 1,110 | 30, 31, 34 |
 | Replicated, 2 nodes | 1,017, 1,005, 1,121 | 120, 155, 139 |
+
+## COPY TO
+
+PostgreSQL formatted every exported row in the session. The nodes now compute each row's line as one more
+projection: the types' output functions, native or in the evaluators, and a kernel that escapes and joins
+them. PostgreSQL still opens the output and writes the header, so its options and errors are unchanged.
+
+| 3 million rows of 8 columns to `/dev/null`, 8 nodes on 8 cores | Time |
+|---|---|
+| Formatted by PostgreSQL (`mpp.enable_query_pushdown = off`; one run on shared cores) | 2.5 s |
+| Formatted on the nodes (three runs) | 0.46 to 0.51 s |
+
+A row costs about 1 µs on the nodes, of which the line kernel is a fifth. Floats stay in the evaluators:
+PostgreSQL's shortest form differs from that of `std::to_chars` at the bounds of a rounding interval.
+
+`ON_NODES` needed three decisions:
+
+- A node that renamed its file when its own rows ended would publish a part of a failed export. The nodes
+  therefore report to the session and wait for its end marker, as in a two-phase commit.
+- A node without rows writes an empty file. Otherwise an earlier export's file would be loaded with the new ones.
+- The plan has no row limits and is never repeated, because a program would get its first rows twice.

@@ -129,7 +129,7 @@ DATETIME_TEMPLATES = ["YYYY-MM", 'YYYY-"Q"Q', "yyyymmdd", "Dy, DD Mon", "Day|Mon
 ZONED_EXPRESSIONS = [
     *expand("to_char(tz_a, '{}')", DATETIME_TEMPLATES),
     *expand("{}_a::{}", "d ts", "timestamptz"),
-    *expand("tz_a::{}", "date timestamp"),
+    *expand("tz_a::{}", "date timestamp text"),
     *expand("tz_a {} {}", "+ -", ["iv_b", "interval '1 day'", "interval '1 mon'"]),
     *expand("date_trunc('{}', tz_a)", f"{DATE_UNITS} {TIME_UNITS}"),
     *expand("extract({} FROM tz_a)", "year day hour minute epoch"),
@@ -188,7 +188,8 @@ EXPRESSIONS = {
         *expand("substr(s_a, {}, {})", ["i4_a", "i4_a % 5"], ["i4_b", "i4_b % 5"]),
         *expand("split_part(s_a, {}, i4_a % 4)", ["s_b", "'a'"]),
         *expand("{}_a::{}", "s c", "varchar(2) char(3) char(8) text"),
-        *expand("{}_a::text", "u b"),
+        *expand("{}_a::text", "u b ts tz"),
+        "concat(b_a)",
         *["c_a LIKE '%a '", "s_a || c_b", "replace(s_a, left(s_b, 1), s_b)"],
     ],
     "generic": [

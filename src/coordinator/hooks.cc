@@ -16,6 +16,7 @@
 #include "coordinator/ddl/dump_restore.h"
 #include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/ddl/utility_statement.h"
+#include "coordinator/load/copy_output.h"
 #include "coordinator/load/copy_statement.h"
 #include "coordinator/load/insert_select.h"
 #include "coordinator/modify/modify_planner.h"
@@ -99,6 +100,7 @@ void start_executor(QueryDesc* query, int flags) {
   register_held_snapshots();
   get_hook_or(previous_hooks.start_executor, standard_ExecutorStart)(query, flags);
   redirect_stored_rows(query);
+  redirect_copied_rows(query);
 }
 
 bool is_modification(const QueryDesc* query) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// What the data nodes know of a COPY FROM statement, and what they report to its session.
+// What the data nodes know of a COPY statement, and what they report to its session.
 
 #include <optional>
 #include <string>
@@ -50,6 +50,7 @@ struct CopyField {
   std::vector<std::pair<std::string, std::string>> enum_values;
 };
 
+// The input or the output of one data node.
 struct CopySource {
   std::string node_name;
   // A path or a shell command.
@@ -98,6 +99,19 @@ struct ChunkDefaults {
   std::string rows;
 };
 
+// The `value` of a call of the kernel copy_line, whose arguments are the fields of a row as text.
+struct CopyLineFormat {
+  CopyFormat format;
+  // The option FORCE_QUOTE, for each field.
+  std::vector<uint8_t> is_always_quoted;
+};
+
+// Data node to session, when all rows of an ExportOperator are written.
+struct ExportReport {
+  uint64_t row_count = 0;
+  uint64_t byte_count = 0;
+};
+
 // The payload of the session's stream of chunks to a node.
 std::string encode_chunk(CopyChunk chunk);
 CopyChunk decode_chunk(std::string payload);
@@ -105,5 +119,7 @@ CopyChunk decode_chunk(std::string payload);
 // The session's streams to a CopyScanOperator have these ids; the reports use the plan node's own.
 constexpr uint32_t get_chunk_stream_id(uint32_t plan_node_id) { return plan_node_id | 1U << 31; }
 constexpr uint32_t get_defaults_stream_id(uint32_t plan_node_id) { return plan_node_id | 3U << 30; }
+// The session's stream to an ExportOperator, which has only an end marker.
+constexpr uint32_t get_commit_stream_id(uint32_t plan_node_id) { return plan_node_id | 1U << 31; }
 
 }  // namespace mpp

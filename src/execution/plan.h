@@ -403,11 +403,22 @@ struct WriteOperator {
   uint32_t relation_oid = 0;
 };
 
-using Operator = std::variant<ScanOperator, ValuesOperator, ExternalScanOperator, FilterOperator,
-                              ProjectOperator, JoinOperator, AggregateOperator, ExpandOperator,
-                              SortOperator, LimitOperator, WindowOperator, AppendOperator,
-                              ExchangeOperator, SharedScanOperator, UnnestOperator,
-                              RankFilterOperator, CopyScanOperator, ClaimOperator, WriteOperator>;
+// Data nodes only; never in the optimizer's input. Writes the strings of its child's one column to
+// this node's target, and sends the session an ExportReport. It publishes the target when the
+// session ends its commit stream. Emits no rows.
+struct ExportOperator {
+  // Precedes the rows.
+  std::string header;
+  // By node index.
+  std::vector<CopySource> targets;
+};
+
+using Operator =
+    std::variant<ScanOperator, ValuesOperator, ExternalScanOperator, FilterOperator,
+                 ProjectOperator, JoinOperator, AggregateOperator, ExpandOperator, SortOperator,
+                 LimitOperator, WindowOperator, AppendOperator, ExchangeOperator,
+                 SharedScanOperator, UnnestOperator, RankFilterOperator, CopyScanOperator,
+                 ClaimOperator, WriteOperator, ExportOperator>;
 
 struct PlanNode {
   Operator operation;

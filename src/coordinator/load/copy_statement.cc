@@ -3,7 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_replace.h>
 
+#include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/node_client.h"
+#include "coordinator/load/copy_output.h"
 #include "coordinator/load/copy_plan.h"
 #include "coordinator/load/parallel_copy.h"
 #include "postgres/error_boundary.h"
@@ -28,6 +30,7 @@ extern "C" {
 #include "tcop/utility.h"
 #include "utils/acl.h"
 #include "utils/guc.h"
+#include "utils/lsyscache.h"
 #include "utils/rls.h"
 }
 
@@ -152,8 +155,8 @@ void check_source_node(NodeIndex node_index) {
     throw;
   } catch (const Error& error) {
     throw Error(error.get_info().sqlstate, error.get_info().message,
-                "COPY with ON_NODES needs every data node, because each has a part of the input.",
-                "Start the node, or load the same input without ON_NODES.");
+                "COPY with ON_NODES needs every data node, because each has a part of the data.",
+                "Start the node, or copy the data without ON_NODES.");
   }
 }
 
@@ -171,18 +174,18 @@ std::vector<CopySource> list_sources(const CopyStmt& statement) {
   if (text.find("{node_index}") == text.npos) {
     throw Error(sqlstate::kInvalidParameterValue,
                 "COPY with ON_NODES needs {node_index} in its file name or command", "",
-                "Every data node reads its own input, named by its index.");
+                "Every data node has its own file or program, named by its index.");
   }
   for (const NodeIndex node_index : list_data_nodes()) check_source_node(node_index);
   return sources;
 }
 
 // C-style code, as are the functions below. Returns the other options.
-List* extract_nodes_option(List* options, bool& reads_on_nodes) {
+List* extract_nodes_option(List* options, bool& is_on_nodes) {
   List* other_options = NIL;
   foreach_node(DefElem, option, options) {
     if (option->defname == kNodesOptionName) {
-      reads_on_nodes = defGetBoolean(option);
+      is_on_nodes = defGetBoolean(option);
     } else {
       other_options = lappend(other_options, option);
     }
@@ -191,9 +194,17 @@ List* extract_nodes_option(List* options, bool& reads_on_nodes) {
 }
 
 bool has_source_privilege(const CopyStmt& statement) {
+  const Oid file_role = statement.is_from ? ROLE_PG_READ_SERVER_FILES : ROLE_PG_WRITE_SERVER_FILES;
   return statement.filename == nullptr ||
-         has_privs_of_role(GetUserId(), statement.is_program ? ROLE_PG_EXECUTE_SERVER_PROGRAM
-                                                             : ROLE_PG_READ_SERVER_FILES);
+         has_privs_of_role(GetUserId(),
+                           statement.is_program ? ROLE_PG_EXECUTE_SERVER_PROGRAM : file_role);
+}
+
+void require_file_or_program(const CopyStmt& statement) {
+  if (statement.filename != nullptr) return;
+  ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+          errmsg("COPY with ON_NODES does not support %s", statement.is_from ? "STDIN" : "STDOUT"),
+          errhint("Name a file or a program."));
 }
 
 // Returns the conjuncts of the WHERE clause.
@@ -226,12 +237,12 @@ int supply_binary_header(void* buffer, int /*min_count*/, int max_count) {
   return static_cast<int>(kBinaryHeader.copy(static_cast<char*>(buffer), max_count));
 }
 
-void check_insert_privilege(ParseState* parse_state, RTEPermissionInfo* permissions,
-                            Relation relation, List* column_names) {
-  permissions->requiredPerms = ACL_INSERT;
-  foreach_int(number, CopyGetAttnums(RelationGetDescr(relation), relation, column_names)) {
-    permissions->insertedCols =
-        bms_add_member(permissions->insertedCols, number - FirstLowInvalidHeapAttributeNumber);
+void check_column_privileges(ParseState* parse_state, RTEPermissionInfo* permissions,
+                             Relation relation, const CopyStmt& statement) {
+  permissions->requiredPerms = statement.is_from ? ACL_INSERT : ACL_SELECT;
+  Bitmapset*& columns = statement.is_from ? permissions->insertedCols : permissions->selectedCols;
+  foreach_int(number, CopyGetAttnums(RelationGetDescr(relation), relation, statement.attlist)) {
+    columns = bms_add_member(columns, number - FirstLowInvalidHeapAttributeNumber);
   }
   ExecCheckPermissions(parse_state->p_rtable, parse_state->p_rteperminfos, true);
 }
@@ -244,18 +255,14 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, bool reads_on_n
   ParseNamespaceItem* table =
       addRangeTableEntryForRelation(parse_state, relation, RowExclusiveLock, nullptr, false, false);
   Node* filter = analyze_where_clause(parse_state, table, relation, statement.whereClause);
-  check_insert_privilege(parse_state, table->p_perminfo, relation, statement.attlist);
+  check_column_privileges(parse_state, table->p_perminfo, relation, statement);
   if (check_enable_rls(RelationGetRelid(relation), InvalidOid, false) == RLS_ENABLED) {
     table_close(relation, NoLock);
     return std::nullopt;
   }
   if (!relation->rd_islocaltemp) PreventCommandIfReadOnly("COPY FROM");
   PreventCommandIfParallelMode("COPY FROM");
-  if (reads_on_nodes && statement.filename == nullptr) {
-    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("COPY with ON_NODES does not support STDIN"),
-            errhint("Name a file or a program."));
-  }
+  if (reads_on_nodes) require_file_or_program(statement);
   CopyFromState state = BeginCopyFrom(
       parse_state, relation, filter, reads_on_nodes ? nullptr : statement.filename,
       statement.is_program && !reads_on_nodes, reads_on_nodes ? supply_binary_header : nullptr,
@@ -269,26 +276,88 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, bool reads_on_n
   return row_count;
 }
 
+Node* make_column_target(Node* field) {
+  ColumnRef* reference = makeNode(ColumnRef);
+  reference->fields = lappend(NIL, field);
+  reference->location = -1;
+  ResTarget* target = makeNode(ResTarget);
+  target->val = reinterpret_cast<Node*>(reference);
+  target->location = -1;
+  return reinterpret_cast<Node*>(target);
+}
+
+// Returns the query for which PostgreSQL writes the same as for the statement's table.
+Node* make_table_query(ParseState* parse_state, const CopyStmt& statement, Relation relation) {
+  ParseNamespaceItem* table =
+      addRangeTableEntryForRelation(parse_state, relation, AccessShareLock, nullptr, false, false);
+  check_column_privileges(parse_state, table->p_perminfo, relation, statement);
+  const bool has_row_security =
+      check_enable_rls(RelationGetRelid(relation), InvalidOid, false) == RLS_ENABLED;
+  // This raises the errors that differ between a table and a query, and opens no output.
+  if (!has_row_security) {
+    EndCopyTo(BeginCopyTo(
+        parse_state, relation, nullptr, InvalidOid, nullptr, false, [](void*, int) {},
+        statement.attlist, statement.options));
+  }
+  SelectStmt* select = makeNode(SelectStmt);
+  foreach_int(number, CopyGetAttnums(RelationGetDescr(relation), relation, statement.attlist)) {
+    String* name = makeString(pstrdup(get_column_name(relation, number)));
+    select->targetList =
+        lappend(select->targetList, make_column_target(reinterpret_cast<Node*>(name)));
+  }
+  // PostgreSQL then includes the generated columns.
+  if (has_row_security && statement.attlist == NIL) {
+    select->targetList =
+        lappend(NIL, make_column_target(reinterpret_cast<Node*>(makeNode(A_Star))));
+  }
+  RangeVar* name = makeRangeVar(get_namespace_name(RelationGetNamespace(relation)),
+                                pstrdup(RelationGetRelationName(relation)), -1);
+  name->inh = false;
+  select->fromClause = lappend(NIL, name);
+  return reinterpret_cast<Node*>(select);
+}
+
+// As try_copy_from(). Replaces a distributed table in `statement` with a query.
+std::optional<uint64_t> try_copy_to(CopyStmt& statement, bool writes_on_nodes,
+                                    ParseState* parse_state) {
+  if (!has_source_privilege(statement)) return std::nullopt;
+  Oid table_oid = InvalidOid;
+  if (statement.relation != nullptr) {
+    Relation relation = table_openrv(statement.relation, AccessShareLock);
+    if (writes_on_nodes || is_distributed_table(relation)) {
+      table_oid = RelationGetRelid(relation);
+      statement.query = make_table_query(parse_state, statement, relation);
+      statement.relation = nullptr;
+    }
+    table_close(relation, NoLock);
+  }
+  set_copied_table(table_oid);
+  if (!writes_on_nodes) return std::nullopt;
+  require_file_or_program(statement);
+  return call_cpp([&] { return export_on_nodes(parse_state, statement, list_sources(statement)); });
+}
+
 }  // namespace
 
 void run_copy_statement(UtilityCall call, UtilityStage next_stage) {
-  if (IsA(call.plan->utilityStmt, CopyStmt) &&
-      castNode(CopyStmt, call.plan->utilityStmt)->is_from) {
+  if (IsA(call.plan->utilityStmt, CopyStmt)) {
     call.plan = static_cast<PlannedStmt*>(copyObjectImpl(call.plan));
     CopyStmt& statement = *castNode(CopyStmt, call.plan->utilityStmt);
-    bool reads_on_nodes = false;
+    bool is_on_nodes = false;
     List* const all_options = statement.options;
-    statement.options = extract_nodes_option(all_options, reads_on_nodes);
+    statement.options = extract_nodes_option(all_options, is_on_nodes);
     ParseState* parse_state = make_parsestate(nullptr);
     parse_state->p_sourcetext = call.query_text;
-    if (const auto row_count = try_copy_from(statement, reads_on_nodes, parse_state)) {
+    if (const auto row_count = statement.is_from
+                                   ? try_copy_from(statement, is_on_nodes, parse_state)
+                                   : try_copy_to(statement, is_on_nodes, parse_state)) {
       if (call.completion != nullptr) SetQueryCompletion(call.completion, CMDTAG_COPY, *row_count);
       CommandCounterIncrement();
       return;
     }
-    // PostgreSQL is about to raise an error, and must in no case read the input in place of the
+    // PostgreSQL is about to raise an error, and must in no case open the file in place of the
     // nodes.
-    if (reads_on_nodes) statement.options = all_options;
+    if (is_on_nodes) statement.options = all_options;
   }
   next_stage(call);
 }

@@ -1,4 +1,5 @@
-// to_char() of a timestamp, for constant templates that have only the most common patterns.
+// The ISO output of dates and timestamps, and to_char() of a timestamp for constant templates that
+// have only the most common patterns.
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
@@ -94,17 +95,72 @@ std::vector<TemplatePart> parse_template(std::string_view text) {
   return parts;
 }
 
+// Precondition: `number` >= 0.
+void append_digits(std::string& output, int64_t number, size_t min_digit_count) {
+  const fmt::format_int digits(number);
+  output.append(min_digit_count - std::min(min_digit_count, digits.size()), '0');
+  output.append(digits.data(), digits.size());
+}
+
+// Returns the era's suffix, which follows the time.
+std::string_view append_iso_date(std::string& output, int64_t date) {
+  const auto [year, month, day] = get_civil_date(date);
+  append_digits(output, year > 0 ? year : 1 - year, 4);
+  append_digits(output += '-', month, 2);
+  append_digits(output += '-', day, 2);
+  return year > 0 ? "" : " BC";
+}
+
+void append_iso_time(std::string& output, int64_t time) {
+  append_digits(output, time / kMicrosecondsPerHour, 2);
+  append_digits(output += ':', time / kMicrosecondsPerMinute % 60, 2);
+  append_digits(output += ':', time / kMicrosecondsPerSecond % 60, 2);
+  if (time % kMicrosecondsPerSecond == 0) return;
+  append_digits(output += '.', time % kMicrosecondsPerSecond, 6);
+  output.erase(output.find_last_not_of('0') + 1);
+}
+
+std::string format_iso_date(int64_t date) {
+  if (!is_finite_date(date)) return date < 0 ? "-infinity" : "infinity";
+  std::string output;
+  output += append_iso_date(output, date);
+  return output;
+}
+
+std::string format_iso_timestamp(int64_t timestamp, const TimeZone& zone, bool has_offset) {
+  if (!is_finite_timestamp(timestamp)) return timestamp < 0 ? "-infinity" : "infinity";
+  const int64_t offset = zone.get_offset(timestamp);
+  std::string output;
+  output.reserve(sizeof("2000-01-01 00:00:00.000000+00:00"));
+  const std::string_view era =
+      append_iso_date(output, divide_down(timestamp + offset, kMicrosecondsPerDay));
+  append_iso_time(output += ' ', get_positive_remainder(timestamp + offset, kMicrosecondsPerDay));
+  if (has_offset) {
+    append_iso_time(output += offset < 0 ? '-' : '+', std::abs(offset));
+    while (output.ends_with(":00")) output.resize(output.size() - 3);
+  }
+  output += era;
+  return output;
+}
+
+Kernel make_output_kernel(const Expression& call, const SessionSettings& settings) {
+  const std::optional<TimeZone> zone = TimeZone::find(call);
+  if (!zone || !get_setting(settings, "DateStyle").starts_with("ISO")) return nullptr;
+  if (call.text == "date_out")
+    return make_row_kernel(call.type.id, [](int64_t date) { return format_iso_date(date); });
+  return make_row_kernel(
+      call.type.id, [zone = *zone, has_offset = call.text == "timestamptz_out"](int64_t timestamp) {
+        return format_iso_timestamp(timestamp, zone, has_offset);
+      });
+}
+
 std::string format_local_time(std::span<const TemplatePart> parts, int64_t local_time) {
   const int64_t date = divide_down(local_time, kMicrosecondsPerDay);
   const int64_t time = local_time - date * kMicrosecondsPerDay;
   const auto [year, month, day] = get_civil_date(date);
   std::string output;
   for (const TemplatePart& part : parts) {
-    const auto append_number = [&](int64_t number) {
-      const fmt::format_int digits(number);
-      output.append(part.width - std::min(part.width, digits.size()), '0');
-      output.append(digits.data(), digits.size());
-    };
+    const auto append_number = [&](int64_t number) { append_digits(output, number, part.width); };
     const auto append_name = [&](std::string_view name) {
       output += name.substr(0, part.width);
       output.append(part.width - std::min(part.width, name.size()), ' ');
@@ -183,6 +239,8 @@ Kernel make_format_kernel(const Expression& call, const SessionSettings& /*setti
 void register_datetime_format_kernels(KernelRegistry& registry) {
   registry.add_factory({"timestamp_to_char", "timestamptz_to_char"},
                        {ValueClass::kInteger, ValueClass::kString}, kExpensive, make_format_kernel);
+  registry.add_factory({"date_out", "timestamp_out", "timestamptz_out"}, {ValueClass::kInteger},
+                       kExpensiveAndTotal, make_output_kernel);
 }
 
 }  // namespace mpp

@@ -56,6 +56,7 @@ const KernelEntry* KernelRegistry::find_entry(const Expression& call) {
     register_string_kernels(*instance);
     register_like_kernels(*instance);
     register_regex_kernels(*instance);
+    register_copy_line_kernel(*instance);
     register_list_kernels(*instance);
     register_statistics_kernels(*instance);
     register_datetime_format_kernels(*instance);

@@ -163,6 +163,7 @@ void register_datetime_format_kernels(KernelRegistry& registry);
 void register_string_kernels(KernelRegistry& registry);
 void register_like_kernels(KernelRegistry& registry);
 void register_regex_kernels(KernelRegistry& registry);
+void register_copy_line_kernel(KernelRegistry& registry);
 void register_list_kernels(KernelRegistry& registry);
 void register_equality_key_kernels(KernelRegistry& registry);
 

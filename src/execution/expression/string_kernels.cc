@@ -3,7 +3,6 @@
 #include <absl/strings/str_split.h>
 
 #include "common/decimal.h"
-#include "execution/expression/calendar.h"
 #include "execution/expression/kernel.h"
 #include "execution/expression/utf8.h"
 
@@ -92,13 +91,6 @@ Text truncate_to_modifier(Text text, int64_t modifier, bool is_explicit, Text ty
     throw_error(kStringDataRightTruncation, "value too long for type {}({})", type_name, length);
   }
   return kept;
-}
-
-std::string format_iso_date(int64_t date) {
-  if (!is_finite_date(date)) return date < 0 ? "-infinity" : "infinity";
-  const auto [year, month, day] = get_civil_date(date);
-  return fmt::format("{:04}-{:02}-{:02}{}", year > 0 ? year : 1 - year, month, day,
-                     year > 0 ? "" : " BC");
 }
 
 std::string format_uuid(Int128 value) {
@@ -203,6 +195,8 @@ void register_casts(KernelRegistry& registry) {
       });
   registry.add_row_function({"booltext"}, kCheapAndTotal,
                             [](int64_t value) -> Text { return value != 0 ? "true" : "false"; });
+  registry.add_row_function({"boolout"}, kCheapAndTotal,
+                            [](int64_t value) -> Text { return value != 0 ? "t" : "f"; });
   registry.add_row_function({"int2out", "int4out", "int8out"}, kExpensiveAndTotal,
                             [](int64_t value) { return absl::StrCat(value); });
   // Has no PostgreSQL function: gives the same bytes another string type.
@@ -222,12 +216,6 @@ void register_casts(KernelRegistry& registry) {
         texts.type_id = type_id;
         return texts;
       });
-  registry.add_factory({"date_out"}, {kInteger}, kExpensiveAndTotal,
-                       [](const Expression& call, const SessionSettings& settings) -> Kernel {
-                         if (!get_setting(settings, "DateStyle").starts_with("ISO")) return nullptr;
-                         return make_row_kernel(call.type.id,
-                                                [](int64_t date) { return format_iso_date(date); });
-                       });
 }
 
 }  // namespace

@@ -14,6 +14,9 @@ std::unique_ptr<PhysicalOperator> make_claim_operator(const SliceContext& slice,
 std::unique_ptr<PhysicalOperator> make_write_operator(const SliceContext& slice,
                                                       const PlanNode& node,
                                                       InputRequirements requirements);
+std::unique_ptr<PhysicalOperator> make_export_operator(const SliceContext& slice,
+                                                       const PlanNode& node,
+                                                       InputRequirements requirements);
 
 inline Address get_session_address(const SliceContext& slice) {
   return {kCoordinatorIndex, slice.query.environment.query_id.session_id};

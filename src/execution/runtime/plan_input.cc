@@ -43,6 +43,8 @@ std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice, const
     factory = make_claim_operator;
   } else if (is_operator<WriteOperator>(node)) {
     factory = make_write_operator;
+  } else if (is_operator<ExportOperator>(node)) {
+    factory = make_export_operator;
   }
   return factory(slice, node, std::move(requirements));
 }

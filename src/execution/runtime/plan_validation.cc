@@ -217,6 +217,14 @@ class NodeValidator {
     }
     available_columns_.clear();
   }
+  void check_operator(const ExportOperator& operation) {
+    check_child_count(1);
+    const std::vector<ColumnId>& columns = node_.children[0].output_columns;
+    require(columns.size() == 1 && std::ranges::max(processes_) < operation.targets.size(),
+            "an export does not have one column, or a target for each process");
+    check_representation(TypeId::kText, columns[0]);
+    available_columns_.clear();
+  }
   void check_operator(const FilterOperator& filter) const {
     check_child_count(1);
     check_predicates(filter.filters);

@@ -2,6 +2,7 @@
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/opaque_types.h"
 #include "coordinator/query/binder/routine_builder.h"
+#include "coordinator/query/binder/text_output.h"
 #include "postgres/datum_conversion.h"
 
 extern "C" {
@@ -129,27 +130,10 @@ Expression make_in_list(Expression operand, List* constants) {
   return in_list;
 }
 
-// Returns the result of the output function of the value's type, if the engine can compute it.
-std::optional<Expression> convert_to_text(Expression value, const SessionSettings& settings) {
-  if (value.type.id == TypeId::kText) return value;
-  if (value.type.id == TypeId::kBpchar || value.type.postgres_oid == UNKNOWNOID) {
-    return make_relabel(std::move(value), kTextType);
-  }
-  if (value.type.postgres_oid == InvalidOid || is_volatile(value)) return std::nullopt;
-  if (is_enum(value.type)) return get_enum_label(value);
-  Oid function_oid = InvalidOid;
-  bool is_varlena = false;
-  call_postgres([&] { getTypeOutputInfo(value.type.postgres_oid, &function_oid, &is_varlena); });
-  Expression call =
-      make_function(std::string(get_builtin_symbol(function_oid)), kTextType, {std::move(value)});
-  if (!has_native_function(call, settings)) return std::nullopt;
-  return call;
-}
-
 // concat() accepts any type, but its kernel only text.
-std::optional<Expression> make_native_concat(Expression call, const SessionSettings& settings) {
+std::optional<Expression> make_native_concat(Expression call, const CallBuilder& calls) {
   for (Expression& argument : call.arguments) {
-    std::optional<Expression> text = convert_to_text(std::move(argument), settings);
+    std::optional<Expression> text = convert_to_text(std::move(argument), calls);
     if (!text) return std::nullopt;
     argument = std::move(*text);
   }
@@ -327,8 +311,7 @@ Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, 
   Expression call =
       make_function(std::string(symbol), get_type(node), bind_expressions(arguments, scope));
   if (symbol == "text_concat") {
-    if (std::optional<Expression> native = make_native_concat(call, calls_.get_settings()))
-      return *native;
+    if (std::optional<Expression> native = make_native_concat(call, calls_)) return *native;
   } else if (calls_.bind_kernel(call)) {
     return call;
   }
@@ -364,8 +347,7 @@ Expression Binder::bind_text_cast(CoerceViaIO* cast, Scope& scope) {
   if (get_type(as_node(cast)).id == TypeId::kText && !has_sublink(argument)) {
     Expression value = bind_expression(argument, scope);
     value.type.postgres_oid = get_type(argument).postgres_oid;
-    if (std::optional<Expression> text = convert_to_text(std::move(value), calls_.get_settings()))
-      return *text;
+    if (std::optional<Expression> text = convert_to_text(std::move(value), calls_)) return *text;
   }
   return bind_postgres_call(as_node(cast), scope);
 }

@@ -121,6 +121,10 @@ void EngineScan::prepare_plan() {
       (bound_.postgres_source_indexes.empty() || !call_postgres([&] {
          return contain_volatile_functions(get_field<Node>(query_fields_, kQueryField));
        }));
+  if (destination_ && !destination_->is_repeatable()) {
+    options_.can_restart = false;
+    options_.broadcast_history = nullptr;
+  }
   optimize_bound_query(bound_, state_->ss.ps.state->es_snapshot, options_);
   may_restart_ = has_row_limits(bound_.plan) || !list_cached_broadcasts(bound_.plan).empty();
   // The filters of a plain table scan run in PostgreSQL's order.
@@ -129,6 +133,7 @@ void EngineScan::prepare_plan() {
   if (destination_ && !destination_->redirect_plan(bound_.plan)) {
     unused_destination_ = std::move(destination_);
   }
+  is_plan_adapted_ = receiver_ && receiver_->adapt_plan(bound_.plan);
   plan_ = std::make_shared<const QueryPlan>(std::move(bound_.plan));
   optimization_milliseconds_ +=
       std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start_time)
@@ -304,6 +309,12 @@ void EngineScan::fetch_row(TupleTableSlot* slot) {
   ExecClearTuple(slot);
   const MemoryContextScope scope(state_->ss.ps.ps_ExprContext->ecxt_per_tuple_memory);
   if (next_row_index_ == batch_.row_count && !fetch_batch()) return;
+  if (is_plan_adapted_ && !repetition_) {
+    do {
+      receiver_->receive_batch(batch_);
+    } while (fetch_batch());
+    return;
+  }
   const uint32_t row_index = next_row_index_++;
   if (is_table_scan()) {
     std::fill_n(slot->tts_isnull, slot->tts_tupleDescriptor->natts, true);

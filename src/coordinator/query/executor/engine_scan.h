@@ -27,6 +27,18 @@ class RowDestination {
   // whether the destination repeats the work with a PostgreSQL plan of its own. If not, the scan
   // returns the rows of its query to the session.
   virtual bool take_over_after_error() { return false; }
+  // Returns whether run_plan() may be called again, with a better plan, after it has failed.
+  [[nodiscard]] virtual bool is_repeatable() const { return true; }
+};
+
+// Takes the rows of a query in batches and in another form, instead of PostgreSQL's executor.
+class BatchReceiver {
+ public:
+  virtual ~BatchReceiver() = default;
+  // Changes the output columns of the optimized plan. Returns false, and leaves the plan as it is,
+  // if its rows must reach PostgreSQL's executor.
+  virtual bool adapt_plan(QueryPlan& plan) = 0;
+  virtual void receive_batch(const Batch& batch) = 0;
 };
 
 // The C++ state of either CustomScan. It binds and optimizes when the first row is requested, and
@@ -47,6 +59,8 @@ class EngineScan {
   void set_destination(std::unique_ptr<RowDestination> destination) {
     destination_ = std::move(destination);
   }
+  // Precondition: no row was fetched. The scan returns only the rows that `receiver` does not get.
+  void set_receiver(std::unique_ptr<BatchReceiver> receiver) { receiver_ = std::move(receiver); }
   // Declares that all rows will be fetched, so that the error of a late row is not speculative.
   void expect_all_rows() { may_stop_early_ = false; }
   // For a table scan that emits ctid: the rows with other locators need not be returned.
@@ -117,6 +131,8 @@ class EngineScan {
   // It moves to `unused_destination_` if it does not redirect the plan.
   std::unique_ptr<RowDestination> destination_;
   std::unique_ptr<RowDestination> unused_destination_;
+  std::unique_ptr<BatchReceiver> receiver_;
+  bool is_plan_adapted_ = false;
   double optimization_milliseconds_ = 0;
   std::vector<std::unique_ptr<PostgresStatement>> postgres_statements_;
   std::unique_ptr<DistributedQuery> query_;

@@ -259,6 +259,7 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
                      {"Filter", format_conjunction(scan.filters)}}};
           },
           [&](const CopyScanOperator&) -> Description { return {"Copy Scan"}; },
+          [&](const ExportOperator&) -> Description { return {"Export"}; },
           [&](const ClaimOperator&) -> Description { return {"Claim Rows"}; },
           [&](const WriteOperator& write) -> Description {
             return {write.claimed_input ? "Write Changes" : "Insert"};

@@ -1,0 +1,213 @@
+#include "coordinator/load/copy_output.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/serialization.h"
+#include "coordinator/cluster/session/node_client.h"
+#include "coordinator/load/line_plan.h"
+#include "coordinator/load/write_execution.h"
+#include "coordinator/query/executor/engine_scan.h"
+#include "coordinator/query/scan_plan.h"
+
+extern "C" {
+#include "commands/progress.h"
+#include "executor/executor.h"
+#include "libpq/libpq.h"
+#include "libpq/protocol.h"
+#include "pgstat.h"
+}
+
+namespace mpp {
+namespace {
+
+Oid copied_table_oid = InvalidOid;
+// Of the innermost COPY with ON_NODES, until its query runs; PostgreSQL's callback has no argument.
+std::string* current_header;
+
+CopyToReceiver& get_receiver(const QueryDesc& query) {
+  return *reinterpret_cast<CopyToReceiver*>(query.dest);
+}
+
+// Adds rows that PostgreSQL has not seen to its counts.
+void count_copied_rows(const QueryDesc& query, const ExportReport& counts) {
+  get_receiver(query).row_count += counts.row_count;
+  query.estate->es_processed += counts.row_count;
+  pgstat_progress_incr_param(PROGRESS_COPY_TUPLES_PROCESSED, static_cast<int64>(counts.row_count));
+  pgstat_progress_incr_param(PROGRESS_COPY_BYTES_PROCESSED, static_cast<int64>(counts.byte_count));
+}
+
+// Returns null unless the rows of `query` are those of an engine scan.
+EngineScan* find_whole_query_scan(const QueryDesc& query) {
+  const PlanState* node = query.planstate;
+  const bool is_whole_query = IsA(node, CustomScanState) &&
+                              as<CustomScan>(node->plan)->methods == &kQueryScanMethods &&
+                              node->qual == nullptr && node->ps_ProjInfo == nullptr &&
+                              query.estate->es_junkFilter == nullptr;
+  return is_whole_query ? find_engine_scan(query.planstate) : nullptr;
+}
+
+void report_copied_table(Oid table_oid) {
+  if (MyBEEntry != nullptr) MyBEEntry->st_progress_command_target = table_oid;
+}
+
+// Passes the lines to the client, the file or the program that PostgreSQL has opened.
+class LineReceiver final : public BatchReceiver {
+ public:
+  LineReceiver(const QueryDesc& query, Oid table_oid) : query_(query), table_oid_(table_oid) {}
+
+  bool adapt_plan(QueryPlan& plan) override {
+    report_copied_table(table_oid_);
+    const CopyToStateData& state = *get_receiver(query_).state;
+    if (state.callback != nullptr || find_unsupported_output_property(state) != nullptr ||
+        !add_line_formatting(plan, state)) {
+      return false;
+    }
+    call_postgres([] { ereport(DEBUG1, errmsg("the data nodes format the rows of COPY")); });
+    return true;
+  }
+
+  void receive_batch(const Batch& batch) override {
+    const Vector column = flatten_vector(batch.columns[0]);
+    const std::span lines(column.get_values<std::string_view>(), batch.row_count);
+    ExportReport counts{.row_count = batch.row_count};
+    for (const std::string_view line : lines) counts.byte_count += line.size();
+    call_postgres([&] { write_lines(lines); });
+    count_copied_rows(query_, counts);
+  }
+
+ private:
+  // C-style code. Clients expect one message for each row.
+  void write_lines(std::span<const std::string_view> lines) const {
+    FILE* file = get_receiver(query_).state->file;
+    for (const std::string_view line : lines) {
+      if (file == nullptr) {
+        pq_putmessage(PqMsg_CopyData, line.data(), line.size());
+      } else if (fwrite_unlocked(line.data(), line.size(), 1, file) != 1) {
+        report_write_error();
+      }
+    }
+  }
+
+  // PostgreSQL tests ferror() after each row, and then reports errno or the program's exit status.
+  [[noreturn]] void report_write_error() const {
+    const int error_number = errno;
+    TupleTableSlot* slot = MakeSingleTupleTableSlot(query_.tupDesc, &TTSOpsVirtual);
+    errno = error_number;
+    query_.dest->receiveSlot(ExecStoreAllNullTuple(slot), query_.dest);
+    elog(ERROR, "could not write the output of COPY: %m");
+  }
+
+  const QueryDesc& query_;
+  const Oid table_oid_;
+};
+
+[[noreturn]] void refuse_coordinator_rows() {
+  throw Error(sqlstate::kFeatureNotSupported,
+              "COPY TO with ON_NODES does not support a query that PostgreSQL's executor runs", "",
+              "Store the rows in a distributed table with CREATE TABLE AS, and copy that table.");
+}
+
+class ExportDestination final : public RowDestination {
+ public:
+  // Sets `is_published` once all targets are complete.
+  ExportDestination(const CopyToStateData& state, const ExportOperator& operation,
+                    bool& is_published)
+      : state_(state), operation_(operation), is_published_(is_published) {}
+
+  // A program would get some rows twice.
+  [[nodiscard]] bool is_repeatable() const override { return false; }
+
+  bool redirect_plan(QueryPlan& plan) override {
+    current_header = nullptr;
+    add_line_export(plan, state_, operation_);
+    return true;
+  }
+
+  std::vector<OperatorStatistics> run_plan(QueryPlan plan, std::vector<ExternalSource> sources,
+                                           bool is_analyzed) override {
+    const uint32_t export_id = plan.root.children[0].id;
+    const std::unique_ptr<DistributedQuery> query =
+        DistributedQuery::start(std::make_shared<const QueryPlan>(std::move(plan)),
+                                state_.query->estate->es_snapshot, std::move(sources), is_analyzed);
+    const std::vector<Address> nodes = get_node_addresses(list_data_nodes());
+    const std::unique_ptr<StreamReceiver> reports =
+        get_session_streams().open_receiver({query->get_query_id(), export_id}, nodes, [] {});
+    const std::unique_ptr<StreamSender> commit_stream = get_session_streams().open_sender(
+        {query->get_query_id(), get_commit_stream_id(export_id)}, nodes, [] {});
+    receive_reports(*query, *reports);
+    commit_stream->finish();
+    Batch no_rows;
+    query->fetch_batch(no_rows);
+    is_published_ = true;
+    return query->collect_statistics();
+  }
+
+ private:
+  void receive_reports(DistributedQuery& query, StreamReceiver& reports) const {
+    while (true) {
+      check_for_interrupts();
+      Batch no_rows;
+      const FetchResult progress = query.try_fetch_batch(no_rows);
+      std::string payload;
+      const ReceiveResult result = reports.receive(payload);
+      if (result == ReceiveResult::kFinished) return;
+      if (result == ReceiveResult::kPayload) {
+        count_copied_rows(*state_.query, deserialize<ExportReport>(payload));
+      } else if (progress != FetchResult::kYielded) {
+        wait_for_messages();
+      }
+    }
+  }
+
+  const CopyToStateData& state_;
+  const ExportOperator& operation_;
+  bool& is_published_;
+};
+
+// Gets the header, and any row that PostgreSQL's executor produces when it repeats the query.
+void receive_postgres_line(void* bytes, int byte_count) {
+  call_cpp([&] {
+    if (current_header == nullptr) refuse_coordinator_rows();
+    current_header->assign(static_cast<char*>(bytes), byte_count).push_back('\n');
+  });
+}
+
+}  // namespace
+
+void redirect_copied_rows(QueryDesc* query) {
+  if (query->dest->mydest != DestCopyOut) return;
+  const Oid table_oid = std::exchange(copied_table_oid, InvalidOid);
+  if (EngineScan* scan = find_whole_query_scan(*query)) {
+    call_cpp([&] { scan->set_receiver(std::make_unique<LineReceiver>(*query, table_oid)); });
+  }
+}
+
+void set_copied_table(Oid table_oid) { copied_table_oid = table_oid; }
+
+uint64_t export_on_nodes(ParseState* parse_state, const CopyStmt& statement,
+                         const std::vector<CopySource>& targets) {
+  const Oid table_oid = copied_table_oid;
+  CopyToState state = call_postgres([&] {
+    RawStmt* query = makeNode(RawStmt);
+    query->stmt = statement.query;
+    return BeginCopyTo(parse_state, nullptr, query, InvalidOid, nullptr, false,
+                       receive_postgres_line, statement.attlist, statement.options);
+  });
+  report_copied_table(table_oid);
+  if (const char* property = find_unsupported_output_property(*state))
+    throw_error(sqlstate::kFeatureNotSupported, "COPY TO with ON_NODES does not support {}",
+                property);
+  EngineScan* scan = find_whole_query_scan(*state->query);
+  if (scan == nullptr) refuse_coordinator_rows();
+  ExportOperator operation{.targets = targets};
+  bool is_published = false;
+  scan->set_destination(std::make_unique<ExportDestination>(*state, operation, is_published));
+  current_header = &operation.header;
+  const absl::Cleanup reset_header = [] { current_header = nullptr; };
+  const uint64_t row_count = call_postgres([&] { return DoCopyTo(state); });
+  if (!is_published) refuse_coordinator_rows();
+  call_postgres([&] { EndCopyTo(state); });
+  return row_count;
+}
+
+}  // namespace mpp

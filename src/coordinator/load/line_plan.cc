@@ -1,0 +1,148 @@
+#include "coordinator/load/line_plan.h"
+
+#include "common/serialization.h"
+#include "coordinator/cluster/session/node_client.h"
+#include "coordinator/load/plan_stack.h"
+#include "coordinator/query/binder/function_shippability.h"
+#include "coordinator/query/binder/text_output.h"
+#include "coordinator/query/node_assignment.h"
+#include "coordinator/query/query_settings.h"
+#include "coordinator/query/scan_plan.h"
+#include "execution/pipeline/columns.h"
+#include "planner/plan_tree.h"
+#include "postgres/datum_conversion.h"
+
+extern "C" {
+#include "catalog/pg_collation.h"
+#include "catalog/pg_type.h"
+#include "mb/pg_wchar.h"
+#include "utils/builtins.h"
+#include "utils/fmgroids.h"
+}
+
+namespace mpp {
+namespace {
+
+Expression make_output_call(Expression value, const CallBuilder& calls) {
+  if (std::optional<Expression> text = convert_to_text(value, calls)) return std::move(*text);
+  Node* argument = make_argument_parameter(0, value.type.postgres_oid, InvalidOid);
+  CoerceViaIO* cast = call_postgres([] { return makeNode(CoerceViaIO); });
+  cast->arg = as<Expr>(argument);
+  cast->resulttype = TEXTOID;
+  cast->resultcollid = C_COLLATION_OID;
+  return make_postgres_call(as_node(cast), {std::move(value)});
+}
+
+// PostgreSQL converts each field before it escapes it. The order makes no difference, because only
+// client-only encodings convert another character to ASCII bytes.
+Expression make_conversion_call(Expression line, int encoding) {
+  Node* text = make_argument_parameter(0, TEXTOID, InvalidOid);
+  Node* call = call_postgres([&] {
+    const Datum name = DirectFunctionCall1(namein, CStringGetDatum(pg_encoding_to_char(encoding)));
+    List* arguments =
+        make_list({text, makeConst(NAMEOID, -1, InvalidOid, NAMEDATALEN, name, false, false)});
+    return as_node(makeFuncExpr(F_CONVERT_TO, BYTEAOID, arguments, InvalidOid, InvalidOid,
+                                COERCE_EXPLICIT_CALL));
+  });
+  return {.kind = ExpressionKind::kPostgresCall,
+          .type = get_engine_type(BYTEAOID, -1),
+          .value = serialize(find_call_requirements(call)),
+          .text = call_postgres([&] { return nodeToString(call); }),
+          .arguments = {std::move(line)}};
+}
+
+Expression make_line(const QueryPlan& plan, const CopyToStateData& state) {
+  const CopyFormatOptions& options = state.options;
+  CopyLineFormat format{{.is_csv = options.csv_mode,
+                         .delimiter = options.delim[0],
+                         .quote = options.csv_mode ? options.quote[0] : '"',
+                         .escape = options.csv_mode ? options.escape[0] : '"',
+                         .null_text = options.null_print}};
+  const CallBuilder calls(capture_session_settings());
+  Expression line = make_function("copy_line", kTextType, {});
+  foreach_int(number, state.column_numbers) {
+    const Oid type_oid = TupleDescAttr(state.query->tupDesc, number - 1)->atttypid;
+    line.arguments.push_back(make_output_call(
+        make_column(plan.root.output_columns.at(number - 1), get_engine_type(type_oid, -1)),
+        calls));
+    format.is_always_quoted.push_back(options.force_quote_flags[number - 1] ? 1 : 0);
+  }
+  line.value = serialize(format);
+  return state.needs_transcoding ? make_conversion_call(std::move(line), state.file_encoding)
+                                 : line;
+}
+
+// Returns the line's column. The new operator also emits `kept_columns`.
+ColumnId add_line_column(QueryPlan& plan, PlanStack& stack, Expression line,
+                         std::vector<ColumnId> kept_columns = {}) {
+  const ColumnId line_column = kept_columns.emplace_back(plan.add_column(line.type));
+  stack.add_operator(ProjectOperator{{{line_column, std::move(line)}}}, std::move(kept_columns));
+  return line_column;
+}
+
+bool is_sorted_in_session(const PlanNode& node) {
+  if (const auto* exchange = std::get_if<ExchangeOperator>(&node.operation))
+    return !exchange->merge_keys.empty();
+  return std::holds_alternative<SortOperator>(node.operation) ||
+         std::ranges::any_of(node.children, is_sorted_in_session);
+}
+
+// The nodes sort the lines together with their keys, and the session merges them.
+bool add_sorted_lines(QueryPlan& plan, Expression line) {
+  const auto* project = std::get_if<ProjectOperator>(&plan.root.operation);
+  PlanNode& top =
+      project != nullptr && project->expressions.empty() ? plan.root.children[0] : plan.root;
+  const auto* gather = std::get_if<ExchangeOperator>(&top.operation);
+  if (gather == nullptr) return false;
+  PlanNode& sort = top.children[0];
+  if (std::get<SortOperator>(sort.operation).row_limit) return false;
+  std::vector<ColumnId> columns;
+  for (const SortKey& key : gather->merge_keys) add_columns(columns, {&key.column_id, 1});
+  PlanStack stack(plan, std::move(sort.children[0]), gather->senders);
+  const ColumnId line_column = add_line_column(plan, stack, std::move(line), columns);
+  // The merge needs its keys among the output columns.
+  columns.insert(columns.begin(), line_column);
+  stack.add_operator(std::move(sort.operation), columns);
+  stack.add_exchange(*gather, columns);
+  stack.add_operator(ProjectOperator{}, {line_column});
+  plan.root = std::move(stack.get_top());
+  return true;
+}
+
+}  // namespace
+
+const char* find_unsupported_output_property(const CopyToStateData& state) {
+  if (state.options.binary) return "the binary format";
+  if (state.is_encoding_client_only) return "a client-only encoding";
+  return state.column_numbers == NIL ? "rows without columns" : nullptr;
+}
+
+bool add_line_formatting(QueryPlan& plan, const CopyToStateData& state) {
+  Expression line = make_line(plan, state);
+  if (is_coordinator_only(line)) return false;
+  if (is_sorted_in_session(plan.root)) return add_sorted_lines(plan, std::move(line));
+  const std::optional<std::vector<NodeIndex>> senders = remove_gather(plan.root);
+  if (!senders) return false;
+  PlanStack stack(plan, std::move(plan.root), *senders);
+  const ColumnId line_column = add_line_column(plan, stack, std::move(line));
+  stack.add_exchange({.receivers = {kCoordinatorIndex}}, {line_column});
+  plan.root = std::move(stack.get_top());
+  return true;
+}
+
+void add_line_export(QueryPlan& plan, const CopyToStateData& state, ExportOperator operation) {
+  Expression line = make_line(plan, state);
+  assign_plan_to_leaders(plan);
+  std::optional<std::vector<NodeIndex>> senders;
+  if (!is_coordinator_only(line)) senders = remove_gather(plan.root);
+  PlanStack stack(plan, std::move(plan.root), senders.value_or(std::vector{kCoordinatorIndex}));
+  const ColumnId line_column = add_line_column(plan, stack, std::move(line));
+  // A node without rows must replace its file too, which may be from an earlier export.
+  if (const std::vector<NodeIndex> nodes = list_data_nodes(); stack.get_nodes() != nodes)
+    stack.add_exchange({.kind = ExchangeKind::kConsolidate, .receivers = nodes}, {line_column});
+  stack.add_operator(std::move(operation), {});
+  stack.add_exchange({.receivers = {kCoordinatorIndex}}, {});
+  plan.root = std::move(stack.get_top());
+}
+
+}  // namespace mpp

@@ -1,0 +1,98 @@
+#include "common/serialization.h"
+#include "execution/load/load_operators.h"
+#include "execution/load/node_output.h"
+#include "execution/operators/operators.h"
+
+namespace mpp {
+namespace {
+
+class Export final : public PhysicalOperator {
+ public:
+  Export(const SliceContext& slice, const PlanNode& node, const ExportOperator& operation)
+      : counters_(slice.get_counters(node)),
+        input_(slice, node.children[0]),
+        output_(operation.targets[slice.query.environment.node_index], slice.wake),
+        reports_(open_report_stream(slice, node)),
+        commit_stream_(slice.query.environment.streams->open_receiver(
+            {slice.query.environment.query_id, get_commit_stream_id(node.id)},
+            {get_session_address(slice)}, slice.wake)) {
+    queue_bytes(operation.header);
+    input_.open({node.children[0].output_columns});
+  }
+
+  std::optional<Pipeline> get_next_pipeline() override {
+    if (is_input_finished_) return std::nullopt;
+    std::optional<Pipeline> pipeline = input_.get_next_pipeline();
+    if (!pipeline) {
+      is_input_finished_ = true;
+      const auto read_batch = [this](Batch& /*batch*/) {
+        return try_publish() ? ReadResult::kFinished : ReadResult::kBlocked;
+      };
+      return make_pipeline(make_function_source(1, read_batch), counters_);
+    }
+    if (!pipeline->has_sink()) {
+      set_sink(*pipeline, counters_, [this] { return std::make_unique<LineWriter>(*this); });
+    }
+    return pipeline;
+  }
+
+ private:
+  class LineWriter final : public PipelineWriter {
+   public:
+    explicit LineWriter(Export& owner) : owner_(owner) {}
+
+    void write(Batch batch) override {
+      const Vector lines = flatten_vector(batch.columns[0]);
+      std::string bytes;
+      bytes.reserve(lines.get_byte_count());
+      for (const auto line : std::span(lines.get_values<std::string_view>(), batch.row_count))
+        bytes += line;
+      owner_.row_count_ += batch.row_count;
+      owner_.queue_bytes(std::move(bytes));
+    }
+    void finish() override {}
+    SinkState flush() override {
+      return owner_.output_.has_room() ? SinkState::kReady : SinkState::kBlocked;
+    }
+
+   private:
+    Export& owner_;
+  };
+
+  void queue_bytes(std::string bytes) {
+    byte_count_ += bytes.size();
+    output_.queue_bytes(std::move(bytes));
+  }
+
+  // The session ends the commit stream once every node has reported.
+  bool try_publish() {
+    if (!output_.try_step(NodeOutput::Step::kFlush)) return false;
+    if (!is_reported_) {
+      std::string report = serialize(ExportReport{row_count_, byte_count_});
+      is_reported_ = reports_->send(0, report, 1, true) != SendResult::kBlocked;
+    }
+    std::string payload;
+    return commit_stream_->receive(payload) == ReceiveResult::kFinished &&
+           output_.try_step(NodeOutput::Step::kPublish);
+  }
+
+  PlanNodeCounters& counters_;
+  PlanInput input_;
+  NodeOutput output_;
+  const std::unique_ptr<StreamSender> reports_;
+  const std::unique_ptr<StreamReceiver> commit_stream_;
+  std::atomic<uint64_t> row_count_ = 0;
+  std::atomic<uint64_t> byte_count_ = 0;
+  bool is_input_finished_ = false;
+  bool is_reported_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<PhysicalOperator> make_export_operator(const SliceContext& slice,
+                                                       const PlanNode& node,
+                                                       InputRequirements /*requirements*/) {
+  return std::make_unique<Export>(slice, node, std::get<ExportOperator>(node.operation));
+}
+
+}  // namespace mpp

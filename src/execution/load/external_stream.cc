@@ -1,0 +1,205 @@
+#include "execution/load/external_stream.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+#include <system_error>
+
+#include "common/error.h"
+
+namespace mpp {
+namespace {
+
+constexpr int kStopCheckIntervalMs = 20;
+// As for the files of PostgreSQL's COPY TO.
+constexpr mode_t kNewFileMode = 0644;
+constexpr int kPipeBytes = 1 << 20;
+constexpr std::string_view kExternalRoutineException = "38000";
+
+// The SQLSTATEs are those of PostgreSQL's errcode_for_file_access().
+std::string_view get_file_sqlstate(int error_number) {
+  switch (error_number) {
+    case ENOENT:
+      return "58P01";
+    case EACCES:
+    case EPERM:
+      return "42501";
+    case EISDIR:
+    case ENOTDIR:
+      return "42809";
+    case ENOSPC:
+      return sqlstate::kDiskFull;
+    default:
+      return sqlstate::kIoError;
+  }
+}
+
+}  // namespace
+
+ExternalStream::~ExternalStream() {
+  // The program dies before its pipe is closed, so that it never sees the end of a partial output.
+  if (pid_ != 0) {
+    kill(-pid_, SIGKILL);
+    waitpid(pid_, nullptr, 0);
+  }
+  if (descriptor_ >= 0) close(descriptor_);
+  if (!temporary_path_.empty()) unlink(temporary_path_.c_str());
+}
+
+void ExternalStream::open_input() {
+  if (source_.is_program) return start_program(STDOUT_FILENO);
+  descriptor_ = open(source_.text.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (descriptor_ < 0) throw_stream_error("open", errno);
+}
+
+size_t ExternalStream::read_bytes(char* buffer, size_t capacity) {
+  while (true) {
+    wait_for_event(POLLIN);
+    const ssize_t byte_count = read(descriptor_, buffer, capacity);
+    if (byte_count >= 0) return byte_count;
+    if (errno != EAGAIN) throw_stream_error("read", errno);
+  }
+}
+
+void ExternalStream::finish_input() {
+  if (pid_ == 0) return;
+  // Output after the end marker makes the program exit with SIGPIPE, which is no failure.
+  char byte = 0;
+  wait_for_program(read_bytes(&byte, 1) > 0 ? 128 + SIGPIPE : 0);
+}
+
+void ExternalStream::open_output() {
+  if (source_.is_program) return start_program(STDIN_FILENO);
+  // Opening an existing file checks its permissions, and does not change it.
+  descriptor_ = open(source_.text.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC);
+  if (descriptor_ < 0 && errno != ENOENT) throw_stream_error("open", errno);
+  struct stat status{.st_mode = kNewFileMode};
+  if (descriptor_ >= 0) {
+    if (fstat(descriptor_, &status) != 0) throw_stream_error("open", errno);
+    if (!S_ISREG(status.st_mode)) return;
+    close(std::exchange(descriptor_, -1));
+  }
+  // The rename must replace the target of a symbolic link, and not the link.
+  std::error_code error;
+  std::filesystem::path path = source_.text;
+  if (is_symlink(path, error)) {
+    path = canonical(path, error);
+    if (error) throw_stream_error("open", error.value());
+  }
+  std::string name = path.parent_path() / ".pg_mpp_copy.XXXXXX";
+  descriptor_ = mkostemp(name.data(), O_CLOEXEC);
+  if (descriptor_ < 0) throw_stream_error("open", errno);
+  temporary_path_ = std::move(name);
+  final_path_ = path;
+  if (fchmod(descriptor_, status.st_mode & ACCESSPERMS) != 0) throw_stream_error("open", errno);
+}
+
+void ExternalStream::write_bytes(std::string_view bytes) {
+  while (!bytes.empty()) {
+    wait_for_event(POLLOUT);
+    const ssize_t byte_count = write(descriptor_, bytes.data(), bytes.size());
+    if (byte_count >= 0) {
+      bytes.remove_prefix(byte_count);
+    } else if (const int error_number = errno; error_number != EAGAIN) {
+      // The program's exit code says more than EPIPE.
+      if (pid_ != 0 && error_number == EPIPE) wait_for_program();
+      throw_stream_error("write to", error_number);
+    }
+  }
+}
+
+void ExternalStream::flush_output() {
+  if (!temporary_path_.empty() && fsync(descriptor_) != 0) throw_stream_error("write to", errno);
+}
+
+void ExternalStream::publish_output() {
+  if (pid_ != 0) wait_for_program();
+  if (temporary_path_.empty()) return;
+  if (rename(temporary_path_.c_str(), final_path_.c_str()) != 0)
+    throw_stream_error("replace", errno);
+  temporary_path_.clear();
+}
+
+void ExternalStream::check_is_running() const {
+  if (is_stopped_) throw Error(sqlstate::kQueryCanceled, "the COPY was cancelled");
+}
+
+void ExternalStream::wait_for_event(short event) const {
+  pollfd events{.fd = descriptor_, .events = event};
+  do {
+    check_is_running();
+  } while (poll(&events, 1, kStopCheckIntervalMs) <= 0);
+}
+
+void ExternalStream::throw_stream_error(std::string_view action, int error_number) const {
+  throw_error(get_file_sqlstate(error_number), "could not {} {} \"{}\" on data node \"{}\": {}",
+              action, source_.is_program ? "program" : "file", source_.text, source_.node_name,
+              std::generic_category().message(error_number));
+}
+
+void ExternalStream::start_program(int program_descriptor) {
+  // The program must not keep the engine's sockets open.
+  std::vector<int> open_descriptors;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    if (int number = 0; absl::SimpleAtoi(entry.path().filename().native(), &number)) {
+      open_descriptors.push_back(number);
+    }
+  }
+  int ends[2];
+  if (pipe2(ends, O_CLOEXEC) != 0) throw_stream_error("start", errno);
+  const bool is_output = program_descriptor == STDIN_FILENO;
+  const int program_end = ends[is_output ? 0 : 1];
+  descriptor_ = ends[is_output ? 1 : 0];
+  fcntl(descriptor_, F_SETFL, O_NONBLOCK);
+  fcntl(descriptor_, F_SETPIPE_SZ, kPipeBytes);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, program_end, program_descriptor);
+  for (const int number : open_descriptors) {
+    if (number > STDERR_FILENO) posix_spawn_file_actions_addclose(&actions, number);
+  }
+  // This thread blocks all signals, and the server ignores some.
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t signals;
+  sigemptyset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  sigfillset(&signals);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes,
+                           POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  const char* arguments[] = {"sh", "-c", source_.text.c_str(), nullptr};
+  pid_t pid = 0;
+  const int error_number =
+      posix_spawn(&pid, "/bin/sh", &actions, &attributes, const_cast<char**>(arguments), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  close(program_end);
+  if (error_number != 0) throw_stream_error("start", error_number);
+  pid_ = pid;
+}
+
+void ExternalStream::wait_for_program(int accepted_exit_code) {
+  close(std::exchange(descriptor_, -1));
+  int status = 0;
+  while (waitpid(pid_, &status, WNOHANG) == 0) {
+    check_is_running();
+    poll(nullptr, 0, 2);
+  }
+  pid_ = 0;
+  const int exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+  if (exit_code == 0 || exit_code == accepted_exit_code) return;
+  throw Error(
+      kExternalRoutineException,
+      fmt::format("program \"{}\" failed on data node \"{}\"", source_.text, source_.node_name),
+      fmt::format("The exit code was {}; its messages are in the node's log.", exit_code));
+}
+
+}  // namespace mpp

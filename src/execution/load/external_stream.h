@@ -1,0 +1,54 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <string>
+#include <string_view>
+
+#include "execution/copy_format.h"
+
+namespace mpp {
+
+// A file or a program of COPY with ON_NODES, as either its input or its output. Methods block, and
+// throw Error after a failure or once `is_stopped` is set. The destructor kills the program, and
+// removes an output file that was not published.
+class ExternalStream {
+ public:
+  ExternalStream(const CopySource& source, const std::atomic<bool>& is_stopped)
+      : source_(source), is_stopped_(is_stopped) {}
+  ExternalStream(const ExternalStream&) = delete;
+  ~ExternalStream();
+
+  void open_input();
+  size_t read_bytes(char* buffer, size_t capacity);
+  // Waits for the program, and throws if it failed.
+  void finish_input();
+
+  // A regular file is written under a temporary name in its directory.
+  void open_output();
+  void write_bytes(std::string_view bytes);
+  // Makes the temporary file durable.
+  void flush_output();
+  // Renames the temporary file, or ends the program's input and waits for its exit.
+  void publish_output();
+
+ private:
+  void check_is_running() const;
+  void wait_for_event(short event) const;
+  [[noreturn]] void throw_stream_error(std::string_view action, int error_number) const;
+  // Connects `descriptor_` to the program's STDIN_FILENO or STDOUT_FILENO.
+  void start_program(int program_descriptor);
+  // Closes `descriptor_`. Throws unless the program's exit code is 0 or `accepted_exit_code`.
+  void wait_for_program(int accepted_exit_code = 0);
+
+  const CopySource& source_;
+  const std::atomic<bool>& is_stopped_;
+  int descriptor_ = -1;
+  pid_t pid_ = 0;
+  // Empty unless the temporary file exists.
+  std::string temporary_path_;
+  std::string final_path_;
+};
+
+}  // namespace mpp
