@@ -41,12 +41,22 @@ problem is back, also against small statements on the host path.
 | Serialize the claims per table | An hour-long update would block a short one on other rows, and small statements would still deadlock. |
 | Release the locks beyond the first conflict | A waiter sleeps on our transaction id, so nothing would wake it. |
 | Poll the conflicting rows instead of waiting | Invisible to `pg_locks`, and it starves on a hot row. |
-| Work in a subtransaction, and volunteer as the deadlock victim | Chosen. The rollback releases everything and wakes the waiters through the existing savepoint machinery. The host path then runs in order. |
+| Work in a subtransaction, and volunteer as the deadlock victim | Chosen first, and replaced (below). The rollback releases everything and wakes the waiters through the existing savepoint machinery. The host path then runs in order. |
 
-The attempt checks for a deadlock after 1 ms and then every 20 ms, against the others' 1 s. Another
-waiter's one check can still fall into that first millisecond after the cycle closes; it then gets a
-deadlock error that PostgreSQL's order might have avoided. The loser of two overlapping bulk
-statements has to recheck every row anyway, so the host path costs it little extra.
+The attempt checked for a deadlock after 1 ms and then every 20 ms, against the others' 1 s. We took the
+remaining window for one millisecond. It is as long as the scheduler likes, and any waiter that checks in
+it gets the error, even one that is only queued behind the cycle. Four sessions that update a whole table
+hit it under the address sanitizer.
+
+| Option | Result |
+|---|---|
+| Ordinary waiters catch the error and wait again if an attempt is in the cycle | Rejected. The cycle's members are known only from the error's text, and a wait for an advisory lock or a heap row is not ours to catch. |
+| Only poll, with our own search for cycles | Rejected. A long wait would be missing from `pg_locks`. |
+| Poll briefly, then use the host path | Rejected. One open transaction would make a bulk statement up to 100 times slower. |
+| Poll briefly, roll back, lock the contended rows in order, and run on the nodes again | Chosen. No cycle through an unordered lock ever exists in the lock manager. |
+
+The poll lasts as long as the plan ran, since that is the price of a repetition. A long wait now costs the
+nodes' work twice. `row-locks.md` has the other causes that were found, and the stress test's figures.
 
 ## Measurements
 

@@ -37,8 +37,34 @@ or more row locks therefore repeat the check, and that transaction delays its ow
 waiters was rejected, because it changes the victim of ordinary deadlocks from PostgreSQL's.
 
 Nodes report only the holder's top-level id, so `ROLLBACK TO SAVEPOINT` at first woke nobody. Waiters
-now wait for the holder's innermost open subtransaction, which they find in its `PGPROC`, and then ask
+now wait for the holder's innermost open subtransaction, which it publishes in shared memory, and then ask
 the node again. Polling the node instead would restart the deadlock timer with every attempt.
+
+## Three more causes of such deadlocks
+
+A whole-table update deadlocked once in CI. `bulk-modifications.md` has that cause. Stating the rule that
+should have held (wait only for a row that follows all that the statement holds) showed three other breaches.
+
+| Cause | Fix |
+|---|---|
+| The order was by ctid, but an update gives a row a new one, so two snapshots disagree on it. | Sort by origin. The scan does not return it, so the session reads it, in one more round trip per 8,192 rows. |
+| `FOR UPDATE`, MERGE and small upserts locked in the order in which the nodes' batches arrived. | Sort as well, if the plan's driving scan has no order. |
+| A waiter could act on a conflict with a subtransaction that was already rolled back. Of two mechanisms for savepoints, the first to run lacked that check, and a repeated request could overtake the rollback's notification. | One mechanism remains, and the waiter forwards the rollback. Found by reading, not reproduced. |
+
+The stress test ran six sessions for 15 s on 300 rows with `mpp.order_by` on the updated column, with
+`deadlock_timeout` at 5 ms, while a random session was stopped for up to 20 ms at a time. One run each, on a
+busy machine; deadlocks of all statements:
+
+| Statements | Before, 3 nodes | Before, 17 nodes | After, 3 nodes | After, 17 nodes |
+|---|---|---|---|---|
+| UPDATE | 93 of 210 | 17 of 95 | 0 of 120 | 0 of 55 |
+| MERGE | 253 of 284 | 161 of 172 | 0 of 108 | 0 of 51 |
+| Upsert | 29 of 483 | 31 of 122 | 0 of 391 | 0 of 111 |
+| `FOR UPDATE` and UPDATE | 542 of 684 | 143 of 200 | 0 of 200 | 0 of 98 |
+| All of them, DELETE and partial updates | 247 of 480 | 66 of 159 | 0 of 212 | 0 of 90 |
+
+A MERGE must not lock a row that no clause changes, so below 1,000 rows it locked row by row, and above
+it locked all. The session now evaluates the conditions ahead and locks exactly the changed rows, in batches.
 
 ## A lost update
 

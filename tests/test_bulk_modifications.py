@@ -284,13 +284,13 @@ def test_attempt_yields_to_a_transaction_that_needs_its_rows(connect):
     bulk.execute(f"{SETUP.format(HASH, HASH)}; {FORCE_NODES}")
     ids = [row[0] for row in bulk.execute("SELECT id FROM t ORDER BY ctid")]
     update = "UPDATE t SET amount = 1000 WHERE id = {}"
-    point.execute(f"SET deadlock_timeout = '60s'; BEGIN; {update.format(ids[0])}")
+    point.execute(f"SET deadlock_timeout = '1ms'; BEGIN; {update.format(ids[0])}")
     is_waiting = f"SELECT cardinality(pg_blocking_pids({bulk.info.backend_pid})) > 0"
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(analyze_modification, bulk, "UPDATE t SET amount = amount + 1")
         wait_until(lambda: future.done() or point.execute(is_waiting).fetchone()[0])
         point.execute(f"{update.format(ids[-1])}; COMMIT")
-        assert "waits for others" in future.result(60)["Repeated on Coordinator"]
+        assert future.result(60)["Rows Deferred to Coordinator"] == 2
     assert bulk.execute("SELECT count(*) FROM t WHERE amount = 1001").fetchone() == (2,)
     assert bulk.execute("SELECT count(*) FROM t WHERE amount = id / 4.0 + 1").fetchone() == (598,)
 

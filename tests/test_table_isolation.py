@@ -288,6 +288,51 @@ def test_concurrent_whole_table_updates_do_not_deadlock(connect):
     assert connect().execute("SELECT DISTINCT value FROM t").fetchall() == [(40,)]
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        ADD_ONE,
+        "DELETE FROM t",
+        "SELECT * FROM t FOR UPDATE",
+        "MERGE INTO t USING s ON t.id = s.id WHEN MATCHED AND t.value >= 0 THEN DELETE",
+        "INSERT INTO t TABLE s ON CONFLICT (id) DO UPDATE SET value = 1",
+    ],
+)
+@pytest.mark.parametrize("options", [HASH, "mpp.replicated"])
+def test_blocked_statement_holds_no_later_row(connect, statement, options):
+    """The first row has the newest version, which must not move it in the lock order."""
+    holder, waiter = connect(), connect()
+    holder.execute(f"{SETUP.format(options=options)}; CREATE TABLE s AS TABLE t")
+    first_id = holder.execute("SELECT id FROM t ORDER BY ctid LIMIT 1").fetchone()[0]
+    holder.execute(f"{ADD_ONE} WHERE id = {first_id}")
+    holder.execute(f"BEGIN; SELECT FROM t WHERE id = {first_id} FOR UPDATE")
+    is_waiting = f"SELECT {holder.info.backend_pid} = ANY (pg_blocking_pids(%s))"
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(waiter.execute, statement)
+        try:
+            wait_until(lambda: holder.execute(is_waiting, [waiter.info.backend_pid]).fetchone()[0])
+            holder.execute("SELECT FROM t FOR UPDATE NOWAIT")
+        finally:
+            holder.execute("ROLLBACK")
+        assert future.result(60).rowcount == 8
+
+
+def test_merge_locks_only_the_rows_that_it_changes(compare_interleaving):
+    merge = """
+        MERGE INTO t USING generate_series(1, 9) n ON t.id = n
+        WHEN MATCHED AND value = 10 THEN DO NOTHING
+        WHEN MATCHED AND value < 40 THEN UPDATE SET value = 0
+        WHEN MATCHED AND value > n * 10 - 1 AND n > 6 THEN DELETE"""
+    compare_interleaving(
+        [
+            ("a", f"BEGIN; {merge}"),
+            ("b", "SELECT * FROM t FOR KEY SHARE SKIP LOCKED"),
+            ("b", "SELECT * FROM t FOR UPDATE SKIP LOCKED"),
+            ("a", "COMMIT"),
+        ]
+    )
+
+
 @pytest.mark.parametrize("action", ["NOTHING", "UPDATE SET value = t.value + 1"])
 def test_concurrent_bulk_upserts_do_not_deadlock(connect, action):
     connect().execute("CREATE TABLE t (id int PRIMARY KEY, value int)")

@@ -2,12 +2,18 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
+#include <span>
+
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/query/scan_plan.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "catalog/pg_operator_d.h"
+#include "catalog/pg_type_d.h"
 #include "executor/executor.h"
+#include "utils/tuplesort.h"
 }
 
 namespace mpp {
@@ -16,11 +22,37 @@ namespace {
 constexpr size_t kMaxBatchRowCount = 8192;
 constexpr size_t kMaxBatchBytes = size_t{8} << 20;
 
-// The order of ctids can differ between sessions, but that of their locators does not.
-int compare_locators(Datum left, Datum right, SortSupport /*support*/) {
-  const int64_t left_locator = get_row_locator(*DatumGetItemPointer(left));
-  const int64_t right_locator = get_row_locator(*DatumGetItemPointer(right));
-  return left_locator < right_locator ? -1 : static_cast<int>(left_locator > right_locator);
+// The columns of a sorted tuple. The last one contains the source's row as a MinimalTuple.
+enum SortColumn { kRelationColumn, kValueColumn, kSequenceColumn, kRowColumn, kSortColumnCount };
+
+bool has_arrival_order(PlanState* node) {
+  switch (nodeTag(node)) {
+    case T_CustomScanState: {
+      const auto* scan = castNode(CustomScan, node->plan);
+      return scan->methods == &kTableScanMethods ||
+             (scan->methods == &kQueryScanMethods &&
+              get_field<Query>(scan->custom_private, kQueryField)->sortClause == NIL);
+    }
+    case T_SeqScanState:
+      return is_distributed_table(castNode(SeqScanState, node)->ss.ss_currentRelation);
+    case T_AppendState: {
+      const AppendState* append = castNode(AppendState, node);
+      return std::ranges::all_of(std::span(append->appendplans, append->as_nplans),
+                                 has_arrival_order);
+    }
+    case T_SubqueryScanState:
+      return has_arrival_order(castNode(SubqueryScanState, node)->subplan);
+    case T_CteScanState:
+      return has_arrival_order(castNode(CteScanState, node)->cteplanstate);
+    case T_AggState:
+    case T_HashJoinState:
+    case T_MaterialState:
+    case T_NestLoopState:
+    case T_ResultState:
+      return outerPlanState(node) != nullptr && has_arrival_order(outerPlanState(node));
+    default:
+      return false;
+  }
 }
 
 class ReadAhead;
@@ -29,12 +61,11 @@ absl::flat_hash_map<PlanState*, ReadAhead*> instances;
 // The methods other than the constructor are C-style code: they report errors with ereport.
 class ReadAhead {
  public:
-  ReadAhead(PlanState* source, std::unique_ptr<Prefetcher> prefetcher,
-            std::vector<SortColumn> sort_columns)
+  ReadAhead(PlanState* source, std::unique_ptr<Prefetcher> prefetcher, RowOrder order)
       : source_(source),
         read_source_(source->ExecProcNodeReal),
         prefetcher_(std::move(prefetcher)),
-        sort_columns_(std::move(sort_columns)),
+        needs_sort_(order == RowOrder::kSorted),
         batch_context_(make_memory_context(source->state->es_query_cxt)),
         output_slot_(
             call_postgres([&] { return make_slot(ExecGetResultSlotOps(source, nullptr)); })) {
@@ -54,8 +85,7 @@ class ReadAhead {
     if (next_index_ == tuples_.size()) fill_batch();
     if (next_index_ == tuples_.size()) return output_slot_;
     call_cpp([&] { prefetcher_->prepare_row(next_index_); });
-    ExecForceStoreMinimalTuple(tuples_[next_index_++], output_slot_, false);
-    return output_slot_;
+    return store_row(next_index_++);
   }
 
  private:
@@ -63,41 +93,80 @@ class ReadAhead {
     return ExecInitExtraTupleSlot(source_->state, ExecGetResultType(source_), operations);
   }
 
+  void start_sort() {
+    TupleDesc descriptor = CreateTemplateTupleDesc(kSortColumnCount);
+    for (int column = 0; column < kSortColumnCount; ++column) {
+      TupleDescInitEntry(descriptor, static_cast<AttrNumber>(column + 1), nullptr,
+                         column == kRowColumn ? BYTEAOID : INT8OID, -1, 0);
+    }
+    AttrNumber columns[] = {kRelationColumn + 1, kValueColumn + 1, kSequenceColumn + 1};
+    Oid operators[] = {Int8LessOperator, Int8LessOperator, Int8LessOperator};
+    Oid collations[std::size(columns)] = {};
+    bool are_nulls_first[std::size(columns)] = {};
+    sort_ = tuplesort_begin_heap(descriptor, std::size(columns), columns, operators, collations,
+                                 are_nulls_first, maintenance_work_mem, nullptr, TUPLESORT_NONE);
+    sorted_slot_ = ExecInitExtraTupleSlot(source_->state, descriptor, &TTSOpsMinimalTuple);
+    sorted_row_slot_ = make_slot(&TTSOpsMinimalTuple);
+  }
+
+  // Sorts the current batch together with the rest of the source.
   void sort_source() {
-    constexpr size_t kMaxColumnCount = 2;
-    AttrNumber columns[kMaxColumnCount] = {};
-    Oid operators[kMaxColumnCount] = {};
-    Oid collations[kMaxColumnCount] = {};
-    bool are_nulls_first[kMaxColumnCount] = {};
-    const size_t column_count = std::min(sort_columns_.size(), kMaxColumnCount);
-    for (size_t index = 0; index < column_count; ++index) {
-      columns[index] = sort_columns_[index].column;
-      operators[index] = sort_columns_[index].less_operator;
-    }
-    sort_ = tuplesort_begin_heap(ExecGetResultType(source_), static_cast<int>(column_count),
-                                 columns, operators, collations, are_nulls_first,
-                                 maintenance_work_mem, nullptr, TUPLESORT_NONE);
-    for (size_t index = 0; index < column_count; ++index) {
-      if (operators[index] != TIDLessOperator) continue;
-      reinterpret_cast<TuplesortPublic*>(sort_)->sortKeys[index].comparator = compare_locators;
-    }
-    for (TupleTableSlot* slot = read_source_(source_); !TupIsNull(slot);
-         slot = read_source_(source_)) {
-      tuplesort_puttupleslot(sort_, slot);
+    start_sort();
+    TupleTableSlot* slot =
+        ExecInitExtraTupleSlot(source_->state, sorted_slot_->tts_tupleDescriptor, &TTSOpsVirtual);
+    std::fill_n(slot->tts_isnull, kSortColumnCount, false);
+    for (int64 sequence = 0; !tuples_.empty(); read_batch()) {
+      call_cpp([&] { sort_keys_ = prefetcher_->compute_sort_keys(); });
+      for (size_t index = 0; index < tuples_.size(); ++index) {
+        const uint32 byte_count = tuples_[index]->t_len;
+        void* row = MemoryContextAlloc(batch_context_, VARHDRSZ + byte_count);
+        SET_VARSIZE(row, VARHDRSZ + byte_count);
+        memcpy(VARDATA(row), tuples_[index], byte_count);
+        ExecClearTuple(slot);
+        slot->tts_values[kRelationColumn] = Int64GetDatum(sort_keys_[index].relation_oid);
+        slot->tts_values[kValueColumn] = Int64GetDatum(sort_keys_[index].value);
+        slot->tts_values[kSequenceColumn] = Int64GetDatum(sequence++);
+        slot->tts_values[kRowColumn] = PointerGetDatum(row);
+        tuplesort_puttupleslot(sort_, ExecStoreVirtualTuple(slot));
+      }
     }
     tuplesort_performsort(sort_);
-    sorted_slot_ = make_slot(&TTSOpsMinimalTuple);
+    is_sorted_ = true;
+    is_exhausted_ = false;
   }
 
   TupleTableSlot* read_row() {
-    if (sort_columns_.empty()) return read_source_(source_);
-    if (sorted_slot_ == nullptr) sort_source();
-    if (tuplesort_gettupleslot(sort_, true, false, sorted_slot_, nullptr)) return sorted_slot_;
-    tuplesort_end(sort_);
-    return nullptr;
+    if (!is_sorted_) return read_source_(source_);
+    if (!tuplesort_gettupleslot(sort_, true, false, sorted_slot_, nullptr)) {
+      tuplesort_end(sort_);
+      return nullptr;
+    }
+    slot_getallattrs(sorted_slot_);
+    const Pointer row = DatumGetPointer(sorted_slot_->tts_values[kRowColumn]);
+    // The copy is aligned.
+    void* tuple = MemoryContextAlloc(source_->state->es_query_cxt, VARSIZE_ANY_EXHDR(row));
+    memcpy(tuple, VARDATA_ANY(row), VARSIZE_ANY_EXHDR(row));
+    return ExecStoreMinimalTuple(static_cast<MinimalTuple>(tuple), sorted_row_slot_, true);
+  }
+
+  TupleTableSlot* store_row(size_t row_index) {
+    ExecForceStoreMinimalTuple(tuples_[row_index], output_slot_, false);
+    return output_slot_;
   }
 
   void fill_batch() {
+    read_batch();
+    if (std::exchange(needs_sort_, false) && (tuples_.size() > 1 || !is_exhausted_)) {
+      sort_source();
+      read_batch();
+    }
+    call_cpp([&] {
+      prefetcher_->finish_batch(
+          [&](size_t row_index) { return call_postgres([&] { return store_row(row_index); }); });
+    });
+  }
+
+  void read_batch() {
     ExecClearTuple(output_slot_);
     MemoryContextReset(batch_context_);
     tuples_.clear();
@@ -124,11 +193,15 @@ class ReadAhead {
   PlanState* source_;
   ExecProcNodeMtd read_source_;
   std::unique_ptr<Prefetcher> prefetcher_;
-  std::vector<SortColumn> sort_columns_;
+  bool needs_sort_;
   MemoryContext batch_context_;
   TupleTableSlot* output_slot_;
   Tuplesortstate* sort_ = nullptr;
   TupleTableSlot* sorted_slot_ = nullptr;
+  TupleTableSlot* sorted_row_slot_ = nullptr;
+  // A member, because an error in sort_source() skips the destructors of its variables.
+  std::vector<RowSortKey> sort_keys_;
+  bool is_sorted_ = false;
   bool is_started_ = false;
   bool is_exhausted_ = false;
   std::vector<MinimalTuple> tuples_;
@@ -137,13 +210,15 @@ class ReadAhead {
 
 }  // namespace
 
+RowOrder choose_row_order(PlanState* source) {
+  return has_arrival_order(source) ? RowOrder::kSorted : RowOrder::kSource;
+}
+
 bool has_read_ahead(PlanState* source) { return instances.contains(source); }
 
-void install_read_ahead(PlanState* source, std::unique_ptr<Prefetcher> prefetcher,
-                        std::vector<SortColumn> sort_columns) {
+void install_read_ahead(PlanState* source, std::unique_ptr<Prefetcher> prefetcher, RowOrder order) {
   const MemoryContextScope scope(source->state->es_query_cxt);
-  make_in_context<ReadAhead>(CurrentMemoryContext, source, std::move(prefetcher),
-                             std::move(sort_columns));
+  make_in_context<ReadAhead>(CurrentMemoryContext, source, std::move(prefetcher), order);
   ExecSetExecProcNode(source, [](PlanState* node) { return instances[node]->emit_row(); });
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <vector>
 
@@ -7,10 +9,14 @@
 
 extern "C" {
 #include "nodes/execnodes.h"
-#include "utils/tuplesort.h"
 }
 
 namespace mpp {
+
+struct RowSortKey {
+  Oid relation_oid = InvalidOid;
+  int64_t value = 0;
+};
 
 // Uses the knowledge of coming rows to make the requests that PostgreSQL would make one by one.
 // All methods throw Error or PostgresError.
@@ -26,21 +32,25 @@ class Prefetcher {
   // Forgets the rows of the previous batch.
   virtual void start_batch() = 0;
   virtual void add_row(TupleTableSlot* slot) = 0;
+  // While the source is being sorted, this ends a batch. Returns one key per row.
+  virtual std::vector<RowSortKey> compute_sort_keys() = 0;
+  // Otherwise this does. `get_row` returns a row of the batch, which is valid until its next call.
+  virtual void finish_batch(absl::FunctionRef<TupleTableSlot*(size_t)> get_row) = 0;
   // Called for each row of the batch in order, just before PostgreSQL receives it.
   virtual void prepare_row(size_t row_index) = 0;
 };
 
-struct SortColumn {
-  AttrNumber column = InvalidAttrNumber;
-  Oid less_operator = InvalidOid;
-};
+enum class RowOrder : uint8_t { kSource, kSorted };
+
+// Returns kSorted if the rows of `source` come in the order of their arrival from the data nodes.
+// That order differs between two executions, which would deadlock if they locked the rows in it.
+RowOrder choose_row_order(PlanState* source);
 
 bool has_read_ahead(PlanState* source);
 
 // Replaces the ExecProcNode function of `source`, which feeds ModifyTable or LockRows, with one
-// that reads batches of rows, after sorting all rows by up to two `sort_columns`. The plan itself
-// is unchanged, so EvalPlanQual rechecks never read ahead. Throws Error or PostgresError.
-void install_read_ahead(PlanState* source, std::unique_ptr<Prefetcher> prefetcher,
-                        std::vector<SortColumn> sort_columns = {});
+// that reads batches of rows. The sort is stable. The plan itself is unchanged, so EvalPlanQual
+// rechecks never read ahead. Throws Error or PostgresError.
+void install_read_ahead(PlanState* source, std::unique_ptr<Prefetcher> prefetcher, RowOrder order);
 
 }  // namespace mpp

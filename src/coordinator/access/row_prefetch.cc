@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <map>
 
+#include "coordinator/access/merge_prediction.h"
 #include "coordinator/access/read_ahead.h"
 #include "coordinator/access/upsert_prefetch.h"
 #include "coordinator/query/executor/unique_key_filter.h"
 #include "coordinator/write/foreign_key_checks.h"
+#include "coordinator/write/lock_order.h"
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/error_boundary.h"
@@ -16,7 +18,6 @@
 extern "C" {
 #include "access/sysattr.h"
 #include "access/xact.h"
-#include "catalog/pg_operator_d.h"
 #include "catalog/pg_proc_d.h"
 #include "executor/executor.h"
 #include "nodes/nodeFuncs.h"
@@ -27,22 +28,22 @@ extern "C" {
 namespace mpp {
 namespace {
 
-constexpr Oid kOidLessOperator = 609;
 constexpr size_t kMinWindowRowCount = 16;
 constexpr size_t kMaxWindowRowCount = 8192;
-// A MERGE with fewer matched rows in a batch locks only those that it changes.
-constexpr size_t kMinMergeLockRowCount = 1000;
 
-struct LockTarget {
-  Relation relation = nullptr;
-  RowRequest request;
+struct TargetTable {
+  // Has the strongest mode that a row can need.
+  LockTarget lock;
+  // Only for MERGE, whose rows may need a weaker lock or none.
+  std::optional<MergePredictor> predictor;
+  LockTarget update_lock;
 };
 
 struct LockPlan {
   AttrNumber ctid_column = InvalidAttrNumber;
   // Invalid if there is only one target.
   AttrNumber table_oid_column = InvalidAttrNumber;
-  absl::flat_hash_map<Oid, LockTarget> targets;
+  absl::flat_hash_map<Oid, TargetTable> targets;
   bool is_merge = false;
   bool is_update = false;
   // Set if the source is a scan for one key.
@@ -61,7 +62,7 @@ class RowLockPrefetcher : public Prefetcher {
   // Finds, locks and fetches the row in one round trip, instead of two with a scan.
   bool find_only_row() override {
     if (!plan_.key_condition) return false;
-    const LockTarget& target = plan_.targets.begin()->second;
+    const LockTarget& target = plan_.targets.begin()->second.lock;
     get_write_buffers().flush_new_keys(*describe_table(target.relation));
     if (plan_.is_existence_test) lock_pending_references();
     RowCache& cache = get_row_cache(target.relation);
@@ -84,7 +85,7 @@ class RowLockPrefetcher : public Prefetcher {
 
   void start_batch() override {
     rows_.clear();
-    prefetched_count_ = matched_count_ = 0;
+    prefetched_count_ = 0;
   }
 
   void add_row(TupleTableSlot* slot) override {
@@ -95,68 +96,121 @@ class RowLockPrefetcher : public Prefetcher {
             ? plan_.targets.begin()
             : plan_.targets.find(DatumGetObjectId(slot->tts_values[plan_.table_oid_column - 1]));
     if (target == plan_.targets.end()) return;
-    row = {&target->second, *DatumGetItemPointer(slot->tts_values[plan_.ctid_column - 1])};
-    ++matched_count_;
+    row = {&target->second, &target->second.lock,
+           get_write_buffers().resolve_item_pointer(
+               *describe_table(target->second.lock.relation),
+               *DatumGetItemPointer(slot->tts_values[plan_.ctid_column - 1]))};
   }
 
+  // Rows without a target come last, so that a MERGE frees keys before it inserts them.
+  std::vector<RowSortKey> compute_sort_keys() override {
+    struct TableRows {
+      std::vector<size_t> indexes;
+      std::vector<int64_t> locators;
+    };
+    std::map<Relation, TableRows> tables;
+    for (size_t index = 0; index < rows_.size(); ++index) {
+      if (rows_[index].table == nullptr) continue;
+      TableRows& rows = tables[rows_[index].table->lock.relation];
+      rows.indexes.push_back(index);
+      rows.locators.push_back(rows_[index].locator);
+    }
+    std::vector<RowSortKey> keys(rows_.size(), {.relation_oid = OID_MAX});
+    for (const auto& [relation, rows] : tables) {
+      const std::vector<int64_t> origins =
+          read_origin_locators(*describe_table(relation), rows.locators);
+      for (size_t index = 0; index < origins.size(); ++index) {
+        keys[rows.indexes[index]] = {RelationGetRelid(relation), origins[index]};
+      }
+    }
+    return keys;
+  }
+
+  void finish_batch(absl::FunctionRef<TupleTableSlot*(size_t)> get_row) override {
+    if (!plan_.is_merge) return;
+    for (size_t index = 0; index < rows_.size(); ++index) {
+      if (rows_[index].table != nullptr) predict_lock(index, get_row(index));
+    }
+  }
+
+  // A rollback or an eviction can remove the rows of earlier requests from the cache.
   void prepare_row(size_t row_index) override {
-    if (row_index < prefetched_count_ || rows_[row_index].target == nullptr) return;
-    if (plan_.is_merge) return request_merged_rows(row_index);
-    request_next_rows(row_index);
+    const PendingRow& row = rows_[row_index];
+    if (row.table == nullptr) return;
+    const bool is_cached = get_row_cache(row.table->lock.relation).find_row(row.locator) != nullptr;
+    if (row.target == nullptr) {
+      if (!is_cached) read_remaining_rows(row_index);
+    } else if (row_index >= prefetched_count_) {
+      lock_window(row_index);
+    } else if (!is_cached) {
+      window_row_count_ = std::max(window_row_count_ / 4, kMinWindowRowCount);
+      lock_window(row_index);
+    }
   }
 
  private:
   struct PendingRow {
     // Null if the row has no version in a distributed table.
+    const TargetTable* table = nullptr;
+    // A member of `table`. Null if the row needs no lock.
     const LockTarget* target = nullptr;
-    ItemPointerData item_pointer{};
+    int64_t locator = 0;
   };
 
-  // Requests the next rows of one table. Locks are taken in the order of the rows, and
-  // none beyond a conflict, for which PostgreSQL waits when it reaches that row.
-  void request_next_rows(size_t first_index) {
-    const LockTarget* target = rows_[first_index].target;
-    const std::shared_ptr<const TableDescriptor> table = describe_table(target->relation);
-    // Below a limit, only the rows up to the limit are certain to be consumed.
-    const size_t max_row_count = std::clamp<size_t>(plan_.consumed_row_count, 1, window_row_count_);
+  // Reads the rows of one table, without locks.
+  void read_remaining_rows(size_t first_index) {
+    const TargetTable* table = rows_[first_index].table;
     std::vector<int64_t> locators;
     for (const PendingRow& row : std::span(rows_).subspan(first_index)) {
-      if (row.target != target || locators.size() == max_row_count) break;
-      locators.push_back(get_write_buffers().resolve_item_pointer(*table, row.item_pointer));
+      if (row.table == table) locators.push_back(row.locator);
     }
-    note_row_lock_request(*target->request.mode, locators.size());
-    const size_t requested_count = lock_next_rows(target->relation, locators, target->request);
-    prefetched_count_ = first_index + requested_count;
+    get_row_cache(table->lock.relation).request_rows(locators, {});
+  }
+
+  void predict_lock(size_t row_index, TupleTableSlot* source_row) {
+    PendingRow& row = rows_[row_index];
+    const std::optional<CmdType> action =
+        row.table->predictor->predict_action(source_row, [&](TupleTableSlot* slot) {
+          RowCache& cache = get_row_cache(row.table->lock.relation);
+          const CachedRow* cached = cache.find_row(row.locator);
+          if (cached == nullptr || !cached->batch) read_remaining_rows(row_index);
+          cache.store_row(cache.load_row(row.locator), row.locator, slot);
+        });
+    if (action == CMD_UPDATE) row.target = &row.table->update_lock;
+    if (action == CMD_NOTHING) row.target = nullptr;
+  }
+
+  // Locks are taken in the order of the rows, and none beyond a conflict, for which PostgreSQL
+  // waits when it reaches that row.
+  void lock_window(size_t first_index) {
+    // Below a limit, only the rows up to the limit are certain to be consumed.
+    const size_t max_row_count = std::clamp<size_t>(plan_.consumed_row_count, 1, window_row_count_);
+    std::vector<TargetRow> rows;
+    std::vector<size_t> indexes;
+    std::map<RowLockMode, size_t> lock_counts;
+    for (size_t index = first_index; index < rows_.size() && rows.size() < max_row_count; ++index) {
+      const PendingRow& row = rows_[index];
+      if (row.target == nullptr) {
+        // Outside MERGE, this is a row of a heap table, which PostgreSQL locks itself.
+        if (plan_.is_merge) continue;
+        break;
+      }
+      rows.push_back({row.target, row.locator});
+      indexes.push_back(index);
+      ++lock_counts[*row.target->request.mode];
+    }
+    for (const auto& [mode, row_count] : lock_counts) note_row_lock_request(mode, row_count);
+    const size_t requested_count = lock_next_rows(rows);
+    prefetched_count_ = indexes[requested_count - 1] + 1;
     plan_.consumed_row_count -= std::min(plan_.consumed_row_count, requested_count);
     // The rows after a conflict are requested again, so frequent conflicts shrink the requests.
     window_row_count_ =
-        std::clamp(2 * (requested_count < locators.size() ? requested_count : window_row_count_),
+        std::clamp(2 * (requested_count < rows.size() ? requested_count : window_row_count_),
                    kMinWindowRowCount, kMaxWindowRowCount);
-  }
-
-  // MERGE keeps the order of its source, in which the tables alternate.
-  void request_merged_rows(size_t first_index) {
-    prefetched_count_ = rows_.size();
-    std::map<const LockTarget*, std::vector<int64_t>> groups;
-    for (const PendingRow& row : std::span(rows_).subspan(first_index)) {
-      if (row.target == nullptr) continue;
-      const int64_t locator = get_write_buffers().resolve_item_pointer(
-          *describe_table(row.target->relation), row.item_pointer);
-      groups[row.target].push_back(locator);
-    }
-    for (auto& [group, locators] : groups) {
-      const LockTarget& target = *group;
-      if (matched_count_ < kMinMergeLockRowCount) {
-        get_row_cache(target.relation).request_rows(locators, {});
-      } else {
-        lock_rows_in_order(target.relation, std::move(locators), target.request);
-      }
-    }
   }
 
   LockPlan plan_;
   std::vector<PendingRow> rows_;
-  size_t matched_count_ = 0;
   size_t prefetched_count_ = 0;
   size_t window_row_count_ = kMaxWindowRowCount;
 };
@@ -168,19 +222,28 @@ RowRequest make_request(const EState* estate, RowLockMode mode, bool stops_at_co
           .stops_at_conflict = stops_at_conflict};
 }
 
-RowLockMode choose_lock_mode(ModifyTableState* node, ResultRelInfo* table) {
+RowLockMode choose_update_lock_mode(ModifyTableState* node, ResultRelInfo* table) {
   // A row that moves to another partition is deleted from its own.
-  const bool may_delete =
-      node->operation == CMD_DELETE || castNode(ModifyTable, node->ps.plan)->partColsUpdated ||
-      (node->operation == CMD_MERGE && (node->mt_merge_subcommands & MERGE_DELETE) != 0);
-  if (may_delete) return RowLockMode::kExclusive;
+  if (castNode(ModifyTable, node->ps.plan)->partColsUpdated) return RowLockMode::kExclusive;
   return static_cast<RowLockMode>(
       call_postgres([&] { return ExecUpdateLockMode(node->ps.state, table); }));
 }
 
+TargetTable make_target_table(ModifyTableState* node, ResultRelInfo* table) {
+  const auto make_target = [&](RowLockMode mode) {
+    return LockTarget{table->ri_RelationDesc, make_request(node->ps.state, mode, true)};
+  };
+  TargetTable target{.lock = make_target(choose_lock_mode(node, table))};
+  if (node->operation == CMD_MERGE) {
+    target.predictor.emplace(node, table);
+    target.update_lock = make_target(choose_update_lock_mode(node, table));
+  }
+  return target;
+}
+
 void find_key_condition(PlanState* source, LockPlan& plan) {
   if (plan.targets.size() != 1 || plan.is_merge || source->ps_ProjInfo == nullptr) return;
-  plan.key_condition = evaluate_key_condition(source, plan.targets.begin()->second.relation);
+  plan.key_condition = evaluate_key_condition(source, plan.targets.begin()->second.lock.relation);
   if (plan.key_condition) plan.scan_slot = reinterpret_cast<ScanState*>(source)->ss_ScanTupleSlot;
 }
 
@@ -192,7 +255,6 @@ bool has_only_constants(const List* targets) {
   return true;
 }
 
-// Statements that lock their rows in the order of their locators cannot deadlock with each other.
 void prefetch_for_modification(ModifyTableState* node) {
   if (node->operation == CMD_INSERT) return install_upsert_prefetch(node);
   LockPlan plan{.table_oid_column = static_cast<AttrNumber>(node->mt_resultOidAttno),
@@ -201,20 +263,14 @@ void prefetch_for_modification(ModifyTableState* node) {
   for (ResultRelInfo& table : std::span(node->resultRelInfo, node->mt_nrels)) {
     if (!is_distributed_table(table.ri_RelationDesc)) continue;
     plan.ctid_column = table.ri_RowIdAttNo;
-    plan.targets[RelationGetRelid(table.ri_RelationDesc)] = {
-        table.ri_RelationDesc, make_request(node->ps.state, choose_lock_mode(node, &table), true)};
+    plan.targets[RelationGetRelid(table.ri_RelationDesc)] = make_target_table(node, &table);
   }
   if (plan.targets.empty()) return;
   find_key_condition(outerPlanState(node), plan);
-  std::vector<SortColumn> sort_columns;
-  if (!plan.is_merge && !plan.key_condition) {
-    if (plan.table_oid_column != InvalidAttrNumber) {
-      sort_columns.push_back({plan.table_oid_column, kOidLessOperator});
-    }
-    sort_columns.push_back({plan.ctid_column, TIDLessOperator});
-  }
+  // The source of a MERGE may have an order on which the application relies.
+  const RowOrder order = plan.is_merge ? choose_row_order(outerPlanState(node)) : RowOrder::kSorted;
   install_read_ahead(outerPlanState(node), std::make_unique<RowLockPrefetcher>(std::move(plan)),
-                     std::move(sort_columns));
+                     order);
 }
 
 // Locking ahead in one of several joined tables would change the order of the locks. Partitions
@@ -230,7 +286,7 @@ void prefetch_for_locks(LockRowsState* node, size_t consumed_row_count) {
     const auto mode = static_cast<RowLockMode>(ROW_MARK_KEYSHARE - row_mark.markType);
     plan.ctid_column = mark->ctidAttNo;
     plan.table_oid_column = mark->toidAttNo;
-    plan.targets[row_mark.relid] = {
+    plan.targets[row_mark.relid].lock = {
         row_mark.relation, make_request(node->ps.state, mode, row_mark.waitPolicy != LockWaitSkip)};
   }
   if (plan.targets.empty()) return;
@@ -238,7 +294,10 @@ void prefetch_for_locks(LockRowsState* node, size_t consumed_row_count) {
   // In a cursor, rows are locked only as they are consumed.
   if (consumed_row_count == 0 && !plan.key_condition) return;
   plan.is_existence_test = has_only_constants(outerPlan(node->ps.plan)->targetlist);
-  install_read_ahead(outerPlanState(node), std::make_unique<RowLockPrefetcher>(std::move(plan)));
+  const RowOrder order =
+      consumed_row_count == SIZE_MAX ? choose_row_order(outerPlanState(node)) : RowOrder::kSource;
+  install_read_ahead(outerPlanState(node), std::make_unique<RowLockPrefetcher>(std::move(plan)),
+                     order);
 }
 
 // Finds a LockRows node below the nodes whose demand for rows is known.
@@ -286,6 +345,13 @@ bool refers_to_ctid(Node* node, void* context) {
 }
 
 }  // namespace
+
+RowLockMode choose_lock_mode(ModifyTableState* node, ResultRelInfo* table) {
+  const bool may_delete =
+      node->operation == CMD_DELETE ||
+      (node->operation == CMD_MERGE && (node->mt_merge_subcommands & MERGE_DELETE) != 0);
+  return may_delete ? RowLockMode::kExclusive : choose_update_lock_mode(node, table);
+}
 
 void install_modification_prefetch(PlanState* node) {
   if (refers_to_ctid(reinterpret_cast<Node*>(castNode(ModifyTable, node->plan)->returningLists),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "postgres/server.h"
+#include "transaction/row_lock_mode.h"
 
 extern "C" {
 #include "executor/execdesc.h"
@@ -15,5 +16,8 @@ void install_row_prefetch(QueryDesc* query, bool is_run_to_completion);
 
 // The same for one ModifyTable node that has not run. The memory context must be the executor's.
 void install_modification_prefetch(PlanState* node);
+
+// Returns the strongest mode in which `node` locks a row of `table`. Throws PostgresError.
+RowLockMode choose_lock_mode(ModifyTableState* node, ResultRelInfo* table);
 
 }  // namespace mpp

@@ -12,6 +12,7 @@
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/table_writer.h"
 #include "coordinator/write/transaction_writes.h"
+#include "coordinator/write/writer_wait.h"
 #include "postgres/error_boundary.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/subtransaction.h"
@@ -27,7 +28,8 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Smaller statements take their keys in the order of their rows, as on a heap.
+// Smaller statements take their keys in the order of their rows, as on a heap, unless that order is
+// arbitrary.
 constexpr uint32_t kMinBatchRowCount = 64;
 // From this many shards on, asking them at once is worth a subtransaction.
 constexpr size_t kMinParallelShardCount = 8;
@@ -94,6 +96,13 @@ class UpsertTarget {
     return builder_.get_row_count() - 1;
   }
 
+  // Ends the batch without preparing it. Returns the hash of each row's first arbiter key.
+  std::vector<uint64_t> hash_batch() {
+    const Batch rows = builder_.finish();
+    std::vector<KeyValues> arbiters = extract_arbiter_keys(rows);
+    return arbiters.empty() ? std::vector<uint64_t>(rows.row_count) : std::move(arbiters[0].hashes);
+  }
+
   void finish_batch(Preparation preparation) {
     const Batch rows = builder_.finish();
     prepared_rows_.assign(rows.row_count, std::nullopt);
@@ -142,27 +151,14 @@ class UpsertTarget {
     std::map<ShardId, std::vector<uint32_t>> shard_rows;
     for (const uint32_t row : pending_rows) shard_rows[shard_ids[row]].push_back(row);
     if (shard_rows.size() >= kMinParallelShardCount) {
-      if (try_without_deadlock([&] { prepare_rows(rows, arbiters, pending_rows, preparation); }))
-        return;
+      const auto prepare_all = [&] { prepare_rows(rows, arbiters, pending_rows, preparation); };
+      get_write_buffers().flush_all();
+      if (try_with_polling([&] { run_in_subtransaction(prepare_all); })) return;
       prepared_rows_.assign(rows.row_count, std::nullopt);
     }
     // Visiting the shards in order keeps two such statements from deadlocking.
     for (const auto& [shard_id, row_indexes] : shard_rows)
       prepare_rows(rows, arbiters, row_indexes, preparation);
-  }
-
-  // Returns false, with nothing locked or written, if one of the waits of `function` would
-  // deadlock.
-  static bool try_without_deadlock(absl::FunctionRef<void()> function) {
-    get_write_buffers().flush_all();
-    try {
-      const DeadlockVictimScope scope;
-      run_in_subtransaction(function);
-      return true;
-    } catch (const PostgresError& error) {
-      if (error.get_info().sqlstate != kDeadlockDetected) throw;
-      return false;
-    }
   }
 
   void prepare_rows(const Batch& rows, const std::vector<KeyValues>& arbiters,
@@ -200,14 +196,19 @@ class UpsertTarget {
     for (const std::optional<int64_t>& holder : holders) {
       if (holder) locators.push_back(*holder);
     }
-    RowCache& cache = get_row_cache(relation_);
     if (!lock_mode_) {
       // At REPEATABLE READ, PostgreSQL fetches each holder to check that the snapshot sees it.
-      if (IsolationUsesXactSnapshot() && !locators.empty()) cache.request_rows(locators, {});
+      if (IsolationUsesXactSnapshot() && !locators.empty())
+        get_row_cache(relation_).request_rows(locators, {});
       return true;
     }
-    lock_rows_in_order(relation_, locators,
-                       {.mode = lock_mode_, .command_id = command_id_, .may_be_removed = true});
+    // Skipping a row that was updated since the lookup would leave later rows locked before it.
+    const RowRequest request{.mode = lock_mode_,
+                             .command_id = command_id_,
+                             .is_newest_version_requested = !IsolationUsesXactSnapshot(),
+                             .may_be_removed = true};
+    lock_rows_in_order({relation_, request}, locators);
+    RowCache& cache = get_row_cache(relation_);
     return std::ranges::all_of(locators, [&](int64_t locator) {
       const CachedRow* row = cache.find_row(locator);
       return row == nullptr || row->result.status == RowStatus::kOk;
@@ -306,7 +307,8 @@ UpsertPrefetcher* active_prefetcher = nullptr;
 
 class UpsertPrefetcher : public Prefetcher {
  public:
-  explicit UpsertPrefetcher(ModifyTableState* node) : node_(node) {}
+  UpsertPrefetcher(ModifyTableState* node, RowOrder order)
+      : node_(node), min_batch_row_count_(order == RowOrder::kSorted ? 2 : kMinBatchRowCount) {}
   ~UpsertPrefetcher() override {
     if (active_prefetcher == this) active_prefetcher = nullptr;
   }
@@ -314,9 +316,11 @@ class UpsertPrefetcher : public Prefetcher {
   void start_batch() override {
     current_row_.reset();
     rows_.clear();
+    row_count_ = 0;
   }
 
   void add_row(TupleTableSlot* slot) override {
+    ++row_count_;
     if (preparation_ == Preparation::kNone) return;
     ResultRelInfo* target = call_postgres([&] { return route_row(slot); });
     const Oid relation_oid = RelationGetRelid(target->ri_RelationDesc);
@@ -330,13 +334,27 @@ class UpsertPrefetcher : public Prefetcher {
     rows_.emplace_back(&entry->second, entry->second.add_row(slot));
   }
 
+  // Two executions of a statement thus form the same batches.
+  std::vector<RowSortKey> compute_sort_keys() override {
+    std::map<const UpsertTarget*, std::vector<uint64_t>> hashes;
+    for (auto& [relation_oid, target] : targets_) hashes[&target] = target.hash_batch();
+    std::vector<RowSortKey> keys;
+    for (const auto& [target, row_index] : rows_) {
+      keys.push_back({RelationGetRelid(target->get_relation()),
+                      static_cast<int64_t>(hashes[target][row_index])});
+    }
+    keys.resize(row_count_);
+    return keys;
+  }
+
+  void finish_batch(absl::FunctionRef<TupleTableSlot*(size_t)> /*get_row*/) override {
+    for (auto& [relation_oid, target] : targets_) {
+      target.finish_batch(rows_.size() >= min_batch_row_count_ ? preparation_ : Preparation::kNone);
+    }
+  }
+
   void prepare_row(size_t row_index) override {
     if (preparation_ == Preparation::kNone) return;
-    if (row_index == 0) {
-      for (auto& [relation_oid, target] : targets_) {
-        target.finish_batch(rows_.size() >= kMinBatchRowCount ? preparation_ : Preparation::kNone);
-      }
-    }
     const auto& [target, target_row_index] = rows_[row_index];
     current_relation_ = target->get_relation();
     current_row_ = target->get_prepared_row(target_row_index);
@@ -364,6 +382,9 @@ class UpsertPrefetcher : public Prefetcher {
   }
 
   ModifyTableState* node_;
+  size_t min_batch_row_count_;
+  // Also counts the rows that `rows_` omits once `preparation_` is kNone.
+  size_t row_count_ = 0;
   // Statements lock partitions in the order of their OIDs.
   std::map<Oid, UpsertTarget> targets_;
   // Each row's target, and its index there.
@@ -381,7 +402,9 @@ void install_upsert_prefetch(ModifyTableState* node) {
   if (node->mt_partition_tuple_routing != nullptr
           ? !has_before_insert_trigger(relation)
           : choose_preparation(node, relation) != Preparation::kNone) {
-    install_read_ahead(outerPlanState(node), std::make_unique<UpsertPrefetcher>(node));
+    const RowOrder order = choose_row_order(outerPlanState(node));
+    install_read_ahead(outerPlanState(node), std::make_unique<UpsertPrefetcher>(node, order),
+                       order);
   }
 }
 

@@ -1,7 +1,7 @@
 #include "coordinator/modify/bulk_modification.h"
 
 #include <algorithm>
-#include <map>
+#include <chrono>
 
 #include "common/batch_codec.h"
 #include "common/fault_point.h"
@@ -12,6 +12,7 @@
 #include "coordinator/write/row_wait.h"
 #include "coordinator/write/table_writer.h"
 #include "coordinator/write/transaction_writes.h"
+#include "coordinator/write/writer_wait.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/subtransaction.h"
 
@@ -25,14 +26,14 @@ namespace {
 
 // Bounds the session's memory for their locators.
 constexpr size_t kMaxDeferredRowCount = 1 << 20;
-// Each request returns its rows to the session.
-constexpr size_t kLockRequestRowCount = 8192;
 constexpr std::string_view kForeignKeyViolation = "23503";
+constexpr std::string_view kDeadlockDetected = "40P01";
 constexpr char kKeyConflictReason[] = "a conflict in a unique key";
 
 // Ends the attempt.
 struct RollbackRequest {
   const char* reason;
+  RelationLocators contended_locators;
 };
 
 class NodeAttempt {
@@ -41,42 +42,49 @@ class NodeAttempt {
       : input_(input), layout_(input.layout), result_(result) {}
 
   void run(QueryPlan plan, std::vector<ExternalSource> sources, bool is_analyzed) {
-    {
-      WriteExecution execution(std::move(plan), input_.executor->es_output_cid,
-                               input_.executor->es_snapshot, std::move(sources), is_analyzed,
-                               DuplicateKeyAction::kRecord);
-      while (!execution.is_finished()) {
-        if (!execution.make_progress(
-                [this](const WriteReport& report) { handle_report(report); })) {
-          wait_for_messages();
-        }
+    // The attempt holds no other lock yet, so it may wait in PostgreSQL's lock manager.
+    lock_rows(input_.contended_locators);
+    const auto start_time = std::chrono::steady_clock::now();
+    WriteExecution execution(std::move(plan), input_.executor->es_output_cid,
+                             input_.executor->es_snapshot, std::move(sources), is_analyzed,
+                             DuplicateKeyAction::kRecord);
+    while (!execution.is_finished()) {
+      if (!execution.make_progress([this](const WriteReport& report) { handle_report(report); })) {
+        wait_for_messages();
       }
-      if (is_analyzed) result_.statistics = execution.collect_statistics();
-      count_rows(execution);
-      hit_fault_point("modification_after_plan");
-      wait_or_roll_back([&] {
-        // Whether a duplicate is an error can depend on the order of the rows, or on a deferred
-        // row.
-        if (!execution.flush_buffered_rows()) throw RollbackRequest{kKeyConflictReason};
-        execution.check_foreign_keys();
-      });
     }
-    if (!deferred_rows_.empty()) wait_or_roll_back([this] { lock_deferred_rows(); });
+    // Polling for as long as the plan has run costs no more than running it again.
+    const auto timeout = std::chrono::steady_clock::now() - start_time;
+    if (is_analyzed) result_.statistics = execution.collect_statistics();
+    count_rows(execution);
+    hit_fault_point("modification_after_plan");
+    // Whether a duplicate is an error can depend on the order of the rows, or on a deferred row.
+    bool are_keys_unique = false;
+    if (!try_with_polling([&] { are_keys_unique = execution.flush_buffered_rows(); }, timeout) ||
+        !are_keys_unique) {
+      throw RollbackRequest{kKeyConflictReason};
+    }
+    if (!try_with_polling([&] { lock_rows(contended_locators_); }, timeout)) {
+      throw RollbackRequest{"other transactions keep locking its rows",
+                            std::move(contended_locators_)};
+    }
+    if (!try_check_foreign_keys(execution, timeout)) {
+      throw RollbackRequest{"a referenced row is missing or locked"};
+    }
+    for (auto& [relation_oid, locators] : result_.deferred_locators) std::ranges::sort(locators);
   }
 
  private:
-  // The nodes have locked rows in no order, so a wait could close a cycle that PostgreSQL's own
-  // order avoids. The rollback breaks it, and the PostgreSQL executor then locks in order.
-  static void wait_or_roll_back(absl::FunctionRef<void()> wait) {
+  // Unlike the nodes, PostgreSQL does not check a foreign key whose value an update keeps. Neither
+  // a violation nor a deadlock at a referenced heap table is therefore final.
+  static bool try_check_foreign_keys(WriteExecution& execution,
+                                     std::chrono::steady_clock::duration timeout) {
     try {
-      const DeadlockVictimScope scope;
-      wait();
+      return try_with_polling([&] { execution.check_foreign_keys(); }, timeout);
     } catch (const PostgresError& error) {
-      // Unlike the nodes, PostgreSQL does not check a foreign key whose value an update keeps.
-      if (error.get_info().sqlstate == kForeignKeyViolation)
-        throw RollbackRequest{"a row without a referenced row"};
-      if (error.get_info().sqlstate != kDeadlockDetected) throw;
-      throw RollbackRequest{"a transaction that holds some of the rows waits for others"};
+      const std::string& code = error.get_info().sqlstate;
+      if (code != kForeignKeyViolation && code != kDeadlockDetected) throw;
+      return false;
     }
   }
 
@@ -111,7 +119,9 @@ class NodeAttempt {
       const auto action = static_cast<RowAction>(read_integer(rows.columns[kDeferredAction], row));
       const auto relation_oid =
           static_cast<Oid>(read_integer(rows.columns[kDeferredRelation], row));
-      deferred_rows_[{relation_oid, get_locator_shard(locator), action}].push_back(locator);
+      result_.deferred_locators[relation_oid].push_back(locator);
+      // That action is the plan's own, for a row on which PostgreSQL will raise an error.
+      if (action != RowAction::kDefer) contended_locators_[relation_oid].push_back(locator);
     }
     if (layout_.is_upsert) {
       input_.proposed_rows->append_rows(std::span(rows.columns).subspan(kDeferredColumnCount));
@@ -138,33 +148,19 @@ class NodeAttempt {
     note_row_lock_request(RowLockMode::kNoKeyExclusive, removed_count);
   }
 
-  void lock_deferred_rows() {
-    for (auto& [group, locators] : deferred_rows_) {
-      const auto [relation_oid, shard_id, action] = group;
-      const OpenRelation relation(relation_oid, RowExclusiveLock);
-      std::ranges::sort(locators);
-      std::ranges::copy(locators, std::back_inserter(result_.deferred_locators[relation_oid]));
-      // That action is the plan's own, for a row on which PostgreSQL will raise an error.
-      if (action == RowAction::kDefer) continue;
-      RowRequest request{.command_id = input_.executor->es_output_cid,
-                         .is_newest_version_requested = !IsolationUsesXactSnapshot()};
-      if (action != RowAction::kCheck) {
-        request.mode =
-            action == RowAction::kDelete ? RowLockMode::kExclusive : RowLockMode::kNoKeyExclusive;
-      }
-      for (std::span<const int64_t> rest = locators; !rest.empty();) {
-        const auto part = rest.first(std::min(rest.size(), kLockRequestRowCount));
-        lock_rows_in_order(relation.get(), {part.begin(), part.end()}, request);
-        rest = rest.subspan(part.size());
-      }
+  void lock_rows(const RelationLocators& relation_locators) const {
+    const RowRequest request{.mode = input_.lock_mode,
+                             .command_id = input_.executor->es_output_cid,
+                             .is_newest_version_requested = !IsolationUsesXactSnapshot()};
+    for (const auto& [relation_oid, locators] : relation_locators) {
+      lock_rows_in_order({OpenRelation(relation_oid, RowExclusiveLock).get(), request}, locators);
     }
-    for (auto& [relation_oid, locators] : result_.deferred_locators) std::ranges::sort(locators);
   }
 
   const AttemptInput& input_;
   const ChangeLayout& layout_;
   AttemptResult& result_;
-  std::map<std::tuple<Oid, ShardId, RowAction>, std::vector<int64_t>> deferred_rows_;
+  RelationLocators contended_locators_;
 };
 
 }  // namespace
@@ -175,13 +171,18 @@ AttemptResult attempt_on_nodes(const AttemptInput& input, QueryPlan plan,
   get_write_buffers().flush_all();
   // A cached lock would let PostgreSQL change a version that the nodes have removed.
   get_transaction_writes().row_caches.clear();
+  for (RowStore* rows : {input.returned_rows, input.proposed_rows}) {
+    if (rows != nullptr) rows->clear_rows();
+  }
   AttemptResult result;
   try {
     run_in_subtransaction([&] {
       NodeAttempt(input, result).run(std::move(plan), std::move(external_sources), is_analyzed);
     });
-  } catch (const RollbackRequest& request) {
-    return {.rollback_reason = request.reason, .statistics = std::move(result.statistics)};
+  } catch (RollbackRequest& request) {
+    return {.rollback_reason = request.reason,
+            .contended_locators = std::move(request.contended_locators),
+            .statistics = std::move(result.statistics)};
   }
   return result;
 }

@@ -25,6 +25,7 @@ namespace {
 
 // A longer list costs more in the plan than the rows that it keeps from the session.
 constexpr size_t kMaxFilterLocatorCount = 100'000;
+constexpr int kMaxAttemptCount = 3;
 
 class Modification;
 // By the plan node below ModifyTable, while that emits only the deferred rows.
@@ -45,6 +46,20 @@ class ModifiedTable final : public RowDestination {
 
   bool take_over_after_error() override {
     result.rollback_reason = "an error for a row that the statement may not need";
+    return true;
+  }
+
+  // Returns false if another attempt would be rolled back for the same reason.
+  bool prepare_next_attempt() {
+    RelationLocators contended_locators = std::exchange(result.contended_locators, {});
+    if (contended_locators.empty()) return false;
+    // A row whose holder has rolled back was not deferred again, but may be locked again.
+    for (auto& [relation_oid, locators] : contended_locators) {
+      std::vector<int64_t>& known_locators = input.contended_locators[relation_oid];
+      known_locators.insert(known_locators.end(), locators.begin(), locators.end());
+      std::ranges::sort(known_locators);
+      known_locators.erase(std::ranges::unique(known_locators).begin(), known_locators.end());
+    }
     return true;
   }
 
@@ -126,6 +141,9 @@ class Modification {
     table->input = {executor, postgres_node_->operation, target,
                     ChangeLayout::decode_fields(get_field<List>(get_plan().custom_private, 0)),
                     returned_rows_ ? &*returned_rows_ : nullptr};
+    if (as<ModifyTable>(postgres_node_->ps.plan)->onConflictAction != ONCONFLICT_NOTHING) {
+      table->input.lock_mode = choose_lock_mode(postgres_node_, postgres_node_->resultRelInfo);
+    }
     if (table->input.layout.is_upsert) {
       std::vector<int> indexes;
       const std::shared_ptr<const TableDescriptor> descriptor = describe_table(target);
@@ -175,7 +193,12 @@ class Modification {
     int64_t remaining_row_count = get_max_session_row_count();
     has_few_rows_ =
         remaining_row_count > 0 && prefetch_scans(postgres_source_, remaining_row_count);
-    if (!has_few_rows_) ExecProcNode(change_scan_);
+    for (int attempt_count = 1; !has_few_rows_; ++attempt_count) {
+      ExecProcNode(change_scan_);
+      if (attempt_count == kMaxAttemptCount ||
+          !call_cpp([this] { return table_->prepare_next_attempt(); }))
+        break;
+    }
     const AttemptResult& result = table_->result;
     if (result.rollback_reason != nullptr && returned_rows_) returned_rows_->truncate_rows(0);
     root_->ss.ps.state->es_processed += result.row_count;

@@ -40,6 +40,11 @@ void RowStore::append_rows(std::span<const Vector> columns) {
   });
 }
 
+void RowStore::clear_rows() {
+  call_postgres([&] { tuplestore_clear(rows_); });
+  row_count_ = 0;
+}
+
 TupleTableSlot* RowStore::fetch_row() {
   if (row_count_ == 0) return ExecClearTuple(output_slot_);
   --row_count_;

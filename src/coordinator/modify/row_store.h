@@ -23,6 +23,7 @@ class RowStore {
   [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
   // Drops the later rows. No row may be appended afterwards.
   void truncate_rows(uint64_t row_count) { row_count_ = row_count; }
+  void clear_rows();
   // C-style code, as is release(). Returns an empty slot after the last row.
   TupleTableSlot* fetch_row();
   // An abort needs no call: it closes the file and frees the memory.

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <bitset>
+#include <map>
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/write/lock_order.h"
 #include "coordinator/write/transaction_writes.h"
 #include "coordinator/write/writer_wait.h"
 #include "postgres/error_boundary.h"
@@ -27,6 +29,8 @@ namespace {
 
 // A parallel attempt costs a subtransaction, so it must save this many round trips.
 constexpr size_t kMinParallelRunCount = 16;
+// Each request returns its rows to the session.
+constexpr size_t kMaxRequestRowCount = 8192;
 constexpr size_t kBulkRowCount = 1000;
 // PostgreSQL aborts whichever waiter checks for a deadlock first. Those who wait for a bulk writer
 // check after every deadlock_timeout, and the bulk writer only after this many.
@@ -36,7 +40,7 @@ constexpr int kBulkDeadlockTimeoutFactor = 3;
 // deadlock_timeout after one, waiters check this many times sooner.
 constexpr int kRepeatedDeadlockTimeoutDivisor = 20;
 
-constexpr int kVictimCheckIntervalMs = 20;
+constexpr std::string_view kDeadlockDetected = "40P01";
 
 // A bulk writer holds this lock. PostgreSQL's own tokens for speculative insertions are never 0.
 LOCKTAG make_bulk_writer_tag(TransactionId xid) {
@@ -73,32 +77,75 @@ bool can_queue(RowLockMode mode) {
          (get_transaction_writes().requested_lock_modes.to_ulong() & weaker_modes) == 0;
 }
 
-// Returns the number of round trips that locking the rows shard by shard would take.
-size_t count_shard_runs(std::span<const int64_t> locators) {
+bool need_separate_requests(const TargetRow& left, const TargetRow& right) {
+  return left.target != right.target ||
+         get_locator_shard(left.locator) != get_locator_shard(right.locator);
+}
+
+// Returns the number of round trips that locking the rows in their order would take.
+size_t count_runs(std::span<const TargetRow> rows) {
   size_t run_count = 1;
-  for (size_t index = 1; index < locators.size(); ++index) {
-    run_count +=
-        get_locator_shard(locators[index]) != get_locator_shard(locators[index - 1]) ? 1 : 0;
+  for (size_t index = 1; index < rows.size(); ++index) {
+    run_count += need_separate_requests(rows[index - 1], rows[index]) ? 1 : 0;
   }
   return run_count;
 }
 
+// Takes one round trip per target. Returns the index of the first blocked row whose request stops
+// at a conflict, or else the row count.
+size_t request_rows(std::span<const TargetRow> rows) {
+  struct TargetRequest {
+    std::vector<int64_t> locators;
+    std::vector<size_t> indexes;
+  };
+  std::map<const LockTarget*, TargetRequest> requests;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    TargetRequest& request = requests[rows[index].target];
+    request.locators.push_back(rows[index].locator);
+    request.indexes.push_back(index);
+  }
+  size_t blocked_index = rows.size();
+  for (const auto& [target, request] : requests) {
+    const size_t index =
+        get_row_cache(target->relation).request_rows(request.locators, target->request);
+    if (target->request.stops_at_conflict && index < request.indexes.size())
+      blocked_index = std::min(blocked_index, request.indexes[index]);
+  }
+  return blocked_index;
+}
+
 // Locks all rows and returns their count, or locks none and returns the index of a blocked row.
-size_t try_lock_in_parallel(Relation relation, std::span<const int64_t> locators,
-                            const RowRequest& request) {
+size_t try_lock_in_parallel(std::span<const TargetRow> rows) {
   struct Conflict {
     size_t row_index;
   };
-  if (!request.mode) return get_row_cache(relation).request_rows(locators, request);
   try {
     run_in_subtransaction([&] {
-      const size_t blocked_index = get_row_cache(relation).request_rows(locators, request);
-      if (blocked_index < locators.size()) throw Conflict{blocked_index};
+      const size_t blocked_index = request_rows(rows);
+      if (blocked_index < rows.size()) throw Conflict{blocked_index};
     });
   } catch (const Conflict& conflict) {
     return conflict.row_index;
   }
-  return locators.size();
+  return rows.size();
+}
+
+std::vector<TargetRow> sort_in_lock_order(const LockTarget& target,
+                                          std::span<const int64_t> locators) {
+  // A session that polls needs no particular order within a shard.
+  const std::vector<int64_t> sort_keys =
+      locators.size() > 1 && !is_polling_for_writers()
+          ? read_origin_locators(*describe_table(target.relation), locators)
+          : std::vector(locators.begin(), locators.end());
+  std::vector<std::pair<int64_t, int64_t>> entries;
+  entries.reserve(locators.size());
+  for (size_t index = 0; index < locators.size(); ++index)
+    entries.emplace_back(sort_keys[index], locators[index]);
+  std::ranges::sort(entries);
+  std::vector<TargetRow> rows;
+  rows.reserve(entries.size());
+  for (const auto& [sort_key, locator] : entries) rows.push_back({&target, locator});
+  return rows;
 }
 
 }  // namespace
@@ -117,31 +164,32 @@ void note_row_lock_request(RowLockMode mode, size_t row_count) {
   });
 }
 
-size_t lock_next_rows(Relation relation, std::span<const int64_t> locators,
-                      const RowRequest& request) {
-  if (!request.stops_at_conflict) {
-    get_row_cache(relation).request_rows(locators, request);
-    return locators.size();
+size_t lock_next_rows(std::span<const TargetRow> rows) {
+  const auto is_order_relevant = [](const TargetRow& row) {
+    return row.target->request.mode && row.target->request.stops_at_conflict;
+  };
+  if (std::ranges::any_of(rows, is_order_relevant)) {
+    while (count_runs(rows) >= kMinParallelRunCount) {
+      const size_t blocked_index = try_lock_in_parallel(rows);
+      if (blocked_index == rows.size()) return blocked_index;
+      rows = rows.first(std::max<size_t>(blocked_index, 1));
+    }
+    const auto last = std::ranges::adjacent_find(rows, need_separate_requests);
+    if (last != rows.end()) rows = {rows.begin(), last + 1};
   }
-  while (count_shard_runs(locators) >= kMinParallelRunCount) {
-    const size_t blocked_index = try_lock_in_parallel(relation, locators, request);
-    if (blocked_index == locators.size()) return blocked_index;
-    locators = locators.first(std::max<size_t>(blocked_index, 1));
-  }
-  const auto last = std::ranges::adjacent_find(locators, std::not_equal_to(), get_locator_shard);
-  if (last != locators.end()) locators = {locators.begin(), last + 1};
-  return std::min(get_row_cache(relation).request_rows(locators, request) + 1, locators.size());
+  return std::min(request_rows(rows) + 1, rows.size());
 }
 
-void lock_rows_in_order(Relation relation, std::vector<int64_t> locators,
-                        const RowRequest& request) {
-  std::ranges::sort(locators);
-  if (request.mode) note_row_lock_request(*request.mode, locators.size());
+void lock_rows_in_order(const LockTarget& target, std::span<const int64_t> locators) {
+  const auto& [relation, request] = target;
+  const std::vector<TargetRow> rows = sort_in_lock_order(target, locators);
+  if (request.mode) note_row_lock_request(*request.mode, rows.size());
   std::optional<RowWaiter> waiter;
-  for (std::span<const int64_t> remaining = locators; !remaining.empty();) {
-    const size_t requested_count = lock_next_rows(relation, remaining, request);
+  for (std::span<const TargetRow> remaining = rows; !remaining.empty();) {
+    const size_t requested_count =
+        lock_next_rows(remaining.first(std::min(remaining.size(), kMaxRequestRowCount)));
     RowCache& cache = get_row_cache(relation);
-    const CachedRow* row = cache.find_row(remaining[requested_count - 1]);
+    const CachedRow* row = cache.find_row(remaining[requested_count - 1].locator);
     if (row->successor_locator != 0 && row->result.status == RowStatus::kUpdated &&
         request.is_newest_version_requested) {
       row = cache.find_row(row->successor_locator);
@@ -151,22 +199,8 @@ void lock_rows_in_order(Relation relation, std::vector<int64_t> locators,
     remaining = remaining.subspan(is_blocked ? requested_count - 1 : requested_count);
     if (!is_blocked) continue;
     if (!waiter) waiter.emplace(relation, request.mode.value_or(RowLockMode::kKeyShare));
-    waiter->wait_for_holder(get_locator_shard(remaining.front()), RowResult(row->result));
+    waiter->wait_for_holder(get_locator_shard(remaining.front().locator), RowResult(row->result));
   }
-}
-
-DeadlockVictimScope::DeadlockVictimScope() : saved_timeout_ms_(DeadlockTimeout) {
-  enable_timeout_every(get_deadlock_check_timeout(),
-                       TimestampTzPlusMilliseconds(GetCurrentTimestamp(), kVictimCheckIntervalMs),
-                       kVictimCheckIntervalMs);
-  DeadlockTimeout = 1;
-  get_transaction_writes().is_deadlock_victim = true;
-}
-
-DeadlockVictimScope::~DeadlockVictimScope() {
-  get_transaction_writes().is_deadlock_victim = false;
-  DeadlockTimeout = saved_timeout_ms_;
-  disable_timeout(get_deadlock_check_timeout(), false);
 }
 
 RowWaiter::~RowWaiter() {
@@ -179,9 +213,7 @@ void RowWaiter::wait_for_holder(ShardId shard_id, const RowResult& conflict) {
     DeadlockTimeout = timeout_ms;
     disable_timeout(timeout_id, false);
   };
-  if (get_transaction_writes().is_deadlock_victim) {
-    std::move(restore_timeouts).Cancel();
-  } else if (get_transaction_writes().requested_lock_count >= kBulkRowCount) {
+  if (get_transaction_writes().requested_lock_count >= kBulkRowCount) {
     DeadlockTimeout = std::min(DeadlockTimeout, INT_MAX / kBulkDeadlockTimeoutFactor) *
                       kBulkDeadlockTimeoutFactor;
   } else if (is_bulk_writer(conflict.gxid)) {
@@ -192,15 +224,14 @@ void RowWaiter::wait_for_holder(ShardId shard_id, const RowResult& conflict) {
     DeadlockTimeout = std::max(DeadlockTimeout / kRepeatedDeadlockTimeoutDivisor, 1);
   }
   try {
-    if (!queue_tag_ && can_queue(mode_)) {
+    if (!queue_tag_ && can_queue(mode_) && !is_polling_for_writers()) {
       ItemPointerData tag = make_item_pointer(make_row_locator(shard_id, conflict.origin));
       call_postgres([&] { LockTuple(relation_, &tag, ExclusiveLock); });
       queue_tag_ = tag;
     }
     wait_for_writer(conflict.gxid, lock_shard_leader(shard_id).node_index);
   } catch (const Error& error) {
-    if (error.get_info().sqlstate == kDeadlockDetected &&
-        !get_transaction_writes().is_deadlock_victim)
+    if (error.get_info().sqlstate == kDeadlockDetected)
       get_shared_state().last_deadlock_time = std::chrono::steady_clock::now();
     throw;
   }

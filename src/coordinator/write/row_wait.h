@@ -16,31 +16,26 @@ namespace mpp {
 // is not chosen as the victim of a deadlock with a smaller transaction.
 void note_row_lock_request(RowLockMode mode, size_t row_count);
 
-// Requests the locks of a non-empty prefix of the rows, and returns its length. Only the last row
-// of the prefix can be blocked, and no later row is left locked, so the caller may wait for it
-// without breaking the order of `locators`. Invalidates references to the row cache.
-size_t lock_next_rows(Relation relation, std::span<const int64_t> locators,
-                      const RowRequest& request);
-
-// Locks rows in ascending order, waiting for each conflict. Skips rows that are gone.
-// Without a mode, only waits for the transactions that are changing the rows.
-void lock_rows_in_order(Relation relation, std::vector<int64_t> locators,
-                        const RowRequest& request);
-
-inline constexpr std::string_view kDeadlockDetected = "40P01";
-
-// While it exists, the session checks for a deadlock long before any other waiter does, so that it
-// is the one whose wait fails. Does not nest.
-class DeadlockVictimScope {
- public:
-  DeadlockVictimScope();
-  DeadlockVictimScope(const DeadlockVictimScope&) = delete;
-  DeadlockVictimScope& operator=(const DeadlockVictimScope&) = delete;
-  ~DeadlockVictimScope();
-
- private:
-  int saved_timeout_ms_;
+// A table, and what is requested for its rows.
+struct LockTarget {
+  Relation relation = nullptr;
+  RowRequest request;
 };
+
+struct TargetRow {
+  const LockTarget* target = nullptr;
+  int64_t locator = 0;
+};
+
+// Makes the requests for a non-empty prefix of `rows`, and returns its length. Of the rows whose
+// requests stop at a conflict, only the last of the prefix can be blocked, and no later row is left
+// locked. The caller may therefore wait for it without breaking the order of `rows`. Invalidates
+// references to the row cache.
+size_t lock_next_rows(std::span<const TargetRow> rows);
+
+// Locks rows in the order of lock_order.h, waiting for each conflict. Skips rows that are gone.
+// Without a mode, only waits for the transactions that are changing the rows.
+void lock_rows_in_order(const LockTarget& target, std::span<const int64_t> locators);
 
 // A position in the queue of those who wait for one row. It is kept across retries, so that a
 // waiter is not overtaken by later waiters.

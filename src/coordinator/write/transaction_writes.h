@@ -29,8 +29,6 @@ struct TransactionWrites {
   // The row locks that the transaction has requested. The modes are indexed by RowLockMode.
   size_t requested_lock_count = 0;
   std::bitset<4> requested_lock_modes;
-  // See DeadlockVictimScope.
-  bool is_deadlock_victim = false;
 
   // PostgreSQL splits some operations into several callbacks of the access method. The remaining
   // fields carry a result from one callback to the next.

@@ -1,41 +1,62 @@
 #include "coordinator/write/writer_wait.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "coordinator/cluster/session/session_socket.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
-#include "storage/lock.h"
 #include "storage/proc.h"
-#include "storage/procarray.h"
 }
 
 namespace mpp {
 namespace {
 
-// Every rollback to a savepoint ends the innermost open subtransaction. The list is read without a
-// lock; a stale entry costs a retry, and a missed one a wait for the whole transaction.
-bool wait_for_innermost_subtransaction(TransactionId xid) {
-  const PGPROC* writer = BackendPidGetProc(BackendXidGetPid(xid));
-  if (writer == nullptr) return false;
-  for (int index = writer->subxidStatus.count - 1; index >= 0; --index) {
-    const TransactionId subtransaction_xid = writer->subxids.xids[index];
-    if (writer->xid != xid) return false;
-    LOCKTAG tag;
-    SET_LOCKTAG_TRANSACTION(tag, subtransaction_xid);
-    const bool is_open = LockAcquire(&tag, ShareLock, false, true) == LOCKACQUIRE_NOT_AVAIL;
-    if (is_open) LockAcquire(&tag, ShareLock, false, false);
-    LockRelease(&tag, ShareLock, false);
-    if (is_open) return true;
-  }
-  return false;
-}
+using Clock = std::chrono::steady_clock;
+
+// Long enough for a short transaction to commit.
+constexpr std::chrono::milliseconds kMinPollingTimeout{20};
+constexpr int kPollIntervalMilliseconds = 1;
+// Never reaches a client. It is a SQLSTATE because it passes through foreign key triggers.
+constexpr std::string_view kPollingTimeout = "55M01";
+
+struct PollingState {
+  Clock::duration timeout;
+  // Set by the first wait.
+  std::optional<Clock::time_point> deadline;
+};
+
+std::optional<PollingState> polling;
 
 }  // namespace
 
 void wait_for_writer(Gxid gxid, NodeIndex node_index) {
-  const auto xid = static_cast<TransactionId>(gxid);
-  if (call_postgres([&] { return wait_for_innermost_subtransaction(xid); })) return;
-  wait_for_transaction(gxid, node_index);
+  if (wait_for_transaction(gxid, node_index, /*is_conditional=*/polling.has_value())) return;
+  if (!polling->deadline) polling->deadline = Clock::now() + polling->timeout;
+  if (Clock::now() > *polling->deadline) {
+    throw_error(kPollingTimeout, "transaction {} did not end within the polling timeout", gxid);
+  }
+  wait_for_latch_or_socket(0, PGINVALID_SOCKET, kPollIntervalMilliseconds);
 }
+
+bool try_with_polling(absl::FunctionRef<void()> function, Clock::duration timeout) {
+  const std::chrono::milliseconds max_timeout(
+      LockTimeout > 0 ? std::min(LockTimeout, DeadlockTimeout) : DeadlockTimeout);
+  polling = {std::min<Clock::duration>(std::max<Clock::duration>(timeout, kMinPollingTimeout),
+                                       max_timeout)};
+  const absl::Cleanup stop_polling = [] { polling.reset(); };
+  try {
+    function();
+    return true;
+  } catch (const Error& error) {
+    if (error.get_info().sqlstate != kPollingTimeout) throw;
+    return false;
+  }
+}
+
+bool is_polling_for_writers() { return polling.has_value(); }
 
 }  // namespace mpp

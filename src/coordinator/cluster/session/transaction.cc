@@ -220,7 +220,7 @@ void roll_back_subtransactions(SubTransactionId first_id) {
   ranges.push_back({first_id, state.last_started_subtransaction_id});
   state.last_written_subtransaction_id = first_id - 1;
   try_notify_nodes(state.participants, RollbackSubtransactions{state.context});
-  note_subtransaction_rollback();
+  note_subtransaction_rollback(state.context.gxid, ranges.back());
 }
 
 }  // namespace
@@ -284,7 +284,7 @@ bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional) 
   Outcome outcome = find_outcome(gxid);
   if (outcome == Outcome::kRunning) {
     if (is_conditional) return false;
-    wait_for_lock_release(gxid);
+    wait_for_lock_release(gxid, node_index);
     outcome = find_outcome(gxid);
     if (outcome == Outcome::kRunning) return true;
   }

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <atomic>
 #include <span>
+#include <tuple>
 #include <vector>
 
+#include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "postgres/error_boundary.h"
 
@@ -25,15 +27,16 @@ struct Slot {
   std::atomic<Gxid> gxid;
   // The xid of the innermost open subtransaction that has writes; invalid if there is none.
   std::atomic<TransactionId> subtransaction_xid;
-  std::atomic<uint64_t> rollback_count;
+  // The subtransactions of its latest rollback; zeros if there was none.
+  alignas(uint64_t) std::atomic<SubtransactionRange> last_rollback;
 };
 
 Slot* slots;
 
 // The innermost subtransaction that has writes and its ancestors, outermost first.
 std::vector<TransactionId> writing_xids;
-// The transaction and rollback count for which this session last repeated a request.
-std::pair<Gxid, uint64_t> last_seen_rollback;
+// The transaction, the range and the node of the rollback that this session forwarded last.
+std::tuple<Gxid, uint32_t, uint32_t, NodeIndex> last_forwarded_rollback;
 
 void publish_innermost_subtransaction() {
   slots[MyProcNumber].subtransaction_xid =
@@ -46,7 +49,7 @@ void note_subtransaction_write(Gxid gxid) {
   if (!IsSubTransaction()) return;
   Slot& slot = slots[MyProcNumber];
   if (slot.gxid != gxid) {
-    slot.rollback_count = 0;
+    slot.last_rollback = SubtransactionRange();
     slot.gxid = gxid;
   }
   const auto known_xid =
@@ -60,7 +63,9 @@ void note_subtransaction_write(Gxid gxid) {
   publish_innermost_subtransaction();
 }
 
-void note_subtransaction_rollback() { ++slots[MyProcNumber].rollback_count; }
+void note_subtransaction_rollback(Gxid gxid, SubtransactionRange range) {
+  if (Slot& slot = slots[MyProcNumber]; slot.gxid == gxid) slot.last_rollback = range;
+}
 
 void note_subtransaction_end() {
   if (writing_xids.empty() || writing_xids.back() != GetCurrentTransactionIdIfAny()) return;
@@ -68,18 +73,26 @@ void note_subtransaction_end() {
   publish_innermost_subtransaction();
 }
 
-void wait_for_lock_release(Gxid gxid) {
+void wait_for_lock_release(Gxid gxid, NodeIndex node_index) {
   const std::span all_slots(slots, MaxBackends);
   const auto slot =
       std::ranges::find(all_slots, gxid, [](const Slot& entry) { return entry.gxid.load(); });
   if (slot != all_slots.end()) {
     const TransactionId xid = slot->subtransaction_xid;
-    // The holder may have rolled back its subtransaction after the node reported the conflict. The
-    // request is therefore repeated once for each new rollback.
-    const std::pair rollback{gxid, slot->rollback_count.load()};
-    if (rollback.second > 0 && std::exchange(last_seen_rollback, rollback) != rollback) return;
+    const SubtransactionRange range = slot->last_rollback;
+    // Otherwise both values may belong to the session's next transaction.
+    if (slot->gxid != gxid) return;
+    // The conflict may be with a subtransaction that was rolled back since, and a wait for the rest
+    // of the transaction could deadlock. The request is therefore repeated once for each rollback.
+    // It could overtake the holder's notification, so this session sends one too.
+    const std::tuple rollback{gxid, range.first, range.last, node_index};
+    if (range.last != 0 && std::exchange(last_forwarded_rollback, rollback) != rollback) {
+      return notify_nodes(
+          {&node_index, 1},
+          RollbackSubtransactions{{.gxid = gxid, .aborted_subtransactions = {range}}});
+    }
     // XactLockTableWait() would go on to wait for the parent.
-    if (TransactionIdIsValid(xid) && slot->gxid == gxid) {
+    if (TransactionIdIsValid(xid)) {
       return call_postgres([&] {
         LOCKTAG tag;
         SET_LOCKTAG_TRANSACTION(tag, xid);
