@@ -50,7 +50,7 @@ class HashAggregate final : public BlockingOperator {
   void add_finished_table(TablePointer table) {
     if (table->table.get_group_count() == 0) return;
     if (is_partitioned_ ||
-        (writer_count_ > 1 && table->table.get_group_count() >= kMinPartitionedGroupCount)) {
+        (writer_count_ > 1 && table->table.get_max_group_count() >= kMinPartitionedGroupCount)) {
       return partition_table(std::move(table), true);
     }
     const MutexLock lock(mutex_);

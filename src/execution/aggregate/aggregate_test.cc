@@ -384,6 +384,52 @@ TEST(Aggregate, MergesItsPartitionedInputWhileRowsArrive) {
   EXPECT_EQ(group_count, kKeyCount);
 }
 
+// Sums by one integer key move to a DenseTable, and leave it when a batch no longer qualifies.
+TEST(Aggregate, MatchesReferenceForSumsByOneIntegerKey) {
+  for (uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const uint64_t key_count = seed % 2 == 0 ? 40'000 : 2'000'000;
+    const int64_t min_key =
+        std::array<int64_t, 4>{1, -30'000, INT64_MIN, INT64_MAX - 8'000'000}[random() % 4];
+    AggregationFixture fixture({TypeId::kInt64, TypeId::kNumeric}, 1, kNoLimit);
+    fixture.add_aggregate(kSum, TypeId::kNumeric, 1);
+    if (random() % 2 == 0) fixture.add_aggregate(kCountRows, TypeId::kInt64);
+    // From the middle of the input on.
+    enum class Change : uint8_t {
+      kNone,
+      kKeyRange,
+      kOutlierKey,
+      kNullKey,
+      kScale,
+      kOverflow,
+      kCount
+    };
+    const auto later_change = static_cast<Change>(seed / 2 % static_cast<uint64_t>(Change::kCount));
+    std::vector<Batch> input(8);
+    for (size_t index = 0; index < input.size(); ++index) {
+      const Change change = index >= 5 ? later_change : Change::kNone;
+      const auto draw_key = [&]() -> Value {
+        const uint64_t offset =
+            random() % (change == Change::kKeyRange ? 4 * key_count : key_count);
+        if (offset % 100 == 0 && change == Change::kNullKey) return {};
+        if (offset % 100 == 0 && change == Change::kOutlierKey) return int64_t{1} << 50;
+        return min_key + static_cast<int64_t>(offset);
+      };
+      const auto draw_amount = [&] {
+        const Int128 unscaled = change == Change::kOverflow ? INT64_MAX : Int128{random() % 9} - 4;
+        return format_decimal({unscaled, change == Change::kScale ? 3 : 2});
+      };
+      input[index] = {{generate_column(TypeId::kInt64, kBatchRowCount, draw_key),
+                       generate_column(TypeId::kNumeric, kBatchRowCount, draw_amount)},
+                      kBatchRowCount};
+    }
+    // A partial aggregation also merges its buffered rows, to sample the repeats.
+    fixture.expect_correct_output(
+        input, seed < 12 ? fixture.run_blocking(input, 1) : fixture.run_partial(input));
+  }
+}
+
 TEST(Aggregate, KeepsStringExtremaWhileItDropsReplacedOnes) {
   AggregationFixture fixture({TypeId::kInt64, TypeId::kText}, 1, kNoLimit);
   fixture.add_aggregate(kMin, TypeId::kText, 1);

@@ -191,4 +191,15 @@ Vector CounterMatrix::read_column(size_t column, TypeId type_id, uint32_t first_
   return result;
 }
 
+Vector CounterMatrix::take_counters(size_t column, std::span<const uint32_t> groups) {
+  Vector result = make_flat_vector(TypeId::kInt64, groups.size());
+  int64_t* output = result.get_values<int64_t>();
+  int64_t* counters = &get_counter(0, column);
+  const size_t stride = stride_;
+#pragma GCC unroll 4
+  for (const uint32_t group : groups) *output++ = std::exchange(counters[group * stride], 0);
+  result.range = compute_bounds(result);
+  return result;
+}
+
 }  // namespace mpp

@@ -26,6 +26,9 @@ class CounterMatrix {
   int64_t& get_counter(size_t group, size_t column) { return counters_[group * stride_ + column]; }
   // Returns a column as a flat kInt64 vector; groups that no batch has had are 0.
   Vector read_column(size_t column, TypeId type_id, uint32_t first_group, uint32_t group_count);
+  // Returns the counters of `groups` in one column, and sets them to 0.
+  // Precondition: the groups are distinct and below get_group_count().
+  Vector take_counters(size_t column, std::span<const uint32_t> groups);
   [[nodiscard]] size_t get_byte_count() const { return counters_.capacity() * sizeof(int64_t); }
 
  private:

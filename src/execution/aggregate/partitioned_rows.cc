@@ -201,6 +201,23 @@ void PartitionedRows::reset_layout() {
   layout_ = nullptr;
 }
 
+template <typename Visitor>
+[[gnu::noinline]] void PartitionedRows::scatter_first_words(std::span<const uint64_t> words,
+                                                            const uint8_t* partition_indexes,
+                                                            Visitor visit_target) {
+#pragma GCC unroll 4
+  for (size_t row = 0; row < words.size(); ++row) {
+    const size_t partition_index = partition_indexes[row];
+    if (cursors_[partition_index] == ends_[partition_index]) [[unlikely]] {
+      open_block(partition_index);
+    }
+    uint64_t* target = cursors_[partition_index]++;
+    __builtin_prefetch(target + kPrefetchedWordCount, 1);
+    *target = words[row];
+    visit_target(row, target);
+  }
+}
+
 void PartitionedRows::add_batch(const Batch& batch, const uint8_t* partition_indexes) {
   Layout layout;
   FieldValues values;
@@ -231,19 +248,15 @@ void PartitionedRows::add_batch(const Batch& batch, const uint8_t* partition_ind
 
   const uint32_t row_count = batch.row_count;
   const auto word_array = allocate_array<uint64_t>(row_count);
-  const auto target_array = allocate_array<uint64_t*>(row_count);
   const uint64_t* words = word_array.get();
-  uint64_t** targets = target_array.get();
   layout_->pack_word(values, 0, {word_array.get(), row_count});
-  for (uint32_t row = 0; row < row_count; ++row) {
-    const uint32_t partition_index = partition_indexes[row];
-    if (cursors_[partition_index] == ends_[partition_index]) [[unlikely]] {
-      open_block(partition_index);
-    }
-    uint64_t* target = targets[row] = cursors_[partition_index]++;
-    __builtin_prefetch(target + kPrefetchedWordCount, 1);
-    *target = words[row];
+  if (layout_->word_count == 1) {
+    return scatter_first_words({words, row_count}, partition_indexes, [](size_t, uint64_t*) {});
   }
+  const auto target_array = allocate_array<uint64_t*>(row_count);
+  uint64_t** targets = target_array.get();
+  scatter_first_words({words, row_count}, partition_indexes,
+                      [=](size_t row, uint64_t* target) { targets[row] = target; });
   for (uint32_t word_index = 1; word_index < layout_->word_count; ++word_index) {
     layout_->pack_word(values, word_index, {word_array.get(), row_count});
     const size_t offset = size_t{word_index} * kBlockRowCount;
@@ -261,14 +274,13 @@ bool PartitionedRows::take_batch(uint32_t partition_index, Batch& batch) {
   const Block block = std::move(blocks.front());
   blocks.pop_front();
   byte_count_ -= block.layout->get_block_byte_count();
-  batch = block.layout->unpack_rows(block.words.get(), block.row_count);
-  // The next block loads while the caller aggregates this one.
-  if (blocks.empty()) return true;
-  const Block& next = blocks.front();
-  for (size_t index = 0; index < size_t{next.layout->word_count} * kBlockRowCount;
-       index += kCacheLineBytes / sizeof(uint64_t)) {
-    __builtin_prefetch(&next.words[index], 0, 2);
+  // Prefetching is faster than the loads of the unpacking, which start a new stream in each page.
+  for (size_t word = 0; word < block.layout->word_count; ++word) {
+    for (size_t row = 0; row < block.row_count; row += kCacheLineBytes / sizeof(uint64_t)) {
+      __builtin_prefetch(&block.words[word * kBlockRowCount + row]);
+    }
   }
+  batch = block.layout->unpack_rows(block.words.get(), block.row_count);
   return true;
 }
 

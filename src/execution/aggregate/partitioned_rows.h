@@ -38,6 +38,10 @@ class PartitionedRows {
     uint32_t row_count = 0;
   };
 
+  // Appends word 0 of each row to its partition, and calls visit_target(row, its address).
+  template <typename Visitor>
+  void scatter_first_words(std::span<const uint64_t> words, const uint8_t* partition_indexes,
+                           Visitor visit_target);
   void open_block(uint32_t partition_index);
   void close_block(uint32_t partition_index);
 

@@ -27,6 +27,20 @@ constexpr size_t kMaxBufferByteCount = 128 << 20;
 // KeyBits are used if no partition gets more than this many times the mean number of groups.
 constexpr size_t kMaxImbalance = 4;
 
+// A DenseTable is first considered at this number of groups, and then whenever it doubles.
+constexpr uint32_t kMinDenseGroupCount = 1 << 12;
+// With fewer possible keys per group, the lookup array of an AggregationTable is as good. With
+// more, finding the used slots costs more than hashing.
+constexpr uint64_t kMinDenseKeysPerGroup = 4;
+constexpr uint64_t kMaxDenseKeysPerGroup = 1024;
+// With more rows per group, the table is unlikely to outgrow the cache.
+constexpr uint64_t kMaxDenseRowsPerGroup = 2;
+// An unpartitioned table extends beyond the known keys by these fractions of their range.
+constexpr uint64_t kFirstMarginDivisor = 32;
+constexpr uint64_t kLaterMarginDivisor = 1;
+constexpr size_t kMaxUnpartitionedDenseBytes = 4 << 20;
+constexpr size_t kMaxDensePartitionBytes = 5 << 20;
+
 // A table with fewer groups and bytes than this is mostly fixed overhead, which emptying keeps.
 constexpr uint32_t kMinEmptiedGroupCount = 256;
 constexpr size_t kMinEmptiedByteCount = 16 << 20;
@@ -35,6 +49,15 @@ bool is_string(TypeId type_id) { return get_physical_type(type_id) == PhysicalTy
 
 bool is_plain_integer(TypeId type_id) {
   return type_id != TypeId::kNumeric && get_physical_type(type_id) == PhysicalType::kInt64;
+}
+
+bool is_sum_by_integer(const Aggregation& aggregation) {
+  const auto is_sum = [](const AggregateDefinition& call) {
+    return call.function == AggregateFunction::kSum || call.function == AggregateFunction::kCount ||
+           call.function == AggregateFunction::kCountRows;
+  };
+  return aggregation.key_types.size() == 1 && is_plain_integer(aggregation.key_types[0]) &&
+         !aggregation.calls.empty() && std::ranges::all_of(aggregation.calls, is_sum);
 }
 
 // Returns whether the rows of `batch` visit few cache lines of a table, because their keys repeat
@@ -81,7 +104,10 @@ std::optional<uint32_t> choose_key_shift(const Vector& key) {
 }  // namespace
 
 PartitionedTable::PartitionedTable(const Aggregation& aggregation)
-    : aggregation_(aggregation), single_table_(std::in_place, aggregation) {
+    : aggregation_(aggregation),
+      single_table_(std::in_place, aggregation),
+      next_dense_check_group_count_(is_sum_by_integer(aggregation) ? kMinDenseGroupCount
+                                                                   : UINT32_MAX) {
   single_table_->allow_duplicates();
 }
 
@@ -114,7 +140,26 @@ bool PartitionedTable::needs_partitions(const Batch& batch) {
          !has_local_keys(batch, aggregation_.key_indexes);
 }
 
-void PartitionedTable::create_partitions() {
+std::optional<IntegerRange> PartitionedTable::find_dense_key_range(const Batch& batch) {
+  const uint64_t group_count = single_table_->get_group_count();
+  if (group_count < next_dense_check_group_count_) return std::nullopt;
+  next_dense_check_group_count_ = 2 * group_count;
+  if (input_row_count_ > kMaxDenseRowsPerGroup * group_count ||
+      single_table_->get_max_interned_count() > 0) {
+    return std::nullopt;
+  }
+  const Batch results = aggregation_.aggregate_single_rows(batch);
+  if (!DenseFormat().try_add_batch(results)) return std::nullopt;
+  const IntegerRange range = compute_bounds(decode_dictionary(results.columns[0]));
+  const uint64_t keys_per_group = get_span(range) / group_count;
+  const bool is_dense = keys_per_group >= kMinDenseKeysPerGroup &&
+                        keys_per_group <= kMaxDenseKeysPerGroup &&
+                        DenseTable::estimate_byte_count(aggregation_.calls.size(), range, {}) <=
+                            kMaxDensePartitionBytes * kPartitionCount;
+  return is_dense ? std::optional(range) : std::nullopt;
+}
+
+void PartitionedTable::create_partitions(std::optional<IntegerRange> dense_key_range) {
   partitions_ = std::make_unique<Partitions>(aggregation_.get_merging_aggregation());
   partitions_->group_count = single_table_->get_group_count();
   std::vector<TypeId>& key_types = partitions_->aggregation.key_types;
@@ -131,12 +176,29 @@ void PartitionedTable::create_partitions() {
     std::optional<KeyBits>& best = partitions_->key_bits;
     if (shift && (!best || *shift > best->shift)) best = KeyBits{index, *shift};
   }
+  if (DenseFormat format; dense_key_range && format.try_add_batch(results)) {
+    partitions_->dense_format = std::move(format);
+    create_unpartitioned_table(*dense_key_range, kFirstMarginDivisor);
+  }
   do {
     add_results(results);
   } while (single_table_->read_results(results, kMinCheckedGroupCount));
   single_table_.reset();
   // Single rows need fewer bits than sums and counts.
   if (!aggregation_.calls.empty()) partitions_->rows.reset_layout();
+}
+
+void PartitionedTable::create_unpartitioned_table(IntegerRange key_range, uint64_t margin_divisor) {
+  const Int128 margin = get_span(key_range) / margin_divisor;
+  // Most identifiers are not negative.
+  const int64_t lowest = key_range.min >= 0 ? 0 : INT64_MIN;
+  key_range = {static_cast<int64_t>(std::max<Int128>(key_range.min - margin, lowest)),
+               static_cast<int64_t>(std::min<Int128>(key_range.max + margin, INT64_MAX))};
+  if (DenseTable::estimate_byte_count(aggregation_.calls.size(), key_range, {}) <=
+      kMaxUnpartitionedDenseBytes) {
+    partitions_->unpartitioned_table.emplace(*partitions_->dense_format, key_range,
+                                             DenseTable::FixedBits());
+  }
 }
 
 Mask PartitionedTable::compute_partition_indexes(const Batch& results) const {
@@ -160,6 +222,19 @@ void PartitionedTable::add_results(const Batch& results) {
     const IntegerRange bounds = compute_bounds(decode_dictionary(key));
     range = unite_ranges(range, bounds);
   }
+  std::optional<DenseFormat>& format = partitions_->dense_format;
+  if (format && !format->try_add_batch(results)) format.reset();
+  std::optional<DenseTable>& table = partitions_->unpartitioned_table;
+  if (table && !(format && table->covers_range(partitions_->key_ranges[0]))) {
+    DenseTable old_table = *std::exchange(table, std::nullopt);
+    if (format) create_unpartitioned_table(partitions_->key_ranges[0], kLaterMarginDivisor);
+    for (Batch sums; old_table.take_results(sums, kBatchRowCount);) store_results(sums);
+  }
+  store_results(results);
+}
+
+void PartitionedTable::store_results(const Batch& results) {
+  if (partitions_->unpartitioned_table) return partitions_->unpartitioned_table->add_batch(results);
   const Mask indexes = compute_partition_indexes(results);
   if (std::ranges::count(results.columns, PhysicalType::kString, &Vector::physical_type) == 0) {
     return partitions_->rows.add_batch(results, indexes.get());
@@ -172,6 +247,49 @@ void PartitionedTable::add_results(const Batch& results) {
     const Batch selected = select_rows(results, rows.get_rows(index));
     merge_partition(index, &selected);
   }
+}
+
+std::optional<DenseTable> PartitionedTable::create_dense_table() {
+  Partitions& partitions = *partitions_;
+  if (partitions.dense_format && partitions.key_bits) {
+    const DenseTable::FixedBits bits{partitions.key_bits->shift,
+                                     PartitionedRows::kPartitionBitCount};
+    const IntegerRange range = partitions.key_ranges[0];
+    if (DenseTable::estimate_byte_count(aggregation_.calls.size(), range, bits) <=
+        kMaxDensePartitionBytes) {
+      return DenseTable(*partitions.dense_format, range, bits);
+    }
+  }
+  partitions.dense_format.reset();
+  return std::nullopt;
+}
+
+void PartitionedTable::move_partition(uint32_t partition_index, DenseTable& table) {
+  for (Batch batch; partitions_->rows.take_batch(partition_index, batch);) table.add_batch(batch);
+}
+
+// Replaces the buffered rows by one per group.
+void PartitionedTable::merge_dense_partitions(DenseTable& table) {
+  for (uint32_t index = 0; index < kPartitionCount; ++index) {
+    move_partition(index, table);
+    for (Batch sums; table.take_results(sums, kBatchRowCount);) {
+      partitions_->group_count += sums.row_count;
+      store_results(sums);
+    }
+  }
+  partitions_->rows.reset_layout();
+  partitions_->merged_byte_count = get_buffered_byte_count();
+}
+
+bool PartitionedTable::read_dense_results(Batch& results, uint32_t max_row_count) {
+  DenseTable& table = *partitions_->result_table;
+  uint32_t& index = partitions_->next_result_index;
+  while (!table.take_results(results, max_row_count)) {
+    while (index < kPartitionCount && partitions_->rows.get_row_count(index) == 0) ++index;
+    if (index == kPartitionCount) return false;
+    move_partition(index, table);
+  }
+  return true;
 }
 
 // Adds the partition's buffered rows to its table, and then `extra_results` unless it is null.
@@ -208,7 +326,12 @@ void PartitionedTable::merge_partition(uint32_t partition_index, const Batch* ex
 
 void PartitionedTable::merge_buffered_rows() {
   if (!partitions_) return single_table_->remove_duplicates();
-  partitions_->group_count = 0;
+  if (const std::optional<DenseTable>& table = partitions_->unpartitioned_table) {
+    partitions_->group_count = table->count_groups();
+    return;
+  }
+  partitions_->group_count = partitions_->merged_byte_count = 0;
+  if (std::optional<DenseTable> table = create_dense_table()) return merge_dense_partitions(*table);
   for (uint32_t index = 0; index < kPartitionCount; ++index) {
     merge_partition(index);
     if (const auto& table = partitions_->tables[index]) {
@@ -219,7 +342,10 @@ void PartitionedTable::merge_buffered_rows() {
 
 void PartitionedTable::add_batch(const Batch& batch) {
   if (batch.row_count == 0) return;
-  if (single_table_ && needs_partitions(batch)) create_partitions();
+  if (single_table_) {
+    const std::optional<IntegerRange> dense_key_range = find_dense_key_range(batch);
+    if (dense_key_range || needs_partitions(batch)) create_partitions(dense_key_range);
+  }
   input_row_count_ += batch.row_count;
   if (single_table_) return single_table_->add_batch(batch);
 
@@ -230,8 +356,10 @@ void PartitionedTable::add_batch(const Batch& batch) {
     }
   }
   add_results(results);
+  const size_t merged_byte_count = partitions_->merged_byte_count;
   if (get_buffered_byte_count() >
-      std::clamp(2 * partitions_->table_byte_count, kMinBufferByteCount, kMaxBufferByteCount)) {
+      merged_byte_count + std::clamp(2 * (partitions_->table_byte_count + merged_byte_count),
+                                     kMinBufferByteCount, kMaxBufferByteCount)) {
     merge_buffered_rows();
   }
 }
@@ -243,6 +371,7 @@ uint64_t PartitionedTable::get_group_count() const {
 size_t PartitionedTable::get_byte_count() const {
   if (!partitions_) return single_table_->get_byte_count();
   size_t byte_count = partitions_->table_byte_count + get_buffered_byte_count();
+  if (const auto& table = partitions_->unpartitioned_table) byte_count += table->get_byte_count();
   for (const auto& encoder : partitions_->key_encoders) {
     if (encoder) byte_count += encoder->get_byte_count();
   }
@@ -251,6 +380,10 @@ size_t PartitionedTable::get_byte_count() const {
 
 bool PartitionedTable::read_results(Batch& results, uint32_t max_row_count) {
   if (!partitions_) return single_table_->read_results(results, max_row_count);
+  std::optional<DenseTable>& dense_table = partitions_->result_table;
+  if (!dense_table) dense_table = std::exchange(partitions_->unpartitioned_table, std::nullopt);
+  if (!dense_table) dense_table = create_dense_table();
+  if (dense_table) return read_dense_results(results, max_row_count);
   // A table is completed just before it is read, so the next one reuses its cached memory.
   for (uint32_t& index = partitions_->next_result_index; index < kPartitionCount; ++index) {
     merge_partition(index);
