@@ -75,36 +75,27 @@ void destroy_block(void* block, size_t byte_count) {
   }
 }
 
-// Last-in, first-out lists of the released blocks of each size class. They are arrays, because a
-// link inside an unused block costs a cache miss and a TLB miss.
+// Last-in, first-out lists of the released blocks of each size class.
 class FreeLists {
  public:
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
 
   // Returns null if the list is empty.
   void* pop_block(SizeClass size_class) {
-    List& list = lists_[size_class.index];
-    if (list.count == 0) return nullptr;
+    Link* link = heads_[size_class.index];
+    if (link == nullptr) return nullptr;
+    heads_[size_class.index] = link->next;
+    __builtin_prefetch(link->next, 1);
     byte_count_ -= size_class.byte_count;
-    return list.blocks[--list.count];
+    return link;
   }
 
   // Keeps at most `limit_bytes`, by destroying `block` or older blocks.
   void push_block(void* block, SizeClass size_class, size_t limit_bytes) {
-    List& list = lists_[size_class.index];
-    if (size_class.byte_count > limit_bytes / 2 || !list.try_reserve_element()) {
-      return destroy_block(block, size_class.byte_count);
-    }
+    if (size_class.byte_count > limit_bytes / 2) return destroy_block(block, size_class.byte_count);
     trim_lists(limit_bytes - size_class.byte_count);
-    list.blocks[list.count++] = block;
-    list.block_byte_count = size_class.byte_count;
+    heads_[size_class.index] = new (block) Link{heads_[size_class.index], size_class.byte_count};
     byte_count_ += size_class.byte_count;
-  }
-
-  // Also frees the arrays.
-  void clear_lists() {
-    trim_lists(0);
-    for (List& list : lists_) delete[] std::exchange(list, {}).blocks;
   }
 
   void trim_lists(size_t limit_bytes) {
@@ -117,35 +108,21 @@ class FreeLists {
   template <typename Consumer>
   void evict_blocks(size_t limit_bytes, Consumer consume) {
     while (byte_count_ > limit_bytes) {
-      if (++victim_index_ == lists_.size()) victim_index_ = 0;
-      if (const List& list = lists_[victim_index_]; list.count > 0) {
-        const SizeClass size_class(list.block_byte_count);
+      victim_index_ = (victim_index_ + 1) % heads_.size();
+      if (const Link* link = heads_[victim_index_]) {
+        const SizeClass size_class(link->byte_count);
         consume(pop_block(size_class), size_class);
       }
     }
   }
 
  private:
-  struct List {
-    void** blocks = nullptr;
-    uint32_t count = 0;
-    uint32_t capacity = 0;
-    size_t block_byte_count = 0;
-
-    // Returns false if there is no memory for one more element.
-    bool try_reserve_element() {
-      if (count < capacity) return true;
-      const uint32_t new_capacity = 2 * capacity + 16;
-      auto** new_blocks = new (std::nothrow) void*[new_capacity];
-      if (new_blocks == nullptr) return false;
-      std::copy_n(blocks, count, new_blocks);
-      delete[] std::exchange(blocks, new_blocks);
-      capacity = new_capacity;
-      return true;
-    }
+  struct Link {
+    Link* next;
+    size_t byte_count;
   };
 
-  std::array<List, SizeClass(kMaxBlockBytes).index + 1> lists_{};
+  std::array<Link*, SizeClass(kMaxBlockBytes).index + 1> heads_{};
   size_t byte_count_ = 0;
   size_t victim_index_ = 0;
 };
@@ -158,10 +135,7 @@ constinit FreeLists shared_lists ABSL_GUARDED_BY(shared_mutex);
 constinit std::atomic<size_t> shared_limit_bytes = 0;
 
 struct ThreadCacheCleanup {
-  ~ThreadCacheCleanup() {
-    thread_limit_bytes = 0;
-    thread_lists.clear_lists();
-  }
+  ~ThreadCacheCleanup() { thread_lists.trim_lists(thread_limit_bytes = 0); }
 };
 
 }  // namespace
