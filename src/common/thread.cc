@@ -10,8 +10,22 @@
 #include <csignal>
 #include <cstdint>
 #include <ctime>
+#include <utility>
 
 namespace mpp {
+namespace {
+
+size_t first_home_position = 0;
+size_t home_core_count = 0;
+
+// The main thread has the mask that the operator set last. It is empty after an error.
+cpu_set_t get_process_cores() {
+  cpu_set_t cores{};
+  sched_getaffinity(getpid(), sizeof cores, &cores);
+  return cores;
+}
+
+}  // namespace
 namespace {
 
 std::chrono::nanoseconds read_clock(clockid_t clock) {
@@ -54,6 +68,25 @@ void request_short_time_slice() {
   attributes.flags = kResetOnForkFlag;
   attributes.runtime_nanoseconds = kSliceNanoseconds;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+void set_home_cores(size_t first_position, size_t core_count) {
+  const cpu_set_t cores = get_process_cores();
+  first_home_position = first_position;
+  home_core_count = std::cmp_less(core_count, CPU_COUNT(&cores)) ? core_count : 0;
+}
+
+void confine_to_home_cores(bool is_confined) {
+  if (home_core_count == 0) return;
+  cpu_set_t cores = get_process_cores();
+  const size_t count = CPU_COUNT(&cores);
+  for (size_t core = 0, position = 0; is_confined && position < count; ++core) {
+    if (!CPU_ISSET(core, &cores)) continue;
+    if ((position++ + count - first_home_position % count) % count >= home_core_count) {
+      CPU_CLR(core, &cores);
+    }
+  }
+  sched_setaffinity(0, sizeof cores, &cores);
 }
 
 void lower_thread_priority() {

@@ -16,6 +16,16 @@ std::thread start_thread(std::string name, std::function<void()> function);
 // starts.
 void request_short_time_slice();
 
+// Names the cores of this process, among those that it may use: `core_count` of them, from position
+// `first_position` modulo their number. Call it before any thread uses the next function.
+void set_home_cores(size_t first_position, size_t core_count);
+
+// Confines the calling thread to the home cores, or gives it all cores of the process again. The
+// kernel often wakes the threads of several processes on one core while others are idle. A thread
+// that is confined only while it sleeps avoids that, and can still leave a core that is busy.
+// Has no effect without home cores, or if those are all cores.
+void confine_to_home_cores(bool is_confined);
+
 // Gives the calling thread about a tenth of the CPU share of the others, for the rest of its life.
 void lower_thread_priority();
 

@@ -140,7 +140,11 @@ void run_engine() {
   // Never destroyed; see exit_without_destructors().
   DurableStore& store = *open_heap_store().release();
   retain_freed_memory();
-  Engine& engine = *Engine::create(make_engine_options(), store, *new EvaluatorPool).release();
+  const EngineOptions options = make_engine_options();
+  // Nodes that share a machine have consecutive indexes.
+  set_home_cores(options.mesh.node_index * options.queries.thread_count,
+                 options.queries.thread_count);
+  Engine& engine = *Engine::create(options, store, *new EvaluatorPool).release();
   request_short_time_slice();
   auto next_report_time = std::chrono::steady_clock::now();
   if (get_resident_memory_target_bytes() > 0) start_thread("mpp-cache", run_cache_resizer).detach();

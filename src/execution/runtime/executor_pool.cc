@@ -74,8 +74,15 @@ void ExecutorPool::run_jobs(std::list<Worker>::iterator worker) {
   Lock lock(mutex_);
   // Spare threads are kept up to this number, so that most suspensions start no thread.
   const size_t max_active_count = 2 * thread_count_ + 2;
+  bool is_confined = false;
   while (!is_stopped_ && workers_.size() - suspended_worker_count_ <= max_active_count) {
-    if (queue_.is_empty() || busy_thread_count_ == thread_count_) {
+    const bool is_idle = queue_.is_empty() || busy_thread_count_ == thread_count_;
+    if (is_idle != is_confined) {
+      // This may wait for another core.
+      lock.unlock();
+      confine_to_home_cores(is_confined = is_idle);
+      lock.lock();
+    } else if (is_idle) {
       queue_changed_.wait(lock);
     } else {
       run_next_job(*worker, lock);
