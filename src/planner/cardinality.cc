@@ -127,6 +127,9 @@ double CardinalityEstimator::estimate_distinct_count(const Expression& expressio
   if (expression.kind == ExpressionKind::kConstant) return 1;
   if (expression.type.id == TypeId::kBool) return 2;
   if (expression.text == "find_key_range") return kMaxSampledKeyCount;
+  if (expression.text == "find_hash_bucket") {
+    return static_cast<double>(std::get<int64_t>(expression.arguments[0].value));
+  }
   const bool is_choice =
       expression.kind == ExpressionKind::kCase || expression.kind == ExpressionKind::kCoalesce;
   double count = is_choice ? 0 : 1;

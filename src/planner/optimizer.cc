@@ -7,6 +7,7 @@
 #include "planner/eager_aggregation.h"
 #include "planner/exchange_limits.h"
 #include "planner/filter_pushdown.h"
+#include "planner/group_pruning.h"
 #include "planner/join_removal.h"
 #include "planner/physical_planner.h"
 #include "planner/plan_tree.h"
@@ -82,6 +83,7 @@ QueryPlan optimize_plan(QueryPlan plan, OptimizerInput input) {
   share_common_subplans(plan, input);
   prune_plan(plan, remove_duplicates(columns));
   remove_unused_joins(plan, input);
+  if (prune_limited_groups(plan, input)) prune_plan(plan, remove_duplicates(columns));
   // A cache miss restarts the query, so cached broadcasts are used only if a restart is possible
   // before the first row of the result.
   if (!input.options.can_restart || input.options.avoids_broadcasts ||

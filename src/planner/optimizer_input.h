@@ -53,6 +53,8 @@ struct OptimizerOptions {
   // the broadcast of rows that the size of a table does not bound.
   bool avoids_gathers = false;
   bool avoids_broadcasts = false;
+  // Set after kGroupPruningFailed; see group_pruning.h.
+  bool avoids_group_pruning = false;
   // The result is written to a distributed table, which keeps no order.
   bool is_result_stored = false;
   // Null rules out cached broadcasts. With them, the caller must also start again after

@@ -55,6 +55,35 @@ Vector find_key_ranges(TypeId type_id, Arguments arguments) {
   return result;
 }
 
+// Unlike most kernels, it has a result for NULL.
+Vector hash_key_values(TypeId type_id, Arguments arguments) {
+  Vector hashes = make_flat_vector(type_id, arguments[0].row_count);
+  hash_keys(arguments, {hashes.get_values<uint64_t>(), hashes.row_count});
+  return hashes;
+}
+
+// The arguments are a constant bucket count, which is a power of two, and results of hash_key.
+Vector find_hash_buckets(TypeId type_id, Arguments arguments) {
+  const int64_t max_bucket = arguments[0].get_values<int64_t>()[0] - 1;
+  Vector buckets = flatten_vector(arguments[1]);
+  const auto map_buckets = [&](auto function) {
+    buckets = generate_vector<int64_t>(type_id, buckets.row_count,
+                                       [=, values = buckets.get_values<uint64_t>()](size_t row) {
+                                         return function(values[row], row);
+                                       });
+  };
+  for (const Vector& argument : arguments.subspan(2)) {
+    const Vector hashes = flatten_vector(argument);
+    // The odd factor keeps (a, b) apart from (b, a).
+    map_buckets([values = hashes.get_values<uint64_t>()](uint64_t hash, size_t row) {
+      return hash * 0x9E3779B1 + values[row];
+    });
+  }
+  map_buckets([=](uint64_t hash, size_t /*row*/) { return hash & max_bucket; });
+  buckets.range = IntegerRange{0, max_bucket};
+  return buckets;
+}
+
 template <typename T>
 void add_order_key(KernelRegistry& registry, ValueClass value_class) {
   registry.add_vector_function(
@@ -89,6 +118,20 @@ void register_statistics_kernels(KernelRegistry& registry) {
       });
   registry.add_vector_function({"find_key_range"}, {ValueClass::kInteger, ValueClass::kString},
                                kCheapAndTotal, find_key_ranges);
+  for (const ValueClass value_class :
+       {ValueClass::kInteger, ValueClass::kWideInteger, ValueClass::kFloat, ValueClass::kString,
+        ValueClass::kNumeric}) {
+    registry.add_vector_function(
+        {"hash_key"}, {value_class},
+        {.can_raise_error = false, .is_expensive = false, .accepts_opaque = true}, hash_key_values);
+  }
+  registry.add_vector_function(
+      {"find_hash_bucket"}, {ValueClass::kInteger, ValueClass::kInteger},
+      {.can_raise_error = false, .is_expensive = false, .is_variadic = true}, find_hash_buckets);
+  registry.add_row_function({"check_pruned_groups"}, kCheap, [](int64_t is_sentinel) {
+    if (is_sentinel == 0) return true;
+    throw Error(sqlstate::kGroupPruningFailed, "a pruned group may be within the LIMIT");
+  });
   add_order_key<int64_t>(registry, ValueClass::kInteger);
   add_order_key<Int128>(registry, ValueClass::kWideInteger);
   add_order_key<double>(registry, ValueClass::kFloat);

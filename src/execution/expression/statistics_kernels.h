@@ -4,7 +4,12 @@
 
 namespace mpp {
 
-// The kernels of statistical aggregates, of table samples and of range partitioning.
+namespace sqlstate {
+// See planner/group_pruning.h.
+inline constexpr std::string_view kGroupPruningFailed = "54M04";
+}  // namespace sqlstate
+
+// The kernels of statistical aggregates, table samples, range partitioning and group pruning.
 void register_statistics_kernels(KernelRegistry& registry);
 
 }  // namespace mpp

@@ -14,8 +14,10 @@
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/shared_broadcast_history.h"
 #include "coordinator/write/transaction_writes.h"
+#include "execution/expression/statistics_kernels.h"
 #include "planner/cached_broadcasts.h"
 #include "planner/exchange_limits.h"
+#include "planner/group_pruning.h"
 #include "planner/plan_tree.h"
 #include "planner/speculation.h"
 #include "postgres/postgres_objects.h"
@@ -126,7 +128,8 @@ void EngineScan::prepare_plan() {
     options_.broadcast_history = nullptr;
   }
   optimize_bound_query(bound_, state_->ss.ps.state->es_snapshot, options_);
-  may_restart_ = has_row_limits(bound_.plan) || !list_cached_broadcasts(bound_.plan).empty();
+  may_restart_ = has_row_limits(bound_.plan) || has_pruned_groups(bound_.plan) ||
+                 !list_cached_broadcasts(bound_.plan).empty();
   // The filters of a plain table scan run in PostgreSQL's order.
   has_speculative_errors_ =
       query_fields_ != NIL && has_speculative_errors(bound_.plan, may_stop_early_ && !destination_);
@@ -163,6 +166,9 @@ bool EngineScan::avoid_failed_exchange(const std::string& code) {
     }
     options_.broadcast_history = nullptr;
     return true;
+  }
+  if (code == sqlstate::kGroupPruningFailed) {
+    return !std::exchange(options_.avoids_group_pruning, true);
   }
   return (code == sqlstate::kBroadcastLimitExceeded &&
           !std::exchange(options_.avoids_broadcasts, true)) ||
