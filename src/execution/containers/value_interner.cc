@@ -1,10 +1,10 @@
 #include "execution/containers/value_interner.h"
 
-#include "common/hash.h"
 #include "common/memory_pool.h"
 #include "common/prefetch.h"
 #include "common/string_arena.h"
 #include "common/string_equality.h"
+#include "common/table_key.h"
 #include "execution/containers/id_table.h"
 #include "execution/expression/vector_operations.h"
 
@@ -22,26 +22,27 @@ class TypedInterner final : public ValueInterner {
     const uint32_t row_count = input.row_count;
     if (row_count == 0) return;
     if (!table_.has_capacity(values_.size() + row_count)) {
-      table_.rebuild(get_id_count(), row_count, [this](uint32_t id) { return hashes_[id]; });
+      table_.rebuild(get_id_count(), row_count,
+                     [this](uint32_t id) { return hash_key(get_stored_keys()[id]); });
     }
+    const std::shared_ptr<const Key[]> keys = make_keys(input);
     const auto hashes = allocate_array<uint64_t>(row_count);
-    // Text is hashed without normalization.
-    Vector plain = input;
-    if constexpr (kIsString) plain.type_id = TypeId::kText;
-    hash_for_table(std::span(&plain, 1), {hashes.get(), row_count});
+    for_each_row(row_count, [output = hashes.get(), input_keys = keys.get()](size_t row) {
+      output[row] = hash_key(input_keys[row]);
+    });
     table_.guess_ids(hashes.get(), row_count, ids);
-    const std::vector<uint32_t> unresolved_rows = find_unresolved_rows(input, ids);
+    const std::vector<uint32_t> unresolved_rows = find_unresolved_rows(input, keys.get(), ids);
     const T* values = input.get_values<T>();
     for (const uint32_t row : unresolved_rows) {
       if (input.nulls && input.nulls[row] != 0) {
-        if (null_id_ == kNoId) null_id_ = add_value(values[row], 0);
+        if (null_id_ == kNoId) null_id_ = add_value(values[row], keys[row]);
         ids[row] = null_id_;
         continue;
       }
       ids[row] = table_.find_or_insert(hashes[row], get_id_count(), [&](uint32_t id) {
-        return are_values_equal(values_[id], values[row]) && id != null_id_;
+        return has_value(id, values[row], keys[row]) && id != null_id_;
       });
-      if (ids[row] == get_id_count()) add_value(values[row], hashes[row]);
+      if (ids[row] == get_id_count()) add_value(values[row], keys[row]);
     }
   }
 
@@ -52,7 +53,7 @@ class TypedInterner final : public ValueInterner {
         prefetch_string(values[std::min(row + kPrefetchDistance, input.row_count - 1)]);
       }
       if (input.nulls && input.nulls[row] != 0) appended_null_ids_.push_back(get_id_count());
-      add_value(values[row], 0);
+      copy_value(values[row]);
     }
   }
 
@@ -72,15 +73,46 @@ class TypedInterner final : public ValueInterner {
   }
 
   [[nodiscard]] size_t get_byte_count() const override {
-    return table_.get_byte_count() + values_.capacity() * (sizeof(T) + sizeof(uint64_t)) +
-           arena_->get_byte_count();
+    return table_.get_byte_count() + values_.capacity() * sizeof(T) +
+           string_keys_.capacity() * sizeof(Int128) + arena_->get_byte_count();
   }
 
  private:
   static constexpr bool kIsString = std::is_same_v<T, std::string_view>;
+  using Key = decltype(make_table_key(T{}));
+
+  static uint64_t hash_key(Key key) { return spread_hash(hash_table_key(key)); }
+
+  static std::shared_ptr<const Key[]> make_keys(const Vector& input) {
+    if constexpr (kIsString) {
+      const auto keys = allocate_array<Key>(input.row_count);
+      const T* values = input.get_values<T>();
+      for (uint32_t row = 0; row < input.row_count; ++row) {
+        prefetch_string(values[std::min(row + kPrefetchDistance, input.row_count - 1)]);
+        keys[row] = make_table_key(values[row]);
+      }
+      return keys;
+    } else {
+      return std::static_pointer_cast<const Key[]>(input.values);
+    }
+  }
+
+  [[nodiscard]] const Key* get_stored_keys() const {
+    if constexpr (kIsString) {
+      return string_keys_.data();
+    } else {
+      return values_.data();
+    }
+  }
+
+  [[nodiscard]] bool has_value(uint32_t id, T value, Key key) const {
+    return has_exact_key(value) ? get_stored_keys()[id] == key
+                                : are_values_equal(values_[id], value);
+  }
 
   // Returns the rows that are NULL, or whose guess in `ids` is missing or wrong.
-  std::vector<uint32_t> find_unresolved_rows(const Vector& input, const uint32_t* ids) const {
+  std::vector<uint32_t> find_unresolved_rows(const Vector& input, const Key* keys,
+                                             const uint32_t* ids) const {
     std::vector<uint32_t> rows;
     const Mask is_unresolved = make_mask(input.row_count, [=, null_id = null_id_](size_t row) {
       return (ids[row] == kNoId) | (ids[row] == null_id);
@@ -92,33 +124,40 @@ class TypedInterner final : public ValueInterner {
     uint8_t* flags = is_unresolved.get();
     collect_set_rows(make_mask(input.row_count, [=](size_t row) { return flags[row] ^ 1; }).get(),
                      input.row_count, rows);
-    const T* stored = values_.data();
     const T* values = input.get_values<T>();
     const bool is_cached = values_.size() < kMinPrefetchedValueCount;
-    const auto locate_later = [&](size_t index) {
-      return &stored[ids[rows[std::min(index, rows.size() - 1)]]];
-    };
     for (size_t index = 0; index < rows.size(); ++index) {
       if (!is_cached) {
-        __builtin_prefetch(locate_later(index + 2 * kPrefetchDistance));
-        if constexpr (kIsString) prefetch_string(*locate_later(index + kPrefetchDistance));
+        const uint32_t far_row = rows[std::min(index + 2 * kPrefetchDistance, rows.size() - 1)];
+        if (has_exact_key(values[far_row])) {
+          __builtin_prefetch(&get_stored_keys()[ids[far_row]]);
+        } else if constexpr (kIsString) {
+          __builtin_prefetch(&values_[ids[far_row]]);
+          prefetch_string(values_[ids[rows[std::min(index + kPrefetchDistance, rows.size() - 1)]]]);
+        }
       }
-      flags[rows[index]] = !are_values_equal(stored[ids[rows[index]]], values[rows[index]]);
+      const uint32_t row = rows[index];
+      flags[row] = !has_value(ids[row], values[row], keys[row]);
     }
     collect_set_rows(flags, input.row_count, rows);
     return rows;
   }
 
-  uint32_t add_value(T value, uint64_t hash) {
+  void copy_value(T value) {
     if constexpr (kIsString) value = arena_->copy_string(value);
     values_.push_back(value);
-    hashes_.push_back(hash);
+  }
+
+  uint32_t add_value(T value, Key key) {
+    copy_value(value);
+    if constexpr (kIsString) string_keys_.push_back(key);
     return get_id_count() - 1;
   }
 
   IdTable table_;
-  PooledVector<uint64_t> hashes_;
   PooledVector<T> values_;
+  // By id, up to the first call of append_values().
+  PooledVector<Int128> string_keys_;
   uint32_t null_id_ = kNoId;
   std::vector<uint32_t> appended_null_ids_;
   std::shared_ptr<StringArena> arena_ = std::make_shared<StringArena>();

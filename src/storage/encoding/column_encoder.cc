@@ -1,14 +1,17 @@
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
+#include <bit>
+#include <numeric>
 #include <optional>
+#include <utility>
 
 #include "common/decimal.h"
 #include "common/hash.h"
 #include "common/integer_range.h"
-#include "common/string_equality.h"
+#include "common/memory_pool.h"
+#include "common/table_key.h"
 #include "storage/encoding/column_format.h"
 #include "storage/encoding/integer_stream.h"
 #include "storage/encoding/order_key.h"
@@ -72,41 +75,105 @@ uint32_t get_small_entry_limit(const Vector& column) {
   return std::min(kMaxSmallDictionaryEntryCount, column.row_count / 2);
 }
 
+// Numbers the distinct values among some rows of a flat vector, in order of appearance.
+template <typename T>
+class CodeTable {
+ public:
+  CodeTable(const Vector& flat, uint32_t max_entry_count)
+      : values_(flat.get_values<T>()),
+        max_entry_count_(max_entry_count),
+        slots_(std::bit_ceil(size_t{3} * (max_entry_count + 1)), kNoCode) {}
+
+  // Sets codes[row] for each of `rows`. Returns false if there are too many distinct values.
+  bool encode_rows(std::span<const uint32_t> rows, uint32_t* codes) {
+    for (size_t begin = 0; begin < rows.size(); begin += kBlockSize) {
+      encode_block(rows.subspan(begin, std::min(kBlockSize, rows.size() - begin)), codes);
+      if (entry_rows_.size() > max_entry_count_) return false;
+    }
+    return true;
+  }
+
+  // The first row with each code.
+  [[nodiscard]] std::span<const uint32_t> get_entry_rows() const { return entry_rows_; }
+
+ private:
+  using Key = decltype(make_table_key(T{}));
+  static constexpr size_t kBlockSize = 64;
+
+  // Each pass prefetches what the next one reads.
+  void encode_block(std::span<const uint32_t> rows, uint32_t* codes) {
+    const size_t slot_mask = slots_.size() - 1;
+    Key keys[kBlockSize];
+    size_t slot_indexes[kBlockSize];
+    for (size_t index = 0; index < rows.size(); ++index) {
+      keys[index] = make_table_key(values_[rows[index]]);
+      slot_indexes[index] = hash_table_key(keys[index]) & slot_mask;
+      __builtin_prefetch(&slots_[slot_indexes[index]]);
+    }
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const uint32_t code = slots_[slot_indexes[index]];
+      __builtin_prefetch(keys_.data() + (code == kNoCode ? 0 : code));
+    }
+    for (size_t index = 0; index < rows.size() && keys_.size() <= max_entry_count_; ++index) {
+      const T value = values_[rows[index]];
+      const auto has_value = [&](uint32_t code) {
+        return keys_[code] == keys[index] &&
+               (has_exact_key(value) || values_[entry_rows_[code]] == value);
+      };
+      size_t slot = slot_indexes[index];
+      while (slots_[slot] != kNoCode && !has_value(slots_[slot])) slot = (slot + 1) & slot_mask;
+      if (slots_[slot] == kNoCode) {
+        slots_[slot] = keys_.size();
+        keys_.push_back(keys[index]);
+        entry_rows_.push_back(rows[index]);
+      }
+      codes[rows[index]] = slots_[slot];
+    }
+  }
+
+  const T* values_;
+  uint32_t max_entry_count_;
+  PooledVector<uint32_t> slots_;
+  PooledVector<Key> keys_;
+  PooledVector<uint32_t> entry_rows_;
+};
+
+// Returns the indexes of the non-NULL rows of a flat `column`, or those of the non-NULL entries of
+// its dictionary that it refers to, in order of appearance.
+PooledVector<uint32_t> list_used_values(const Vector& column) {
+  const Vector& values = column.dictionary ? *column.dictionary : column;
+  PooledVector<uint32_t> indexes(values.row_count + 1);
+  if (column.dictionary) {
+    std::vector<uint16_t> is_used(values.row_count);
+    size_t count = 0;
+    for (const uint32_t code : std::span(column.codes.get(), column.row_count)) {
+      indexes[count] = code;
+      count += std::exchange(is_used[code], 1) ^ 1;
+    }
+    indexes.resize(count);
+  } else {
+    indexes.pop_back();
+    std::iota(indexes.begin(), indexes.end(), 0);
+  }
+  if (values.nulls)
+    std::erase_if(indexes, [&](uint32_t index) { return values.nulls[index] != 0; });
+  return indexes;
+}
+
 // `column` is flat or has a dictionary, whose entries are then hashed only once. Returns nullopt if
 // it has no values, or more than `max_entry_count` distinct ones.
 template <typename T>
 std::optional<Dictionary> build_dictionary(const Vector& column, uint32_t max_entry_count) {
-  constexpr uint32_t kPrefetchDistance = 16;
-  constexpr size_t kMinPrefetchedEntryCount = 1 << 14;
   const Vector& values = column.dictionary ? *column.dictionary : column;
-  const auto get_index = [source_codes = column.codes.get()](uint32_t row) {
-    return source_codes != nullptr ? source_codes[row] : row;
-  };
-  Vector codes = make_flat_vector(TypeId::kInt64, column.row_count);
-  if (values.nulls) codes.nulls = allocate_array<uint8_t>(column.row_count);
-  absl::flat_hash_map<T, uint32_t, absl::Hash<T>, ValueEquality> codes_by_value;
-  std::vector<uint32_t> codes_by_index(column.dictionary ? values.row_count : 0, kNoCode);
-  std::vector<uint32_t> entry_indexes;
-  for (uint32_t row = 0; row < column.row_count; ++row) {
-    const uint32_t index = get_index(row);
-    if (values.nulls && (codes.nulls[row] = values.nulls[index]) != 0) continue;
-    uint32_t row_code = kNoCode;
-    uint32_t& code = codes_by_index.empty() ? row_code : codes_by_index[index];
-    if (code == kNoCode) {
-      if (entry_indexes.size() >= kMinPrefetchedEntryCount &&
-          row + kPrefetchDistance < column.row_count) {
-        codes_by_value.prefetch(values.get_values<T>()[get_index(row + kPrefetchDistance)]);
-      }
-      code = codes_by_value.try_emplace(values.get_values<T>()[index], entry_indexes.size())
-                 .first->second;
-    }
-    codes.get_values<int64_t>()[row] = code;
-    if (code < entry_indexes.size()) continue;
-    if (entry_indexes.size() == max_entry_count) return std::nullopt;
-    entry_indexes.push_back(index);
-  }
-  if (entry_indexes.empty()) return std::nullopt;
-  Vector entries = select_rows(values, entry_indexes);
+  const PooledVector<uint32_t> indexes = list_used_values(column);
+  CodeTable<T> table(values, std::min<size_t>(max_entry_count, indexes.size()));
+  PooledVector<uint32_t> codes_by_index(values.row_count);
+  if (indexes.empty() || !table.encode_rows(indexes, codes_by_index.data())) return std::nullopt;
+  Vector codes = make_flat_vector(TypeId::kInt64, values.row_count);
+  std::ranges::copy(codes_by_index, codes.get_values<int64_t>());
+  codes.nulls = values.nulls;
+  if (column.dictionary) codes = select_rows(codes, {column.codes.get(), column.row_count});
+  Vector entries = select_rows(values, table.get_entry_rows());
   entries.nulls = nullptr;
   return Dictionary{std::move(entries), std::move(codes)};
 }
@@ -126,14 +193,14 @@ std::optional<Dictionary> try_build_dictionary(const Vector& source, const Vecto
   return build_dictionary<T>(repeats_entries ? source : flat, max_entry_count);
 }
 
-// Returns nullopt unless `column` has a string dictionary that is certain to be small enough.
+// Returns nullopt unless `column` has a string dictionary whose distinct entries make a small one.
 std::optional<Dictionary> try_reuse_dictionary(const Vector& column) {
   if (!column.dictionary || get_physical_type(column.type_id) != PhysicalType::kString ||
       column.row_count < kMinSummarizedRowCount ||
-      column.dictionary->row_count > get_small_entry_limit(column)) {
+      column.dictionary->row_count > column.row_count / 2) {
     return std::nullopt;
   }
-  return build_dictionary<std::string_view>(column, column.dictionary->row_count);
+  return build_dictionary<std::string_view>(column, get_small_entry_limit(column));
 }
 
 // Integers stay plain unless their first row group is too wide for the 32-bit kernels.
