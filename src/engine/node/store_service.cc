@@ -55,7 +55,8 @@ StoreService::StoreService(const EngineOptions& options, DurableStore& durable_s
                          options.write_buffer_bytes,
                          [this](WorkerPool::Task task) { build_threads_.submit(std::move(task)); },
                          std::bind_front(&VoteService::offer_file, &votes_)},
-      build_threads_("mpp-build", options.queries.thread_count),
+      // One encodes while another waits for its file to be flushed.
+      build_threads_("mpp-build", 2 * options.queries.thread_count),
       compactor_(store_, builder_, options.write_buffer_bytes,
                  std::bind_front(&MergeFollower::may_run_large_merges, &merge_follower_)),
       directory_builder_(store_, files_, options.key_file_directory),
