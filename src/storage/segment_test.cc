@@ -155,7 +155,7 @@ TEST(SegmentTest, CompressesDistinctTexts) {
 TEST(SegmentTest, RestoresNumberedTextsOfEveryWidth) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 400; ++round) {
-    const std::string prefix(random() % 10, '#');
+    const std::string prefix(random() % 20, '#');
     const size_t min_digit_count = 1 + random() % 12;
     const auto limit = static_cast<uint64_t>(get_power_of_ten(1 + static_cast<int>(random() % 12)));
     std::vector<Value> texts(300);

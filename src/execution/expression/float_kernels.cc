@@ -117,19 +117,30 @@ double check_logarithm_argument(double value) {
   return value;
 }
 
+// `function` maps a T to a double and cannot fail, so NULL rows need no test.
+template <typename T, typename Function>
+void add_total_function(KernelRegistry& registry, KernelRegistry::Names names, Function function) {
+  registry.add_vector_function(
+      names, {std::is_same_v<T, double> ? kFloat : ValueClass::kInteger}, kCheapAndTotal,
+      [=](TypeId type_id, Arguments arguments) {
+        const Vector flat = flatten_vector(arguments[0]);
+        Vector result = generate_vector<double>(
+            type_id, flat.row_count,
+            [=, values = flat.get_values<T>()](size_t row) { return function(values[row]); });
+        result.nulls = flat.nulls;
+        return result;
+      });
+}
+
 void register_functions(KernelRegistry& registry) {
-  registry.add_row_function({"float4um", "float8um"}, kCheapAndTotal,
-                            [](double value) { return -value; });
-  registry.add_row_function({"float4abs", "float8abs"}, kCheapAndTotal,
-                            [](double value) { return std::abs(value); });
-  registry.add_row_function({"dround"}, kCheapAndTotal,
-                            [](double value) { return std::rint(value); });
-  registry.add_row_function({"dceil"}, kCheapAndTotal,
-                            [](double value) { return std::ceil(value); });
-  registry.add_row_function({"dfloor"}, kCheapAndTotal,
-                            [](double value) { return std::floor(value); });
-  registry.add_row_function({"dtrunc"}, kCheapAndTotal,
-                            [](double value) { return std::trunc(value); });
+  add_total_function<double>(registry, {"float4um", "float8um"},
+                             [](double value) { return -value; });
+  add_total_function<double>(registry, {"float4abs", "float8abs"},
+                             [](double value) { return std::abs(value); });
+  add_total_function<double>(registry, {"dround"}, [](double value) { return std::rint(value); });
+  add_total_function<double>(registry, {"dceil"}, [](double value) { return std::ceil(value); });
+  add_total_function<double>(registry, {"dfloor"}, [](double value) { return std::floor(value); });
+  add_total_function<double>(registry, {"dtrunc"}, [](double value) { return std::trunc(value); });
   registry.add_row_function({"dsign"}, kCheapAndTotal, [](double value) -> double {
     return static_cast<int>(value > 0) - static_cast<int>(value < 0);
   });
@@ -172,8 +183,8 @@ void register_float_kernels(KernelRegistry& registry) {
     add_operators<double>(registry, prefix);
   }
   register_functions(registry);
-  registry.add_row_function({"i2tod", "i4tod", "i8tod"}, kCheapAndTotal,
-                            [](int64_t value) { return static_cast<double>(value); });
+  add_total_function<int64_t>(registry, {"i2tod", "i4tod", "i8tod"},
+                              [](int64_t value) { return static_cast<double>(value); });
   registry.add_row_function({"i2tof", "i4tof", "i8tof"}, kCheapAndTotal,
                             [](int64_t value) -> double { return static_cast<float>(value); });
   registry.add_row_function({"ftod", "float4up", "float8up"}, kCheapAndTotal,

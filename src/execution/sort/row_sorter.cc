@@ -13,6 +13,7 @@
 #include "common/decimal.h"
 #include "common/integer_range.h"
 #include "common/memory_pool.h"
+#include "execution/expression/vector_operations.h"
 #include "execution/sort/row_order.h"
 #include "storage/encoding/compact_bytes.h"
 #include "storage/encoding/order_key.h"
@@ -58,6 +59,18 @@ std::vector<uint32_t> rank_strings(const Vector& flat, const Collator& collator)
   return ranks;
 }
 
+template <typename Function>
+MPP_VECTORIZED IntegerRange find_bounds(size_t row_count, Function get_value) {
+  int64_t min = INT64_MAX;
+  int64_t max = INT64_MIN;
+  for (size_t row = 0; row < row_count; ++row) {
+    const auto value = static_cast<int64_t>(get_value(row));
+    min = value < min ? value : min;
+    max = value > max ? value : max;
+  }
+  return {min, max};
+}
+
 class RowSorter {
  public:
   RowSorter(const Batch& rows, std::span<const OrderColumn> order) : row_count_(rows.row_count) {
@@ -84,19 +97,19 @@ class RowSorter {
     Vector keys = make_comparable(column);
     const uint8_t* nulls = keys.nulls.get();
     if (nulls != nullptr) {
-      add_field(nullptr, key.are_nulls_first, [nulls](uint32_t row) { return nulls[row]; });
+      add_field(nullptr, key.are_nulls_first, [nulls](size_t row) { return nulls[row]; });
     }
     if (key.collator != nullptr) {
       const std::vector<uint32_t> ranks = rank_strings(keys, *key.collator);
-      add_field(nulls, key.is_descending, [&](uint32_t row) { return ranks[row]; });
+      add_field(nulls, key.is_descending,
+                [values = ranks.data()](size_t row) { return values[row]; });
     } else if (keys.physical_type == PhysicalType::kInt64) {
       add_field(nulls, key.is_descending,
-                [values = keys.get_values<int64_t>()](uint32_t row) { return values[row]; });
+                [values = keys.get_values<int64_t>()](size_t row) { return values[row]; });
     } else if (keys.physical_type == PhysicalType::kInt128) {
       const Int128* values = keys.get_values<Int128>();
-      add_field(nulls, key.is_descending, [values](uint32_t row) { return values[row] >> 64; });
-      add_field(nulls, key.is_descending,
-                [values](uint32_t row) { return values[row] ^ INT64_MIN; });
+      add_field(nulls, key.is_descending, [values](size_t row) { return values[row] >> 64; });
+      add_field(nulls, key.is_descending, [values](size_t row) { return values[row] ^ INT64_MIN; });
     } else {
       levels_.push_back(
           {.strings = keys, .comparator = RowComparator(keys), .is_descending = key.is_descending});
@@ -105,25 +118,20 @@ class RowSorter {
 
   template <typename Function>
   void add_field(const uint8_t* nulls, bool is_descending, Function get_value) {
-    IntegerRange bounds = kEmptyRange;
-    for (uint32_t row = 0; row < row_count_; ++row) {
-      const auto value = static_cast<int64_t>(get_value(row));
-      bounds = unite_ranges(bounds, {value, value});
-    }
+    const IntegerRange bounds = find_bounds(row_count_, get_value);
     if (bounds.min >= bounds.max) return;
     const int bit_count = std::bit_width(get_span(bounds));
     if (levels_.empty() || levels_.back().strings || levels_.back().bit_count + bit_count > 64) {
       levels_.push_back({.words = PooledVector<uint64_t>(row_count_)});
     }
     levels_.back().bit_count += bit_count;
-    uint64_t* words = levels_.back().words.data();
-    for (uint32_t row = 0; row < row_count_; ++row) {
+    for_each_row(row_count_, [=, words = levels_.back().words.data()](size_t row) {
       const auto value = static_cast<int64_t>(get_value(row));
       const uint64_t field =
           is_descending ? get_span({value, bounds.max}) : get_span({bounds.min, value});
       words[row] =
           words[row] << (bit_count - 1) << 1 | (nulls != nullptr && nulls[row] != 0 ? 0 : field);
-    }
+    });
   }
 
   // Sorts words of the key's leading bits and the row index, which is twice as fast as sorting
@@ -137,14 +145,15 @@ class RowSorter {
       if (level.strings || free_bit_count == 0) break;
       const int bit_count = std::min(level.bit_count, free_bit_count);
       const int dropped_bit_count = level.bit_count - bit_count;
-      for (uint32_t row = 0; row < row_count_; ++row) {
-        words[row] = words[row] << bit_count | level.words[row] >> dropped_bit_count;
-      }
+      for_each_row(row_count_, [=, output = words.data(), input = level.words.data()](size_t row) {
+        output[row] = output[row] << bit_count | input[row] >> dropped_bit_count;
+      });
       free_bit_count -= bit_count;
       if (dropped_bit_count == 0) ++complete_level_count;
     }
-    for (uint32_t row = 0; row < row_count_; ++row)
-      words[row] = words[row] << index_bit_count | row;
+    for_each_row(row_count_, [=, output = words.data()](size_t row) {
+      output[row] = output[row] << index_bit_count | row;
+    });
     hwy::VQSort(words.data(), words.size(), hwy::SortAscending());
     const uint64_t index_mask = (uint64_t{1} << index_bit_count) - 1;
     for (uint32_t row = 0; row < row_count_; ++row) row_indexes[row] = words[row] & index_mask;

@@ -14,23 +14,30 @@ constexpr std::array kPowersOfTen = {1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8
 // In place of a decimal exponent: the integers are the IEEE 754 bits.
 constexpr uint8_t kRawBitsExponent = 0xFF;
 
-// Returns whether dividing `unscaled` by `power` restores `value` bit for bit.
-bool try_scale(double value, double power, int64_t& unscaled) {
-  const double product = value * power;
-  if (!(std::fabs(product) < 0x1p51)) return false;
-  unscaled = static_cast<int64_t>(product + std::copysign(0.5, product));
-  return std::bit_cast<uint64_t>(static_cast<double>(unscaled) / power) ==
-         std::bit_cast<uint64_t>(value);
+// Returns whether dividing each of `integers` by `power` restores its value bit for bit.
+MPP_VECTORIZED bool try_scale(std::span<const double> values, double power,
+                              int64_t* __restrict integers) {
+  constexpr uint64_t kLimitBits = std::bit_cast<uint64_t>(0x1p51);
+  uint64_t differing_bits = 0;
+  for (size_t index = 0; index < values.size(); ++index) {
+    // A product beyond the limit becomes 0, which restores no such value.
+    const auto bits = std::bit_cast<uint64_t>(values[index] * power);
+    const auto product = std::bit_cast<double>((bits & INT64_MAX) < kLimitBits ? bits : 0);
+    integers[index] = static_cast<int64_t>(product + std::copysign(0.5, product));
+    differing_bits |= std::bit_cast<uint64_t>(static_cast<double>(integers[index]) / power) ^
+                      std::bit_cast<uint64_t>(values[index]);
+  }
+  return differing_bits == 0;
 }
 
 uint8_t scale_to_integers(std::span<const double> values, int64_t* integers) {
+  constexpr size_t kSampleCount = 32;
   for (uint8_t exponent = 0; exponent < kPowersOfTen.size(); ++exponent) {
-    size_t index = 0;
-    while (index < values.size() &&
-           try_scale(values[index], kPowersOfTen[exponent], integers[index])) {
-      ++index;
+    const double power = kPowersOfTen[exponent];
+    if ((values.size() <= kSampleCount || try_scale(values.first(kSampleCount), power, integers)) &&
+        try_scale(values, power, integers)) {
+      return exponent;
     }
-    if (index == values.size()) return exponent;
   }
   std::memcpy(integers, values.data(), values.size_bytes());
   return kRawBitsExponent;

@@ -2,6 +2,7 @@
 #include <bit>
 #include <charconv>
 
+#include "common/simd.h"
 #include "common/string_copy.h"
 #include "common/string_equality.h"
 #include "storage/encoding/integer_stream.h"
@@ -16,6 +17,7 @@ enum class StringEncoding : uint8_t { kPlain, kPrefixAndNumber, kSymbols };
 
 constexpr uint32_t kMaxDigitCount = 18;
 constexpr uint32_t kMaxPrefixLength = 255;
+constexpr size_t kShortPrefixLength = 16;
 
 bool is_digit(char character) { return character >= '0' && character <= '9'; }
 
@@ -24,8 +26,8 @@ bool is_digit(char character) { return character >= '0' && character <= '9'; }
 constexpr uint64_t kZeroCharacters = 0x3030303030303030;
 constexpr uint64_t kWordNumberLimit = 100'000'000;
 
-uint64_t split_digits(uint64_t number) {
-  const uint64_t fours = number / 10'000 | number % 10'000 << 32;
+uint64_t split_digits(uint32_t number) {
+  const uint64_t fours = number / 10'000 | uint64_t{number % 10'000} << 32;
   const uint64_t high_pairs = fours * 10'486 >> 20 & 0x0000007F0000007F;
   const uint64_t pairs = high_pairs | (fours - high_pairs * 100) << 16;
   const uint64_t tens = pairs * 103 >> 10 & 0x000F000F000F000F;
@@ -96,31 +98,56 @@ bool try_encode_numbers(std::span<const std::string_view> values, std::string& o
   return true;
 }
 
+MPP_VECTORIZED void split_all_digits(std::span<int64_t> numbers) {
+  for (int64_t& number : numbers) number = static_cast<int64_t>(split_digits(number));
+}
+
+// Preconditions: `numbers` are below kWordNumberLimit, `min_digit_count` is positive, and the
+// prefix and the zeros before the last 8 digits have at most kShortPrefixLength bytes.
+void format_short_numbers(std::span<int64_t> numbers, std::string_view prefix,
+                          size_t min_digit_count, char* text, std::string_view* values) {
+  char padded_prefix[kShortPrefixLength];
+  std::ranges::fill(padded_prefix, '0');
+  prefix.copy(padded_prefix, kShortPrefixLength);
+  const size_t word_digit_count = std::min<size_t>(min_digit_count, 8);
+  const size_t word_offset = prefix.size() + min_digit_count - word_digit_count;
+  const uint64_t first_padding_bit = uint64_t{1} << 8 * (8 - word_digit_count);
+  split_all_digits(numbers);
+  for (const uint64_t digits : numbers) {
+    const int zero_count = std::countr_zero(digits | first_padding_bit) / 8;
+    const uint64_t characters = (digits | kZeroCharacters) >> 8 * zero_count;
+    std::memcpy(text, padded_prefix, kShortPrefixLength);
+    std::memcpy(text + word_offset, &characters, sizeof characters);
+    const size_t length = word_offset + 8 - zero_count;
+    *values++ = {text, length};
+    text += length;
+  }
+}
+
 void decode_numbers(CompactReader& reader, uint32_t value_count, const RowSelection& selection,
                     std::string_view* values, StringArena& arena) {
   const size_t min_digit_count = reader.read_count(kMaxDigitCount);
   const std::string_view prefix = reader.read_bytes(reader.read_count(kMaxPrefixLength));
   int64_t numbers[kRowGroupRowCount + kOutputPaddingCount];
-  IntegerStream(reader, value_count).decode(selection, numbers);
+  const IntegerStream stream(reader, value_count);
+  stream.decode(selection, numbers);
   constexpr size_t kMaxNumberLength = 20;
   char* text = arena.allocate((prefix.size() + kMaxNumberLength) * selection.get_row_count());
+  if (min_digit_count > 0 &&
+      prefix.size() + std::max<size_t>(min_digit_count, 8) <= kShortPrefixLength + 8 &&
+      stream.get_bounds().min >= 0 && stream.get_bounds().max < int64_t{kWordNumberLimit}) {
+    return format_short_numbers({numbers, selection.get_row_count()}, prefix, min_digit_count, text,
+                                values);
+  }
   // The digits follow a run of zeros, so that one fixed-size copy also writes their padding.
   char digits[3 * kMaxNumberLength];
   std::ranges::fill(digits, '0');
   char* const first_digit = digits + kMaxNumberLength;
   for (uint32_t index = 0; index < selection.get_row_count(); ++index) {
     char* const output = copy_string_bytes(prefix, text);
-    size_t digit_count = std::max<size_t>(min_digit_count, 1);
-    if (static_cast<uint64_t>(numbers[index]) < kWordNumberLimit && digit_count <= 8) {
-      const uint64_t word = split_digits(numbers[index]);
-      digit_count = std::max<size_t>(digit_count, 8 - std::countr_zero(word) / 8);
-      const uint64_t characters = (word | kZeroCharacters) >> 8 * (8 - digit_count);
-      std::memcpy(output, &characters, sizeof characters);
-    } else {
-      const char* end = std::to_chars(first_digit, std::end(digits), numbers[index]).ptr;
-      digit_count = std::max<size_t>(end - first_digit, digit_count);
-      std::memcpy(output, end - digit_count, kMaxNumberLength);
-    }
+    const char* end = std::to_chars(first_digit, std::end(digits), numbers[index]).ptr;
+    const size_t digit_count = std::max<size_t>(end - first_digit, min_digit_count);
+    std::memcpy(output, end - digit_count, kMaxNumberLength);
     values[index] = {text, prefix.size() + digit_count};
     text += prefix.size() + digit_count;
   }

@@ -7,12 +7,15 @@
 #include <utility>
 
 #include "common/integer_range.h"
+#include "common/prefetch.h"
 #include "common/simd.h"
 #include "common/string_views.h"
 #include "common/vector_builder.h"
 
 namespace mpp {
 namespace {
+
+constexpr uint32_t kPrefetchDistance = 24;
 
 template <typename Function>
 void visit_width(uint32_t width, Function function) {
@@ -98,6 +101,7 @@ CompactRows::Piece CompactRows::store_flat_vector(const Vector& flat) {
       char* cursor = allocate(byte_count);
       piece.bytes = cursor;
       for (uint32_t row = 0; row < row_count; ++row) {
+        prefetch_string(values[std::min(row + kPrefetchDistance, row_count - 1)]);
         cursor = copy_string_bytes({values[row].data(), lengths[row]}, cursor);
       }
     } else {
