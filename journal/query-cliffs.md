@@ -83,3 +83,13 @@ A histogram by `floor(amount / 25)` still takes 2 to 3 times as long as on DuckD
 column has too many values to be memoized.
 
 Left joins to a unique key whose columns are unused are now removed, as PostgreSQL does.
+
+## Hypothetical-set aggregates, and a time zone per row
+
+`rank(5) WITHIN GROUP (ORDER BY a)` is one more than the count of rows with `a < 5`, so the four hypothetical-set
+aggregates are bound as counts and need no sort. Over 5 million rows one takes 6 to 8 ms on 8 nodes.
+
+`AT TIME ZONE` with a column sent every row to an evaluator. The session cannot send the rules, because it does not
+know the names. Each task now asks its evaluator for the rules of each new name. 500,000 rows in three zones take
+4 to 6 ms, and 4 ms with a constant zone. An evaluator's first use of the zones took 80 ms. A batch with an
+abbreviation whose offset has changed, such as MSK, still goes to the evaluator.

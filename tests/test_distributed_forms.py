@@ -67,6 +67,11 @@ def test_any_mix_of_aggregates(events, subtests):
         'max(chr(90 + amount) COLLATE "unicode"), min(chr(85 + amount)::char(3) COLLATE "unicode")',
         "mode() WITHIN GROUP (ORDER BY label), corr(reading, amount)::real",
         "percentile_cont(0.3) WITHIN GROUP (ORDER BY amount), count(*)",
+        "rank(9) WITHIN GROUP (ORDER BY amount), cume_dist(9) WITHIN GROUP (ORDER BY amount DESC),"
+        " percent_rank(NULL, 'low') WITHIN GROUP (ORDER BY day, level) FILTER (WHERE id > 99),"
+        " dense_rank('Label 3', 7.5) WITHIN GROUP (ORDER BY label::varchar, amount NULLS FIRST),"
+        " cume_dist(NULL, NULL) WITHIN GROUP (ORDER BY amount DESC, day DESC NULLS LAST),"
+        " rank('label 3') WITHIN GROUP (ORDER BY label COLLATE \"unicode\")",
         "sum(amount + 1), sum(amount + -7) FILTER (WHERE id < 9), sum(DISTINCT amount + 2)",
     ]:
         for grouping in ["kind", "ROLLUP (kind), label"]:

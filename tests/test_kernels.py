@@ -323,6 +323,19 @@ def test_time_zones_match_postgresql(loaded_oracle):
             assert_same_behavior(loaded_oracle, expression)
 
 
+def test_zones_from_a_column_match_postgresql(loaded_oracle):
+    # MSK has had several offsets, so PostgreSQL converts the batches that name it.
+    for zones in ("America/New_York, utc, PST, Asia/Kathmandu, <+03>-3, NULL", "UTC, MSK", "x"):
+        zone = f"('{{{zones}}}'::text[])[1 + id % 6]"
+        source = f"(SELECT ts_a, tz_a, {zone} AS zone FROM operands OFFSET 0) source"
+        for column in ("ts_a", "tz_a"):
+            query = f"SELECT {column} AT TIME ZONE zone FROM {source}"
+            assert "convert_zones" in str(loaded_oracle.mpp.execute(f"EXPLAIN {query}").fetchall())
+            loaded_oracle.assert_same_outcome(query)
+            extreme = f"{column} NOT BETWEEN '4000-01-01 BC' AND '200000-01-01'"
+            loaded_oracle.assert_same_outcome(f"{query} WHERE ({extreme}) IS NOT TRUE")
+
+
 def test_similar_datetime_templates_match_postgresql(loaded_oracle):
     parts = ["YYYY", "Y", "MM", "Mon", "DD", "D", "Dy", "SS", "MI", "Q", "th", ",", '"', "\\"]
     for template in expand("{}{}", parts, parts):

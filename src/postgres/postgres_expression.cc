@@ -6,11 +6,13 @@
 #include <optional>
 
 #include "common/batch_limiter.h"
+#include "execution/expression/time_zone.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/error_boundary.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/routine_interpreter.h"
 #include "postgres/set_function_call.h"
+#include "postgres/time_zone_data.h"
 
 extern "C" {
 #include "executor/executor.h"
@@ -128,10 +130,20 @@ class CompiledCall {
   Type result_type_;
 };
 
+Vector describe_time_zones(const Vector& names) {
+  VectorBuilder builder(TypeId::kText);
+  for (uint32_t row = 0; row < names.row_count; ++row) {
+    const auto rules = describe_named_time_zone(std::get<std::string>(names.get_value(row)));
+    builder.append_value(rules ? Value(*rules) : Value());
+  }
+  return builder.finish();
+}
+
 class LocalPostgresEvaluator final : public PostgresEvaluator {
  public:
   Vector evaluate(const Expression& call, const Batch& arguments,
                   const EvaluationContext& /*context*/) override {
+    if (call.text == kTimeZoneRulesCall) return describe_time_zones(arguments.columns.at(0));
     // An exception must not leave a context current that the destructor deletes.
     const MemoryContextScope scope(CurrentMemoryContext);
     std::unique_ptr<CompiledCall>& compiled = calls_[call.text];
@@ -147,6 +159,7 @@ class LocalPostgresEvaluator final : public PostgresEvaluator {
 
 Vector evaluate_postgres_prefix(const std::string& text, const Batch& arguments,
                                 const std::atomic<bool>& should_stop) {
+  if (text == kTimeZoneRulesCall) return describe_time_zones(arguments.columns.at(0));
   std::optional<CompiledCall> call;
   const MemoryContextScope scope(CurrentMemoryContext);
   return call.emplace(text, arguments.columns.size()).evaluate(arguments, &should_stop);

@@ -150,17 +150,11 @@ void register_casts(KernelRegistry& registry) {
                        make_date_cast_kernel);
   add_zoned_function(registry, {"timestamp_timestamptz"}, {kInteger}, kExpensive,
                      [](TimeZone zone) {
-                       return [=](int64_t local_time) {
-                         if (!is_finite_timestamp(local_time)) return local_time;
-                         return check_timestamp(zone.convert_to_utc(local_time));
-                       };
+                       return [=](int64_t local_time) { return zone.cast_to_instant(local_time); };
                      });
   add_zoned_function(registry, {"timestamptz_timestamp"}, {kInteger}, kExpensive,
                      [](TimeZone zone) {
-                       return [=](int64_t instant) {
-                         if (!is_finite_timestamp(instant)) return instant;
-                         return check_timestamp(instant + zone.get_offset(instant));
-                       };
+                       return [=](int64_t instant) { return zone.cast_to_local_time(instant); };
                      });
   // AT TIME ZONE, which is one of the two casts above with the rules of the named zone.
   for (const auto& [name, cast_name] : {std::pair{"timestamp_zone", "timestamp_timestamptz"},

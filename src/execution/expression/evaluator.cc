@@ -6,6 +6,7 @@
 #include "execution/expression/kernel.h"
 #include "execution/expression/node.h"
 #include "execution/expression/run_evaluation.h"
+#include "execution/expression/time_zone.h"
 #include "execution/time_slice.h"
 
 namespace mpp {
@@ -303,6 +304,9 @@ NodePointer compile_expression(const Expression& expression, const CompilationSc
     case ExpressionKind::kPostgresCall:
       return std::make_unique<PostgresCallNode>(expression, scope);
     default:
+      if (expression.kind == ExpressionKind::kFunction &&
+          expression.text == kZoneConversionFunction)
+        return compile_zone_conversion(expression, scope);
       return std::make_unique<KernelNode>(make_kernel(expression, scope.context.settings),
                                           expression, scope);
   }

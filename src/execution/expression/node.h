@@ -50,6 +50,7 @@ NodePointer compile_connective(const Expression& expression, const CompilationSc
 NodePointer compile_case(const Expression& expression, const CompilationScope& scope);
 NodePointer compile_coalesce(const Expression& expression, const CompilationScope& scope);
 NodePointer compile_in_list(const Expression& expression, const CompilationScope& scope);
+NodePointer compile_zone_conversion(const Expression& expression, const CompilationScope& scope);
 // Precondition: `expression` reads exactly one column and is not volatile.
 NodePointer compile_memoized(const Expression& expression, const ExpressionProperties& properties,
                              const CompilationScope& scope);

@@ -28,6 +28,12 @@ struct TimeZoneRules {
 // Returns the `value` of a kFunction that uses the zone. It is empty for UTC.
 std::string encode_time_zone(const TimeZoneRules& rules);
 
+// The name of the kFunction that returns its argument, a kPostgresCall of AT TIME ZONE on a zone
+// and a timestamp, but computes it natively where it can.
+inline constexpr std::string_view kZoneConversionFunction = "convert_zones";
+// The `text` of the kPostgresCall that returns encode_time_zone() for a name, or else NULL.
+inline constexpr std::string_view kTimeZoneRulesCall = "time_zone_rules";
+
 // Converts finite timestamps between UTC and a zone's local time. The default is UTC.
 class TimeZone {
  public:
@@ -50,6 +56,14 @@ class TimeZone {
   // The result is unchecked. A skipped or repeated local time resolves as it does in PostgreSQL.
   [[nodiscard]] Int128 convert_to_utc(Int128 local_time) const {
     return table_ ? look_up_instant(local_time) : local_time;
+  }
+  // PostgreSQL's casts, which also accept the infinities and check the result.
+  [[nodiscard]] int64_t cast_to_instant(int64_t local_time) const {
+    return is_finite_timestamp(local_time) ? check_timestamp(convert_to_utc(local_time))
+                                           : local_time;
+  }
+  [[nodiscard]] int64_t cast_to_local_time(int64_t instant) const {
+    return is_finite_timestamp(instant) ? check_timestamp(instant + get_offset(instant)) : instant;
   }
 
  private:

@@ -1,6 +1,7 @@
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"
+#include "coordinator/query/binder/hypothetical_aggregates.h"
 #include "coordinator/query/binder/list_aggregates.h"
 #include "coordinator/query/binder/opaque_types.h"
 #include "coordinator/query/binder/ranked_aggregates.h"
@@ -9,6 +10,7 @@
 #include "postgres/datum_conversion.h"
 
 extern "C" {
+#include "catalog/pg_aggregate.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/tlist.h"
 #include "parser/parse_agg.h"
@@ -167,6 +169,15 @@ bool has_sorted_input(const Query& query) {
          !input->hasDistinctOn;
 }
 
+// Throws UnsupportedQuery unless the engine can group by all of them.
+List* list_distinct_sort_keys(const Aggref& aggregate) {
+  foreach_node(SortGroupClause, clause, aggregate.aggorder) {
+    Node* key = get_clause_expression(*clause, aggregate.args);
+    require_grouping_key(*clause, exprType(key), exprCollation(key));
+  }
+  return call_postgres([&] { return get_tlist_exprs(aggregate.args, true); });
+}
+
 // Returns the range table index of the grouping expressions, or 0.
 int find_group_entry(const Query& query) {
   foreach_node(RangeTblEntry, entry, query.rtable) {
@@ -295,6 +306,22 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
       continue;
     }
     auto* aggregate = as<Aggref>(function);
+    if (aggregate->aggkind == AGGKIND_HYPOTHETICAL) {
+      const bool is_dense = aggregate->aggfnoid == F_DENSE_RANK_ANY;
+      List* arguments = is_dense ? list_distinct_sort_keys(*aggregate) : NIL;
+      Node* test = make_precedence_test(*aggregate);
+      arguments = call_postgres([&] { return lappend(arguments, test); });
+      std::vector<Expression> keys;
+      std::optional<Expression> filter =
+          bind_call_arguments(arguments, aggregate->aggfilter, keys, scope);
+      Expression is_preceding = std::move(keys.back());
+      keys.pop_back();
+      std::ranges::transform(keys, keys.begin(), get_grouping_key);
+      primitives.start_call(std::move(filter), is_dense, std::move(keys));
+      values.emplace_back(function, expand_hypothetical_aggregate(
+                                        *aggregate, std::move(is_preceding), calls_, primitives));
+      continue;
+    }
     if (is_ranked_aggregate(*aggregate)) {
       ranked_calls.push_back(bind_ranked_call(aggregate, ranked_calls, scope));
       continue;

@@ -3,6 +3,7 @@
 #include "coordinator/query/binder/opaque_types.h"
 #include "coordinator/query/binder/routine_builder.h"
 #include "coordinator/query/binder/text_output.h"
+#include "execution/expression/time_zone.h"
 #include "postgres/datum_conversion.h"
 
 extern "C" {
@@ -339,7 +340,11 @@ Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, 
     };
     return transform_children(child, replace);
   });
-  return make_postgres_call(expression, std::move(postgres_arguments));
+  const bool converts_zones = (symbol == "timestamp_zone" || symbol == "timestamptz_zone") &&
+                              postgres_arguments.size() == 2;
+  Expression result = make_postgres_call(expression, std::move(postgres_arguments));
+  if (!converts_zones) return result;
+  return make_function(std::string(kZoneConversionFunction), call.type, {std::move(result)});
 }
 
 Expression Binder::bind_text_cast(CoerceViaIO* cast, Scope& scope) {
