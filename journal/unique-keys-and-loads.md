@@ -85,3 +85,23 @@ between 1.9 and 4.5 million. The engine's peak resident memory did not improve: 
 Flat vectors took about 250 bytes for a row that has 37 on disk. The buffer now keeps each batch's
 integers in 1, 2, 4 or 8 bytes, and the build widens, sorts and encodes one column at a time; see
 `parallel-copy.md` for the gain. The limit still counts flat bytes, so segments keep their size.
+
+## Partial and expression unique indexes, and periods
+
+Slowly changing dimensions need `UNIQUE (id) WHERE is_current` and `WITHOUT OVERLAPS`. The data nodes compare
+only stored columns, and only for equality. Four designs were considered, and only the last was built:
+
+| Design | Why not |
+|---|---|
+| A hidden stored column with the key, which the nodes check | No overlaps, and every write path and rewrite must compute it |
+| Real entries in PostgreSQL's index on the coordinator | A visibility test is a round trip under a buffer lock, and nothing vacuums the entries |
+| One validating query at the end of each statement | `ON CONFLICT` needs an answer per row, and a scan per row is quadratic |
+| A lock for one writer at a time, and the keys in an ordered set in its session | Writers of different keys wait for each other |
+
+Live entries never overlap, so one ordered set serves equality and `&&`, with conflicting entries as equivalent.
+A transaction scans for each of its keys until that has cost as much as loading all keys, and then loads them.
+A fixed count of scans lost: an expression makes a scan five times as expensive, and an update of 10,000 rows
+with three such indexes took 17.7 s, against 6.7 s with the measured time.
+
+With 1 million rows and one partial index, on a busy machine: 1.6 to 3.5 s to build the index, 9 to 50 ms for a
+single row, and 1.3 to 3.5 s for 10,000 new versions, nearly all of it the load.

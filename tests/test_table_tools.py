@@ -14,6 +14,8 @@ WAREHOUSE = """
     ) {distributed};
     CREATE TABLE claims (id int PRIMARY KEY, amount numeric);
     CREATE TABLE notes (note text);
+    CREATE UNIQUE INDEX ON carriers (lower(name)) WHERE id > 0;
+    ALTER TABLE carriers ADD EXCLUDE USING gist (int4range(id, id + 1) WITH &&);
     INSERT INTO carriers VALUES (1, 'a'), (2, 'b');
     INSERT INTO shipments (day, carrier_id, mood)
         SELECT date '2024-01-01' + n, n % 2 + 1, 'low' FROM generate_series(1, 200) n;
@@ -93,7 +95,7 @@ def test_plain_dump_restores_into_distributed_tables(cluster, create_database, t
     source.execute(WAREHOUSE.format(replicated="", distributed=""))
     source.execute("""
         CREATE TABLE bookings (id serial PRIMARY KEY, days daterange,
-                               EXCLUDE USING gist (days WITH &&));
+                               EXCLUDE USING gist (days WITH &&) DEFERRABLE);
         CREATE TABLE "User List" (id int PRIMARY KEY, email text, tags jsonb);
         CREATE UNIQUE INDEX ON "User List" (lower(email));
         CREATE INDEX ON "User List" USING gin (tags);
@@ -116,8 +118,8 @@ def test_plain_dump_restores_into_distributed_tables(cluster, create_database, t
     assert dict(target.execute(ACCESS_METHODS).fetchall()) == {
         **dict.fromkeys(["shipments", "claims", "early"], "hash"),
         **dict.fromkeys(["notes", "memos", "totals"], "round-robin"),
-        **dict.fromkeys(["bookings", "User List"], "heap"),
-        "carriers": "replicated",
+        **dict.fromkeys(["carriers", "User List"], "replicated"),
+        "bookings": "heap",
     }
     assert target.execute(CONSTRAINTS).fetchall() == source.execute(CONSTRAINTS).fetchall()
     assert_same_rows(source, target)

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "coordinator/access/distinct_counts.h"
+#include "coordinator/access/index_checks.h"
 #include "coordinator/access/path_restriction.h"
 #include "coordinator/access/row_prefetch.h"
 #include "coordinator/access/size_functions.h"
@@ -99,6 +100,7 @@ void start_executor(QueryDesc* query, int flags) {
   request_query_confirmation(*query->plannedstmt);
   register_held_snapshots();
   get_hook_or(previous_hooks.start_executor, standard_ExecutorStart)(query, flags);
+  call_cpp([&] { lock_checked_tables(*query->estate); });
   redirect_stored_rows(query);
   redirect_copied_rows(query);
 }
@@ -210,6 +212,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
     default:
       if (event == XACT_EVENT_COMMIT) note_confirmed_commit();
       discard_transaction_writes();
+      discard_index_checks();
       discard_distinct_counts();
       end_transaction(event == XACT_EVENT_COMMIT);
       unregister_transaction_snapshots();
@@ -220,6 +223,7 @@ void observe_subtransaction(SubXactEvent event, SubTransactionId subtransaction_
                             SubTransactionId /*parent_id*/, void* /*argument*/) {
   if (event == SUBXACT_EVENT_ABORT_SUB) {
     discard_subtransaction_writes(subtransaction_id);
+    discard_index_checks();
     discard_distinct_counts();
   }
   call_cpp([&] { handle_subtransaction_event(event, subtransaction_id); });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/access/index_checks.h"
 #include "coordinator/access/index_search.h"
 #include "coordinator/access/upsert_prefetch.h"
 #include "coordinator/write/table_writer.h"
@@ -11,6 +12,7 @@
 extern "C" {
 #include "access/amapi.h"
 #include "access/genam.h"
+#include "replication/logicalworker.h"
 #include "utils/memutils.h"
 }
 
@@ -22,7 +24,13 @@ struct IndexFetch {
   // Null until the scan has searched the data nodes.
   ItemPointerData* matches;
   size_t remaining_count;
+  // The caller evaluates the index's expressions on a match.
+  bool needs_columns;
 };
+
+// The exclusion constraint whose new row has just passed check_new_row(). PostgreSQL searches the
+// index for that row next.
+Oid checked_exclusion_oid = InvalidOid;
 
 IndexFetch& as_index_fetch(IndexFetchTableData* base) {
   return *reinterpret_cast<IndexFetch*>(base);
@@ -45,6 +53,17 @@ bool insert_index_entry(Relation index, Datum* values, bool* nulls, ItemPointer 
                                           is_unchanged, index_info);
   }
   std::optional<DuplicateKey>& speculative_conflict = get_transaction_writes().speculative_conflict;
+  if (is_checked_index(index->rd_indextuple)) {
+    // A row with a speculative conflict was not stored.
+    if (!speculative_conflict) {
+      call_cpp(
+          [&] { check_new_row(table, index, {get_row_locator(*item_pointer), values, nulls}); });
+    }
+    const bool has_null = std::count(nulls, nulls + index->rd_index->indnkeyatts, true) > 0;
+    checked_exclusion_oid =
+        index->rd_index->indisexclusion && !has_null ? RelationGetRelid(index) : InvalidOid;
+    return true;
+  }
   if (!speculative_conflict || speculative_conflict->key_id != RelationGetRelid(index)) return true;
   // The index is an arbiter, so PostgreSQL looks the key up again.
   if (check == UNIQUE_CHECK_PARTIAL) return false;
@@ -55,7 +74,31 @@ bool insert_index_entry(Relation index, Datum* values, bool* nulls, ItemPointer 
   return false;
 }
 
+std::vector<ItemPointerData> search_checked_index(IndexScanDesc scan) {
+  Relation index = scan->indexRelation;
+  if (std::exchange(checked_exclusion_oid, InvalidOid) == RelationGetRelid(index)) return {};
+  // Only an upsert needs an answer: validate_checked_index() has checked the rows of a new index.
+  if (get_transaction_writes().running_modifications.empty())
+    return IsLogicalWorker() ? search_index(scan) : std::vector<ItemPointerData>();
+  Datum values[INDEX_MAX_KEYS];
+  bool nulls[INDEX_MAX_KEYS];
+  for (const ScanKeyData& key : std::span(scan->keyData, scan->numberOfKeys)) {
+    values[key.sk_attno - 1] = key.sk_argument;
+    nulls[key.sk_attno - 1] = (key.sk_flags & SK_ISNULL) != 0;
+  }
+  const std::optional<int64_t> locator =
+      find_conflicting_row(scan->heapRelation, index, {0, values, nulls});
+  if (!locator) return {};
+  as_index_fetch(scan->xs_heapfetch).needs_columns = true;
+  return {make_item_pointer(*locator)};
+}
+
 std::vector<ItemPointerData> find_matches(IndexScanDesc scan) {
+  if (is_checked_index(scan->indexRelation->rd_indextuple) &&
+      scan->xs_snapshot->snapshot_type == SNAPSHOT_DIRTY &&
+      scan->numberOfKeys == scan->indexRelation->rd_index->indnkeyatts) {
+    return search_checked_index(scan);
+  }
   const std::optional<PreparedUpsert> prepared = take_prepared_upsert(scan->heapRelation, false);
   if (!prepared) return search_index(scan);
   if (prepared->is_inserted) return {};
@@ -102,8 +145,8 @@ bool fetch_matching_row(IndexFetchTableData* fetch, ItemPointer item_pointer, Sn
   snapshot->xmin = snapshot->xmax = InvalidTransactionId;
   snapshot->speculativeToken = 0;
   // A replication worker compares the row with the publisher's. In a client's session only the
-  // conflict check of an upsert gets here, and it needs nothing but the ctid.
-  if (!AmRegularBackendProcess()) {
+  // conflict check of an upsert gets here, and for a unique key it needs nothing but the ctid.
+  if (!AmRegularBackendProcess() || as_index_fetch(fetch).needs_columns) {
     return table_tuple_fetch_row_version(fetch->rel, item_pointer, SnapshotAny, slot);
   }
   ExecStoreAllNullTuple(slot);
@@ -113,16 +156,20 @@ bool fetch_matching_row(IndexFetchTableData* fetch, ItemPointer item_pointer, Sn
 }
 
 // Returns the known row count, which PostgreSQL stores as the table's statistic.
-double build_empty_index(Relation table, Relation index, IndexInfo* /*index_info*/,
-                         bool /*allow_sync*/, bool /*any_visible*/, bool /*progress*/,
-                         BlockNumber /*first_block*/, BlockNumber /*block_count*/,
-                         IndexBuildCallback /*callback*/, void* /*callback_state*/,
-                         TableScanDesc scan) {
+double build_empty_index(Relation table, Relation index, IndexInfo* index_info, bool /*allow_sync*/,
+                         bool /*any_visible*/, bool /*progress*/, BlockNumber /*first_block*/,
+                         BlockNumber /*block_count*/, IndexBuildCallback /*callback*/,
+                         void* /*callback_state*/, TableScanDesc scan) {
   // A caller with its own scan, such as amcheck, compares the index with the table's rows.
   if (scan != nullptr) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("index \"%s\" of a distributed table has no entries to compare with its rows",
                    RelationGetRelationName(index)));
+  }
+  // A concurrent build can only be a REINDEX, while the old index enforces the constraint.
+  if (is_checked_index(index->rd_indextuple) && !index_info->ii_Concurrent &&
+      (index_info->ii_Unique || index_info->ii_ExclusionOps != nullptr)) {
+    call_cpp([&] { validate_checked_index(table, index); });
   }
   return table->rd_rel->reltuples;
 }

@@ -1,8 +1,8 @@
 #pragma once
 
 // An index on a distributed table keeps its access method in the catalog, but stays empty: the
-// nodes enforce and look up unique keys. Its insert and scan functions are replaced in the relcache
-// entry, by a table callback that PostgreSQL always calls first.
+// nodes or index_checks.h enforce and look up its keys. Its insert and scan functions are replaced
+// in the relcache entry, by a table callback that PostgreSQL always calls first.
 
 #include "postgres/server.h"
 

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/fault_point.h"
+#include "coordinator/access/index_checks.h"
 #include "coordinator/access/index_interception.h"
 #include "coordinator/access/upsert_prefetch.h"
 #include "coordinator/cluster/session/transaction.h"
@@ -148,15 +149,11 @@ TM_Result claim_version(Relation relation, RowCache& cache, int64_t locator, Row
 }
 
 bool is_key_changed(const RowCache& cache, const CachedRow& old_row, TupleTableSlot* new_slot) {
-  for (const UniqueKey& key : cache.get_table().schema.unique_keys) {
-    for (const ColumnNumber column : key.columns) {
-      if (!cache.get_converter().is_column_equal(cache.get_table().get_column_index(column),
-                                                 *old_row.batch, old_row.row_index, new_slot)) {
-        return true;
-      }
-    }
-  }
-  return false;
+  const TableDescriptor& table = cache.get_table();
+  return !std::ranges::all_of(table.key_columns, [&](ColumnNumber column) {
+    return cache.get_converter().is_column_equal(table.get_column_index(column), *old_row.batch,
+                                                 old_row.row_index, new_slot);
+  });
 }
 
 // An update that keeps the key does not conflict with FOR KEY SHARE, so PostgreSQL neither rechecks
@@ -258,6 +255,7 @@ void insert_rows(Relation relation, TupleTableSlot** slots, int slot_count, Comm
                  int /*options*/, BulkInsertStateData* /*state*/) {
   intercept_indexes(relation);
   call_cpp([&] {
+    lock_checked_table(relation);
     // COPY's error context names the current line, but a conflict belongs to an earlier one.
     ErrorContextCallback* copy_context = error_context_stack;
     if (copy_context != nullptr) error_context_stack = copy_context->previous;
@@ -302,6 +300,7 @@ TM_Result delete_row(Relation relation, ItemPointer item_pointer, CommandId comm
     const TM_Result result = claim_version(relation, cache, locator, RowLockMode::kExclusive,
                                            command_id, crosscheck, *failure);
     if (result != TM_Ok) return result;
+    note_removed_version(relation, command_id, locator);
     get_write_buffers().buffer_deletion(relation, command_id, locator, is_changing_partition);
     get_transaction_writes().last_deleted_locator = locator;
     return result;
@@ -326,14 +325,16 @@ TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot
     const TM_Result result =
         claim_version(relation, cache, locator, static_cast<RowLockMode>(*lock_mode), command_id,
                       crosscheck, *failure);
-    if (result == TM_Ok)
-      get_write_buffers().buffer_row(
-          relation, command_id, slot,
-          {locator, old_row.result.origin, *lock_mode == LockTupleNoKeyExclusive,
-           old_row.has_update_intent});
+    if (result != TM_Ok) return result;
+    if (note_removed_version(relation, command_id, locator)) *updated_indexes = TU_All;
+    get_write_buffers().buffer_row(
+        relation, command_id, slot,
+        {locator, old_row.result.origin, *lock_mode == LockTupleNoKeyExclusive,
+         old_row.has_update_intent});
     return result;
   });
   if (outcome != TM_Ok) return outcome;
+  if (*updated_indexes == TU_All) intercept_indexes(relation);
   const bool was_locked =
       get_row_locator(old_version) == get_transaction_writes().last_locked_locator;
   describe_new_row(relation, slot, was_locked ? GetTopTransactionId() : InvalidTransactionId);

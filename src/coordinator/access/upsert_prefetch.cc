@@ -287,7 +287,8 @@ bool has_before_insert_trigger(Relation relation) {
 }
 
 Preparation choose_preparation(const ModifyTableState* node, Relation relation) {
-  if (!is_distributed_table(relation) || has_before_insert_trigger(relation))
+  if (!is_distributed_table(relation) || has_before_insert_trigger(relation) ||
+      describe_table(relation)->has_checked_index)
     return Preparation::kNone;
   if (castNode(ModifyTable, node->ps.plan)->onConflictAction == ONCONFLICT_NOTHING) {
     return Preparation::kLockAndInsert;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/catalog/checked_indexes.h"
 #include "coordinator/catalog/placement_labels.h"
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/cluster/session/transaction.h"
@@ -43,18 +44,19 @@ void invalidate_descriptor(Datum /*argument*/, Oid relation_oid) {
   }
 }
 
-std::optional<UniqueKey> describe_unique_key(Oid index_oid) {
+void describe_index(Oid index_oid, TableDescriptor& table) {
   HeapTuple tuple =
       call_postgres([&] { return SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(index_oid)); });
-  if (tuple == nullptr) return std::nullopt;
+  if (tuple == nullptr) return;
   const auto* index = reinterpret_cast<Form_pg_index>(GETSTRUCT(tuple));
   const std::vector<ColumnNumber> columns(index->indkey.values,
                                           index->indkey.values + index->indnkeyatts);
-  // A key on an expression exists only until the end of the statement that is refused for it.
-  if (!index->indisunique || !index->indisvalid || std::ranges::min(columns) <= 0) {
-    return std::nullopt;
-  }
-  return UniqueKey{index_oid, columns, !index->indnullsnotdistinct};
+  const bool is_checked = is_checked_index(tuple);
+  table.has_checked_index |= is_checked;
+  if (!index->indisunique || !index->indisvalid || (is_checked && !index->indisexclusion)) return;
+  table.key_columns.insert(table.key_columns.end(), columns.begin(), columns.end());
+  if (!is_checked)
+    table.schema.unique_keys.push_back({index_oid, columns, !index->indnullsnotdistinct});
 }
 
 TableDescriptor build_descriptor(Relation relation) {
@@ -73,11 +75,9 @@ TableDescriptor build_descriptor(Relation relation) {
   if (!labels.is_replicated)
     table.schema.distribution_columns = table.distribution_columns = labels.distribution_columns;
   List* index_oids = call_postgres([&] { return RelationGetIndexList(original.get()); });
-  for (int index = 0; index < list_length(index_oids); ++index) {
-    if (auto key = describe_unique_key(list_nth_oid(index_oids, index))) {
-      table.schema.unique_keys.push_back(std::move(*key));
-    }
-  }
+  foreach_oid(index_oid, index_oids) describe_index(index_oid, table);
+  // PostgreSQL builds, and so validates, the indexes after a rewrite.
+  table.has_checked_index &= original_oid == InvalidOid;
   return table;
 }
 

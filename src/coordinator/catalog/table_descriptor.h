@@ -25,6 +25,10 @@ struct TableDescriptor {
   std::vector<ColumnNumber> distribution_columns;
   // The table that the user sees: the original, if this one is the target of its rewrite.
   Oid relation_oid = InvalidOid;
+  // The columns that a foreign key can reference: those of unique keys, also WITHOUT OVERLAPS.
+  std::vector<ColumnNumber> key_columns;
+  // See checked_indexes.h. Only PostgreSQL's executor may then change rows.
+  bool has_checked_index = false;
 
   // Returns the index of the column in schema.columns.
   [[nodiscard]] size_t get_column_index(ColumnNumber column_number) const;

@@ -216,6 +216,14 @@ void DdlStatement::apply_change(Relation table, const TableChange& change) {
   if (labels == old_labels && !has_unchecked_key) return;
   if (!is_distributed || change.is_new) return write_labels();
   rewrite_storage(table, write_labels);
+  // An index that was built before the table became replicated has not been validated.
+  if (!old_labels.is_replicated && describe_table(table)->has_checked_index) {
+    call_postgres([&] {
+      const ReindexParams parameters{};
+      reindex_relation(nullptr, RelationGetRelid(table), REINDEX_REL_CHECK_CONSTRAINTS,
+                       &parameters);
+    });
+  }
 }
 
 void DdlStatement::finish() {

@@ -27,6 +27,7 @@ class DdlStatement {
   void note_catalog_change(Oid catalog_oid);
   void note_created_relation(Oid relation_oid);
   void note_altered_column(Oid relation_oid);
+  void note_attached_partition(Oid table_oid) { table_changes_.try_emplace(table_oid); }
   void finish();
 
  private:

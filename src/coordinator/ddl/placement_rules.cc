@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/catalog/checked_indexes.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/postgres_objects.h"
@@ -66,17 +67,13 @@ bool has_default_equality(Relation index, int position, const FormData_pg_attrib
   });
 }
 
-// Returns null if the nodes can enforce the index's constraint.
+// Returns null if the nodes or the session can enforce the index's constraint.
 const char* describe_unsupported_constraint(Relation index) {
-  if (index->rd_index->indisexclusion) return "exclusion constraints";
-  if (!index->rd_index->indimmediate) return "deferrable unique constraints";
-  if (index->rd_rel->relam != BTREE_AM_OID) return "unique indexes other than btree";
-  if (call_postgres([&] { return RelationGetIndexExpressions(index); }) != NIL) {
-    return "unique indexes on expressions";
-  }
-  if (call_postgres([&] { return RelationGetIndexPredicate(index); }) != NIL) {
-    return "partial unique indexes";
-  }
+  if (!index->rd_index->indimmediate) return "deferrable unique or exclusion constraints";
+  if (!index->rd_index->indisexclusion && index->rd_rel->relam != BTREE_AM_OID)
+    return "unique indexes other than btree";
+  if (is_checked_index(index->rd_indextuple) && !describe_conflict_rule(index))
+    return "exclusion constraints with other operators than = and one && of ranges";
   return nullptr;
 }
 
@@ -100,6 +97,7 @@ bool check_index_definition(Relation table, Relation index) {
                             RelationGetRelationName(table), constraint),
                 "", kLocalTableHint);
   }
+  if (is_checked_index(index->rd_indextuple)) return true;
   for (int position = 0; position < index->rd_index->indnkeyatts; ++position) {
     const FormData_pg_attribute& attribute =
         get_attribute(table, index->rd_index->indkey.values[position]);
@@ -153,8 +151,17 @@ void check_placement(Relation table, const PlacementLabels& labels) {
       refuse_column(attribute, "mpp.order_by");
     }
   }
-  if (labels.is_replicated || !is_distributed_table(table) || !table->rd_rel->relhasindex) return;
+  if (!is_distributed_table(table) || !table->rd_rel->relhasindex) return;
   const std::shared_ptr<const TableDescriptor> descriptor = describe_table(table);
+  if (descriptor->has_checked_index && (!labels.is_replicated || table->rd_rel->relispartition)) {
+    throw Error(sqlstate::kFeatureNotSupported,
+                fmt::format("distributed table \"{}\" cannot have a partial or expression unique "
+                            "index, an exclusion constraint or a key WITHOUT OVERLAPS",
+                            RelationGetRelationName(table)),
+                "Only a replicated table that is not a partition can.",
+                "Create the table with mpp.replicated or USING heap.");
+  }
+  if (labels.is_replicated) return;
   for (const UniqueKey& key : descriptor->schema.unique_keys) {
     if (!labels.distribution_columns.empty() &&
         std::ranges::all_of(labels.distribution_columns,

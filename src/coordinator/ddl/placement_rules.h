@@ -7,13 +7,14 @@
 
 namespace mpp {
 
-// Throws if the nodes cannot enforce the index's constraint. Returns whether it has one.
+// Throws if a distributed table cannot enforce the index's constraint. Returns whether it has one.
 bool check_index_definition(Relation table, Relation index);
 
 // Gives a table without a declared placement the columns that all its unique keys share.
 void derive_distribution(Relation table, PlacementLabels& labels);
 
-// Throws unless the columns have suitable types and every unique key has the distribution key.
+// Throws unless the columns have suitable types, every unique key has the distribution key, and
+// a table with a checked index is replicated.
 void check_placement(Relation table, const PlacementLabels& labels);
 
 }  // namespace mpp

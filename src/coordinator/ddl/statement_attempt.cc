@@ -35,7 +35,8 @@ const char* try_statement(UtilityCall call, UtilityStage next_stage, Oid table_o
       });
       return nullptr;
     } catch (const PostgresError& error) {
-      if (error.get_info().sqlstate != sqlstate::kFeatureNotSupported) throw;
+      const std::string& code = error.get_info().sqlstate;
+      if (code != sqlstate::kFeatureNotSupported && code != sqlstate::kOutOfMemory) throw;
       return call_postgres([&] { return pstrdup(error.get_info().message.c_str()); });
     }
   });

@@ -11,7 +11,7 @@ namespace mpp {
 void alter_table(Oid table_oid, const char* action);
 
 // Applies `action`, unless it is null, and runs the statement. Returns null or, with nothing
-// changed, the message of the error 0A000.
+// changed, the message of the error 0A000 or, if an index has too many keys, 53200.
 const char* try_statement(UtilityCall call, UtilityStage next_stage, Oid table_oid,
                           const char* action);
 

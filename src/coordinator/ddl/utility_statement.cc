@@ -45,6 +45,16 @@ Oid find_relation(const RangeVar* name) {
   return call_postgres([&] { return RangeVarGetRelid(name, NoLock, true); });
 }
 
+// Returns the new partition of ATTACH PARTITION, or InvalidOid.
+Oid find_attached_table(Node* statement) {
+  if (!IsA(statement, AlterTableStmt)) return InvalidOid;
+  foreach_node(AlterTableCmd, command, castNode(AlterTableStmt, statement)->cmds) {
+    if (command->subtype == AT_AttachPartition)
+      return find_relation(castNode(PartitionCmd, command->def)->name);
+  }
+  return InvalidOid;
+}
+
 // Returns the target of CREATE TABLE AS, also below EXPLAIN, or null.
 IntoClause* find_into_clause(Node* statement) {
   if (IsA(statement, ExplainStmt)) statement = castNode(ExplainStmt, statement)->query;
@@ -201,6 +211,8 @@ void run_statement(UtilityCall call, UtilityStage next_stage) {
       const Oid table_oid = find_relation(name);
       if (table_oid != InvalidOid) current->change_placement(table_oid, name->inh, *options);
     }
+    if (const Oid table_oid = find_attached_table(statement))
+      current->note_attached_partition(table_oid);
     if (call.context != PROCESS_UTILITY_SUBCOMMAND) current->finish();
   });
 }

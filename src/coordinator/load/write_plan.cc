@@ -93,6 +93,8 @@ std::vector<ColumnId> select_distribution_key(const TableDescriptor& table,
 
 const char* find_unsupported_table_property(Relation relation, const TriggerEvents& events) {
   if (may_fire_triggers(relation, events)) return "a table with triggers or foreign keys";
+  if (describe_table(relation)->has_checked_index && is_distributed_table(relation))
+    return "a partial or expression unique index, or an exclusion constraint";
   if (!events.has_insert && events.updated_columns == nullptr) return nullptr;
   const TupleConstr* constraints = RelationGetDescr(relation)->constr;
   if (constraints != nullptr && constraints->has_generated_virtual) {

@@ -154,23 +154,27 @@ void report_duplicate_key(const TableDescriptor& table, const DuplicateKey& key,
     const Type type = table.schema.columns[table.get_column_index(columns[index])].type;
     values[index] = DatumConverter(type).to_datum(key.key_values[index]);
   }
-  const OpenRelation relation(table.relation_oid, NoLock);
-  const OpenRelation index(key.key_id, AccessShareLock);
+  report_unique_violation(OpenRelation(table.relation_oid, NoLock).get(),
+                          OpenRelation(key.key_id, AccessShareLock).get(), values, nulls, action);
+}
+
+void report_unique_violation(Relation table, Relation index, const Datum* values, const bool* nulls,
+                             DuplicateKeyAction action) {
   call_postgres([&] {
     // Null if the user may not read the key columns.
-    const char* text = BuildIndexValueDescription(index.get(), values, nulls);
-    const char* name = RelationGetRelationName(index.get());
+    const char* text = BuildIndexValueDescription(index, values, nulls);
+    const char* name = RelationGetRelationName(index);
     if (action == DuplicateKeyAction::kReportIndexBuild) {
       ereport(ERROR, errcode(ERRCODE_UNIQUE_VIOLATION),
               errmsg("could not create unique index \"%s\"", name),
               text != nullptr ? errdetail("Key %s is duplicated.", text)
                               : errdetail("Duplicate keys exist."),
-              errtableconstraint(relation.get(), name));
+              errtableconstraint(table, name));
     }
     ereport(ERROR, errcode(ERRCODE_UNIQUE_VIOLATION),
             errmsg("duplicate key value violates unique constraint \"%s\"", name),
             text != nullptr ? errdetail("Key %s already exists.", text) : 0,
-            errtableconstraint(relation.get(), name));
+            errtableconstraint(table, name));
   });
   pg_unreachable();
 }

@@ -105,5 +105,7 @@ class TableWriter {
 // Raises PostgreSQL's error for a duplicate in the index `key.key_id` of the table.
 [[noreturn]] void report_duplicate_key(const TableDescriptor& table, const DuplicateKey& key,
                                        DuplicateKeyAction action);
+[[noreturn]] void report_unique_violation(Relation table, Relation index, const Datum* values,
+                                          const bool* nulls, DuplicateKeyAction action);
 
 }  // namespace mpp

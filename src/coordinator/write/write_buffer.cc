@@ -25,9 +25,8 @@ constexpr size_t kMaxTotalBufferBytes = size_t{128} << 20;
 // Bounds the statements whose writes are sent but not yet acknowledged.
 constexpr size_t kMaxUnacknowledgedBufferCount = 32;
 
-// Provisional locators have a shard id that no shard has. Only AFTER triggers fetch a row by its
-// provisional ctid, so all new rows of a table without such triggers get this one locator, which
-// cannot be resolved.
+// Provisional locators have a shard id that no shard has. Only AFTER triggers and checked indexes
+// use a provisional ctid, so the rows of other tables share one that cannot be resolved.
 constexpr int64_t kUntrackedLocator = make_row_locator(kInvalidShardId, RowId{1} << 40);
 
 }  // namespace
@@ -207,8 +206,8 @@ WriteBuffer& WriteBuffers::get_buffer(Relation relation, CommandId command_id) {
   const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
   const StorageId storage_id = table->schema.storage_id;
   const auto found = buffers_.find(storage_id);
-  const bool is_tracked =
-      relation->trigdesc != nullptr || commands_with_final_ctids_.contains(command_id);
+  const bool is_tracked = relation->trigdesc != nullptr || table->has_checked_index ||
+                          commands_with_final_ctids_.contains(command_id);
   if (found != buffers_.end() &&
       found->second->get_subtransaction_id() == GetCurrentSubTransactionId()) {
     WriteBuffer& buffer = *found->second;
