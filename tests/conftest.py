@@ -8,6 +8,7 @@ import itertools
 import os
 import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -20,6 +21,8 @@ LOG_TAIL_LENGTH = 3000
 
 schema_numbers = itertools.count()
 running_clusters = []
+# Removing a cluster's files takes seconds of disk waits, during which the next test can run.
+removal_executor = ThreadPoolExecutor(1)
 
 
 def open_cluster(directory, node_count=3, settings=None, **options):
@@ -32,8 +35,10 @@ def destroy_cluster(cluster):
     """Removes all but the logs, and fails if a process died of anything but SIGKILL."""
     running_clusters.remove(cluster)
     cluster.close()
+    # The files of at most one cluster are pending.
+    removal_executor.submit(lambda: None).result()
     for node in cluster.nodes:
-        shutil.rmtree(node.data_directory, ignore_errors=True)
+        removal_executor.submit(shutil.rmtree, node.data_directory, ignore_errors=True)
     crashes = [
         f"{node.log_path}: {line}"
         for node in cluster.nodes
