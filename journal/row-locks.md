@@ -66,6 +66,22 @@ busy machine; deadlocks of all statements:
 A MERGE must not lock a row that no clause changes, so below 1,000 rows it locked row by row, and above
 it locked all. The session now evaluates the conditions ahead and locks exactly the changed rows, in batches.
 
+The stress test's throughput showed one more cliff. The lock of a row that was updated in the meantime returned
+only the new version, and PostgreSQL then fetched the old one row by row. Those are now read in batches too.
+
+Milliseconds on the host path, with 3 nodes on 8 cores and the data in `/dev/shm`; the range of three
+alternating runs:
+
+| Statement | Before | After | Cause |
+|---|---|---|---|
+| MERGE that matches 900 rows | 324 to 381 | 6.9 to 7.3 | Batched locks |
+| MERGE that matches 50,000 rows | 542 to 668 | 197 to 215 | Not profiled |
+| Four sessions that update 300 rows ten times each | 6,837 to 7,563 | 323 to 341 | Batched old versions |
+| The same on the nodes | 7,800 to 8,037 | 1,311 to 1,363 | The same, less the polling |
+| Update of 10 rows | 3.7 to 4.8 | 4.4 to 5.2 | Reading the origins |
+| Update of 100,000 rows | 219 to 297 | 336 to 388 | The same, and a wider sort key |
+| `FOR UPDATE` of 100,000 rows | 132 to 181 | 271 to 306 | The same, and it did not sort before |
+
 ## A lost update
 
 Explicit interleavings all passed, but 12 clients transferring among 12 rows lost about one update in

@@ -133,19 +133,17 @@ class RowLockPrefetcher : public Prefetcher {
     }
   }
 
-  // A rollback or an eviction can remove the rows of earlier requests from the cache.
   void prepare_row(size_t row_index) override {
     const PendingRow& row = rows_[row_index];
     if (row.table == nullptr) return;
-    const bool is_cached = get_row_cache(row.table->lock.relation).find_row(row.locator) != nullptr;
-    if (row.target == nullptr) {
-      if (!is_cached) read_remaining_rows(row_index);
-    } else if (row_index >= prefetched_count_) {
+    if (row.target != nullptr && row_index >= prefetched_count_) {
       lock_window(row_index);
-    } else if (!is_cached) {
+    } else if (row.target != nullptr && find_cached_row(row) == nullptr) {
+      // The request for another target has evicted the row, so the window is too large.
       window_row_count_ = std::max(window_row_count_ / 4, kMinWindowRowCount);
       lock_window(row_index);
     }
+    read_missing_rows(row_index);
   }
 
  private:
@@ -157,12 +155,22 @@ class RowLockPrefetcher : public Prefetcher {
     int64_t locator = 0;
   };
 
-  // Reads the rows of one table, without locks.
-  void read_remaining_rows(size_t first_index) {
+  static const CachedRow* find_cached_row(const PendingRow& row) {
+    return get_row_cache(row.table->lock.relation).find_row(row.locator);
+  }
+
+  // If the values of the row are not cached, reads them with those of the table's later rows. The
+  // lock of a row that another transaction has updated returns only the values of its successor.
+  void read_missing_rows(size_t first_index) {
+    const auto is_missing = [](const PendingRow& row) {
+      const CachedRow* cached = find_cached_row(row);
+      return cached == nullptr || !cached->batch;
+    };
+    if (!is_missing(rows_[first_index])) return;
     const TargetTable* table = rows_[first_index].table;
     std::vector<int64_t> locators;
     for (const PendingRow& row : std::span(rows_).subspan(first_index)) {
-      if (row.table == table) locators.push_back(row.locator);
+      if (row.table == table && is_missing(row)) locators.push_back(row.locator);
     }
     get_row_cache(table->lock.relation).request_rows(locators, {});
   }
@@ -171,9 +179,8 @@ class RowLockPrefetcher : public Prefetcher {
     PendingRow& row = rows_[row_index];
     const std::optional<CmdType> action =
         row.table->predictor->predict_action(source_row, [&](TupleTableSlot* slot) {
+          read_missing_rows(row_index);
           RowCache& cache = get_row_cache(row.table->lock.relation);
-          const CachedRow* cached = cache.find_row(row.locator);
-          if (cached == nullptr || !cached->batch) read_remaining_rows(row_index);
           cache.store_row(cache.load_row(row.locator), row.locator, slot);
         });
     if (action == CMD_UPDATE) row.target = &row.table->update_lock;
