@@ -33,7 +33,7 @@ constexpr uint32_t kNoCode = UINT32_MAX;
 
 struct Dictionary {
   Vector entries;
-  // Has the NULLs of the column.
+  // Has the NULLs and the layout of the column.
   Vector codes;
 };
 
@@ -172,7 +172,10 @@ std::optional<Dictionary> build_dictionary(const Vector& column, uint32_t max_en
   Vector codes = make_flat_vector(TypeId::kInt64, values.row_count);
   std::ranges::copy(codes_by_index, codes.get_values<int64_t>());
   codes.nulls = values.nulls;
-  if (column.dictionary) codes = select_rows(codes, {column.codes.get(), column.row_count});
+  if (column.dictionary) {
+    codes = make_dictionary_vector(std::make_shared<Vector>(std::move(codes)), column.codes,
+                                   column.row_count);
+  }
   Vector entries = select_rows(values, table.get_entry_rows());
   entries.nulls = nullptr;
   return Dictionary{std::move(entries), std::move(codes)};
@@ -272,23 +275,24 @@ void write_validity(const uint8_t* nulls, uint32_t row_count, std::string& outpu
   output.append(reinterpret_cast<const char*>(words), get_packed_byte_count(row_count, 1));
 }
 
-void write_display_scales(const Vector& flat, uint32_t begin_row, uint32_t end_row,
-                          std::string& output) {
+void write_display_scales(const Vector& flat, std::string& output) {
   int64_t scales[kRowGroupRowCount];
-  std::copy(&flat.display_scales[begin_row], &flat.display_scales[end_row], scales);
-  for (uint32_t row = begin_row; flat.nulls && row < end_row; ++row) {
-    if (flat.nulls[row] != 0) scales[row - begin_row] = flat.scale;
+  std::copy_n(flat.display_scales.get(), flat.row_count, scales);
+  for (uint32_t row = 0; flat.nulls && row < flat.row_count; ++row) {
+    if (flat.nulls[row] != 0) scales[row] = flat.scale;
   }
-  encode_integers_with_bounds({scales, end_row - begin_row}, output);
+  encode_integers_with_bounds({scales, flat.row_count}, output);
 }
 
+// Appends one column to `output`.
 class ColumnWriter {
  public:
-  explicit ColumnWriter(bool has_checksums) : has_checksums_(has_checksums) {}
+  ColumnWriter(bool has_checksums, std::string& output)
+      : has_checksums_(has_checksums), data_(output) {}
 
   // With a `dictionary`, only the type and the size of `flat` are read, so it may have any layout.
-  void write_column(const Vector& flat, const Dictionary* dictionary, const Vector* index,
-                    std::string& output) {
+  void write_column(const Vector& flat, const Dictionary* dictionary, const Vector* index) {
+    const size_t begin_offset = data_.size();
     const Vector& stored = dictionary != nullptr ? dictionary->codes : flat;
     has_bounds_ = stored.physical_type == PhysicalType::kInt64 ||
                   (has_order_keys(flat.type_id, flat.physical_type) &&
@@ -306,32 +310,32 @@ class ColumnWriter {
     visit_physical_type(stored.physical_type, [&]<typename T>() {
       std::vector<T> buffer;
       for (uint32_t row = 0; row < stored.row_count; row += kRowGroupRowCount) {
-        write_chunk(stored, row, std::min(row + kRowGroupRowCount, stored.row_count), buffer);
+        const uint32_t row_count = std::min(kRowGroupRowCount, stored.row_count - row);
+        write_chunk(flatten_vector(slice_rows(stored, row, row_count)), buffer);
       }
     });
-    write_varint(directory_.size(), output);
-    if (has_checksums_) write_uint32(compute_checksum(directory_), output);
-    output += directory_;
-    output += data_;
+    std::string header;
+    write_varint(directory_.size(), header);
+    if (has_checksums_) write_uint32(compute_checksum(directory_), header);
+    data_.insert(begin_offset, header + directory_);
   }
 
  private:
   void write_nested_column(const Vector& flat) {
     const size_t begin_offset = data_.size();
-    ColumnWriter(has_checksums_).write_column(flat, nullptr, nullptr, data_);
+    ColumnWriter(has_checksums_, data_).write_column(flat, nullptr, nullptr);
     write_varint(data_.size() - begin_offset, directory_);
   }
 
   template <typename T>
-  void write_chunk(const Vector& flat, uint32_t begin_row, uint32_t end_row,
-                   std::vector<T>& buffer) {
-    const std::span<const T> values = get_non_null_values(flat, begin_row, end_row, buffer);
-    const uint32_t row_count = end_row - begin_row;
+  void write_chunk(const Vector& flat, std::vector<T>& buffer) {
+    const uint32_t row_count = flat.row_count;
+    const std::span<const T> values = get_non_null_values(flat, 0, row_count, buffer);
     write_varint(row_count - values.size(), directory_);
     if (values.empty()) return;
     const size_t begin_offset = data_.size();
-    if (values.size() < row_count) write_validity(&flat.nulls[begin_row], row_count, data_);
-    if (flat.display_scales) write_display_scales(flat, begin_row, end_row, data_);
+    if (values.size() < row_count) write_validity(flat.nulls.get(), row_count, data_);
+    if (flat.display_scales) write_display_scales(flat, data_);
     if constexpr (std::is_same_v<T, int64_t>) {
       write_range(encode_integers(values, data_), directory_);
     } else {
@@ -346,7 +350,7 @@ class ColumnWriter {
   const bool has_checksums_;
   bool has_bounds_ = false;
   std::string directory_;
-  std::string data_;
+  std::string& data_;
 };
 
 }  // namespace
@@ -354,14 +358,14 @@ class ColumnWriter {
 void encode_column(const Vector& column, ColumnOptions options, std::string& output) {
   std::optional<Dictionary> dictionary = try_reuse_dictionary(column);
   if (dictionary && !options.is_lookup_column) {
-    return ColumnWriter(options.has_checksums).write_column(column, &*dictionary, nullptr, output);
+    return ColumnWriter(options.has_checksums, output).write_column(column, &*dictionary, nullptr);
   }
   const Vector flat = narrow_numeric(flatten_vector(column));
   if (!dictionary) dictionary = choose_dictionary(column, flat, options.is_lookup_column);
   std::optional<Vector> index;
   if (options.is_lookup_column && needs_index(flat)) index = build_index(flat);
-  ColumnWriter(options.has_checksums)
-      .write_column(flat, dictionary ? &*dictionary : nullptr, index ? &*index : nullptr, output);
+  ColumnWriter(options.has_checksums, output)
+      .write_column(flat, dictionary ? &*dictionary : nullptr, index ? &*index : nullptr);
 }
 
 }  // namespace mpp

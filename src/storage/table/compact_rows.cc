@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <functional>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "common/integer_range.h"
@@ -145,6 +147,15 @@ void CompactRows::append_batch(const Batch& batch) {
   row_count_ += batch.row_count;
 }
 
+void CompactRows::load_strings(const Piece& piece, std::string_view* strings) {
+  const auto lengths = widen_integers<uint32_t>(piece.integers, piece.row_count);
+  const char* cursor = piece.bytes;
+  for (const uint32_t length : std::span(lengths.get(), piece.row_count)) {
+    *strings++ = {cursor, length};
+    cursor += length;
+  }
+}
+
 // The result is valid for as long as this object.
 Vector CompactRows::load_values(const Piece& piece, TypeId type_id) const {
   const auto borrow = [this]<typename T>(const T* array) {
@@ -159,13 +170,8 @@ Vector CompactRows::load_values(const Piece& piece, TypeId type_id) const {
   if (piece.physical_type == PhysicalType::kInt64) {
     flat.values = widen_integers<int64_t>(piece.integers, piece.row_count);
   } else if (piece.physical_type == PhysicalType::kString) {
-    const auto lengths = widen_integers<uint32_t>(piece.integers, piece.row_count);
-    const auto strings = allocate_array<std::string_view>(piece.row_count);
-    const char* cursor = piece.bytes;
-    for (uint32_t row = 0; row < piece.row_count; cursor += lengths[row++]) {
-      strings[row] = {cursor, lengths[row]};
-    }
-    flat.values = strings;
+    flat.values = allocate_array<std::string_view>(piece.row_count);
+    load_strings(piece, flat.get_values<std::string_view>());
   } else {
     flat.values = borrow(piece.bytes);
   }
@@ -173,11 +179,20 @@ Vector CompactRows::load_values(const Piece& piece, TypeId type_id) const {
 }
 
 Vector CompactRows::read_strings(std::span<const Piece> pieces, TypeId type_id) const {
-  std::vector<Vector> parts;
-  for (const Piece& piece : pieces) {
-    if (!piece.repeats_dictionary) parts.push_back(load_values(piece, type_id));
+  auto new_pieces = std::views::filter(pieces, std::not_fn(&Piece::repeats_dictionary));
+  uint32_t value_count = 0;
+  for (const Piece& piece : new_pieces) value_count += piece.row_count;
+  Vector values = make_flat_vector(type_id, value_count);
+  uint32_t offset = 0;
+  for (const Piece& piece : new_pieces) {
+    load_strings(piece, values.get_values<std::string_view>() + offset);
+    if (piece.nulls != nullptr && !values.nulls) {
+      values.nulls = allocate_array<uint8_t>(value_count);
+      std::fill_n(values.nulls.get(), value_count, 0);
+    }
+    if (piece.nulls != nullptr) std::copy_n(piece.nulls, piece.row_count, &values.nulls[offset]);
+    offset += piece.row_count;
   }
-  Vector values = concatenate_string_views(parts);
   values.string_owner = arena_;
   if (std::ranges::count(pieces, 0U, &Piece::code_count) == std::ssize(pieces)) return values;
   std::shared_ptr<uint32_t[]> codes = allocate_array<uint32_t>(row_count_);

@@ -67,6 +67,7 @@ class CompactRows {
   NarrowIntegers narrow_integers(std::span<const T> values, IntegerRange range);
   Piece store_flat_vector(const Vector& flat);
   Piece store_vector(const Vector& vector, size_t column_index);
+  static void load_strings(const Piece& piece, std::string_view* strings);
   // Returns the piece's rows, or the entries if it has codes.
   [[nodiscard]] Vector load_values(const Piece& piece, TypeId type_id) const;
   [[nodiscard]] Vector read_strings(std::span<const Piece> pieces, TypeId type_id) const;
