@@ -1,6 +1,7 @@
 #include "common/vector_builder.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
 #include "common/decimal.h"
@@ -41,7 +42,10 @@ void VectorBuilder::reserve_rows(size_t additional_row_count) {
     throw_error(sqlstate::kProgramLimitExceeded, "a column exceeds {} rows in memory",
                 kMaxRowCount);
   }
-  capacity_ = std::min(std::max(count + additional_row_count, count * 2), kMaxRowCount);
+  // Arrays that grow take the same sizes in every query, so the memory pool has them.
+  const size_t needed_count = count + additional_row_count;
+  capacity_ =
+      std::min(needed_count > 2 * count ? needed_count : std::bit_ceil(needed_count), kMaxRowCount);
   visit_physical_type(vector_.physical_type, [&]<typename T>() {
     vector_.values = grow_array(vector_.get_values<T>(), count, capacity_);
   });
