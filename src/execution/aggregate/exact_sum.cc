@@ -182,6 +182,15 @@ class ExactSumAccumulator final : public Accumulator {
   template <typename Integer>
   void add_to_carries(const Integer* values, const Mask& skipped, const GroupedRows& rows) {
     reserve_carries(rows.group_count);
+    if constexpr (std::is_same_v<Integer, int64_t>) {
+      if (rows.is_single_group && !skipped) {
+        const auto high_sum =
+            sum_rows<int64_t>(rows.row_count, [=](size_t row) { return values[row] >> 32; });
+        const auto low_sum = sum_rows<uint64_t>(
+            rows.row_count, [=](size_t row) { return values[row] & UINT32_MAX; });
+        return add_carry(rows.groups[0], (Int128{high_sum} << 32) + low_sum);
+      }
+    }
     for_each_included_row(rows, skipped,
                           [&](uint32_t row, uint32_t group) { add_carry(group, values[row]); });
   }
