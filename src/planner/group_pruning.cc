@@ -20,8 +20,8 @@ constexpr double kMinBucketCount = 1 << 14;
 constexpr double kMaxBucketCount = 1 << 20;
 constexpr int64_t kMinSelectedBucketCount = 512;
 constexpr int64_t kSelectedBucketsPerRow = 4;
-// The largest group must be expected to have this many times the rows of an average bucket.
-constexpr double kMinProminence = 4;
+// The last returned group must be expected to have this many times the rows of an average bucket.
+constexpr double kMinProminence = 2;
 // The estimated groups that an unordered LIMIT keeps. The estimate can be far too high.
 constexpr double kUnorderedGroupCount = 16'000;
 
@@ -135,8 +135,10 @@ class GroupPruning {
   bool prune_small_groups(PlanNode& node) {
     const int64_t bucket_count = round_bucket_count(std::clamp(
         row_count_ / input_.node_count / kNodeRowsPerBucket, kMinBucketCount, kMaxBucketCount));
+    // By Zipf's law.
+    const double last_frequency = estimate_max_frequency() / static_cast<double>(row_limit_);
     if (group_count_ < std::max(kMinGroupCount, get_table().row_count / kMaxScannedRowsPerGroup) ||
-        estimate_max_frequency() * static_cast<double>(bucket_count) < kMinProminence ||
+        last_frequency * static_cast<double>(bucket_count) < kMinProminence ||
         !std::ranges::all_of(get_scan().filters, is_cheap)) {
       return false;
     }
