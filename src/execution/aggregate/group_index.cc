@@ -76,6 +76,28 @@ T* reserve_buffer(UninitializedVector<T>& buffer, size_t count) {
   return buffer.data();
 }
 
+// Adds `count` uninitialized elements, and returns the first.
+template <typename Word>
+Word* extend_keys(UninitializedVector<Word>& keys, size_t count) {
+  const size_t size = keys.size() + count;
+  if (size > keys.capacity()) {
+    // Copying exceeds the cache, so the capacity grows faster than that of resize().
+    UninitializedVector<Word> larger;
+    larger.reserve(std::max<size_t>(size, std::min(4 * size, kMaxRowCountToAppend * 5 / 4)));
+    larger.resize(keys.size());
+    std::ranges::copy(keys, larger.begin());
+    keys = std::move(larger);
+  }
+  keys.resize(size);
+  return keys.data() + size - count;
+}
+
+template <typename From, typename To>
+void copy_keys(const UninitializedVector<From>& keys, To* output) {
+  for_each_row(keys.size(),
+               [=, input = keys.data()](size_t index) { output[index] = input[index]; });
+}
+
 // Sorts `keys`, which must not be empty, and writes the distinct ones to `output`, which may be
 // `keys`. Returns their count.
 template <typename Word>
@@ -123,7 +145,8 @@ GroupIndex::GroupIndex(size_t part_count, bool reports_groups)
 
 size_t GroupIndex::get_byte_count() const {
   return (keys_.capacity() + key_bitmap_.size()) * sizeof(uint64_t) +
-         group_of_key_.size() * sizeof(uint32_t) + hash_table_.get_byte_count();
+         (group_of_key_.size() + appended_keys_.capacity()) * sizeof(uint32_t) +
+         hash_table_.get_byte_count();
 }
 
 void GroupIndex::read_part(size_t part_index, uint32_t first_group,
@@ -170,6 +193,7 @@ bool GroupIndex::widen_fields(std::span<const KeyPart> parts, uint32_t row_count
     }
     IntegerRange range = new_values;
     if (!is_first_batch) {
+      widen_appended_keys();
       const IntegerRange old_range = get_stored_range(index);
       range = unite_ranges(range, old_range);
     }
@@ -441,13 +465,19 @@ void GroupIndex::remove_duplicates() {
   if (total_bit_count_ > 32) {
     group_count_ = sort_distinct_keys(std::span(keys_), keys_.data());
   } else {
-    const std::shared_ptr<uint32_t[]> narrow_keys = allocate_array<uint32_t>(group_count_);
-    for_each_row(group_count_, [output = narrow_keys.get(), keys = keys_.data()](size_t index) {
-      output[index] = keys[index];
-    });
-    group_count_ = sort_distinct_keys(std::span(narrow_keys.get(), group_count_), keys_.data());
+    UninitializedVector<uint32_t> narrow_keys = std::exchange(appended_keys_, {});
+    copy_keys(keys_, extend_keys(narrow_keys, keys_.size()));
+    keys_.clear();
+    keys_.resize(group_count_);
+    group_count_ = sort_distinct_keys(std::span(narrow_keys), keys_.data());
   }
   keys_.resize(group_count_);
+}
+
+void GroupIndex::widen_appended_keys() {
+  if (appended_keys_.empty()) return;
+  copy_keys(appended_keys_, extend_keys(keys_, appended_keys_.size()));
+  appended_keys_.clear();
 }
 
 void GroupIndex::stop_appending() {
@@ -472,8 +502,11 @@ void GroupIndex::update_appending() {
 }
 
 void GroupIndex::append_keys(std::span<const KeyPart> parts, uint32_t row_count) {
-  keys_.resize(group_count_ + row_count);
-  pack_word(parts, row_count, 0, keys_.data() + group_count_);
+  if (total_bit_count_ <= 32) {
+    pack_word(parts, row_count, 0, extend_keys(appended_keys_, row_count));
+  } else {
+    pack_word(parts, row_count, 0, extend_keys(keys_, row_count));
+  }
   group_count_ += row_count;
   has_appended_keys_ = true;
 }

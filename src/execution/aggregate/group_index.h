@@ -71,6 +71,10 @@ class GroupIndex {
   [[nodiscard]] uint32_t get_group_count() const { return group_count_; }
   // Writes one part of the keys of the groups that start at `first_group`.
   void read_part(size_t part_index, uint32_t first_group, std::span<int64_t> output) const;
+  // Returns whether that part is 0 in all groups, without reading them. False may be wrong.
+  [[nodiscard]] bool is_part_zero(size_t part_index) const {
+    return fields_[part_index].bit_count == 0 && fields_[part_index].base == 0;
+  }
   [[nodiscard]] size_t get_byte_count() const;
 
  private:
@@ -110,6 +114,8 @@ class GroupIndex {
   void look_up_in_bitmap(std::span<const KeyPart> parts, uint32_t row_count);
   void update_appending();
   void stop_appending();
+  // Moves `appended_keys_` to `keys_`.
+  void widen_appended_keys();
   void append_keys(std::span<const KeyPart> parts, uint32_t row_count);
   void store_narrow_keys(const uint32_t* keys, uint32_t added_count);
   template <size_t kWordCount>
@@ -129,6 +135,8 @@ class GroupIndex {
   uint64_t input_row_count_ = 0;
   // `word_count_` words per group.
   UninitializedVector<uint64_t> keys_;
+  // The last groups, while keys of up to 32 bits are appended. They are not in `keys_`.
+  UninitializedVector<uint32_t> appended_keys_;
 
   Lookup lookup_ = Lookup::kNone;
   PooledVector<uint32_t> group_of_key_;

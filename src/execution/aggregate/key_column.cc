@@ -195,13 +195,12 @@ Vector KeyColumn::read_keys(const GroupIndex& index, uint32_t first_group, uint3
                     {part.get_values<int64_t>(), group_count});
     return part;
   };
-  Vector first_part = read_part(0);
-  const int64_t* first_values = first_part.get_values<int64_t>();
   const PhysicalType physical_type = get_physical_type(type_id_);
   if (is_interned_) {
-    if (encoder_) return encoder_->decode_ids(first_part, index.get_group_count());
-    first_part.type_id = TypeId::kInt64;
-    return first_part;
+    Vector ids = read_part(0);
+    if (encoder_) return encoder_->decode_ids(ids, index.get_group_count());
+    ids.type_id = TypeId::kInt64;
+    return ids;
   }
   Vector keys = read_part(1);
   if (physical_type == PhysicalType::kInt128) {
@@ -209,7 +208,10 @@ Vector KeyColumn::read_keys(const GroupIndex& index, uint32_t first_group, uint3
   } else {
     keys.range = compute_bounds(keys);
   }
-  Mask nulls = make_mask(group_count, [=](size_t row) { return first_values[row]; });
+  if (index.is_part_zero(first_part_index_)) return keys;
+  const Vector null_part = read_part(0);
+  Mask nulls = make_mask(
+      group_count, [flags = null_part.get_values<int64_t>()](size_t row) { return flags[row]; });
   if (count_set_rows(nulls.get(), group_count) != 0) keys.nulls = std::move(nulls);
   return keys;
 }

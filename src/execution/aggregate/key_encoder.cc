@@ -41,7 +41,8 @@ Vector KeyEncoder::encode_as_vector(const Vector& column) {
 Vector KeyEncoder::decode_ids(const Vector& ids, uint64_t group_count) {
   if (!values_) values_ = std::make_shared<const Vector>(interner_->get_values(type_id_));
   auto codes = allocate_array<uint32_t>(ids.row_count);
-  std::copy_n(ids.get_values<int64_t>(), ids.row_count, codes.get());
+  for_each_row(ids.row_count, [output = codes.get(), input = ids.get_values<int64_t>()](
+                                  size_t row) { output[row] = input[row]; });
   // A consumer gains from a dictionary only if its rows repeat.
   return 2 * uint64_t{values_->row_count} <= group_count
              ? make_dictionary_vector(values_, std::move(codes), ids.row_count)
