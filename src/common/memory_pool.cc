@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "common/file_backed_memory.h"
+#include "common/free_ranges.h"
 #include "common/mutex.h"
 
 namespace mpp {
@@ -53,8 +54,7 @@ void* create_heap_block(size_t byte_count) {
   return allocation + offset;
 }
 
-void* create_block(size_t byte_count) {
-  if (byte_count < kHugePageBytes) return create_heap_block(byte_count);
+char* map_huge_pages(size_t byte_count) {
   void* mapping = mmap(nullptr, byte_count + kHugePageBytes, PROT_READ | PROT_WRITE,
                        MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mapping == MAP_FAILED) throw std::bad_alloc();
@@ -66,12 +66,49 @@ void* create_block(size_t byte_count) {
   return block;
 }
 
+// Huge pages that are divided into smaller blocks. It never returns memory to the kernel.
+class BlockArena {
+ public:
+  explicit BlockArena(size_t byte_count) : region_(map_huge_pages(byte_count), byte_count) {
+    free_ranges_.add_range(region_);
+  }
+
+  [[nodiscard]] bool contains_block(const void* block) const {
+    return reinterpret_cast<uintptr_t>(block) - reinterpret_cast<uintptr_t>(region_.data()) <
+           region_.size();
+  }
+
+  // Returns null if no free range is large enough.
+  void* take_block(size_t byte_count) {
+    const MutexLock lock(mutex_);
+    return free_ranges_.take_bytes(byte_count + kGapBytes);
+  }
+
+  void return_block(void* block, size_t byte_count) {
+    const MutexLock lock(mutex_);
+    free_ranges_.add_range({static_cast<char*>(block), byte_count + kGapBytes});
+  }
+
+ private:
+  // Without it, equal offsets in consecutive blocks would compete for one set of the L1 cache.
+  static constexpr size_t kGapBytes = kCacheLineBytes;
+
+  const std::span<char> region_;
+  Mutex mutex_;
+  FreeRanges free_ranges_ ABSL_GUARDED_BY(mutex_);
+};
+
+// Set at most once, and never destroyed.
+constinit std::atomic<BlockArena*> block_arena = nullptr;
+
 void destroy_block(void* block, size_t byte_count) {
-  if (byte_count < kHugePageBytes) {
+  if (byte_count >= kHugePageBytes) {
+    munmap(block, byte_count);
+  } else if (BlockArena* arena = block_arena; arena != nullptr && arena->contains_block(block)) {
+    arena->return_block(block, byte_count);
+  } else {
     auto* bytes = static_cast<uint8_t*>(block);
     ::operator delete(bytes - bytes[-1]);
-  } else {
-    munmap(block, byte_count);
   }
 }
 
@@ -102,6 +139,16 @@ class FreeLists {
     evict_blocks(limit_bytes, [](void* block, SizeClass size_class) {
       destroy_block(block, size_class.byte_count);
     });
+  }
+
+  // Destroys the blocks that are smaller than a huge page.
+  void destroy_small_blocks() {
+    for (size_t index = 0; index < SizeClass(kHugePageBytes).index; ++index) {
+      while (const Link* link = heads_[index]) {
+        const SizeClass size_class(link->byte_count);
+        destroy_block(pop_block(size_class), size_class.byte_count);
+      }
+    }
   }
 
   // Visits the classes in turn, so that no class that has fallen out of use keeps its blocks.
@@ -137,6 +184,18 @@ constinit std::atomic<size_t> shared_limit_bytes = 0;
 struct ThreadCacheCleanup {
   ~ThreadCacheCleanup() { thread_lists.trim_lists(thread_limit_bytes = 0); }
 };
+
+void* create_block(size_t byte_count) {
+  if (byte_count >= kHugePageBytes) return map_huge_pages(byte_count);
+  if (BlockArena* arena = block_arena) {
+    if (void* block = arena->take_block(byte_count)) return block;
+    // Otherwise the unused blocks of an earlier workload could occupy the arena forever.
+    const MutexLock lock(shared_mutex);
+    shared_lists.destroy_small_blocks();
+    if (void* block = arena->take_block(byte_count)) return block;
+  }
+  return create_heap_block(byte_count);
+}
 
 }  // namespace
 
@@ -175,6 +234,11 @@ void release_block(void* block, size_t byte_count) noexcept {
   }
   thread_local ThreadCacheCleanup cleanup;
   thread_lists.push_block(block, SizeClass(byte_count), thread_limit_bytes);
+}
+
+void create_block_arena(size_t byte_count) {
+  if (kIsPoolEnabled && block_arena == nullptr)
+    block_arena = new BlockArena(byte_count / kHugePageBytes * kHugePageBytes);
 }
 
 void set_block_cache_limit(size_t byte_count) {

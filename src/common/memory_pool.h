@@ -18,6 +18,11 @@ void release_block(void* block, size_t byte_count) noexcept;
 // Sets how many bytes of large released blocks this process keeps. The default is 0.
 void set_block_cache_limit(size_t byte_count);
 
+// From now on, blocks below 2 MB come from `byte_count` bytes of huge pages while these last. A
+// page stays resident once it is used. Only the first call has an effect, and calls must not
+// overlap. Precondition: `byte_count` is at least 2 MB.
+void create_block_arena(size_t byte_count);
+
 template <typename T>
 struct PoolAllocator {
   using value_type = T;

@@ -92,6 +92,16 @@ void retain_freed_memory() {
   mallopt(M_TOP_PAD, 2 * heap_bytes);
 }
 
+// Batches and hash tables in ordinary pages exceed the TLB, whose misses are slow on a virtual
+// machine.
+void use_huge_pages() {
+  // A node with less memory cannot spare pages that stay resident.
+  constexpr size_t kMinArenaBytes = 64 << 20;
+  constexpr size_t kMaxArenaBytes = 512 << 20;
+  const size_t byte_count = std::min(get_memory_limit_bytes() / 8, kMaxArenaBytes);
+  if (byte_count >= kMinArenaBytes) create_block_arena(byte_count);
+}
+
 // Returns the resident anonymous bytes of this process.
 size_t measure_resident_bytes() {
   size_t page_count = 0;
@@ -140,6 +150,7 @@ void run_engine() {
   // Never destroyed; see exit_without_destructors().
   DurableStore& store = *open_heap_store().release();
   retain_freed_memory();
+  use_huge_pages();
   const EngineOptions options = make_engine_options();
   // Nodes that share a machine have consecutive indexes.
   set_home_cores(options.mesh.node_index * options.queries.thread_count,
