@@ -95,6 +95,14 @@ class CopyFeeder {
                get_data_nodes()[copy->get_current_source()].name.c_str());
   }
 
+  // A small input would not repay the messages to all nodes, and may not need all of them. A plan
+  // also waits several times for the slowest executor, which takes longer among more nodes.
+  static size_t get_min_parallel_byte_count() {
+    constexpr size_t kNodesPerChunk = 8;
+    constexpr size_t kMaxChunkCount = 8;
+    return chunk_bytes * std::clamp<size_t>(get_node_count() / kNodesPerChunk, 1, kMaxChunkCount);
+  }
+
   // Every parser opens a stream to every node, so an input of a few chunks gets few parsers.
   // Returns nullopt for a longer input, which all nodes parse.
   std::optional<uint32_t> choose_parser_count() {
@@ -107,8 +115,7 @@ class CopyFeeder {
 
   // Runs at PostgreSQL's first read, after its own checks and BEFORE STATEMENT triggers.
   void start_input() {
-    // A small input would not repay the messages to all nodes, and may not need all of them.
-    if (!input_ || input_->fill_string(bytes_, chunk_bytes)) {
+    if (!input_ || input_->fill_string(bytes_, get_min_parallel_byte_count())) {
       const std::optional<uint32_t> parser_count = choose_parser_count();
       if (std::optional<QueryPlan> plan =
               plan_copy(state_, std::move(sources_), chunk_bytes, parser_count)) {
