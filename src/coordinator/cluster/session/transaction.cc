@@ -291,7 +291,8 @@ bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional) 
   if (outcome == Outcome::kUnknown) {
     throw_error(sqlstate::kDataCorrupted, "pg_xact has no status for transaction {}", gxid);
   }
-  if (outcome == Outcome::kCommitted) require_replicated(GetFlushRecPtr(nullptr));
+  if (outcome == Outcome::kCommitted && !is_commit_known_replicated(gxid))
+    require_replicated(GetFlushRecPtr(nullptr));
   notify_nodes({&node_index, 1}, SettleTransactions{{{gxid, outcome == Outcome::kCommitted}}});
   return true;
 }
