@@ -116,3 +116,30 @@ node's network thread 29%, its main thread 18% (half of it the flush) and merges
 ours has more than 3%. Rings in shared memory instead of the sockets would save at most 7%. The large
 step would be to log small writes only in the coordinator's WAL, so that nodes need no flush to vote;
 a node would then depend on that WAL for its recovery, its mirror and its backups.
+
+## Commits beside saturating reports, on 63 one-core machines
+
+Samples of the wait events at 200 transfers a second, with mirrors and a standby, split a median of 58 ms:
+
+| Step | Sequential waits | Mean (ms) |
+|---|---|---|
+| The id becomes durable, and each statement is confirmed | A flush on both coordinators; the confirmations overlap | 4 |
+| Two row locks | One round trip each; the writes travel with the next request | 18 |
+| Votes | Coordinator, leader, follower, flush, coordinator | 16 |
+| Decision | A flush on both coordinators | 5 |
+| Waits for row locks | The hottest row is in 7% of the transactions, and its queue sets the p99 | 6 |
+| The client | Four statements | 9 |
+
+None of these waits for an executor's time slice or for packet sharing. They compete with the executor for the core,
+however. One run of 24 s each:
+
+| Executor threads | Transfer p50, p99 (ms) | Reports an hour |
+|---|---|---|
+| Unchanged | 58, 179 | 144,000 |
+| A kernel time slice of 8 ms, so that any waking thread preempts them | 59, 201 | 133,350 |
+| Nice value 5 (chosen) | 52, 162 | 144,900 |
+| Both | 52, 146 | 148,950 |
+
+The other bulk threads get the same value, so that their share against the executors is unchanged. A `COPY` that the
+nodes parse does wait for the slowest executor, about five times. The coordinator therefore parses up to 2 MB itself
+on 64 nodes, instead of 256 kB.

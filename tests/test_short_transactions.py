@@ -1,5 +1,8 @@
 """The short paths of small transactions: queued outcomes and held-back updates."""
 
+import os
+from pathlib import Path
+
 import psycopg
 import pytest
 
@@ -257,3 +260,20 @@ def test_update_of_a_missing_key_changes_nothing(cluster, connect):
     assert cluster.execute("SELECT count(*), sum(balance) FROM accounts") == [
         (ACCOUNT_COUNT - 2, 0)
     ]
+
+
+def test_threads_of_short_requests_have_priority_over_the_others(cluster):
+    (pid,) = cluster.data_nodes[0].get_worker_pids(ENGINE)
+
+    def get_nice_values(name):
+        return {
+            os.getpriority(os.PRIO_PROCESS, int(task.name)) - os.getpriority(os.PRIO_PROCESS, pid)
+            for task in Path(f"/proc/{pid}/task").iterdir()
+            if (task / "comm").read_text().strip() == name
+        }
+
+    expected = {"mpp network": {0}, "mpp-request": {0}, "mpp executor": {5}, "mpp-compact": {5}}
+    wait_until(
+        lambda: {name: get_nice_values(name) for name in expected} == expected,
+        ignored_errors=(OSError,),
+    )

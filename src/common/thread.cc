@@ -28,6 +28,13 @@ cpu_set_t get_process_cores() {
 }  // namespace
 namespace {
 
+constexpr int kBulkNiceValue = 5;
+
+// On Linux, each thread has its own nice value. That of the main thread is the operator's.
+void set_relative_nice_value(int increment) {
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, getpid()) + increment);
+}
+
 std::chrono::nanoseconds read_clock(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
@@ -89,11 +96,9 @@ void confine_to_home_cores(bool is_confined) {
   sched_setaffinity(0, sizeof cores, &cores);
 }
 
-void lower_thread_priority() {
-  constexpr int kBackgroundNiceValue = 10;
-  // On Linux, this affects only the calling thread.
-  setpriority(PRIO_PROCESS, 0, kBackgroundNiceValue);
-}
+void yield_priority_to_requests() { set_relative_nice_value(kBulkNiceValue); }
+
+void lower_thread_priority() { set_relative_nice_value(kBulkNiceValue + kBackgroundNiceValue); }
 
 std::chrono::nanoseconds get_processor_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
 

@@ -26,7 +26,13 @@ void set_home_cores(size_t first_position, size_t core_count);
 // Has no effect without home cores, or if those are all cores.
 void confine_to_home_cores(bool is_confined);
 
-// Gives the calling thread about a tenth of the CPU share of the others, for the rest of its life.
+// For threads that compute for long. Leaves the calling thread a third of the CPU share of those
+// that serve short requests, for the rest of its life.
+void yield_priority_to_requests();
+
+// The difference in nice values that leaves a tenth of the CPU share.
+inline constexpr int kBackgroundNiceValue = 10;
+// Puts the calling thread that far below the executors, for the rest of its life.
 void lower_thread_priority();
 
 // Returns the processor time that the calling thread has used. Async-signal-safe.

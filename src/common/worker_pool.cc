@@ -7,7 +7,7 @@ namespace mpp {
 WorkerPool::WorkerPool(const std::string& name, size_t thread_count, bool has_short_tasks) {
   for (size_t index = 0; index < thread_count; ++index) {
     threads_.push_back(start_thread(name, [this, has_short_tasks] {
-      if (has_short_tasks) request_short_time_slice();
+      has_short_tasks ? request_short_time_slice() : yield_priority_to_requests();
       run_tasks();
     }));
   }

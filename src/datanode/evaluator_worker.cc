@@ -1,7 +1,6 @@
 // A background worker that runs PostgreSQL expressions for the engine's threads.
 
 #include <absl/cleanup/cleanup.h>
-#include <sys/resource.h>
 
 #include <atomic>
 #include <fstream>
@@ -176,7 +175,7 @@ class RequestHandler {
     lower_thread_priority();
     // Each worker has its own session. If Linux groups processes by session, it compares the nice
     // values of the groups instead.
-    std::ofstream("/proc/self/autogroup") << getpriority(PRIO_PROCESS, 0);
+    std::ofstream("/proc/self/autogroup") << kBackgroundNiceValue;
   }
   RequestHandler handler(kind);
   for (auto retry_delay = 5ms;; retry_delay = std::min(retry_delay * 2, 200ms)) {

@@ -28,7 +28,10 @@ ExecutorPool::ExecutorPool(size_t thread_count)
 void ExecutorPool::start_worker() {
   std::list<Worker> added;
   const auto worker = added.emplace(added.end(), *this);
-  worker->thread = start_thread("mpp executor", [this, worker] { run_jobs(worker); });
+  worker->thread = start_thread("mpp executor", [this, worker] {
+    yield_priority_to_requests();
+    run_jobs(worker);
+  });
   workers_.splice(workers_.end(), added);
 }
 
