@@ -28,9 +28,4 @@ void hash_keys(std::span<const Vector> key_columns, std::span<uint64_t> hashes);
 // The top 16 bits of a hash select the bucket, so hash tables must use the other bits.
 constexpr uint32_t get_bucket(uint64_t hash) { return hash >> 48; }
 
-// Version 1 of the bucket map assigns contiguous bucket ranges to nodes.
-constexpr NodeIndex get_node_for_hash(uint64_t hash, uint32_t node_count) {
-  return static_cast<NodeIndex>(get_bucket(hash) * node_count / kBucketCount);
-}
-
 }  // namespace mpp
