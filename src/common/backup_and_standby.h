@@ -30,7 +30,8 @@ inline constexpr char kAttachedFileName[] = "mpp_standby_attached";
 // start, which take precedence over those in its configuration.
 inline constexpr char kStandbyAddressSetting[] = "mpp.standby_address";
 
-// Completes a backup, and each part that a data node has written itself.
+// This file is written last, so it marks a backup, or a part that a data node has written itself,
+// as complete.
 inline constexpr char kManifestFileName[] = "manifest.json";
 
 // A binary COPY of the record table, which a data node loads when it creates the table.

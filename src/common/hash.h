@@ -6,7 +6,8 @@
 
 namespace mpp {
 
-// Stored rows are placed by these functions, so their results are part of the on-disk format.
+// These functions select the shard of each stored row, so their results are part of the on-disk
+// format.
 
 inline constexpr uint32_t kBucketCount = 1 << 16;
 

@@ -9,7 +9,7 @@
 
 namespace mpp {
 
-// Identifies a shard for ever. A split retires the id, and gives each part a new one.
+// Identifies a shard permanently. A split retires the id, and gives each part a new one.
 using ShardId = uint16_t;
 inline constexpr int kShardIdBits = 13;
 // No shard has this id.
@@ -17,7 +17,8 @@ inline constexpr ShardId kInvalidShardId = (1 << kShardIdBits) - 1;
 // The shard that holds all replicated tables. The other shards have lower ids.
 inline constexpr ShardId kReplicatedShardId = kInvalidShardId - 1;
 
-// The version of the shard map that started the replica's copy or split.
+// Distinguishes the successive replicas of one shard on one node. It is the version of the shard
+// map that started the replica's copy or split, so a later replica has a higher id.
 using ReplicaId = uint32_t;
 // The id of the replicas that a cluster is created with.
 inline constexpr ReplicaId kInitialReplicaId = 1;

@@ -64,7 +64,7 @@ ShardAssignment assign_shards_to_leaders(const ShardMap& map);
 // Returns the distinct nodes of `routes`, in ascending order.
 std::vector<NodeIndex> list_assigned_nodes(std::span<const ShardRoute> routes);
 
-// Maps a hash to the position of its shard in a ShardAssignment, in constant expected time.
+// Maps a hash to the index of its shard in a ShardAssignment, in constant expected time.
 class BucketIndex {
  public:
   explicit BucketIndex(std::span<const ShardRoute> routes);

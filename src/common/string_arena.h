@@ -9,7 +9,8 @@
 
 namespace mpp {
 
-// It is not an Error, so that code which handles the errors of an expression passes it on.
+// Thrown when a StringAllocationLimit is exceeded. It does not derive from Error, so that code
+// which handles the errors of an expression does not catch it.
 class StringAllocationError final : public std::bad_alloc {};
 
 // While one exists, the arenas on this thread throw StringAllocationError instead of allocating

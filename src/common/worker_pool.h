@@ -18,6 +18,7 @@ class WorkerPool {
   // A task must not throw.
   using Task = absl::AnyInvocable<void()>;
 
+  // With `has_short_tasks`, the threads call request_short_time_slice().
   WorkerPool(const std::string& name, size_t thread_count, bool has_short_tasks = false);
   ~WorkerPool() { stop(); }
 

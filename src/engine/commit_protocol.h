@@ -21,10 +21,11 @@ struct GetNodeState {};
 struct GetNodeStateReply {
   // Random and non-zero; changes at every start of the engine.
   uint64_t incarnation = 0;
-  // Flushed. Increases with every vote and with every synchronization that follows a settle.
+  // The node's flushed vote number. It increases with every vote, with every new replica, and with
+  // every synchronization that follows a settlement.
   uint64_t vote_number = 0;
-  // The newest that the node has stored, raised past every gxid that it voted for; zero on a new
-  // disk.
+  // The newest epoch position that the node has stored, raised past every gxid that it voted for.
+  // All fields are zero on a new disk.
   EpochPosition epoch;
 };
 
@@ -67,8 +68,8 @@ struct ReplicaFailure {
 
 struct PrepareTransactionReply {
   uint64_t vote_number = 0;
-  // The followed shards that the vote does not cover. The transaction may commit only after the map
-  // has lost this node's replicas of them.
+  // The followed shards whose write set was lost or could not be applied. The transaction may
+  // commit only after this node's replicas of them have been removed from the map.
   std::vector<ReplicaFailure> failed_replicas;
 };
 
@@ -95,7 +96,8 @@ struct RequestOutcomes {
   std::vector<Gxid> gxids;
 };
 
-// Dispatcher to data node, about once a second.
+// Dispatcher to data node, in each round of the resolver. Announces the live snapshots, and
+// requests the node's undecided transactions.
 struct SynchronizeNode {
   EpochPosition epoch;
   LiveSnapshots live_snapshots;

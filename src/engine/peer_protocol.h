@@ -38,7 +38,7 @@ struct TableWriteSet {
 // Leader to follower, as a notification, during phase one. It is sent at most once.
 struct ShardWriteSet {
   Gxid gxid = kInvalidGxid;
-  // The follower's.
+  // The replica on the follower.
   ShardReplica replica;
   uint32_t leader_epoch = 0;
   // The number of deleted and moved rows in all tables.
@@ -53,7 +53,8 @@ struct OfferSegment {
 };
 
 // Follower to leader, as a notification, while a write set is late. A leader that has sent its
-// write sets answers with WriteSetsSent. That cannot overtake them, so it proves their loss.
+// write sets answers with WriteSetsSent. The answer cannot overtake them on the connection, so a
+// write set that is missing when it arrives has been lost.
 struct ProbeWriteSets {
   Gxid gxid = kInvalidGxid;
 };

@@ -21,7 +21,7 @@ struct StartQuery {
   SessionSettings settings;
   // Requests OperatorStatistics.
   bool is_analyzed = false;
-  // Of the session; identifies the query in QueryProgress.
+  // The process id of the session, which identifies the query in QueryProgress.
   int32_t pid = 0;
   // The query's small messages may wait for those of other queries.
   bool shares_packets = false;

@@ -1,8 +1,8 @@
 #pragma once
 
-// The coordinator's orders that create and remove a node's replicas. Each is idempotent. An order
-// is void once the connection that carried it has ended, so that only the coordinator that last
-// activated the node can change its replicas.
+// The coordinator's requests that create and remove a node's replicas. Each is idempotent. A
+// request has no effect once the connection that carried it has ended, so only the coordinator that
+// last activated the node can change its replicas.
 
 #include <vector>
 
@@ -30,7 +30,7 @@ struct ReplicaStatus {
 
 struct ListReplicasReply {
   std::vector<ReplicaStatus> replicas;
-  // Beyond mpp.reserved_disk_space.
+  // The free space in excess of mpp.reserved_disk_space.
   uint64_t free_disk_bytes = 0;
 };
 
@@ -73,15 +73,16 @@ struct StorageDistribution {
 // kInitialReplicaId: of the replicated shard, and of the shard whose id is the node's index. Reads
 // and writes no segment. Until then the node refuses both shards.
 struct UpgradeStorages {
-  // Of all databases. A storage that is not listed counts as round-robin.
+  // The storages of all databases. One that is not listed counts as round-robin.
   std::vector<StorageDistribution> storages;
 };
 
 // Answers the three requests above, after a flush.
 struct ReplicaBuildReply {
-  // Of the segments that this round has fetched or written.
+  // The size of the segments that this round has fetched or written.
   uint64_t byte_count = 0;
-  // A finished replica counts as a vote: record this number durably before the map lists it.
+  // Creating a replica raises the node's vote number. The coordinator must record this number
+  // durably before the map lists the replica, so that it recognizes a disk from before the copy.
   uint64_t vote_number = 0;
 };
 

@@ -51,8 +51,9 @@ struct DuplicateKey {
 };
 
 struct WriteRowsReply {
-  // The request's rows were not inserted, because the outcome depends on this undecided
-  // transaction. Wait for it and send the request again; its deletes are idempotent.
+  // If valid, the request's rows were not inserted, because a conflict depends on the outcome of
+  // this undecided transaction. The caller waits for it and sends the request again, which is safe
+  // because the deletions are idempotent.
   Gxid blocking_gxid = kInvalidGxid;
   // The request's rows were not inserted.
   std::optional<DuplicateKey> duplicate_key;
@@ -77,8 +78,9 @@ struct AcquireRowLocks {
   TableSchema schema;
   std::vector<RowId> row_ids;
   RowLockOptions options;
-  // The rows after the first kBlocked one are only read, and repeat its status and gxid. Callers
-  // that lock in row id order then cannot deadlock in this shard.
+  // If true, the rows after the first kBlocked one are read but not locked, and their results
+  // repeat its status and gxid. Callers that lock in row id order then cannot deadlock in this
+  // shard.
   bool stops_at_conflict = false;
   // The row ids come from FindKeys, so no snapshot protects them. A removed row is kDeleted.
   bool may_be_removed = false;

@@ -40,7 +40,9 @@ class MemoryBudget {
                            byte_count <= get_negligible_bytes(used_bytes - limit_bytes_));
   }
 
-  // Shrinks as the excess grows, since hundreds of idle cursors may each hold this much.
+  // Returns the size up to which a holder need not spill although the budget is exceeded by
+  // `excess_bytes`. It shrinks as the excess grows, because hundreds of idle cursors may each hold
+  // this much.
   [[nodiscard]] size_t get_negligible_bytes(size_t excess_bytes) const {
     const size_t remaining_bytes = limit_bytes_ / 4 - std::min(limit_bytes_ / 4, excess_bytes);
     return std::max(remaining_bytes / 32, limit_bytes_ / 4096);

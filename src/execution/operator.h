@@ -56,7 +56,8 @@ class SourceReader {
 class Source {
  public:
   virtual ~Source() = default;
-  // The useful number of readers; 1 if the order of the rows matters.
+  // Returns the highest number of readers that can work in parallel; 1 if the order of the rows
+  // matters.
   [[nodiscard]] virtual size_t get_max_reader_count() const = 0;
   virtual std::unique_ptr<SourceReader> create_reader() = 0;
 };

@@ -303,12 +303,13 @@ struct ExchangeOperator {
   // kRepartition: the one key is a row locator, which names the shard. A row with a NULL goes to
   // any shard.
   bool is_keyed_by_locator = false;
-  // kRepartition of a join's input: the hashes of keys with too many rows for one receiver.
-  // Such rows stay on their node, or with `are_frequent_rows_copied` go to every receiver.
+  // For a kRepartition of a join's input: the hashes of the keys that have too many rows for one
+  // receiver. On the skewed input, such rows stay on their sender's node. The other input sets
+  // `are_frequent_rows_copied`, and sends its rows with those keys to every receiver.
   std::vector<uint64_t> frequent_key_hashes;
   bool are_frequent_rows_copied = false;
-  // Unless 0, a sender with more rows raises one of the errors below; see
-  // planner/exchange_limits.h.
+  // Unless this is 0, a sender with more rows raises kGatherLimitExceeded or
+  // kBroadcastLimitExceeded; see planner/exchange_limits.h.
   uint64_t max_row_count = 0;
   // Only for a kBroadcast of an unfiltered scan, as a join's build side, from and to all nodes.
   BroadcastCaching caching = BroadcastCaching::kNone;
@@ -428,7 +429,7 @@ struct PlanNode {
   std::vector<ColumnId> output_columns;
   // Unique within the plan.
   uint32_t id = 0;
-  // Over all nodes.
+  // The sum over all data nodes.
   double estimated_row_count = 0;
 };
 
@@ -470,8 +471,8 @@ struct QueryPlan {
   std::vector<Type> column_types;
   // In an optimized plan each scans only earlier ones, and all have lower node ids than the root.
   std::vector<SharedPlan> shared_plans;
-  // The number of data nodes that the optimizer assumed. Only the value 1 is binding, because such
-  // a plan has no exchanges between data nodes.
+  // The number of data nodes that the optimizer assumed. The plan is also correct on another number
+  // of nodes, unless this is 1: such a plan has no exchanges between data nodes.
   uint32_t node_count = 0;
   std::vector<NodeGroup> node_groups;
 

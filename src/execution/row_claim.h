@@ -40,7 +40,7 @@ struct RowClaim {
   RowAction outcome = RowAction::kDefer;
   // Requests RowLockMode::kExclusive instead of kNoKeyExclusive.
   bool is_exclusive = false;
-  // The new version belongs to another node.
+  // The new version belongs to another shard or partition.
   bool is_moved = false;
 };
 

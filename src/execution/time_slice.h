@@ -1,8 +1,8 @@
 #pragma once
 
-// Lets an operator give up its share of the processor in the middle of a batch. The thread keeps
-// its stack and waits, while the ExecutorPool runs other queries on another thread. The caller must
-// hold no mutex. On a thread that is not running a job of a pool, nothing here has an effect.
+// Lets an operator yield the processor in the middle of a batch. The thread keeps its stack and
+// waits, while the ExecutorPool runs other queries on another thread. The caller must hold no
+// mutex. On a thread that is not running a job of a pool, nothing here has an effect.
 
 namespace mpp {
 

@@ -10,11 +10,12 @@ namespace mpp {
 
 class Connection;
 
-// Lets the small frames that executor threads send wait for later ones, so that concurrent queries
-// share packets. Between many nodes most messages are small, and a packet costs both kernels more
-// than its bytes do. Frames that fill a packet are not delayed.
+// Delays the small frames that executor threads send until more have accumulated, so that
+// concurrent queries share packets. Between many nodes most messages are small, and the fixed cost
+// of a packet in the two kernels exceeds the cost of its bytes. Frames that fill a packet are not
+// delayed.
 //
-// There is no timer: the owner calls set_max_delay() frequently, and with zero before all its
+// There is no timer. The owner calls set_max_delay() frequently, and with zero before all its
 // threads become idle. Thread-safe.
 class SendDelay {
  public:

@@ -2,9 +2,10 @@
 
 // Decides when a cached broadcast (ExchangeOperator::caching) is worth sending.
 //
-// A broadcast is sent once the queries that ran without it have forgone a part of its cost. That
-// part doubles whenever the table changes before the broadcast has paid for itself, so a table that
-// changes often is rarely sent. The history affects only speed: the data nodes check the versions.
+// Each query that runs without the cached table adds up what it would have saved. The table is sent
+// once that sum reaches a required fraction of the broadcast's cost. The fraction doubles whenever
+// the table changes before the savings have repaid the broadcast, so a table that changes often is
+// rarely sent. The history affects only speed, because the data nodes check the versions.
 
 #include <array>
 #include <atomic>
@@ -35,7 +36,8 @@ class BroadcastHistory {
     std::atomic<uint64_t> cache_id = 0;
     std::atomic<bool> is_cached = false;
     std::atomic<double> saving_per_query = 0;
-    // Since the last fill or miss: realized while `is_cached`, else forgone.
+    // The sum since the last fill or miss: of the actual savings while `is_cached`, and otherwise
+    // of the savings that the queries have missed.
     std::atomic<double> total_saving = 0;
     std::atomic<double> required_saving = 0;
   };

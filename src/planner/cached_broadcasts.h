@@ -12,9 +12,9 @@ namespace mpp {
 struct CacheableTable {
   // See ExchangeOperator::cache_id.
   uint64_t cache_id = 0;
-  // Without the scan's filters.
+  // The table's rows without the scan's filters.
   RowVolume rows;
-  // Of sending the rows, and building the join table.
+  // The cost of sending the rows and building the join table.
   double fill_cost = 0;
   BroadcastCaching caching = BroadcastCaching::kRead;
 };

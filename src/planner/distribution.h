@@ -22,8 +22,8 @@ enum class Locus : uint8_t {
 struct Distribution {
   Locus locus = Locus::kPartitioned;
   NodeIndex node_index = 0;
-  // kPartitioned: for each position of the hash key, the columns that hold its value. Empty if the
-  // rows are placed arbitrarily.
+  // For kPartitioned: one list per column of the hash key, with all columns that are known to equal
+  // it. Empty if the rows are not distributed by a hash.
   absl::InlinedVector<ColumnList, 1> hash_keys;
 
   [[nodiscard]] bool is_partitioned() const { return locus == Locus::kPartitioned; }
@@ -61,8 +61,8 @@ struct RowVolume {
 // Costs are nanoseconds of the busiest process.
 class CostModel {
  public:
-  // Every stream sends at least an end marker. On virtual machines a message costs this much of the
-  // two ends' cores together.
+  // The fixed cost of one stream, which sends at least an end marker. On virtual machines, one
+  // message costs this much processor time on the sender and the receiver together.
   static constexpr double kStreamCost = 120'000;
 
   explicit CostModel(const OptimizerInput& input)

@@ -8,8 +8,8 @@
 
 namespace mpp {
 
-// If `node` is an exchange from all data nodes, limits it to many times its estimated rows, and to
-// at least `min_row_count` rows of all senders together.
+// If `node` is an exchange from all data nodes, limits the rows of all its senders together to a
+// multiple of their estimate, and to no less than `min_row_count`.
 void propose_row_limit(PlanNode& node, double min_row_count = 0);
 
 // Converts the proposals to ExchangeOperator::max_row_count. Removes the limits that could be

@@ -8,7 +8,7 @@
 
 namespace mpp {
 
-// A key is frequent if it has more than this part of one node's share of the rows.
+// A key is frequent if its rows exceed this fraction of the mean number of rows per node.
 inline constexpr double kFrequentKeyShare = 0.5;
 
 struct JoinSide {
@@ -18,7 +18,7 @@ struct JoinSide {
   ColumnList keys;
   // Whether the side is a scan with unique keys, whose join table the nodes can cache.
   bool is_cacheable = false;
-  // A bound that holds however wrong the estimate is.
+  // An upper bound of the row count that holds even if the estimate is wrong.
   double max_row_count = 1e15;
   // The fraction of the rows that have the most frequent key, or 0 if unknown.
   double max_key_frequency = 0;

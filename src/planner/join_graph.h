@@ -50,7 +50,8 @@ struct JoinGraph {
   std::vector<JoinPredicate> predicates;
   // Projections that were taken out of the tree, and that run above all joins in this order.
   std::vector<ProjectOperator> deferred_projections;
-  // Per column of a relation, the relations that it is joined with; all bits if it is an output.
+  // For each column of a relation, the relations that it is joined with. All bits are set if the
+  // column is needed above the joins.
   std::vector<std::pair<RelationColumn, RelationSet>> column_consumers;
 };
 

@@ -49,8 +49,8 @@ class BroadcastHistory;
 struct OptimizerOptions {
   // The caller starts again if an exchange exceeds its row limit; see exchange_limits.h.
   bool can_restart = false;
-  // Set after that has happened. Estimates then no longer justify a gather or a consolidation, or
-  // the broadcast of rows that the size of a table does not bound.
+  // These are set after such a restart. Estimates then no longer justify a gather or a
+  // consolidation, or the broadcast of rows that the size of a table does not bound.
   bool avoids_gathers = false;
   bool avoids_broadcasts = false;
   // Set after kGroupPruningFailed; see group_pruning.h.
@@ -68,9 +68,9 @@ struct OptimizerInput {
   OptimizerOptions options;
   std::vector<TableInfo> tables;
   uint32_t node_count = 1;
-  // Otherwise one node reads them, and sends their rows to the others.
+  // If false, one node reads the replicated tables and sends their rows to the others.
   bool can_all_nodes_read_replicated_tables = true;
-  // Other queries that use the data nodes now.
+  // The number of other queries that are using the data nodes.
   uint32_t running_query_count = 0;
   // Unless 0, replaces the cost-based number of nodes for each slice that need not run on all.
   uint32_t consolidated_node_count = 0;

@@ -14,8 +14,9 @@
 
 namespace mpp {
 
-// A PostgreSQL error in flight as an exception. It keeps every field of the original, and must end
-// in an abort of the transaction or subtransaction.
+// A PostgreSQL error that propagates as an exception. It keeps every field of the original. It must
+// end in an abort of the transaction or subtransaction, because only that releases PostgreSQL's
+// locks and buffer pins.
 class PostgresError : public Error {
  public:
   explicit PostgresError(ErrorData* data);

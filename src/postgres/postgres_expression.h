@@ -15,8 +15,8 @@ namespace mpp {
 // a call, ignores the context, and caches compiled expressions until it is destroyed.
 std::unique_ptr<PostgresEvaluator> make_local_postgres_evaluator();
 
-// As that evaluator, but stops early if the results are large or `should_stop` is set. Returns at
-// least one row.
+// Evaluates the expression `text` for a prefix of the rows of `arguments`. Stops early if the
+// results are large or `should_stop` is set, but returns at least one row.
 Vector evaluate_postgres_prefix(const std::string& text, const Batch& arguments,
                                 const std::atomic<bool>& should_stop);
 // The same for the last of `routines`. Its state stays in the current memory context.

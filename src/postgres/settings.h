@@ -23,7 +23,7 @@ const std::vector<ClusterNode>& get_configured_nodes();
 const std::vector<Endpoint>& get_data_nodes();
 // Replaces the first entries of get_data_nodes(). For one thread at a time.
 void update_data_nodes(const std::vector<ClusterNode>& nodes);
-// One more than mpp.mirrors.
+// Returns the number of replicas of each shard, which is mpp.mirrors plus 1.
 size_t get_copy_count();
 std::chrono::milliseconds get_repair_delay();
 std::chrono::milliseconds get_slow_flush_latency();

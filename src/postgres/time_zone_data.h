@@ -14,7 +14,7 @@ const std::optional<std::string>& describe_session_time_zone();
 // `name` is resolved as by AT TIME ZONE.
 std::optional<std::string> describe_named_time_zone(const std::string& name);
 
-// Covers the offsets and the abbreviations.
+// Returns a hash of the offsets and the abbreviations of the session's time zone.
 uint64_t hash_session_time_zone();
 
 // Returns a hash of the names and contents of all time zone files. Unless `is_refreshed`, the

@@ -49,9 +49,10 @@ struct KeyDirectoryOwner {
   std::vector<ColumnSchema> columns;
 };
 
-// Tells which segments of a table may hold a key, at a cost that is nearly independent of their
-// number. Segments that their bounds tell apart are found by those; the keys of the others are in
-// hash tables. It is derived from the segments, so a lost or damaged part is rebuilt. Immutable.
+// Finds the segments of a table that may hold a unique key, at a cost that is nearly independent of
+// their number. A segment whose bounds overlap few others, as with ascending keys, is found by its
+// bounds. The keys of the other segments are entered in hash tables. The directory is derived from
+// the segments, so a lost or damaged part is rebuilt. Immutable.
 class KeyDirectory {
  public:
   struct Input {
@@ -78,7 +79,8 @@ class KeyDirectory {
   [[nodiscard]] bool has_columns(std::span<const ColumnSchema> columns) const;
   // The directory covers every segment up to this one that is still in the table.
   [[nodiscard]] SegmentId get_last_segment_id() const { return last_segment_id_; }
-  // Returns them by ascending id. Some may have left the table. Throws Error if a file is damaged.
+  // Returns the covered segments that may hold one of `keys`, by ascending id. Some may have been
+  // removed from the table since. Throws Error if a file is damaged.
   [[nodiscard]] std::vector<KeyCandidate> find_candidates(const LookupKeys& keys) const;
 
  private:
@@ -94,7 +96,7 @@ class KeyDirectory {
   SegmentId last_segment_id_;
   // Has only ids and bounds.
   SegmentTree bounded_segments_;
-  // From the largest.
+  // In descending order of size.
   std::vector<HashedSegments> hashed_segments_;
 };
 

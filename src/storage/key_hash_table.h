@@ -12,11 +12,13 @@
 
 namespace mpp {
 
-// 40 bits of a key's hash, followed by a 24-bit number: a member of a table, or a row of a request.
+// 40 bits of a key's hash, followed by a 24-bit number. In a KeyHashTable, the number identifies a
+// member, which is one of the segments that the table covers. In a lookup, it is the index of the
+// key in the request.
 using HashEntry = uint64_t;
 inline constexpr int kEntryNumberBitCount = 24;
 
-// The top 16 bits of a hash select the shard, so they would tell few keys apart.
+// Omits the top 16 bits of the hash. They select the shard, so they differ little within one table.
 constexpr HashEntry make_hash_entry(uint64_t hash, uint32_t number) {
   return hash >> 8 << kEntryNumberBitCount | number;
 }

@@ -23,7 +23,7 @@ struct ShardSnapshot {
   SegmentTree segments;
   // May be null.
   std::shared_ptr<const KeyDirectories> key_directories;
-  // Not 0 if the rows are exactly the committed ones.
+  // Identifies the rows if they are exactly the committed rows of the table, and is 0 otherwise.
   uint64_t content_id = 0;
   // Only in the union of several partitions: the value of kPartitionOidColumn.
   uint32_t partition_oid = 0;

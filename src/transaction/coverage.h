@@ -31,10 +31,12 @@ class VisibilityClassifier {
   // `coverage` must outlive the classifier.
   explicit VisibilityClassifier(const LiveSnapshots& coverage);
 
-  // Returns nullopt if `gxid` is not finished in the floor: then a snapshot that is not listed may
-  // separate it from any other transaction.
+  // Returns the class of the committed transaction `gxid`. Returns nullopt if it is not finished in
+  // the floor, because a covered snapshot that is not listed could then see it without seeing
+  // another member of its class, or the reverse.
   std::optional<ClassId> classify(Gxid gxid);
-  // Returns whether a covered snapshot sees `creator` but not `deleter`.
+  // Returns whether a covered snapshot sees `creator` but not `deleter`, and therefore still reads
+  // a row version that the former inserted and the latter deleted.
   [[nodiscard]] bool is_version_needed(ClassId creator, ClassId deleter) const;
   [[nodiscard]] const DistributedSnapshot& get_floor() const { return coverage_.floor; }
 

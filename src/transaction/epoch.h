@@ -7,7 +7,10 @@
 
 namespace mpp {
 
-// One run of the coordinator, and a durable transaction id within it.
+// The latest point in the coordinator's history that a data node knows of. The node stores it and
+// presents it in each handshake, so that the coordinator can detect that its own disk is an old
+// copy. `epoch_id` identifies one run of the dispatcher, and `position` is a transaction id that
+// was durable in that run.
 struct EpochPosition {
   uint64_t epoch_id = 0;
   Gxid position = kInvalidGxid;

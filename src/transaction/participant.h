@@ -52,8 +52,8 @@ class Participant {
 
   // Throws if the transaction wrote under another incarnation.
   void check_incarnation(const TransactionContext& transaction) const;
-  // Records transaction.aborted_subtransactions if the transaction is open. Returns the whole set
-  // if it grew, so that the caller drops their writes; otherwise null.
+  // Adds transaction.aborted_subtransactions to the entry of an open transaction. If that added an
+  // id, returns the entry's whole set, whose writes the caller must drop. Otherwise returns null.
   const AbortedSubtransactions* record_rollbacks(const TransactionContext& transaction);
   // Opens the transaction if necessary. Throws for a late write: one of a transaction that is
   // prepared, settled or finished in `floor`, or of a subtransaction that was rolled back.
@@ -67,8 +67,10 @@ class Participant {
 
   // Returns the open transactions that are finished in `floor`. They cannot have committed.
   [[nodiscard]] std::vector<Gxid> find_abandoned(const DistributedSnapshot& floor) const;
-  // Precedes a report of the undecided transactions. Raises the vote number if a prepared one was
-  // settled since the last call, so that a disk copy in which it is still prepared counts as old.
+  // Call before reporting the undecided transactions to the coordinator. Raises the vote number if
+  // a prepared transaction was settled since the last call. The coordinator may discard that
+  // outcome after the report, so it must recognize as old a copy of the disk in which the
+  // transaction is still prepared.
   void synchronize(const DistributedSnapshot& floor);
 
   [[nodiscard]] bool is_prepared(Gxid gxid) const;
@@ -85,10 +87,12 @@ class Participant {
   NodeIndex node_index_;
   uint64_t incarnation_;
   uint64_t vote_number_ = 0;
-  // Starts as true, because a settle may have been flushed before a restart but not reported.
+  // Initially true, because the previous process may have flushed a settlement without reporting
+  // it.
   bool has_unreported_settle_ = true;
   absl::btree_map<Gxid, Entry> entries_;
-  // Makes outcomes sticky until the floor shows them as finished.
+  // The settled transactions that the floor does not yet show as finished. A delayed write or vote
+  // of one of them is refused, instead of opening the transaction again.
   absl::btree_set<Gxid> settled_gxids_;
 };
 

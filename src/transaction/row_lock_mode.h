@@ -8,7 +8,8 @@ namespace mpp {
 enum class RowLockMode : uint8_t { kKeyShare, kShare, kNoKeyExclusive, kExclusive };
 inline constexpr int kRowLockModeCount = 4;
 
-// Each mode conflicts with one more of the strongest modes than its predecessor does.
+// Mode number n conflicts with the n + 1 strongest modes: kKeyShare only with kExclusive, and
+// kExclusive with all four.
 constexpr bool do_lock_modes_conflict(RowLockMode left, RowLockMode right) {
   return static_cast<int>(left) + static_cast<int>(right) >= kRowLockModeCount - 1;
 }

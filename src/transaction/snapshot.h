@@ -28,7 +28,8 @@ struct DistributedSnapshot {
   bool operator==(const DistributedSnapshot&) const = default;
 };
 
-// The snapshots that may still read: those listed, and all at or after `floor`.
+// The snapshots with which a statement may still read: the elements of `snapshots`, and every
+// snapshot that is at or after `floor`. Cleanup keeps the row versions that any of them sees.
 struct LiveSnapshots {
   DistributedSnapshot floor;
   std::vector<DistributedSnapshot> snapshots;
@@ -49,8 +50,9 @@ struct TransactionContext {
   // Writes are tagged with this id, and are dropped when it is rolled back.
   uint32_t subtransaction_id = 0;
   std::vector<SubtransactionRange> aborted_subtransactions;
-  // Indexed by node; may be short. The engine incarnation under which the transaction first wrote
-  // on that node, or 0. A node with another incarnation fails the request.
+  // For each node index, the engine incarnation under which the transaction first wrote on that
+  // node. The element is 0, or beyond the end, if it has not written there. A node with another
+  // incarnation has lost those writes in a restart, and fails the request.
   std::vector<uint64_t> incarnations;
   DistributedSnapshot snapshot;
 };

@@ -16,7 +16,7 @@ extern "C" {
 
 namespace mpp {
 
-// Watches the sample of one table.
+// Finds the columns that have many distinct values in the sample of one table, and counts those.
 class DistinctCounter {
  public:
   explicit DistinctCounter(std::vector<ColumnSchema> columns)
@@ -32,7 +32,8 @@ class DistinctCounter {
   std::vector<absl::flat_hash_set<uint64_t>> sampled_hashes_;
 };
 
-// Call before the commit. PostgreSQL has no hook between ANALYZE's writes to pg_statistic and that.
+// Writes the counts to pg_statistic. Call before the commit, which is the first hook that runs
+// after ANALYZE has written its own estimates there.
 void store_distinct_counts();
 void discard_distinct_counts();
 

@@ -12,7 +12,8 @@ extern "C" {
 
 namespace mpp {
 
-// Lasts while the caller keeps the indexes open. Reports errors with ereport.
+// Replaces the functions of the table's indexes. The replacement lasts while the caller keeps the
+// indexes open. Reports errors with ereport.
 void intercept_indexes(Relation table);
 
 void set_index_callbacks(TableAmRoutine& routine);

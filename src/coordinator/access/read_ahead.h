@@ -18,14 +18,15 @@ struct RowSortKey {
   int64_t value = 0;
 };
 
-// Uses the knowledge of coming rows to make the requests that PostgreSQL would make one by one.
-// All methods throw Error or PostgresError.
+// Receives a batch of rows before PostgreSQL processes them, and sends in one round trip the
+// requests that PostgreSQL would cause one by one. All methods throw Error or PostgresError.
 class Prefetcher {
  public:
   virtual ~Prefetcher() = default;
 
-  // Called first. Returns true after storing the only row that the source, a scan, would find in
-  // its scan slot, which stays empty if there is none. The source is then not run.
+  // Called first. If the source is a scan that can find at most one row, may look that row up,
+  // store it in the scan slot (which stays empty if there is none) and return true. The source is
+  // then not run.
   virtual bool find_only_row() { return false; }
   // Limits the next batch to the rows that PostgreSQL is certain to read.
   [[nodiscard]] virtual size_t get_max_batch_size() const { return SIZE_MAX; }

@@ -280,8 +280,9 @@ void prefetch_for_modification(ModifyTableState* node) {
                      order);
 }
 
-// Locking ahead in one of several joined tables would change the order of the locks. Partitions
-// have a mark each, but a row belongs to only one of them.
+// Rows are locked ahead only if the query locks one table, because doing so for one of several
+// joined tables would change the order of the locks. A partitioned table counts as one: each
+// partition has its own row mark, but a row belongs to only one of them.
 void prefetch_for_locks(LockRowsState* node, size_t consumed_row_count) {
   LockPlan plan{.consumed_row_count = consumed_row_count};
   foreach_ptr(ExecAuxRowMark, mark, node->lr_arowMarks) {

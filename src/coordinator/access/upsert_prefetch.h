@@ -1,8 +1,9 @@
 #pragma once
 
-// Runs a large INSERT ... ON CONFLICT in batches: rows with a free key are inserted, and the
-// holders of the other keys are locked, before PostgreSQL processes the rows one by one. If
-// PostgreSQL then rejects a row, the statement aborts and takes the early insertions with it.
+// Runs a large INSERT ... ON CONFLICT in batches. Before PostgreSQL processes the rows one by one,
+// those whose key does not exist are inserted, and the existing rows with the other keys are
+// locked. If PostgreSQL then rejects a row, the statement aborts, which also rolls back the early
+// insertions.
 
 #include <optional>
 
@@ -24,8 +25,8 @@ struct PreparedUpsert {
   int64_t locator = 0;
 };
 
-// Returns it to PostgreSQL's key lookup or insertion. A holder is returned once, so that a retry
-// asks the node. Does not throw.
+// Returns what was done for the current row, for PostgreSQL's key lookup or insertion. A holder is
+// returned only once, so that a repeated lookup asks the node. Does not throw.
 std::optional<PreparedUpsert> take_prepared_upsert(Relation table, bool is_insertion);
 
 }  // namespace mpp

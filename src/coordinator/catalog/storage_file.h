@@ -1,8 +1,8 @@
 #pragma once
 
 // On the coordinator, the file of a distributed table has one page, which holds its storage id.
-// PostgreSQL therefore makes the id follow every TRUNCATE, rewrite and rollback. All functions
-// throw Error or PostgresError.
+// PostgreSQL replaces that file at each TRUNCATE or rewrite and restores it at a rollback, so the
+// id always matches the catalog. All functions throw Error or PostgresError.
 
 #include <vector>
 
@@ -16,7 +16,7 @@ extern "C" {
 
 namespace mpp {
 
-// Returns an id that no other committed or node-visible storage has ever had.
+// Returns an id that no storage has had that was committed or that a data node has seen.
 StorageId allocate_storage_id();
 Gxid get_creator_gxid(StorageId storage_id);
 

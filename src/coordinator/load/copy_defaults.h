@@ -11,7 +11,7 @@ namespace mpp {
 
 // Returns whether the default of an omitted column must be evaluated for each row.
 bool is_volatile_default(CopyFromState state, int column_index);
-// Returns whether it may be evaluated before the earlier rows are in the table.
+// Returns whether that default may be evaluated before the earlier rows are in the table.
 bool can_evaluate_default_early(CopyFromState state, int column_index);
 
 // Evaluates the volatile defaults of a COPY for rows that the data nodes have parsed, as PostgreSQL

@@ -9,8 +9,9 @@
 
 namespace mpp {
 
-// Removes the gather below the row-wise operators of the top slice, and returns its senders. A
-// table has no order, so a full sort goes too. Returns nullopt for any other top slice.
+// Removes the gather below the row-wise operators of the top slice, and returns its senders. A sort
+// without a limit is removed too, because a table has no order. Returns nullopt for any other top
+// slice.
 std::optional<std::vector<NodeIndex>> remove_gather(PlanNode& node);
 
 class PlanStack {

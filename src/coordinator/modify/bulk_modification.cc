@@ -24,7 +24,7 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// Bounds the session's memory for their locators.
+// Bounds the session's memory for the locators of deferred rows.
 constexpr size_t kMaxDeferredRowCount = 1 << 20;
 constexpr std::string_view kForeignKeyViolation = "23503";
 constexpr std::string_view kDeadlockDetected = "40P01";

@@ -23,7 +23,8 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// A longer list costs more in the plan than the rows that it keeps from the session.
+// A longer list of locators costs more to send with the plan than the rows that it filters out
+// would cost to send to the session.
 constexpr size_t kMaxFilterLocatorCount = 100'000;
 constexpr int kMaxAttemptCount = 3;
 

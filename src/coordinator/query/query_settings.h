@@ -15,7 +15,7 @@ bool is_query_pushdown_enabled();
 // mpp.enable_cached_broadcasts and mpp.enable_join_cache: see planner/cached_broadcasts.h.
 bool are_cached_broadcasts_enabled();
 
-// mpp.order_sent_rows: by default, whether the data nodes are on several hosts.
+// mpp.order_sent_rows. By default, it is true if the data nodes are on several hosts.
 bool should_order_sent_rows();
 
 // mpp.packet_sharing_node_count.
@@ -26,7 +26,7 @@ uint32_t get_consolidated_node_count();
 // mpp.node_libraries: names separated by commas.
 std::string_view get_node_libraries();
 
-// What the operators of one query may hold together in the session.
+// Returns the memory that the operators of one query may hold together in the session.
 size_t get_session_memory_limit_bytes();
 
 // Returns the current values of the settings that functions on the data nodes may read.

@@ -13,7 +13,8 @@ struct TupleTableSlot;
 namespace mpp {
 
 // Locks the rows that `values`, which has the columns of `key`, references. Returns the values that
-// this did not settle: their rows are missing or blocked, or are not in a distributed table.
+// still need PostgreSQL's trigger, because their rows are missing, are locked by another
+// transaction or are not in a distributed table.
 Batch lock_referenced_rows(const ForeignKey& key, const Batch& values);
 
 // Calls PostgreSQL's trigger for each of `values`, as if it belonged to a new row of `relation`.

@@ -19,7 +19,7 @@
 namespace mpp {
 
 struct CachedRow {
-  // Final unless it is kOk without a lock, or kBlocked.
+  // The node's latest answer. It can be outdated only if it is kBlocked, or kOk without a lock.
   RowResult result;
   std::optional<RowLockMode> held_mode;
   bool has_update_intent = false;
@@ -44,7 +44,8 @@ struct RowRequest {
 
 struct KeyLookup {
   std::optional<int64_t> locator;
-  // Without a locator: there is no such row. Otherwise only a scan can tell.
+  // Meaningful without a locator. If true, the snapshot sees no row with the key. If false, the
+  // node could not decide, and the caller must scan.
   bool is_absent = false;
 };
 
@@ -64,10 +65,11 @@ class RowCache {
 
   // The result is valid until the next request.
   CachedRow* find_row(int64_t locator);
-  // One round trip. Returns the index of the first blocked row, or else the row count.
-  // The shards are asked in parallel, so `stops_at_conflict` applies within each of them.
+  // Reads or locks the rows in one round trip, and caches the results. Returns the index of the
+  // first blocked row, or else the row count. The shards are asked in parallel, so
+  // `stops_at_conflict` applies within each of them.
   size_t request_rows(std::span<const int64_t> locators, const RowRequest& request);
-  // One round trip. Returns the row with the key that the active snapshot sees. With
+  // Finds and locks, in one round trip, the row with the key that the active snapshot sees. With
   // `may_be_stale`, a row that is already locked needs no round trip, but may have been updated
   // since.
   KeyLookup request_key(const UniqueKey& unique_key, const Batch& values, const RowRequest& request,

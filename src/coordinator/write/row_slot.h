@@ -13,7 +13,7 @@ extern "C" {
 
 namespace mpp {
 
-// A virtual slot that also answers PostgreSQL's questions about the row's transactions.
+// Returns the operations of a virtual slot that also has the system columns xmin and xmax.
 const TupleTableSlotOps* get_row_slot_operations();
 
 // Sets the system columns xmin and xmax until the slot is cleared. Ignores other kinds of slot.

@@ -27,13 +27,15 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// A parallel attempt costs a subtransaction, so it must save this many round trips.
+// Locking in all shards at once needs a subtransaction, which releases the locks after a conflict.
+// It is worthwhile only if locking shard by shard would take at least this many round trips.
 constexpr size_t kMinParallelRunCount = 16;
 // Each request returns its rows to the session.
 constexpr size_t kMaxRequestRowCount = 8192;
 constexpr size_t kBulkRowCount = 1000;
-// PostgreSQL aborts whichever waiter checks for a deadlock first. Those who wait for a bulk writer
-// check after every deadlock_timeout, and the bulk writer only after this many.
+// PostgreSQL aborts whichever waiter checks for a deadlock first. To spare a bulk writer, it checks
+// only after this multiple of deadlock_timeout, while the sessions that wait for it repeat their
+// check after every deadlock_timeout.
 constexpr int kBulkDeadlockTimeoutFactor = 3;
 
 // Deadlocks on a contended row come in series, one for each transaction in its queue. For twice

@@ -14,7 +14,7 @@ namespace mpp {
 // Returns the shard of each new row. `rows` has the columns of the table's schema.
 std::vector<ShardId> route_rows(const TableDescriptor& table, const Batch& rows);
 
-// Returns the shard that decides each key. `keys` has the columns of `key`.
+// Returns the shard in which each key must be unique. `keys` has the columns of `key`.
 std::vector<ShardId> route_keys(const TableDescriptor& table, const UniqueKey& key,
                                 const Batch& keys);
 

@@ -40,7 +40,7 @@ struct TransactionWrites {
   std::optional<int64_t> last_deleted_locator;
   // What the index insertions that follow a speculative insertion must report.
   std::optional<DuplicateKey> speculative_conflict;
-  // The size that PostgreSQL was last told of, which ANALYZE asks for just before it scans.
+  // The table size that was last reported to PostgreSQL. ANALYZE requests it just before its scan.
   TableSize last_table_size;
 };
 

@@ -16,7 +16,8 @@ namespace mpp {
 
 class WriteBuffer;
 
-// Stands for the locators of buffered rows, which their shards' leaders have yet to number.
+// Maps the provisional locators of buffered rows to the final ones, which are known only when the
+// shards' leaders have assigned the row ids.
 struct ProvisionalLocators {
   // By the provisional locator of a batch's first row: the locators of all its rows.
   std::map<int64_t, std::shared_ptr<std::vector<int64_t>>> batches;

@@ -71,7 +71,7 @@ class JobRunner {
     ReplicaId replica_id = 0;
     // The map version for which the phase kPublishing waits.
     ReplicaId final_version = 0;
-    // Of the phases kLocking and kLastRound.
+    // The deadline of the phases kLocking and kLastRound.
     ControlTime deadline{};
     std::set<uint64_t> unanswered_request_ids;
     int round_count = 0;
@@ -104,8 +104,9 @@ class JobRunner {
   NodeMonitor& monitor_;
   LayoutEditor& editor_;
   ControlTime now_{};
-  // The jobs share this delay. A transaction writes many shards, so it would otherwise nearly
-  // always wait for some job, as long as one long transaction is open.
+  // No job requests a write lock before this time. The delay is shared by all jobs, because a
+  // transaction writes many shards: with a delay per job, some job would nearly always be waiting
+  // for a long transaction, and new transactions would queue behind that job.
   ControlTime next_write_lock_time_{};
   std::list<RunningJob> jobs_;
   std::map<std::tuple<JobKind, ShardId, NodeIndex>, Failure> failures_;

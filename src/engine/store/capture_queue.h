@@ -52,7 +52,7 @@ class CaptureQueue {
   NodeStore& store_;
   const std::chrono::milliseconds timeout_;
   const std::function<void(std::vector<Gxid>)> request_outcomes_;
-  // Precedes the store's lock.
+  // Lock order: this mutex is acquired before the store's.
   Mutex mutex_;
   std::vector<Capture> waiting_ ABSL_GUARDED_BY(mutex_);
 };

@@ -7,11 +7,11 @@
 
 namespace mpp {
 
-// Decides whether the network thread serves a single-row request itself. A handoff to a worker
-// costs more than such a request does on cached segments, but that thread should not wait for the
-// disk. So one slow request sends the following ones to a worker, until one of them is fast. With
-// data beyond memory, fast and slow requests alternate, so all go to workers for a while.
-// Thread-safe.
+// Decides whether the network thread serves a single-row request itself. On cached segments, such a
+// request costs less than handing it to a worker, but the network thread should not wait for the
+// disk. After one slow request, the following ones therefore go to a worker until one of them is
+// fast. If the data exceeds the cache, fast and slow requests alternate, so a disk wait with a full
+// cache sends all requests to workers for kSuspensionDuration. Thread-safe.
 class InlinePolicy {
   using Clock = std::chrono::steady_clock;
 

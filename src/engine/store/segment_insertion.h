@@ -29,8 +29,9 @@ class SegmentInsertion {
   void build(Batch batch, Numbering numbering);
   // As above, in kStoredOrder.
   void build(CompactRows compact_rows);
-  // Drops the check of each unique key whose new values all belonged to `replaced_rows`, as in most
-  // updates. No other row can have them: the deleted rows still block other transactions.
+  // Skips the conflict check of each unique key whose new values all occur in `replaced_rows`, as
+  // in most updates. No other transaction can have inserted such a value, because the deleted row
+  // holds it until this transaction commits.
   void inherit_keys(std::span<const ReplacedRows> replaced_rows);
   // Checks the unique keys and adds the rows to the table, unless the reply names a conflict.
   WriteRowsReply install();

@@ -47,13 +47,14 @@ class TransactionQueues {
     bool is_running = false;
   };
 
-  // Precondition: `lock` is held, and the caller has set is_running.
+  // Runs the queue's requests in order, and moves to a worker thread at the first one that is not
+  // kTrivial. Precondition: the caller has set is_running, and does not hold mutex_.
   void run_requests(const std::shared_ptr<Queue>& queue);
   // Runs `request`, and the requests of cost kShort that directly follow it.
   void run_short_requests(Request request, Queue& queue);
 
   WriteEnvironment& environment_;
-  // Precedes the store's lock.
+  // Lock order: this mutex is acquired before the store's.
   Mutex mutex_;
   absl::flat_hash_map<Gxid, std::shared_ptr<Queue>> queues_ ABSL_GUARDED_BY(mutex_);
   WorkerPool short_threads_;

@@ -29,7 +29,8 @@ class Accumulator {
   virtual ~Accumulator() = default;
   // The caller then calls CounterMatrix::add_batch().
   virtual void add_batch(const Batch& batch, const GroupedRows& rows) = 0;
-  // A group that no batch has had is empty. Each group is read once, after the last batch.
+  // A group that has occurred in no batch gets the result for no rows. Each group is read once,
+  // after the last batch.
   virtual Vector read_results(uint32_t first_group, uint32_t group_count) = 0;
   // Excludes the counter matrix.
   [[nodiscard]] virtual size_t get_byte_count() const = 0;

@@ -23,10 +23,11 @@ class CodeAggregate final : public Transform {
   TransformResult transform(Batch& input, Batch& output) override;
   bool flush(Batch& output) override;
 
-  // These two describe the groups that have been emitted. Of the input rows, the fraction that was
-  // merged into others:
+  // Returns the fraction of the input rows that were merged into others, in the groups emitted so
+  // far.
   [[nodiscard]] double get_removed_fraction() const;
-  // Of the groups, the fraction that one table for all dictionaries would have merged:
+  // Returns the fraction of the emitted groups that one table for all dictionaries would have
+  // merged.
   [[nodiscard]] double get_reemitted_fraction() const {
     return emitted_keys_.get_repeat_fraction();
   }

@@ -24,7 +24,8 @@ class CounterMatrix {
   [[nodiscard]] uint32_t get_group_count() const { return group_count_; }
   // Precondition: `group` < get_group_count().
   int64_t& get_counter(size_t group, size_t column) { return counters_[group * stride_ + column]; }
-  // Returns a column as a flat kInt64 vector; groups that no batch has had are 0.
+  // Returns a column as a flat kInt64 vector. A group that has occurred in no batch has the value
+  // 0.
   Vector read_column(size_t column, TypeId type_id, uint32_t first_group, uint32_t group_count);
   // Returns the counters of `groups` in one column, and sets them to 0.
   // Precondition: the groups are distinct and below get_group_count().
@@ -52,10 +53,12 @@ class CounterMatrix {
   uint32_t group_count_ = 0;
   Counters counters_;
 
+  // Several zeroed copies of the counters, for a batch with few groups. Its rows are spread over
+  // the copies, so that successive additions do not wait for each other.
   Counters replicas_;
   Counters zeros_;
   Counters ones_;
-  // Of the runs of the current batch.
+  // The last row of each run of equal groups in the current batch.
   std::vector<uint32_t> last_rows_;
 };
 

@@ -32,7 +32,7 @@ struct KeyPart {
 struct GroupedRows {
   const uint32_t* groups = nullptr;
   uint32_t row_count = 0;
-  // Of the whole table, including the groups that this batch added.
+  // The number of groups in the whole table, including those that this batch added.
   uint32_t group_count = 0;
   // The first row of each added group, in group order.
   std::span<const uint32_t> first_rows;
@@ -58,9 +58,9 @@ class GroupIndex {
     input_row_count_ = row_count;
     expected_group_count_ = group_count;
   }
-  // From now on, find_groups() only appends the keys while that is likely to be cheaper, which
-  // takes mostly distinct keys of one word. They count as groups until remove_duplicates(), which
-  // sorts and so renumbers all groups. Precondition: !reports_groups.
+  // Lets find_groups() append keys without looking them up while that is likely to be cheaper,
+  // which requires mostly distinct keys of one word. Appended keys count as groups until
+  // remove_duplicates(), which sorts and so renumbers all groups. Precondition: !reports_groups.
   void allow_duplicates() { are_duplicates_allowed_ = true; }
   void remove_duplicates();
   // Returns whether find_groups() is appending keys without looking them up.

@@ -10,7 +10,8 @@
 
 namespace mpp {
 
-// Such keys repeat, and interning them once per dictionary entry leaves a narrow integer per row.
+// Returns whether `column` is a dictionary of wide values. Such keys repeat, and interning them
+// once per dictionary entry leaves a narrow integer per row.
 bool has_wide_dictionary(const Vector& column);
 
 // Converts one grouping column to integer key parts, which are equal exactly if the values are
@@ -55,7 +56,7 @@ class KeyColumn {
   std::vector<std::shared_ptr<const void>> buffers_;
   // The word of every NULL row: some value of the column, so that the field stays narrow.
   std::optional<int64_t> null_filler_;
-  // Of the first batch.
+  // The scale of the first batch.
   std::optional<int> numeric_scale_;
 
   // For interned keys, and for numerics that exceed 128 bits.

@@ -8,8 +8,8 @@
 
 namespace mpp {
 
-// Estimates the fraction of rows that repeat an earlier row's key, in bounded memory, from the
-// number of keys in a sample that their hashes select.
+// Estimates, in bounded memory, the fraction of rows that repeat an earlier row's key. It counts
+// the distinct keys in a sample, to which a key belongs if some bits of its hash are 0.
 class RepeatSampler {
  public:
   // Precondition: there is a key column.

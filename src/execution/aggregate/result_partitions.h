@@ -39,7 +39,7 @@ class PartitionSet {
  public:
   static constexpr uint32_t kBitsPerLevel = 5;
   static constexpr uint32_t kPartitionCount = 1 << kBitsPerLevel;
-  // The top 16 bits of the hash select the data node.
+  // The top 16 bits of the hash select the shard, which leaves 48 for partitioning.
   static constexpr uint32_t kMaxLevel = 48 / kBitsPerLevel;
 
   // The partitions have `level`, which is from 1 to kMaxLevel.

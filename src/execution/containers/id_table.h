@@ -15,8 +15,8 @@ namespace mpp {
 
 inline constexpr uint32_t kNoId = ~uint32_t{0};
 
-// IdTable uses the high bits of a hash, and those of hash_keys() are equal for all keys of one
-// node.
+// Mixes the low bits of a hash into its high bits, which IdTable uses. The high bits of hash_keys()
+// select the shard, so they take few values on one node.
 constexpr uint64_t spread_hash(uint64_t hash) { return hash * 0x9E3779B97F4A7C15; }
 
 inline void hash_for_table(std::span<const Vector> keys, std::span<uint64_t> hashes) {
@@ -128,8 +128,9 @@ class IdTable {
              ((1U << kSlotCount) - 1);
     }
 
-    // A key without a matching tag may be in a later bucket only if this one is full, and then the
-    // last id stands in for it.
+    // Returns the id of the first matching tag. Without a match, returns kNoId unless the bucket is
+    // full. The key may then be in a later bucket, so this returns the last id, which fails the
+    // caller's verification and causes a complete lookup.
     [[nodiscard]] uint32_t guess_id(uint8_t tag) const {
       const uint32_t matches = match_tag(tag);
       return ids[std::countr_zero(matches | 1U << (kSlotCount - 1))] |

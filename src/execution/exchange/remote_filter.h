@@ -13,14 +13,15 @@
 
 namespace mpp {
 
-// A consolidation passes all rows, so that a filter made of them can be cached, and so does a
-// cached broadcast.
+// Returns whether the senders of `exchange` may filter their rows. A consolidation and a cached
+// broadcast must pass all rows, because the filter or join table that is built from them may be
+// cached for other queries.
 inline bool accepts_remote_filter(const ExchangeOperator* exchange) {
   return exchange != nullptr && exchange->kind != ExchangeKind::kConsolidate &&
          exchange->caching == BroadcastCaching::kNone;
 }
 
-// Fills query.remote_filters from the plan's estimates, alike in every process.
+// Fills query.remote_filters from the plan's estimates. Every process computes the same entries.
 void plan_remote_filters(QueryContext& query);
 
 // Does nothing if the exchange has no remote filter. Never blocks. A receiver that is closed

@@ -38,9 +38,10 @@ class SummaryExchange {
     std::shared_ptr<const KeyFilter> filter;
   };
 
-  // Decides alike in every process. Returns null if this process has no part in an all-gather.
-  // Adds the entries of query.cached_broadcasts, which are complete once is_finished() is true.
-  // Precondition: query.remote_filters is filled.
+  // Decides from the plan which summaries are needed, with the same result in every process.
+  // Returns null if this process has no part in an all-gather. Adds the entries of
+  // query.cached_broadcasts, which are complete once is_finished() is true. Precondition:
+  // query.remote_filters is filled.
   static std::shared_ptr<SummaryExchange> create(QueryContext& query);
 
   // The root of a slice of its own.

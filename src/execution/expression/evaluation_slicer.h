@@ -6,7 +6,8 @@
 
 namespace mpp {
 
-// What the expressions of one operator may allocate for the strings of several rows.
+// The number of bytes that the expressions of one operator may allocate for the strings of several
+// rows. A single row may exceed it.
 inline constexpr size_t kMaxEvaluationBytes = size_t{32} << 20;
 
 // Bounds the memory of expressions whose values are much wider than their arguments. The size of a

@@ -8,9 +8,9 @@
 
 namespace mpp {
 
-// Returns `function(arguments)`, where a row's result depends only on that row. If most rows are
-// identical to their predecessors, as sorted columns and the totals of window partitions are, it
-// evaluates only the first row of each run. Precondition: there is an argument, and it has rows.
+// Returns `function(arguments)`. The result for a row must depend only on that row. If most rows
+// are identical to their predecessors, as in sorted columns and the totals of window partitions,
+// only the first row of each run is evaluated. Precondition: there is an argument, and it has rows.
 Vector evaluate_per_run(std::span<const Vector> arguments,
                         absl::FunctionRef<Vector(std::span<const Vector>)> function);
 

@@ -28,7 +28,7 @@ class JoinTable {
   // Returns the jobs of the next build phase, which may run concurrently; none after the last.
   std::vector<BuildJob> get_next_jobs();
 
-  // Excludes the NULL row, whose index it is.
+  // Returns the number of build rows. That is also the index of the all-NULL row, if there is one.
   [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] const KeyIndex& get_index(IndexKind kind) const { return *indexes_[kind]; }

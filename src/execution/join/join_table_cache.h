@@ -22,7 +22,7 @@ class JoinTableCache {
     // also lists the shards, so that a node keeps one table for each set of shards that it reads.
     std::string definition;
     uint64_t content_id = 0;
-    // `content_id` is a hash, so a greater one is not newer.
+    // If true, `content_id` is a hash of the rows, so a greater value does not mean newer rows.
     bool is_fingerprint = false;
   };
 
@@ -31,7 +31,7 @@ class JoinTableCache {
   static std::optional<Key> make_key(const PlanNode& build_node, const JoinLayout& layout,
                                      const QueryEnvironment& environment);
 
-  // Returns whether the operators of `build_node` admit a key.
+  // Returns whether `build_node` has only operators for which a Key can be made.
   static bool is_cacheable(const PlanNode& build_node);
   // The key of a remote filter on a build column, with the fingerprint of this node's rows as its
   // content id, or 0 if that is unknown. Precondition: is_cacheable(build_node).
@@ -64,8 +64,10 @@ class JoinTableCache {
     size_t byte_count = 0;
   };
 
-  // Returns an odd number. The sum of these numbers, each less 1, over nodes that together read all
-  // shards identifies the table's rows, whichever replicas they are read from.
+  // Returns the fingerprint of this node's rows of `table`. It is odd, so it never equals 0, which
+  // means unknown. The sum of the fingerprints, each less 1, over nodes that together read all
+  // shards identifies the table's rows. For a small table, that sum is the same whichever replicas
+  // are read.
   uint64_t get_fingerprint(const TableSnapshot& table);
   // Returns 0 if the fingerprint of this node's rows is unknown.
   static uint64_t find_fingerprint(const ScanOperator& scan, const QueryEnvironment& environment);

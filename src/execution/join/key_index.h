@@ -66,8 +66,9 @@ class KeyIndex {
   std::atomic<bool> has_rows_ = false;
   std::shared_ptr<uint32_t[]> next_rows_;
 
-  // The array has one element per key from min_key_, or per rank if there are ranks, then kNoRow.
-  // It is dropped if element i is i.
+  // The array has one element per key from min_key_ on, or per rank if there are ranks, followed by
+  // kNoRow. If element i equals i throughout, the array is dropped and a lookup only computes the
+  // index.
   bool is_array_ = false;
   int64_t min_key_ = 0;
   uint64_t key_range_size_ = 0;

@@ -9,7 +9,7 @@
 namespace mpp {
 
 // A set of offsets that numbers its members in ascending order. It takes 2 bits per possible
-// offset, so it stays in a cache that an array of rows or a hash table would exceed.
+// offset, so it fits in a CPU cache that an array of rows or a hash table would exceed.
 class KeyRanks {
  public:
   // Holds offsets below `limit`.

@@ -44,7 +44,8 @@ class RangeIndex {
     std::vector<int64_t> min_upper_keys_;
   };
 
-  // Returns null if the join has no range condition, or too few rows per key for an index to pay.
+  // Returns null if the join has no range condition, or has so few rows per key that an index would
+  // not be faster.
   static std::unique_ptr<RangeIndex> create(const JoinLayout& layout, const JoinTable& table,
                                             const EvaluationContext& context);
 

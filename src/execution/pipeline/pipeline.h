@@ -66,7 +66,7 @@ struct StepCounters {
 struct Pipeline {
   std::shared_ptr<Source> source;
   std::vector<std::function<std::unique_ptr<Transform>()>> transform_factories;
-  // Unset while the pipeline is passed up the operator tree in search of its sink.
+  // Unset until an ancestor in the operator tree, which consumes the rows, supplies the sink.
   std::function<std::unique_ptr<PipelineWriter>()> create_writer;
   // For the source, each transform and the sink.
   std::vector<StepCounters> steps;
@@ -168,8 +168,9 @@ struct InputRequirements {
   std::vector<TopRowsRequirement> top_rows;
 };
 
-// A child of an operator, whose own operator is created on requirements. The destructor closes the
-// subtree's exchange receivers whether or not it ran, so that their senders end.
+// A child of an operator. Its own operator is created only by open(), when the parent knows its
+// InputRequirements. The destructor closes the subtree's exchange receivers whether or not it ran,
+// so that their senders end.
 class PlanInput {
  public:
   PlanInput(const SliceContext& slice, const PlanNode& node) : slice_(slice), node_(node) {}

@@ -13,11 +13,10 @@ namespace mpp {
 // The order in which a data node runs its ready queries. A job's level follows from the run time
 // that it has used, and the levels share the threads by weight, so none starves.
 //
-// - Short jobs run in the order of their ready time plus their run time.
-// - Medium jobs run oldest first. All nodes then work on the same queries, which end sooner than if
-//   they took turns. A job that approaches the long level gradually loses its seniority, so that
-//   several runaway queries do not delay the others one after another.
-// - Long jobs take turns.
+// Short jobs run in the order of their ready time plus their run time. Medium jobs run oldest
+// first. All nodes then work on the same queries, which end sooner than if they took turns. A job
+// that approaches the long level is gradually treated as younger, so that several very long queries
+// do not delay the others one after another. Long jobs run round-robin.
 //
 // Each priority has its own three levels, whose weights double from one priority to the next.
 //
@@ -41,7 +40,7 @@ class JobQueue {
     friend class JobQueue;
     const int priority_;
     const TaskClock::time_point start_time_ = TaskClock::now();
-    // Divided by the thread count.
+    // The job's run time so far, divided by the thread count.
     TaskClock::duration used_time_{};
     // While the job is queued: its level's index, and its entry there.
     std::optional<std::pair<size_t, Jobs::iterator>> position_;
@@ -60,7 +59,8 @@ class JobQueue {
  private:
   struct Level {
     Jobs jobs;
-    // The run time of its jobs, divided by its weight. The least goes next.
+    // The run time of the level's jobs, divided by its weight. The level with the lowest value runs
+    // next.
     TaskClock::duration virtual_time{};
   };
 
@@ -70,7 +70,7 @@ class JobQueue {
   // By descending priority.
   std::array<Level, size_t{3} * (2 * kMaxPriority + 1)> levels_;
   size_t job_count_ = 0;
-  // Of the level that was chosen last.
+  // The virtual time of the level that was chosen last.
   TaskClock::duration virtual_time_{};
 };
 

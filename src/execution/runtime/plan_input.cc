@@ -21,7 +21,8 @@ std::unique_ptr<PhysicalOperator> make_operator(const SliceContext& slice, const
                                                 InputRequirements requirements) {
   auto* factory = make_streaming_operator;
   const auto* aggregate = std::get_if<AggregateOperator>(&node.operation);
-  // A transform runs once per task, so only a blocking operator emits the one row without keys.
+  // An aggregation without keys must emit exactly one row. A transform has one instance per task,
+  // so only a blocking operator can ensure that.
   const bool is_streaming_aggregate =
       aggregate && aggregate->is_partial && !aggregate->keys.empty();
   if (is_operator<ScanOperator, ValuesOperator, ExternalScanOperator>(node)) {

@@ -17,8 +17,8 @@ struct FilterDefinition {
   std::optional<Expression> expression;
   std::shared_ptr<const KeyFilter> key_filter;
   bool can_raise_error = false;
-  // Set if `expression` is a CASE whose one condition holds only for these keys, and whose ELSE is
-  // a key condition. That is then the whole filter for a segment without such keys.
+  // Set if `expression` is a CASE with one condition that holds only for these keys, and whose ELSE
+  // result is a KeyCondition. For a segment without such keys, the ELSE result is the whole filter.
   std::optional<IntervalSet> exceptional_keys;
   // Only rows whose one column equals one of these keys can pass.
   std::optional<Vector> lookup_keys;

@@ -41,7 +41,7 @@ class EncodedColumn : public CachedObject {
     return std::min(kRowGroupRowCount, row_count_ - group_index * kRowGroupRowCount);
   }
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
-  // Of the stored keys.
+  // Returns the bounds of the stored keys.
   [[nodiscard]] IntegerRange get_bounds() const { return summary_.bounds; }
   [[nodiscard]] bool has_dictionary() const { return dictionary_column_ != nullptr; }
   // Precondition for these two: has_dictionary().

@@ -15,8 +15,9 @@ namespace mpp {
 
 // Sets the number of bytes above which unused objects are evicted, and evicts them.
 void set_segment_cache_capacity(size_t byte_count);
-// Adjusts the capacity to `byte_count`, but to at least half of the one set above. The difference
-// then stays the same while that one changes. A `byte_count` of 0 removes the adjustment.
+// Sets the effective capacity to `byte_count`, but to at least half of the value of
+// set_segment_cache_capacity(). The difference between the two is kept when that value changes
+// later. A `byte_count` of 0 removes the adjustment.
 void adjust_segment_cache_capacity(size_t byte_count);
 [[nodiscard]] size_t get_segment_cache_capacity();
 // Returns whether the usage is near the capacity, so that data in use may have been evicted.
@@ -52,9 +53,11 @@ class CachedObject {
 
 enum class CacheAccess : uint8_t {
   kFirst,
-  // A query that returns to an object must not make it seem more popular than it is.
+  // The same query has accessed the object before. The access is not counted, so that one query
+  // cannot make an object appear frequently used.
   kRepeated,
-  // What a sample reads is of no use to others, so it need not enter the cache.
+  // The object is read for a sample. Other queries are unlikely to need it, so it need not enter
+  // the cache.
   kTransient,
 };
 
@@ -76,8 +79,8 @@ class UntypedCacheSlot {
   static constexpr uint32_t kUnlistedIndex = UINT32_MAX;
 
   Mutex mutex_;
-  // The access count survives an eviction, so that an object
-  // that is read again and again comes to displace others.
+  // access_count_ is kept when the object is evicted, so that an object that is loaded repeatedly
+  // eventually displaces others.
   Pointer object_ ABSL_GUARDED_BY(mutex_);
   uint16_t access_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint16_t access_period_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -15,7 +15,8 @@ std::vector<MergedSegment> execute_merge(
     const MergePlan& plan, const SegmentBuilder& builder,
     const std::function<void()>& pause = [] {});
 
-// Installs `outputs`; none reports a failure, which delays the next attempt. Requires the lock.
+// Replaces the plan's inputs by `outputs`. An empty `outputs` means that the merge has failed, and
+// delays the next attempt on those inputs. Requires the store's lock.
 void finish_merge(NodeStore& store, const MergePlan& plan, std::span<const MergedSegment> outputs)
     MPP_REQUIRES(store);
 

@@ -76,7 +76,8 @@ class ABSL_LOCKABLE NodeStore {
 
   // Returns the replicas in which the undecided transaction has written, locked or dropped.
   [[nodiscard]] std::set<ShardReplica> list_written_replicas(Gxid gxid) const MPP_REQUIRES(this);
-  // The transaction can then no longer write to the replica, since the followers would miss that.
+  // Returns the transaction's writes to the replica, for its write set. Any later write of the
+  // transaction to that replica is refused, because the followers would not receive it.
   [[nodiscard]] std::vector<TableWrites> export_writes(Gxid gxid, ShardReplica replica)
       MPP_REQUIRES(this);
   // Votes yes or throws. The vote counts once the current changes are flushed.
@@ -110,7 +111,8 @@ class ABSL_LOCKABLE NodeStore {
 
   // Reads.
 
-  // Throws unless the stamps that were read so far are valid for `snapshot`.
+  // Throws unless the coverage includes `snapshot`. Cleanup merges and freezes stamps, so they give
+  // the right visibility only for a covered snapshot. Call it after reading the stamps.
   void check_coverage(const DistributedSnapshot& snapshot) const MPP_REQUIRES(this);
   // Returns the prepared transactions whose outcomes a statement needs before capture_table().
   // Throws if its snapshot is not covered, or if the node lacks one of the replicas.

@@ -36,8 +36,8 @@ struct CoverageRecord {
   LiveSnapshots coverage;
 };
 
-// Exists from the vote until the transaction is settled. A gxid in another record is committed
-// unless it has one of these.
+// Exists from the vote until the transaction is settled. A gxid in a segment or deletion record is
+// committed unless a PreparedRecord names it, so a commit only has to erase this record.
 struct PreparedRecord {
   struct TableLocks {
     TableId table_id;
@@ -50,7 +50,8 @@ struct PreparedRecord {
   std::vector<TableId> dropped_table_ids;
 };
 
-// What must be remembered about the removed rows of a table.
+// The state of a table that cannot be derived from its segments once cleanup has removed rows: the
+// next unused row id, and the bound that Table::may_have_removed_move() tests.
 struct TableRecord {
   TableId table_id;
   RowId next_row_id = 1;
@@ -77,7 +78,7 @@ struct SegmentMetadata {
   RowId max_row_id = kInvalidRowId;
   // The row id at position p is min_row_id + p.
   bool has_consecutive_row_ids = false;
-  // Of the stored column numbers and types. Only segments with equal hashes are merged.
+  // A hash of the stored column numbers and types. Only segments with equal hashes are merged.
   uint64_t column_set_hash = 0;
   SegmentDesign design;
   // The most selective column of each unique key.

@@ -71,7 +71,7 @@ class RowVersions {
     // Null if there are none.
     std::shared_ptr<const PositionSet> positions;
     bool is_whole_segment = false;
-    // The statement sees all committed changes and no others.
+    // True if the statement sees all committed changes of the segment and no others.
     bool is_latest = true;
   };
 
@@ -86,8 +86,9 @@ class RowVersions {
   // Precondition: `gxid` is not the owner, whose abort removes the segment.
   void abort(Gxid gxid) { deletion_intents_.erase(gxid); }
   void roll_back(Gxid gxid, const AbortedSubtransactions& aborted);
-  // Merges the stamps of each visibility class and marks versions as dead. Returns whether it did
-  // so to a moved row although a covered snapshot precedes the move.
+  // Replaces the stamps of each visibility class by one, and marks the versions that no covered
+  // snapshot sees as dead. Returns true if it marked a moved row as dead although a covered
+  // snapshot precedes the move; see Table::may_have_removed_move().
   bool clean_up(VisibilityClassifier& classifier);
   // Adds the state of `source` for the rows in `map`. All sources must have the same owner.
   void absorb(const RowVersions& source, PositionMap map);

@@ -52,7 +52,8 @@ Vector make_row_id_vector(std::span<const RowId> row_ids);
 // of each row.
 std::vector<uint32_t> sort_rows(NumberedRows& rows, std::span<const ColumnNumber> order_by);
 
-// Numbers the rows in their order. Rows without an origin become their own.
+// Assigns consecutive row ids in the order of the rows. A row without an origin is the first
+// version of a new row, so its origin is its own row id.
 void assign_row_ids(NumberedRows& rows, RowId first_row_id);
 
 // Encodes segments and writes the large ones to files. Thread-safe.

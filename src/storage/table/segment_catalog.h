@@ -22,16 +22,17 @@ class SegmentCatalog {
   explicit SegmentCatalog(ShardId shard_id) : shard_id_(shard_id) {}
 
   void add_segment(SegmentId segment_id, const StoredSegment& stored, const RowVersions& versions);
-  // Call these two before and after a commit. The first drops the reference to the set of deleted
-  // positions, which the commit would otherwise have to copy.
+  // Call release_positions() before a commit, and update_rows() after it. The first drops the
+  // catalog's reference to the set of deleted positions, so that the commit can change that set
+  // without copying it.
   void release_positions(SegmentId segment_id, const RowVersions& versions);
   void update_rows(SegmentId segment_id, const StoredSegment& stored, const RowVersions& versions);
   // Call after cleanup, which leaves the committed rows as they are.
   void update_stamps(SegmentId segment_id, const RowVersions& versions);
   void remove_segment(SegmentId segment_id);
 
-  // All segments, as a snapshot sees them that sees exactly the committed changes. Their bounds
-  // include those of kRowIdColumn.
+  // Returns all segments as they appear to a snapshot that sees exactly the committed changes.
+  // Their bounds include those of kRowIdColumn.
   [[nodiscard]] const SegmentTree& get_tree() const { return tree_; }
   [[nodiscard]] VisibleSegment describe_segment(SegmentId segment_id, const StoredSegment& stored,
                                                 RowVersions::HiddenRows hidden) const;

@@ -18,7 +18,8 @@ struct ProbeTarget {
   std::shared_ptr<const PositionSet> deleted_positions;
 };
 
-// Of the segments up to `last_id`, only `ids`, which ascend; and all later segments.
+// The segments to probe: those in `ids`, which is ascending and ends at or before `last_id`, and
+// all segments with an id above `last_id`.
 struct SegmentSelection {
   template <typename Range>
   void add_ids(const Range& new_ids) {

@@ -43,12 +43,13 @@ class NodeSupervisor {
   [[nodiscard]] bool has_timed_out(NodeIndex node_index) const {
     return nodes_[node_index].has_timed_out;
   }
-  // Returns 0 unless the node is refused for an old or empty disk. The result identifies the
-  // handshake.
+  // Returns an id of the handshake in which the node was refused for an old or empty disk, or 0 if
+  // it is not refused for that reason.
   [[nodiscard]] uint64_t get_outdated_disk_id(NodeIndex node_index) const {
     return nodes_[node_index].outdated_disk_id;
   }
-  // Activates such a node, which invalidates its replicas. Precondition: no map lists it.
+  // Activates a node that was refused in the handshake `outdated_disk_id`. The node then marks its
+  // replicas as incomplete. Precondition: no map lists a replica on the node.
   void accept_outdated_disk(NodeIndex node_index, uint64_t outdated_disk_id);
   // Thread-safe.
   uint64_t allocate_request_id() { return next_request_id_++; }

@@ -19,16 +19,17 @@ class Resolver {
 
  private:
   struct Node {
-    // Of the latest SynchronizeNode; 0 once it is answered.
+    // The request id of the latest SynchronizeNode; 0 once it is answered.
     uint64_t request_id = 0;
     std::optional<uint32_t> request_generation;
     std::chrono::steady_clock::time_point request_time;
-    // Summed over rounds, so that a pause of the dispatcher does not count.
+    // How long that request has been unanswered. It is the sum of the round intervals rather than a
+    // difference of clock times, so that a pause of the dispatcher does not count against the node.
     std::chrono::milliseconds unanswered_time{};
     // The node refuses late writes and votes of the transactions below this id.
     Gxid request_floor_gxid = kInvalidGxid;
     Gxid oldest_unsettled_gxid = kInvalidGxid;
-    // The verifier that was last sent.
+    // The password verifier that was last sent to the node.
     std::string superuser_password;
   };
 

@@ -9,7 +9,11 @@
 
 namespace mpp {
 
-// Computes which snapshots the nodes must keep readable. Each call is one round.
+// Computes the snapshots whose row versions the nodes must keep. Each call of
+// collect_live_snapshots() is one round, in which the publisher takes a snapshot of its own and
+// reads the list of each session (snapshot_registry.h). A session may hold a snapshot that it has
+// not listed yet, so each session has a floor that precedes all its unlisted snapshots. The
+// published floor is the oldest of those.
 class SnapshotPublisher {
  public:
   SnapshotPublisher();
@@ -29,10 +33,10 @@ class SnapshotPublisher {
     uint64_t version = 0;
     // Every snapshot of the session that is not listed is at or after this one.
     std::shared_ptr<const Floor> floor;
-    // Of the round that last found a new version. The session's floor may advance up to this one
-    // with its next version.
+    // The publisher's snapshot of the round that last found a new version of the list. When the
+    // next version arrives, `floor` may advance up to this snapshot.
     std::shared_ptr<const Floor> next_floor;
-    // Of the last successful read.
+    // The session's list at the last successful read.
     std::vector<DistributedSnapshot> snapshots;
   };
 
@@ -40,7 +44,7 @@ class SnapshotPublisher {
   void update_session(int process_number);
 
   uint64_t round_ = 0;
-  // Of the latest rounds, oldest first.
+  // The publisher's own snapshots, and all listed snapshots, of the latest rounds, oldest first.
   std::deque<std::shared_ptr<const Floor>> floors_;
   std::deque<std::vector<DistributedSnapshot>> registered_snapshots_;
   DistributedSnapshot snapshot_after_own_commit_;

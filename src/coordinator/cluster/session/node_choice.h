@@ -15,7 +15,9 @@ namespace mpp {
 // there is no better one, so that the read waits for that node or fails with its name.
 class ReplicaChooser {
  public:
-  // Reads the shard map, so the caller must already have its snapshot.
+  // Reads the current shard map. The caller must already have its snapshot: a replica in an older
+  // map may have been removed since, and lack a commit that the snapshot sees. If
+  // `needs_replicated_shard` is true, nodes without a replica of the replicated tables are avoided.
   explicit ReplicaChooser(bool needs_replicated_shard);
   ReplicaChooser(bool needs_replicated_shard, size_t phase);
 

@@ -41,10 +41,12 @@ class PendingReply {
   uint64_t request_id_ = 0;
 };
 
-// Large writes make cleanup run more often. WriteRows requests are counted without this call.
+// Counts bytes that the session has written by other means than WriteRows requests, which are
+// counted automatically. After large writes, the resolver lets the nodes clean up more often.
 void count_written_bytes(size_t byte_count);
 
-// Small requests are otherwise sent by the next wait.
+// Sends the queued requests now. Without this call, small requests stay queued until the session
+// next waits for a message, so that they share one system call.
 void send_queued_requests();
 
 // A delayable message may wait some tens of milliseconds to share packets with those of other
@@ -55,8 +57,8 @@ enum class Urgency : uint8_t { kImmediate, kDelayable };
 void notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notification,
                   Urgency urgency = Urgency::kImmediate);
 
-// As notify_nodes, but skips the nodes that are down, and neither throws nor waits for long. For
-// notifications whose loss the resolver repairs.
+// As notify_nodes(), but skips the nodes that are down, never throws, and has a short timeout. Use
+// it only for a notification whose loss the protocol recovers from.
 void try_notify_nodes(std::span<const NodeIndex> node_indexes, ControlBody notification) noexcept;
 
 // Receives the messages of one query from its construction on. The destructor sends CancelQuery to

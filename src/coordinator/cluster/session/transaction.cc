@@ -173,7 +173,8 @@ void run_phase_one() {
   hit_fault_point("commit_before_decision");
 }
 
-// An error here would be a PANIC. The resolver settles whatever this does not.
+// Sends the outcome to the participants. PostgreSQL turns an error in this callback into a PANIC,
+// so failures are ignored. The resolver later settles the transaction on any node that missed it.
 void run_phase_two(bool is_committed) noexcept {
   TransactionState finished = std::exchange(state, {});
   if (!finish_commit_replication(is_committed) || finished.participants.empty()) return;
@@ -196,8 +197,10 @@ void run_phase_two(bool is_committed) noexcept {
 
 bool is_in_commit_callback = false;
 
-// A wait exits the process if the postmaster has died. PostgreSQL would then abort the committed
-// transaction, which is a PANIC. No lock may be released either: the standby may lack the commit.
+// If the postmaster dies, a wait in the commit callback exits the process. PostgreSQL's exit
+// handlers would then try to abort the committed transaction, which is a PANIC, and would release
+// its locks although the standby may lack the commit. This handler ends the process before those
+// run.
 void install_commit_exit_handler() {
   static bool is_installed = false;
   if (std::exchange(is_installed, true)) return;

@@ -43,14 +43,16 @@ ShardRoute register_written_shard(ShardId shard_id);
 // Returns the context for a write or row lock. Precondition: the request's shards are registered.
 TransactionContext make_write_context(CommandId command_id, SubTransactionId subtransaction_id);
 
-// Waits in PostgreSQL's lock manager, without an admission grant, until `gxid` has finished or has
-// ended a savepoint. If it has finished, sends its outcome to the node, ahead of the caller's
-// retry. Returns false without waiting if `is_conditional` and the transaction is still running.
+// Waits in PostgreSQL's lock manager until `gxid` has finished or has ended a savepoint. The
+// session's admission grant does not count meanwhile. If `gxid` has finished, sends its outcome to
+// `node_index`, so that the node has released the row locks when the caller repeats its request.
+// Returns false without waiting if `is_conditional` is true and the transaction is still running.
 bool wait_for_transaction(Gxid gxid, NodeIndex node_index, bool is_conditional = false);
 
-// Sets the function that sends buffered writes and waits for their acknowledgement. It runs before
-// every read context is made, and before phase one.
-// The commit calls `send_final` before it requests the votes, and `flush` after that.
+// Sets the two functions through which this module reaches the write buffers of a higher layer.
+// `flush` sends the buffered writes and waits for their acknowledgement; it runs before each read
+// context is made. `send_final` only sends them. A commit calls `send_final`, requests the votes
+// and then calls `flush`, so that the last writes and the votes share one round trip.
 void set_write_callbacks(void (*flush)(), void (*send_final)());
 
 // The remaining functions are stages of PostgreSQL's transaction callbacks.

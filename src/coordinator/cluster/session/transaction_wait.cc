@@ -91,7 +91,8 @@ void wait_for_lock_release(Gxid gxid, NodeIndex node_index) {
           {&node_index, 1},
           RollbackSubtransactions{{.gxid = gxid, .aborted_subtransactions = {range}}});
     }
-    // XactLockTableWait() would go on to wait for the parent.
+    // Waits for the subtransaction only. XactLockTableWait() would continue with a wait for its
+    // parent, although a rollback of the subtransaction has released the row lock.
     if (TransactionIdIsValid(xid)) {
       return call_postgres([&] {
         LOCKTAG tag;

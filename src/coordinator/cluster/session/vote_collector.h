@@ -26,7 +26,8 @@ using WrittenShards = std::map<ShardId, WrittenShard>;
 void check_leader_epoch(ShardId shard_id, const WrittenShard& written, const ShardMap& map);
 void check_leader_epochs(const WrittenShards& shards, const ShardMap& map);
 
-// A session's bounded wait for a map that omits a failed replica.
+// Polls for a shard map that no longer lists a failed replica. The timeout is mpp.failover_delay
+// plus three times mpp.peer_timeout.
 class FailoverWait {
  public:
   // The first call starts the timeout.
@@ -54,7 +55,7 @@ class VoteCollector {
  private:
   struct Voter {
     PrepareTransaction request;
-    // Of the node's connection when the request was sent.
+    // The generation of the node's connection when the request was sent.
     uint32_t generation = 0;
     // Reset when the vote or the error has arrived.
     std::optional<PendingReply> reply;

@@ -7,11 +7,11 @@
 namespace mpp {
 
 struct AdmissionRequest {
-  // On each data node.
+  // The query's estimated memory on each data node.
   size_t memory_bytes = 0;
-  // Rows that the query is estimated to process; cheaper queries overtake others.
+  // The number of rows that the query is estimated to process. Cheaper queries overtake others.
   double cost = 0;
-  // A COPY, whose cost is unknown.
+  // Whether the request is for a load with COPY, whose cost cannot be estimated.
   bool is_load = false;
 };
 
@@ -32,7 +32,8 @@ class AdmissionGrant {
   const int node_priority_;
 };
 
-// Marks the session as waiting for the data nodes, which is when its grant always counts.
+// Marks the session as waiting for the data nodes while this object exists. Its grant counts
+// against the limits during that time.
 class NodeWaitScope {
  public:
   NodeWaitScope();

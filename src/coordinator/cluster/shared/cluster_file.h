@@ -16,9 +16,10 @@ namespace mpp {
 // One run of the dispatcher.
 struct Epoch {
   uint64_t id = 0;
-  // The next transaction id at its start, which bounds the positions of the previous epoch.
+  // The next transaction id at the start of this epoch. A node that presents the previous epoch
+  // with a higher id has seen transactions that this disk lacks.
   Gxid start_position = kInvalidGxid;
-  // Bounds the commit records of the previous epoch in the same way.
+  // The end of WAL at the start of this epoch. It bounds EpochPosition::commit_position likewise.
   uint64_t start_wal_position = 0;
 };
 
@@ -32,8 +33,9 @@ struct ClusterHistory {
 // Durably adds an epoch, and loads the vote numbers into shared memory.
 ClusterHistory begin_epoch();
 
-// A node may have counted votes that the coordinator never received. Each activation therefore
-// skips this many numbers, so that no disk of an earlier activation passes for the current one.
+// A node may have raised its vote number for votes that the coordinator never received. Each
+// activation therefore skips this many numbers, so that a disk from an earlier activation always
+// has a lower number than the recorded one.
 inline constexpr uint64_t kActivationVoteGap = uint64_t{1} << 20;
 // Returns a number above all that any earlier dispatcher has given to or received from a node.
 // `previous_first_number` is the result for the last dispatcher. Precondition: begin_epoch() has

@@ -1,7 +1,8 @@
 #pragma once
 
 // mpp.pause_commits() lets a backup take the state of all servers while no distributed transaction
-// is decided and no vote number is logged. Both wait for, or skip, the pause by a shared lock.
+// is decided and no vote number is logged. The pause holds a lock in exclusive mode. Commits wait
+// for that lock in shared mode, and the dispatcher postpones its logging if it cannot get the lock.
 
 namespace mpp {
 

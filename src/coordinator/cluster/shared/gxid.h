@@ -1,7 +1,7 @@
 #pragma once
 
-// PostgreSQL's transaction ids and snapshots as those of the cluster. Functions throw
-// PostgresError.
+// Converts PostgreSQL's 32-bit transaction ids and its snapshots to gxids and distributed
+// snapshots, and ensures that no gxid is assigned twice. Functions throw PostgresError.
 
 #include <span>
 #include <vector>
@@ -42,10 +42,11 @@ struct LoggedGxid {
 // Assigns the current transaction's id, and ensures that it is not assigned again after a crash
 // or a promotion. That needs a flush only at the start of a block (gxid_block.h).
 LoggedGxid assign_unique_gxid();
-// Ensures that the WAL shows the id after a crash or a promotion. A concurrent commit has often
-// flushed its record.
+// Ensures that a WAL record with this id or a higher one survives a crash and a promotion. This
+// often needs no flush, because a concurrent commit has already flushed the record.
 void make_gxid_durable(LoggedGxid logged);
-// Both steps, for the dispatcher. Returns kInvalidGxid if the standby does not confirm the id.
+// Assigns the current transaction's id and makes it durable, for the dispatcher. Returns
+// kInvalidGxid if the standby does not confirm the id.
 Gxid try_assign_durable_gxid();
 // Inserts a WAL record without content into the current transaction, and returns its end.
 uint64_t insert_empty_wal_record();

@@ -47,9 +47,10 @@ class NodeStatus {
   [[nodiscard]] std::string get_last_error() const;
 
   std::atomic<uint64_t> incarnation = 0;
-  // The highest that the node has reported, also in votes that no session has counted.
+  // The highest vote number that the node has reported, even in a vote that no session has counted.
   std::atomic<uint64_t> vote_number = 0;
-  // The highest that is in WAL. Written by the holder of the lock on the vote number page.
+  // The highest vote number of the node that is in the coordinator's WAL. Written by the process
+  // that holds the lock on the vote number page.
   std::atomic<uint64_t> logged_vote_number = 0;
   // See NodeConnection. Written by the resolver.
   std::atomic<std::chrono::milliseconds> flush_latency;
@@ -81,7 +82,7 @@ struct SharedState {
   std::atomic<uint64_t> dispatcher_start_count = 0;
   // Increases while the dispatcher runs; see dispatcher_watchdog.h.
   std::atomic<uint64_t> dispatcher_heartbeat = 1;
-  // The value at which a session last timed out.
+  // The value of dispatcher_heartbeat at which a session last timed out.
   std::atomic<uint64_t> stalled_heartbeat = 0;
   // When a session last sent a large request, which may replace many row versions.
   std::atomic<std::chrono::steady_clock::time_point> last_bulk_request_time;

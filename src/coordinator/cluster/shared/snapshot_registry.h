@@ -26,8 +26,9 @@ struct SessionSnapshots {
 // Returns nullopt if the session is changing its list. `process_number` is below MaxBackends.
 std::optional<SessionSnapshots> read_session_snapshots(int process_number);
 
-// Lists a snapshot that is being sent to the nodes even if PostgreSQL releases it, until the next
-// such call, the next wait for the client or the transaction's end.
+// Adds a snapshot that is being sent to the nodes to this session's list. It stays listed even if
+// PostgreSQL releases it, until the next call, the next wait for the client or the end of the
+// transaction.
 void ensure_snapshot_is_registered(const std::vector<TransactionId>& snapshot_ids);
 
 // Asks the session to renew its list. It may be unable to do so at this moment.
@@ -37,7 +38,9 @@ void request_snapshot_registration(int process_number);
 
 // Publishes all snapshots that PostgreSQL holds in this process.
 void register_held_snapshots();
-// Runs a statement that may compute for a long time without a wait.
+// Publishes the held snapshots and calls `run`, which executes a statement. While the statement
+// computes, the session cannot safely list its snapshots in a signal handler, but this lets the
+// handler confirm that the published list is still complete.
 void run_with_statement_snapshot(absl::FunctionRef<void()> run);
 // Called when a transaction has ended.
 void unregister_transaction_snapshots();

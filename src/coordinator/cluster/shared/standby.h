@@ -26,7 +26,8 @@ Error make_standby_timeout_error();
 [[nodiscard]] bool try_replicate_in_dispatcher(uint64_t position);
 [[nodiscard]] bool is_standby_stalled();
 
-// For a transaction that pg_xact shows as committed. Does not wait, and needs no transaction.
+// Returns whether the standby is known to have the commit record of `gxid`. Does not wait, and
+// needs no transaction. Precondition: pg_xact shows `gxid` as committed.
 [[nodiscard]] bool is_commit_known_replicated(uint64_t gxid);
 
 // Returns whether PostgreSQL would wait for the standby if the current transaction committed now.
@@ -38,7 +39,7 @@ void begin_commit_replication();
 // which happens only while the server stops.
 bool finish_commit_replication(bool is_committed) noexcept;
 
-// Stops this server for good, because the data nodes follow a promoted standby.
+// Stops this server permanently, because the data nodes follow a promoted standby.
 void stop_superseded_coordinator();
 
 }  // namespace mpp

@@ -320,7 +320,8 @@ Expression Binder::bind_function(Node* node, Oid function_oid, List* arguments, 
     throw UnsupportedQuery(fmt::format("volatile function {}", name));
   }
 
-  // An argument that is itself a PostgreSQL call joins this one, which saves a round trip.
+  // An argument that is itself a PostgreSQL call is merged into this call, which saves a round trip
+  // to the evaluator.
   const auto is_postgres_call = [](const Expression& argument) {
     return argument.kind == ExpressionKind::kPostgresCall;
   };
@@ -384,7 +385,8 @@ Expression Binder::bind_array_operator(ScalarArrayOpExpr* operation, Scope& scop
   Node* operand = as_node(linitial(operation->args));
   Node* array = as_node(lsecond(operation->args));
   const std::optional<List*> elements = call_postgres([&] { return get_array_elements(array); });
-  // The analysis has NULL for an array parameter, so no other path may refuse more than this one.
+  // At planning time, an array parameter is NULL, and so takes this path. The paths below must
+  // therefore accept everything that this one does, or a query could fail only at execution.
   if (!elements || *elements == NIL || has_volatile_function(operation) || has_sublink(operand)) {
     return bind_postgres_call(as_node(operation), scope);
   }

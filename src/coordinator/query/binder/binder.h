@@ -62,8 +62,8 @@ struct Scope {
   // The enclosing CASE, COALESCE and FILTER conditions under which the current expression is
   // evaluated.
   std::vector<Expression> guards;
-  // A scalar subquery in a filter is evaluated even if no row needs it, in return for join
-  // ordering.
+  // True while a filter is being bound. A scalar subquery in it is then evaluated even if no row
+  // needs its value, which lets the optimizer reorder its join.
   bool is_binding_filter = false;
   // The result of the set-returning function of the select list, once scope.node has it.
   std::optional<Expression> set_function_value;

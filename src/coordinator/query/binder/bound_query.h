@@ -40,8 +40,8 @@ struct QueryAnalysis {
   List* invalidation_items = NIL;
 };
 
-// Lets the engine drop any row of the SELECT `query` that is identical to another. The mark is in a
-// field that only INSERT uses.
+// Lets the engine drop any row of the SELECT `query` that is identical to another. The flag is
+// stored in Query::override, which PostgreSQL uses only for INSERT.
 inline void allow_deduplication(Query& query) { query.override = OVERRIDING_USER_VALUE; }
 inline bool allows_deduplication(const Query& query) {
   return query.override == OVERRIDING_USER_VALUE;
@@ -56,7 +56,8 @@ bool can_filter_on_nodes(Oid relation_oid, Node* filter, bool is_error_allowed =
 
 struct BoundTable {
   Oid relation_oid = InvalidOid;
-  // The table that the query names, whose privileges and policies apply: that one or an ancestor.
+  // The table that the query names, whose privileges and policies apply. It is `relation_oid` or
+  // one of its ancestors.
   Oid named_oid = InvalidOid;
   std::string alias;
   std::vector<ColumnNumber> columns;

@@ -13,7 +13,7 @@ namespace mpp {
 // no column by constants. Does not descend into subqueries.
 class ConstantFolder {
  public:
-  // Without a `plan_state` there are no values yet, and NULL stands in for each of them.
+  // Without a `plan_state`, as at planning time, each parameter and stable expression becomes NULL.
   explicit ConstantFolder(PlanState* plan_state);
   ConstantFolder(const ConstantFolder&) = delete;
   ConstantFolder& operator=(const ConstantFolder&) = delete;

@@ -35,9 +35,11 @@ bool is_collation_indeterminate(Oid type_oid, Oid collation_oid);
 bool is_collation_native(std::string_view symbol, Oid collation_oid);
 
 // Returns whether the result of `expression` depends only on its parameters and on the forwarded
-// settings. Volatility does not tell: enum_cmp and record_eq are immutable but read the catalog.
+// settings. Volatility is not a sufficient test: enum_cmp and record_eq are immutable, but read the
+// catalog.
 bool can_evaluate_on_nodes(Node* expression);
-// The parts of that test. The last one does not look at the children of `node`.
+// The individual checks of can_evaluate_on_nodes(). The last one does not examine the children of
+// `node`.
 bool is_portable_type(Oid type_oid);
 bool is_portable_collation(Oid collation_oid);
 bool is_portable_node(Node* node);

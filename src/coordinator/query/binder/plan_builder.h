@@ -41,8 +41,9 @@ void filter_by_rank(PlanNode& node, const Expression& rank, const LimitOperator&
 
 // See FilterOperator::is_barrier.
 void add_barrier(PlanNode& node);
-// For a `node` that partitions its rows by `keys` where PostgreSQL's plan does not. Keeps out the
-// filters that could remove only part of a partition, because they distinguish equal keys.
+// Call this for a `node` that partitions its rows by `keys` where PostgreSQL's plan does not. It
+// prevents the pushdown of filters that distinguish equal keys, such as 1.0 and 1.00, and could
+// therefore remove only part of a partition.
 void protect_partitions(const QueryPlan& plan, PlanNode& node, std::span<const ColumnId> keys);
 
 }  // namespace mpp

@@ -97,7 +97,7 @@ class EngineScan {
   void start_query();
   void start_attempt();
   // Changes the options so that the next plan cannot fail with the SQLSTATE `code`. Returns false
-  // if it is not the error of an exchange, or that was tried.
+  // if `code` is not the error of an exchange, or if the options already ruled that exchange out.
   bool avoid_failed_exchange(const std::string& code);
   void start_engine_query();
   void hold_back_batches();
