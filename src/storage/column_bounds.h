@@ -17,6 +17,10 @@ struct ColumnBounds {
   bool has_nulls = false;
 };
 
+// Names the bounds of a sorted segment's first sort column without its lowest and highest rows, so
+// that a few late rows do not widen them. They must not be used for pruning.
+inline constexpr ColumnNumber kCoreRangeColumn = INT16_MIN;
+
 // The bounds of some columns of one segment, or of a set of segments.
 using BoundsList = std::span<const ColumnBounds>;
 

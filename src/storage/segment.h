@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -76,9 +77,17 @@ class Segment {
   [[nodiscard]] std::vector<uint32_t> find_rows(const ColumnSchema& column,
                                                 const Vector& keys) const;
 
+  // Counts the scans that have read the segment, which tells compaction what a merge would save.
+  void count_scan() const { scan_count_.fetch_add(1, std::memory_order_relaxed); }
+  [[nodiscard]] uint64_t get_scan_count() const {
+    return scan_count_.load(std::memory_order_relaxed);
+  }
+
  private:
   // Makes the kernel start reading the directories of the columns that are not cached.
   virtual void prefetch_directories(std::span<const ColumnSchema> /*columns*/) const {}
+
+  mutable std::atomic<uint64_t> scan_count_ = 0;
 };
 
 }  // namespace mpp

@@ -3,7 +3,12 @@
 namespace mpp {
 namespace {
 
-class CompactorTest : public testing::Test, public TestNode {};
+class CompactorTest : public testing::Test, public TestNode {
+ protected:
+  uint64_t get_backlog_bytes() {
+    return call<GetStorageUsageReply>(GetStorageUsage{{schema.storage_id}}).backlog_bytes;
+  }
+};
 
 TEST_F(CompactorTest, EachPinnedSnapshotKeepsOneCopy) {
   insert_and_commit(make_accounts(0, 1000));
@@ -60,6 +65,41 @@ TEST_F(CompactorTest, CommandsOfOpenTransactionAreMergedAndCanBeRolledBack) {
   restart();
   settle(transaction, true);
   EXPECT_EQ(list_accounts(*capture()), make_accounts(0, 300));
+}
+
+TEST_F(CompactorTest, OftenScannedSegmentsAreMergedWhateverTheirSizes) {
+  for (const auto& [first_id, count] : {std::pair(0, 20000), {20000, 300}, {20300, 1}}) {
+    insert_and_commit(make_accounts(first_id, count));
+  }
+  EXPECT_EQ(get_backlog_bytes(), 0);
+  wait_until([&] {
+    for (const VisibleSegment& visible : capture()->list_segments()) {
+      for (int scan = 0; scan < 100; ++scan) visible.segment->count_scan();
+    }
+    synchronize();
+    return get_size().segment_count == 1;
+  });
+  EXPECT_EQ(list_accounts(*capture()), make_accounts(0, 20301));
+}
+
+TEST_F(CompactorTest, LateRowsAloneCauseNoReclustering) {
+  constexpr int64_t kRowCount = 10000;
+  options.write_buffer_bytes = 400 << 10;
+  restart();
+  schema.order_by = {schema.columns[1].column_number};
+  const auto insert_segments = [&](int64_t first_index, int64_t day_step) {
+    for (int64_t index = first_index; index < first_index + 5; ++index) {
+      std::vector<Account> accounts = make_accounts(index * kRowCount, kRowCount);
+      for (Account& account : accounts) {
+        account.balance = index * day_step + account.id % 10 - (account.id % 50 == 0 ? 500 : 0);
+      }
+      insert_and_commit(accounts);
+    }
+  };
+  insert_segments(1, 10);
+  EXPECT_EQ(get_backlog_bytes(), 0);
+  insert_segments(6, 0);
+  EXPECT_GT(get_backlog_bytes(), 0);
 }
 
 TEST_F(CompactorTest, ContentIdChangesOnlyWithTheRows) {

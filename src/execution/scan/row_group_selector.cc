@@ -163,6 +163,7 @@ bool RowGroupSelector::begin_segment() {
   } else {
     look_up_candidates();
   }
+  if (!candidate_positions_) segment_->visible->segment->count_scan();
   return !candidate_positions_ || !candidate_positions_->empty();
 }
 

@@ -31,9 +31,14 @@ constexpr size_t kMinFullInputCount = 4;
 constexpr size_t kMaxOutputCount = 8;
 // Sorting cannot separate the rows of a narrower range much further.
 constexpr uint64_t kMinOverlapSpan = 8;
-// These two bound the time for which one plan holds the store's lock.
+// These three bound the time for which one plan holds the store's lock.
+constexpr size_t kMaxScannedCandidateCount = 64;
 constexpr size_t kMaxOverlapSearchCount = 1024;
 constexpr size_t kMaxOverlapTestCount = 8192;
+// In the decoded bytes that a merge processes in the same time: the cost that each further segment
+// adds to a scan, and the fixed cost of a merge. See journal/aging-and-scale.md.
+constexpr uint64_t kScanOverheadByteCount = 3 << 10;
+constexpr uint64_t kMergeOverheadByteCount = 200 << 10;
 
 struct Candidate {
   SegmentId segment_id;
@@ -129,6 +134,15 @@ size_t count_outputs(uint64_t row_count, uint64_t byte_count, const MergePolicy&
                       (std::max<uint64_t>(byte_count, 1) - 1) / policy.max_byte_count);
 }
 
+// Segments that overlap only in a few late rows are not worth reclustering.
+bool needs_reclustering(const Candidate& left, const Candidate& right) {
+  const auto find_core = [](const Candidate& candidate) {
+    return find_bounds(candidate.segment->stored->metadata.column_bounds, kCoreRangeColumn);
+  };
+  return find_core(left) == nullptr || find_core(right) == nullptr ||
+         are_ranges_similar(find_core(left)->range, find_core(right)->range);
+}
+
 bool is_overlap_candidate(const Candidate& candidate, const MergePolicy& policy) {
   return !is_small_merge(candidate.row_count, candidate.byte_count) &&
          candidate.byte_count <= 2 * policy.max_byte_count &&
@@ -157,8 +171,14 @@ std::vector<Candidate> choose_overlapping(Table& table, const Candidate& seed,
       [&](const VisibleSegment& visible, BoundsList list) {
         if (!are_ranges_similar(get_bounds(list, column).range, bounds->range)) return;
         const auto candidate = describe_candidate(table, visible.segment_id, policy);
-        if (candidate && is_overlap_candidate(*candidate, policy) &&
-            candidate->segment->stored->metadata.column_set_hash == metadata.column_set_hash) {
+        if (!candidate || !is_overlap_candidate(*candidate, policy) ||
+            candidate->segment->stored->metadata.column_set_hash != metadata.column_set_hash) {
+          return;
+        }
+        const bool fits_one_output =
+            count_outputs(seed.row_count + candidate->row_count,
+                          seed.byte_count + candidate->byte_count, policy) == 1;
+        if (fits_one_output || policy.forced_design || needs_reclustering(seed, *candidate)) {
           candidates.push_back(*candidate);
         }
       });
@@ -181,6 +201,58 @@ std::vector<Candidate> choose_overlapping(Table& table, const Candidate& seed,
   }
   candidates.resize(input_count);
   return candidates;
+}
+
+uint64_t count_rows(std::span<const Candidate> candidates) {
+  uint64_t row_count = 0;
+  for (const Candidate& candidate : candidates) row_count += candidate.row_count;
+  return row_count;
+}
+
+IntegerRange get_cluster_range(const Candidate& candidate) {
+  const SegmentMetadata& metadata = candidate.segment->stored->metadata;
+  return get_bounds(metadata.column_bounds, get_cluster_column(metadata.design)).range;
+}
+
+// Returns whether `input` would hardly widen the bounds of `target`, and is no separated core.
+bool can_absorb(const Candidate& target, const Candidate& input) {
+  const IntegerRange target_range = get_cluster_range(target);
+  const IntegerRange input_range = get_cluster_range(input);
+  return are_ranges_similar(target_range, is_small_merge(input.row_count, input.byte_count)
+                                              ? unite_ranges(target_range, input_range)
+                                              : input_range);
+}
+
+// Returns one of `candidates`, which ascend by size, and smaller ones whose scans have already
+// cost more than the merge of them all would. Returns nothing if there are none.
+std::vector<Candidate> choose_often_scanned(std::span<const Candidate> candidates,
+                                            const MergePolicy& policy) {
+  candidates = candidates.last(std::min(candidates.size(), kMaxScannedCandidateCount));
+  for (size_t count = candidates.size(); count > 1; --count) {
+    const Candidate& target = candidates[count - 1];
+    std::vector<Candidate> inputs = {target};
+    uint64_t row_count = target.row_count;
+    uint64_t byte_count = target.byte_count;
+    uint64_t scan_count = 0;
+    for (const Candidate& input : candidates.first(count - 1)) {
+      const uint64_t new_row_count = row_count + input.row_count;
+      const uint64_t new_byte_count = byte_count + input.byte_count;
+      if (count_outputs(new_row_count, new_byte_count, policy) > 1 ||
+          (policy.size == MergeSize::kSmall && !is_small_merge(new_row_count, new_byte_count)) ||
+          (new_row_count > kMaxMergeInputRowCount && !can_absorb(target, input))) {
+        continue;
+      }
+      inputs.push_back(input);
+      row_count = new_row_count;
+      byte_count = new_byte_count;
+      scan_count += input.segment->stored->segment->get_scan_count();
+    }
+    if (scan_count * kScanOverheadByteCount >= kMergeOverheadByteCount + byte_count &&
+        is_small_merge(row_count, byte_count) == (policy.size == MergeSize::kSmall)) {
+      return inputs;
+    }
+  }
+  return {};
 }
 
 MergePlan reserve_inputs(const Table& table, std::span<const Candidate> candidates,
@@ -248,12 +320,15 @@ std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy) {
     }
   }
   for (auto& [key, candidates] : groups) {
-    if (candidates.size() < policy.min_input_count) continue;
     std::ranges::stable_sort(candidates, {}, &Candidate::row_count);
     // Merging ends because this rule lowers the number of segments, while the one above lowers the
     // sum of their spans without raising their number.
     if (const auto run = choose_run(candidates, policy); !run.empty()) {
       return reserve_inputs(table, run, policy, run.size() > 2);
+    }
+    // The parts of a smaller segment would only be merged again.
+    if (const auto inputs = choose_often_scanned(candidates, policy); !inputs.empty()) {
+      return reserve_inputs(table, inputs, policy, count_rows(inputs) > kMaxMergeInputRowCount);
     }
   }
   if (rewrite) return reserve_inputs(table, {&*rewrite, 1}, policy, false);

@@ -4,10 +4,13 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <numeric>
+#include <optional>
 
 #include "common/hash.h"
 #include "common/string_views.h"
+#include "storage/encoding/row_selection.h"
 #include "storage/table/cluster_order.h"
 
 namespace mpp {
@@ -20,6 +23,8 @@ constexpr uint32_t kSampleRowCount = 4096;
 constexpr size_t kMaxBoundedColumnCount = 8;
 // A smaller segment, which compaction soon replaces, has only the bounds of the design's columns.
 constexpr uint32_t kMinFullyBoundedRowCount = 512;
+// The core range omits one in this many rows at each end.
+constexpr uint32_t kRowsPerTrimmedRow = 16;
 
 size_t count_distinct_in_sample(const Vector& column) {
   std::vector<uint32_t> sample;
@@ -74,6 +79,15 @@ std::vector<ColumnNumber> choose_bounded_columns(const NumberedRows& rows,
     }
   }
   return columns;
+}
+
+// Returns the bounds of kCoreRangeColumn, or nullopt if NULLs hide them.
+std::optional<ColumnBounds> compute_core_bounds(const Vector& sorted_column) {
+  const uint32_t margin = sorted_column.row_count / kRowsPerTrimmedRow;
+  const std::array positions = {margin, sorted_column.row_count - 1 - margin};
+  const ColumnBounds bounds = compute_column_bounds(
+      kCoreRangeColumn, flatten_vector(select_rows(sorted_column, positions)));
+  return bounds.has_nulls ? std::nullopt : std::optional(bounds);
 }
 
 SegmentMetadata describe_rows(const NumberedRows& rows, SegmentDesign design) {
@@ -198,6 +212,10 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::build_segment(
     const ColumnNumber number = rows.column_numbers[index];
     if (has_comparable_bounds(column.type_id) && std::ranges::count(bounded_columns, number) > 0) {
       metadata.column_bounds.push_back(compute_column_bounds(number, flatten_vector(column)));
+      if (metadata.row_count > kRowGroupRowCount && !metadata.design.order_by.empty() &&
+          number == get_cluster_column(metadata.design)) {
+        if (const auto core = compute_core_bounds(column)) metadata.column_bounds.push_back(*core);
+      }
     }
     return column;
   };
