@@ -23,9 +23,11 @@ size_t divide_rounding_up(size_t dividend, size_t divisor) {
 
 class TargetPlanner {
  public:
-  TargetPlanner(std::span<const AllocationNode> nodes, size_t copy_count, ClusterLayout& layout)
+  TargetPlanner(std::span<const AllocationNode> nodes, size_t copy_count, ClusterLayout& layout,
+                std::span<const size_t> part_counts)
       : nodes_(nodes),
         copy_count_(copy_count),
+        part_counts_(part_counts),
         shards_(layout.map.shards),
         targets_(layout.targets),
         loads_(nodes.size()),
@@ -58,19 +60,24 @@ class TargetPlanner {
   }
 
   void balance_replicas() {
+    const int retained_load = compute_retained_count(copy_count_);
     do {
       std::ranges::stable_sort(available_nodes_, {}, [&](NodeIndex node) { return loads_[node]; });
-    } while (
-        std::ranges::any_of(available_nodes_, [&](NodeIndex node) { return try_move_to(node); }));
+    } while (std::ranges::any_of(available_nodes_,
+                                 [&](NodeIndex node) { return try_move_to(node, retained_load); }));
   }
 
   void balance_leaders() {
     std::vector<std::vector<size_t>> led_positions(nodes_.size());
     for (size_t position = 0; position < shards_.size(); ++position) {
-      if (!targets_[position].empty()) led_positions[targets_[position][0]].push_back(position);
+      if (targets_[position].empty()) continue;
+      std::vector<size_t>& positions = led_positions[targets_[position][0]];
+      positions.insert(positions.end(), get_weight(position), position);
     }
+    const size_t retained_count = compute_retained_count(1);
     for (bool has_changed = true; std::exchange(has_changed, false);) {
       for (const NodeIndex node : available_nodes_) {
+        if (led_positions[node].size() <= retained_count) continue;
         has_changed |= try_pass_on_leadership(node, led_positions);
       }
     }
@@ -79,6 +86,26 @@ class TargetPlanner {
  private:
   [[nodiscard]] bool is_available(NodeIndex node) const {
     return nodes_[node].availability == NodeAvailability::kAvailable;
+  }
+
+  [[nodiscard]] bool is_split_pending(size_t position) const {
+    return !part_counts_.empty() && part_counts_[position] > 0;
+  }
+
+  [[nodiscard]] int get_weight(size_t position) const {
+    return is_split_pending(position) ? static_cast<int>(part_counts_[position]) : 1;
+  }
+
+  // While splits are pending, a node gives away only what exceeds its final share. It would
+  // otherwise get shards back later.
+  [[nodiscard]] int compute_retained_count(size_t count_per_shard) const {
+    size_t total_weight = 0;
+    for (size_t position = 0; position < shards_.size(); ++position) {
+      total_weight += get_weight(position);
+    }
+    if (total_weight == shards_.size() || available_nodes_.empty()) return 0;
+    return static_cast<int>(
+        divide_rounding_up(total_weight * count_per_shard, available_nodes_.size()));
   }
 
   [[nodiscard]] bool has_files(size_t position, NodeIndex node) const {
@@ -107,7 +134,7 @@ class TargetPlanner {
   }
 
   void count_target(size_t position, NodeIndex node, int increment) {
-    loads_[node] += increment;
+    loads_[node] += increment * get_weight(position);
     for (const NodeIndex other : targets_[position]) {
       shared_counts_[node][other] += increment;
       shared_counts_[other][node] += increment;
@@ -131,12 +158,13 @@ class TargetPlanner {
     if (best) add_target(position, std::get<NodeIndex>(*best));
   }
 
-  // Moves one target to `node` from a node that has at least two more.
-  bool try_move_to(NodeIndex node) {
+  // Moves one target to `node` from a node that has at least two more, and over `retained_load`.
+  bool try_move_to(NodeIndex node, int retained_load) {
     std::optional<std::tuple<int, bool, bool, int, size_t, NodeIndex>> best;
     for (size_t position = 0; position < shards_.size(); ++position) {
+      if (is_split_pending(position)) continue;
       for (const NodeIndex source : targets_[position]) {
-        if (loads_[source] < loads_[node] + 2 || !is_available(source) ||
+        if (loads_[source] <= std::max(loads_[node] + 1, retained_load) || !is_available(source) ||
             !is_zone_free(position, node, source)) {
           continue;
         }
@@ -174,6 +202,7 @@ class TargetPlanner {
         return true;
       }
       for (const size_t position : led_positions[node]) {
+        if (is_split_pending(position)) continue;
         for (const NodeIndex follower : targets_[position]) {
           if (is_available(follower) && incoming_positions.emplace(follower, position).second) {
             queue.push_back(follower);
@@ -186,10 +215,11 @@ class TargetPlanner {
 
   const std::span<const AllocationNode> nodes_;
   const size_t copy_count_;
+  const std::span<const size_t> part_counts_;
   const std::vector<Shard>& shards_;
   std::vector<std::vector<NodeIndex>>& targets_;
   std::vector<NodeIndex> available_nodes_;
-  // By node, the number of shards of which it is a target.
+  // By node, the total weight of the shards of which it is a target.
   std::vector<int> loads_;
   // By pair of nodes, the number of shards of which both are targets.
   std::vector<std::vector<int>> shared_counts_;
@@ -221,12 +251,11 @@ size_t limit_copy_count(std::span<const AllocationNode> nodes, size_t copy_count
   return std::clamp<size_t>(zone_count, 1, copy_count);
 }
 
-void plan_targets(std::span<const AllocationNode> nodes, size_t copy_count, bool is_balancing,
-                  ClusterLayout& layout) {
-  TargetPlanner planner(nodes, copy_count, layout);
+void plan_targets(std::span<const AllocationNode> nodes, size_t copy_count, ClusterLayout& layout,
+                  std::span<const size_t> part_counts) {
+  TargetPlanner planner(nodes, copy_count, layout, part_counts);
   planner.retain_valid_targets();
   planner.add_missing_targets();
-  if (!is_balancing) return;
   planner.balance_replicas();
   planner.balance_leaders();
 }
@@ -254,7 +283,7 @@ ClusterLayout make_initial_layout(std::span<const AllocationNode> nodes, size_t 
       }
     }
   }
-  plan_targets(nodes, copy_count, true, layout);
+  plan_targets(nodes, copy_count, layout);
   for (size_t position = 0; position < layout.targets.size(); ++position) {
     std::vector<ReplicaLocation>& replicas = layout.map.shards[position].replicas;
     replicas.clear();

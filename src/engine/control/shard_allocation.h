@@ -33,11 +33,12 @@ struct AllocationNode {
 // Returns `copy_count`, or the number of zones with a node that is not drained if that is lower.
 size_t limit_copy_count(std::span<const AllocationNode> nodes, size_t copy_count);
 
-// Updates layout.targets so that each shard has `copy_count` targets where possible. If
-// `is_balancing`, the available nodes also hold and lead equal numbers of shards. Changes as few
-// targets as it can.
-void plan_targets(std::span<const AllocationNode> nodes, size_t copy_count, bool is_balancing,
-                  ClusterLayout& layout);
+// Updates layout.targets so that each shard has `copy_count` targets where possible, and the
+// available nodes hold and lead equal numbers of shards. Changes as few targets as it can.
+// `part_counts` is empty, or has for each shard the number of parts into which it is still to be
+// split, or 0. Such a shard counts as its parts, and is not moved for balance.
+void plan_targets(std::span<const AllocationNode> nodes, size_t copy_count, ClusterLayout& layout,
+                  std::span<const size_t> part_counts = {});
 
 // Returns a layout in which each shard's only target is its leader.
 ClusterLayout make_layout(ShardMap map);

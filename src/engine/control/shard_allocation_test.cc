@@ -62,7 +62,7 @@ TEST(ShardAllocationTest, CopiesAreInDifferentZonesAndPlansAreStable) {
     ClusterLayout layout = make_initial_layout(nodes, copy_count);
     const NodeIndex drained_node = generator() % nodes.size();
     nodes[drained_node].availability = NodeAvailability::kDrained;
-    plan_targets(nodes, copy_count, true, layout);
+    plan_targets(nodes, copy_count, layout);
     for (const std::vector<NodeIndex>& targets : layout.targets) {
       std::set<std::string> zones;
       for (const NodeIndex node : targets) zones.insert(nodes[node].zone);
@@ -71,7 +71,7 @@ TEST(ShardAllocationTest, CopiesAreInDifferentZonesAndPlansAreStable) {
       ASSERT_EQ(std::ranges::count(targets, drained_node), 0);
     }
     ClusterLayout repeated = layout;
-    plan_targets(nodes, copy_count, true, repeated);
+    plan_targets(nodes, copy_count, repeated);
     ASSERT_EQ(repeated.targets, layout.targets);
   }
 }
@@ -81,12 +81,12 @@ TEST(ShardAllocationTest, OnlyTheNecessaryReplicasMove) {
   const ClusterLayout initial = make_initial_layout(nodes, 2);
   ClusterLayout shrunk = initial;
   nodes[63].availability = NodeAvailability::kAbsent;
-  plan_targets(nodes, 2, true, shrunk);
+  plan_targets(nodes, 2, shrunk);
   EXPECT_EQ(shrunk.targets, initial.targets);
 
   for (size_t index = 48; index < 64; ++index)
     nodes[index].availability = NodeAvailability::kDrained;
-  plan_targets(nodes, 2, true, shrunk);
+  plan_targets(nodes, 2, shrunk);
   EXPECT_EQ(count_new_targets(initial, shrunk), 16 * 8);
   for (const NodeLoad& load : measure_loads(shrunk, 48)) {
     EXPECT_LE(load.replica_count, 11);
@@ -94,9 +94,39 @@ TEST(ShardAllocationTest, OnlyTheNecessaryReplicasMove) {
   }
 
   ClusterLayout grown = shrunk;
-  plan_targets(std::vector<AllocationNode>(64), 2, true, grown);
+  plan_targets(std::vector<AllocationNode>(64), 2, grown);
   EXPECT_EQ(count_new_targets(shrunk, grown), 16 * 8);
   for (const NodeLoad& load : measure_loads(grown, 64)) EXPECT_EQ(load.leader_count, 4);
+}
+
+TEST(ShardAllocationTest, PartsMoveOnceAndBeforeTheLaterSplits) {
+  constexpr size_t kPartCount = 4;
+  const std::vector<AllocationNode> nodes(64);
+  ClusterLayout layout = make_initial_layout(std::span(nodes).first(16), 2);
+  std::vector<Shard>& shards = layout.map.shards;
+  std::vector<size_t> part_counts(shards.size(), kPartCount);
+  std::mt19937 generator(1);
+  size_t move_count = 0;
+  for (size_t split_count = 1; split_count <= 64; ++split_count) {
+    size_t position = generator() % shards.size();
+    while (part_counts[position] == 0) position = (position + 1) % shards.size();
+    part_counts[position] = 0;
+    const auto repeat_entry = [&](auto& entries) {
+      entries.insert(entries.begin() + position, kPartCount - 1, entries[position]);
+    };
+    repeat_entry(shards);
+    repeat_entry(layout.targets);
+    repeat_entry(part_counts);
+    const ClusterLayout before = layout;
+    plan_targets(nodes, 2, layout, part_counts);
+    move_count += count_new_targets(before, layout);
+    EXPECT_GE(move_count, std::min<size_t>(split_count, 8) * kPartCount * 2);
+  }
+  EXPECT_EQ(move_count, 48 * 8);
+  for (const NodeLoad& load : measure_loads(layout, 64)) {
+    EXPECT_EQ(load.replica_count, 8);
+    EXPECT_EQ(load.leader_count, 4);
+  }
 }
 
 TEST(ShardAllocationTest, OneSplitGivesEveryNodeEnoughShards) {

@@ -282,10 +282,11 @@ void ShardController::update_targets() {
   }
   copy_count_ = limit_copy_count(nodes, options_.copy_count);
   ClusterLayout layout = editor_.get_next();
-  // Counting shards is no measure of load while they differ in size.
-  const bool is_balancing = std::ranges::all_of(
-      layout.map.shards, [&](const Shard& shard) { return get_split_ranges(shard).empty(); });
-  plan_targets(nodes, copy_count_, is_balancing, layout);
+  // The parts of each split move at once, which frees their nodes for the remaining splits.
+  std::vector<size_t> part_counts;
+  for (const Shard& shard : layout.map.shards)
+    part_counts.push_back(get_split_ranges(shard).size());
+  plan_targets(nodes, copy_count_, layout, part_counts);
   if (layout.targets != editor_.get_next().targets)
     editor_.edit_layout().targets = std::move(layout.targets);
 }
@@ -353,6 +354,11 @@ void ShardController::start_copies(const Shard& shard) {
 
 void ShardController::start_leader_change(const Shard& shard) {
   std::vector<NodeIndex> candidates = get_targets(editor_.get_next(), shard);
+  // An interim leader would carry more than its share until the first target has its copy.
+  if (!candidates.empty() && is_node_usable(candidates[0]) &&
+      shard.find_replica(candidates[0]) == nullptr && is_healthy(shard.id, shard.replicas[0])) {
+    return;
+  }
   for (const ReplicaLocation replica : shard.replicas) candidates.push_back(replica.node_index);
   const auto leader = std::ranges::find_if(candidates, [&](NodeIndex node_index) {
     const ReplicaLocation* replica = shard.find_replica(node_index);

@@ -52,6 +52,7 @@ ListLargeSegmentsReply list_large_segments(NodeStore& store, SegmentExporter& ex
 }
 
 bool MergeFollower::may_run_large_merges(ShardId shard_id) const {
+  if (environment_.are_large_merges_suspended()) return false;
   const std::shared_ptr<const ShardMap> map = environment_.announced_map;
   if (map->shards.empty()) return true;
   const Shard* shard = map->find_shard(shard_id);
@@ -60,7 +61,7 @@ bool MergeFollower::may_run_large_merges(ShardId shard_id) const {
 
 void MergeFollower::start_poll() {
   Clock::time_point poll_time = next_poll_time_;
-  if (Clock::now() < poll_time ||
+  if (Clock::now() < poll_time || environment_.are_large_merges_suspended() ||
       !next_poll_time_.compare_exchange_strong(poll_time, Clock::time_point::max()))
     return;
   thread_.submit([this] {

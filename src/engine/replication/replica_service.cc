@@ -95,6 +95,7 @@ void ReplicaService::handle(const Requester& requester, ReadSegmentBytes request
 }
 
 void ReplicaService::handle(const Requester& requester, GetReplicaManifest request) {
+  if (environment_.are_large_merges_suspended()) environment_.suspend_large_merges();
   submit(source_threads_, requester, [this, requester, request] {
     return encode_manifest(export_replica(requester, request.replica, request.is_last_round),
                            request.is_last_round, environment_.exporter);
@@ -244,6 +245,7 @@ void ReplicaService::split_replica(const Requester& requester, const SplitReplic
     return staging_.get_or_make_entry(build, key, [&] {
       environment_.replies.check_is_current(requester);
       byte_count += source.metadata.byte_count;
+      if (byte_count > kMaxUnpacedByteCount) environment_.suspend_large_merges();
       return std::make_shared<const SegmentParts>(
           split_segment(source, storage_id, request.parts, environment_.builder));
     });

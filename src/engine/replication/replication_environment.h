@@ -18,6 +18,16 @@ struct ReplicationEnvironment {
     return bytes ? builder.import_segment(reference.metadata, std::move(*bytes)) : nullptr;
   }
 
+  // The parts of a split have small segments, and most of them soon move to nodes with less load.
+  // Merging them here would delay queries, and make the moves fetch their rows twice.
+  void suspend_large_merges() {
+    constexpr auto kSuspensionDuration = std::chrono::seconds(10);
+    large_merge_resume_time = std::chrono::steady_clock::now() + kSuspensionDuration;
+  }
+  [[nodiscard]] bool are_large_merges_suspended() const {
+    return std::chrono::steady_clock::now() < large_merge_resume_time.load();
+  }
+
   NodeIndex node_index;
   NodeStore& store;
   const SegmentFiles& files;
@@ -30,6 +40,7 @@ struct ReplicationEnvironment {
   std::function<void(std::vector<Gxid>)> request_outcomes;
   // The latest AnnounceShardMap. Before the first, it has no shards and no replicas.
   std::atomic<std::shared_ptr<const ShardMap>> announced_map = std::make_shared<const ShardMap>();
+  std::atomic<std::chrono::steady_clock::time_point> large_merge_resume_time;
 };
 
 }  // namespace mpp
