@@ -25,20 +25,11 @@ cpu_set_t get_process_cores() {
   return cores;
 }
 
-}  // namespace
-namespace {
-
 constexpr int kBulkNiceValue = 5;
 
 // On Linux, each thread has its own nice value. That of the main thread is the operator's.
 void set_relative_nice_value(int increment) {
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, getpid()) + increment);
-}
-
-std::chrono::nanoseconds read_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 }  // namespace
@@ -100,12 +91,10 @@ void yield_priority_to_requests() { set_relative_nice_value(kBulkNiceValue); }
 
 void lower_thread_priority() { set_relative_nice_value(kBulkNiceValue + kBackgroundNiceValue); }
 
-std::chrono::nanoseconds get_processor_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
-
-std::chrono::nanoseconds get_processor_time(std::thread& thread) {
-  clockid_t clock{};
-  if (pthread_getcpuclockid(thread.native_handle(), &clock) != 0) return {};
-  return read_clock(clock);
+std::chrono::nanoseconds get_processor_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 }  // namespace mpp

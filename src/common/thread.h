@@ -37,7 +37,5 @@ void lower_thread_priority();
 
 // Returns the processor time that the calling thread has used. Async-signal-safe.
 std::chrono::nanoseconds get_processor_time();
-// Returns the processor time that `thread` has used, or 0 if it has exited.
-std::chrono::nanoseconds get_processor_time(std::thread& thread);
 
 }  // namespace mpp

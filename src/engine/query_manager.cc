@@ -53,7 +53,7 @@ std::vector<ShardReplica> list_read_replicas(const QueryPlan& plan, const ScanOp
 
 void collect_dependencies(const QueryPlan& plan, const PlanNode& node, NodeIndex node_index,
                           bool is_local, QueryDependencies& dependencies) {
-  const auto add_peers = [&](const std::vector<NodeIndex>& peers) {
+  const auto add_peers = [&](std::span<const NodeIndex> peers) {
     for (const NodeIndex peer : peers) {
       if (peer != kCoordinatorIndex && peer != node_index) dependencies.is_peer[peer] = true;
     }
@@ -154,7 +154,7 @@ class NodeQueryManager final : public QueryManager {
   const std::shared_ptr<ExecutorPool> pool_;
   // At the last call of take_activity().
   TaskClock::time_point activity_time_ = TaskClock::now();
-  std::chrono::nanoseconds busy_time_{};
+  ExecutorPool::WorkTimes work_times_;
   std::clock_t processor_time_ = std::clock();
 
   Mutex mutex_;
@@ -416,18 +416,19 @@ NodeActivity NodeQueryManager::take_activity() {
   using Seconds = std::chrono::duration<double>;
   const TaskClock::time_point now = TaskClock::now();
   const Seconds elapsed = now - std::exchange(activity_time_, now);
-  const std::chrono::nanoseconds previous =
-      std::exchange(busy_time_, pool_->get_work_times().busy_time);
+  const ExecutorPool::WorkTimes previous = std::exchange(work_times_, pool_->get_work_times());
   const auto thread_count = static_cast<double>(options_.thread_count);
-  const Seconds busy =
-      segment_loader_.is_reading() ? elapsed : Seconds(busy_time_ - previous) / thread_count;
+  const Seconds busy = segment_loader_.is_reading()
+                           ? elapsed
+                           : Seconds(work_times_.busy_time - previous.busy_time) / thread_count;
   // A node whose other threads use the processor, as in a load or a copy, is busy but not stalled.
   const std::clock_t processor_time = std::clock();
   const Seconds running(
       static_cast<double>(processor_time - std::exchange(processor_time_, processor_time)) /
       CLOCKS_PER_SEC / thread_count);
   return {elapsed.count(), busy.count(), std::max((busy - running).count(), 0.0),
-          segment_loader_.count_waiting_scans()};
+          segment_loader_.count_waiting_scans(),
+          (work_times_.queued_time - previous.queued_time) / elapsed};
 }
 
 void NodeQueryManager::handle_disconnect(NodeIndex node_index, const std::string& reason) {

@@ -28,6 +28,8 @@ struct NodeActivity {
   double stalled_seconds = 0;
   // The scans that are waiting for their turn at the disk now.
   uint32_t waiting_scan_count = 0;
+  // The mean number of queries that were ready to run and waited for an executor thread.
+  double queue_length = 0;
 };
 
 struct ProbeNodeReply {

@@ -28,6 +28,10 @@ constexpr double kMaxCost = 64;
 // In a disk-bound cluster, a moved unit is taken to cost this many times as much: its reads find
 // no cached data, displace others, and are shared by fewer queries.
 constexpr double kUncachedReadCost = 2.5;
+// Each query by which a node's queue exceeds the mean raises the node's load by this fraction. See
+// journal/main-job-on-shards.md for other values.
+constexpr double kBacklogGain = 0.03;
+constexpr double kMinBacklogFactor = 0.5;
 // A node keeps its units while its load is within this factor of the ideal one.
 constexpr double kLoadTolerance = 1.04;
 // A move must leave the receiving node with at most this fraction of the giving node's load.
@@ -42,6 +46,7 @@ void ReadBalancer::add_activity(NodeIndex node_index, const NodeActivity& activi
   if (node_index >= nodes_.size()) return;
   nodes_[node_index].activity.elapsed_seconds += activity.elapsed_seconds;
   nodes_[node_index].activity.busy_seconds += activity.busy_seconds;
+  nodes_[node_index].queue_length = activity.queue_length;
 }
 
 void ReadBalancer::rebalance(std::shared_ptr<const ShardMap> map,
@@ -50,6 +55,7 @@ void ReadBalancer::rebalance(std::shared_ptr<const ShardMap> map,
   update_costs(is_disk_bound);
   for (size_t index = 0; index < nodes_.size(); ++index)
     nodes_[index].is_usable = usable_nodes[index];
+  update_backlog_factors(is_disk_bound);
   if (map != map_) install_map(std::move(map));
   evacuate_unusable_nodes();
   double total_share = 0;
@@ -57,7 +63,7 @@ void ReadBalancer::rebalance(std::shared_ptr<const ShardMap> map,
   for (const Node& node : nodes_) {
     if (!node.is_usable || node.shard_positions.empty()) continue;
     total_share += node.share;
-    total_speed += 1 / node.cost;
+    total_speed += 1 / node.get_bucket_load();
   }
   if (total_speed > 0)
     return_units_to_leaders(kMaxReturnedLoadRatio *
@@ -93,6 +99,17 @@ void ReadBalancer::update_costs(bool is_disk_bound) {
     if (is_disk_bound) cost = std::max(1.0, cost / kUncachedReadCost);
     node.cost =
         max_busy_fraction < kMinBalancedBusyFraction ? 1 : std::clamp(cost, kMinCost, kMaxCost);
+  }
+}
+
+void ReadBalancer::update_backlog_factors(bool is_disk_bound) {
+  double total_length = 0;
+  for (const Node& node : nodes_) total_length += node.is_usable ? node.queue_length : 0;
+  const auto usable_count = static_cast<double>(std::ranges::count(nodes_, true, &Node::is_usable));
+  const double mean_length = total_length / std::max(usable_count, 1.0);
+  for (Node& node : nodes_) {
+    const double excess_length = is_disk_bound ? 0 : node.queue_length - mean_length;
+    node.backlog_factor = std::max(kMinBacklogFactor, 1 + kBacklogGain * excess_length);
   }
 }
 
@@ -193,9 +210,9 @@ size_t ReadBalancer::apply_move(Move move) {
   const Node& source = nodes_[move.source];
   const Node& target = nodes_[move.target];
   const auto get_gain = [&](size_t phase) {
-    return std::pair(
-        assignment_[move.shard_position][phase] == move.source,
-        source.cost * source.phase_shares[phase] - target.cost * target.phase_shares[phase]);
+    return std::pair(assignment_[move.shard_position][phase] == move.source,
+                     source.get_bucket_load() * source.phase_shares[phase] -
+                         target.get_bucket_load() * target.phase_shares[phase]);
   };
   const size_t phase = std::ranges::max(std::views::iota(size_t{0}, kReadPhaseCount), {}, get_gain);
   assign_unit(move.shard_position, phase, move.target);

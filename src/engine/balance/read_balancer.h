@@ -46,14 +46,19 @@ class ReadBalancer {
     double expected_busy_fraction = 0;
     // The time that a read of one bucket takes, relative to the median node.
     double cost = 1;
+    // See NodeActivity. The latest value counts, because a queue is already a sum over time.
+    double queue_length = 0;
+    // Above 1 while the node's queue is longer than the mean, so that the node catches up.
+    double backlog_factor = 1;
     // The number of buckets that the node reads, in each phase and in all together.
     std::array<double, kReadPhaseCount> phase_shares{};
     double share = 0;
     // The shards of which the node has a replica.
     std::vector<size_t> shard_positions;
 
+    [[nodiscard]] double get_bucket_load() const { return cost * backlog_factor; }
     [[nodiscard]] double get_load(double added_share = 0) const {
-      return cost * (share + added_share);
+      return get_bucket_load() * (share + added_share);
     }
   };
 
@@ -64,6 +69,7 @@ class ReadBalancer {
   };
 
   void update_costs(bool is_disk_bound);
+  void update_backlog_factors(bool is_disk_bound);
   void install_map(std::shared_ptr<const ShardMap> map);
   void evacuate_unusable_nodes();
   // Returns the highest load that remains.

@@ -108,6 +108,19 @@ TEST_P(ReadBalancerTest, DiskBoundClusterMovesOnlyTheReadsOfAMuchSlowerNode) {
   EXPECT_LE(std::ranges::count(list_unit_nodes(), GetParam()), 2 * kReadPhaseCount);
 }
 
+TEST_P(ReadBalancerTest, NodeWithALongQueueLosesReadsUnlessTheClusterIsDiskBound) {
+  const auto count_units_after_round = [&](double queue_length, bool is_disk_bound) {
+    balancer_.add_activity(GetParam(), {.queue_length = queue_length});
+    balancer_.rebalance(map_, usable_nodes_, is_disk_bound);
+    return std::ranges::count(list_unit_nodes(), GetParam());
+  };
+  const auto led_unit_count = count_units_after_round(0, false);
+  EXPECT_EQ(count_units_after_round(30, true), led_unit_count);
+  EXPECT_LT(count_units_after_round(30, false), led_unit_count * 2 / 3);
+  EXPECT_EQ(balancer_.get_relative_cost(GetParam()), 1);
+  EXPECT_GE(count_units_after_round(0, false), led_unit_count - 1);
+}
+
 TEST_P(ReadBalancerTest, ReadsOfALostNodeSpreadBeyondItsPeers) {
   run_rounds(40);
   usable_nodes_[GetParam()] = false;

@@ -52,7 +52,8 @@ void ExecutorPool::stop() {
 void ExecutorPool::schedule(const std::shared_ptr<Job>& job, bool is_urgent) {
   {
     const MutexLock lock(mutex_);
-    if (is_stopped_ || !queue_.push_job(job, is_urgent, TaskClock::now())) return;
+    update_work_times(TaskClock::now());
+    if (is_stopped_ || !queue_.push_job(job, is_urgent, update_time_)) return;
     if (busy_thread_count_ == thread_count_) return;
   }
   queue_changed_.notify_one();
@@ -60,17 +61,14 @@ void ExecutorPool::schedule(const std::shared_ptr<Job>& job, bool is_urgent) {
 
 ExecutorPool::WorkTimes ExecutorPool::get_work_times() {
   const MutexLock lock(mutex_);
-  update_busy_time(TaskClock::now());
-  WorkTimes times{.busy_time = busy_time_};
-  if (is_stopped_) return times;
-  times.processor_time = exited_processor_time_;
-  for (Worker& worker : workers_) times.processor_time += get_processor_time(worker.thread);
-  return times;
+  update_work_times(TaskClock::now());
+  return work_times_;
 }
 
-void ExecutorPool::update_busy_time(TaskClock::time_point now) {
-  busy_time_ += (now - update_time_) * static_cast<int64_t>(busy_thread_count_);
-  update_time_ = now;
+void ExecutorPool::update_work_times(TaskClock::time_point now) {
+  const TaskClock::duration elapsed = now - std::exchange(update_time_, now);
+  work_times_.busy_time += elapsed * static_cast<int64_t>(busy_thread_count_);
+  work_times_.queued_time += elapsed * static_cast<int64_t>(queue_.get_job_count());
 }
 
 void ExecutorPool::run_jobs(std::list<Worker>::iterator worker) {
@@ -92,7 +90,6 @@ void ExecutorPool::run_jobs(std::list<Worker>::iterator worker) {
     }
   }
   if (is_stopped_) return;
-  exited_processor_time_ += get_processor_time(worker->thread);
   std::thread predecessor = std::exchange(exited_thread_, std::move(worker->thread));
   workers_.erase(worker);
   queue_changed_.notify_one();
@@ -101,8 +98,8 @@ void ExecutorPool::run_jobs(std::list<Worker>::iterator worker) {
 }
 
 void ExecutorPool::run_next_job(Worker& worker, Lock& lock) {
+  update_work_times(TaskClock::now());
   std::shared_ptr<Job> job = queue_.pop_job();
-  update_busy_time(TaskClock::now());
   ++busy_thread_count_;
   if (const auto entry = waiting_workers_.lower_bound(job.get());
       entry != waiting_workers_.end() && entry->first == job.get()) {
@@ -144,7 +141,7 @@ void ExecutorPool::update_send_delay(Lock& lock) {
 }
 
 void ExecutorPool::end_time_slice(Worker& worker) {
-  update_busy_time(TaskClock::now());
+  update_work_times(TaskClock::now());
   --busy_thread_count_;
   queue_.add_run_time(*worker.job, update_time_ - std::exchange(worker.slice_start, update_time_));
 }
@@ -164,7 +161,7 @@ void ExecutorPool::wait_for_turn(Worker& worker, Lock& lock) {
     worker.resumed.wait(lock,
                         [&]() MPP_REQUIRES(mutex_) { return worker.is_resumed || is_stopped_; });
   }
-  update_busy_time(worker.slice_start = TaskClock::now());
+  update_work_times(worker.slice_start = TaskClock::now());
   if (!std::exchange(worker.is_resumed, false)) ++busy_thread_count_;
   --suspended_worker_count_;
 }

@@ -31,7 +31,8 @@ class ExecutorPool {
   struct WorkTimes {
     // The time in which a thread had a job.
     std::chrono::nanoseconds busy_time{};
-    std::chrono::nanoseconds processor_time{};
+    // The sum of the times for which jobs waited in the queue.
+    std::chrono::nanoseconds queued_time{};
   };
   [[nodiscard]] WorkTimes get_work_times();
   // Its delay grows with the number of queued jobs, and is zero if there is none.
@@ -60,7 +61,7 @@ class ExecutorPool {
   void end_time_slice(Worker& worker) MPP_REQUIRES(mutex_);
   void suspend_worker(Worker& worker) MPP_REQUIRES(mutex_);
   void wait_for_turn(Worker& worker, Lock& lock) MPP_REQUIRES(mutex_);
-  void update_busy_time(TaskClock::time_point now) MPP_REQUIRES(mutex_);
+  void update_work_times(TaskClock::time_point now) MPP_REQUIRES(mutex_);
 
   // Set while the thread runs a job.
   static constinit thread_local Worker* current_worker_;
@@ -72,7 +73,7 @@ class ExecutorPool {
   bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;
   const size_t thread_count_;
   size_t busy_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
-  std::chrono::nanoseconds busy_time_ ABSL_GUARDED_BY(mutex_){};
+  WorkTimes work_times_ ABSL_GUARDED_BY(mutex_);
   TaskClock::time_point update_time_ ABSL_GUARDED_BY(mutex_) = TaskClock::now();
   std::list<Worker> workers_ ABSL_GUARDED_BY(mutex_);
   size_t suspended_worker_count_ ABSL_GUARDED_BY(mutex_) = 0;
@@ -80,7 +81,6 @@ class ExecutorPool {
   std::multimap<const Job*, Worker*> waiting_workers_ ABSL_GUARDED_BY(mutex_);
   // The spare thread that exited last. It joins its predecessor.
   std::thread exited_thread_;
-  std::chrono::nanoseconds exited_processor_time_ ABSL_GUARDED_BY(mutex_){};
 };
 
 }  // namespace mpp

@@ -15,7 +15,7 @@ namespace {
 constexpr std::chrono::milliseconds kTickInterval{50};
 // The remaining times are in seconds. A longer gap between two events is a pause of this process.
 constexpr double kMaxClockStep = 0.1;
-constexpr double kBalanceInterval = 0.5;
+constexpr double kBalanceInterval = 0.2;
 constexpr double kMinProbeInterval = 0.2;
 // Bounds the coordinator's packet rate in a large cluster.
 constexpr double kMaxProbesPerSecond = 400;
