@@ -193,3 +193,24 @@ def test_rows_in_key_order_take_fewer_bytes(explain, oracle, query):
         return get_repartition(explain(query))["Sent Bytes"]
 
     assert measure_bytes("on") < 0.9 * measure_bytes("off")
+
+
+@pytest.mark.parametrize("receiver_count", [4, CLUSTER_SIZE])
+def test_relayed_exchanges_deliver_every_row(explain, oracle, receiver_count):
+    oracle.mpp.execute("SET mpp.relay_receiver_count = 2")
+    oracle.mpp.execute(f"SET mpp.consolidated_node_count = {receiver_count}")
+    # Most nodes have no refund to join, and close their receivers early.
+    sparse_join = REFUND_QUERY.format("", 0, 100) + " AND r.id = 7"
+    # One receiver gets streams that are too long to be relayed.
+    skewed_groups = (
+        "SELECT account_id, count(DISTINCT text), max(text) FROM ("
+        "SELECT least(account_id, 50) AS account_id, repeat(md5(id::text), 4) AS text FROM orders"
+        ") AS o GROUP BY 1"
+    )
+    for query in (
+        ACCOUNT_QUERY.format(1),
+        REFUND_QUERY.format("LEFT", 10, 20),
+        sparse_join,
+        skewed_groups,
+    ):
+        assert "Repartition" in [node["Node Type"] for node in explain(query)]

@@ -9,6 +9,7 @@
 #include "common/mutex.h"
 #include "engine/plan_codec.h"
 #include "engine/protocol.h"
+#include "execution/exchange/exchange.h"
 #include "execution/join/join_table_cache.h"
 #include "execution/runtime/executor_pool.h"
 #include "execution/runtime/plan_validation.h"
@@ -62,6 +63,7 @@ void collect_dependencies(const QueryPlan& plan, const PlanNode& node, NodeIndex
     if (is_local) add_peers(exchange->senders);
     is_local = std::ranges::count(exchange->senders, node_index) > 0;
     if (is_local) add_peers(exchange->receivers);
+    if (is_local) add_peers(get_relay_group(*exchange, node_index));
   }
   const auto* scan = std::get_if<ScanOperator>(&node.operation);
   if (is_local && scan != nullptr) {

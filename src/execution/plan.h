@@ -317,6 +317,9 @@ struct ExchangeOperator {
   uint64_t cache_id = 0;
   // kRepartition: the senders spend time on ordering rows by key, which shortens their encoding.
   bool orders_sent_rows = false;
+  // Unless 0, consecutive senders form this many groups, whose members relay each other's short
+  // streams; see StreamManager::open_sender(). Only from and to data nodes.
+  uint16_t relay_group_count = 0;
 };
 
 namespace sqlstate {

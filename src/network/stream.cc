@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "common/error.h"
@@ -18,7 +19,16 @@ using Clock = std::chrono::steady_clock;
 
 constexpr size_t kMaxWindowBytes = size_t{2} << 20;
 
-enum class StreamEvent : uint8_t { kPayload, kLastPayload, kEnd, kCredit, kReceiverClosed };
+enum class StreamEvent : uint8_t {
+  kPayload,
+  kLastPayload,
+  kEnd,
+  // The payload of these two is a list of RelayedMessage.
+  kBundleToRelay,
+  kBundleFromRelay,
+  kCredit,
+  kReceiverClosed,
+};
 
 // Ends every stream message, so that a payload is sent and received without being moved.
 struct Trailer {
@@ -26,9 +36,19 @@ struct Trailer {
   StreamEvent event = StreamEvent::kPayload;
   // In this message.
   uint64_t row_count = 0;
-  // Since the start of the stream: the rows sent, or for kCredit the bytes that may be sent.
+  // Since the start of the stream: the rows sent, or for kCredit the bytes that may be sent. For
+  // kBundleToRelay, the size of the relay group.
   uint64_t total = 0;
 };
+
+// The only message of a stream between two data nodes.
+struct RelayedMessage {
+  NodeIndex sender = 0;
+  NodeIndex receiver = 0;
+  Trailer trailer;
+  std::string payload;
+};
+using Bundle = std::vector<RelayedMessage>;
 
 Trailer read_trailer(const Message& message) {
   const std::string_view bytes = message.payload;
@@ -73,6 +93,8 @@ struct InboundStream {
 struct Waiter {
   WakeCallback wake;
   bool is_blocked = false;
+
+  WakeCallback take_due_callback() { return std::exchange(is_blocked, false) ? wake : nullptr; }
 };
 
 // Both ends of one exchange in this process. Streams are created by their first use.
@@ -85,6 +107,12 @@ struct Exchange {
 
   absl::flat_hash_map<Key, OutboundStream> outbound_streams;
   Waiter sender;
+
+  // One bundle for each member of the relay group, until the sender finishes.
+  std::vector<Bundle> unsent_bundles;
+  // What this process has received as a relay, by receiver, until it has a bundle of each member.
+  std::map<NodeIndex, Bundle> bundles_to_forward;
+  size_t received_bundle_count = 0;
 
   absl::flat_hash_map<Key, InboundStream> inbound_streams;
   std::deque<std::pair<Address, std::string>> payloads;
@@ -116,11 +144,13 @@ class CreditStreamManager : public StreamManager {
   }
 
   std::unique_ptr<StreamSender> open_sender(ExchangeId id, std::vector<Address> receivers,
-                                            WakeCallback wake) override {
+                                            WakeCallback wake,
+                                            std::span<const NodeIndex> relay_group) override {
     const MutexLock lock(mutex_);
     auto exchange = open_exchange(id);
     exchange->sender.wake = std::move(wake);
-    return std::make_unique<Sender>(*this, std::move(exchange), std::move(receivers));
+    exchange->unsent_bundles.resize(relay_group.size());
+    return std::make_unique<Sender>(*this, std::move(exchange), std::move(receivers), relay_group);
   }
 
   std::unique_ptr<StreamReceiver> open_receiver(ExchangeId id, std::vector<Address> senders,
@@ -164,8 +194,11 @@ class CreditStreamManager : public StreamManager {
   class Sender : public StreamSender {
    public:
     Sender(CreditStreamManager& manager, std::shared_ptr<Exchange> exchange,
-           std::vector<Address> receivers)
-        : manager_(manager), exchange_(std::move(exchange)), receivers_(std::move(receivers)) {}
+           std::vector<Address> receivers, std::span<const NodeIndex> relay_group)
+        : manager_(manager),
+          exchange_(std::move(exchange)),
+          receivers_(std::move(receivers)),
+          relay_group_(relay_group.begin(), relay_group.end()) {}
     ~Sender() override {
       WakeCallback wake;
       const MutexLock lock(manager_.mutex_);
@@ -179,6 +212,12 @@ class CreditStreamManager : public StreamManager {
     }
     void finish() override {
       for (const Address& receiver : receivers_) manager_.send_end_marker(*exchange_, receiver);
+      manager_.send_bundles(*exchange_, relay_group_);
+    }
+    bool is_relaying() override {
+      const MutexLock lock(manager_.mutex_);
+      check_query_is_open(*exchange_);
+      return exchange_->sender.is_blocked = exchange_->received_bundle_count < relay_group_.size();
     }
     bool is_receiver_closed(size_t receiver_index) const override {
       const MutexLock lock(manager_.mutex_);
@@ -190,6 +229,7 @@ class CreditStreamManager : public StreamManager {
     CreditStreamManager& manager_;
     const std::shared_ptr<Exchange> exchange_;
     const std::vector<Address> receivers_;
+    const std::vector<NodeIndex> relay_group_;
   };
 
   class Receiver : public StreamReceiver {
@@ -314,9 +354,62 @@ class CreditStreamManager : public StreamManager {
            exchange.ended_sender_count == exchange.sender_count;
   }
 
+  // Moves the last message of `stream` into a bundle if it is the only one, and small.
+  bool try_add_to_bundle(Exchange& exchange, const OutboundStream& stream, const Address& receiver,
+                         const Trailer& trailer, std::string& payload) const MPP_REQUIRES(mutex_) {
+    std::vector<Bundle>& bundles = exchange.unsent_bundles;
+    if (bundles.empty() || stream.sent_bytes > 0 || payload.size() > options_.max_relayed_bytes)
+      return false;
+    bundles[receiver.node_index % bundles.size()].push_back(
+        {.receiver = receiver.node_index,
+         .trailer = trailer,
+         .payload = std::exchange(payload, {})});
+    return true;
+  }
+
   // The following methods take mutex_.
 
+  void send_bundles(Exchange& exchange, std::span<const NodeIndex> relay_group) {
+    MutexLock lock(mutex_);
+    if (exchange.is_query_closed) return;
+    const std::vector<Bundle> bundles = std::exchange(exchange.unsent_bundles, {});
+    lock.unlock();
+    for (size_t index = 0; index < bundles.size(); ++index) {
+      transmit({relay_group[index]}, {exchange.id, StreamEvent::kBundleToRelay, 0, bundles.size()},
+               serialize(bundles[index]));
+    }
+  }
+
+  void relay_bundle(NodeIndex sender, const Trailer& trailer, Bundle bundle) {
+    MutexLock lock(mutex_);
+    const auto exchange = find_exchange(trailer.exchange_id, false);
+    if (!exchange) return;
+    for (RelayedMessage& message : bundle) {
+      message.sender = sender;
+      exchange->bundles_to_forward[message.receiver].push_back(std::move(message));
+    }
+    if (++exchange->received_bundle_count != trailer.total) return;
+    const auto bundles = std::exchange(exchange->bundles_to_forward, {});
+    const WakeCallback wake = exchange->sender.take_due_callback();
+    lock.unlock();
+    for (const auto& [receiver, messages] : bundles) {
+      transmit({receiver}, {exchange->id, StreamEvent::kBundleFromRelay}, serialize(messages));
+    }
+    if (wake) wake();
+  }
+
   void deliver(const Address& source, const Trailer& trailer, std::string payload) {
+    if (trailer.event == StreamEvent::kBundleToRelay) {
+      relay_bundle(source.node_index, trailer, deserialize<Bundle>(payload));
+    } else if (trailer.event == StreamEvent::kBundleFromRelay) {
+      for (RelayedMessage& message : deserialize<Bundle>(payload))
+        deliver_to_stream({message.sender}, message.trailer, std::move(message.payload));
+    } else {
+      deliver_to_stream(source, trailer, std::move(payload));
+    }
+  }
+
+  void deliver_to_stream(const Address& source, const Trailer& trailer, std::string payload) {
     WakeCallback wake;
     {
       const MutexLock lock(mutex_);
@@ -335,7 +428,7 @@ class CreditStreamManager : public StreamManager {
         if (!accept_data(*exchange, source, trailer, std::move(payload))) return;
         waiter = &exchange->receiver;
       }
-      if (std::exchange(waiter->is_blocked, false)) wake = waiter->wake;
+      wake = waiter->take_due_callback();
     }
     if (wake) wake();
   }
@@ -363,9 +456,11 @@ class CreditStreamManager : public StreamManager {
         exchange.sender.is_blocked = true;
         return SendResult::kBlocked;
       }
-      stream.sent_bytes += get_credit_cost(payload);
       trailer.total = stream.row_count += row_count;
       stream.is_ended = is_last;
+      if (is_last && try_add_to_bundle(exchange, stream, receiver, trailer, payload))
+        return SendResult::kSent;
+      stream.sent_bytes += get_credit_cost(payload);
     }
     transmit(receiver, trailer, std::exchange(payload, {}));
     return SendResult::kSent;
@@ -379,6 +474,8 @@ class CreditStreamManager : public StreamManager {
       if (exchange.is_query_closed || stream.is_receiver_closed) return;
       if (std::exchange(stream.is_ended, true)) return;
       trailer.total = stream.row_count;
+      if (std::string payload; try_add_to_bundle(exchange, stream, receiver, trailer, payload))
+        return;
     }
     transmit(receiver, trailer, {});
   }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -48,6 +49,9 @@ class StreamSender {
   // Sends the end marker and row count to every receiver that has none yet. Needs no credit.
   // Precondition, also of `is_last`: every other send() on the stream has returned.
   virtual void finish() = 0;
+  // Returns whether this process has yet to relay messages of other senders. The query must stay
+  // open until then; the wake callback is called when this becomes false.
+  [[nodiscard]] virtual bool is_relaying() = 0;
   // The wake callback is also called when this becomes true.
   [[nodiscard]] virtual bool is_receiver_closed(size_t receiver_index) const = 0;
 };
@@ -71,6 +75,8 @@ struct StreamOptions {
   size_t budget_bytes = size_t{64} << 20;
   // Credit that each stream starts with. Must be the same on all nodes.
   size_t initial_window_bytes = size_t{32} << 10;
+  // A larger message is never relayed.
+  size_t max_relayed_bytes = size_t{24} << 10;
   // At least this many closed queries are remembered, to tell late messages from early ones.
   size_t closed_query_count = size_t{16} << 10;
   // Messages of a query that is not opened for this long are dropped, and the query is closed.
@@ -89,8 +95,14 @@ class StreamManager {
 
   // Keeps the early messages of a running query, however late it opens its first stream.
   virtual void open_query(QueryId query_id) = 0;
-  virtual std::unique_ptr<StreamSender> open_sender(ExchangeId id, std::vector<Address> receivers,
-                                                    WakeCallback wake) = 0;
+  // Between many nodes, a packet costs more than sending a few kilobytes twice. The senders in
+  // `relay_group`, which must all pass the same list, therefore combine those of their streams that
+  // consist of one small message: finish() sends one bundle to each member, and each member, once
+  // it has all bundles, forwards one to each of its share of the receivers. Such a stream arrives
+  // only after the whole group has finished, so its receiver must not use receive_from().
+  virtual std::unique_ptr<StreamSender> open_sender(
+      ExchangeId id, std::vector<Address> receivers, WakeCallback wake,
+      std::span<const NodeIndex> relay_group = {}) = 0;
   virtual std::unique_ptr<StreamReceiver> open_receiver(ExchangeId id, std::vector<Address> senders,
                                                         WakeCallback wake) = 0;
   // Takes kStreamData and kStreamCredit messages. Those that precede open_* are kept for it.

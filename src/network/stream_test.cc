@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -86,11 +87,13 @@ class ExchangeSimulation {
       : random_(seed),
         node_count_(1 + random_() % 5),
         options_{.budget_bytes = size_t{1} << random_() % 16,
-                 .initial_window_bytes = size_t{1} << random_() % 12},
+                 .initial_window_bytes = size_t{1} << random_() % 12,
+                 .max_relayed_bytes = random_() % kMaxPayloadSize},
         network_(node_count_, options_),
-        nodes_(node_count_) {
+        nodes_(node_count_),
+        relay_group_size_(random_() % 2 * (random_() % 4)) {
     for (Node& node : nodes_) {
-      node.remaining_send_count = random_() % 3 == 0 ? 0 : random_() % 200;
+      node.remaining_send_count = random_() % (random_() % 2 == 0 ? 3 : 200);
       if (random_() % 4 == 0) node.receive_limit = random_() % 20;
     }
   }
@@ -138,13 +141,19 @@ class ExchangeSimulation {
   void step_sender(NodeIndex index) {
     Node& node = nodes_[index];
     if (!node.sender) {
+      std::vector<NodeIndex> relay_group;
+      for (NodeIndex member = 0; member < node_count_ && relay_group_size_ > 0; ++member) {
+        if (member / relay_group_size_ == index / relay_group_size_) relay_group.push_back(member);
+      }
       node.sender = network_.managers[index]->open_sender(
-          kExchangeId, network_.addresses, [&node] { node.is_sender_runnable = true; });
+          kExchangeId, network_.addresses, [&node] { node.is_sender_runnable = true; },
+          relay_group);
     }
     if (node.remaining_send_count == 0) {
       node.sender->finish();
-      node.sender.reset();
       node.is_sender_runnable = false;
+      if (node.sender->is_relaying()) return;
+      node.sender.reset();
       node.is_sender_done = true;
       return;
     }
@@ -186,12 +195,42 @@ class ExchangeSimulation {
   const StreamOptions options_;
   SimulatedNetwork network_;
   std::deque<Node> nodes_;
+  const size_t relay_group_size_;
 };
 
 TEST(StreamTest, EveryScheduleDeliversAllRowsWithinTheBudget) {
   for (uint64_t seed = 0; seed < 1000; ++seed) {
     SCOPED_TRACE(seed);
     ASSERT_NO_FATAL_FAILURE(ExchangeSimulation(seed).run());
+  }
+}
+
+TEST(StreamTest, RelaysCombineTheShortStreamsOfAGroup) {
+  constexpr NodeIndex kNodeCount = 64;
+  constexpr NodeIndex kGroupSize = 8;
+  SimulatedNetwork network(kNodeCount, {});
+  for (NodeIndex index = 0; index < kNodeCount; ++index) {
+    std::vector<NodeIndex> group(kGroupSize);
+    std::iota(group.begin(), group.end(), index / kGroupSize * kGroupSize);
+    const auto sender =
+        network.managers[index]->open_sender(kExchangeId, network.addresses, [] {}, group);
+    for (NodeIndex receiver = 0; receiver < kNodeCount; ++receiver) {
+      std::string payload = fmt::format("{} to {}", index, receiver);
+      ASSERT_EQ(sender->send(receiver, payload, 1, true), SendResult::kSent);
+    }
+    sender->finish();
+  }
+  network.deliver_all_messages();
+  EXPECT_LE(network.message_count, kNodeCount * 2 * kGroupSize);
+  for (NodeIndex index = 0; index < kNodeCount; ++index) {
+    const auto receiver =
+        network.managers[index]->open_receiver(kExchangeId, network.addresses, [] {});
+    std::string payload;
+    for (NodeIndex sender = 0; sender < kNodeCount; ++sender) {
+      ASSERT_EQ(receiver->receive_from(sender, payload), ReceiveResult::kPayload);
+      EXPECT_EQ(payload, fmt::format("{} to {}", sender, index));
+    }
+    EXPECT_EQ(receiver->receive(payload), ReceiveResult::kFinished);
   }
 }
 

@@ -48,6 +48,7 @@ def compare_random_queries(connection, seed, query_count, large_row_count=0):
     connection.execute("SET max_parallel_workers_per_gather = 0")
     connection.execute(f"SET mpp.consolidated_node_count = {seed % 3}")
     connection.execute(f"SET mpp.order_sent_rows = {'on' if seed % 2 else 'off'}")
+    connection.execute(f"SET mpp.relay_receiver_count = {2 if seed % 4 < 2 else 32}")
     tables = create_tables(rng, connection, large_row_count)
     outcome = Outcome()
     while outcome.compared_count < query_count:

@@ -1,12 +1,15 @@
 #include "coordinator/query/node_assignment.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/error.h"
 #include "coordinator/cluster/session/node_choice.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/query/query_settings.h"
 #include "planner/node_placeholders.h"
+#include "planner/plan_tree.h"
 
 namespace mpp {
 namespace {
@@ -21,6 +24,18 @@ std::vector<ReplicaId> list_replica_ids_by_node(const Shard& shard) {
 }
 
 ShardId get_shard_id(const ShardRoute& route) { return route.replica.shard_id; }
+
+// With groups of g senders and r receivers, a sender transmits g + r / g bundles instead of r
+// messages, which is least if g is the square root of r.
+void choose_relay_groups(PlanNode& node) {
+  auto* exchange = get_operator<ExchangeOperator>(node);
+  if (exchange == nullptr || exchange->kind == ExchangeKind::kConsolidate ||
+      exchange->receivers.size() < get_relay_receiver_count()) {
+    return;
+  }
+  const double group_size = std::ceil(std::sqrt(exchange->receivers.size()));
+  exchange->relay_group_count = static_cast<uint16_t>(exchange->senders.size() / group_size);
+}
 
 // Precondition: plan.shards has the routes of all shards that the plan uses.
 void assign_nodes(QueryPlan& plan, const ShardMap& map,
@@ -41,6 +56,7 @@ void assign_nodes(QueryPlan& plan, const ShardMap& map,
     const ShardId shard_id = map.get_shard_for_hash(*group->key_hash).id;
     return {std::ranges::find(plan.shards, shard_id, get_shard_id)->node_index};
   });
+  visit_roots(plan, [](PlanNode& root) { visit_plan(root, choose_relay_groups); });
 }
 
 }  // namespace

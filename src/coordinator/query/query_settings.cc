@@ -38,6 +38,7 @@ int session_memory_limit_kb;
 int consolidated_node_count;
 char* node_libraries;
 int packet_sharing_node_count;
+int relay_receiver_count;
 
 void invalidate_cached_plans(bool new_value, void* /*extra*/) {
   if (new_value != enable_query_pushdown) ResetPlanCache();
@@ -74,6 +75,11 @@ void define_query_settings() {
       "Minimum number of data nodes for a query to share packets with concurrent queries.",
       "Its small messages then wait briefly, on the coordinator and on the data nodes.",
       &packet_sharing_node_count, 16, 1, INT_MAX, PGC_USERSET, 0, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable(
+      "mpp.relay_receiver_count",
+      "Minimum number of receivers for an exchange to relay its small messages.",
+      "Groups of senders then combine their messages, which takes far fewer packets.",
+      &relay_receiver_count, 32, 2, INT_MAX, PGC_USERSET, 0, nullptr, nullptr, nullptr);
   DefineCustomIntVariable("mpp.consolidated_node_count",
                           "Data nodes that run a slice above a repartition.",
                           "0 lets the optimizer choose for each slice.", &consolidated_node_count,
@@ -81,6 +87,8 @@ void define_query_settings() {
 }
 
 uint32_t get_packet_sharing_node_count() { return packet_sharing_node_count; }
+
+uint32_t get_relay_receiver_count() { return relay_receiver_count; }
 
 uint32_t get_consolidated_node_count() { return consolidated_node_count; }
 

@@ -20,6 +20,8 @@ bool should_order_sent_rows();
 
 // mpp.packet_sharing_node_count.
 uint32_t get_packet_sharing_node_count();
+// mpp.relay_receiver_count.
+uint32_t get_relay_receiver_count();
 // mpp.consolidated_node_count: see OptimizerInput.
 uint32_t get_consolidated_node_count();
 

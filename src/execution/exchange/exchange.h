@@ -41,6 +41,9 @@ inline Address get_address(const QueryEnvironment& environment, NodeIndex node_i
 std::span<const NodeIndex> get_receivers(const ExchangeOperator& exchange, NodeIndex sender);
 std::span<const NodeIndex> get_senders(const ExchangeOperator& exchange, NodeIndex receiver);
 
+// Returns the senders that relay messages for `sender`, including itself, or none.
+std::span<const NodeIndex> get_relay_group(const ExchangeOperator& exchange, NodeIndex sender);
+
 // Groups the rows of a repartition by the position of their receiver; with
 // `orders_sent_rows`, as partition_in_key_order() does.
 // The rows of frequent keys that are not copied go to the receiver at `own_position`.

@@ -265,8 +265,9 @@ class SenderOperator final : public ExchangeSender {
           std::ranges::find(state_.receivers, environment.node_index) - state_.receivers.begin();
     }
     if (!receivers.empty()) {
-      state_.stream = environment.streams->open_sender({environment.query_id, node.id},
-                                                       std::move(receivers), slice.wake);
+      state_.stream = environment.streams->open_sender(
+          {environment.query_id, node.id}, std::move(receivers), slice.wake,
+          get_relay_group(exchange, environment.node_index));
     }
   }
 
@@ -279,6 +280,7 @@ class SenderOperator final : public ExchangeSender {
   [[nodiscard]] bool is_input_finished() const override { return is_input_finished_; }
 
   std::optional<Pipeline> get_next_pipeline() override {
+    if (is_output_finished_) return std::nullopt;
     if (is_closed()) {
       input_.close();
       filter_receiver_.reset();
@@ -288,10 +290,8 @@ class SenderOperator final : public ExchangeSender {
       pipeline = make_pipeline(
           make_function_source(1, [](Batch&) { return ReadResult::kFinished; }), state_.counters);
     }
-    if (!pipeline) {
-      if (state_.stream) state_.stream->finish();
-      if (state_.local_queue) state_.local_queue->finish();
-    } else if (!pipeline->has_sink()) {
+    if (!pipeline) pipeline = finish_output();
+    if (pipeline && !pipeline->has_sink()) {
       set_sink(*pipeline, state_.counters,
                [this] { return std::make_unique<ExchangeWriter>(state_, is_input_finished_); });
     }
@@ -299,6 +299,18 @@ class SenderOperator final : public ExchangeSender {
   }
 
  private:
+  // Returns a pipeline without rows if the slice must wait to relay the messages of other senders.
+  std::optional<Pipeline> finish_output() {
+    is_output_finished_ = true;
+    if (state_.stream) state_.stream->finish();
+    if (state_.local_queue) state_.local_queue->finish();
+    if (!state_.stream || !state_.stream->is_relaying()) return std::nullopt;
+    const auto wait_for_relay = [this](Batch&) {
+      return state_.stream->is_relaying() ? ReadResult::kBlocked : ReadResult::kFinished;
+    };
+    return make_pipeline(make_function_source(1, wait_for_relay), state_.counters);
+  }
+
   std::optional<Pipeline> get_next_input_pipeline() {
     if (filter_receiver_ && !std::exchange(is_filter_awaited_, true)) {
       return make_pipeline(
@@ -319,6 +331,7 @@ class SenderOperator final : public ExchangeSender {
   std::optional<RemoteFilterReceiver> filter_receiver_;
   bool is_filter_awaited_ = false;
   bool is_input_finished_ = false;
+  bool is_output_finished_ = false;
 };
 
 }  // namespace

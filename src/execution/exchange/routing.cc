@@ -119,6 +119,19 @@ std::span<const NodeIndex> get_senders(const ExchangeOperator& exchange, NodeInd
   return {begin, std::find_if_not(begin, exchange.senders.end(), has_receiver)};
 }
 
+std::span<const NodeIndex> get_relay_group(const ExchangeOperator& exchange, NodeIndex sender) {
+  const auto position = std::ranges::find(exchange.senders, sender);
+  for (size_t index = 0; index < exchange.relay_group_count; ++index) {
+    const auto get_boundary = [&](size_t group_index) {
+      return exchange.senders.begin() +
+             static_cast<ptrdiff_t>(group_index * exchange.senders.size() /
+                                    exchange.relay_group_count);
+    };
+    if (position < get_boundary(index + 1)) return {get_boundary(index), get_boundary(index + 1)};
+  }
+  return {};
+}
+
 RowPartitions partition_by_receiver(const ShardAssignment& shards, const ExchangeOperator& exchange,
                                     const Batch& rows, std::span<const size_t> key_indexes,
                                     size_t own_position) {
