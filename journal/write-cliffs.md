@@ -93,3 +93,38 @@ PostgreSQL's own removal of orphaned tables drops it. `DROP DATABASE` before tha
 
 A concurrent refresh deletes and inserts all rows. Computing the difference would write less for a view
 that rarely changes, but needs a bytewise comparison of every type on the nodes; it was not built.
+
+## A thousand partitions
+
+Milliseconds on 8 nodes and 8 cores, as medians of 5 to 7 runs while the machine's other cores were busy. The 500
+rows of a modification are spread over all partitions. "Before" gives the medians of two series.
+
+| Statement | 3M rows: plain | 1,000 partitions, before | after | 50M rows: plain | 50 partitions | 1,000 partitions |
+|---|---|---|---|---|---|---|
+| Grouped report | 4.3 | 25, 37 | 26 | 15 | 15 | 55 |
+| The same for 31 days | 2.3 | 4.2, 8.2 | 2.7 | 2.8 | 2.8 | 4.9 |
+| Filter on the distribution key | 1.4 | 10, 13 | 11 | 1.3 | 1.2 | 8.4 |
+| MERGE of 500 rows | 7.8 | 154, 171 | 107 | 16 | 40 | 144 |
+| UPDATE of 50,000 rows | 7.9 | 620, 662 | 507 | 25 | 85 | 599 |
+| DELETE of 500 rows | 8.8 | 76, 85 | 75 | 14 | 17 | 79 |
+| Upsert of 500 rows | 9.4 | 434, 554 | 509 | 12 | 297 | 571 |
+
+Four costs were removed together, so their separate gains come from the profile:
+
+- Planning any query locked all partitions, only to learn that one is distributed: an eighth of a session's time
+  for the filter, and most of the difference for 31 days. Such a query also waited for a `TRUNCATE` of a pruned partition.
+- The route to a partition was a CASE tree of several thousand nodes, which every node decoded, validated and
+  compiled: about half of the executors' time in the MERGE. One level of integer or time ranges is now an array.
+- A node searched all its load buffers for each append, and the session retried each of 8,000 partition
+  descriptions at every step. Both were quadratic, and together about a tenth of the UPDATE.
+- PostgreSQL built index paths for each partition, a tenth of the DELETE's time in the session.
+
+What remains is proportional to partitions times shards. A scan costs about 5 µs for each of the 32,000 parts, and a
+write about 100 µs for each part that it changes. PostgreSQL's own plan, which a modification keeps for its deferred
+rows, takes over half of the session's time. An upsert on the coordinator takes its round trips partition by partition.
+Sending it to the nodes would bound that, but would make the usual upsert into one partition lock and scan all of them.
+
+## Triggers against one PostgreSQL
+
+10,000 rows with a row trigger that inserts into an audit table take 0.7 to 1.7 times as long as on heap tables,
+for BEFORE and AFTER triggers, and 100,000 rows take 1.5 times. One row takes 2.6 ms against 0.5 ms.

@@ -101,6 +101,29 @@ def test_rows_are_routed_as_by_postgres(oracle, kind, seed):
     oracle.assert_same_result(CONTENT)
 
 
+def test_unbounded_ranges_are_routed_as_by_postgres(oracle):
+    oracle.execute(
+        """CREATE TABLE p (at timestamp) PARTITION BY RANGE (at);
+        CREATE TABLE p0 PARTITION OF p FOR VALUES FROM (MINVALUE) TO ('2000-01-02');
+        CREATE TABLE p1 PARTITION OF p FOR VALUES FROM ('2000-01-03') TO (MAXVALUE);
+        CREATE TABLE s AS SELECT unnest(
+            '{-infinity, 2000-01-01, 2000-01-02, 2000-01-03, infinity, NULL}'::timestamp[]) AS at"""
+    )
+    oracle.assert_same_error("INSERT INTO p SELECT * FROM s WHERE at IS NULL")
+    oracle.assert_same_error("INSERT INTO p SELECT * FROM s WHERE at = '2000-01-02'")
+    oracle.assert_same_result("INSERT INTO p SELECT * FROM s WHERE at <> '2000-01-02'")
+    oracle.assert_same_result(CONTENT)
+
+
+def test_query_locks_only_the_partitions_that_it_reads(connect):
+    reader, truncater = connect(), connect()
+    reader.execute(SETUP)
+    truncater.execute("BEGIN; TRUNCATE p2")
+    reader.execute("SET lock_timeout = '20s'")
+    assert reader.execute("SELECT max(day) FROM p WHERE day < 9").fetchone() == (8,)
+    truncater.execute("ROLLBACK")
+
+
 def test_load_locks_only_the_partitions_that_it_writes(connect):
     loader, truncater = connect(), connect()
     loader.execute(SETUP)

@@ -31,6 +31,8 @@ bool is_current_of_scan(const Path* path) {
 void hide_index_scans(Oid relation_oid, RelOptInfo* table) {
   if (!is_distributed_relation(relation_oid)) return;
   table->rel_parallel_workers = 0;
+  // The planner would build paths for each partition's indexes, and takes no proof from them.
+  if (table->reloptkind == RELOPT_OTHER_MEMBER_REL) table->indexlist = NIL;
   for (int position = 0; position < list_length(table->indexlist); ++position) {
     auto* index = list_nth_node(IndexOptInfo, table->indexlist, position);
     index->amhasgettuple = index->amhasgetbitmap = false;

@@ -1,5 +1,9 @@
 #include "coordinator/load/partition_route.h"
 
+#include <algorithm>
+
+#include "postgres/datum_conversion.h"
+
 extern "C" {
 #include "access/stratnum.h"
 #include "access/table.h"
@@ -149,6 +153,45 @@ Node* make_partition_route(Relation table) {
   bool has_hash_level = false;
   Node* route = RouteBuilder(RelationGetRelid(table), table, has_hash_level).make_route();
   return has_hash_level ? nullptr : route;
+}
+
+std::optional<RangeRoute> describe_range_route(Relation table) {
+  const PartitionKeyData& key = *call_postgres([&] { return RelationGetPartitionKey(table); });
+  if (key.strategy != PARTITION_STRATEGY_RANGE || key.partnatts != 1 ||
+      key.partattrs[0] == InvalidAttrNumber || key.partopfamily[0] >= FirstGenbkiObjectId) {
+    return std::nullopt;
+  }
+  const Type type = get_engine_type(key.parttypid[0], -1);
+  if (type.postgres_oid != key.partopcintype[0] ||
+      !(is_integer(type.id) || type.id == TypeId::kDate || type.id == TypeId::kTimestamp ||
+        type.id == TypeId::kTimestampTz)) {
+    return std::nullopt;
+  }
+  const DatumConverter converter(type);
+  const PartitionDescData& partitions =
+      *call_postgres([&] { return RelationGetPartitionDesc(table, !IsolationUsesXactSnapshot()); });
+  if (partitions.nparts == 0 ||
+      std::count(partitions.is_leaf, partitions.is_leaf + partitions.nparts, false) > 0) {
+    return std::nullopt;
+  }
+  const PartitionBoundInfoData& bounds = *partitions.boundinfo;
+  const Oid default_oid =
+      bounds.default_index >= 0 ? partitions.oids[bounds.default_index] : RelationGetRelid(table);
+  const auto get_oid = [&](int bound_count) {
+    const int index = bounds.indexes[bound_count];
+    return index >= 0 ? partitions.oids[index] : default_oid;
+  };
+  RangeRoute route{key.partattrs[0], {.results = {get_oid(0)}}, default_oid};
+  for (int index = 0; index < bounds.ndatums; ++index) {
+    const PartitionRangeDatumKind kind = bounds.kind[index][0];
+    if (kind == PARTITION_RANGE_DATUM_MAXVALUE) break;
+    route.partition_oids.bounds.push_back(
+        kind == PARTITION_RANGE_DATUM_MINVALUE
+            ? INT64_MIN
+            : std::get<int64_t>(converter.to_value(bounds.datums[index][0], false)));
+    route.partition_oids.results.push_back(get_oid(index + 1));
+  }
+  return route;
 }
 
 }  // namespace mpp

@@ -7,19 +7,36 @@
 
 extern "C" {
 #include "catalog/pg_inherits.h"
+#include "partitioning/partdesc.h"
 #include "utils/lsyscache.h"
 }
 
 namespace mpp {
 
+std::vector<Oid> list_partitions(Relation table) {
+  const PartitionDescData& partitions =
+      *call_postgres([&] { return RelationGetPartitionDesc(table, true); });
+  std::vector<Oid> oids;
+  // The cached descriptor spares a scan of the catalog, but a deeper level has one only if locked.
+  if (std::ranges::count(std::span(partitions.is_leaf, partitions.nparts), false) == 0) {
+    oids.assign(partitions.oids, partitions.oids + partitions.nparts);
+    std::ranges::sort(oids);
+    return oids;
+  }
+  foreach_oid(member_oid, call_postgres([&] {
+                return find_all_inheritors(RelationGetRelid(table), NoLock, nullptr);
+              })) {
+    if (member_oid != RelationGetRelid(table)) oids.push_back(member_oid);
+  }
+  return oids;
+}
+
 std::vector<Oid> list_leaf_partitions(Relation table) {
-  std::vector<Oid> leaf_oids;
-  call_postgres([&] {
-    foreach_oid(member_oid, find_all_inheritors(RelationGetRelid(table), NoLock, nullptr)) {
-      if (get_rel_relkind(member_oid) != RELKIND_PARTITIONED_TABLE) leaf_oids.push_back(member_oid);
-    }
+  std::vector<Oid> oids = list_partitions(table);
+  std::erase_if(oids, [](Oid oid) {
+    return call_postgres([&] { return get_rel_relkind(oid); }) == RELKIND_PARTITIONED_TABLE;
   });
-  return leaf_oids;
+  return oids;
 }
 
 ColumnNumber map_column(Oid source_oid, ColumnNumber column, Oid target_oid) {

@@ -12,7 +12,9 @@ inline bool is_partitioned_table(Relation relation) {
   return relation->rd_rel->relkind == RELKIND_PARTITIONED_TABLE;
 }
 
-// Locks none of them, so their properties may change at any time.
+// Neither function locks a partition, so their properties may change at any time. The first
+// includes those that are partitioned themselves.
+std::vector<Oid> list_partitions(Relation table);
 std::vector<Oid> list_leaf_partitions(Relation table);
 
 // Returns the number that a column of `source_oid` has in `target_oid`, which is another member of

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "common/serialization.h"
 #include "coordinator/load/partition_route.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/query/binder/bound_query.h"
 #include "execution/pipeline/columns.h"
+#include "planner/expression_constructors.h"
 #include "postgres/datum_conversion.h"
 
 extern "C" {
@@ -160,6 +162,7 @@ bool can_check_constraints_on_nodes(Relation relation) {
 }
 
 bool can_route_on_nodes(Relation table) {
+  if (describe_range_route(table)) return true;
   List* tests = call_postgres([&] {
     Node* route = make_partition_route(table);
     return route != nullptr ? lappend(NIL, make_null_test(route, IS_NULL)) : NIL;
@@ -167,9 +170,16 @@ bool can_route_on_nodes(Relation table) {
   return tests != NIL && can_check_on_nodes(table, tests);
 }
 
-// Binds it as the operand of a predicate.
 Expression bind_partition_route(Relation relation, const TableDescriptor& table,
                                 const std::vector<ColumnSource>& sources) {
+  if (const std::optional<RangeRoute> ranges = describe_range_route(relation)) {
+    const size_t index = table.get_column_index(ranges->key_column);
+    Expression lookup =
+        make_function("map_range", kInt64Type,
+                      {make_source_expression(sources[index], table.schema.columns[index].type)});
+    lookup.value = serialize(ranges->partition_oids);
+    return make_coalesce(std::move(lookup), make_int64(ranges->null_partition_oid));
+  }
   Node* route = call_postgres(
       [&] { return eval_const_expressions(nullptr, make_partition_route(relation)); });
   if (route == nullptr) {
@@ -179,6 +189,7 @@ Expression bind_partition_route(Relation relation, const TableDescriptor& table,
   }
   if (IsA(route, Const))
     return make_constant(DatumGetInt64(as<Const>(route)->constvalue), {TypeId::kInt64});
+  // Binds it as the operand of a predicate.
   Node* test = call_postgres([&] { return make_null_test(route, IS_NULL); });
   return std::move(bind_predicate(relation, table, test, sources).arguments.at(0).arguments.at(0));
 }

@@ -125,20 +125,22 @@ void WriteExecution::accept_report(const WriteReport& report) {
       }
     }
   }
+  if (report.requested_partition_oids.empty()) return;
+  std::vector<std::string> writes;
   for (const Oid partition_oid : report.requested_partition_oids) {
     if (!partition_writes_.contains(partition_oid)) {
       partition_writes_[partition_oid] = serialize(make_partition_write(write_, partition_oid));
     }
-    partition_requests_.emplace_back(
-        std::ranges::find(written_nodes_, report.node_index) - written_nodes_.begin(),
-        partition_oid);
+    writes.push_back(partition_writes_[partition_oid]);
   }
+  partition_replies_.emplace_back(
+      std::ranges::find(written_nodes_, report.node_index) - written_nodes_.begin(),
+      serialize(writes));
 }
 
 bool WriteExecution::send_partition_writes() {
-  return std::erase_if(partition_requests_, [&](const std::pair<size_t, Oid>& request) {
-           std::string payload = partition_writes_.at(request.second);
-           return partition_stream_->send(request.first, payload, 1) != SendResult::kBlocked;
+  return std::erase_if(partition_replies_, [&](std::pair<size_t, std::string> reply) {
+           return partition_stream_->send(reply.first, reply.second, 1) != SendResult::kBlocked;
          }) > 0;
 }
 

@@ -76,8 +76,8 @@ class WriteExecution {
   std::unique_ptr<StreamSender> partition_stream_;
   // Serialized WriteOperators, by partition.
   std::map<Oid, std::string> partition_writes_;
-  // The position of a node in `written_nodes_`, and a partition that it has yet to be sent.
-  std::deque<std::pair<size_t, Oid>> partition_requests_;
+  // The position of a node in `written_nodes_`, and a reply that it has yet to be sent.
+  std::deque<std::pair<size_t, std::string>> partition_replies_;
 };
 
 // The addresses of the engines of these nodes.

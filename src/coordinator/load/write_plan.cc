@@ -11,7 +11,6 @@
 #include "postgres/postgres_objects.h"
 
 extern "C" {
-#include "catalog/pg_inherits.h"
 #include "commands/defrem.h"
 #include "utils/lsyscache.h"
 }
@@ -22,10 +21,7 @@ bool has_plain_partitions(Relation table) {
   const Oid access_method_oid =
       call_postgres([] { return get_table_am_oid(kAccessMethodName, true); });
   bool has_leaf = false;
-  foreach_oid(member_oid, call_postgres([&] {
-                return find_all_inheritors(RelationGetRelid(table), NoLock, nullptr);
-              })) {
-    if (member_oid == RelationGetRelid(table)) continue;
+  for (const Oid member_oid : list_partitions(table)) {
     if (has_own_triggers(member_oid)) return false;
     const char kind = call_postgres([&] { return get_rel_relkind(member_oid); });
     if (kind == RELKIND_PARTITIONED_TABLE) continue;

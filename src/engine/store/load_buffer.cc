@@ -24,9 +24,8 @@ LoadBuffer::LoadBuffer(WriteEnvironment& environment, InsertionTarget target, co
   ++environment_.buffer_count;
 }
 
-bool LoadBuffer::belongs_to(const TransactionContext& transaction, StorageId storage_id) const {
-  return target_.schema.storage_id == storage_id &&
-         target_.transaction.command_id == transaction.command_id &&
+bool LoadBuffer::belongs_to(const TransactionContext& transaction) const {
+  return target_.transaction.command_id == transaction.command_id &&
          target_.transaction.subtransaction_id == transaction.subtransaction_id;
 }
 

@@ -20,7 +20,7 @@ class LoadBuffer {
   ~LoadBuffer() { --environment_.buffer_count; }
 
   [[nodiscard]] ShardReplica get_replica() const { return target_.replica; }
-  [[nodiscard]] bool belongs_to(const TransactionContext& transaction, StorageId storage_id) const;
+  [[nodiscard]] bool belongs_to(const TransactionContext& transaction) const;
   // Returns whether the buffer's subtransaction is among `aborted`.
   bool roll_back(const AbortedSubtransactions& aborted);
 

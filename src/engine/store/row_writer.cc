@@ -42,7 +42,7 @@ void RowWriter::roll_back(const TransactionContext& transaction) {
   if (buffers_.empty() || transaction.aborted_subtransactions.empty()) return;
   AbortedSubtransactions aborted;
   aborted.add_ranges(transaction.aborted_subtransactions);
-  std::erase_if(buffers_, [&](const auto& buffer) { return buffer->roll_back(aborted); });
+  std::erase_if(buffers_, [&](const auto& entry) { return entry.second->roll_back(aborted); });
 }
 
 WriteRowsReply RowWriter::write_rows(const WriteRows& request) {
@@ -71,14 +71,16 @@ WriteRowsReply RowWriter::append_rows(const InsertionTarget& target, Batch rows,
   if (rows.row_count == 0) return {};
   rows = add_origins(target.schema, std::move(rows), origins);
   admit_write(environment_, target.transaction, target.get_table_id(), rows);
-  auto buffer = std::ranges::find_if(buffers_, [&](const auto& each) {
-    return each->get_replica() == target.replica &&
-           each->belongs_to(target.transaction, target.schema.storage_id);
+  const auto [begin, end] = buffers_.equal_range(target.schema.storage_id);
+  auto entry = std::find_if(begin, end, [&](const auto& each) {
+    return each.second->get_replica() == target.replica &&
+           each.second->belongs_to(target.transaction);
   });
-  if (buffer == buffers_.end()) {
-    buffer = buffers_.insert(buffer, std::make_unique<LoadBuffer>(environment_, target, rows));
+  if (entry == end) {
+    entry = buffers_.emplace(target.schema.storage_id,
+                             std::make_unique<LoadBuffer>(environment_, target, rows));
   }
-  return (*buffer)->append_rows(rows);
+  return entry->second->append_rows(rows);
 }
 
 WriteRowsReply RowWriter::flush_rows(const FlushBufferedRows& request) {
@@ -89,16 +91,18 @@ WriteRowsReply RowWriter::flush_rows(const FlushBufferedRows& request) {
     const NodeStore::Lock lock = environment_.store.acquire_lock();
     environment_.store.observe_transaction(request.transaction);
   }
-  const auto is_flushed = [&](const auto& buffer) {
-    return buffer->belongs_to(request.transaction, request.storage_id);
-  };
+  const auto [begin, end] = buffers_.equal_range(request.storage_id);
   // The builds of all shards start before the first is awaited, so that they run in parallel.
   for (const auto step : {&LoadBuffer::start_build, &LoadBuffer::await_build}) {
-    for (const auto& buffer : std::views::filter(buffers_, is_flushed)) {
-      if (WriteRowsReply reply = std::invoke(step, buffer); has_conflict(reply)) return reply;
+    for (auto entry = begin; entry != end; ++entry) {
+      if (!entry->second->belongs_to(request.transaction)) continue;
+      if (WriteRowsReply reply = std::invoke(step, entry->second); has_conflict(reply))
+        return reply;
     }
   }
-  std::erase_if(buffers_, is_flushed);
+  for (auto entry = begin; entry != end;)
+    entry =
+        entry->second->belongs_to(request.transaction) ? buffers_.erase(entry) : std::next(entry);
   return {};
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <memory>
-#include <vector>
 
 #include "engine/store/write_environment.h"
 #include "engine/write_protocol.h"
@@ -28,7 +28,7 @@ class RowWriter {
 
  private:
   WriteEnvironment& environment_;
-  std::vector<std::unique_ptr<LoadBuffer>> buffers_;
+  std::multimap<StorageId, std::unique_ptr<LoadBuffer>> buffers_;
 };
 
 }  // namespace mpp

@@ -1,8 +1,10 @@
 #include <algorithm>
 #include <array>
 
+#include "common/serialization.h"
 #include "execution/expression/integer_arithmetic.h"
 #include "execution/expression/kernel.h"
+#include "execution/expression/range_map.h"
 
 namespace mpp {
 namespace {
@@ -69,6 +71,14 @@ Vector divide_integers(bool is_remainder, TypeId type_id, Arguments arguments) {
   });
 }
 
+Kernel make_range_map_kernel(const Expression& call, const SessionSettings& /*settings*/) {
+  const auto* bytes = std::get_if<std::string>(&call.value);
+  if (bytes == nullptr) return nullptr;
+  return make_row_kernel(call.type.id, [map = deserialize<RangeMap>(*bytes)](int64_t key) {
+    return map.results.at(std::ranges::upper_bound(map.bounds, key) - map.bounds.begin());
+  });
+}
+
 }  // namespace
 
 IntegerRange get_integer_limits(TypeId type_id) {
@@ -117,6 +127,7 @@ std::optional<Vector> compute_unchecked(ArithmeticOperator operation, TypeId typ
 }
 
 void register_integer_kernels(KernelRegistry& registry) {
+  registry.add_factory({"map_range"}, {kInteger}, kExpensiveAndTotal, make_range_map_kernel);
   for (const std::string_view widths : {"2", "4", "8", "24", "42", "28", "82", "48", "84"}) {
     const auto add_operator = [&](std::string_view suffix,
                                   const std::function<Vector(TypeId, Arguments)>& function) {

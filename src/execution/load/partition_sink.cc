@@ -131,14 +131,16 @@ void PartitionDirectory::exchange_messages() {
   bool has_received = false;
   for (std::string payload; descriptions_->receive(payload) == ReceiveResult::kPayload;
        has_received = true) {
-    auto write = deserialize<WriteOperator>(payload);
-    std::unique_ptr<Partition>& partition = partitions_[write.relation_oid];
-    if (partition || write.columns.size() != write.schema.columns.size()) {
-      throw_error(sqlstate::kProtocolViolation, "the description of partition {} is invalid",
-                  write.relation_oid);
+    for (const std::string& bytes : deserialize<std::vector<std::string>>(payload)) {
+      auto write = deserialize<WriteOperator>(bytes);
+      std::unique_ptr<Partition>& partition = partitions_[write.relation_oid];
+      if (partition || write.columns.size() != write.schema.columns.size()) {
+        throw_error(sqlstate::kProtocolViolation, "the description of partition {} is invalid",
+                    write.relation_oid);
+      }
+      partition = std::make_unique<Partition>();
+      partition->write = std::move(write);
     }
-    partition = std::make_unique<Partition>();
-    partition->write = std::move(write);
   }
   lock.unlock();
   // Other tasks may wait for the same partitions.

@@ -22,7 +22,7 @@ struct WriteReport {
   // The table or partition of the rows below.
   uint32_t relation_oid = 0;
   // The node has its first rows for these partitions. The session locks them, and sends a
-  // serialized WriteOperator for each on the stream get_partition_stream_id().
+  // vector with a serialized WriteOperator for each on the stream get_partition_stream_id().
   std::vector<uint32_t> requested_partition_oids;
   // Only in a node's last report.
   std::vector<RelationRowCounts> relations;

@@ -13,6 +13,7 @@ extern "C" {
 #include "catalog/pg_type.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/planmain.h"
+#include "partitioning/partdesc.h"
 }
 
 namespace mpp {
@@ -27,6 +28,15 @@ bool is_distributed_entry(const RangeTblEntry& entry) {
   const OpenRelation relation(entry.relid);
   if (is_distributed_table(relation.get())) return true;
   if (!entry.inh || !relation->rd_rel->relhassubclass) return false;
+  // One partition usually decides, and the query may not need to lock the others.
+  if (relation->rd_rel->relkind == RELKIND_PARTITIONED_TABLE) {
+    const PartitionDescData& partitions =
+        *call_postgres([&] { return RelationGetPartitionDesc(relation.get(), true); });
+    if (partitions.nparts > 0 && partitions.is_leaf[0] &&
+        may_be_distributed(partitions.oids[0], false)) {
+      return true;
+    }
+  }
   List* member_oids =
       call_postgres([&] { return find_all_inheritors(entry.relid, entry.rellockmode, nullptr); });
   foreach_oid(member_oid, member_oids) {
