@@ -122,7 +122,7 @@ class SuccessionWorker final : SuccessionEnvironment {
     SuccessionObservation observation = link_.take_observation();
     observation.is_in_recovery = RecoveryInProgress();
     observation.command = get_submitted_command();
-    observation.is_partner_isolated = probe_lost_majority(observation.partner);
+    observation.is_partner_isolated = probe_lost_majority(observation);
     if (!observation.is_in_recovery) {
       monitor_.take_sample();
       observation.is_replication_stalled = monitor_.is_replication_stalled();
@@ -171,8 +171,11 @@ class SuccessionWorker final : SuccessionEnvironment {
 
  private:
   // Returns whether most nodes that the partner last reported as lost have answered this server.
-  bool probe_lost_majority(const std::optional<PartnerStatus>& partner) {
-    if (partner && partner->lost_majority != probed_nodes_) {
+  bool probe_lost_majority(const SuccessionObservation& observation) {
+    const std::optional<PartnerStatus>& partner = observation.partner;
+    if (!observation.is_in_recovery) {
+      probe_.reset();
+    } else if (partner && partner->lost_majority != probed_nodes_) {
       probed_nodes_ = partner->lost_majority;
       probe_ = probed_nodes_.empty() ? nullptr : start_requests(probed_nodes_, {});
     }
