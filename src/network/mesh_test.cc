@@ -5,6 +5,7 @@
 #include <asio/co_spawn.hpp>
 #include <asio/detached.hpp>
 #include <asio/ip/tcp.hpp>
+#include <asio/post.hpp>
 #include <asio/read.hpp>
 #include <asio/use_awaitable.hpp>
 #include <asio/write.hpp>
@@ -19,6 +20,7 @@
 #include "network/candidate_client.h"
 #include "network/connection.h"
 #include "network/send_delay.h"
+#include "network/tcp_mesh.h"
 
 namespace mpp {
 namespace {
@@ -300,6 +302,17 @@ TEST_P(MeshTest, SenderNoticesALostMessageOnAnIdleConnection) {
   proxy.is_discarding = true;
   sender.mesh->send({.destination = {0}, .payload = "lost"});
   EXPECT_THAT(sender.wait_for(&TestNode::disconnections)[0], HasSubstr("mpp.peer_timeout"));
+}
+
+TEST_P(MeshTest, VerificationClosesAnIdleConnectionThatIsBroken) {
+  TestNode receiver(make_options(0));
+  Proxy proxy(endpoints_[0].port);
+  TestNode sender(make_options(1, 400, &proxy));
+  sender.wait_for(&TestNode::connections);
+  proxy.is_discarding = true;
+  auto& mesh = dynamic_cast<TcpMesh&>(*sender.mesh);
+  asio::post(mesh.get_io_context(), [&mesh] { mesh.verify_connections({0}); });
+  sender.wait_for(&TestNode::disconnections);
 }
 
 TEST_P(MeshTest, MessageWaitsForADataNodeThatStartsLater) {
