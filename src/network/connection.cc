@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "common/error.h"
-#include "network/knob.h"
 #include "network/send_delay.h"
 
 namespace mpp {
@@ -156,8 +155,7 @@ void Connection::send(const FrameHeader& header, std::string payload) {
         SendDelay::try_delay_flush(weak_from_this())) {
       return;
     }
-    if (!is_in_batch && (deferred_flushes.event_loop == nullptr || is_immediate))
-      return write_buffers();
+    if (!is_in_batch && deferred_flushes.event_loop == nullptr) return write_buffers();
     // Only the short delay of the io_context may be imposed on the frames of other threads.
     if (!is_in_batch && std::exchange(is_flush_scheduled_, true)) return;
   }

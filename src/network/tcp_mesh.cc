@@ -10,7 +10,6 @@
 #include "common/error.h"
 #include "common/log.h"
 #include "common/thread.h"
-#include "network/knob.h"
 
 namespace mpp {
 namespace {
@@ -77,7 +76,7 @@ void TcpMesh::start() {
   asio::co_spawn(io_context_, run_ticks(), asio::detached);
   thread_ = start_thread("mpp network", [this] {
     request_short_time_slice();
-    run_loop(io_context_, options_.node_index == kCoordinatorIndex);
+    io_context_.run();
   });
 }
 

@@ -57,7 +57,7 @@ SessionRouter::SessionRouter(TcpMesh& mesh, size_t node_count, size_t max_sessio
   asio::co_spawn(io_context_, accept_sessions(), asio::detached);
   thread_ = start_thread("mpp sessions", [this] {
     request_short_time_slice();
-    run_loop(own_context_, &io_context_ == &own_context_);
+    io_context_.run();
   });
 }
 

@@ -12,7 +12,6 @@
 
 #include "common/mutex.h"
 #include "coordinator/cluster/shared/shared_state.h"
-#include "network/knob.h"
 #include "network/tcp_mesh.h"
 
 namespace mpp {
@@ -71,8 +70,7 @@ class SessionRouter {
   TcpMesh& mesh_;
   const size_t node_count_;
   const size_t max_session_count_;
-  asio::io_context own_context_{1};
-  asio::io_context& io_context_ = has_knob("one") ? mesh_.get_io_context() : own_context_;
+  asio::io_context io_context_{1};
   asio::local::stream_protocol::acceptor acceptor_;
   std::vector<DelayedMessage> delayed_messages_;
   asio::steady_timer delay_timer_{io_context_};
