@@ -99,3 +99,29 @@ each node groups only an eighth of the votes.
 
 Holding an update's write back until the next request would save another message. It was rejected: a
 concurrent `INSERT` of that key would fail at once instead of waiting for the transaction.
+
+## The dispatcher's cost, against release 0.1.0
+
+Release 0.1.0 bypassed the dispatcher on one machine. With both clusters running at once on the same cores, a session
+and a node need the same CPU time in both versions, within 10%. The difference is the dispatcher: 17% of the servers' time for
+a lookup, and 10% for a transfer. Of that, 80% to 90% is in the kernel, and a third or more in the interrupts that wake the receivers. Rings in
+shared memory would still need those, so they were not built.
+
+Thousands a second, without mirrors, on 8 cores of an idle machine; three rounds of 4 s for each variant. The machine's speed drifted
+by up to 20% within a round, so the first two rows are means of a run before and a run after the others.
+
+| Variant | Integer lookups | Transfers |
+|---|---|---|
+| Release 0.1.0 | 41.9; 34.9; 34.2 | 5.1; 4.3; 4.0 |
+| Unchanged | 27.5; 24.6; 24.1 | 3.8; 3.2; 3.1 |
+| One thread for both directions | 22.3; 19.9; 17.9 | 4.4; 3.6; 3.3 |
+| Polling for 60 microseconds before a sleep | 30.6; 25.4; 24.1 | 4.1; 3.3; 2.9 |
+| Each frame is written at once | 30.5; 27.2; 24.1 | 3.5; 3.2; 2.7 |
+| The kernel's default time slice | 28.5; 27.8; 23.4 | 3.6; 3.7; 2.9 |
+| Sessions in `SCHED_BATCH` | 30.9; 29.7; 24.2 | 3.9; 3.3; 3.2 |
+| Nice value -10 for the dispatcher's scheduling group, which needs a privilege | 31.7; 27.0; 26.1 | 3.7; 3.5; 3.3 |
+
+No variant comes near the old rates, and the gains are within the drift. The commit "Try other threading of the dispatcher"
+has the three that need code. A wrong guess came from a loaded machine, where the nice value seemed to double the transfers.
+Only connections from the sessions to the nodes would remove the two wakeups. Between machines they would need sessions times
+nodes TLS connections, and a second place that checks disks and records vote numbers.
