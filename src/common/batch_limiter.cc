@@ -5,6 +5,9 @@
 namespace mpp {
 namespace {
 
+// Reading this many entries of a dictionary in order costs as much as reading one at random.
+constexpr uint64_t kEntriesPerRow = 8;
+
 size_t get_string_length(const Vector& column, uint32_t row) {
   if (column.layout == Layout::kDictionary) {
     return column.dictionary->get_values<std::string_view>()[column.codes[row]].size();
@@ -33,7 +36,8 @@ size_t BatchLimiter::get_upper_bound_bytes(const Vector& column, size_t column_i
     summary = {column.dictionary};
   }
   summary.seen_row_count += column.row_count;
-  if (!summary.max_length && summary.seen_row_count >= column.dictionary->row_count) {
+  if (!summary.max_length &&
+      summary.seen_row_count * kEntriesPerRow >= column.dictionary->row_count) {
     summary.max_length =
         std::ranges::max(get_strings(*column.dictionary), {}, &std::string_view::size).size();
   }

@@ -25,7 +25,7 @@ class BatchLimiter {
   struct DictionarySummary {
     std::weak_ptr<const Vector> dictionary;
     size_t seen_row_count = 0;
-    // Unset until as many rows were seen as the dictionary has.
+    // Unset until the seen rows have cost as much as finding it does.
     std::optional<size_t> max_length;
   };
 
