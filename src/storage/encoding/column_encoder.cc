@@ -105,6 +105,9 @@ class CodeTable {
     const size_t slot_mask = slots_.size() - 1;
     Key keys[kBlockSize];
     size_t slot_indexes[kBlockSize];
+    if constexpr (std::is_same_v<T, std::string_view>) {
+      for (const uint32_t row : rows) __builtin_prefetch(values_[row].data());
+    }
     for (size_t index = 0; index < rows.size(); ++index) {
       keys[index] = make_table_key(values_[rows[index]]);
       slot_indexes[index] = hash_table_key(keys[index]) & slot_mask;

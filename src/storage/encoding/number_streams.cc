@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cmath>
 
 #include "common/simd.h"
 #include "storage/encoding/integer_stream.h"
@@ -17,15 +16,17 @@ constexpr uint8_t kRawBitsExponent = 0xFF;
 // Returns whether dividing each of `integers` by `power` restores its value bit for bit.
 MPP_VECTORIZED bool try_scale(std::span<const double> values, double power,
                               int64_t* __restrict integers) {
-  constexpr uint64_t kLimitBits = std::bit_cast<uint64_t>(0x1p51);
+  // Adding this rounds a product below 2^51 to an integer, which is then in the low bits.
+  constexpr double kOffset = 0x1.8p52;
   uint64_t differing_bits = 0;
   for (size_t index = 0; index < values.size(); ++index) {
-    // A product beyond the limit becomes 0, which restores no such value.
-    const auto bits = std::bit_cast<uint64_t>(values[index] * power);
-    const auto product = std::bit_cast<double>((bits & INT64_MAX) < kLimitBits ? bits : 0);
-    integers[index] = static_cast<int64_t>(product + std::copysign(0.5, product));
-    differing_bits |= std::bit_cast<uint64_t>(static_cast<double>(integers[index]) / power) ^
-                      std::bit_cast<uint64_t>(values[index]);
+    const double sum = values[index] * power + kOffset;
+    const auto sum_bits = std::bit_cast<uint64_t>(sum);
+    integers[index] = static_cast<int64_t>(sum_bits - std::bit_cast<uint64_t>(kOffset));
+    // Any other product changes the sign or the exponent of the sum.
+    differing_bits |= (sum_bits ^ std::bit_cast<uint64_t>(kOffset)) >> 52;
+    differing_bits |=
+        std::bit_cast<uint64_t>((sum - kOffset) / power) ^ std::bit_cast<uint64_t>(values[index]);
   }
   return differing_bits == 0;
 }

@@ -40,23 +40,35 @@ uint64_t join_digits(uint64_t digits) {
   return (fours * 10'000 + (fours >> 32)) & 0xFFFFFFFF;
 }
 
-// Returns the number in the last `digit_count` bytes of `text`, or -1 if one is no digit.
-int64_t parse_suffix(std::string_view text, size_t digit_count) {
+// Returns the last 8 bytes of `text`, with zeros before a shorter one.
+uint64_t load_last_word(std::string_view text) {
+  const auto load = [&]<typename Word>(Word word, size_t offset) -> uint64_t {
+    std::memcpy(&word, text.data() + offset, sizeof word);
+    return word;
+  };
+  if (text.size() >= 8) return load(uint64_t{}, text.size() - 8);
+  if (text.size() >= 4) {
+    return load(uint32_t{}, 0) << 8 * (8 - text.size()) | load(uint32_t{}, text.size() - 4) << 32;
+  }
   uint64_t word = 0;
-  if (digit_count <= sizeof word && text.size() >= sizeof word) {
-    std::memcpy(&word, text.data() + text.size() - sizeof word, sizeof word);
-    const uint64_t digits = (word ^ kZeroCharacters) & ~uint64_t{0}
-                                                           << 8 * (sizeof word - digit_count);
-    const bool has_only_digits =
-        ((digits | (digits + 0x0606060606060606)) & 0xF0F0F0F0F0F0F0F0) == 0;
-    return has_only_digits ? static_cast<int64_t>(join_digits(digits)) : -1;
+  for (const uint8_t byte : text) word = word >> 8 | uint64_t{byte} << 56;
+  return word;
+}
+
+// Returns the number in the last `digit_count` bytes of `text`, or -1 if one is no digit.
+// Precondition: `digit_count` is from 1 to kMaxDigitCount.
+int64_t parse_suffix(std::string_view text, size_t digit_count) {
+  uint64_t number = 0;
+  for (uint64_t factor = 1;; factor *= kWordNumberLimit) {
+    const size_t word_digit_count = std::min<size_t>(digit_count, 8);
+    const uint64_t mask = ~uint64_t{0} << 8 * (8 - word_digit_count);
+    const uint64_t digits = (load_last_word(text) ^ kZeroCharacters) & mask;
+    if (((digits | (digits + 0x0606060606060606)) & 0xF0F0F0F0F0F0F0F0) != 0) return -1;
+    number += join_digits(digits) * factor;
+    if (digit_count == word_digit_count) return static_cast<int64_t>(number);
+    digit_count -= word_digit_count;
+    text.remove_suffix(word_digit_count);
   }
-  bool has_only_digits = true;
-  for (const char character : text.substr(text.size() - digit_count)) {
-    has_only_digits &= is_digit(character);
-    word = word * 10 + (character - '0');
-  }
-  return has_only_digits ? static_cast<int64_t>(word) : -1;
 }
 
 // Every string must be `prefix` followed by a number, zero-padded to `min_digit_count` digits.
