@@ -22,27 +22,26 @@ class TypedInterner final : public ValueInterner {
     const uint32_t row_count = input.row_count;
     if (row_count == 0) return;
     if (!table_.has_capacity(values_.size() + row_count)) {
-      table_.rebuild(get_id_count(), row_count,
-                     [this](uint32_t id) { return hash_key(get_stored_keys()[id]); });
+      table_.rebuild(get_id_count(), row_count, [this](uint32_t id) { return hashes_[id]; });
     }
     const std::shared_ptr<const Key[]> keys = make_keys(input);
     const auto hashes = allocate_array<uint64_t>(row_count);
     for_each_row(row_count, [output = hashes.get(), input_keys = keys.get()](size_t row) {
-      output[row] = hash_key(input_keys[row]);
+      output[row] = spread_hash(hash_table_key(input_keys[row]));
     });
     table_.guess_ids(hashes.get(), row_count, ids);
     const std::vector<uint32_t> unresolved_rows = find_unresolved_rows(input, keys.get(), ids);
     const T* values = input.get_values<T>();
     for (const uint32_t row : unresolved_rows) {
       if (input.nulls && input.nulls[row] != 0) {
-        if (null_id_ == kNoId) null_id_ = add_value(values[row], keys[row]);
+        if (null_id_ == kNoId) null_id_ = add_value(values[row], keys[row], hashes[row]);
         ids[row] = null_id_;
         continue;
       }
       ids[row] = table_.find_or_insert(hashes[row], get_id_count(), [&](uint32_t id) {
         return has_value(id, values[row], keys[row]) && id != null_id_;
       });
-      if (ids[row] == get_id_count()) add_value(values[row], keys[row]);
+      if (ids[row] == get_id_count()) add_value(values[row], keys[row], hashes[row]);
     }
   }
 
@@ -74,14 +73,14 @@ class TypedInterner final : public ValueInterner {
 
   [[nodiscard]] size_t get_byte_count() const override {
     return table_.get_byte_count() + values_.capacity() * sizeof(T) +
-           string_keys_.capacity() * sizeof(Int128) + arena_->get_byte_count();
+           hashes_.capacity() * sizeof(uint64_t) + short_keys_.capacity() * sizeof(Key) +
+           arena_->get_byte_count();
   }
 
  private:
   static constexpr bool kIsString = std::is_same_v<T, std::string_view>;
   using Key = decltype(make_table_key(T{}));
-
-  static uint64_t hash_key(Key key) { return spread_hash(hash_table_key(key)); }
+  static constexpr Key kNoShortKey = -1;
 
   static std::shared_ptr<const Key[]> make_keys(const Vector& input) {
     if constexpr (kIsString) {
@@ -97,17 +96,9 @@ class TypedInterner final : public ValueInterner {
     }
   }
 
-  [[nodiscard]] const Key* get_stored_keys() const {
-    if constexpr (kIsString) {
-      return string_keys_.data();
-    } else {
-      return values_.data();
-    }
-  }
-
   [[nodiscard]] bool has_value(uint32_t id, T value, Key key) const {
-    return has_exact_key(value) ? get_stored_keys()[id] == key
-                                : are_values_equal(values_[id], value);
+    if (kIsString && has_exact_key(value)) return id < short_keys_.size() && short_keys_[id] == key;
+    return are_values_equal(values_[id], value);
   }
 
   // Returns the rows that are NULL, or whose guess in `ids` is missing or wrong.
@@ -129,11 +120,13 @@ class TypedInterner final : public ValueInterner {
     for (size_t index = 0; index < rows.size(); ++index) {
       if (!is_cached) {
         const uint32_t far_row = rows[std::min(index + 2 * kPrefetchDistance, rows.size() - 1)];
-        if (has_exact_key(values[far_row])) {
-          __builtin_prefetch(&get_stored_keys()[ids[far_row]]);
-        } else if constexpr (kIsString) {
+        const uint32_t near_row = rows[std::min(index + kPrefetchDistance, rows.size() - 1)];
+        if (kIsString && has_exact_key(values[far_row])) {
+          __builtin_prefetch(short_keys_.data() +
+                             std::min<size_t>(ids[far_row], short_keys_.size()));
+        } else {
           __builtin_prefetch(&values_[ids[far_row]]);
-          prefetch_string(values_[ids[rows[std::min(index + kPrefetchDistance, rows.size() - 1)]]]);
+          if constexpr (kIsString) prefetch_string(values_[ids[near_row]]);
         }
       }
       const uint32_t row = rows[index];
@@ -148,16 +141,21 @@ class TypedInterner final : public ValueInterner {
     values_.push_back(value);
   }
 
-  uint32_t add_value(T value, Key key) {
+  uint32_t add_value(T value, Key key, uint64_t hash) {
+    if (kIsString && has_exact_key(value)) {
+      short_keys_.resize(get_id_count(), kNoShortKey);
+      short_keys_.push_back(key);
+    }
     copy_value(value);
-    if constexpr (kIsString) string_keys_.push_back(key);
+    hashes_.push_back(hash);
     return get_id_count() - 1;
   }
 
   IdTable table_;
+  PooledVector<uint64_t> hashes_;
   PooledVector<T> values_;
-  // By id, up to the first call of append_values().
-  PooledVector<Int128> string_keys_;
+  // By id, up to the last string that has an exact key.
+  PooledVector<Key> short_keys_;
   uint32_t null_id_ = kNoId;
   std::vector<uint32_t> appended_null_ids_;
   std::shared_ptr<StringArena> arena_ = std::make_shared<StringArena>();
