@@ -1,5 +1,7 @@
 #include "coordinator/query/binder/hypothetical_aggregates.h"
 
+#include "coordinator/query/postgres_tree.h"
+
 extern "C" {
 #include "optimizer/optimizer.h"
 #include "optimizer/paths.h"
@@ -10,15 +12,8 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// C-style code, as is the next function.
-Expr* make_null_test(Expr* value, NullTestType type) {
-  NullTest* test = makeNode(NullTest);
-  test->arg = value;
-  test->nulltesttype = type;
-  return &test->xpr;
-}
-
-// Returns whether `key` sorts before `hypothetical`, or equals it and `tie_breaker` holds.
+// Returns whether `key` sorts before `hypothetical`, or equals it and `tie_breaker` holds. C-style
+// code.
 Expr* compare_key(const SortGroupClause& clause, Expr* key, Const* hypothetical,
                   Expr* tie_breaker) {
   const auto compare = [&](Oid operator_oid) {
@@ -31,11 +26,11 @@ Expr* compare_key(const SortGroupClause& clause, Expr* key, Const* hypothetical,
                          InvalidOid, collation_oid);
   };
   const bool is_null = hypothetical->constisnull;
-  Expr* is_peer = is_null ? make_null_test(key, IS_NULL) : compare(clause.eqop);
+  Expr* is_peer = is_null ? as<Expr>(make_null_test(as_node(key), IS_NULL)) : compare(clause.eqop);
   List* cases = lappend(NIL, make_andclause(lappend(lappend(NIL, is_peer), tie_breaker)));
   if (!is_null) cases = lappend(cases, compare(clause.sortop));
   if (is_null != clause.nulls_first)
-    cases = lappend(cases, make_null_test(key, is_null ? IS_NOT_NULL : IS_NULL));
+    cases = lappend(cases, make_null_test(as_node(key), is_null ? IS_NOT_NULL : IS_NULL));
   return list_length(cases) == 1 ? as<Expr>(linitial(cases)) : make_orclause(cases);
 }
 
