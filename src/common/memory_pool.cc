@@ -90,7 +90,8 @@ class BlockArena {
   }
 
  private:
-  // Without it, equal offsets in consecutive blocks would compete for one set of the L1 cache.
+  // The gap between consecutive blocks. Without it, equal offsets in those blocks would compete for
+  // one set of the L1 cache.
   static constexpr size_t kGapBytes = kCacheLineBytes;
 
   const std::span<char> region_;
@@ -189,7 +190,8 @@ void* create_block(size_t byte_count) {
   if (byte_count >= kHugePageBytes) return map_huge_pages(byte_count);
   if (BlockArena* arena = block_arena) {
     if (void* block = arena->take_block(byte_count)) return block;
-    // Otherwise the unused blocks of an earlier workload could occupy the arena forever.
+    // The arena is full, so the cached free blocks are returned to it. Unused blocks of an earlier
+    // workload could otherwise occupy it indefinitely.
     const MutexLock lock(shared_mutex);
     shared_lists.destroy_small_blocks();
     if (void* block = arena->take_block(byte_count)) return block;

@@ -21,7 +21,8 @@ namespace mpp {
 namespace {
 
 Oid copied_table_oid = InvalidOid;
-// Of the innermost COPY with ON_NODES, until its query runs; PostgreSQL's callback has no argument.
+// Receives the header of the innermost COPY with ON_NODES, until its query runs. It is global
+// because PostgreSQL's callback has no argument.
 std::string* current_header;
 
 CopyToReceiver& get_receiver(const QueryDesc& query) {

@@ -95,8 +95,9 @@ class CopyFeeder {
                get_data_nodes()[copy->get_current_source()].name.c_str());
   }
 
-  // A small input would not repay the messages to all nodes, and may not need all of them. A plan
-  // also waits several times for the slowest executor, which takes longer among more nodes.
+  // Returns the size below which the session parses an input itself. A plan costs messages to all
+  // nodes, although the rows may belong to only a few. It also waits several times for the slowest
+  // executor, which takes longer among more nodes.
   static size_t get_min_parallel_byte_count() {
     constexpr size_t kNodesPerChunk = 8;
     constexpr size_t kMaxChunkCount = 8;

@@ -384,7 +384,9 @@ void ShardController::remove_surplus_replicas(const Shard& shard) {
   const std::vector<NodeIndex> targets = get_targets(editor_.get_next(), shard);
   for (size_t index = shard.replicas.size() - 1; index > 0; --index) {
     const NodeIndex node_index = shard.replicas[index].node_index;
-    // A transaction joins the shards that it has written with their leader's replicated tables.
+    // A node keeps its replica of the replicated shard while it leads any shard, because a
+    // transaction reads the shards that it has written on their leaders, and joins them with
+    // replicated tables there.
     if (shard.id == kReplicatedShardId &&
         std::ranges::count(editor_.get_next().map.shards, node_index, &Shard::get_leader_node) >
             0) {

@@ -130,7 +130,9 @@ void ReplicaService::finish_round(const Requester& requester, NewReplicas replic
                                   uint64_t byte_count) {
   hit_fault_point(replicas.empty() ? "replica_after_round" : "replica_before_install");
   const NodeStore::Lock lock = store_.acquire_lock();
-  // A later coordinator's handshake ends the connection before it takes the store's lock.
+  // This check runs under the store's lock. The handshake of a later coordinator ends the
+  // connection before it takes that lock, so no replica is installed for an earlier coordinator
+  // after it.
   environment_.replies.check_is_current(requester);
   for (auto& [replica, image] : replicas) {
     store_.install_replica(replica, std::move(image));
