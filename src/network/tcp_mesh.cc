@@ -121,8 +121,10 @@ std::vector<NodeIndex> TcpMesh::list_unreachable_peers() const {
 
 void TcpMesh::verify_connections(const std::vector<NodeIndex>& node_indexes) {
   for (const NodeIndex node_index : node_indexes) {
-    std::optional<int>& tick_count = get_peer(node_index).unconfirmed_tick_count;
-    tick_count = tick_count.value_or(0);
+    Peer& peer = get_peer(node_index);
+    if (!peer.connection) continue;
+    peer.connection->send({.kind = FrameKind::kPing}, {});
+    peer.unconfirmed_tick_count = peer.unconfirmed_tick_count.value_or(0);
   }
 }
 

@@ -150,7 +150,11 @@ void FailureDetector::set_reason(Node& node, AvoidanceReason reason, double now)
 std::vector<NodeIndex> FailureDetector::list_reporting_peers(NodeIndex node_index) const {
   std::vector<NodeIndex> peers;
   for (size_t index = 0; index < nodes_.size(); ++index) {
-    if (std::ranges::count(nodes_[index].unreachable_peers, node_index) > 0)
+    // A node that has come up may be a new machine, which knows nothing of the old connection.
+    const Node& peer = nodes_[index];
+    const bool is_new = peer.input.is_up && peer.down_time > nodes_[node_index].last_probe_time;
+    if (index != node_index &&
+        (is_new || std::ranges::count(peer.unreachable_peers, node_index) > 0))
       peers.push_back(static_cast<NodeIndex>(index));
   }
   return peers;
@@ -196,6 +200,7 @@ std::vector<FailureDetector::Probe> FailureDetector::update_nodes(std::span<cons
     return node.is_probe_pending ? now - *node.last_probe_time : 0;
   };
   std::vector<double> delays;
+  double last_up_time = 0;
   for (size_t index = 0; index < nodes_.size(); ++index) {
     Node& node = nodes_[index];
     if (!inputs[index].is_up || !node.input.is_up ||
@@ -204,7 +209,9 @@ std::vector<FailureDetector::Probe> FailureDetector::update_nodes(std::span<cons
       node.down_time = now;
     }
     node.input = inputs[index];
-    if (node.input.is_up) delays.push_back(std::max(node.round_trip_time, get_pending_time(node)));
+    if (!node.input.is_up) continue;
+    delays.push_back(std::max(node.round_trip_time, get_pending_time(node)));
+    last_up_time = std::max(last_up_time, node.down_time);
   }
   median_round_trip_time_ = find_lower_median(std::move(delays));
   delay_factor_ = is_cluster_disk_bound() ? kDiskBoundDelayFactor : 1;
@@ -225,10 +232,9 @@ std::vector<FailureDetector::Probe> FailureDetector::update_nodes(std::span<cons
     Node& node = nodes_[index];
     set_reason(node, reasons[index], now);
     if (!node.input.is_up || node.is_probe_pending ||
-        (node.last_probe_time && now < *node.last_probe_time + probe_interval)) {
+        (node.last_probe_time >= last_up_time && now < *node.last_probe_time + probe_interval)) {
       continue;
     }
-    node.last_probe_time = now;
     node.is_probe_pending = true;
     node.is_probe_padded =
         node.quarantine_reason == AvoidanceReason::kSlowNetwork && now >= node.quarantine_end;
@@ -236,6 +242,7 @@ std::vector<FailureDetector::Probe> FailureDetector::update_nodes(std::span<cons
     probes.push_back({node_index,
                       {std::string(node.is_probe_padded ? kPaddingBytes : 0, 0),
                        list_reporting_peers(node_index)}});
+    node.last_probe_time = now;
   }
   return probes;
 }

@@ -128,6 +128,17 @@ TEST_F(FailureDetectorTest, NeitherEndIsAvoidedWhileANodeThatHasComeUpConnects) 
   }
 }
 
+TEST_F(FailureDetectorTest, PeersVerifyTheirConnectionsOnceToANodeThatHasComeUp) {
+  inputs_[3].is_up = false;
+  advance_time(1.1);
+  EXPECT_TRUE(nodes_[6].reporting_peers.empty());
+  inputs_[3].is_up = true;
+  advance_time(0.03);
+  EXPECT_EQ(nodes_[6].reporting_peers, std::vector<NodeIndex>{3});
+  advance_time(1);
+  EXPECT_TRUE(nodes_[6].reporting_peers.empty());
+}
+
 TEST_F(FailureDetectorTest, OneEndOfEachBrokenLinkIsAvoided) {
   advance_time(5);
   nodes_[1].reply.unreachable_peers = nodes_[2].reply.unreachable_peers = {5};
