@@ -25,8 +25,8 @@ CONSTRAINTS = {
 
 
 @pytest.fixture(autouse=True)
-def install_btree_gist(cluster):
-    cluster.execute("CREATE EXTENSION IF NOT EXISTS btree_gist SCHEMA pg_catalog")
+def install_btree_gist(cluster, create_schema):
+    cluster.execute(f"CREATE EXTENSION btree_gist SCHEMA {create_schema()}")
 
 
 def make_row(generator, row_id):
@@ -133,6 +133,13 @@ def test_errors_and_hidden_rows(oracle):
             ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (id > 1);
             SET ROLE {role}""")
     assert list(describe_errors(oracle.mpp)) == list(describe_errors(oracle.reference))
+
+
+def test_upsert_after_an_empty_period(oracle):
+    oracle.execute(f"{TABLE}; {PERIOD}; INSERT INTO t VALUES (1, 1, 'a', true, '[1,5)')")
+    insert = "INSERT INTO t VALUES (2, 1, 'b', true, '{}')"
+    assert oracle.assert_same_error(insert.format("empty")) == "23514"
+    oracle.assert_same_result(insert.format("[2,3)") + " ON CONFLICT DO NOTHING")
 
 
 def test_triggers_and_subtransactions(oracle):

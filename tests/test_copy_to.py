@@ -85,13 +85,13 @@ def is_formatted_on_nodes(connection, source):
 
 
 def read_node_files(directory):
-    return [path.read_bytes() for path in sorted(directory.iterdir())]
+    return [path.read_bytes() for path in sorted(directory.glob("[!.]*"))]
 
 
 @pytest.fixture
 def directory():
     """Unlike tmp_path, it is writable for servers that run as another user."""
-    with tempfile.TemporaryDirectory() as name:
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as name:
         Path(name).chmod(0o777)
         yield Path(name)
 
@@ -116,7 +116,14 @@ def test_options_and_settings(oracle):
 
 def test_queries_and_errors(oracle):
     create_values(oracle)
-    oracle.execute("CREATE TABLE u AS SELECT generate_series(1, 20000) id; ANALYZE u")
+    oracle.execute(
+        "CREATE TABLE u WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 3000) id"
+    )
+    # The nodes sort only a large result.
+    oracle.mpp.execute(
+        "SELECT pg_restore_relation_stats('schemaname', current_schema::text, 'relname', 'u',"
+        " 'reltuples', 1e7::real)"
+    )
     for source in ("(SELECT id, id FROM u ORDER BY id DESC)", "(SELECT id / 2 FROM u ORDER BY id)"):
         assert is_formatted_on_nodes(oracle.mpp, source)
         assert_same_copy(oracle, f"COPY {source} TO STDOUT", is_ordered=True)
@@ -200,11 +207,13 @@ def test_failed_export_publishes_nothing(connection, directory):
     old_files = read_node_files(directory)
     # The shell marks an input that has ended.
     program = f"PROGRAM 'cat >/dev/null; touch {directory}/{{node_index}}.done'"
+    # An error of this query would be repeated by PostgreSQL's executor.
+    join = "SELECT 1 / a.id FROM t a JOIN t b ON a.id = b.id + 1"
     for statement, sqlstate in (
         (f"COPY (SELECT 1 / (id - 4000) FROM t) TO {file} (ON_NODES)", "22012"),
         (f"COPY (SELECT 1 / (id - 4000) FROM t) TO {program} (ON_NODES)", "22012"),
         (f"COPY t TO '{directory}/missing/{{node_index}}' (ON_NODES)", "58P01"),
-        ("COPY t TO PROGRAM 'cat >/dev/null; exit {node_index}' (ON_NODES)", "38000"),
+        (f"COPY ({join}) TO PROGRAM 'cat >/dev/null; exit {{node_index}}' (ON_NODES)", "38000"),
         (f"COPY t TO '{directory}/same' (ON_NODES)", "22023"),
         ("COPY t TO STDOUT (ON_NODES)", "0A000"),
         (f"COPY t TO {file} (ON_NODES, FORMAT binary)", "0A000"),
@@ -212,7 +221,7 @@ def test_failed_export_publishes_nothing(connection, directory):
         (f"COPY local_table TO {file} (ON_NODES)", "0A000"),
     ):
         assert read_copy(connection, statement) == [sqlstate.encode()], statement
-        wait_until(lambda: len(list(directory.iterdir())) == len(old_files))
         assert read_node_files(directory) == old_files
     connection.execute(f"COPY t TO {file} (ON_NODES)")
     assert (directory / "0").stat().st_mode & 0o777 == 0o600
+    wait_until(lambda: len(list(directory.iterdir())) == len(old_files))

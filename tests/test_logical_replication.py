@@ -68,7 +68,12 @@ def test_subscription_applies_changes_with_every_replica_identity(cluster, creat
         for table, identity in IDENTITIES.items():
             connection.execute(f"CREATE TABLE {table} {COLUMNS}; {identity.format(table)}")
         connection.execute(f"{PARTITIONED}; CREATE TABLE marker (id int) USING heap")
-    subscriber.execute("ALTER TABLE full_with_key SET (mpp.replicated)")
+    subscriber.execute(
+        """ALTER TABLE full_with_key SET (mpp.replicated);
+        ALTER TABLE by_index SET (mpp.replicated);
+        CREATE UNIQUE INDEX ON by_index (abs(id));
+        ALTER TABLE by_index ADD EXCLUDE USING gist (int4range(id, id + 1) WITH &&)"""
+    )
     tables = [*IDENTITIES, "parted"]
     rows = "SELECT n, nullif(n % 3, 0)::text, n % 2 FROM generate_series(1, 40) n"
     for table in tables + KEYLESS_TABLES:

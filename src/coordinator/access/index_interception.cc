@@ -28,10 +28,6 @@ struct IndexFetch {
   bool needs_columns;
 };
 
-// The exclusion constraint whose new row has just passed check_new_row(). PostgreSQL searches the
-// index for that row next.
-Oid checked_exclusion_oid = InvalidOid;
-
 IndexFetch& as_index_fetch(IndexFetchTableData* base) {
   return *reinterpret_cast<IndexFetch*>(base);
 }
@@ -60,7 +56,7 @@ bool insert_index_entry(Relation index, Datum* values, bool* nulls, ItemPointer 
           [&] { check_new_row(table, index, {get_row_locator(*item_pointer), values, nulls}); });
     }
     const bool has_null = std::count(nulls, nulls + index->rd_index->indnkeyatts, true) > 0;
-    checked_exclusion_oid =
+    get_transaction_writes().checked_exclusion_oid =
         index->rd_index->indisexclusion && !has_null ? RelationGetRelid(index) : InvalidOid;
     return true;
   }
@@ -76,9 +72,10 @@ bool insert_index_entry(Relation index, Datum* values, bool* nulls, ItemPointer 
 
 std::vector<ItemPointerData> search_checked_index(IndexScanDesc scan) {
   Relation index = scan->indexRelation;
-  if (std::exchange(checked_exclusion_oid, InvalidOid) == RelationGetRelid(index)) return {};
+  TransactionWrites& writes = get_transaction_writes();
+  if (std::exchange(writes.checked_exclusion_oid, InvalidOid) == RelationGetRelid(index)) return {};
   // Only an upsert needs an answer: validate_checked_index() has checked the rows of a new index.
-  if (get_transaction_writes().running_modifications.empty())
+  if (writes.running_modifications.empty())
     return IsLogicalWorker() ? search_index(scan) : std::vector<ItemPointerData>();
   Datum values[INDEX_MAX_KEYS];
   bool nulls[INDEX_MAX_KEYS];

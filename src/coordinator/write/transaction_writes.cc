@@ -28,6 +28,7 @@ void discard_subtransaction_writes(SubTransactionId subtransaction_id) {
   std::erase_if(current_writes->running_modifications,
                 [&](SubTransactionId id) { return id >= subtransaction_id; });
   current_writes->speculative_conflict.reset();
+  current_writes->checked_exclusion_oid = InvalidOid;
 }
 
 }  // namespace mpp

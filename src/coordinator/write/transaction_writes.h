@@ -40,6 +40,9 @@ struct TransactionWrites {
   std::optional<int64_t> last_deleted_locator;
   // What the index insertions that follow a speculative insertion must report.
   std::optional<DuplicateKey> speculative_conflict;
+  // The index of the exclusion constraint that a new row has just passed. PostgreSQL searches it
+  // for that row next, unless it first rejects an empty period.
+  Oid checked_exclusion_oid = InvalidOid;
   // The table size that was last reported to PostgreSQL. ANALYZE requests it just before its scan.
   TableSize last_table_size;
 };

@@ -207,6 +207,9 @@ void EngineScan::start_attempt() {
     run_in_subtransaction([&] { start_engine_query(); });
   } catch (const Error& error) {
     if (!is_evaluation_error(error)) throw;
+    // Such a destination has errors of its own, like a program's, which a repetition would hide.
+    const bool is_data_exception = error.get_info().sqlstate.starts_with("22");
+    if (destination_ && !destination_->is_repeatable() && !is_data_exception) throw;
     repeat_in_postgres(error);
   }
 }
