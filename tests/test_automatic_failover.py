@@ -68,10 +68,15 @@ def reject_partner(hosts, node):
 
 def test_lost_coordinator_is_replaced(hosts):
     set_delays(hosts, promotion="3s")
+    ((position,),) = hosts.execute("SELECT pg_current_wal_lsn()")
     hosts.execute(DEPOSIT)
     hosts.coordinator.kill()
     wait_for_promotion(hosts)
     assert hosts.fetch_balance() == 1
+    # Crash recovery must not need the streamed WAL, which an old disk could have overwritten.
+    assert hosts.execute(f"SELECT redo_lsn > '{position}' FROM pg_control_checkpoint()") == [
+        (True,)
+    ]
     hosts.execute(DEPOSIT)
 
 

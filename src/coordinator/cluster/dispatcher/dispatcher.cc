@@ -9,6 +9,7 @@
 #include "coordinator/cluster/dispatcher/resolver.h"
 #include "coordinator/cluster/dispatcher/shard_control.h"
 #include "coordinator/cluster/shared/admission.h"
+#include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/outcome_queue.h"
 #include "coordinator/cluster/shared/shard_locks.h"
@@ -20,6 +21,7 @@ extern "C" {
 #include "access/xact.h"
 #include "access/xlog.h"
 #include "postmaster/bgworker.h"
+#include "postmaster/bgwriter.h"
 #include "postmaster/interrupt.h"
 #include "storage/fd.h"
 #include "storage/ipc.h"
@@ -72,7 +74,17 @@ void wait_until_epoch_is_replicated() {
   }
 }
 
+// A standby that reconnects receives its current WAL segment again from the start. A coordinator
+// with an old disk thus overwrites records that the standby has already replayed, and a crash
+// recovery would end there. The checkpoint makes those records unnecessary.
+void checkpoint_after_promotion() {
+  if (!get_control_state().is_newly_promoted) return;
+  call_postgres(
+      [] { RequestCheckpoint(CHECKPOINT_IMMEDIATE | CHECKPOINT_FORCE | CHECKPOINT_WAIT); });
+}
+
 void run_dispatcher() {
+  checkpoint_after_promotion();
   call_postgres([] { StartTransactionCommand(); });
   ClusterLayout layout = load_layout();
   ClusterHistory history = begin_epoch();
