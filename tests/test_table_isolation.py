@@ -201,17 +201,19 @@ def test_upsert_survives_the_cleanup_of_the_version_that_it_waited_for(cluster, 
         assert future.result(60).fetchall() == [(13,)]
 
 
-def test_deadlock_across_nodes_is_detected(compare_interleaving):
-    outcomes = compare_interleaving(
-        [
-            ("a", f"SET deadlock_timeout = '60s'; BEGIN; {ADD_ONE} WHERE id <= 4"),
-            ("b", f"SET deadlock_timeout = '500ms'; BEGIN; {ADD_ONE} WHERE id > 4"),
-            ("a", f"{ADD_ONE} WHERE id = 8"),
-            ("b", f"{ADD_ONE} WHERE id <= 4"),
-            ("a", "COMMIT"),
-        ]
-    )
-    assert outcomes[3][2] == "40P01"
+def test_deadlock_across_nodes_is_detected(connect):
+    steps = [
+        ("a", f"SET deadlock_timeout = '1h'; BEGIN; {ADD_ONE} WHERE id <= 4"),
+        ("b", f"SET deadlock_timeout = '500ms'; BEGIN; {ADD_ONE} WHERE id > 4"),
+        ("a", f"{ADD_ONE} WHERE id = 8"),
+        ("b", f"{ADD_ONE} WHERE id <= 4"),
+        ("a", "COMMIT"),
+    ]
+    outcomes, rows = run_interleaving(connect, SETUP.format(options=HASH), steps)
+    # The later waits end by themselves, possibly before they are observed.
+    assert [has_waited for _, has_waited, *_ in outcomes[:3]] == [False, False, True]
+    assert [sqlstate for _, _, sqlstate, *_ in outcomes] == [None, None, None, "40P01", None]
+    assert rows == [(key, 10 * key + (key <= 4 or key == 8)) for key in range(1, 9)]
 
 
 @pytest.mark.parametrize(
