@@ -145,10 +145,11 @@ PostgreSQL formatted every exported row in the session. The nodes now compute ea
 projection: the types' output functions, native or in the evaluators, and a kernel that escapes and joins
 them. PostgreSQL still opens the output and writes the header, so its options and errors are unchanged.
 
-| 3 million rows of 8 columns to `/dev/null`, 8 nodes on 8 cores | Time |
+| 3 million rows of 8 columns to `/dev/null`, 8 nodes on 8 cores | Time, three alternating runs |
 |---|---|
-| Formatted by PostgreSQL (`mpp.enable_query_pushdown = off`; one run on shared cores) | 2.5 s |
-| Formatted on the nodes (three runs) | 0.46 to 0.51 s |
+| Formatted by PostgreSQL (`mpp.enable_query_pushdown = off`) | 1.56 to 1.98 s |
+| Formatted on the nodes | 0.43 to 0.47 s |
+| With `ON_NODES`, to files that are flushed | 0.34 to 0.48 s |
 
 A row costs about 1 µs on the nodes, of which the line kernel is a fifth. Floats stay in the evaluators:
 PostgreSQL's shortest form differs from that of `std::to_chars` at the bounds of a rounding interval.
