@@ -1,16 +1,12 @@
 #include "storage/encoding/integer_predicate.h"
 
-#include <hwy/contrib/sort/vqsort.h>
-
 #include <algorithm>
 #include <bit>
-#include <mutex>
 
 #include "common/hash.h"
 #include "common/min_and_max.h"
 #include "common/prefetch.h"
 #include "common/simd.h"
-#include "common/uninitialized_vector.h"
 #include "storage/encoding/compact_bytes.h"
 #include "storage/encoding/packed_kernels.h"
 
@@ -26,10 +22,6 @@ constexpr size_t kMaxPruningValueCount = 4096;
 constexpr uint64_t kMaxMatchedBitCount = 1 << 16;
 // Positions in a bitmap or a Bloom filter are computed for this many values at a time.
 constexpr size_t kStepCount = 1024;
-// Offsets are kept for sets of these sizes, with at least this mean distance between the values.
-constexpr size_t kMinOffsetCount = 1024;
-constexpr size_t kMaxOffsetCount = 1 << 20;
-constexpr uint64_t kMinMeanOffsetDistance = 4;
 
 // Clearing and filling the bitmap must not cost much more than reading the values.
 bool is_bitmap_suitable(IntegerRange bounds, uint64_t value_count) {
@@ -182,39 +174,6 @@ IntervalSet intersect_intervals(const IntervalSet& left, const IntervalSet& righ
   return intersection;
 }
 
-struct IntegerPredicate::Offsets {
-  std::once_flag sort_flag;
-  UninitializedVector<uint32_t> values;
-};
-
-void IntegerPredicate::store_offsets(std::span<const int64_t> values) {
-  const uint64_t span = get_span(bounds_);
-  if (values.size() < kMinOffsetCount || values.size() > kMaxOffsetCount || span >= UINT32_MAX ||
-      span < values.size() * kMinMeanOffsetDistance) {
-    return;
-  }
-  offsets_ = std::make_shared<Offsets>();
-  offsets_->values.resize(values.size() + kOffsetPaddingCount);
-  const auto padding =
-      std::ranges::transform(values, offsets_->values.begin(), [min = bounds_.min](int64_t value) {
-        return get_span({min, value});
-      }).out;
-  std::fill_n(padding, kOffsetPaddingCount, UINT32_MAX);
-}
-
-std::span<const uint32_t> IntegerPredicate::get_sorted_offsets() const {
-  if (!offsets_) return {};
-  const std::span<uint32_t> values = offsets_->values;
-  std::call_once(offsets_->sort_flag,
-                 [&] { hwy::VQSort(values.data(), values.size(), hwy::SortAscending()); });
-  return values;
-}
-
-size_t IntegerPredicate::get_byte_count() const {
-  return (words_.size() + (offsets_ ? offsets_->values.size() : 0)) * sizeof(uint32_t) +
-         intervals_.size() * sizeof(IntegerRange);
-}
-
 void IntegerPredicate::allocate_bitmap() {
   kind_ = Kind::kBitmap;
   words_.assign(get_span(bounds_) / 32 + 1 + kBitmapPaddingWordCount, 0);
@@ -284,7 +243,6 @@ IntegerPredicate IntegerPredicate::from_values(std::span<const int64_t> values) 
   if (values.size() <= kMaxLinearIntervalCount) return from_intervals(make_point_intervals(values));
   IntegerPredicate predicate;
   predicate.bounds_ = compute_bounds(values);
-  predicate.store_offsets(values);
   if (is_bitmap_suitable(predicate.bounds_, values.size())) {
     predicate.allocate_bitmap();
     predicate.set_bits(values);

@@ -1,13 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "common/integer_range.h"
-#include "common/memory_pool.h"
 #include "common/vector.h"
 
 namespace mpp {
@@ -30,7 +28,6 @@ IntervalSet intersect_intervals(const IntervalSet& left, const IntervalSet& righ
 class IntegerPredicate {
  public:
   enum class Kind : uint8_t { kEmpty, kRange, kBitmap, kIntervals, kBloom };
-  static constexpr size_t kOffsetPaddingCount = 129;
 
   static IntegerPredicate from_range(IntegerRange range);
   // Precondition: `codes` is ascending.
@@ -41,15 +38,13 @@ class IntegerPredicate {
 
   [[nodiscard]] Kind get_kind() const { return kind_; }
   [[nodiscard]] bool is_exact() const { return kind_ != Kind::kBloom; }
-  [[nodiscard]] size_t get_byte_count() const;
+  [[nodiscard]] size_t get_byte_count() const {
+    return words_.size() * sizeof(uint32_t) + intervals_.size() * sizeof(IntegerRange);
+  }
   // Precondition: the kind is not kEmpty.
   [[nodiscard]] IntegerRange get_bounds() const { return bounds_; }
   // kBitmap only: bit i is set if the set contains get_bounds().min + i.
   [[nodiscard]] const uint32_t* get_bitmap() const { return words_.data(); }
-  // Returns the ascending distances of the values from get_bounds().min, followed by
-  // kOffsetPaddingCount times UINT32_MAX. Empty unless from_values() got a sparse set of moderate
-  // size and range. The first call sorts them. Thread-safe.
-  [[nodiscard]] std::span<const uint32_t> get_sorted_offsets() const;
 
   [[nodiscard]] Match match_range(IntegerRange range) const {
     if (kind_ == Kind::kEmpty || range.max < bounds_.min || range.min > bounds_.max) {
@@ -65,10 +60,7 @@ class IntegerPredicate {
   void test_values(std::span<const int64_t> values, uint8_t* flags) const;
 
  private:
-  struct Offsets;
-
   [[nodiscard]] Match match_overlapping_range(IntegerRange range) const;
-  void store_offsets(std::span<const int64_t> values);
   void allocate_bitmap();
   void set_bit(int64_t value);
   void set_bits(std::span<const int64_t> values);
@@ -76,10 +68,9 @@ class IntegerPredicate {
   Kind kind_ = Kind::kEmpty;
   IntegerRange bounds_;
   // The bitmap or the Bloom filter.
-  PooledVector<uint32_t> words_;
+  std::vector<uint32_t> words_;
   // kIntervals, and kBloom with few values.
   IntervalSet intervals_;
-  std::shared_ptr<Offsets> offsets_;
 };
 
 }  // namespace mpp

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <utility>
 
 #include "common/simd.h"
 
@@ -30,38 +29,6 @@ MPP_VECTORIZED void map_row_indexes(CodeMapping mapping, std::span<const uint16_
                                     int64_t* __restrict values) {
   for (const uint16_t row : rows) *values++ = mapping.get_value(row);
 }
-
-// Finds the sorted offsets of a predicate that are within a range, fastest if the ranges ascend.
-class OffsetCursor {
- public:
-  static constexpr uint32_t kWindowSize = IntegerPredicate::kOffsetPaddingCount / 2;
-
-  explicit OffsetCursor(std::span<const uint32_t> offsets) : offsets_(offsets) {}
-
-  // Returns nullopt if there are kWindowSize or more. Precondition: `min` <= `max` < UINT32_MAX.
-  MPP_VECTORIZED std::optional<std::span<const uint32_t>> find_offsets(uint32_t min, uint32_t max) {
-    if ((index_ > 0 && offsets_[index_ - 1] >= min) || offsets_[index_ + kWindowSize] < min) {
-      index_ = std::ranges::lower_bound(offsets_, min) - offsets_.begin();
-    } else {
-      index_ += count_smaller_offsets(min);
-    }
-    const uint32_t count = count_smaller_offsets(max + 1);
-    if (count == kWindowSize) return std::nullopt;
-    return offsets_.subspan(index_, count);
-  }
-
- private:
-  [[nodiscard]] uint32_t count_smaller_offsets(uint32_t limit) const {
-    uint32_t count = 0;
-    for (const uint32_t offset : offsets_.subspan(index_).first<kWindowSize>()) {
-      count += offset < limit ? 1 : 0;
-    }
-    return count;
-  }
-
-  std::span<const uint32_t> offsets_;
-  size_t index_ = 0;
-};
 
 }  // namespace
 
@@ -251,44 +218,6 @@ void IntegerStream::skip_blocks(const IntegerPredicate& predicate, RowSelection&
   selection.finish_update();
 }
 
-void IntegerStream::match_sorted_keys(const IntegerPredicate& predicate, RowSelection& selection,
-                                      uint64_t* matches) const {
-  OffsetCursor cursor(predicate.get_sorted_offsets());
-  const IntegerRange key_bounds = predicate.get_bounds();
-  const auto match_block = [&](const LinearBlock& block) -> std::optional<uint64_t> {
-    const IntegerRange bounds = get_block_bounds(block);
-    const int64_t min = std::max(bounds.min, key_bounds.min);
-    const int64_t max = std::min(bounds.max, key_bounds.max);
-    if (min > max) return 0;
-    const auto offsets =
-        cursor.find_offsets(get_span({key_bounds.min, min}), get_span({key_bounds.min, max}));
-    if (!offsets || get_span(bounds) > UINT32_MAX) return std::nullopt;
-    if (offsets->empty()) return 0;
-    return match_block_keys(block, mapping_.base - key_bounds.min, mapping_.multiplier, *offsets);
-  };
-  int remaining_miss_count = 8;
-  uint64_t* words = selection.get_mutable_words();
-  for (uint32_t word = selection.get_begin_word(); word < selection.get_end_word(); ++word) {
-    if (words[word] == 0) continue;
-    if (const std::optional<uint64_t> rows = match_block(get_block(word))) {
-      matches[word] = std::exchange(words[word], 0) & *rows;
-      ++remaining_miss_count;
-    } else if (--remaining_miss_count == 0) {
-      break;
-    }
-  }
-  selection.finish_update();
-}
-
-void IntegerStream::filter_decoded(const IntegerPredicate& predicate,
-                                   RowSelection& selection) const {
-  int64_t values[kRowGroupRowCount + kOutputPaddingCount];
-  uint8_t flags[kRowGroupRowCount + 64];
-  decode(selection, values);
-  predicate.test_values({values, selection.get_row_count()}, flags);
-  selection.retain_flags(flags);
-}
-
 void IntegerStream::filter(const IntegerPredicate& predicate, RowSelection& selection) const {
   if (const std::optional<IntegerPredicate> simpler = predicate.simplify_within(bounds_)) {
     return filter(*simpler, selection);
@@ -304,21 +233,14 @@ void IntegerStream::filter(const IntegerPredicate& predicate, RowSelection& sele
     });
     return selection.finish_update();
   }
-  if (encoding_ == Encoding::kPacked || encoding_ == Encoding::kConstant)
-    return filter_decoded(predicate, selection);
-  // Decoding this many rows of a block costs as much as comparing all with their keys.
-  constexpr uint32_t kMinMatchedRowsPerBlock = 5;
-  if (selection.is_sparse(kMinMatchedRowsPerBlock) || predicate.get_sorted_offsets().empty()) {
+  if (encoding_ == Encoding::kSequence || encoding_ == Encoding::kPiecewiseLinear) {
     skip_blocks(predicate, selection);
-    return filter_decoded(predicate, selection);
   }
-  uint64_t matches[kRowGroupWordCount] = {};
-  match_sorted_keys(predicate, selection, matches);
-  if (!selection.is_empty()) filter_decoded(predicate, selection);
-  for (uint32_t word = selection.get_begin_word(); word < selection.get_end_word(); ++word) {
-    selection.get_mutable_words()[word] |= matches[word];
-  }
-  selection.finish_update();
+  int64_t values[kRowGroupRowCount + kOutputPaddingCount];
+  uint8_t flags[kRowGroupRowCount + 64];
+  decode(selection, values);
+  predicate.test_values({values, selection.get_row_count()}, flags);
+  selection.retain_flags(flags);
 }
 
 }  // namespace mpp

@@ -63,11 +63,6 @@ class IntegerStream {
   template <typename Visitor>
   void visit_runs(const RowSelection& selection, Visitor visit) const;
   void skip_blocks(const IntegerPredicate& predicate, RowSelection& selection) const;
-  // Compares each block with the few keys of `predicate` that are within its bounds. Removes the
-  // blocks that it decides from `selection`, and writes their matching rows to `matches`.
-  void match_sorted_keys(const IntegerPredicate& predicate, RowSelection& selection,
-                         uint64_t* matches) const;
-  void filter_decoded(const IntegerPredicate& predicate, RowSelection& selection) const;
 
   Encoding encoding_ = Encoding::kConstant;
   IntegerRange bounds_;

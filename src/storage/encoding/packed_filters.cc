@@ -207,43 +207,6 @@ void filter_code_bitmap(PackedArray array, uint32_t min_code, uint32_t max_code,
   });
 }
 
-std::optional<uint64_t> match_block_keys(const LinearBlock& block, uint32_t base,
-                                         uint32_t multiplier, std::span<const uint32_t> keys) {
-  constexpr uint32_t kMaxKeyCount = 3 * kLaneCount;
-  constexpr uint64_t kMaxSlope = INT32_MAX / 64;
-  if (keys.size() > kMaxKeyCount || block.residuals.bit_width > kMaxNarrowBitWidth ||
-      block.slope + kMaxSlope > 2 * kMaxSlope) {
-    return std::nullopt;
-  }
-  const hn::RebindToSigned<CodeTag> signed_tag;
-  const auto slope = hn::Set(signed_tag, static_cast<int32_t>(block.slope));
-  const auto intercept = hn::Set(kCodeTag, static_cast<uint32_t>(block.intercept));
-  CodeVector values[64 / kLaneCount];
-  // 0 in the lanes that equal a key.
-  CodeVector min_differences[64 / kLaneCount];
-  WordUnpacker(block.residuals).visit_codes(0, [&](CodeVector residuals, uint32_t row) HWY_ATTR {
-    const auto rise = hn::ShiftRight<6>(hn::Mul(hn::Iota(signed_tag, row), slope));
-    const auto codes = hn::Add(hn::Add(intercept, hn::BitCast(kCodeTag, rise)), residuals);
-    values[row / kLaneCount] =
-        hn::MulAdd(codes, hn::Set(kCodeTag, multiplier), hn::Set(kCodeTag, base));
-    min_differences[row / kLaneCount] = hn::Set(kCodeTag, 1);
-  });
-  for (const uint32_t key : keys) {
-#pragma GCC unroll 16
-    for (uint32_t index = 0; index < 64 / kLaneCount; ++index) {
-      min_differences[index] =
-          hn::Min(min_differences[index], hn::Xor(values[index], hn::Set(kCodeTag, key)));
-    }
-  }
-  uint64_t matches = 0;
-#pragma GCC unroll 16
-  for (uint32_t index = 0; index < 64 / kLaneCount; ++index) {
-    matches |= hn::BitsFromMask(kCodeTag, hn::Eq(min_differences[index], hn::Zero(kCodeTag)))
-               << index * kLaneCount;
-  }
-  return matches;
-}
-
 }  // namespace
 }  // namespace mpp::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -259,11 +222,6 @@ void filter_code_range(PackedArray array, uint32_t min_code, uint32_t max_code,
 void filter_code_bitmap(PackedArray array, uint32_t min_code, uint32_t max_code,
                         const uint32_t* bitmap, uint32_t first_bit, RowSelection& selection) {
   MPP_DISPATCH(filter_code_bitmap, array, min_code, max_code, bitmap, first_bit, selection);
-}
-
-std::optional<uint64_t> match_block_keys(const LinearBlock& block, uint32_t base,
-                                         uint32_t multiplier, std::span<const uint32_t> keys) {
-  MPP_DISPATCH(match_block_keys, block, base, multiplier, keys);
 }
 
 }  // namespace mpp

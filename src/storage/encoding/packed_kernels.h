@@ -5,7 +5,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
-#include <optional>
 #include <span>
 
 #include "storage/encoding/row_selection.h"
@@ -86,11 +85,6 @@ void filter_code_range(PackedArray array, uint32_t min_code, uint32_t max_code,
 // Also requires bit (first_bit + code - min_code) of `bitmap`, which has 256 bytes of padding.
 void filter_code_bitmap(PackedArray array, uint32_t min_code, uint32_t max_code,
                         const uint32_t* bitmap, uint32_t first_bit, RowSelection& selection);
-
-// Returns the rows of `block` whose value `base` + code * `multiplier` equals one of `keys`, modulo
-// 2^32. Returns nullopt if the block does not fit 32-bit lanes, or decoding it would be cheaper.
-std::optional<uint64_t> match_block_keys(const LinearBlock& block, uint32_t base,
-                                         uint32_t multiplier, std::span<const uint32_t> keys);
 
 uint32_t count_set_bits(const uint64_t* words, uint32_t word_count);
 // Returns the number of leading words, at most `word_count`, that hold `bit_count` set bits.
