@@ -298,6 +298,8 @@ Match EncodedColumn::match_column(const IntegerPredicate& predicate, bool accept
 
 Match EncodedColumn::match_group(uint32_t group_index, const IntegerPredicate& predicate,
                                  bool accepts_null) const {
+  // A scan tests consecutive row groups, often without reading them.
+  __builtin_prefetch(chunks_.get() + group_index + 4);
   return chunks_[group_index].summary.match(predicate, accepts_null);
 }
 

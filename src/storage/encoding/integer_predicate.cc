@@ -35,11 +35,10 @@ uint32_t get_bloom_bits(uint64_t hash) {
          1U << (bits >> 15 & 31);
 }
 
-// Calls `visit(value index, word index, bits)` for each value. Hashing is a separate loop so that
-// it is vectorized, and the cache misses then overlap.
+// Calls `visit(offset, count, word indexes, bits)` for each step of the values. Hashing is a
+// separate loop so that it is vectorized, and the cache misses then overlap.
 template <typename Visitor>
-void visit_bloom_words(std::span<const int64_t> values, const uint32_t* words, uint32_t index_mask,
-                       Visitor visit) {
+void visit_bloom_steps(std::span<const int64_t> values, uint32_t index_mask, Visitor visit) {
   uint32_t indexes[kStepCount];
   uint32_t bits[kStepCount];
   for (size_t offset = 0; offset < values.size(); offset += kStepCount) {
@@ -49,24 +48,35 @@ void visit_bloom_words(std::span<const int64_t> values, const uint32_t* words, u
       indexes[index] = hash & index_mask;
       bits[index] = get_bloom_bits(hash);
     }
-    visit_with_prefetch(
-        0, count, size_t{index_mask} * sizeof(uint32_t),
-        [&](size_t index) { return words + indexes[index]; },
-        [&](size_t index) { visit(offset + index, indexes[index], bits[index]); });
+    visit(offset, count, indexes, bits);
   }
 }
 
 MPP_VECTORIZED void fill_bloom(std::span<const int64_t> values, uint32_t* words,
                                uint32_t index_mask) {
-  visit_bloom_words(values, words, index_mask,
-                    [=](size_t /*index*/, uint32_t word, uint32_t bits) { words[word] |= bits; });
+  visit_bloom_steps(
+      values, index_mask,
+      [=](size_t /*offset*/, size_t count, const uint32_t* indexes, const uint32_t* bits) {
+        const auto locate = [=](size_t index) { return words + indexes[index]; };
+        visit_with_prefetch(0, count, size_t{index_mask} * sizeof(uint32_t), locate,
+                            [=](size_t index) { *locate(index) |= bits[index]; });
+      });
 }
 
 MPP_VECTORIZED void test_bloom(std::span<const int64_t> values, const uint32_t* words,
                                uint32_t index_mask, uint8_t* __restrict flags) {
-  visit_bloom_words(values, words, index_mask, [=](size_t index, uint32_t word, uint32_t bits) {
-    flags[index] = (words[word] & bits) == bits;
-  });
+  // Only the loads are scalar.
+  uint32_t loaded_words[kStepCount];
+  visit_bloom_steps(
+      values, index_mask,
+      [&](size_t offset, size_t count, const uint32_t* indexes, const uint32_t* bits) {
+        const auto locate = [=](size_t index) { return words + indexes[index]; };
+        visit_with_prefetch(0, count, size_t{index_mask} * sizeof(uint32_t), locate,
+                            [&](size_t index) { loaded_words[index] = *locate(index); });
+        for (size_t index = 0; index < count; ++index) {
+          flags[offset + index] = (loaded_words[index] & bits[index]) == bits[index];
+        }
+      });
 }
 
 MPP_VECTORIZED void test_bitmap(std::span<const int64_t> values, IntegerRange bounds,
@@ -192,7 +202,7 @@ void IntegerPredicate::set_bits(std::span<const int64_t> values) {
     for (const int64_t value : values) set_bit(value);
     return;
   }
-  std::vector<uint8_t> flag_buffer(get_span(bounds_) + 65);
+  PooledVector<uint8_t> flag_buffer(get_span(bounds_) + 65);
   uint8_t* const flags = flag_buffer.data();
   for (const int64_t value : values) flags[value - min] = 1;
   std::vector<uint64_t> bits(get_word_count(get_span(bounds_) + 1));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/integer_range.h"
+#include "common/memory_pool.h"
 #include "common/vector.h"
 
 namespace mpp {
@@ -68,7 +69,7 @@ class IntegerPredicate {
   Kind kind_ = Kind::kEmpty;
   IntegerRange bounds_;
   // The bitmap or the Bloom filter.
-  std::vector<uint32_t> words_;
+  PooledVector<uint32_t> words_;
   // kIntervals, and kBloom with few values.
   IntervalSet intervals_;
 };
