@@ -100,6 +100,14 @@ def count_scanned_row_groups(target: str, dates: list[datetime.date]) -> float:
     return sum(map(int, re.findall(r"Row Groups Scanned: (\d+)", str(plans)))) / len(dates)
 
 
+def print_row_group_counts(targets: tuple[str, str], title: str) -> None:
+    print(f"row groups per day {title}:")
+    for year in range(5):
+        dates = [LAST_DATE - datetime.timedelta(365 * year + day) for day in range(10, 365, 18)]
+        aged_count, fresh_count = (count_scanned_row_groups(each, dates) for each in targets)
+        print(f"  {dates[0].year}: {aged_count:.1f}, fresh {fresh_count:.1f}")
+
+
 def compare_aging(options: AgingOptions) -> bool:
     """Replaces the warehouse by an aged one, and compares it with a fresh load of its rows."""
     load_warehouse(LoadOptions(options.target, options.row_count, seed=options.seed))
@@ -118,10 +126,7 @@ def compare_aging(options: AgingOptions) -> bool:
         wait_for_compaction(aged)
 
     targets = (options.target, fresh_target)
-    for year in range(5):
-        dates = [LAST_DATE - datetime.timedelta(365 * year + day) for day in range(10, 365, 18)]
-        aged_count, fresh_count = (count_scanned_row_groups(each, dates) for each in targets)
-        print(f"row groups per day of {dates[0].year}: {aged_count:.1f}, fresh {fresh_count:.1f}")
+    print_row_group_counts(targets, "before the reports")
 
     generator, reports = random.Random(options.seed), read_reports()
     queries = [
@@ -136,5 +141,7 @@ def compare_aging(options: AgingOptions) -> bool:
         ratios.append(f"{rate / fresh_rate:.2f}")
         expected = dict(fresh_answers)
         wrong_count += sum(not are_results_equal(rows, expected[query]) for query, rows in answers)
+    # Scans cause merges.
+    print_row_group_counts(targets, "after the reports")
     print(f"aged rate / fresh rate: {', '.join(ratios)}; {wrong_count} answers differ")
     return wrong_count == 0
