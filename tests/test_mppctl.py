@@ -107,6 +107,15 @@ def test_bad_setting_is_refused(directory, port, setting, message):
     assert "no cluster" in get_error("status", "--dir", directory / "c")
 
 
+def test_nodes_with_too_little_memory_are_refused(directory, port):
+    node_count = (os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGESIZE") >> 20) // 400
+    if node_count > 1000:
+        pytest.skip("this machine has enough memory for the largest cluster")
+    arguments = ("start", "--dir", directory / "c", "--nodes", node_count, "--port", port)
+    assert "but needs 512 MB" in get_error(*arguments)
+    assert "no cluster" in get_error("status", "--dir", directory / "c")
+
+
 def test_malformed_node_list_is_reported(directory, port):
     cluster = directory / "c"
     run_mppctl("start", "--dir", cluster, "--nodes", 1, "--port", port)

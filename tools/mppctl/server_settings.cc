@@ -22,6 +22,8 @@ constexpr uint64_t kOperatorMemoryPercent = 35;
 constexpr uint64_t kExchangeMemoryPercent = 5;
 // A load holds up to three times the write buffer.
 constexpr uint64_t kWriteBufferPercent = 6;
+// Under many sessions, about 150 MB of a data node are in no budget.
+constexpr uint64_t kMinShareMegabytes = 512;
 
 // The physical memory, or the lowest limit of this process's control groups.
 uint64_t get_memory_megabytes() {
@@ -55,19 +57,26 @@ size_t count_servers(const ClusterConfig& config, const std::string& host, Role 
       config.nodes, [&](const NodeConfig& node) { return node.host == host && node.role == role; });
 }
 
+uint64_t get_share_megabytes(const ClusterConfig& config, const std::string& host) {
+  const size_t server_count = std::ranges::count(config.nodes, host, &NodeConfig::host);
+  return get_memory_megabytes() / std::max<size_t>(server_count, 1);
+}
+
+bool has_own_memory_limit(const ClusterConfig& config, const NodeConfig& node) {
+  return config.settings.contains("mpp.memory_limit") || node.settings.contains("mpp.memory_limit");
+}
+
 void add_resource_settings(const ClusterConfig& config, const NodeConfig& node,
                            Settings& settings) {
   // The coordinator admits queries by a data node's limits, and assumes a machine like its own.
   const std::string& host = node.is_coordinator() ? config.nodes[1].host : node.host;
-  const size_t server_count = std::ranges::count(config.nodes, host, &NodeConfig::host);
   const size_t data_node_count = std::max<size_t>(count_servers(config, host, Role::kData), 1);
   const uint64_t megabytes = get_memory_megabytes();
-  const uint64_t share = megabytes / std::max<size_t>(server_count, 1);
+  const uint64_t share = get_share_megabytes(config, host);
   settings["mpp.memory_limit"] =
       format_megabytes(std::max<uint64_t>(share * kOperatorMemoryPercent / 100, 16));
   // A user's own limit also bounds the cache.
-  if (!config.settings.contains("mpp.memory_limit") &&
-      !node.settings.contains("mpp.memory_limit")) {
+  if (!has_own_memory_limit(config, node)) {
     settings["mpp.resident_memory_target"] = format_megabytes(
         (share - std::min(share, kOtherProcessMegabytes)) * kResidentMemoryPercent / 100);
   }
@@ -83,6 +92,16 @@ void add_resource_settings(const ClusterConfig& config, const NodeConfig& node,
 }
 
 }  // namespace
+
+void check_memory_share(const ClusterConfig& config, const NodeConfig& node) {
+  if (node.role != Role::kData || has_own_memory_limit(config, node)) return;
+  if (const uint64_t share = get_share_megabytes(config, node.host); share < kMinShareMegabytes) {
+    throw_error(
+        "data node \"{}\" would have {} MB of memory, but needs {} MB; use fewer nodes on this "
+        "machine, or set mpp.memory_limit for a light load",
+        node.name, share, kMinShareMegabytes);
+  }
+}
 
 std::string format_node_list(const ClusterConfig& config, size_t first_index) {
   std::string text;

@@ -14,6 +14,9 @@ std::string format_node_list(const ClusterConfig& config, size_t first_index = 0
 Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
                           const Runtime& runtime);
 
+// Throws if a data node's share of this machine's memory is too small for its default settings.
+void check_memory_share(const ClusterConfig& config, const NodeConfig& node);
+
 // Returns the settings in the syntax of postgresql.conf.
 std::string format_settings(const Settings& settings);
 

@@ -227,6 +227,9 @@ void start_cluster(const Options& options) {
     throw_error("the restore into \"{}\" was interrupted; repeat it, or remove that directory",
                 directory.string());
   }
+  if (!stored) {
+    for (const Server& server : local_servers) check_memory_share(config, server.get_node());
+  }
   // The other hosts learn of a resize from their configuration file.
   if (stored && !config.has_standby() &&
       std::ranges::any_of(local_servers, is_acting_coordinator)) {
