@@ -27,6 +27,12 @@ constexpr size_t kMaxPrefetchedRowCount = 16;
 class SegmentHeader : public CachedObject {
  public:
   struct ColumnEntry {
+    // Returns whether the column is one of `columns`, and its directory is not cached.
+    [[nodiscard]] bool is_missing(std::span<const ColumnSchema> columns) const {
+      return std::ranges::count(columns, column_number, &ColumnSchema::column_number) > 0 &&
+             !column.find();
+    }
+
     ColumnNumber column_number = 0;
     TypeId type_id = TypeId::kInt64;
     ByteRange range;
@@ -156,14 +162,24 @@ class LazySegment final : public Segment {
     return {std::make_shared<Pins>(Pins{std::move(header), std::move(encoded)}), pointer};
   }
 
+  [[nodiscard]] bool are_directories_cached(std::span<const ColumnSchema> columns) const override {
+    if (source_->is_in_memory()) return true;
+    const std::shared_ptr<const SegmentHeader> header = header_.find();
+    return header && std::ranges::none_of(header->get_entries(), [&](const auto& entry) {
+             return entry.is_missing(columns);
+           });
+  }
+
  private:
+  void prefetch_header() const override {
+    if (!header_.find()) source_->prefetch_range({0, kHeaderReadBytes});
+  }
+
   void prefetch_directories(std::span<const ColumnSchema> columns) const override {
     const std::shared_ptr<const SegmentHeader> header = get_header();
-    for (const auto& [column_number, type_id, range, column] : header->get_entries()) {
-      if (std::ranges::count(columns, column_number, &ColumnSchema::column_number) == 0 ||
-          column.find()) {
-        continue;
-      }
+    for (const SegmentHeader::ColumnEntry& entry : header->get_entries()) {
+      if (!entry.is_missing(columns)) continue;
+      const ByteRange range = entry.range;
       source_->prefetch_range({range.offset, std::min(range.byte_count, kDirectoryPrefetchBytes)});
     }
   }
@@ -261,6 +277,25 @@ std::shared_ptr<const Segment> Segment::open_file(const std::filesystem::path& p
 
 std::shared_ptr<const Segment> Segment::from_bytes(std::string_view bytes) {
   return std::make_shared<LazySegment>(std::make_shared<SegmentSource>(bytes));
+}
+
+bool Segment::are_directories_cached(std::span<const ColumnSchema> /*columns*/) const {
+  return true;
+}
+
+void Segment::load_directories(std::span<const Segment* const> segments,
+                               std::span<const ColumnSchema> columns) {
+  try {
+    for (const Segment* segment : segments) segment->prefetch_header();
+    for (const Segment* segment : segments) segment->prefetch_directories(columns);
+    for (const Segment* segment : segments) {
+      for (const ColumnSchema& column : columns) {
+        std::ignore = segment->open_column(column, CacheAccess::kRepeated);
+      }
+    }
+  } catch (const Error&) {
+    return;
+  }
 }
 
 void Segment::prefetch_rows(std::span<const ColumnSchema> columns,

@@ -64,6 +64,13 @@ class Segment {
     return open_column(column, CacheAccess::kFirst);
   }
 
+  // Returns whether open_column() would read nothing from the disk for any of `columns`.
+  [[nodiscard]] virtual bool are_directories_cached(std::span<const ColumnSchema> columns) const;
+  // Caches the directories of `columns` in all `segments`, with two rounds of concurrent reads. A
+  // failed read is left for the column's user to repeat and report.
+  static void load_directories(std::span<const Segment* const> segments,
+                               std::span<const ColumnSchema> columns);
+
   // Makes the disk read concurrently what read_rows() would request one column after the other.
   // Does nothing for many rows, or unless the segment cache is full.
   void prefetch_rows(std::span<const ColumnSchema> columns,
@@ -84,7 +91,8 @@ class Segment {
   }
 
  private:
-  // Makes the kernel start reading the directories of the columns that are not cached.
+  // These two make the kernel start reading what is not cached.
+  virtual void prefetch_header() const {}
   virtual void prefetch_directories(std::span<const ColumnSchema> /*columns*/) const {}
 
   mutable std::atomic<uint64_t> scan_count_ = 0;

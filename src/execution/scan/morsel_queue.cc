@@ -9,9 +9,10 @@ namespace {
 constexpr uint32_t kMorselGroupCount = 8;
 // The more segments a scan has queued at the loader, the more reads it can share with other scans.
 // It starts with few, because it may stop early or prove to be selective, and the limit grows by a
-// factor of 16 after each finished load.
+// factor after each finished load.
 constexpr size_t kInitialDeferredCount = 2;
-constexpr size_t kMaxDeferredCount = 256;
+constexpr size_t kDeferredCountFactor = 24;
+constexpr size_t kMaxDeferredCount = 1024;
 
 }  // namespace
 
@@ -60,7 +61,7 @@ ReadResult MorselQueue::start_next_range() {
   if (auto load = deferred_count_ > 0 ? background_reads_.loader->take_finished_load(*client_)
                                       : std::nullopt) {
     --deferred_count_;
-    max_deferred_count_ = std::min(kMaxDeferredCount, 16 * max_deferred_count_);
+    max_deferred_count_ = std::min(kMaxDeferredCount, kDeferredCountFactor * max_deferred_count_);
     range_ = load->morsel;
     range_load_ = std::make_shared<SegmentLoad>(std::move(*load));
     return ReadResult::kBatch;
@@ -87,8 +88,10 @@ void MorselQueue::take_remaining_groups(Morsel& morsel) {
 void MorselQueue::defer_morsel(SegmentLoad load) {
   const MutexLock lock(mutex_);
   if (!client_) client_ = background_reads_.loader->add_client(background_reads_.wake);
-  background_reads_.loader->submit_load(client_, std::move(load),
-                                        segments_.size() - next_segment_index_, reader_count_);
+  // Until a scan offers all that it can, it misses shared reads. It counts as short for that time.
+  const size_t unexamined_count =
+      max_deferred_count_ < kMaxDeferredCount ? 0 : segments_.size() - next_segment_index_;
+  background_reads_.loader->submit_load(client_, std::move(load), unexamined_count, reader_count_);
   ++deferred_count_;
 }
 

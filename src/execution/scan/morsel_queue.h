@@ -30,6 +30,9 @@ class MorselQueue {
   // Extends `morsel` by the adjacent row groups of its segment that are not yet handed out.
   void take_remaining_groups(Morsel& morsel);
   [[nodiscard]] bool has_loader() const { return background_reads_.loader != nullptr; }
+  [[nodiscard]] bool is_loader_reading() const {
+    return has_loader() && background_reads_.loader->is_reading();
+  }
   // Precondition: has_loader().
   void defer_morsel(SegmentLoad load);
 

@@ -1,15 +1,20 @@
 // The methods of RowGroupSelector that decide which chunks to read from disk, and when.
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "execution/scan/row_group_selector.h"
+#include "execution/time_slice.h"
 
 namespace mpp {
 namespace {
 
 // A scan counts as selective once it has read this many row groups and under a quarter match.
 constexpr uint64_t kMinObservedGroupCount = 8;
+constexpr size_t kDirectoryBatchSegmentCount = 32;
 
 }  // namespace
 
@@ -29,6 +34,20 @@ void RowGroupSelector::visit_needed_columns(
     if (!filter->accepts_segment()) visit_each(filter->get_definition().column_indexes);
   }
   if (!is_selective()) visit_each(state_.output_column_indexes);
+}
+
+void RowGroupSelector::load_directories() {
+  if (load_ || state_.scan.sample_fraction < 1 || !state_.morsels.is_loader_reading()) return;
+  std::vector<ColumnSchema> columns;
+  for (const ScanColumn& column : state_.scan.columns) columns.push_back(column.schema);
+  if (segment_->visible->segment->are_directories_cached(columns)) return;
+  const auto remaining = std::span(state_.morsels.get_segments()).subspan(morsel_.segment_index);
+  std::vector<const Segment*> segments;
+  for (const ScanSegment& each : std::views::take(remaining, kDirectoryBatchSegmentCount)) {
+    segments.push_back(each.visible->segment.get());
+  }
+  const BlockingScope blocking_scope(BlockingScope::Accounting::kUncharged);
+  Segment::load_directories(segments, columns);
 }
 
 bool RowGroupSelector::try_defer_morsel() {
@@ -67,9 +86,19 @@ bool RowGroupSelector::try_defer_morsel() {
 
 // The disk then reads the chunks concurrently, instead of one column after the other.
 void RowGroupSelector::prefetch_output_columns() {
+  absl::InlinedVector<const EncodedColumn*, 8> missing_columns;
   for (const size_t index : state_.output_column_indexes) {
     const EncodedColumn* column = cursor_.find_encoded_column(index);
-    if (column != nullptr) column->prefetch_group(group_index_);
+    if (column == nullptr || column->is_group_in_memory(group_index_)) continue;
+    column->prefetch_group(group_index_);
+    missing_columns.push_back(column);
+  }
+  if (missing_columns.empty() || !state_.morsels.is_loader_reading()) return;
+  // These reads queue behind the loader's. Other scans must meanwhile consume their loads, or they
+  // stop sharing further ones.
+  const BlockingScope blocking_scope(BlockingScope::Accounting::kUncharged);
+  for (const EncodedColumn* column : missing_columns) {
+    column->load_groups(group_index_, group_index_ + 1);
   }
 }
 

@@ -143,6 +143,7 @@ void RowGroupSelector::apply_filters(RowSelection& selection) {
 }
 
 bool RowGroupSelector::begin_segment() {
+  load_directories();
   CacheAccess access = load_ ? CacheAccess::kRepeated : CacheAccess::kFirst;
   if (state_.scan.sample_fraction < 1) access = CacheAccess::kTransient;
   cursor_.set_segment(*segment_->visible, segment_->partition_oid, access);

@@ -59,6 +59,8 @@ class RowGroupSelector {
   void select_candidates(RowSelection& selection);
   void apply_filters(RowSelection& selection);
 
+  // On a busy disk, reads the missing directories of the current and the next segments at once.
+  void load_directories();
   // Returns true if it has handed the rest of the segment to the loader.
   bool try_defer_morsel();
   // Returns whether so few row groups match that their output columns are best read one by one.

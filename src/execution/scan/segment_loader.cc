@@ -17,9 +17,12 @@ constexpr auto kMaxPinDuration = std::chrono::seconds(2);
 constexpr std::chrono::duration<double> kAgingPeriod(0.5);
 // A scan joins the reads of others until it has this many times the loads that it asks for itself.
 constexpr size_t kSharedLoadFactor = 3;
-// A load cannot be evicted before its scans have read it. Read-ahead stops when such loads have an
-// eighth of the cache, and all loads stop at half of it, or at the minimum.
-constexpr size_t kReadAheadCacheRatio = 8;
+// The same while there is memory for read-ahead. Loads finish in bursts, and a scan that misses one
+// must read it again.
+constexpr size_t kReadAheadSharedLoadFactor = 24;
+// A load cannot be evicted before its scans have read it. Read-ahead stops when such loads have a
+// quarter of the cache, and all loads stop at half of it, or at the minimum.
+constexpr size_t kReadAheadCacheRatio = 4;
 constexpr size_t kPinnedCacheRatio = 2;
 constexpr size_t kMinPinnedBytes = size_t{16} << 20;
 constexpr auto kPinnedPollInterval = std::chrono::milliseconds(2);
@@ -194,7 +197,8 @@ std::vector<SegmentLoader::Request> SegmentLoader::take_best_requests(bool is_re
   if (best_entry == requests_.end()) return taken;
   for (Request& request : std::exchange(best_entry->second, {})) {
     Client& client = *request.client;
-    if (client.count_untaken_loads() >= kSharedLoadFactor * client.read_ahead_count) {
+    const size_t factor = is_reading_ahead ? kReadAheadSharedLoadFactor : kSharedLoadFactor;
+    if (client.count_untaken_loads() >= factor * client.read_ahead_count) {
       best_entry->second.push_back(std::move(request));
       continue;
     }
