@@ -74,19 +74,15 @@ EngineOptions make_engine_options() {
           .wake_main_thread = [latch = MyLatch] { SetLatch(latch); }};
 }
 
-// Shrinks the cache of released blocks once the segment cache is full, because that memory then
-// saves more time by holding segments.
-void resize_block_cache() {
-  const size_t limit_ratio = does_segment_cache_replace_page_cache() ? 16 : 4;
-  set_block_cache_limit(std::min(get_memory_limit_bytes() / limit_ratio, kMaxBlockCacheBytes));
-}
-
 // A fresh page costs a fault and zeroing, and on a virtual machine a fault in the hypervisor too.
-void retain_freed_memory() {
+// Once the segment cache is full, memory saves more time by holding segments, and each of
+// malloc()'s arenas would retain its own.
+void retain_freed_memory(bool is_cache_full) {
   constexpr size_t kMaxMmapThreshold = 32 << 20;
-  resize_block_cache();
+  const size_t limit_bytes = get_memory_limit_bytes();
+  set_block_cache_limit(std::min(limit_bytes / (is_cache_full ? 16 : 4), kMaxBlockCacheBytes));
   const auto heap_bytes =
-      static_cast<int>(std::min(get_memory_limit_bytes() / 16, kMaxMmapThreshold));
+      static_cast<int>(std::min(limit_bytes / (is_cache_full ? 256 : 16), kMaxMmapThreshold));
   mallopt(M_MMAP_THRESHOLD, heap_bytes);
   mallopt(M_TRIM_THRESHOLD, 2 * heap_bytes);
   mallopt(M_TOP_PAD, 2 * heap_bytes);
@@ -117,12 +113,16 @@ size_t measure_resident_bytes() {
 void resize_segment_cache() {
   const size_t limit_bytes = get_resident_memory_target_bytes() + get_segment_cache_usage();
   adjust_segment_cache_capacity(limit_bytes - std::min(limit_bytes - 1, measure_resident_bytes()));
-  resize_block_cache();
 }
 
 // Has its own thread, because the main thread waits for the disk.
 [[noreturn]] void run_cache_resizer() {
+  bool is_cache_full = false;
   while (true) {
+    if (does_segment_cache_replace_page_cache() != is_cache_full) {
+      is_cache_full = !is_cache_full;
+      retain_freed_memory(is_cache_full);
+    }
     try {
       resize_segment_cache();
     } catch (const std::bad_alloc&) {
@@ -149,7 +149,7 @@ void run_engine() {
   prepare_directories();
   // Never destroyed; see exit_without_destructors().
   DurableStore& store = *open_heap_store().release();
-  retain_freed_memory();
+  retain_freed_memory(false);
   use_huge_pages();
   const EngineOptions options = make_engine_options();
   // Nodes that share a machine have consecutive indexes.
