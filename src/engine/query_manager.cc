@@ -428,9 +428,13 @@ NodeActivity NodeQueryManager::take_activity() {
   const Seconds running(
       static_cast<double>(processor_time - std::exchange(processor_time_, processor_time)) /
       CLOCKS_PER_SEC / thread_count);
-  return {elapsed.count(), busy.count(), std::max((busy - running).count(), 0.0),
+  return {elapsed.count(),
+          busy.count(),
+          std::max((busy - running).count(), 0.0),
           segment_loader_.count_waiting_scans(),
-          (work_times_.queued_time - previous.queued_time) / elapsed};
+          (work_times_.queued_time - previous.queued_time) / elapsed,
+          static_cast<double>(memory_budget_.get_used_bytes()) /
+              static_cast<double>(options_.memory_limit_bytes)};
 }
 
 void NodeQueryManager::handle_disconnect(NodeIndex node_index, const std::string& reason) {

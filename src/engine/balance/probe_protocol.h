@@ -30,6 +30,8 @@ struct NodeActivity {
   uint32_t waiting_scan_count = 0;
   // The mean number of queries that were ready to run and waited for an executor thread.
   double queue_length = 0;
+  // The part of mpp.memory_limit that operators hold now.
+  double memory_fraction = 0;
 };
 
 struct ProbeNodeReply {

@@ -23,6 +23,17 @@ constexpr double kMaxProbesPerSecond = 400;
 constexpr double kIdleTime = 5;
 constexpr double kIdleProbeInterval = 2;
 
+// Queries that wait for a disk share more reads if more of them run, and their estimates of memory
+// are often several times too high. Real use is what takes memory from the segment cache.
+double adjust_overcommit(double overcommit, uint32_t waiting_scan_count, double memory_fraction) {
+  constexpr double kMaxOvercommit = 4;
+  constexpr double kMaxMemoryFraction = 0.6;
+  constexpr double kStepFactor = 1.2;
+  const bool may_grow = waiting_scan_count > 0 && memory_fraction < kMaxMemoryFraction;
+  return std::clamp(may_grow ? overcommit * kStepFactor : overcommit / kStepFactor, 1.0,
+                    kMaxOvercommit);
+}
+
 }  // namespace
 
 NodeProber::NodeProber(TcpMesh& mesh, SessionRouter& router)
@@ -39,7 +50,9 @@ double NodeProber::advance_clock() {
 void NodeProber::handle_reply(NodeIndex node_index, const ProbeNodeReply& reply) {
   detector_.handle_reply(node_index, reply, advance_clock());
   balancer_.add_activity(node_index, reply.activity);
-  get_read_routing().nodes[node_index].waiting_scan_count = reply.activity.waiting_scan_count;
+  ReadRouting::Node& node = get_read_routing().nodes[node_index];
+  node.waiting_scan_count = reply.activity.waiting_scan_count;
+  node.memory_fraction = reply.activity.memory_fraction;
 }
 
 void NodeProber::schedule_tick() {
@@ -104,6 +117,7 @@ void NodeProber::balance_reads(const std::shared_ptr<const ShardMap>& map) {
   balancer_.rebalance(map, usable_nodes_, detector_.is_cluster_disk_bound());
   ReadRouting& routing = get_read_routing();
   uint32_t max_waiting_count = 0;
+  double max_memory_fraction = 0;
   for (size_t index = 0; index < inputs_.size(); ++index) {
     routing.nodes[index].relative_cost = balancer_.get_relative_cost(index);
     routing.nodes[index].busy_fraction = std::min(balancer_.get_busy_fraction(index), 1.0);
@@ -111,9 +125,13 @@ void NodeProber::balance_reads(const std::shared_ptr<const ShardMap>& map) {
     if (usable_nodes_[index]) {
       max_waiting_count =
           std::max<uint32_t>(max_waiting_count, routing.nodes[index].waiting_scan_count);
+      max_memory_fraction =
+          std::max<double>(max_memory_fraction, routing.nodes[index].memory_fraction);
     }
   }
   routing.max_waiting_scan_count = max_waiting_count;
+  routing.memory_overcommit =
+      adjust_overcommit(routing.memory_overcommit, max_waiting_count, max_memory_fraction);
   for (size_t position = 0; position < map->shards.size(); ++position) {
     const Shard& shard = map->shards[position];
     inputs_[shard.get_leader_node()].is_irreplaceable |= shard.replicas.size() == 1;

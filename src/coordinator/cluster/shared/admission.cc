@@ -167,7 +167,8 @@ class GrantChooser {
     if (candidate.request.is_load && has_reserved_room(kGrantedAsLoad, candidate))
       return kGrantedAsLoad;
     // Once a query does not fit, no later one may take the capacity that it waits for.
-    is_full_ = is_full_ || !usage_by_state_[kGranted].has_room(candidate, max_count_, max_bytes_);
+    is_full_ = is_full_ ||
+               !usage_by_state_[kGranted].has_room(candidate, max_count_, overcommitted_bytes_);
     if (!is_full_) return kGranted;
     if (may_run_as_short(candidate)) return kGrantedAsShort;
     const bool may_overtake = candidate.priority > min_overtaken_priority_ ||
@@ -199,6 +200,8 @@ class GrantChooser {
   const TimestampTz now_;
   const size_t max_count_ = get_max_running_query_count();
   const size_t max_bytes_ = get_memory_limit_bytes();
+  const size_t overcommitted_bytes_ =
+      static_cast<size_t>(static_cast<double>(max_bytes_) * get_read_routing().memory_overcommit);
   const double max_short_cost_ =
       kMaxShortRowCount * static_cast<double>(get_node_count() * get_executor_thread_count());
   absl::flat_hash_map<Oid, Usage> usage_by_role_;

@@ -26,6 +26,7 @@ struct ReadRouting {
     std::atomic<double> busy_fraction = 0;
     // See NodeActivity.
     std::atomic<uint32_t> waiting_scan_count = 0;
+    std::atomic<double> memory_fraction = 0;
     std::atomic<double> round_trip_seconds = 0;
   };
 
@@ -35,6 +36,8 @@ struct ReadRouting {
   std::atomic<uint32_t> read_count = 0;
   // Over the nodes that reads use.
   std::atomic<uint32_t> max_waiting_scan_count = 0;
+  // The multiple of mpp.memory_limit that the estimates of running queries may add up to.
+  std::atomic<double> memory_overcommit = 1;
   std::array<Node, kMaxNodeCount> nodes;
   // By phase and shard id: the preferred node's index plus 1, or 0 for the leader.
   std::array<std::array<std::atomic<NodeIndex>, kInvalidShardId>, kReadPhaseCount> preferences{};
