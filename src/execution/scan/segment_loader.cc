@@ -12,14 +12,14 @@ namespace {
 
 // A scan that takes no finished load for this long, such as that of an idle cursor, stops keeping
 // those loads in the cache.
-constexpr auto kMaxPinDuration = std::chrono::seconds(2);
+constexpr auto kMaxPinDuration = std::chrono::seconds(5);
 // The weight of a scan grows by its initial value in each such period since its first load.
 constexpr std::chrono::duration<double> kAgingPeriod(0.5);
 // A scan joins the reads of others until it has this many times the loads that it asks for itself.
 constexpr size_t kSharedLoadFactor = 3;
-// The same while there is memory for read-ahead. Loads finish in bursts, and a scan that misses one
-// must read it again.
-constexpr size_t kReadAheadSharedLoadFactor = 24;
+// It joins further ones while its finished loads have under this part of the cache, because it
+// would have to read again what it misses.
+constexpr size_t kSharedLoadCacheRatio = 6;
 // A load cannot be evicted before its scans have read it. Read-ahead stops when such loads have a
 // quarter of the cache, and all loads stop at half of it, or at the minimum.
 constexpr size_t kReadAheadCacheRatio = 4;
@@ -46,6 +46,16 @@ bool try_execute_load(SegmentLoad& load) try {
 // All members but `wake` are guarded by the loader's mutex.
 struct SegmentLoader::Client {
   [[nodiscard]] size_t count_untaken_loads() const { return running_count + finished_loads.size(); }
+
+  [[nodiscard]] bool may_join_load(Clock::time_point now) const {
+    if (count_untaken_loads() < kSharedLoadFactor * read_ahead_count) return true;
+    if (now - last_service_time >= kMaxPinDuration) return false;
+    size_t byte_count = 0;
+    for (const SegmentLoad& load : finished_loads) {
+      for (const auto& column : load.loaded_columns) byte_count += column->get_charged_bytes();
+    }
+    return byte_count < get_segment_cache_capacity() / kSharedLoadCacheRatio;
+  }
 
   // Returns how much a read for this scan counts. The weight is highest for the scans with the
   // fewest remaining segments, so that short scans finish first.
@@ -197,8 +207,7 @@ std::vector<SegmentLoader::Request> SegmentLoader::take_best_requests(bool is_re
   if (best_entry == requests_.end()) return taken;
   for (Request& request : std::exchange(best_entry->second, {})) {
     Client& client = *request.client;
-    const size_t factor = is_reading_ahead ? kReadAheadSharedLoadFactor : kSharedLoadFactor;
-    if (client.count_untaken_loads() >= factor * client.read_ahead_count) {
+    if (!client.may_join_load(now)) {
       best_entry->second.push_back(std::move(request));
       continue;
     }
