@@ -156,7 +156,9 @@ std::optional<IntegerRange> PartitionedTable::find_dense_key_range(const Batch& 
                         keys_per_group <= kMaxDenseKeysPerGroup &&
                         DenseTable::estimate_byte_count(aggregation_.calls.size(), range, {}) <=
                             kMaxDensePartitionBytes * kPartitionCount;
-  return is_dense ? std::optional(range) : std::nullopt;
+  // Clustered keys with a few outliers only seem to be spread over their range.
+  return is_dense && choose_key_shift(decode_dictionary(results.columns[0])) ? std::optional(range)
+                                                                             : std::nullopt;
 }
 
 void PartitionedTable::create_partitions(std::optional<IntegerRange> dense_key_range) {
