@@ -84,7 +84,7 @@ def test_any_mix_of_aggregates(events, subtests):
     assert events.assert_same_error("SELECT sum(id + 2147483000) FROM events") == "22003"
 
 
-def test_rows_are_deduplicated_below_the_host(events):
+def test_rows_are_deduplicated_below_postgres(events):
     for query in [
         "SELECT kind, bit_or(amount), count(DISTINCT label) FROM events GROUP BY kind",
         "SELECT DISTINCT int4range(kind, kind + amount), amount / 2.0 FROM events",
@@ -185,7 +185,7 @@ def test_as_of_joins_have_one_match_per_row(events, subtests):
             assert max(map(int, re.findall(r"actual.* rows=(\d+)", plan))) < 3000, plan
 
 
-def test_samples_equal_those_of_the_host(events):
+def test_samples_equal_those_of_postgres(events):
     connection = events.mpp
     for table, method in [("events", "BERNOULLI"), ("events", "SYSTEM"), ("rates", "BERNOULLI")]:
         query = f"SELECT count(*), sum(id) FROM {table} TABLESAMPLE {method} (50) REPEATABLE (3)"

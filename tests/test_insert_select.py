@@ -78,7 +78,7 @@ def test_violation_writes_nothing(oracle, constraint):
     oracle.assert_same_result("SELECT * FROM t")
 
 
-def test_violation_has_host_message(oracle):
+def test_violation_has_postgres_message(oracle):
     oracle.execute("CREATE TABLE t (id int, k int NOT NULL)")
     with pytest.raises(psycopg.errors.NotNullViolation) as error:
         oracle.mpp.execute("INSERT INTO t SELECT id, k FROM source WHERE id < 5000")

@@ -369,7 +369,7 @@ def test_engine_runs_the_whole_query(tables, subtests, queries):
             ]
 
 
-def test_host_executor_runs_the_rest(tables, subtests):
+def test_postgres_executor_runs_the_rest(tables, subtests):
     for query in split_statements(MIXED_QUERIES):
         with subtests.test(query):
             assert_same_rows(tables, query)
@@ -396,7 +396,7 @@ def test_results_without_pushdown(tables, subtests):
         ("SELECT percentile_cont(2) WITHIN GROUP (ORDER BY id) FROM orders", "22003"),
     ],
 )
-def test_errors_have_the_host_sqlstate(tables, query, sqlstate):
+def test_errors_have_the_postgres_sqlstate(tables, query, sqlstate):
     assert tables.assert_same_error(query) == sqlstate
 
 

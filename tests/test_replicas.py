@@ -410,7 +410,7 @@ def test_coordinator_crash_during_a_change_of_the_map(cluster, fault_point, is_r
     assert cluster.fetch_value(BALANCE) == 2
 
 
-def test_read_is_retried_on_its_snapshot_without_repeating_host_functions(cluster):
+def test_read_is_retried_on_its_snapshot_without_repeating_postgres_functions(cluster):
     create_accounts(cluster)
     cluster.execute("CREATE TABLE factors USING heap AS SELECT 3 AS factor; CREATE SEQUENCE calls")
     reader, writer = cluster.connect(), cluster.connect()
