@@ -21,7 +21,8 @@ class BatchLimiter {
   uint32_t count_fitting_rows(const Batch& batch);
 
  private:
-  // Bounds the size of a column without reading its codes, for as long as it keeps its dictionary.
+  // Gives an upper bound of a column's size without reading its codes, for as long as successive
+  // batches have the same dictionary.
   struct DictionarySummary {
     std::weak_ptr<const Vector> dictionary;
     size_t seen_row_count = 0;

@@ -16,8 +16,8 @@ std::thread start_thread(std::string name, std::function<void()> function);
 // starts.
 void request_short_time_slice();
 
-// Names the cores of this process, among those that it may use: `core_count` of them, from position
-// `first_position` modulo their number. Call it before any thread uses the next function.
+// Sets the home cores of this process: `core_count` of the cores that it may use, starting at index
+// `first_position` modulo their number. Call it before any thread calls confine_to_home_cores().
 void set_home_cores(size_t first_position, size_t core_count);
 
 // Confines the calling thread to the home cores, or gives it all cores of the process again. The
@@ -32,7 +32,8 @@ void yield_priority_to_requests();
 
 // The difference in nice values that leaves a tenth of the CPU share.
 inline constexpr int kBackgroundNiceValue = 10;
-// Puts the calling thread that far below the executors, for the rest of its life.
+// Sets the calling thread's nice value kBackgroundNiceValue above that of the executor threads, for
+// the rest of its life.
 void lower_thread_priority();
 
 // Returns the processor time that the calling thread has used. Async-signal-safe.

@@ -93,7 +93,8 @@ class StreamManager {
   static std::unique_ptr<StreamManager> create(Transport& transport, StreamOptions options);
   virtual ~StreamManager() = default;
 
-  // Keeps the early messages of a running query, however late it opens its first stream.
+  // Marks the query as running. Messages that arrive before it opens their stream are then kept
+  // beyond StreamOptions::early_message_timeout.
   virtual void open_query(QueryId query_id) = 0;
   // Between many nodes, a packet costs more than sending a few kilobytes twice. The senders in
   // `relay_group`, which must all pass the same list, therefore combine those of their streams that

@@ -9,7 +9,7 @@
 
 namespace mpp {
 
-// Identifies one physical incarnation of a table. TRUNCATE and rewrites assign a new id.
+// Identifies one physical version of a table. TRUNCATE and rewrites assign a new id.
 using StorageId = uint64_t;
 
 // Identifies the rows of one storage in one replica of a shard.
@@ -22,7 +22,7 @@ struct TableId {
 
 // PostgreSQL's attribute number, or one of the hidden kInt64 columns below.
 using ColumnNumber = int16_t;
-// Identifies a row version within a storage and shard, for ever. Equal on all replicas.
+// Permanently identifies a row version within a storage and shard. It is equal on all replicas.
 inline constexpr ColumnNumber kRowIdColumn = -1;
 // The row id of the row's first version in this shard; it survives UPDATE.
 inline constexpr ColumnNumber kOriginColumn = -2;

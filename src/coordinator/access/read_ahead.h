@@ -33,9 +33,10 @@ class Prefetcher {
   // Forgets the rows of the previous batch.
   virtual void start_batch() = 0;
   virtual void add_row(TupleTableSlot* slot) = 0;
-  // While the source is being sorted, this ends a batch. Returns one key per row.
+  // Ends a batch while the source is being sorted. Returns one key per row.
   virtual std::vector<RowSortKey> compute_sort_keys() = 0;
-  // Otherwise this does. `get_row` returns a row of the batch, which is valid until its next call.
+  // Ends a batch whose rows PostgreSQL receives next. `get_row` returns a row of the batch, which
+  // is valid until its next call.
   virtual void finish_batch(absl::FunctionRef<TupleTableSlot*(size_t)> get_row) = 0;
   // Called for each row of the batch in order, just before PostgreSQL receives it.
   virtual void prepare_row(size_t row_index) = 0;

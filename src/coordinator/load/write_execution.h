@@ -27,9 +27,9 @@ class WriteExecution {
                  DuplicateKeyAction duplicate_key_action);
 
   [[nodiscard]] QueryId get_query_id() const { return query_->get_query_id(); }
-  // Those that run the plan's first leaf.
+  // Returns the nodes that run the plan's first leaf.
   [[nodiscard]] const std::vector<NodeIndex>& get_leaf_nodes() const { return leaf_nodes_; }
-  // Of the nodes that have finished.
+  // Returns the number of rows with `outcome` on the nodes that have finished.
   [[nodiscard]] uint64_t get_row_count(RowAction outcome) const;
   [[nodiscard]] bool is_finished() const { return is_plan_finished_ && !reports_; }
   // Handles what has arrived. If it returns false, there is nothing to do until the next message.

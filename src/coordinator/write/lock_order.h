@@ -1,7 +1,8 @@
 #pragma once
 
-// Within a table, statements lock rows in the order of (shard, origin). Row ids would not do: two
-// snapshots that see different versions of the same rows disagree on their order.
+// Within a table, statements lock rows in the order of (shard, origin). An order by row id would
+// not prevent deadlocks, because two snapshots that see different versions of the same rows
+// disagree on it.
 
 #include <span>
 #include <vector>

@@ -43,9 +43,11 @@ constexpr size_t kNodesPerQuarantine = 8;
 // A node that has come up needs this long to connect to its peers, also after a partition.
 constexpr double kPeerConnectionTime = 5;
 
-// An avoidance that ends within kMaxRetractionAge was not worth its repeated queries. Each
-// kRetractionsPerNoiseFactor nodes with such a retraction within kNoiseTime add 1 to the factor.
-// Counting nodes keeps one unstable machine from delaying the verdicts on the others.
+// An avoidance that ends within kMaxRetractionAge counts as retracted: it was probably a false
+// positive, and repeated queries needlessly. Each kRetractionsPerNoiseFactor nodes with a
+// retraction within kNoiseTime add 1 to noise_factor_, which multiplies the thresholds. Nodes are
+// counted instead of retractions, so that one unstable machine does not delay the detection of
+// failures on the others.
 constexpr double kMaxRetractionAge = 5;
 constexpr double kNoiseTime = 120;
 constexpr double kRetractionsPerNoiseFactor = 3;

@@ -13,8 +13,8 @@ namespace mpp {
 struct ProbeNode {
   // Repeated in the reply, so that a large probe measures the bandwidth in both directions.
   std::string padding;
-  // The data nodes that report this one as unreachable. It pings them, because its own end of such
-  // a connection can be idle and still open.
+  // The data nodes that report this one as unreachable, or have just come up. It pings them,
+  // because its own end of such a connection can be idle and still open.
   std::vector<NodeIndex> reporting_peers;
 };
 

@@ -14,7 +14,7 @@ inline constexpr size_t kShardsPerNode = 4;
 
 enum class NodeAvailability : uint8_t {
   kAvailable,
-  // Is expected to return. It remains the target of its shards, but gets no others.
+  // The node is expected to return. It remains the target of its shards, but gets no others.
   kAbsent,
   // Remains a target only of the shards for which the map still lists its replica.
   kLost,

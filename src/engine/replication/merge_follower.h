@@ -7,9 +7,10 @@
 
 namespace mpp {
 
-// Keeps the large segments of this node's followers identical to those of their leaders. Only a
-// leader runs large merges; each follower polls for the results and adopts them. A failed or missed
-// poll affects no query result, and the next one makes up for it. Thread-safe.
+// Keeps the large segments of this node's follower replicas identical to those of their leaders.
+// Only a leader runs large merges; each follower polls for the resulting segments and replaces its
+// own by them. A failed or missed poll affects no query result, and the next poll fetches what it
+// missed. Thread-safe.
 class MergeFollower {
  public:
   explicit MergeFollower(ReplicationEnvironment& environment) : environment_(environment) {}

@@ -39,7 +39,8 @@ class LoadBuffer {
   const InsertionTarget target_;
   const std::vector<TypeId> type_ids_;
   CompactRows rows_;
-  // Of the rows before those. The result is null if they were inserted.
+  // The build of the rows that preceded rows_. Its result is null if they were inserted, and
+  // otherwise the insertion that has a conflict.
   std::future<std::unique_ptr<SegmentInsertion>> build_;
   std::unique_ptr<SegmentInsertion> conflicting_insertion_;
   std::optional<ErrorInfo> error_;

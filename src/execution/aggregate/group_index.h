@@ -71,7 +71,8 @@ class GroupIndex {
   [[nodiscard]] uint32_t get_group_count() const { return group_count_; }
   // Writes one part of the keys of the groups that start at `first_group`.
   void read_part(size_t part_index, uint32_t first_group, std::span<int64_t> output) const;
-  // Returns whether that part is 0 in all groups, without reading them. False may be wrong.
+  // Returns true only if that part is 0 in all groups. It does not read them, so it may also return
+  // false in that case.
   [[nodiscard]] bool is_part_zero(size_t part_index) const {
     return fields_[part_index].bit_count == 0 && fields_[part_index].base == 0;
   }

@@ -13,9 +13,9 @@
 
 namespace mpp {
 
-// The executor threads of a data node. They run jobs in time slices, in the order of a JobQueue.
-// At most `thread_count` threads run jobs at a time. A thread that is suspended inside a job (see
-// time_slice.h) does not count, and a spare thread takes its place. Thread-safe.
+// The executor threads of a data node. They run jobs in time slices, in the order of a JobQueue. At
+// most `thread_count` threads run jobs at a time. A thread that is suspended inside a job (see
+// time_slice.h) does not count, and a spare thread runs other jobs meanwhile. Thread-safe.
 class ExecutorPool {
  public:
   using Job = JobQueue::Job;

@@ -147,7 +147,8 @@ bool RowGroupSelector::begin_segment() {
   CacheAccess access = load_ ? CacheAccess::kRepeated : CacheAccess::kFirst;
   if (state_.scan.sample_fraction < 1) access = CacheAccess::kTransient;
   cursor_.set_segment(*segment_->visible, segment_->partition_oid, access);
-  // Evaluating a dictionary is wasted if the bounds of another column exclude the segment.
+  // The filters that evaluate a dictionary begin last, because that work is wasted if the bounds of
+  // another column exclude the segment.
   for (const bool is_dictionary_pass : {false, true}) {
     for (const std::unique_ptr<ScanFilter>& filter : filters_) {
       if (filter->reads_dictionary(cursor_) == is_dictionary_pass &&

@@ -26,7 +26,7 @@ struct ScanState {
   // Indexes in ScanOperator::columns.
   std::vector<size_t> output_column_indexes;
   MorselQueue morsels;
-  // Of the segments in `morsels`.
+  // The number of rows in the segments of `morsels`.
   uint64_t row_count = 0;
 };
 

@@ -35,8 +35,9 @@ struct SegmentLoad {
 };
 
 // Reads segment files for all scans of a data node, so that executor threads do not wait for the
-// disk. Scans accept their segments in any order, so it reads next the segment that helps them
-// most, and one read serves all that wait for it. Thread-safe.
+// disk. Scans accept their segments in any order, so the loader next reads the segment whose
+// waiting scans have the highest total weight (see README.md), and one read serves them all.
+// Thread-safe.
 class SegmentLoader {
  public:
   // The loader's state of one scan.

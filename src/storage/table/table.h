@@ -105,8 +105,9 @@ class Table {
   [[nodiscard]] const std::shared_ptr<const KeyDirectories>& get_key_directories() const {
     return key_directories_;
   }
-  // Returns true once such searches have cost as much as extending the key's directory would. The
-  // caller must then call set_key_directory(), with null if the build fails.
+  // Counts searches of segments that the key directory of `columns` does not cover. Returns true
+  // once they have cost as much as extending the directory would. The caller must then call
+  // set_key_directory(), with null if the build fails.
   bool note_key_searches(std::span<const ColumnSchema> columns, UncoveredSearches searches);
   void set_key_directory(std::span<const ColumnSchema> columns,
                          std::shared_ptr<const KeyDirectory> directory);
@@ -150,7 +151,7 @@ class Table {
   std::shared_ptr<const KeyDirectories> key_directories_;
   std::vector<DirectoryDemand> directory_demands_;
 
-  // Identifies the committed rows.
+  // Changes whenever the set of committed rows does; see TableSnapshot::content_id.
   uint64_t content_id_;
 };
 
