@@ -5,7 +5,6 @@ export CCACHE_NOHASHDIR := 1
 export TSAN_OPTIONS := suppressions='$(CURDIR)/tools/tsan_suppressions.txt'
 
 CORE_COUNT := $(shell nproc)
-START_TIME := $(shell date +%s)
 # Each pytest process runs whole clusters.
 PYTEST_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 4 ? 2 : $(CORE_COUNT) > 32 ? 16 : $(CORE_COUNT) / 2 )))
 VERSION := $(shell awk '/^project/ { print $$3 }' CMakeLists.txt)
@@ -38,7 +37,7 @@ environment:
 	@test -L .env || cmp -s environment.yml .env/environment.yml || tools/install_environment.sh
 
 test: build
-	@python tools/run_checks.py $(START_TIME)
+	@python tools/run_checks.py
 
 unit-test: build
 	$(CTEST) build

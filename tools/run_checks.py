@@ -1,6 +1,5 @@
 """Runs the stages of `make test`, each with a timeout, and prints their summaries last.
 
-The argument is the Unix time at which `make` started.
 All stages run even if one fails. Their complete output is in build/logs/STAGE.log.
 """
 
@@ -22,11 +21,8 @@ SERVER_STAGES = ["unit-test", "integration-test", "sanitize-integration"]
 # Builds the extension for sanitize-integration, and the tests of sanitize-address.
 SANITIZED_BUILD_STAGE = "sanitized-build"
 MIN_CONCURRENT_CORE_COUNT = 8
-# A third build of the engine costs 25 CPU-minutes.
-MIN_THREAD_SANITIZER_CORE_COUNT = 4
-# CI stops after 88 minutes. On two slow cores with an empty compiler cache, sanitize-address takes
-# about 40% of the time of everything before it, so a later start could miss that limit.
-MAX_SANITIZER_START_MINUTES = 60
+# Each sanitizer needs a build of its own. On two cores, one could exceed CI's time limit.
+MIN_SANITIZER_CORE_COUNT = 4
 STAGE_TIMEOUT_SECONDS = 60 * (45 if len(os.sched_getaffinity(0)) >= 4 else 120)
 FAILURE_TAIL_LINE_COUNT = 400
 SUMMARY_PATTERN = re.compile(r"^(?:\d+% tests passed.*|=+ .* in [\d.]+s.* =+)$", re.MULTILINE)
@@ -81,8 +77,8 @@ def kill_processes(temporary_directory: str) -> None:
                 os.kill(int(process.name), signal.SIGKILL)
 
 
-def report_skipped_stage(name: str, reason: str) -> None:
-    print(f"{name}: skipped {reason}; `make {name}` runs it", flush=True)
+def report_skipped_stage(name: str, core_count: int) -> None:
+    print(f"{name}: skipped on {core_count} cores; `make {name}` runs it", flush=True)
 
 
 def run_stages_concurrently() -> list[StageResult]:
@@ -95,24 +91,20 @@ def run_stages_concurrently() -> list[StageResult]:
         return results + run_stages(["sanitize-integration"]) + other_checks.result()
 
 
-def run_stages_on_few_cores(core_count: int, start_time: float) -> list[StageResult]:
+def run_stages_on_few_cores(core_count: int) -> list[StageResult]:
+    check_names = ["lint"]
+    for name in ["sanitize-address", "sanitize-thread"]:
+        if core_count >= MIN_SANITIZER_CORE_COUNT:
+            check_names.append(name)
+        else:
+            report_skipped_stage(name, core_count)
+    report_skipped_stage("sanitize-integration", core_count)
     with ThreadPoolExecutor() as pool:
-        lint = pool.submit(run_stages, ["lint"])
-        results = run_stages(["unit-test", "integration-test"]) + lint.result()
-    elapsed_minutes = (time.time() - start_time) / 60
-    if elapsed_minutes <= MAX_SANITIZER_START_MINUTES:
-        results += run_stages(["sanitize-address"])
-    else:
-        report_skipped_stage("sanitize-address", f"after {elapsed_minutes:.0f} minutes")
-    if core_count >= MIN_THREAD_SANITIZER_CORE_COUNT:
-        results += run_stages(["sanitize-thread"])
-    else:
-        report_skipped_stage("sanitize-thread", f"on {core_count} cores")
-    report_skipped_stage("sanitize-integration", f"on {core_count} cores")
-    return results
+        other_checks = pool.submit(run_stages, check_names)
+        return run_stages(["unit-test", "integration-test"]) + other_checks.result()
 
 
-def run_all_stages(start_time: float) -> list[StageResult]:
+def run_all_stages() -> list[StageResult]:
     core_count = len(os.sched_getaffinity(0))
     with tempfile.TemporaryDirectory(prefix="pg_mpp_", ignore_cleanup_errors=True) as directory:
         # If the tests run as root, the servers run as another user.
@@ -121,7 +113,7 @@ def run_all_stages(start_time: float) -> list[StageResult]:
         try:
             if core_count >= MIN_CONCURRENT_CORE_COUNT:
                 return run_stages_concurrently()
-            return run_stages_on_few_cores(core_count, start_time)
+            return run_stages_on_few_cores(core_count)
         finally:
             kill_processes(directory)
 
@@ -129,7 +121,7 @@ def run_all_stages(start_time: float) -> list[StageResult]:
 def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     LOG_DIRECTORY.mkdir(parents=True, exist_ok=True)
-    results = run_all_stages(float(sys.argv[1]))
+    results = run_all_stages()
     failures = [result for result in results if result.exit_code]
     for result in failures:
         print(f"\nThe end of {LOG_DIRECTORY / result.name}.log:")
