@@ -175,10 +175,8 @@ std::vector<Candidate> choose_overlapping(Table& table, const Candidate& seed,
             candidate->segment->stored->metadata.column_set_hash != metadata.column_set_hash) {
           return;
         }
-        const bool fits_one_output =
-            count_outputs(seed.row_count + candidate->row_count,
-                          seed.byte_count + candidate->byte_count, policy) == 1;
-        if (fits_one_output || policy.forced_design || needs_reclustering(seed, *candidate)) {
+        if (is_mergeable(seed, policy) || is_mergeable(*candidate, policy) ||
+            policy.forced_design || needs_reclustering(seed, *candidate)) {
           candidates.push_back(*candidate);
         }
       });
