@@ -2,17 +2,31 @@
 
 ## Problem
 
-Execution is about half of a node's time on 64 machines, and nearly all of it on one machine. The goal
-was 1.5 times less CPU per report. The changes below give 1.2 times on 8 nodes (0.83 of the mix's CPU
-time), and about 1.1 times on one: a miss.
+Execution is about half of a node's time on 64 machines, and nearly all of it on one machine. There were two
+rounds, and both missed their goals.
+
+| Round | Goal | The mix on 8 nodes | The four reports with large exchanges, at the sizes of 64 machines |
+|---|---|---|---|
+| First: passes over vectors | 0.67 of the CPU time | 0.83 | Only `active_customers` gained |
+| Second: large groupings and pages | 0.77 | 0.96 and 0.97, in two runs | 0.81 |
+
+The profile is flat. No kernel but unpacking exceeds 6%, and a fused pipeline, which had seemed the largest
+remaining step, gains nothing in a microbenchmark.
 
 ## Method
 
-Two clusters with hard links to the same segment files shared 8 cores, and ran the same 8 to 80
-reports in turn, 6 to 30 times. A figure is the median ratio of the data nodes' CPU time, and all
-answers were compared between the two. The machine's other 24 cores had a load average of 45 to 150.
-Equal builds agreed within 0.4% on the mix, with quartiles of -3% and +6%, so a change below 3% is
-only indicative.
+Two clusters with hard links to the same segment files run the same reports. A figure is the median ratio of the
+data nodes' CPU time, user and kernel, and all answers are compared between the two. Other work kept the machine's
+load average between 30 and 150.
+
+In the first round the clusters took turns on 8 cores, 6 to 30 times. Equal builds agreed within 0.4% on the mix, with
+quartiles of -3% and +6%. In the second they ran at the same time, 3 to 20 times, so that both had the same
+interference; equal builds then agreed within about 1%. A node's first hundreds of queries after a restart can take
+20% longer, which at first made a gain look like a loss. A change below 3% is only indicative.
+
+The second round used two data sets, without mirrors. "8 nodes" has 80 million shipments. "16 nodes" has every fourth
+row of the last 200 days of 1.3 billion shipments, so a node has as many rows, as sparse identifiers and as many
+distinct customers as one of 64 machines. It receives four times as many distinct customers.
 
 ## Roofline
 
@@ -39,11 +53,66 @@ Bytes are calculated from the bit widths for 20 million shipments. The limit is 
 "After" also has the nodes' copies of recurring join tables (`48e8742`), which probably explain most of
 `full_star`'s gain on 8 nodes. The figure of 0.83 is without them.
 
-The unpacking and filter kernels take 21% of the CPU, or about 11 ms for 118 MB. That is the bandwidth
-of 8 busy cores, so narrower lanes cannot make them faster. The kernel takes 10% to 12%, and exchanges
-about 8%. The rest is spread over passes of 1% to 4% that wait for the L2 cache, or for misses of it.
+Memory is not the only limit. Microbenchmarks on one of these cores, at 2.85 GHz, with its neighbors busy:
 
-## Changes
+| Operation | Nanoseconds |
+|---|---|
+| A sequential cache line | 2.6 to 3.3 |
+| Reading 4% or 1% of the 20-bit values of a column, per cache line of the column | 2.9 to 3.4; 1.4 to 1.6 |
+| A lookup in a table of up to 400 kB, by gather or by scalar loads | 0.41 to 0.62 |
+| Adding to one or four counters of a group | 0.44; 0.8 |
+| The kernels of `trial_balance` without any operator, per row; the same with cached columns | 1.5 to 1.9; 1.2 to 1.4 |
+
+The engine takes 2.4 to 2.6 ns per row for that report, so perfect fusion of its operators could save about a
+third, not the six sevenths that its memory limit suggests.
+
+## Changes of the second round
+
+| Change, against its parent | 8 nodes | 16 nodes |
+|---|---|---|
+| Counts and sums by one integer key go to an array that the key indexes (`DenseTable`), whole or by partition | `claim_exposure` 0.94, `top_customers` 0.98; grouping by 400,000 products 0.70 | 0.83 and 0.80 |
+| Batches and hash tables come from an arena of huge pages | The mix 0.955 | The four reports 0.91 |
+| DISTINCT appends keys in 32 bits, and skips NULL flags that are all 0 | `active_customers` 0.86 | 0.91 |
+| Only the loads of a Bloom test are scalar (timed with pooled bitmaps and a prefetch of bounds) | The mix 1.00 | The four reports 0.98 |
+
+All of them together, with a few unrelated commits:
+
+| Report | 8 nodes: before (ms), ratio | 16 nodes: before (ms), ratio |
+|---|---|---|
+| `claim_exposure` | 142, 0.88 | 1,180, 0.78 |
+| `top_customers` | 31, 0.97 | 228, 0.77 |
+| `active_customers` | 42, 0.89 | 201, 0.89 |
+| `claims_by_carrier` | 46, 0.98 | 145, 0.94 |
+| The other eight | 0.97 to 1.02 | |
+
+The `events` workload took 1.02 times as long and `billing` 0.96, at 10 million rows. Their worst queries were
+`top_providers`, with 1.31 and then 0.92, `pivot_by_quarter` with 1.08 and `user_page_pairs` with 1.07.
+
+The first version of `DenseTable` took 1.3 to 1.4 times as long on a key that follows the table's order. Late rows
+widened the range of each batch, so the keys seemed scattered. The range must now be evenly used, which gives 1.01.
+
+The arena never returns memory, so it is limited to an eighth of `mpp.memory_limit`, and small nodes have none.
+Huge pages for all of glibc's heap gave 0.93 and 0.89 instead of the arena's 0.955 and 0.91. That tunable applies to
+every process and thread of a node, and only if the server's environment has it.
+
+### What failed
+
+| Attempt | Result |
+|---|---|
+| Running the kernels of `trial_balance` on 128 to 1,024 rows at a time, so that their vectors stay in the L1 cache | 1.8 to 2.5 ns per row instead of 1.8 to 1.9, in a microbenchmark. **Wrong guess:** that the L2 cache's bandwidth was the limit. Not built |
+| Prefetching the next row group from within the scatter | 0.2 ns per row in that microbenchmark, or 1% of the mix. Not built |
+| Comparing each block of nearly sorted values with the sorted keys of a join filter (`bee87c1`) | `claims_by_carrier` 1.12. Finding a block's keys costs as much as testing its rows. Reverted |
+| Lists of free blocks in arrays instead of links (`2d115d5`) | 1.00: the cache miss moves to the first store. Reverted |
+| Batches of 16,384 or 32,768 rows; the program's code in huge pages | 1.02 each |
+| Prefetches that are temporal, exactly one per line, or at other distances | 0.99 to 1.025, where the control gave 1.01 |
+| Prefetching a whole sparse chunk from a selected row per 32, 64, 384 or 640 bytes on, instead of 192 | 1.10, 1.06, 1.02, 1.01 |
+| Testing a bitmap by bytes, without prefetches if the values are close | No change |
+
+What remains in the mix on 8 nodes: unpacking and filters 27%, scatters 7%, lookups 5%, allocation 5%, and the fixed
+work per chunk 4%. With 100 sessions the cores were 9% idle at the default of 16 admitted queries, and 3% to 9% at 32
+or 48, in single slots of 5 s.
+
+## Changes of the first round
 
 | Change, against its parent | Effect |
 |---|---|
@@ -65,7 +134,7 @@ With 3.25 million customers, as on 64 machines, only `active_customers` gained: 
 `visit_gaps` with 1.04. These runs include `48e8742` too. The sixth run of `days_to_pay` takes
 0.8 s, and later ones 30 instead of 55 ms, which fits the building of such a copy.
 
-## What failed
+### What failed
 
 | Attempt | Result |
 |---|---|
@@ -77,16 +146,25 @@ With 3.25 million customers, as on 64 machines, only `active_customers` gained: 
 | mimalloc, preloaded; huge pages for glibc's heap | 1.05; 0.96. One run each; not adopted |
 | Loading several indexes before a scatter's stores | No change. The guess that speculative store bypass was disabled was wrong |
 
-Not built, with estimates from the profile: counters indexed directly by a dense key (2%), filters in
-8-bit lanes (1%), and aggregation by foreign key before the join, whose lookups now cost as much as
-its larger table would. The largest remaining step is a pipeline whose vectors stay in the L1 cache.
-At 2.5 microseconds of fixed cost per batch, that needs operators that allocate nothing.
-
 ## The main job
 
 8 nodes with mirrors, the coordinator and the clients on 8 cores of an otherwise idle machine; 80 million
-shipments, 300 sessions and the default writes; 30 s after 12 s of warmup, in alternating runs. Sampled
-answers equal DuckDB's.
+shipments, 300 sessions and the default writes, in alternating runs. Sampled answers equal DuckDB's.
+
+After the second round, 20 s after 10 s of warmup. The new build also has other work, and had more writes before
+its later runs.
+
+| | Reports per hour | The nodes' user time per report, 32 sessions (ms) |
+|---|---|---|
+| With the four changes | 465,100; 485,100; 551,900 | 55.5; 45.2; 51.1 |
+| The same with `mpp.enable_join_cache = off` | 391,500; 461,200; 424,100 | |
+| `2a3f4de`, before them | 502,700; 418,300; 554,900 | 53.5; 48.0; 45.9 |
+| DuckDB 2.0.1, no writes, best session count | 108,600; 116,500; 113,800 | |
+
+The ratio of the medians to DuckDB is 4.3, or 3.7 without the join cache, against a target of 5.5. The older build
+has 4.4. Runs of one build differ by up to a third, so these show no gain and could not resolve one of 4%.
+
+After the first round, 30 s after 12 s of warmup:
 
 | | Reports per hour |
 |---|---|
@@ -95,6 +173,6 @@ answers equal DuckDB's.
 | `7d6d4fd` | 448,600; 288,100; 348,700 |
 | DuckDB 2.0.1, no writes, best session count | 107,200; 87,400; 107,800 |
 
-The ratio of the medians is 4.4, against a target of 5.5. The join cache gives 14%; its absence
+The ratio of the medians was 4.4. The join cache gives 14%; its absence
 also voids the nodes' copies, which stayed enabled. The host withheld CPU time during the first run of
 the first two rows, and the second run of the last two.
