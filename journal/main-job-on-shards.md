@@ -53,9 +53,31 @@ Later, with the faster executor and at 131,000 to 141,000 an hour, at least 16 o
 135,800 to 139,800, and three times the admitted memory with 64 queries gave 132,200 and 134,700. Without packet
 sharing the rate was 139,500, and without cached broadcasts 131,300. None of these differs beyond the noise.
 
-**Idle time is not explained.** Over a minute under the writes, every node was 14% to 20% idle, so the balancer does
-its work and no machine is the limit. The nodes must therefore wait together, yet admitting more queries does not
-fill the gaps. Short stalls of single machines are a guess that was not tested.
+## Idle time
+
+Over a minute under the writes, every node was 14% to 20% idle, and admitting more queries did not fill the gaps.
+**Wrong guess:** that the nodes wait together. A trace of each node's queue of runnable queries, twice a second,
+showed otherwise: at any moment about ten nodes held nearly all admitted queries, and the others had one or two.
+The long queues moved to other nodes every few seconds. The balancer equalized the mean load, so nothing drained a
+queue once it had formed, and each queue did a random walk. More admitted queries only made the walks longer.
+
+The balancer now multiplies a node's load by `1 + gain * (its queue length - the mean length)`, five times a second.
+Each setting ran for three or four slots of 10 s, in turn with the others of its group, without writes:
+
+| Gain | Admitted queries | Reports per hour | Idle |
+|---|---|---|---|
+| 0 | 30 | 156,700 | 16% |
+| 0.03 | 30 | 166,600 | 11% |
+| Second group: 0.03 | 30 | 172,700 | 9% |
+| 0.06 | 30 | 180,300 | 8% |
+| 0.015 | 60 | 188,600 | 6% |
+| 0.03 | 60 | 191,300 | 5% |
+
+With the writes, 60 queries gave 181,500, and 100 queries with sends delayed for up to 400 ms gave 176,100. Tripling
+the admitted memory changed nothing. With think time, the gain had no effect on the p99 (0.45 against 0.47 s).
+
+Two TCP settings did not help: Reno instead of BBR gave 161,500 against 156,700, and 178,800 against 181,500 together
+with suppressed quick acknowledgements, which by themselves saved one packet in 18 and no time.
 
 ## Result
 
