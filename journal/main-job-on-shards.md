@@ -73,6 +73,10 @@ Each setting ran for three or four slots of 10 s, in turn with the others of its
 | 0.015 | 60 | 188,600 | 6% |
 | 0.03 | 60 | 191,300 | 5% |
 
+On other machines, with 58 admitted queries, weighting the choice of a consolidated slice's receivers by the same
+factor gave 180,500 against 170,700 (6% idle against 9%). With 85 queries and a smaller weight for measured idle time
+it gave 190,400; that weight with a gain of 0.05 and 58 queries gave 176,800. The default is now 90 queries.
+
 With the writes, 60 queries gave 181,500, and 100 queries with sends delayed for up to 400 ms gave 176,100. Tripling
 the admitted memory changed nothing. With think time, the gain had no effect on the p99 (0.45 against 0.47 s).
 

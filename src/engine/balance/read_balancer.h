@@ -30,6 +30,9 @@ class ReadBalancer {
   [[nodiscard]] double get_relative_cost(NodeIndex node_index) const {
     return nodes_[node_index].cost;
   }
+  [[nodiscard]] double get_backlog_factor(NodeIndex node_index) const {
+    return nodes_[node_index].backlog_factor;
+  }
   [[nodiscard]] double get_busy_fraction(NodeIndex node_index) const {
     return nodes_[node_index].busy_fraction;
   }

@@ -120,6 +120,7 @@ void NodeProber::balance_reads(const std::shared_ptr<const ShardMap>& map) {
   double max_memory_fraction = 0;
   for (size_t index = 0; index < inputs_.size(); ++index) {
     routing.nodes[index].relative_cost = balancer_.get_relative_cost(index);
+    routing.nodes[index].backlog_factor = balancer_.get_backlog_factor(index);
     routing.nodes[index].busy_fraction = std::min(balancer_.get_busy_fraction(index), 1.0);
     inputs_[index].is_irreplaceable = false;
     if (usable_nodes_[index]) {

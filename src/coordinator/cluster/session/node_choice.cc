@@ -13,7 +13,7 @@ namespace mpp {
 namespace {
 
 // Keeps a saturated node eligible, so that equally saturated nodes share the work.
-constexpr double kMinIdleFraction = 0.02;
+constexpr double kMinIdleFraction = 0.2;
 // A node with a higher relative cost is chosen last. It appears idle only because the balancer
 // gives it few shards, and it would delay any other work.
 constexpr double kMaxRelativeCost = 2;
@@ -27,7 +27,8 @@ constexpr std::chrono::seconds kDamageAvoidanceTime{2};
 std::pair<bool, double> draw_sampling_key(NodeIndex node_index) {
   static std::minstd_rand generator(generate_random_id());
   const ReadRouting::Node& node = get_read_routing().nodes.at(node_index);
-  const double spare_capacity = (kMinIdleFraction + 1 - node.busy_fraction) / node.relative_cost;
+  const double spare_capacity = (kMinIdleFraction + 1 - node.busy_fraction) /
+                                (node.relative_cost * node.backlog_factor * node.backlog_factor);
   return {node.relative_cost > kMaxRelativeCost || node.avoidance_reason != AvoidanceReason::kNone,
           std::exponential_distribution(spare_capacity * spare_capacity)(generator)};
 }

@@ -109,7 +109,7 @@ size_t get_max_running_query_count() {
   if (max_running_query_count > 0) return max_running_query_count;
   // A query waits for its slowest node, so more nodes need more queries to keep the others busy.
   const size_t count =
-      24 + 2 * get_executor_thread_count() + std::min<size_t>(get_node_count(), 64) / 2;
+      24 + 2 * get_executor_thread_count() + std::min<size_t>(get_node_count(), 64);
   // A query that waits for a disk uses no processor, and the more wait, the more share each read.
   return count + std::min<size_t>(get_read_routing().max_waiting_scan_count, 100);
 }

@@ -24,6 +24,8 @@ struct ReadRouting {
     // The time that the node needs for a read, relative to the median node.
     std::atomic<double> relative_cost = 1;
     std::atomic<double> busy_fraction = 0;
+    // Above 1 while the node has a longer queue of runnable queries than the mean node.
+    std::atomic<double> backlog_factor = 1;
     // See NodeActivity.
     std::atomic<uint32_t> waiting_scan_count = 0;
     std::atomic<double> memory_fraction = 0;
