@@ -92,5 +92,37 @@ docs/sizing.md has the figures.
 - After a bulk load, a one-core node's merges paused for the time that its own adoption of others' merges had taken
   from them. They now pause only while there are queries or commits; the gain was not measured.
 - Late rows make the segments of an ordered load overlap once a segment covers under about three weeks. A load of
-  360 million rows into one node thus had 92% of its bytes in the backlog. Not done: bounds that ignore a few
-  outliers, and cutting a load's segments at gaps in the cluster column.
+  360 million rows into one node thus had 92% of its bytes in the backlog. Records now also have bounds without a
+  sixteenth of the rows at each end. At first these were ignored for pairs that fit one output, which gained nothing; without
+  that exception, the backlog of 11 million rows in four streams fell from 64% to 36%. Not done: cutting a load's
+  segments at gaps in the cluster column, so a load of interleaved parts is still sorted afterwards.
+- An idle node with 1,000 partitions of 4 shards uses 1.3% of a core, so the compactor still polls every table. With
+  100,000 segments, listing the replicas' sizes for the coordinator takes 4%, under the store's lock.
+- Eight concurrent loads of distant days widen the inner nodes of the tree by id. At 49,000 segments a day's report
+  then took 4.5 ms, half of it in the tree; after one stream it took 1.2 to 1.4 ms at 100,000.
+
+## What an aged table pays for
+
+Two nodes had 20 million rows and 30 minutes' worth of writes, and the same rows loaded at once in another schema.
+The same reports ran alternately on both, and the engines' CPU times were compared.
+
+| Table | CPU time against the fresh one |
+|---|---|
+| Only the deleted rows: one in 5,003, and 3% by carrier and month, which are then not scanned | 1.03 |
+| Aged: 43 segments on a node, and 48 row groups for a day against 10 | 1.14 to 1.24 |
+| With merges by scan count, which left 27 segments, and prefetched marks | 1.12 |
+
+So the earlier conclusion that deleted rows matter most was wrong. Each further segment costs a scan 20 to 40 µs in
+cache misses, spread over many functions. The range in the second row comes with the order in which the tables entered
+the cache; fewer huge pages may be the cause.
+
+A segment now counts its scans, and small segments are merged when those have cost as much as the merge, so a
+table that nobody reads causes no more writes. A scan is priced at only 3 kB of merged rows, about 10 µs, because a small
+merge also writes WAL. At first a segment absorbed only those within its range, which left three wide ones per shard; up
+to 131,072 rows the ranges are now ignored, since the result is sorted.
+
+Merging by age was rejected, because its cost grows with the number of partitions. So was rewriting full segments by
+scan count, which would put the last two years into every incremental backup.
+
+Prefetching the containers of deleted rows and clearing their bits in four streams took their share from 2.7% to 1.7%
+of the samples. Under writes the aged table ran 91%, 89% and 80% of the fresh one's rate, so the goal of 90% is still missed.

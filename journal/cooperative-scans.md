@@ -59,7 +59,7 @@ loaded machine, each on top of the previous step, so the steps of the third row 
 | Loads that busy executors had not taken could exceed the cache | The kill |
 | Each load of new keys read random pages of the key directory, which a reclustered table has | Loads took 253 ms instead of 30 ms |
 
-docs/sizing.md has the final figures. The goal of 3 times the rate of 0.1.0 is missed, at about 1.6 times. The commit p99 of about
+That was about 1.6 times the rate of 0.1.0, against a goal of 3. The commit p99 of about
 0.3 s misses its 250 ms too: a correction reads two cold rows, and the limiters that stood for the disks probably
 hold each request for up to 100 ms.
 
@@ -79,3 +79,30 @@ own and an interval of 10 ms, the peak was 635 MB in one run. The other figures 
 
 Nodes of 210 MB were killed for their memory within seconds, and nodes of 420 MB within a minute, also without a
 resident target; they were not tried again with the thread. What no budget counts takes about 150 MB under 30 sessions.
+
+## Why reads were not shared
+
+A second model, with 240 segments and a perfect cache of 380 MB, gives the loader's order 23,700, 39,500 and 71,100
+reports an hour for 30, 60 and 120 running queries. A circular sweep gives a fifth less, and no other order gave more. So the
+loss was in the implementation, and a trace of each load showed where. Two nodes had 840 MB and 150 MB/s each; the
+rows are cumulative single runs, and those with an asterisk shared busy cores.
+
+| Step | 30 sessions | 300 sessions |
+|---|---|---|
+| Before | 10,880*, cold start included | Did not drain in 100 s*: two reports estimated at 147 MB blocked the queue |
+| New scans count as short until they offer all segments, up to 1,024; admission by measured memory | 7,800* and 9,180* | |
+| Output columns are read outside the executor's turn; a scan joins more reads | 10,920* | |
+| Directories of 32 segments are read at once, outside that turn | 15,060* | Did not drain in 120 s |
+| `malloc` retains 2 MB per arena instead of 36 | | The cache grew from 150 to 360 MB; did not drain |
+| A scan joins reads up to a sixth of the cache | 14,340 and 14,700 | 22,020 and 28,200 |
+
+- The executor was in `pread` for 56% to 70% of the time, mostly for 4 kB directories that queued behind the loader.
+  The first guess, the output columns of selective scans, was the smaller part.
+- With 300 sessions, one node fell into a state that it never left. Its unread loads exceeded the limit for read-ahead, so
+  lagging scans were refused shared reads, and read alone later: 2 scans per load, against 20 to 30 now.
+- Estimates were 138 MB for a report that held 5 to 18. Admitting all 300 gave 6,390* an hour, because joins spilled and the
+  cache vanished; with 250 running, a node was killed for its memory. Eight times the limit, cut back at 35% of real use,
+  oscillated between full memory and a blocked queue. It is now four times, cut back at 60%.
+
+0.1.0 ran 5,950 to 6,300 from 30 sessions, so the gain is 2.3 to 2.5 times. Heavy reports still wait for memory while
+they hold it through several reads; a higher weight at the loader for queries that hold much was not tried.

@@ -83,3 +83,19 @@ repair does not. The effect has not been measured.
 ## Not done
 
 - Shards are never merged, so a cluster that has shrunk keeps more than four per node.
+
+## Reports during a resize
+
+Two mirrored one-core nodes with 40 million shipments grew to eight, beside 300 analysts with 8 s of think time. The
+p99 was 0.1 to 0.3 s before. Each row is on top of the previous one.
+
+| Change | Duration | Worst p99 |
+|---|---|---|
+| Moves pause between segments, and start after the last split | 87 s | 4.8 s |
+| The parts of each split move at once; an unsplit shard counts as its parts | 75 and 66 s | 3.7 and 1.6 s |
+| No leadership goes to an interim node; no large merges or adoptions on a node that is splitting | 52 and 48 s | 0.27 and 0.37 s |
+
+The splits, at a lower priority, were not the cause. When both replicas of a part were to move, the other old node first got
+its leadership, and a quarter more reads. And the parts' small segments were merged and adopted at normal priority, for 40% of
+the core, after which a copy fetched 65 MB of a 48 MB shard. A lower priority for all merges was rejected, because a busy node
+would never finish them.
