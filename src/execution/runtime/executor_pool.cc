@@ -11,7 +11,8 @@ namespace {
 // Long enough to amortize reloading the caches after a switch between queries; see
 // journal/main-job-on-shards.md.
 constexpr TaskClock::duration kTimeSlice = std::chrono::milliseconds(16);
-// Per job that is queued for a thread. The receivers are then probably as busy as this node.
+// The delay of small messages for each queued job per thread. If jobs queue here, the receivers are
+// probably busy too, and would not process an earlier message any sooner.
 constexpr std::chrono::milliseconds kSendDelayPerJob{25};
 constexpr std::chrono::milliseconds kMaxSendDelay{150};
 

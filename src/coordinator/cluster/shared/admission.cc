@@ -29,23 +29,26 @@ namespace {
 constexpr int64_t kMillisecond = 1000;
 constexpr int64_t kSecond = 1000 * kMillisecond;
 
-// Per data node. Smaller queries take less time than a turn in the queue.
+// A query with less than these estimates per data node needs no grant, because it finishes in less
+// time than it would spend in the queue.
 constexpr double kTrivialRowCount = 20'000;
 constexpr size_t kTrivialMemoryBytes = size_t{1} << 20;
 // The queue is ordered by deadline: the arrival, plus a delay that grows with the cost. A query is
 // therefore overtaken only by those that arrive within kMaxDelay after it.
 constexpr double kDelayPerRow = 0.05;
 constexpr int64_t kMaxDelay = 10 * kSecond;
-// A holder that does other work on the coordinator for this long stops counting.
+// A holder is a session with a grant. It stops counting against the limits once it has worked on
+// the coordinator for this long without waiting for the nodes.
 constexpr int64_t kLocalWorkTimeout = 100 * kMillisecond;
 // A holder that waits for the nodes renews its activity every second, unless it is paused.
 constexpr int64_t kNodeWaitTimeout = 3 * kSecond;
 // A query may overtake a holder that has run for kOvertakingDelay and costs this many times more.
 constexpr double kOvertakingCostRatio = 8;
 constexpr int64_t kOvertakingDelay = 500 * kMillisecond;
-// A holder is long once it has used this much of the cluster's time, whatever its estimate was.
+// A holder counts as long-running once its Slot::used_time exceeds this, whatever its estimated
+// cost.
 constexpr int64_t kMaxShortUsedTime = 125 * kMillisecond;
-// Per executor thread. A query with more estimated rows is not expected to be short.
+// A query with more estimated rows than this per executor thread is not expected to be short.
 constexpr double kMaxShortRowCount = 100e6;
 // Bounds the queries that were expected to be short, in multiples of mpp.max_running_queries.
 constexpr size_t kShortGrantFactor = 3;
@@ -75,7 +78,8 @@ struct Slot {
   TimestampTz queued_at;
   TimestampTz admitted_at;
   TimestampTz deadline;
-  // Elapsed time is divided equally among the holders that are active.
+  // The holder's share of the cluster's time so far, in microseconds. Elapsed time is divided
+  // equally among the holders that are active.
   int64_t used_time;
   int priority;
   Oid role_id;
@@ -110,12 +114,15 @@ size_t get_max_running_query_count() {
   // A query waits for its slowest node, so more nodes need more queries to keep the others busy.
   const size_t count =
       24 + 2 * get_executor_thread_count() + std::min<size_t>(get_node_count(), 64);
-  // A query that waits for a disk uses no processor, and the more wait, the more share each read.
+  // Queries that wait for a disk use no processor, so more may run. Concurrent scans of the same
+  // segment also share its read.
   return count + std::min<size_t>(get_read_routing().max_waiting_scan_count, 100);
 }
 
-// Returns whether a holder uses the nodes. The others must not count: PostgreSQL's deadlock
-// detector cannot see a wait for a grant, and a client may stall for ever.
+// Returns whether a holder is using the nodes. A holder that waits for a lock must not count
+// against the limits, because the lock's owner may be queued, and PostgreSQL's deadlock detector
+// cannot see a wait for a grant. Neither may one that waits for its client, which can stall
+// indefinitely.
 bool is_active(int process_number, TimestampTz now) {
   const Slot& slot = slots[process_number];
   const int64_t inactive_time = now - slot.last_activity_time;
@@ -206,8 +213,8 @@ class GrantChooser {
       kMaxShortRowCount * static_cast<double>(get_node_count() * get_executor_thread_count());
   absl::flat_hash_map<Oid, Usage> usage_by_role_;
   absl::flat_hash_map<GrantState, Usage> usage_by_state_;
-  // Of the holders that are not yet long: all of them, and the memory of those with
-  // kGrantedAsShort.
+  // The number of holders that are not yet long-running, and the memory of those among them that
+  // have kGrantedAsShort.
   size_t short_holder_count_ = 0;
   size_t short_grant_bytes_ = 0;
   double max_overtaken_cost_ = 0;
@@ -215,7 +222,8 @@ class GrantChooser {
   bool is_full_ = false;
 };
 
-// Requires the lock. Returns the active holders.
+// Adds the time since the previous call to the used_time of the active holders, and returns them.
+// Requires Queue::lock.
 std::vector<Slot*> charge_holders(TimestampTz now) {
   std::vector<Slot*> holders;
   for (const int member : get_members()) {
@@ -227,7 +235,8 @@ std::vector<Slot*> charge_holders(TimestampTz now) {
   return holders;
 }
 
-// Requires the lock. Returns the process numbers that it admitted.
+// Gives a grant to each queued query that fits, and returns their process numbers. Requires
+// Queue::lock.
 std::vector<int> grant_requests() {
   const TimestampTz now = GetCurrentTimestamp();
   const std::vector<Slot*> holders = charge_holders(now);
