@@ -11,7 +11,7 @@ time. One more run used an ordinary user and 2 cores.
 | `mppctl start` right after `kill -9` waited for 120 s and started nothing | The postmaster had not been scheduled yet, and looked alive. With its core occupied, `/proc` showed state R and SIGKILL pending, and `mppctl status` said "running" | `mppctl` |
 | A killed node's file system could not be unmounted until the other servers had exited | Inferred from that and the code: `mppctl` listed its file descriptors before `fork`, so a server could inherit another node's `postmaster.pid` from a thread that opened it in between. It now calls `close_range` | `mppctl` |
 | The coordinator's real disk was refused after a test had run on a copy | The nodes had accepted the copy and stored its epoch, so the refusal was right | The test |
-| Under the address sanitizer at a load of 130, a coordinator that was killed just after its promotion came back without its last commits | Its predecessor had run on an old disk for 130 ms. The standby reconnected in that time, and PostgreSQL streamed the current segment from its start, over records that were already replayed. The dispatcher now waits for a checkpoint after a promotion. Refusing to stream until the disks are compared would be better, but only the data nodes can tell an old disk whose WAL has already grown past the standby's, and they are contacted after the standby | The coordinator |
+| Under the address sanitizer at a load of 130, a coordinator that was killed just after its promotion came back without its last commits | Its predecessor had run on an old disk for 130 ms. The standby reconnected in that time, and PostgreSQL streamed the current segment from its start, over records that were already replayed. The coordinator now holds back the stream until the standby has reported a position within the WAL that the coordinator had at its start. A second start moves that position, so the dispatcher also waits for a checkpoint after a promotion (25 to 75 ms) | The coordinator |
 | A start with `--timeout=4` gave another message than expected | Crash recovery spent 3.9 s in `fsync` | The test |
 
 The first guess was that all such failures come from slowness. The test of the copied disk failed every time on an

@@ -107,6 +107,23 @@ def test_coordinator_with_an_old_disk_is_replaced(hosts, lost_byte_count):
     assert hosts.fetch_balance() == 1
 
 
+def test_coordinator_with_an_old_disk_does_not_overwrite_the_standbys_wal(hosts):
+    with restore_disk_afterwards(hosts.coordinator):
+        hosts.execute(DEPOSIT)
+    log_length = len(hosts.coordinator.read_log())
+    # The standby can connect for its stream, but the coordinator cannot read its position.
+    with reject_partner(hosts, hosts.standby):
+        hosts.run("start", hosts.coordinator, "--timeout=2", check=False)
+        wait_until(lambda: "before streaming" in hosts.coordinator.read_log()[log_length:])
+        # The coordinator's own WAL grows past the standby's.
+        hosts.execute("SELECT pg_logical_emit_message(false, '', repeat('x', 2000000), true)")
+    wait_until(lambda: not hosts.coordinator.get_pid())
+    hosts.standby.kill()
+    hosts.run("start", hosts.standby)
+    hosts.promote()
+    assert hosts.fetch_balance() == 1
+
+
 def test_standby_with_an_old_disk_is_not_promoted(hosts):
     with restore_disk_afterwards(hosts.standby):
         hosts.execute(DEPOSIT)

@@ -17,6 +17,7 @@
 #include "coordinator/succession/read_confirmation.h"
 #include "coordinator/succession/result_gate.h"
 #include "coordinator/succession/shared_status.h"
+#include "coordinator/succession/stream_gate.h"
 #include "coordinator/succession/voters.h"
 #include "coordinator/succession/wal_replication.h"
 #include "datanode/worker.h"
@@ -197,6 +198,7 @@ class SuccessionWorker final : SuccessionEnvironment {
       progress = read_replayed_progress();
       if (first_partner_position_ && wal_position >= *first_partner_position_) progress.reset();
     } else {
+      if (!check_standby_position(partner)) return false;
       if (partner && partner->state.role == SuccessionRole::kStandby &&
           partner->state.own_name == state.standby_name) {
         if (partner->wal_position > wal_position) return false;
@@ -297,6 +299,7 @@ void initialize_succession() {
   if (*PrimaryConnInfo == '\0') return;
   initialize_read_confirmation();
   initialize_shared_status();
+  initialize_stream_gate();
   install_result_gate();
   register_worker("pg_mpp succession", "mpp_run_succession_worker", true);
 }

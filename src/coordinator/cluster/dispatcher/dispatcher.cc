@@ -74,9 +74,8 @@ void wait_until_epoch_is_replicated() {
   }
 }
 
-// A standby that reconnects receives its current WAL segment again from the start. A coordinator
-// with an old disk thus overwrites records that the standby has already replayed, and a crash
-// recovery would end there. The checkpoint makes those records unnecessary.
+// A coordinator with an old disk can pass succession/stream_gate.h at its second start, and
+// overwrite records that this server had replayed. The checkpoint makes those records unnecessary.
 void checkpoint_after_promotion() {
   if (!get_control_state().is_newly_promoted) return;
   call_postgres(
