@@ -52,9 +52,9 @@ void ReadBalancer::add_activity(NodeIndex node_index, const NodeActivity& activi
 void ReadBalancer::rebalance(std::shared_ptr<const ShardMap> map,
                              const std::vector<bool>& usable_nodes, bool is_disk_bound) {
   nodes_.resize(usable_nodes.size());
-  update_costs(is_disk_bound);
   for (size_t index = 0; index < nodes_.size(); ++index)
     nodes_[index].is_usable = usable_nodes[index];
+  update_costs(is_disk_bound);
   update_backlog_factors(is_disk_bound);
   if (map != map_) install_map(std::move(map));
   evacuate_unusable_nodes();

@@ -121,6 +121,19 @@ TEST_P(ReadBalancerTest, NodeWithALongQueueLosesReadsUnlessTheClusterIsDiskBound
   EXPECT_GE(count_units_after_round(0, false), led_unit_count - 1);
 }
 
+TEST_P(ReadBalancerTest, SlowNodeThatReturnsToAnIdleClusterIsStillSlow) {
+  constexpr double kSeconds = 10;
+  for (NodeIndex node = 0; node < kNodeCount; ++node)
+    balancer_.add_activity(node, {kSeconds, node == GetParam() ? kSeconds : 0});
+  usable_nodes_[GetParam()] = false;
+  balancer_.rebalance(map_, usable_nodes_);
+  usable_nodes_[GetParam()] = true;
+  balancer_.rebalance(map_, usable_nodes_);
+  const std::vector<NodeIndex> first_nodes = list_unit_nodes();
+  balancer_.rebalance(map_, usable_nodes_);
+  EXPECT_EQ(count_moved_units(first_nodes), 0);
+}
+
 TEST_P(ReadBalancerTest, ReadsOfALostNodeSpreadBeyondItsPeers) {
   run_rounds(40);
   usable_nodes_[GetParam()] = false;

@@ -34,9 +34,9 @@ struct ReadRouting {
 
   // Increases whenever a node becomes avoided.
   std::atomic<uint64_t> avoidance_count = 0;
-  // Increased by each read; selects its phase.
+  // Each read increments this counter, and uses its value modulo kReadPhaseCount as the phase.
   std::atomic<uint32_t> read_count = 0;
-  // Over the nodes that reads use.
+  // The highest Node::waiting_scan_count among the nodes that reads use.
   std::atomic<uint32_t> max_waiting_scan_count = 0;
   // The multiple of mpp.memory_limit that the estimates of running queries may add up to.
   std::atomic<double> memory_overcommit = 1;
