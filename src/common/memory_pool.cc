@@ -230,10 +230,12 @@ void release_block(void* block, size_t byte_count) noexcept {
   if (thread_lists.get_byte_count() + 2 * byte_count > thread_limit_bytes &&
       shared_limit_bytes > 0) {
     const MutexLock lock(shared_mutex);
-    thread_lists.evict_blocks(thread_limit_bytes / 2,
-                              [&lists = shared_lists](void* evicted, SizeClass size_class) {
-                                lists.push_block(evicted, size_class, shared_limit_bytes);
-                              });
+    // The analysis cannot see that evict_blocks() calls this function under the lock.
+    const auto share_block = [](void* evicted, SizeClass size_class)
+                                 ABSL_NO_THREAD_SAFETY_ANALYSIS {
+                                   shared_lists.push_block(evicted, size_class, shared_limit_bytes);
+                                 };
+    thread_lists.evict_blocks(thread_limit_bytes / 2, share_block);
   }
   thread_local ThreadCacheCleanup cleanup;
   thread_lists.push_block(block, SizeClass(byte_count), thread_limit_bytes);
