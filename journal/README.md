@@ -49,6 +49,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 - [The optimizer](optimizer.md)
 - [Keeping PostgreSQL's errors, values and orders in rewrites](rewrite-semantics.md)
 - [Computing a repeated subplan once](shared-plans.md)
+- [Aggregating only the groups below a LIMIT](group-pruning.md)
 - [Keeping reports on the data nodes](query-cliffs.md)
 - [Gaps in an analyst's workload](lateral-functions.md)
 
@@ -71,6 +72,7 @@ guesses. Entries describe the code of their time; [the manual](../README.md#docu
 
 - [Pipelines, scheduling and exchanges](pipelines-and-exchanges.md)
 - [Bytes and messages between nodes](bytes-between-nodes.md)
+- [Relaying short streams](relayed-streams.md)
 - [Slices on few nodes, and the slowest machine](slice-consolidation.md)
 - [Copies of a hashed dimension on every node](cached-broadcasts.md)
 - [Admission](admission.md)

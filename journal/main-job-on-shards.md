@@ -101,6 +101,13 @@ Reaching 4.5x needs about half the bytes and a fifth less user time.
 A cache miss of a broadcast first sent its query through the admission queue again, which doubled the p99 of
 `full_star` to 24 s. It is now 14 s, like that of the other reports.
 
+With queue feedback, relays and 90 admitted queries, other machines ran 170,300, 184,900 and 175,700, and DuckDB a
+median of 52,600 on each. A report then takes a node 20.4 ms: 11.9 in programs, 4.7 in the kernel, 2.6 stolen and
+1.2 idle, for 310 kB and 16 packets. The goal allows 15.2 ms. One node alone, which exchanges nothing, needs 8.7 ms,
+so kernel and stolen time would have to fall by a quarter even if exchanges took no time in programs. The rows of the
+five exchanges are bit-packed, at 2.5 to 6 bytes each. What remains is to send fewer rows: a threshold algorithm for
+`top_customers`, or claims that are stored with their shipments.
+
 ## 256 machines
 
 One run, with 5.2 billion shipments and 1,000 sessions, gave 38,600 reports an hour; the totals reconciled. One
@@ -113,6 +120,14 @@ reports was not steady.
 
 Loading the shipments took 319 s. Two machines then lost many of their links for minutes, and `COPY ... ON_NODES`,
 which needs every node, failed until they recovered.
+
+A later run on 252 machines had queue feedback and relays. Without writes, 200 sessions ran 89,600 reports an hour:
+17.2 ms in programs, 12.3 in the kernel, 5.1 stolen and 14% idle, for 533 kB and 37 packets. The coordinator used
+84 ms per report. A machine was then lost, and with the writes and 1,000 sessions two runs gave 46,100 and 46,500. One
+sampled node sent about 2.6 MB per report in the second. The cause of those bytes was not found. Candidates are remote
+filters that queries of different snapshots replace in turn, and plans that broadcast the replicated tables because one
+leader lacks their shard. Two of three loads failed: one on a lost machine, and one on a dead connection to its
+replacement, which peers now verify when a node comes up.
 
 ## An overload that restarted every query
 
