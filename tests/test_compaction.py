@@ -11,6 +11,7 @@ from psycopg import errors
 
 from harness import wait_until
 from harness.accounts import run_in_background
+from harness.shards import get_file_size
 
 SETTINGS = {"mpp.segment_file_min_rows": 100}
 ROW_COUNT = 2000
@@ -27,12 +28,9 @@ def list_segment_files(node):
 
 
 def get_file_bytes(cluster):
-    byte_count = 0
-    for node in cluster.data_nodes:
-        for path in list_segment_files(node):
-            with suppress(FileNotFoundError):
-                byte_count += path.stat().st_size
-    return byte_count
+    return sum(
+        get_file_size(path) for node in cluster.data_nodes for path in list_segment_files(node)
+    )
 
 
 def create_accounts(connection):

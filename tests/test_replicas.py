@@ -15,6 +15,7 @@ from harness.cluster import run_mppctl
 from harness.ports import PortReservation
 from harness.shards import (
     flip_middle_bit,
+    get_file_size,
     list_copy_counts,
     list_segment_files,
     list_shards,
@@ -116,7 +117,7 @@ def test_paused_node_is_removed_and_receives_only_what_it_lacks(
         wait_for_removal(cluster, paused)
         workload.wait_for_progress()
     wait_for_balance(cluster)
-    stored_bytes = sum(path.stat().st_size for path in list_segment_files(paused))
+    stored_bytes = sum(map(get_file_size, list_segment_files(paused)))
     assert 0 < count_copied_bytes(cluster) < stored_bytes / 4
     destroy_disk(other)
     workload.finish()

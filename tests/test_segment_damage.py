@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
+from harness.shards import get_file_size
 
 ROW_COUNT = 60_000
 # A replicated table has one shard, and so one file.
@@ -19,7 +20,7 @@ SETTINGS = {"mpp.segment_file_min_rows": 1}
 def damage_largest_file(node):
     """Flip one bit and keep the modification time. Return the path and its intact bytes."""
     directory = node.data_directory / "mpp_segments"
-    path = max(directory.iterdir(), key=lambda path: path.stat().st_size)
+    path = max(directory.iterdir(), key=get_file_size)
     status, intact_bytes = path.stat(), path.read_bytes()
     offset = len(intact_bytes) * 3 // 4
     with path.open("r+b") as file:

@@ -4,6 +4,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
+from harness.shards import get_file_size
 
 WAREHOUSE = """
     CREATE TYPE mood AS ENUM ('low', 'high');
@@ -162,7 +163,7 @@ def test_restore_follows_the_dump_if_heap_is_the_default(cluster, create_databas
 def test_dropping_a_database_frees_its_storage(cluster, create_database):
     def measure_segment_files():
         directories = (node.data_directory for node in cluster.data_nodes)
-        return sum(path.stat().st_size for d in directories for path in d.glob("*mpp*/**/*.seg*"))
+        return sum(get_file_size(path) for d in directories for path in d.glob("*mpp*/**/*.seg*"))
 
     with create_database("doomed") as connection:
         connection.execute("CREATE TABLE t AS SELECT random() FROM generate_series(1, 300000)")
@@ -170,7 +171,7 @@ def test_dropping_a_database_frees_its_storage(cluster, create_database):
     with pytest.raises(psycopg.errors.FeatureNotSupported):
         create_database("copy", "TEMPLATE doomed")
     cluster.execute("DROP DATABASE doomed")
-    wait_until(lambda: measure_segment_files() < 100_000, ignored_errors=(FileNotFoundError,))
+    wait_until(lambda: measure_segment_files() < 100_000)
 
 
 def test_psql_describes_tables_with_their_sizes(cluster, create_database):

@@ -45,10 +45,18 @@ def wait_for_balance(cluster: SqlTarget, coordinator: Node | None = None) -> Non
     )
 
 
+def get_file_size(path: Path) -> int:
+    """Returns 0 if a merge has removed the file since it was listed."""
+    try:
+        return path.stat().st_size
+    except FileNotFoundError:
+        return 0
+
+
 def list_segment_files(node: Node) -> list[Path]:
     """Returns the largest file first."""
     paths = node.data_directory.glob("mpp_segments/*.segment")
-    return sorted(paths, key=lambda path: -path.stat().st_size)
+    return sorted(paths, key=get_file_size, reverse=True)
 
 
 def flip_middle_bit(path: Path) -> None:
