@@ -265,14 +265,15 @@ before the extension was updated.
 
 ### The runs
 
-On nine virtual machines, as described in `docs/guarantees.md`, at 100 commits a second. None had a violation.
+On six one-core data machines in two zones, two two-core coordinators and a client, at 100 commits a second. None
+had a violation.
 
 | Build | Faults | Run | Commits | Longest gap in commits |
 |---|---|---|---|---|
 | After the first two fixes | Single faults, a power cut, two-site and one-way partitions | 620 s | 61,405 | 35.7 s, on the minority site |
 | The same | Power loss during a resize and an attachment; a promotion during a backup; two wiped disks 83 s apart; a full disk; a stop during packet loss; clocks moved by an hour | 625 s | 62,498 | 13.7 s |
 | Before the fix for cut zones | Partitions of every shape; a paused coordinator | 535 s | 53,498 | 22.3 s |
-| 623892c | Those of `docs/guarantees.md` | 600 s | 59,999 | 22.3 s |
+| 623892c | Single faults, a power cut, cut zones and two-site partitions | 600 s | 59,999 | 22.3 s |
 | 623892c | Empty machines replace the two destroyed ones, with `mppctl start` alone | 200 s | 20,001 | Under 1 s |
 
 A coordinator that was paused for 20 s, or cut from all data nodes but not from its standby, stopped all commits for
@@ -286,3 +287,41 @@ ended after 340 s with an error of the harness, which did not expect `mpp.standb
 On one busy machine with four data nodes, three runs each, a killed node had stopped commits for 2.0 to 2.1 s and a paused one for 5.1 to
 5.5 s. With three nodes, a paused coordinator had stopped them for 12.2 to 12.9 s, `promote` took 0.4 s, and
 `attach-standby` 3.8 to 6.9 s.
+
+## The check on 64 machines
+
+At fab99cd, with 1.3 billion shipments, the main job with 20 s think time, and the recorder at 50 commits a second.
+`docs/guarantees.md` and `docs/performance.md` have the figures for each fault. The main job's totals reconciled in
+every run, and all its scheduled writes committed; its reports were not replayed on DuckDB.
+
+| Faults | Run | Commits | Unknown outcomes | Longest wait | Violations |
+|---|---|---|---|---|---|
+| Slow, paused and cut data machines; a planned stop; two faults at once; a cut coordinator | 500 s | 24,555 | 1 | 14.2 s | 0 |
+| Two-site partitions won by either side; a lost standby; a power cut; a cut coordinator | 315 s | 15,753 | 9 | 12.0 s | 0 |
+| Two data machines that shared shards are destroyed in turn, and then the coordinator | 320 s | 15,771 | 2 | 12.4 s | 0 |
+
+The comparison of WAL positions before streaming came after this build, and was only read. A rebalance, and the
+replacement of a destroyed machine, were not run. A returning node received at most 0.8 MB per shard in the first
+run, where a shard has 197 MB.
+
+**A cut of 10 s can replace the coordinator.** `mpp.promotion_delay` is now 11 s, and ending the first cut took up to
+1.4 s, so the standby was promoted. That cost the same gap, but the old coordinator then needed `attach-standby`, which
+took 3.8 s. The case was repeated once, and the coordinator then stayed.
+
+**A cut between two nodes delayed reports for up to 4.9 s,** against a p99 of 1.4 s in the previous build's one run. Reads
+avoided one end after about 1 s, and its replicas were removed 2 s later. All slow reports had started between 0.7 s before
+the cut and 3.3 s after it. Why their repetitions took that long is not known.
+
+**The second repair raised the report p99 to 4.0 s,** and the first only to 1.6 s. The two destroyed machines were
+neighbors, so the second repair read from nodes that had already taken over reads of both. That is the probable cause.
+
+**The limits of 1.5 times the healthy p99 are within the noise of one run.** The worst healthy interval had 0.64 s in the
+first run and 1.16 s in the third. The second run began less than two minutes after a promotion, and had 2.1 s. The misses
+of the slow link and disk (1.17 s and 1.05 s) are stated against the first run's figure all the same.
+
+**Waits after a promotion.** The longest waits of the first and third runs began after commits had resumed, in
+statements on the contended accounts, while the writers made up for the outage.
+
+**The review of the new code and the changed tests** found one bug. After an empty period was rejected, the session's next
+`ON CONFLICT DO NOTHING` on that key failed, because a flag outlived the error. It is fixed. No test had become less strict,
+but `make test` no longer runs the address sanitizer on fewer than 4 cores.
