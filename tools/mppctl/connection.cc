@@ -26,7 +26,10 @@ Connection::Connection(const NodeConfig& node, const std::string& password, cons
       {"gssencmode", "disable"},
       {"connect_timeout", timeout.c_str()},
       {"application_name", "mppctl"},
+      // These override the settings of the database, which its owner controls.
       {"options",
+       "-c search_path=pg_catalog,pg_temp -c role=none -c client_encoding=SQL_ASCII "
+       "-c standard_conforming_strings=on -c quote_all_identifiers=off -c array_nulls=on "
        "-c default_table_access_method=heap -c client_min_messages=error -c statement_timeout=0 "
        "-c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed "
        "-c transaction_timeout=0 -c idle_session_timeout=0 -c lock_timeout=0 "

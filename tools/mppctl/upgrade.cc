@@ -125,7 +125,8 @@ void install_extension(const Server& server, const ClusterConfig& config,
   if (version == MPP_VERSION || is_replica(server)) return;
   if (version) {
     visit_databases(config, server.get_node(), [](Connection& connection) {
-      connection.execute_statement("SET synchronous_commit = on; ALTER EXTENSION pg_mpp UPDATE");
+      connection.execute_statement(
+          "SET synchronous_commit = on; ALTER EXTENSION pg_mpp UPDATE TO '" MPP_VERSION "'");
     });
   } else {
     for (const char* database : {"template1", "postgres"}) {

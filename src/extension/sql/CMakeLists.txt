@@ -6,15 +6,16 @@ configure_file(pg_mpp.control.in ${extension_directory}/pg_mpp.control @ONLY)
 add_custom_command(OUTPUT ${script} DEPENDS ${fragments}
                    COMMAND ${CMAKE_COMMAND} -E cat ${fragments} > ${script})
 
-# The update script has the files that are new since 0.1.0. A change to one of the older four must be
-# repeated in update_from_0.1.0.sql; tests/test_upgrade.py compares the results.
-list(FILTER fragments EXCLUDE REGEX "/(00_schema|20_cluster|20_tables|25_backup)\\.sql$")
-list(PREPEND fragments ${CMAKE_CURRENT_SOURCE_DIR}/update_from_0.1.0.sql)
-set(update_script ${extension_directory}/pg_mpp--0.1.0--${PROJECT_VERSION}.sql)
-add_custom_command(OUTPUT ${update_script} DEPENDS ${fragments}
-                   COMMAND ${CMAKE_COMMAND} -E cat ${fragments} > ${update_script})
-add_custom_target(extension_script ALL DEPENDS ${script} ${update_script})
+# PostgreSQL chains the update scripts.
+set(update_scripts ${extension_directory}/pg_mpp--0.1.0--0.2.0.sql
+                   ${extension_directory}/pg_mpp--0.2.0--${PROJECT_VERSION}.sql)
+set(update_sources update_from_0.1.0.sql update_from_0.2.0.sql)
+foreach(source target IN ZIP_LISTS update_sources update_scripts)
+  add_custom_command(OUTPUT ${target} DEPENDS ${source}
+                     COMMAND ${CMAKE_COMMAND} -E copy ${CMAKE_CURRENT_SOURCE_DIR}/${source} ${target})
+endforeach()
+add_custom_target(extension_script ALL DEPENDS ${script} ${update_scripts})
 
 install(TARGETS pg_mpp DESTINATION ${PG_PKGLIBDIR})
-install(FILES ${script} ${update_script} ${extension_directory}/pg_mpp.control
+install(FILES ${script} ${update_scripts} ${extension_directory}/pg_mpp.control
         DESTINATION ${PG_SHAREDIR}/extension)

@@ -1,0 +1,2 @@
+-- Repeats every change to the numbered files since 0.2.0; tests/test_upgrade.py compares the results.
+-- Users' views may depend on any object, so prefer CREATE OR REPLACE to DROP.
