@@ -1,5 +1,6 @@
 #include "execution/expression/kernel.h"
 
+#include "execution/expression/constant_map.h"
 #include "execution/expression/statistics_kernels.h"
 
 #include <absl/strings/match.h>
@@ -61,6 +62,7 @@ const KernelEntry* KernelRegistry::find_entry(const Expression& call) {
     register_statistics_kernels(*instance);
     register_datetime_format_kernels(*instance);
     register_equality_key_kernels(*instance);
+    register_constant_map_kernel(*instance);
     return instance;
   }();
   const auto overloads = registry->entries_.find(call.text);

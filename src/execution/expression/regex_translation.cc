@@ -232,6 +232,11 @@ class Parser {
   TranslatedRegex& result_;
 };
 
+bool is_case_pair(const IntervalSet& members) {
+  return members.size() == 2 && members[0].min == members[0].max &&
+         members[1].min == members[1].max && members[1].min - members[0].min == 'a' - 'A';
+}
+
 // Returns the size of `term`, or a number above kMaxPatternSize.
 int64_t write_term(const Term& term, std::string& output) {
   int64_t size = term.has_class ? kClassSize : 1;
@@ -242,8 +247,9 @@ int64_t write_term(const Term& term, std::string& output) {
       output += &sequence == &term.alternatives.back() ? ')' : '|';
     }
   } else if (term.kind == Term::Kind::kSet) {
-    // No text has a zero byte, so it stands for the empty set.
-    output += term.members.empty() ? "[\\x00" : "[";
+    // No text has a zero byte, so it stands for the empty set. It also keeps RE2 from turning a
+    // set such as [Kk] into a literal, whose case it would fold by the rules of Unicode.
+    output += term.members.empty() || is_case_pair(term.members) ? "[\\x00" : "[";
     for (const auto [min, max] : term.members)
       output += fmt::format("\\x{{{:x}}}-\\x{{{:x}}}", min, max);
     output += ']';

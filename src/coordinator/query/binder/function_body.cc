@@ -5,13 +5,18 @@ extern "C" {
 #include "executor/functions.h"
 #include "parser/analyze.h"
 #include "parser/parse_coerce.h"
-#include "parser/parser.h"
 #include "utils/builtins.h"
 #include "utils/syscache.h"
 }
 
 namespace mpp {
 namespace {
+
+// C-style code.
+bool has_table_name(Node* node, void* /*context*/) {
+  return node != nullptr &&
+         (IsA(node, RangeVar) || raw_expression_tree_walker_impl(node, has_table_name, nullptr));
+}
 
 // Returns null unless the function has exactly one statement. C-style code.
 Query* parse_sql_function(HeapTuple procedure, Oid collation_oid) {
@@ -25,18 +30,24 @@ Query* parse_sql_function(HeapTuple procedure, Oid collation_oid) {
   }
   const char* source =
       TextDatumGetCString(SysCacheGetAttrNotNull(PROCOID, procedure, Anum_pg_proc_prosrc));
-  List* statements = raw_parser(source, RAW_PARSE_DEFAULT);
-  if (list_length(statements) != 1) return nullptr;
-  RawStmt* statement = linitial_node(RawStmt, statements);
-  // The analysis of a FROM clause would lock its tables.
-  if (!IsA(statement->stmt, SelectStmt) || as<SelectStmt>(statement->stmt)->fromClause != NIL)
-    return nullptr;
-  return parse_analyze_withcb(
-      statement, source, reinterpret_cast<ParserSetupHook>(sql_fn_parser_setup),
-      prepare_sql_fn_parse_info(procedure, nullptr, collation_oid), nullptr);
+  return analyze_function_statement(source, RAW_PARSE_DEFAULT,
+                                    reinterpret_cast<ParserSetupHook>(sql_fn_parser_setup),
+                                    prepare_sql_fn_parse_info(procedure, nullptr, collation_oid));
 }
 
 }  // namespace
+
+Query* analyze_function_statement(const char* source, RawParseMode mode, ParserSetupHook set_up,
+                                  void* argument) {
+  return call_postgres([&] {
+    List* statements = raw_parser(source, mode);
+    require_portable(list_length(statements) == 1);
+    RawStmt* statement = linitial_node(RawStmt, statements);
+    require_portable((IsA(statement->stmt, SelectStmt) || IsA(statement->stmt, PLAssignStmt)) &&
+                     !has_table_name(statement->stmt, nullptr));
+    return parse_analyze_withcb(statement, source, set_up, argument, nullptr);
+  });
+}
 
 Node* get_only_target(Query* query) {
   require_portable(

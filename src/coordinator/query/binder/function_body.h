@@ -9,6 +9,11 @@
 #include "coordinator/query/postgres_tree.h"
 #include "postgres/routine.h"
 
+extern "C" {
+#include "nodes/params.h"
+#include "parser/parser.h"
+}
+
 namespace mpp {
 
 // Thrown for anything that only the session can evaluate.
@@ -23,6 +28,11 @@ inline void require_portable(bool condition) {
 // arguments and of the result, and the collation of the call.
 void translate_sql_function(HeapTuple procedure, Routine& routine);
 void translate_plpgsql_function(Oid function_oid, Routine& routine);
+
+// Returns the analyzed form of the only statement of `source`. Throws NotPortable for a statement
+// that names a table, before the analysis would lock that table.
+Query* analyze_function_statement(const char* source, RawParseMode mode, ParserSetupHook set_up,
+                                  void* argument);
 
 // These two also throw NotPortable: unless `query` is a SELECT of one expression with no other
 // clause, and unless the cast exists.

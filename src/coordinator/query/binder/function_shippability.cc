@@ -17,6 +17,7 @@ extern "C" {
 #include "utils/lsyscache.h"
 #include "utils/pg_locale.h"
 #include "utils/syscache.h"
+#include "utils/typcache.h"
 #include "utils/varlena.h"
 }
 
@@ -45,6 +46,15 @@ constexpr std::string_view kPortableStablePrefixes[] = {
     "row_to_json",    "json_build_",    "jsonb_build_", "array_to_text", "cash_numeric",
     "numeric_cash"};
 
+// Functions of these types read the database's locale, although they have no input collation.
+constexpr Oid kLocaleDependentTypes[] = {JSONBOID, JSONPATHOID, TSVECTOROID, TSQUERYOID};
+
+// The functions of kLocaleDependentTypes that neither order strings nor classify characters.
+constexpr std::string_view kLocaleIndependentPrefixes[] = {
+    "jsonb_array_",  "jsonb_bool",    "jsonb_build_", "jsonb_concat", "jsonb_contain",
+    "jsonb_each",    "jsonb_eq",      "jsonb_float",  "jsonb_in",     "jsonb_ne",
+    "jsonb_numeric", "jsonb_object_", "jsonb_out",    "jsonb_typeof", "to_json"};
+
 constexpr std::string_view kRandomValueFunctions[] = {
     "drandom", "drandom_normal", "int4random", "int8random", "numeric_random", "gen_random_uuid"};
 
@@ -54,15 +64,17 @@ bool contains_type(std::span<const Oid> type_oids, Oid type_oid) {
          0;
 }
 
+bool has_prefix(std::string_view symbol, std::span<const std::string_view> prefixes) {
+  return std::ranges::any_of(prefixes, [&](auto prefix) { return symbol.starts_with(prefix); });
+}
+
 bool is_portable_function(Oid function_oid, void* /*context*/) {
   // Built-in functions that are written in SQL have no symbol; they need a snapshot and a catalog.
   const std::string_view symbol = get_builtin_symbol(function_oid);
   if (symbol.empty()) return false;
   const char volatility = func_volatile(function_oid);
   return volatility == PROVOLATILE_IMMUTABLE ||
-         (volatility == PROVOLATILE_STABLE &&
-          std::ranges::any_of(kPortableStablePrefixes,
-                              [&](std::string_view prefix) { return symbol.starts_with(prefix); }));
+         (volatility == PROVOLATILE_STABLE && has_prefix(symbol, kPortableStablePrefixes));
 }
 
 struct DatabaseLocale {
@@ -97,6 +109,55 @@ const DatabaseLocale& get_database_locale() {
     return DatabaseLocale{has_code_point_order, own == describe_database_locale(Template0DbOid)};
   });
   return locale;
+}
+
+// Returns the operands of a node that calls a function or a comparison, and NIL for other nodes.
+List* get_call_operands(Node* node) {
+  switch (nodeTag(node)) {
+    case T_FuncExpr:
+      return as<FuncExpr>(node)->args;
+    case T_DistinctExpr:
+    case T_NullIfExpr:
+    case T_OpExpr:
+      return as<OpExpr>(node)->args;
+    case T_MinMaxExpr:
+      return as<MinMaxExpr>(node)->args;
+    case T_RowCompareExpr:
+      return as<RowCompareExpr>(node)->largs;
+    case T_ScalarArrayOpExpr:
+      return as<ScalarArrayOpExpr>(node)->args;
+    default:
+      return NIL;
+  }
+}
+
+bool reads_database_locale(Node* node) {
+  const auto may_read_locale = [](Oid function_oid, void*) {
+    return !has_prefix(get_builtin_symbol(function_oid), kLocaleIndependentPrefixes);
+  };
+  foreach_ptr(Node, operand, get_call_operands(node)) {
+    if (!contains_type(kLocaleDependentTypes, exprType(operand))) continue;
+    return IsA(node, MinMaxExpr) ||
+           call_postgres([&] { return check_functions_in_node(node, may_read_locale, nullptr); });
+  }
+  return false;
+}
+
+// Array functions, GREATEST and LEAST look up the default operator classes of a type, which a user
+// can define for a built-in type that has none. C-style code.
+bool has_builtin_operator_classes(Node* node) {
+  foreach_ptr(Node, operand, get_call_operands(node)) {
+    Oid type_oid = get_element_type(exprType(operand));
+    if (type_oid == InvalidOid && IsA(node, MinMaxExpr)) type_oid = exprType(operand);
+    if (type_oid == InvalidOid) continue;
+    const TypeCacheEntry& type =
+        *lookup_type_cache(type_oid, TYPECACHE_BTREE_OPFAMILY | TYPECACHE_HASH_OPFAMILY);
+    if (!is_builtin_object(type.btree_opf) || !is_builtin_object(type.hash_opf)) return false;
+    // The error for a missing comparison is raised when the expression is prepared, which an
+    // evaluator does also for statements that no row reaches.
+    if (IsA(node, MinMaxExpr) && type.btree_opf == InvalidOid) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -164,6 +225,8 @@ bool is_portable_node(Node* node) {
   const bool is_record_set = is_set_function(node) && exprType(node) == RECORDOID;
   return (is_record_set || contains_type(kPortableTypes, exprType(node))) &&
          is_portable_collation(exprInputCollation(node)) &&
+         (get_database_locale().matches_nodes || !reads_database_locale(node)) &&
+         call_postgres([&] { return has_builtin_operator_classes(node); }) &&
          !call_postgres([&] { return check_functions_in_node(node, is_not_portable, nullptr); });
 }
 

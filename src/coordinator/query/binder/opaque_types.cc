@@ -1,7 +1,9 @@
 #include "coordinator/query/binder/opaque_types.h"
 
+#include "common/serialization.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/routine_builder.h"
+#include "execution/expression/constant_map.h"
 #include "postgres/datum_conversion.h"
 
 extern "C" {
@@ -46,18 +48,18 @@ Expression map_enum(
     const Expression& value, Type result_type,
     absl::FunctionRef<Value(const FormData_pg_enum&, int64_t position)> get_result) {
   const DatumConverter converter(value.type);
-  Expression result = make_operation(ExpressionKind::kCase, result_type, {});
+  ConstantMap entries;
+  Expression result = make_function("map_constants", result_type, {get_equality_key(value)});
   int64_t position = 0;
   for (const FormData_pg_enum& member : get_enum_members(value.type)) {
     const Value bytes = converter.to_value(ObjectIdGetDatum(member.oid), false);
-    Expression mapped = make_constant(get_result(member, position++), result_type);
-    if (value.kind == ExpressionKind::kConstant && value.value == bytes) return mapped;
-    result.arguments.push_back(make_comparison(Comparison::kEqual, get_equality_key(value),
-                                               make_constant(bytes, kTextType)));
-    result.arguments.push_back(std::move(mapped));
+    Value mapped = get_result(member, position++);
+    if (value.kind == ExpressionKind::kConstant && value.value == bytes)
+      return make_constant(std::move(mapped), result_type);
+    entries.emplace_back(std::get<std::string>(bytes), std::move(mapped));
   }
-  if (result.arguments.empty()) return make_null(result_type);
-  result.arguments.push_back(make_null(result_type));
+  if (value.kind == ExpressionKind::kConstant) return make_null(result_type);
+  result.value = serialize(entries);
   return result;
 }
 

@@ -10,7 +10,7 @@
 
 extern "C" {
 #include "catalog/pg_collation.h"
-#include "parser/analyze.h"
+#include "catalog/pg_type.h"
 #include "plpgsql.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
@@ -81,11 +81,17 @@ class Translator {
   }
 
   void translate_function() {
-    require_portable(function_.out_param_varno < 0);
+    require_portable(function_.out_param_varno < 0 && !function_.fn_retisdomain);
     routine_.variable_types.resize(datums_.size(), InvalidOid);
     add_block(*function_.action, routine_.body);
     routine_.body.push_back(make_error(ERRCODE_S_R_E_FUNCTION_EXECUTED_NO_RETURN_STATEMENT,
                                        "control reached end of function without RETURN"));
+    require_portable(deferred_returns_.size() <= kMaxNestingDepth);
+    for (auto& [block_index, statement] : deferred_returns_) {
+      RoutineStatement block{kBlock, block_index, {}, std::exchange(routine_.body, {})};
+      routine_.body.push_back(std::move(block));
+      routine_.body.push_back(std::move(statement));
+    }
   }
 
  private:
@@ -104,11 +110,8 @@ class Translator {
     const absl::Cleanup restore = [this, previous = std::exchange(function_.cur_estate, &state_)] {
       function_.cur_estate = previous;
     };
-    return get_only_target(call_postgres([&] {
-      auto* statement =
-          linitial_node(RawStmt, raw_parser(expression->query, expression->parseMode));
-      return parse_analyze_withcb(statement, expression->query, set_up_parser, expression, nullptr);
-    }));
+    return get_only_target(analyze_function_statement(expression->query, expression->parseMode,
+                                                      set_up_parser, expression));
   }
 
   Node* parse_as(PLpgSQL_expr* expression, Oid type_oid) {
@@ -180,13 +183,8 @@ class Translator {
         return add_integer_loop(*as<PLpgSQL_stmt_fori>(statement), output);
       case PLPGSQL_STMT_EXIT:
         return add_exit(*as<PLpgSQL_stmt_exit>(statement), output);
-      case PLPGSQL_STMT_RETURN: {
-        const auto& result = *as<PLpgSQL_stmt_return>(statement);
-        Node* value =
-            result.retvarno >= 0 ? make_reference(result.retvarno) : parse_expression(result.expr);
-        return output.push_back(make_statement(
-            kReturn, 0, cast_expression(value, routine_.result_type, -1, COERCION_PLPGSQL)));
-      }
+      case PLPGSQL_STMT_RETURN:
+        return add_return(*as<PLpgSQL_stmt_return>(statement), output);
       case PLPGSQL_STMT_RAISE:
         return add_raise(*as<PLpgSQL_stmt_raise>(statement), output);
       default:
@@ -194,9 +192,32 @@ class Translator {
     }
   }
 
+  // PL/pgSQL casts the result after it has left all blocks, so no handler catches that error.
+  void add_return(const PLpgSQL_stmt_return& statement, Statements& output) {
+    Node* value = statement.retvarno >= 0 ? make_reference(statement.retvarno)
+                                          : parse_expression(statement.expr);
+    const auto make_return = [&](Node* result) {
+      return make_statement(kReturn, 0,
+                            cast_expression(result, routine_.result_type, -1, COERCION_PLPGSQL));
+    };
+    if (!function_.has_exception_block || exprType(value) == routine_.result_type)
+      return output.push_back(make_return(value));
+    const int32_t index = add_variable(exprType(value));
+    output.push_back(make_statement(kAssign, index, value));
+    output.push_back({kExit, next_block_index_});
+    deferred_returns_.emplace_back(next_block_index_++, make_return(make_reference(index)));
+  }
+
+  int32_t add_variable(Oid type_oid) {
+    routine_.variable_types.push_back(type_oid);
+    return static_cast<int32_t>(routine_.variable_types.size() - 1);
+  }
+
   void add_block(const PLpgSQL_stmt_block& block, Statements& output) {
     for (const int index : std::span(block.initvarnos, block.n_initvars)) {
       const PLpgSQL_var& variable = get_variable(index);
+      // The constraints of a domain also apply to the initial NULL.
+      require_portable(variable.datatype->typtype != TYPTYPE_DOMAIN);
       Node* null = as_node(
           call_postgres([&] { return makeNullConst(variable.datatype->typoid, -1, InvalidOid); }));
       add_assignment(
@@ -282,8 +303,7 @@ class Translator {
   // The counter has 64 bits, so that it cannot overflow after the last iteration.
   void add_integer_loop(const PLpgSQL_stmt_fori& loop, Statements& output) {
     const auto add_bound = [&](PLpgSQL_expr* expression, std::string_view name) {
-      const auto index = static_cast<int32_t>(routine_.variable_types.size());
-      routine_.variable_types.push_back(INT8OID);
+      const int32_t index = add_variable(INT8OID);
       output.push_back(make_statement(kAssign, index,
                                       expression == nullptr
                                           ? make_bigint_constant(1)
@@ -361,6 +381,8 @@ class Translator {
   std::deque<std::pair<PLpgSQL_var, PLpgSQL_type>> operand_variables_;
   PLpgSQL_execstate state_{};
   std::vector<ExitTarget> exit_targets_;
+  // Each statement follows a block with that index, which encloses the function's body.
+  std::vector<std::pair<int32_t, RoutineStatement>> deferred_returns_;
   int32_t next_block_index_ = 0;
   int depth_ = 0;
 };

@@ -1,5 +1,7 @@
 #include "coordinator/query/binder/routine_builder.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include <map>
@@ -13,6 +15,9 @@
 
 extern "C" {
 #include "access/htup_details.h"
+#include "catalog/namespace.h"
+#include "catalog/objectaccess.h"
+#include "catalog/pg_collation.h"
 #include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type.h"
@@ -21,6 +26,7 @@ extern "C" {
 #include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
+#include "utils/guc_tables.h"
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
 }
@@ -45,6 +51,42 @@ HeapTuple copy_procedure(Oid function_oid) {
 const char* read_text_attribute(HeapTuple procedure, AttrNumber attribute) {
   return call_postgres(
       [&] { return TextDatumGetCString(SysCacheGetAttrNotNull(PROCOID, procedure, attribute)); });
+}
+
+// C-style code.
+bool is_execution_denied(Oid function_oid, void* /*context*/) {
+  return object_aclcheck(ProcedureRelationId, function_oid, GetUserId(), ACL_EXECUTE) !=
+         ACLCHECK_OK;
+}
+
+std::string_view get_library_name(HeapTuple procedure) {
+  return absl::StripPrefix(read_text_attribute(procedure, Anum_pg_proc_probin), "$libdir/");
+}
+
+// The settings of a library are not forwarded to the evaluators.
+bool has_changed_setting(std::string_view library) {
+  const std::string prefix = fmt::format("{}.", library);
+  int count = 0;
+  config_generic** settings = call_postgres([&] { return get_guc_variables(&count); });
+  return std::any_of(settings, settings + count, [&](const config_generic* setting) {
+    return setting->source != PGC_S_DEFAULT && absl::StartsWithIgnoreCase(setting->name, prefix);
+  });
+}
+
+// Resolves named and default arguments, inlines SQL functions and folds constants. PostgreSQL does
+// so only for a statement that it reaches, so folding must not run a user's function here.
+Expr* plan_expression(const std::string& text) {
+  static object_access_hook_type previous_hook;
+  previous_hook = std::exchange(object_access_hook, [](ObjectAccessType access, Oid class_oid,
+                                                       Oid oid, int sub_id, void* argument) {
+    if (access == OAT_FUNCTION_EXECUTE && !is_builtin_object(oid) &&
+        call_cpp([&] { return get_extension_symbol(oid).empty(); })) {
+      elog(ERROR, "function %u has constant arguments in the body of a function", oid);
+    }
+    if (previous_hook != nullptr) previous_hook(access, class_oid, oid, sub_id, argument);
+  });
+  const absl::Cleanup restore_hook = [] { object_access_hook = previous_hook; };
+  return call_postgres([&] { return expression_planner(as<Expr>(stringToNode(text.c_str()))); });
 }
 
 // Returns a built-in type with the same representation. The values of an extension's type are only
@@ -156,7 +198,8 @@ class RoutineBuilder {
   }
 
   uint32_t add_function(Oid function_oid, Oid collation_oid) {
-    const auto [entry, is_new] = indexes_.try_emplace({function_oid, collation_oid});
+    const auto [entry, is_new] =
+        indexes_.try_emplace({function_oid, collation_oid, namespace_search_path});
     // A function without an index is being translated, and so is recursive.
     require_portable((is_new || entry->second) && indexes_.size() <= kMaxRoutineCount);
     if (!is_new) return *entry->second;
@@ -164,10 +207,7 @@ class RoutineBuilder {
     const auto& procedure = *as<FormData_pg_proc>(GETSTRUCT(tuple));
     require_portable(!procedure.proretset && !procedure.prosecdef &&
                      procedure.provolatile != PROVOLATILE_VOLATILE &&
-                     call_postgres([&] {
-                       return object_aclcheck(ProcedureRelationId, function_oid, GetUserId(),
-                                              ACL_EXECUTE);
-                     }) == ACLCHECK_OK);
+                     !call_postgres([&] { return is_execution_denied(function_oid, nullptr); }));
     const Oid* argument_types = procedure.proargtypes.values;
     Routine routine{.is_strict = procedure.proisstrict,
                     .variable_types = {argument_types, argument_types + procedure.pronargs},
@@ -189,7 +229,11 @@ class RoutineBuilder {
     } else {
       routine.symbol = get_extension_symbol(function_oid);
       require_portable(!routine.symbol.empty() && procedure.provolatile == PROVOLATILE_IMMUTABLE &&
-                       is_portable_collation(collation_oid));
+                       is_portable_collation(collation_oid) &&
+                       !has_changed_setting(get_library_name(tuple)));
+      // Extensions fold and classify characters by the database's locale, whatever the collation.
+      require_portable(is_portable_collation(DEFAULT_COLLATION_OID) ||
+                       routine.symbol.ends_with("_out"));
       routine.library = read_text_attribute(tuple, Anum_pg_proc_probin);
     }
     entry->second = add_routine(std::move(routine));
@@ -202,9 +246,7 @@ class RoutineBuilder {
       rewrite_statements(statement.body, routine);
       rewrite_statements(statement.alternative, routine);
       if (statement.expression.empty()) continue;
-      // This also resolves named and default arguments.
-      Expr* planned = call_postgres(
-          [&] { return expression_planner(as<Expr>(stringToNode(statement.expression.c_str()))); });
+      Expr* planned = plan_expression(statement.expression);
       add_time_zone_requirements(as_node(planned), requirements_);
       statement.expression = rewrite_to_string(as_node(planned), routine);
     }
@@ -224,6 +266,8 @@ class RoutineBuilder {
     if (IsA(node, List) || IsA(node, CaseWhen)) return rewrite_children(node, accepts_any_type);
     const Oid type_oid = get_substitute_type(exprType(node));
     require_portable(accepts_any_type || is_portable_type(exprType(node)));
+    require_portable(!call_postgres(
+        [&] { return check_functions_in_node(node, is_execution_denied, nullptr); }));
     switch (nodeTag(node)) {
       case T_Param: {
         const size_t index = as<Param>(node)->paramid - 1;
@@ -276,8 +320,8 @@ class RoutineBuilder {
   }
 
   CallRequirements requirements_;
-  // By function and collation.
-  std::map<std::pair<Oid, Oid>, std::optional<uint32_t>> indexes_;
+  // By function, collation and the caller's search_path.
+  std::map<std::tuple<Oid, Oid, std::string>, std::optional<uint32_t>> indexes_;
 };
 
 // An error in the source of a function counts only if the session's call reaches it.
@@ -376,8 +420,7 @@ Node* inline_user_function(FuncExpr* call) {
 std::string get_extension_symbol(Oid function_oid) {
   HeapTuple tuple = copy_procedure(function_oid);
   if (as<FormData_pg_proc>(GETSTRUCT(tuple))->prolang != ClanguageId) return {};
-  const std::string_view library =
-      absl::StripPrefix(read_text_attribute(tuple, Anum_pg_proc_probin), "$libdir/");
+  const std::string_view library = get_library_name(tuple);
   for (const std::string_view name : absl::StrSplit(get_node_libraries(), absl::ByAnyChar(", "))) {
     if (name == library) return read_text_attribute(tuple, Anum_pg_proc_prosrc);
   }
