@@ -17,22 +17,34 @@ using enum BlockingScope::Accounting;
 // other queries run, and from then on checks for cancellation at this interval.
 constexpr std::chrono::milliseconds kMaxWaitTime = 2 * kEvaluatorTimeSlice;
 
+constexpr std::chrono::seconds kMaxStallTime{15};
+
+struct RowPreempted : std::exception {};
+
 void check_cancellation(const EvaluationContext& context) {
   if (context.is_cancelled) throw Error(sqlstate::kQueryCanceled, "the query was cancelled");
 }
 
 }  // namespace
 
+void EvaluatorPool::StallDetector::count_wait(int64_t progress) {
+  wait_count_ = std::exchange(progress_, progress) == progress ? wait_count_ + 1 : 0;
+  if (wait_count_ * kMaxWaitTime < kMaxStallTime) return;
+  throw_error(sqlstate::kConnectionFailure, "an evaluator process has not run for {} s",
+              kMaxStallTime.count());
+}
+
 Vector EvaluatorPool::evaluate(const Expression& call, const Batch& arguments,
                                const EvaluationContext& context) {
   VectorBuilder results(call.type.id);
   uint32_t max_row_count = arguments.row_count;
+  Evaluation evaluation;
   while (const uint32_t remaining_count = arguments.row_count - results.get_row_count()) {
     yield_time_slice();
     check_cancellation(context);
     const Batch rows =
         slice_rows(arguments, results.get_row_count(), std::min(remaining_count, max_row_count));
-    std::optional<EvaluationReply> reply = send_request(call, rows, context);
+    std::optional<EvaluationReply> reply = send_request(call, rows, context, evaluation);
     if (!reply) continue;
     if (auto* error = std::get_if<ErrorInfo>(&*reply)) throw Error(std::move(*error));
     if (std::holds_alternative<RowTooSlow>(*reply)) context.has_slow_rows = true;
@@ -51,7 +63,8 @@ Vector EvaluatorPool::evaluate(const Expression& call, const Batch& arguments,
 
 std::optional<EvaluationReply> EvaluatorPool::send_request(const Expression& call,
                                                            const Batch& arguments,
-                                                           const EvaluationContext& context) {
+                                                           const EvaluationContext& context,
+                                                           Evaluation& evaluation) {
   // The destructor waits until the query is scheduled again. The scope is declared first so that
   // this happens after the evaluator has been released, and a waiting query occupies none.
   std::optional<BlockingScope> blocking_scope;
@@ -62,20 +75,35 @@ std::optional<EvaluationReply> EvaluatorPool::send_request(const Expression& cal
       is_slow ? evaluators.take_connection_in_order(context) : evaluators.take_connection();
   if (!connection) {
     blocking_scope.emplace(kUncharged);
-    evaluators.wait_for_connection();
+    evaluators.wait_for_connection(evaluation.stall_detector);
     return std::nullopt;
   }
   EvaluationRequest request{call.text, std::get<std::string>(call.value), context.settings};
   encode_batch(arguments, request.arguments);
   // An exception closes the connection, which cancels the evaluation.
+  StallDetector stall_detector;
+  std::optional<std::chrono::nanoseconds> start_time;
+  std::chrono::nanoseconds last_time{};
   const auto wait = [&](int descriptor, bool is_writing) {
     pollfd events{.fd = descriptor, .events = static_cast<short>(is_writing ? POLLOUT : POLLIN)};
-    if (poll(&events, 1, kMaxWaitTime.count()) == 0 && !blocking_scope)
-      blocking_scope.emplace(kCharged);
+    const bool is_timed_out = poll(&events, 1, kMaxWaitTime.count()) == 0;
     check_cancellation(context);
+    if (!is_timed_out) return;
+    if (!blocking_scope) blocking_scope.emplace(kCharged);
+    const std::chrono::nanoseconds time = connection->get_peer_processor_time();
+    if (std::exchange(last_time, time) != time) evaluators.note_progress();
+    stall_detector.count_wait(time.count());
+    if (!start_time) start_time = time;
+    if (time - *start_time > evaluation.max_row_time && evaluators.has_waiters())
+      throw RowPreempted();
   };
   std::optional<std::string> frame;
-  if (connection->send_frame(serialize(request), wait)) frame = connection->receive_frame(wait);
+  try {
+    if (connection->send_frame(serialize(request), wait)) frame = connection->receive_frame(wait);
+  } catch (const RowPreempted&) {
+    evaluation.max_row_time *= 2;
+    return std::nullopt;
+  }
   if (!frame) throw Error(sqlstate::kConnectionFailure, "an evaluator process exited");
   auto reply = deserialize<EvaluationReply>(*frame);
   if (!std::holds_alternative<EvaluatorOutdated>(reply))
@@ -109,23 +137,32 @@ EvaluatorSocket EvaluatorPool::IdleEvaluators::take_connection_in_order(
     waiters_.erase(position);
     connection_added_.notify_all();
   };
+  StallDetector stall_detector;
   while (true) {
     check_cancellation(context);
     if (position == waiters_.begin()) {
       if (std::optional<EvaluatorSocket> connection = pop_connection())
         return std::move(*connection);
     }
-    connection_added_.wait_for(lock, kMaxWaitTime);
+    if (connection_added_.wait_for(lock, kMaxWaitTime) == std::cv_status::timeout)
+      stall_detector.count_wait(progress_);
   }
 }
 
-void EvaluatorPool::IdleEvaluators::wait_for_connection() {
+void EvaluatorPool::IdleEvaluators::wait_for_connection(StallDetector& stall_detector) {
   MutexLock lock(mutex_);
   connection_added_.wait_for(lock, kMaxWaitTime,
                              [this]() MPP_REQUIRES(mutex_) { return !connections_.empty(); });
+  stall_detector.count_wait(progress_);
+}
+
+bool EvaluatorPool::IdleEvaluators::has_waiters() {
+  const MutexLock lock(mutex_);
+  return !waiters_.empty();
 }
 
 void EvaluatorPool::IdleEvaluators::add_connection(EvaluatorSocket connection) {
+  note_progress();
   {
     const MutexLock lock(mutex_);
     connections_.push_back(std::move(connection));

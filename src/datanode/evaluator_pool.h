@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <list>
 #include <vector>
@@ -16,6 +17,25 @@ class EvaluatorPool final : public PostgresEvaluator {
                   const EvaluationContext& context) override;
 
  private:
+  // Throws once a thread has waited for kMaxStallTime without a change of a progress value. It
+  // counts waits instead of reading a clock, so that a pause of the whole node is no stall.
+  class StallDetector {
+   public:
+    void count_wait(int64_t progress);
+
+   private:
+    int64_t progress_ = -1;
+    int64_t wait_count_ = 0;
+  };
+
+  // The state of one call of evaluate().
+  struct Evaluation {
+    StallDetector stall_detector;
+    // After this much processor time for one row, a background evaluator is given to the next
+    // waiter. It doubles each time, so a row takes at most twice its own time.
+    std::chrono::nanoseconds max_row_time = std::chrono::milliseconds(500);
+  };
+
   // The evaluators of one kind that serve no request.
   class IdleEvaluators {
    public:
@@ -26,22 +46,27 @@ class EvaluatorPool final : public PostgresEvaluator {
     // Waits behind the earlier callers of this method. Throws if the query is cancelled.
     EvaluatorSocket take_connection_in_order(const EvaluationContext& context);
     // Returns when one may be idle, and at the latest after a few milliseconds.
-    void wait_for_connection();
+    void wait_for_connection(StallDetector& stall_detector);
     void add_connection(EvaluatorSocket connection);
+    bool has_waiters();
+    // Tells the waiters that an evaluator of this kind works.
+    void note_progress() { ++progress_; }
 
    private:
     std::optional<EvaluatorSocket> pop_connection() MPP_REQUIRES(mutex_);
 
     const EvaluatorSocket listener_;
+    std::atomic<int64_t> progress_ = 0;
     Mutex mutex_;
     std::condition_variable connection_added_;
     std::vector<EvaluatorSocket> connections_ ABSL_GUARDED_BY(mutex_);
     std::list<const EvaluationContext*> waiters_ ABSL_GUARDED_BY(mutex_);
   };
 
-  // Returns nullopt, after a wait, if no evaluator was idle.
+  // Returns nullopt, after a wait, if the request must be sent again.
   std::optional<EvaluationReply> send_request(const Expression& call, const Batch& arguments,
-                                              const EvaluationContext& context);
+                                              const EvaluationContext& context,
+                                              Evaluation& evaluation);
 
   IdleEvaluators foreground_evaluators_{EvaluatorKind::kForeground};
   IdleEvaluators background_evaluators_{EvaluatorKind::kBackground};

@@ -69,6 +69,18 @@ bool EvaluatorSocket::is_peer_closed() const {
   return poll(&request, 1, 0) > 0;
 }
 
+std::chrono::nanoseconds EvaluatorSocket::get_peer_processor_time() const {
+  ucred peer{};
+  socklen_t length = sizeof peer;
+  clockid_t clock_id{};
+  timespec time{};
+  if (getsockopt(descriptor_, SOL_SOCKET, SO_PEERCRED, &peer, &length) != 0 ||
+      clock_getcpuclockid(peer.pid, &clock_id) != 0 || clock_gettime(clock_id, &time) != 0) {
+    return {};
+  }
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 bool EvaluatorSocket::transfer_bytes(char* bytes, size_t byte_count, bool is_writing,
                                      WaitFunction wait) const {
   while (byte_count > 0) {

@@ -57,6 +57,8 @@ class EvaluatorSocket {
 
   // Async-signal-safe.
   [[nodiscard]] bool is_peer_closed() const;
+  // Returns the processor time that the peer has used, or zero if it has exited.
+  [[nodiscard]] std::chrono::nanoseconds get_peer_processor_time() const;
   // These two return false and nullopt if the peer has closed the connection.
   [[nodiscard]] bool send_frame(std::string payload, WaitFunction wait) const;
   [[nodiscard]] std::optional<std::string> receive_frame(WaitFunction wait) const;

@@ -7,6 +7,7 @@
 
 #include "execution/expression/kernel.h"
 #include "execution/expression/utf8.h"
+#include "execution/long_computation.h"
 
 namespace mpp {
 namespace {
@@ -36,6 +37,7 @@ size_t find_literal(std::string_view text, std::string_view needle, size_t start
     for (candidates >>= start - block; candidates != 0; candidates &= candidates - 1) {
       const size_t position = start + std::countr_zero(candidates);
       if (std::memcmp(bytes + position, needle.data(), needle.size()) == 0) return position;
+      count_steps(needle.size());
     }
   }
   return kNotFound;
@@ -72,6 +74,7 @@ struct PatternSegment {
         continue;
       }
       if (const size_t end = match_at(text, position); end != kNotFound) return end;
+      count_steps(character_count);
     }
     return kNotFound;
   }

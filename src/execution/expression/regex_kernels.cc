@@ -7,7 +7,7 @@
 #include "execution/expression/kernel.h"
 #include "execution/expression/regex_translation.h"
 #include "execution/expression/utf8.h"
-#include "execution/time_slice.h"
+#include "execution/long_computation.h"
 
 namespace mpp {
 namespace {
@@ -33,6 +33,11 @@ std::optional<Flags> parse_flags(const Expression& call, size_t index) {
 }
 
 // Not thread-safe.
+// A search takes at most one step per byte and instruction.
+void count_search_steps(const RE2& regex, size_t byte_count) {
+  count_steps(byte_count * regex.ProgramSize());
+}
+
 class Matcher {
  public:
   // Returns null unless the first `submatch_count` submatches are those of PostgreSQL.
@@ -67,7 +72,7 @@ class Matcher {
     if (text.empty()) text = "";
     const RE2& regex = choose_regex(text);
     for (size_t offset = 0; offset <= text.size();) {
-      count_work(regex, text.size() - offset);
+      count_search_steps(regex, text.size() - offset);
       if (!regex.Match(text, offset, text.size(), RE2::UNANCHORED, submatches_.data(),
                        submatch_count_))
         return;
@@ -107,15 +112,6 @@ class Matcher {
     return *unicode_regex_;
   }
 
-  // A search takes at most one step per byte and instruction.
-  void count_work(const RE2& regex, size_t byte_count) {
-    constexpr size_t kStepsPerYield = size_t{1} << 22;
-    step_count_ += byte_count * regex.ProgramSize();
-    if (step_count_ < kStepsPerYield) return;
-    step_count_ = 0;
-    yield_time_slice();
-  }
-
   const std::string pattern_;
   const bool ignores_case_;
   const bool has_classes_;
@@ -124,7 +120,6 @@ class Matcher {
   const int submatch_count_;
   std::optional<RE2> unicode_regex_;
   Submatches submatches_;
-  size_t step_count_ = 0;
 };
 
 KernelFactory make_test_factory(bool ignores_case, bool is_negated) {

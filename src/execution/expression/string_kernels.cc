@@ -1,10 +1,13 @@
 #include <absl/strings/str_cat.h>
-#include <absl/strings/str_replace.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+
+#include <cstring>
 
 #include "common/decimal.h"
 #include "execution/expression/kernel.h"
 #include "execution/expression/utf8.h"
+#include "execution/long_computation.h"
 
 namespace mpp {
 namespace {
@@ -50,10 +53,34 @@ Vector concatenate_rows(bool skips_nulls, TypeId type_id, Arguments arguments) {
   return result;
 }
 
+// Takes linear time, unlike Text::find().
+size_t find_text(Text text, Text needle) {
+  if (needle.empty()) return 0;
+  if (needle.size() > text.size()) return Text::npos;
+  const void* match = memmem(text.data(), text.size(), needle.data(), needle.size());
+  return match == nullptr ? Text::npos : static_cast<const char*>(match) - text.data();
+}
+
+// A delimiter of absl::StrSplit. Precondition: `separator` is not empty.
+struct ByText {
+  Text separator;
+
+  [[nodiscard]] Text Find(Text text, size_t position) const {
+    const size_t offset = find_text(text.substr(position), separator);
+    return offset == Text::npos ? text.substr(text.size())
+                                : text.substr(position + offset, separator.size());
+  }
+};
+
+bool contains_character(Text characters, Text character) {
+  count_steps(characters.size());
+  return characters.find(character) != Text::npos;
+}
+
 Text trim_start(Text text, Text characters) {
   while (!text.empty()) {
     const Text first = take_characters(text, 1);
-    if (characters.find(first) == Text::npos) break;
+    if (!contains_character(characters, first)) break;
     text.remove_prefix(first.size());
   }
   return text;
@@ -63,7 +90,7 @@ Text trim_end(Text text, Text characters) {
   while (!text.empty()) {
     size_t start = text.size() - 1;
     while (start > 0 && !starts_character(text[start])) --start;
-    if (characters.find(text.substr(start)) == Text::npos) break;
+    if (!contains_character(characters, text.substr(start))) break;
     text = text.substr(0, start);
   }
   return text;
@@ -74,7 +101,7 @@ Text get_field(Text text, Text separator, int64_t position) {
     throw Error(sqlstate::kInvalidParameterValue, "field position must not be zero");
   }
   if (separator.empty()) return std::abs(position) == 1 ? text : "";
-  const auto fields = absl::StrSplit(text, separator);
+  const auto fields = absl::StrSplit(text, ByText{separator});
   if (position < 0) position += std::distance(fields.begin(), fields.end()) + 1;
   for (const Text field : fields) {
     if (--position == 0) return field;
@@ -145,7 +172,7 @@ void register_measures(KernelRegistry& registry) {
   registry.add_row_function({"textoctetlen", "bpcharoctetlen"}, kCheapAndTotal,
                             [](Text text) -> int64_t { return std::ssize(text); });
   registry.add_row_function({"textpos"}, kExpensiveAndTotal, [](Text text, Text needle) -> int64_t {
-    const size_t offset = text.find(needle);
+    const size_t offset = find_text(text, needle);
     return offset == Text::npos ? 0 : count_characters(text.substr(0, offset)) + 1;
   });
   registry.add_row_function({"text_starts_with"}, kCheapAndTotal,
@@ -158,15 +185,16 @@ void register_transformations(KernelRegistry& registry) {
   registry.add_vector_function({"text_concat"}, {kString}, {.is_variadic = true},
                                std::bind_front(concatenate_rows, true));
   registry.add_row_function({"replace_text"}, kExpensive, [](Text text, Text from, Text to) {
-    if (to.size() > from.size() && !from.empty() && text.size() * to.size() > kMaxDatumSize) {
-      const auto fields = absl::StrSplit(text, from);
+    if (from.empty()) return std::string(text);
+    const auto fields = absl::StrSplit(text, ByText{from});
+    if (to.size() > from.size() && text.size() * to.size() > kMaxDatumSize) {
       const size_t match_count = std::distance(fields.begin(), fields.end()) - 1;
       if (text.size() + match_count * (to.size() - from.size()) >= kMaxDatumSize) {
         throw_error(sqlstate::kProgramLimitExceeded,
                     "string buffer exceeds maximum allowed length ({} bytes)", kMaxDatumSize);
       }
     }
-    return absl::StrReplaceAll(text, {{from, to}});
+    return absl::StrJoin(fields, to);
   });
   for (const LetterCase letter_case : {LetterCase::kLower, LetterCase::kUpper}) {
     registry.add_factory({letter_case == LetterCase::kLower ? "lower" : "upper"}, {kString},

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "execution/long_computation.h"
+
 namespace mpp {
 
 PipelineTask::PipelineTask(const SliceContext& slice, const Pipeline& pipeline,
@@ -21,6 +23,7 @@ PipelineTask::PipelineTask(const SliceContext& slice, const Pipeline& pipeline,
 
 TaskResult PipelineTask::run(TaskClock::time_point deadline) {
   if (slice_.query.environment.is_timed) step_start_ = TaskClock::now();
+  const CancellationScope cancellation(slice_.query.evaluation.is_cancelled);
   const TaskResult result = process_batches(deadline);
   for (size_t step_index = 0; step_index < row_counts_.size(); ++step_index) {
     const uint64_t row_count = std::exchange(row_counts_[step_index], 0);

@@ -1,0 +1,27 @@
+#pragma once
+
+// Keeps a computation whose time can grow faster than its input from blocking other queries, and
+// from outliving its own.
+
+#include <atomic>
+#include <cstddef>
+
+namespace mpp {
+
+// Names the cancellation flag of the query that the calling thread runs.
+class CancellationScope {
+ public:
+  explicit CancellationScope(const std::atomic<bool>& is_cancelled);
+  CancellationScope(const CancellationScope&) = delete;
+  CancellationScope& operator=(const CancellationScope&) = delete;
+  ~CancellationScope();
+
+ private:
+  const std::atomic<bool>* previous_flag_;
+};
+
+// Accounts for `step_count` steps of about a nanosecond. Every few milliseconds, it yields the time
+// slice, and throws if the query is cancelled. The caller must hold no mutex.
+void count_steps(size_t step_count);
+
+}  // namespace mpp

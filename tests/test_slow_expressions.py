@@ -1,0 +1,78 @@
+"""An expression that takes minutes for one row blocks no other query, and ends with its own."""
+
+import psycopg
+import pytest
+
+from harness import wait_until
+from harness.accounts import run_in_background
+
+# Unless it is cancelled, each of these takes many minutes for a body of 20 MB.
+SLOW_KERNELS = [
+    f"body LIKE '%{'a_' * 20_000}b%'",
+    f"body LIKE '%{'a' * 1_000_000}ba%'",
+    f"btrim(body, '{'b' * 1_000_000}a') = ''",
+    "regexp_count(body, 'a*b|a') = 0",
+]
+SLOW_ROW_QUERY = r"SELECT count(*) FROM notes WHERE note ~ '^(.*)(.*)(.*)(.*)\1\2\3\4z$'"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1, {"mpp.executor_threads": 1})
+
+
+def count_running_queries(cluster):
+    return cluster.fetch_value("SELECT count(*) FROM mpp.query_progress")
+
+
+def test_slow_string_kernel(cluster):
+    connection = cluster.connect(options="-c statement_timeout=60s")
+    connection.execute("CREATE TABLE documents AS SELECT repeat('a', 20000000) AS body")
+    for condition in SLOW_KERNELS:
+        slow_connection = cluster.connect()
+        future = run_in_background(
+            slow_connection.execute, f"SELECT count(*) FROM documents WHERE {condition}".encode()
+        )
+        wait_until(lambda: count_running_queries(cluster) > 0)
+        for _ in range(10):
+            assert connection.execute("SELECT max(length(body)) FROM documents").fetchone()
+        slow_connection.cancel_safe()
+        assert isinstance(future.exception(), psycopg.errors.QueryCanceled)
+        wait_until(lambda: count_running_queries(cluster) == 0)
+    needle = "a" * 1_000_000 + "b"
+    assert connection.execute(
+        "SELECT strpos(body, %(n)s), length(split_part(body, %(n)s, 1)),"
+        " length(replace(body, %(n)s, '')) FROM documents",
+        {"n": needle},
+    ).fetchone() == (0, 20_000_000, 20_000_000)
+
+
+def test_slow_row_blocks_queries(cluster):
+    connection, slow_connection = cluster.connect(), cluster.connect()
+    connection.execute("""
+        CREATE FUNCTION add_integers(step_count int) RETURNS bigint IMMUTABLE LANGUAGE plpgsql AS $$
+        DECLARE total bigint = 0;
+        BEGIN FOR step IN 1..step_count LOOP total = total + step; END LOOP; RETURN total; END $$;
+        CREATE TABLE jobs AS SELECT 2000000 AS step_count;
+        CREATE TABLE notes AS SELECT 'b' || repeat('a', 3000) || 'z' AS note;
+        SET statement_timeout = '200s'""")
+    future = run_in_background(slow_connection.execute, SLOW_ROW_QUERY)
+    wait_until(lambda: count_running_queries(cluster) > 0)
+    for _ in range(2):
+        total = connection.execute("SELECT sum(add_integers(step_count)) FROM jobs").fetchone()
+        assert total == (2_000_001_000_000,)
+    slow_connection.cancel_safe()
+    assert isinstance(future.exception(), psycopg.errors.QueryCanceled)
+
+
+def test_paused_evaluator_hang(cluster):
+    connection = cluster.connect(options="-c statement_timeout=200s")
+    connection.execute("CREATE TABLE items AS SELECT generate_series(1, 100) AS id")
+    query = "SELECT count(*) FROM items WHERE jsonb_build_object('id', id) ? 'id'"
+    assert connection.execute(query).fetchone() == (100,)
+    with (
+        cluster.data_nodes[0].pause("pg_mpp evaluator"),
+        pytest.raises(psycopg.errors.ConnectionFailure, match="evaluator"),
+    ):
+        connection.execute(query)
+    assert connection.execute(query).fetchone() == (100,)
