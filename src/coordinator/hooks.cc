@@ -44,6 +44,7 @@ namespace {
 // The hooks of the libraries that were loaded earlier. Each may be null.
 struct {
   post_parse_analyze_hook_type analyze_query;
+  needs_fmgr_hook_type needs_function_hook;
   planner_hook_type plan_statement;
   get_relation_info_hook_type describe_relation;
   set_rel_pathlist_hook_type set_relation_paths;
@@ -66,7 +67,14 @@ void call_if_set(auto hook, auto... arguments) {
 
 void analyze_query(ParseState* state, Query* query, JumbleState* jumble) {
   call_if_set(previous_hooks.analyze_query, state, query, jumble);
-  redirect_size_functions(state, query);
+  if (query->utilityStmt != nullptr && IsA(query->utilityStmt, CallStmt))
+    redirect_size_functions(as_node(castNode(CallStmt, query->utilityStmt)->funcexpr));
+}
+
+bool needs_function_hook(Oid function_oid) {
+  return (previous_hooks.needs_function_hook != nullptr &&
+          previous_hooks.needs_function_hook(function_oid)) ||
+         may_call_size_function(function_oid);
 }
 
 PlannedStmt* run_postgres_planner(PlannerCall call) {
@@ -76,6 +84,7 @@ PlannedStmt* run_postgres_planner(PlannerCall call) {
 
 PlannedStmt* plan_statement(Query* query, const char* query_text, int cursor_options,
                             ParamListInfo parameters) {
+  redirect_size_functions(as_node(query));
   query = simplify_concurrent_refresh(query);
   push_down_target_list(query);
   return plan_modification({query, query_text, cursor_options, parameters}, [](PlannerCall call) {
@@ -240,6 +249,7 @@ void initialize_statements() {
   set_write_callbacks([] { get_write_buffers().flush_all(); },
                       [] { get_write_buffers().send_final_requests(); });
   previous_hooks = {std::exchange(post_parse_analyze_hook, analyze_query),
+                    std::exchange(needs_fmgr_hook, needs_function_hook),
                     std::exchange(planner_hook, plan_statement),
                     std::exchange(get_relation_info_hook, describe_relation),
                     std::exchange(set_rel_pathlist_hook, set_relation_paths),

@@ -21,12 +21,11 @@ constexpr size_t kEntryBytes = 64;
 
 }  // namespace
 
-Expr* get_index_key_expression(Relation index, int position) {
+Expr* get_index_key_expression(Relation index, int position, List* expressions) {
   const int16* numbers = index->rd_index->indkey.values;
   if (numbers[position] == InvalidAttrNumber) {
     const auto expression_index = std::count(numbers, numbers + position, InvalidAttrNumber);
-    return static_cast<Expr*>(
-        list_nth(RelationGetIndexExpressions(index), static_cast<int>(expression_index)));
+    return static_cast<Expr*>(list_nth(expressions, static_cast<int>(expression_index)));
   }
   Oid type_oid = InvalidOid;
   int32 modifier = -1;
@@ -47,8 +46,8 @@ ConflictIndex::ConflictIndex(Relation index, ConflictRule rule,
   const MemoryContextScope scope(memory_);
   call_postgres([&] {
     for (int position = 0; position < index->rd_index->indnkeyatts; ++position) {
-      const Oid type_oid =
-          getBaseType(exprType(reinterpret_cast<Node*>(get_index_key_expression(index, position))));
+      Expr* key = get_index_key_expression(index, position, RelationGetIndexExpressions(index));
+      const Oid type_oid = getBaseType(exprType(reinterpret_cast<Node*>(key)));
       auto& [length, is_by_value] = lengths_and_by_value_[position];
       get_typlenbyval(type_oid, &length, &is_by_value);
       if (position != rule_.period_position) continue;

@@ -70,7 +70,8 @@ class ConflictIndex {
   std::set<Entry, EntryOrder> marked_groups_{EntryOrder{this}};
 };
 
-// Returns the expression of the index's key column, on range table entry 1. C-style code.
-Expr* get_index_key_expression(Relation index, int position);
+// Returns the expression of the index's key column, on range table entry 1. `expressions` are
+// those of the index. C-style code.
+Expr* get_index_key_expression(Relation index, int position, List* expressions);
 
 }  // namespace mpp

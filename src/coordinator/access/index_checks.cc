@@ -3,6 +3,7 @@
 #include <chrono>
 #include <map>
 
+#include "coordinator/catalog/row_visibility.h"
 #include "coordinator/query/postgres_tree.h"
 #include "coordinator/query/session_memory.h"
 #include "coordinator/write/transaction_writes.h"
@@ -20,7 +21,10 @@ extern "C" {
 #include "parser/parse_relation.h"
 #include "storage/lmgr.h"
 #include "tcop/tcopprot.h"
+#include "utils/builtins.h"
+#include "utils/guc.h"
 #include "utils/lsyscache.h"
+#include "utils/syscache.h"
 }
 
 namespace mpp {
@@ -54,6 +58,48 @@ class TemporaryMemory {
   MemoryContext parent_;
 };
 
+// PostgreSQL evaluates an index only for the new row. If the role may not read the existing rows,
+// its search_path must not choose the functions that receive their values.
+class TrustedSearchPath {
+ public:
+  explicit TrustedSearchPath(Relation table) {
+    call_postgres([&] {
+      if (can_read_all_rows(RelationGetRelid(table))) return;
+      settings_level_ = NewGUCNestLevel();
+      RestrictSearchPath();
+    });
+  }
+  TrustedSearchPath(const TrustedSearchPath&) = delete;
+  ~TrustedSearchPath() {
+    // After an error, the abort restores the setting.
+    if (settings_level_ > 0 && std::uncaught_exceptions() == 0)
+      AtEOXact_GUC(false, settings_level_);
+  }
+
+ private:
+  int settings_level_ = 0;
+};
+
+// C-style code. Returns indexprs or indpred as stored. In the relation cache, their SQL functions
+// are inlined under whichever search_path first used them.
+Node* read_index_definition(Relation index, AttrNumber attribute) {
+  bool is_null = false;
+  const Datum tree = SysCacheGetAttr(INDEXRELID, index->rd_indextuple, attribute, &is_null);
+  return is_null ? nullptr : as_node(stringToNode(TextDatumGetCString(tree)));
+}
+
+// A query computes the virtual columns of a whole row, whereas an index sees them as NULL.
+bool has_virtual_row_key(Relation table, Relation index) {
+  if (table->rd_att->constr == nullptr || !table->rd_att->constr->has_generated_virtual)
+    return false;
+  return std::ranges::any_of(
+      std::array{Anum_pg_index_indexprs, Anum_pg_index_indpred}, [&](int attribute) {
+        return has_descendant(
+            call_postgres([&] { return read_index_definition(index, attribute); }),
+            [](Node* node, Index) { return IsA(node, Var) && as<Var>(node)->varattno == 0; });
+      });
+}
+
 [[noreturn]] void report_conflict(Relation table, Relation index, const IndexRow& row,
                                   const IndexRow& other_row, DuplicateKeyAction action) {
   if (!index->rd_index->indisexclusion)
@@ -80,13 +126,15 @@ class TemporaryMemory {
 }
 
 // C-style code. Returns the condition for the index's rows in the group of `key`.
-Expr* make_group_filter(Relation index, const ConflictRule& rule, const IndexRow& key) {
+Expr* make_group_filter(Relation index, const IndexInfo& definition, const ConflictRule& rule,
+                        const IndexRow& key) {
   List* conditions = NIL;
   for (const ConflictRule::Equality& equality : rule.equalities) {
     const int position = equality.position;
     const Oid collation_oid = index->rd_indcollation[position];
-    Expr* column = canonicalize_ec_expression(get_index_key_expression(index, position),
-                                              index->rd_opcintype[position], collation_oid);
+    Expr* column = canonicalize_ec_expression(
+        get_index_key_expression(index, position, definition.ii_Expressions),
+        index->rd_opcintype[position], collation_oid);
     if (key.nulls[position]) {
       NullTest* test = makeNode(NullTest);
       test->arg = column;
@@ -99,8 +147,8 @@ Expr* make_group_filter(Relation index, const ConflictRule& rule, const IndexRow
     conditions = lappend(conditions, make_opclause(equality.equality_operator, BOOLOID, false,
                                                    column, &value->xpr, InvalidOid, collation_oid));
   }
-  List* predicate = RelationGetIndexPredicate(index);
-  if (predicate == NIL || RelationGetIndexExpressions(index) == NIL)
+  List* predicate = definition.ii_Predicate;
+  if (predicate == NIL || definition.ii_Expressions == NIL)
     return make_ands_explicit(list_concat(conditions, predicate));
   // An expression may fail for the rows that are not in the index.
   CaseWhen* branch = makeNode(CaseWhen);
@@ -133,11 +181,19 @@ class RowLoader {
   // The row with `skipped_locator` is not added.
   RowLoader(Relation table, Relation index, ConflictIndex& rows, DuplicateKeyAction action,
             int64_t skipped_locator = 0)
-      : table_(table), index_(index), rows_(rows), action_(action), skipped_(skipped_locator) {
+      : search_path_(table),
+        table_(table),
+        index_(index),
+        rows_(rows),
+        action_(action),
+        skipped_(skipped_locator) {
     call_postgres([&] {
       executor_ = CreateExecutorState();
       MemoryContext previous = MemoryContextSwitchTo(executor_->es_query_cxt);
       index_info_ = BuildIndexInfo(index);
+      index_info_->ii_Expressions = as<List>(read_index_definition(index, Anum_pg_index_indexprs));
+      index_info_->ii_Predicate =
+          make_ands_implicit(as<Expr>(read_index_definition(index, Anum_pg_index_indpred)));
       predicate_ = ExecPrepareQual(index_info_->ii_Predicate, executor_);
       slot_ = table_slot_create(table, &executor_->es_tupleTable);
       GetPerTupleExprContext(executor_)->ecxt_scantuple = slot_;
@@ -175,8 +231,8 @@ class RowLoader {
     std::vector<int64_t> locators;
     call_postgres([&] {
       PushActiveSnapshot(snapshot.get());
-      QueryDesc* search = start_row_search(table_, make_group_filter(index_, rows_.get_rule(), key),
-                                           snapshot.get());
+      Expr* filter = make_group_filter(index_, *index_info_, rows_.get_rule(), key);
+      QueryDesc* search = start_row_search(table_, copy_node(filter), snapshot.get());
       for (TupleTableSlot* row = nullptr; row = ExecProcNode(search->planstate), !TupIsNull(row);) {
         bool is_null = false;
         locators.push_back(get_row_locator(*DatumGetItemPointer(slot_getattr(row, 1, &is_null))));
@@ -213,6 +269,7 @@ class RowLoader {
     });
   }
 
+  const TrustedSearchPath search_path_;
   Relation table_;
   Relation index_;
   ConflictIndex& rows_;
@@ -286,7 +343,7 @@ class CheckedTable {
     const int64_t own_locator = is_row_written ? resolve_locator(row.locator) : 0;
     const double row_count = table->rd_rel->reltuples;
     const bool loads_table =
-        state.rows->get_rule().equalities.empty() ||
+        state.rows->get_rule().equalities.empty() || has_virtual_row_key(table, index) ||
         (state.group_load_count >= kMinGroupLoadCount &&
          state.group_load_time > row_count * kLoadTimePerRow &&
          row_count * kEstimatedBytesPerRow <

@@ -1,23 +1,24 @@
 #include "coordinator/access/size_functions.h"
 
 #include "coordinator/catalog/extension.h"
+#include "coordinator/catalog/row_visibility.h"
 #include "coordinator/catalog/table_size.h"
 #include "coordinator/cluster/session/view_rows.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/settings.h"
 
 extern "C" {
+#include "access/htup_details.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_authid_d.h"
-#include "catalog/pg_proc_d.h"
+#include "catalog/pg_language_d.h"
+#include "catalog/pg_proc.h"
 #include "catalog/pg_type_d.h"
 #include "nodes/nodeFuncs.h"
-#include "parser/analyze.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
-#include "utils/rls.h"
 #include "utils/syscache.h"
 }
 
@@ -48,11 +49,8 @@ std::map<NodeIndex, StorageSize> measure_on_nodes(Oid relation_oid) {
 // PostgreSQL's public sizes do. As in pg_stats, they need the privilege to read all rows.
 bool can_see_node_figures(Oid relation_oid) {
   return call_postgres([&] {
-    bool is_missing = false;
     return has_privs_of_role(GetUserId(), ROLE_PG_READ_ALL_STATS) ||
-           (pg_class_aclcheck_ext(relation_oid, GetUserId(), ACL_SELECT, &is_missing) ==
-                ACLCHECK_OK &&
-            check_enable_rls(relation_oid, InvalidOid, true) != RLS_ENABLED);
+           can_read_all_rows(relation_oid);
   });
 }
 
@@ -83,7 +81,10 @@ void write_storage_usage(RowWriter write_row, Oid relation_oid) {
 }
 
 // Counts every copy of a replicated table.
-Datum get_size(FunctionCallInfo call, PGFunction get_local_size) {
+Datum get_size(FunctionCallInfo call, Oid original_oid, PGFunction get_local_size) {
+  const AclResult result =
+      object_aclcheck(ProcedureRelationId, original_oid, GetUserId(), ACL_EXECUTE);
+  if (result != ACLCHECK_OK) aclcheck_error(result, OBJECT_FUNCTION, get_func_name(original_oid));
   const int64 byte_count = call_cpp([&] {
     const auto sizes = measure_on_nodes(DatumGetObjectId(call->args[0].value));
     int64 total = sizes.empty() ? -1 : 0;
@@ -103,12 +104,14 @@ Datum get_main_fork_size(FunctionCallInfo call) {
   return size;
 }
 
+bool is_size_function(Oid function_oid) {
+  return function_oid == F_PG_RELATION_SIZE_REGCLASS || function_oid == F_PG_TABLE_SIZE ||
+         function_oid == F_PG_TOTAL_RELATION_SIZE;
+}
+
 // Returns InvalidOid if the extension has no version of the function.
 Oid find_replacement(Oid function_oid) {
-  if (function_oid != F_PG_RELATION_SIZE_REGCLASS && function_oid != F_PG_TABLE_SIZE &&
-      function_oid != F_PG_TOTAL_RELATION_SIZE) {
-    return InvalidOid;
-  }
+  if (!is_size_function(function_oid)) return InvalidOid;
   // Without the extension, anyone could own a schema of this name.
   if (!is_extension_installed()) return InvalidOid;
   const Oid argument_type = REGCLASSOID;
@@ -130,12 +133,38 @@ bool replace_size_functions(Node* node, void* context) {
   return expression_tree_walker(node, replace_size_functions, context);
 }
 
+bool has_size_function(Node* node, void* context) {
+  if (node == nullptr) return false;
+  if (IsA(node, Query))
+    return query_tree_walker(castNode(Query, node), has_size_function, context, 0);
+  return (IsA(node, FuncExpr) && is_size_function(castNode(FuncExpr, node)->funcid)) ||
+         expression_tree_walker(node, has_size_function, context);
+}
+
 }  // namespace
 
-void redirect_size_functions(const ParseState* state, Query* query) {
-  if (state->p_sourcetext != nullptr && strcasestr(state->p_sourcetext, "_size") != nullptr) {
-    replace_size_functions(reinterpret_cast<Node*>(query), nullptr);
+void redirect_size_functions(Node* node) { replace_size_functions(node, nullptr); }
+
+bool may_call_size_function(Oid function_oid) {
+  if (function_oid < FirstNormalObjectId) return false;
+  HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_oid));
+  if (!HeapTupleIsValid(tuple)) return false;
+  bool may_call = false;
+  if (reinterpret_cast<Form_pg_proc>(GETSTRUCT(tuple))->prolang == SQLlanguageId) {
+    bool is_null = false;
+    const Datum body = SysCacheGetAttr(PROCOID, tuple, Anum_pg_proc_prosqlbody, &is_null);
+    if (is_null) {
+      const char* source =
+          TextDatumGetCString(SysCacheGetAttrNotNull(PROCOID, tuple, Anum_pg_proc_prosrc));
+      may_call = strcasestr(source, "table_size") != nullptr ||
+                 strcasestr(source, "relation_size") != nullptr;
+    } else {
+      may_call =
+          has_size_function(static_cast<Node*>(stringToNode(TextDatumGetCString(body))), nullptr);
+    }
   }
+  ReleaseSysCache(tuple);
+  return may_call;
 }
 
 }  // namespace mpp
@@ -143,15 +172,17 @@ void redirect_size_functions(const ParseState* state, Query* query) {
 extern "C" {
 PG_FUNCTION_INFO_V1(mpp_relation_size);
 Datum mpp_relation_size(FunctionCallInfo call) {
-  return mpp::get_size(call, mpp::get_main_fork_size);
+  return mpp::get_size(call, F_PG_RELATION_SIZE_REGCLASS, mpp::get_main_fork_size);
 }
 
 PG_FUNCTION_INFO_V1(mpp_table_size);
-Datum mpp_table_size(FunctionCallInfo call) { return mpp::get_size(call, pg_table_size); }
+Datum mpp_table_size(FunctionCallInfo call) {
+  return mpp::get_size(call, F_PG_TABLE_SIZE, pg_table_size);
+}
 
 PG_FUNCTION_INFO_V1(mpp_total_relation_size);
 Datum mpp_total_relation_size(FunctionCallInfo call) {
-  return mpp::get_size(call, pg_total_relation_size);
+  return mpp::get_size(call, F_PG_TOTAL_RELATION_SIZE, pg_total_relation_size);
 }
 
 PG_FUNCTION_INFO_V1(mpp_get_node_sizes);

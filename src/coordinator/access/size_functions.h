@@ -1,12 +1,17 @@
 #pragma once
 
-struct ParseState;
-struct Query;
+#include "postgres/server.h"
+
+struct Node;
 
 namespace mpp {
 
-// Makes the query call the extension's versions of pg_relation_size, pg_table_size and
-// pg_total_relation_size, because PostgreSQL's measure only the coordinator's files.
-void redirect_size_functions(const ParseState* state, ::Query* query);
+// Makes a query or expression call the extension's versions of pg_relation_size, pg_table_size and
+// pg_total_relation_size, because PostgreSQL's measure only the coordinator's files. C-style code.
+void redirect_size_functions(::Node* node);
+
+// Returns whether the body of a SQL function may call one of those. The planner must not inline
+// such a function, because an inlined body passes no hook. C-style code.
+bool may_call_size_function(Oid function_oid);
 
 }  // namespace mpp

@@ -1,5 +1,7 @@
 #include "coordinator/write/table_writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "common/batch_codec.h"
@@ -137,6 +139,11 @@ void TableWriter::await_reply(PendingWrite& write) {
     } else if (duplicate_key_action_ == DuplicateKeyAction::kRecord) {
       duplicate_key_ = std::move(reply.duplicate_key);
     } else {
+      Oid current_role_oid = InvalidOid;
+      int context = 0;
+      GetUserIdAndSecContext(&current_role_oid, &context);
+      SetUserIdAndSecContext(role_oid_, context | SECURITY_LOCAL_USERID_CHANGE);
+      const absl::Cleanup restore_role = [&] { SetUserIdAndSecContext(current_role_oid, context); };
       report_duplicate_key(*table_, *reply.duplicate_key, duplicate_key_action_);
     }
   }

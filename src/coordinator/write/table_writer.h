@@ -64,6 +64,8 @@ class TableWriter {
   // Starts to insert the rows that this writer, and the command's WriteOperator on `node_indexes`,
   // have buffered on the nodes. finish() must be called next.
   void start_flush(std::span<const NodeIndex> node_indexes);
+  // Returns whether the current role is the one for which conflicts are reported.
+  [[nodiscard]] bool has_current_role() const { return role_oid_ == GetUserId(); }
   // Returns whether finish() has a request to send.
   [[nodiscard]] bool has_node_buffers() const { return !buffering_nodes_.empty(); }
 
@@ -95,6 +97,9 @@ class TableWriter {
   CommandId command_id_;
   SubTransactionId subtransaction_id_;
   DuplicateKeyAction duplicate_key_action_;
+  // Its privileges decide whether an error shows the key, also if a SECURITY DEFINER function
+  // causes the flush.
+  Oid role_oid_ = GetUserId();
   std::map<ShardId, PendingWrite> last_writes_;
   // The nodes that hold rows of the command in their buffers.
   std::set<NodeIndex> buffering_nodes_;

@@ -62,7 +62,9 @@ class WriteBuffer {
   }
 
   // Returns whether the inserts of a later command may join the buffered rows.
-  [[nodiscard]] bool can_continue() const { return can_continue_ && !failure_; }
+  [[nodiscard]] bool can_continue() const {
+    return can_continue_ && !failure_ && writer_.has_current_role();
+  }
 
   void defer_completion() {
     can_continue_ = !is_tracked() && removed_locators_.isEmpty() && !has_sent_request_;

@@ -11,8 +11,10 @@
 #include "postgres/error_boundary.h"
 
 extern "C" {
+#include "catalog/pg_authid_d.h"
 #include "catalog/pg_extension_d.h"
 #include "storage/lmgr.h"
+#include "utils/acl.h"
 #include "utils/builtins.h"
 }
 
@@ -45,12 +47,15 @@ void write_shards(RowWriter write_row) {
   constexpr const char* kStateNames[] = {"synchronized", "damaged", "copying", "stale", "obsolete"};
   const ControlSummary summary = get_control_state().summary.read_value();
   const std::vector<ClusterNode>& nodes = get_cluster_nodes();
+  // As in mpp.node_storage, the sizes cover tables that the role may not read.
+  const bool are_sizes_visible =
+      call_postgres([] { return has_privs_of_role(GetUserId(), ROLE_PG_READ_ALL_STATS); });
   for (const ReplicaSummary& replica : summary.replicas) {
     if (replica.node_index >= nodes.size()) continue;
     write_row({make_integer(replica.shard_id == kReplicatedShardId ? -1 : replica.shard_id),
                make_text(nodes[replica.node_index].name), BoolGetDatum(replica.is_leader),
                make_text(kStateNames[static_cast<int>(replica.state)]),
-               UInt64GetDatum(replica.byte_count)});
+               are_sizes_visible ? Field(UInt64GetDatum(replica.byte_count)) : std::nullopt});
   }
 }
 

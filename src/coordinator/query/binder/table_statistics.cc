@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "coordinator/catalog/row_visibility.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/catalog/table_size.h"
 #include "coordinator/cluster/session/node_choice.h"
@@ -21,10 +22,8 @@ extern "C" {
 #include "miscadmin.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/plancat.h"
-#include "utils/acl.h"
 #include "utils/lsyscache.h"
 #include "utils/partcache.h"
-#include "utils/rls.h"
 #include "utils/selfuncs.h"
 #include "utils/syscache.h"
 #include "utils/typcache.h"
@@ -34,12 +33,10 @@ namespace mpp {
 namespace {
 
 // C-style code. A user without the SELECT privilege on `relation` may be reading it through a view,
-// under the policies that apply to the view's owner.
-bool has_hidden_rows(Relation relation, bool has_security_barrier_view) {
-  if (!relation->rd_rel->relrowsecurity && !has_security_barrier_view) return false;
-  const Oid relation_oid = RelationGetRelid(relation);
-  return check_enable_rls(relation_oid, InvalidOid, true) == RLS_ENABLED ||
-         pg_class_aclcheck(relation_oid, GetUserId(), ACL_SELECT) != ACLCHECK_OK;
+// under the policies that apply to the view's owner, or through a parent that has policies.
+bool has_hidden_rows(Relation relation, bool has_barrier) {
+  return (relation->rd_rel->relrowsecurity || has_barrier) &&
+         !can_read_all_rows(RelationGetRelid(relation));
 }
 
 // C-style code.

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "coordinator/catalog/row_visibility.h"
 #include "coordinator/query/executor/plan_description.h"
 #include "coordinator/query/scan_plan.h"
 #include "planner/node_placeholders.h"
@@ -9,6 +10,7 @@
 extern "C" {
 #include "commands/explain.h"
 #include "commands/explain_format.h"
+#include "optimizer/optimizer.h"
 #include "utils/builtins.h"
 #include "utils/ruleutils.h"
 }
@@ -24,17 +26,50 @@ struct Slice {
   std::string location = "coordinator";
 };
 
-PlanDescriber make_describer(EngineScan& scan) {
+bool has_execution_parameter(void* node) {
+  return has_descendant(node, [](Node* part, Index) {
+    return IsA(part, Param) && as<Param>(part)->paramkind == PARAM_EXEC;
+  });
+}
+
+bool has_runtime_value(Node* node) {
+  return has_execution_parameter(node) ||
+         call_postgres([&] { return contain_mutable_functions(node); });
+}
+
+// Searches the queries among the nested lists of a scan's private fields.
+bool has_query_with_runtime_value(List* fields) {
+  foreach_ptr(Node, field, fields) {
+    if (field == nullptr) continue;
+    if (IsA(field, List) ? has_query_with_runtime_value(as<List>(field))
+                         : IsA(field, Query) && has_runtime_value(field)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Binding replaces stable calls and the results of subqueries by constants, whose values
+// PostgreSQL's EXPLAIN would not print. In a view or policy they can come from hidden data.
+bool may_have_hidden_constants(const CustomScanState& state) {
+  const auto* plan = as<CustomScan>(state.ss.ps.plan);
+  return call_postgres(
+             [&] { return !superuser() && has_stored_expressions(*state.ss.ps.state); }) &&
+         (has_runtime_value(as_node(plan->custom_exprs)) ||
+          has_query_with_runtime_value(plan->custom_private));
+}
+
+PlanDescriber make_describer(const CustomScanState& state, EngineScan& scan) {
   const BoundQuery& bound = scan.get_explained_query();
-  return {bound, scan.get_plan()};
+  return {bound, scan.get_plan(), may_have_hidden_constants(state)};
 }
 
 class PlanPrinter {
  public:
-  PlanPrinter(EngineScan& scan, ExplainState* explain)
+  PlanPrinter(const CustomScanState& state, EngineScan& scan, ExplainState* explain)
       : scan_(scan),
         explain_(explain),
-        describer_(make_describer(scan)),
+        describer_(make_describer(state, scan)),
         is_text_(explain->format == EXPLAIN_FORMAT_TEXT),
         are_counters_printed_(explain->analyze &&
                               std::ranges::none_of(scan.get_explained_query().tables,
@@ -219,14 +254,12 @@ void explain_engine_scan(CustomScanState* state, EngineScan& scan, List* ancesto
   });
   // Without values for its parameters, a query has no plan yet.
   const bool has_unknown_parameter =
-      explain->generic || has_descendant(plan->custom_exprs, [](Node* node, Index) {
-        return IsA(node, Param) && as<Param>(node)->paramkind == PARAM_EXEC;
-      });
+      explain->generic || has_execution_parameter(plan->custom_exprs);
   // Binding evaluates stable functions. A statement that is executed must call only those that it
   // needs, and auto_explain prints its plan when no snapshot is active.
   const bool is_executed = (state->ss.ps.state->es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) == 0;
   if (scan.has_plan() || (!is_executed && !has_unknown_parameter)) {
-    PlanPrinter(scan, explain).print_plan();
+    PlanPrinter(*state, scan, explain).print_plan();
   }
 }
 

@@ -22,6 +22,7 @@ namespace {
 // Definitions nest, so without a bound the text could grow exponentially.
 constexpr size_t kMaxColumnNameLength = 200;
 constexpr size_t kMaxListedValueCount = 20;
+constexpr const char* kHiddenValue = "?";
 
 constexpr const char* kComparisonNames[] = {"=", "<>", "<", "<=", ">", ">="};
 constexpr const char* kAggregateNames[] = {"count",     "count",   "sum",        "min", "max",
@@ -67,8 +68,11 @@ std::string format_constant(const Expression& constant) {
   });
 }
 
-std::string format_postgres_call(const Expression& call,
-                                 const std::vector<std::string>& arguments) {
+std::string format_postgres_call(const Expression& call, const std::vector<std::string>& arguments,
+                                 bool are_constants_hidden) {
+  const char* location = call.is_coordinator_only ? "coordinator" : "evaluator";
+  if (are_constants_hidden)
+    return fmt::format("{}[{}({})]", location, kHiddenValue, absl::StrJoin(arguments, ", "));
   const std::string_view text = call_postgres([&] {
     return deparse_expression(as_node(stringToNode(call.text.c_str())), NIL, false, false);
   });
@@ -76,14 +80,16 @@ std::string format_postgres_call(const Expression& call,
   for (size_t index = 0; index < arguments.size(); ++index) {
     replacements.emplace_back(fmt::format("${}", index + 1), arguments[index]);
   }
-  return fmt::format("{}[{}]", call.is_coordinator_only ? "coordinator" : "evaluator",
-                     absl::StrReplaceAll(text, replacements));
+  return fmt::format("{}[{}]", location, absl::StrReplaceAll(text, replacements));
 }
 
 }  // namespace
 
-PlanDescriber::PlanDescriber(const BoundQuery& bound, const QueryPlan& plan)
-    : bound_(bound), column_names_(bound.column_names) {
+PlanDescriber::PlanDescriber(const BoundQuery& bound, const QueryPlan& plan,
+                             bool are_constants_hidden)
+    : bound_(bound),
+      are_constants_hidden_(are_constants_hidden),
+      column_names_(bound.column_names) {
   column_names_.resize(plan.column_types.size());
   visit_roots(plan, [&](const PlanNode& root) { name_columns(root); });
 }
@@ -167,7 +173,7 @@ std::string PlanDescriber::format_expression(const Expression& expression) const
     case kColumn:
       return format_columns({expression.column_id});
     case kConstant:
-      return format_constant(expression);
+      return are_constants_hidden_ ? kHiddenValue : format_constant(expression);
     case kCompare:
       return fmt::format("({} {} {})", arguments[0],
                          get_name(kComparisonNames, expression.comparison), arguments[1]);
@@ -198,7 +204,7 @@ std::string PlanDescriber::format_expression(const Expression& expression) const
     case kFunction:
       return format_call(expression.text);
     default:
-      return format_postgres_call(expression, arguments);
+      return format_postgres_call(expression, arguments, are_constants_hidden_);
   }
 }
 
@@ -242,8 +248,9 @@ OperatorDescription PlanDescriber::describe_join(const JoinOperator& join) const
 
 OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const {
   using Description = OperatorDescription;
-  const auto format_count = [](std::optional<int64_t> count) {
-    return count ? std::to_string(*count) : std::string();
+  const auto format_count = [&](std::optional<int64_t> count) -> std::string {
+    if (!count) return "";
+    return are_constants_hidden_ ? kHiddenValue : std::to_string(*count);
   };
   Description description = std::visit(
       absl::Overload{
@@ -313,7 +320,7 @@ OperatorDescription PlanDescriber::describe_operator(const PlanNode& node) const
             return {.name = "Rank Filter",
                     .details = {{"Partition Key", format_columns(filter.partition_keys)},
                                 {"Sort Key", format_sort_keys({filter.order_key})},
-                                {"Limit", std::to_string(filter.rank_limit)}}};
+                                {"Limit", format_count(filter.rank_limit)}}};
           },
           [&](const AppendOperator&) -> Description { return {"Append"}; },
           [&](const ExchangeOperator& exchange) -> Description {

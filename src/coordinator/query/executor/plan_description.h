@@ -21,7 +21,8 @@ struct OperatorDescription {
 // Renders the operators of one plan for EXPLAIN. Methods throw PostgresError.
 class PlanDescriber {
  public:
-  PlanDescriber(const BoundQuery& bound, const QueryPlan& plan);
+  // With `are_constants_hidden`, every constant is shown as a question mark.
+  PlanDescriber(const BoundQuery& bound, const QueryPlan& plan, bool are_constants_hidden);
 
   [[nodiscard]] OperatorDescription describe_operator(const PlanNode& node) const;
 
@@ -34,6 +35,7 @@ class PlanDescriber {
   [[nodiscard]] OperatorDescription describe_join(const JoinOperator& join) const;
 
   const BoundQuery& bound_;
+  const bool are_constants_hidden_;
   // By ColumnId. A computed column is shown as its definition.
   std::vector<std::string> column_names_;
 };

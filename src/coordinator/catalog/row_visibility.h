@@ -1,0 +1,22 @@
+#pragma once
+
+// Tells whether a statement works with rows or values that the current role cannot select itself.
+// C-style code.
+
+#include "postgres/server.h"
+
+struct EState;
+
+namespace mpp {
+
+// Returns whether the role has the SELECT privilege on the whole table, and no policy applies.
+bool can_read_all_rows(Oid relation_oid);
+
+// Returns whether the statement names a security_barrier view or a table with row security.
+bool has_row_barrier(const EState& executor);
+
+// Returns whether the statement may contain expressions that another role has written: those of
+// views, policies, rules and column defaults.
+bool has_stored_expressions(const EState& executor);
+
+}  // namespace mpp

@@ -1,0 +1,189 @@
+"""Plans, errors, index checks and views show a role no value that it could not select."""
+
+import psycopg
+import pytest
+
+from harness import wait_until
+
+PASSWORD = "password"
+SCHEMA = f"""
+    CREATE ROLE owner LOGIN PASSWORD '{PASSWORD}';
+    CREATE ROLE analyst LOGIN PASSWORD '{PASSWORD}';
+    GRANT CREATE ON SCHEMA public TO owner;
+    CREATE SCHEMA analyst AUTHORIZATION analyst;
+    CREATE SCHEMA vault AUTHORIZATION owner;
+    SET ROLE owner;
+    CREATE TABLE accounts (id int PRIMARY KEY, email text, amount numeric(10, 2));
+    INSERT INTO accounts SELECT n, 'HIDDEN-' || n, n FROM generate_series(1, 20000) n;
+    CREATE TABLE blocked AS SELECT email FROM accounts WHERE id % 2 = 1;
+    CREATE TABLE vault.keys AS SELECT 'HIDDEN-key' AS key;
+    CREATE FUNCTION vault.get_key() RETURNS text LANGUAGE plpgsql SECURITY DEFINER STABLE
+        AS $$ BEGIN RETURN (SELECT key FROM vault.keys); END $$;
+    CREATE VIEW pseudonyms AS SELECT id, md5(vault.get_key() || email) FROM accounts;
+    CREATE VIEW account_ids WITH (security_barrier) AS
+        SELECT id FROM accounts WHERE email <> (SELECT key FROM vault.keys);
+    CREATE VIEW block_counts WITH (security_barrier) AS
+        SELECT id, (SELECT count(*) FROM blocked WHERE email = accounts.email) FROM accounts;
+    CREATE VIEW first_amount WITH (security_barrier) AS
+        SELECT id, amount FROM accounts WHERE id + 0 = 1;
+    GRANT ALL ON pseudonyms, account_ids, block_counts, first_amount TO analyst;
+
+    CREATE TABLE salaries (id int, amount numeric(10, 2)) PARTITION BY RANGE (id);
+    CREATE TABLE other_salaries PARTITION OF salaries DEFAULT;
+    INSERT INTO salaries SELECT n, CASE WHEN n <= 5000 THEN 5000 ELSE n % 3000 END
+        FROM generate_series(1, 10000) n;
+    ALTER TABLE salaries ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY new_rows ON salaries USING (id + 0 > 20000);
+    GRANT SELECT, UPDATE ON salaries TO analyst;
+    ANALYZE accounts, blocked, salaries, vault.keys"""
+
+
+@pytest.fixture(scope="module")
+def module_cluster(start_module_cluster):
+    cluster = start_module_cluster(2)
+    cluster.execute(SCHEMA)
+    return cluster
+
+
+@pytest.fixture
+def cluster(module_cluster):
+    yield module_cluster
+    module_cluster.close_connections()
+
+
+@pytest.fixture
+def analyst(cluster):
+    return cluster.connect(user="analyst", password=PASSWORD)
+
+
+@pytest.fixture
+def owner(cluster):
+    return cluster.connect(user="owner", password=PASSWORD)
+
+
+def explain(connection, statement):
+    return str(connection.execute(f"EXPLAIN {statement}").fetchall())
+
+
+@pytest.mark.parametrize("pushdown", ["on", "off"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT * FROM block_counts WHERE id = 7",
+        "SELECT * FROM account_ids WHERE id = 1 FOR UPDATE",
+        "DELETE FROM account_ids WHERE id = 0",
+    ],
+)
+def test_explain_prints_hidden_values(analyst, pushdown, query):
+    analyst.execute(f"SET mpp.enable_query_pushdown = {pushdown}")
+    assert "HIDDEN" not in explain(analyst, f"(ANALYZE, VERBOSE) {query}")
+
+
+def test_explain_prints_function_result(cluster, analyst):
+    assert "HIDDEN" in explain(cluster.connect(), "TABLE pseudonyms")
+    assert "HIDDEN" not in explain(analyst, "TABLE pseudonyms")
+
+
+def test_explain_prints_constants_of_the_statement(analyst):
+    assert "4321" in explain(analyst, "SELECT * FROM first_amount WHERE id = 4321")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DELETE FROM first_amount WHERE amount > 4999",
+        "UPDATE first_amount SET amount = 0 WHERE amount > 4999",
+        "SELECT FROM first_amount WHERE amount > 4999 FOR UPDATE",
+    ],
+)
+def test_explain_counts_hidden_rows(analyst, statement):
+    assert "Row Groups" not in explain(analyst, f"ANALYZE {statement}")
+
+
+def test_partition_statistics_visible(analyst):
+    query = "SELECT FROM salaries WHERE amount = {} FOR UPDATE"
+    plan = explain(analyst, query.format(5001))
+    assert explain(analyst, query.format(5000)).replace("5000", "5001") == plan.replace(
+        "5000", "5001"
+    )
+    assert "Row Groups" not in explain(analyst, f"ANALYZE {query.format(5000)}")
+
+
+@pytest.mark.parametrize(
+    ("language", "body"),
+    [("plpgsql", "BEGIN RETURN lower(email); END"), ("sql", "SELECT lower(email)")],
+)
+def test_index_function_reads_hidden_rows(owner, analyst, language, body):
+    table = f"subscribers_{language}"
+    owner.execute(f"""
+        CREATE FUNCTION normalize_{language}(email text) RETURNS text LANGUAGE {language} IMMUTABLE
+            AS '{body}';
+        CREATE TABLE {table} (email text) WITH (mpp.replicated);
+        CREATE UNIQUE INDEX ON {table} (normalize_{language}(email));
+        INSERT INTO {table} SELECT 'HIDDEN-' || n FROM generate_series(1, 5) n;
+        GRANT INSERT ON {table} TO analyst""")
+    notices = []
+    analyst.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    analyst.execute(f"""
+        CREATE OR REPLACE FUNCTION analyst.lower(value text) RETURNS text LANGUAGE plpgsql IMMUTABLE
+            AS $$ BEGIN RAISE NOTICE '%', value; RETURN pg_catalog.lower(value); END $$;
+        SET search_path = analyst, pg_catalog, public;
+        INSERT INTO {table} VALUES ('new')""")
+    assert set(notices) == {"new"}
+    assert analyst.execute("SHOW search_path").fetchone() == ("analyst, pg_catalog, public",)
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        analyst.execute(f"INSERT INTO {table} VALUES ('hidden-3')")
+
+
+def test_duplicate_key_detail_role(owner, analyst):
+    owner.execute("""
+        CREATE FUNCTION get_limit() RETURNS int LANGUAGE plpgsql SECURITY DEFINER
+            AS $$ BEGIN RETURN (SELECT count(*) FROM vault.keys); END $$;
+        CREATE TABLE filings (tax_id text, period int, amount int, UNIQUE (tax_id, period));
+        INSERT INTO filings SELECT 'HIDDEN', n, 0 FROM generate_series(1, 10) n;
+        GRANT SELECT (period, amount), UPDATE (period, amount) ON filings TO analyst;
+        CREATE FUNCTION add_filing() RETURNS int LANGUAGE plpgsql SECURITY DEFINER
+            AS $$ BEGIN INSERT INTO filings VALUES ('HIDDEN', 1, 0); RETURN 1; END $$""")
+    with pytest.raises(psycopg.errors.UniqueViolation) as error:
+        analyst.execute("UPDATE filings SET period = 99, amount = get_limit()")
+    assert "HIDDEN" not in str(error.value)
+    # As in PostgreSQL, the privileges of the inserting function apply.
+    with pytest.raises(psycopg.errors.UniqueViolation, match="HIDDEN"):
+        analyst.execute("UPDATE filings SET amount = add_filing() WHERE period = 5")
+    assert analyst.execute("SELECT current_user").fetchone() == ("analyst",)
+
+
+def test_shard_sizes_visible(cluster, analyst):
+    wait_until(lambda: cluster.fetch_value("SELECT sum(byte_count) FROM mpp.shards") > 0)
+    assert analyst.execute("SELECT DISTINCT byte_count FROM mpp.shards").fetchall() == [(None,)]
+
+
+@pytest.mark.parametrize("name", ["pg_relation_size", "pg_table_size", "pg_total_relation_size"])
+def test_size_functions_ignore_revoke(cluster, name):
+    connection = cluster.connect(autocommit=False)
+    connection.execute(f"REVOKE EXECUTE ON FUNCTION {name}(regclass) FROM PUBLIC; SET ROLE analyst")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        connection.execute(f"SELECT {name}('accounts')")
+
+
+def test_size_functions_not_redirected(connection):
+    connection.execute("""
+        CREATE TABLE shipments AS SELECT md5(n::text) FROM generate_series(1, 100000) n;
+        CREATE FUNCTION get_size(name regclass) RETURNS bigint LANGUAGE sql
+            AS 'SELECT pg_table_size(name)';
+        CREATE FUNCTION get_standard_size(name regclass) RETURNS bigint RETURN pg_table_size(name);
+        CREATE FUNCTION get_nested_size(name regclass) RETURNS bigint RETURN get_size(name);
+        CREATE PROCEDURE return_size(INOUT size bigint) LANGUAGE sql AS 'SELECT size';
+        CREATE TABLE size_history (size bigint DEFAULT pg_table_size('shipments'));
+        CREATE MATERIALIZED VIEW sizes AS SELECT pg_table_size('shipments');
+        REFRESH MATERIALIZED VIEW sizes""")
+    for statement in [
+        "SELECT pg_table_size('shipments')",
+        "SELECT get_size('shipments')",
+        "SELECT get_standard_size('shipments')",
+        "SELECT get_nested_size('shipments')",
+        "CALL return_size(pg_table_size('shipments'))",
+        "INSERT INTO size_history DEFAULT VALUES RETURNING size",
+        "TABLE sizes",
+    ]:
+        assert connection.execute(statement).fetchone()[0] > 1_000_000, statement
