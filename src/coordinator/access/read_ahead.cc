@@ -217,6 +217,7 @@ RowOrder choose_row_order(PlanState* source) {
 bool has_read_ahead(PlanState* source) { return instances.contains(source); }
 
 void install_read_ahead(PlanState* source, std::unique_ptr<Prefetcher> prefetcher, RowOrder order) {
+  if (has_read_ahead(source)) return;
   const MemoryContextScope scope(source->state->es_query_cxt);
   make_in_context<ReadAhead>(CurrentMemoryContext, source, std::move(prefetcher), order);
   ExecSetExecProcNode(source, [](PlanState* node) { return instances[node]->emit_row(); });

@@ -59,17 +59,17 @@ ForeignKey describe_foreign_key(const Trigger& trigger) {
 }
 
 // A table that references itself needs the checks to see all rows of the statement.
-bool can_check_in_bulk(Relation relation, const Trigger& trigger) {
-  return !trigger.tgdeferrable && trigger.tgconstrrelid != RelationGetRelid(relation) &&
+bool is_bulk_check(Relation relation, const Trigger& trigger) {
+  return trigger.tgfoid == F_RI_FKEY_CHECK_INS && !trigger.tgdeferrable &&
+         trigger.tgconstrrelid != RelationGetRelid(relation) &&
          (!relation->rd_rel->relispartition || !call_postgres([&] {
            return list_member_oid(get_partition_ancestors(RelationGetRelid(relation)),
                                   trigger.tgconstrrelid);
          }));
 }
 
-bool may_fire(Relation relation, const Trigger& trigger, const TriggerEvents& events) {
+bool may_fire(const Trigger& trigger, const TriggerEvents& events) {
   const int side = RI_FKey_trigger_type(trigger.tgfoid);
-  if (side == RI_TRIGGER_FK && can_check_in_bulk(relation, trigger)) return false;
   if ((events.has_insert && TRIGGER_FOR_INSERT(trigger.tgtype)) ||
       (events.has_delete && TRIGGER_FOR_DELETE(trigger.tgtype)))
     return true;
@@ -85,15 +85,27 @@ bool may_fire(Relation relation, const Trigger& trigger, const TriggerEvents& ev
 std::vector<ForeignKey> list_foreign_keys(Relation relation) {
   std::vector<ForeignKey> keys;
   for (const Trigger& trigger : copy_enabled_triggers(relation)) {
-    if (trigger.tgfoid == F_RI_FKEY_CHECK_INS && can_check_in_bulk(relation, trigger))
-      keys.push_back(describe_foreign_key(trigger));
+    if (is_bulk_check(relation, trigger)) keys.push_back(describe_foreign_key(trigger));
   }
   return keys;
 }
 
 bool may_fire_triggers(Relation relation, const TriggerEvents& events) {
-  return std::ranges::any_of(copy_enabled_triggers(relation), [&](const Trigger& trigger) {
-    return may_fire(relation, trigger, events);
+  const std::vector<Trigger> triggers = copy_enabled_triggers(relation);
+  std::vector<Oid> bulk_constraint_oids;
+  for (const Trigger& trigger : triggers) {
+    if (is_bulk_check(relation, trigger)) bulk_constraint_oids.push_back(trigger.tgconstraint);
+  }
+  return std::ranges::any_of(triggers, [&](const Trigger& trigger) {
+    return (RI_FKey_trigger_type(trigger.tgfoid) != RI_TRIGGER_FK ||
+            std::ranges::count(bulk_constraint_oids, trigger.tgconstraint) == 0) &&
+           may_fire(trigger, events);
+  });
+}
+
+bool has_nondefault_row_trigger(Relation relation) {
+  return std::ranges::any_of(get_triggers(relation), [](const Trigger& trigger) {
+    return TRIGGER_FOR_ROW(trigger.tgtype) && trigger.tgenabled != TRIGGER_FIRES_ON_ORIGIN;
   });
 }
 

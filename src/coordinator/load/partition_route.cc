@@ -8,6 +8,7 @@ extern "C" {
 #include "access/stratnum.h"
 #include "access/table.h"
 #include "access/xact.h"
+#include "catalog/partition.h"
 #include "catalog/pg_type.h"
 #include "partitioning/partbounds.h"
 #include "partitioning/partdesc.h"
@@ -22,16 +23,17 @@ namespace {
 // Builds the route for one partitioned table, which may be a partition of the root.
 class RouteBuilder {
  public:
-  RouteBuilder(Oid root_oid, Relation table, bool& has_hash_level)
-      : root_oid_(root_oid),
+  RouteBuilder(Relation root, Relation table, bool& has_hash_level)
+      : root_(root),
         key_(*RelationGetPartitionKey(table)),
         partitions_(*RelationGetPartitionDesc(table, !IsolationUsesXactSnapshot())),
         bounds_(partitions_.boundinfo),
-        has_hash_level_(has_hash_level) {}
+        has_hash_level_(has_hash_level),
+        key_values_(map_partition_varattnos(list_key_values(), 1, root, table)) {}
 
   Node* make_route() {
     has_hash_level_ |= key_.strategy == PARTITION_STRATEGY_HASH;
-    if (has_hash_level_ || partitions_.nparts == 0) return make_oid(root_oid_);
+    if (has_hash_level_ || partitions_.nparts == 0) return make_oid(root_->rd_id);
     List* null_tests = NIL;
     for (int position = 0; position < key_.partnatts; ++position) {
       null_tests = lappend(null_tests, make_null_test(make_key_value(position), IS_NULL));
@@ -43,7 +45,7 @@ class RouteBuilder {
     coalesce->coalescetype = INT8OID;
     coalesce->args = lappend(lappend(NIL, route), bounds_->default_index >= 0
                                                       ? make_partition(bounds_->default_index)
-                                                      : make_oid(root_oid_));
+                                                      : make_oid(root_->rd_id));
     return as_node(coalesce);
   }
 
@@ -74,21 +76,26 @@ class RouteBuilder {
     if (partitions_.is_leaf[partition_index]) return make_oid(partitions_.oids[partition_index]);
     check_stack_depth();
     Relation table = table_open(partitions_.oids[partition_index], RowExclusiveLock);
-    Node* route = RouteBuilder(root_oid_, table, has_hash_level_).make_route();
+    Node* route = RouteBuilder(root_, table, has_hash_level_).make_route();
     table_close(table, NoLock);
     return route;
   }
 
+  // With the column numbers of this level, which may differ from the root's.
+  [[nodiscard]] List* list_key_values() const {
+    List* values = NIL;
+    for (int position = 0, expression_index = 0; position < key_.partnatts; ++position) {
+      values =
+          lappend(values, key_.partattrs[position] == InvalidAttrNumber
+                              ? list_nth(key_.partexprs, expression_index++)
+                              : makeVar(1, key_.partattrs[position], key_.parttypid[position],
+                                        key_.parttypmod[position], key_.parttypcoll[position], 0));
+    }
+    return values;
+  }
+
   [[nodiscard]] Node* make_key_value(int position) const {
-    if (key_.partattrs[position] != InvalidAttrNumber) {
-      return as_node(makeVar(1, key_.partattrs[position], key_.parttypid[position],
-                             key_.parttypmod[position], key_.parttypcoll[position], 0));
-    }
-    int expression_index = 0;
-    for (int earlier = 0; earlier < position; ++earlier) {
-      expression_index += key_.partattrs[earlier] == InvalidAttrNumber ? 1 : 0;
-    }
-    return copy_node(as_node(list_nth(key_.partexprs, expression_index)));
+    return copy_node(as_node(list_nth(key_values_, position)));
   }
 
   [[nodiscard]] Node* compare_with_bound(int bound_index, int position, int16 strategy) const {
@@ -140,18 +147,20 @@ class RouteBuilder {
                        make_partition(bounds_->indexes[begin - 1]), make_partition(-1));
   }
 
-  Oid root_oid_;
+  Relation root_;
   const PartitionKeyData& key_;
   const PartitionDescData& partitions_;
   const PartitionBoundInfoData* bounds_;
   bool& has_hash_level_;
+  // With the column numbers of the root.
+  List* key_values_;
 };
 
 }  // namespace
 
 Node* make_partition_route(Relation table) {
   bool has_hash_level = false;
-  Node* route = RouteBuilder(RelationGetRelid(table), table, has_hash_level).make_route();
+  Node* route = RouteBuilder(table, table, has_hash_level).make_route();
   return has_hash_level ? nullptr : route;
 }
 

@@ -6,8 +6,10 @@
 #include "postgres/postgres_objects.h"
 
 extern "C" {
+#include "catalog/partition.h"
 #include "catalog/pg_inherits.h"
 #include "partitioning/partdesc.h"
+#include "rewrite/rewriteHandler.h"
 #include "utils/lsyscache.h"
 }
 
@@ -69,6 +71,20 @@ bool has_same_placement(const TableDescriptor& table, const TableDescriptor& par
                             [&](ColumnNumber column) {
                               return map_column(table.relation_oid, column, partition.relation_oid);
                             });
+}
+
+bool has_same_generated_columns(Relation table, Relation partition) {
+  for (AttrNumber number = 1; number <= RelationGetNumberOfAttributes(table); ++number) {
+    if (TupleDescAttr(table->rd_att, number - 1)->attgenerated == '\0') continue;
+    const ColumnNumber partition_column = map_column(table->rd_id, number, partition->rd_id);
+    const bool is_same = call_postgres([&] {
+      List* expressions = lappend(NIL, build_column_default(partition, partition_column));
+      return equal(linitial(map_partition_varattnos(expressions, 1, table, partition)),
+                   build_column_default(table, number));
+    });
+    if (!is_same) return false;
+  }
+  return true;
 }
 
 }  // namespace mpp

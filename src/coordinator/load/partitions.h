@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "common/error.h"
 #include "coordinator/catalog/table_descriptor.h"
 
 namespace mpp {
@@ -27,5 +28,15 @@ std::shared_ptr<const TableDescriptor> describe_written_table(Relation relation)
 
 // `table` is a result of describe_written_table().
 bool has_same_placement(const TableDescriptor& table, const TableDescriptor& partition);
+bool has_same_generated_columns(Relation table, Relation partition);
+
+// A partition that a plan did not lock lacks a property on which the plan relies.
+class UnsupportedPartition : public Error {
+ public:
+  explicit UnsupportedPartition(Relation partition)
+      : Error(sqlstate::kSerializationFailure,
+              fmt::format("partition \"{}\" was attached or altered during the statement",
+                          RelationGetRelationName(partition))) {}
+};
 
 }  // namespace mpp

@@ -1,16 +1,19 @@
 #include "coordinator/load/row_constraints.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <algorithm>
 
 #include "common/serialization.h"
 #include "coordinator/load/partition_route.h"
 #include "coordinator/load/partitions.h"
 #include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/side_effects.h"
 #include "execution/pipeline/columns.h"
 #include "planner/expression_constructors.h"
 #include "postgres/datum_conversion.h"
 
 extern "C" {
+#include "catalog/pg_proc.h"
 #include "executor/execPartition.h"
 #include "executor/executor.h"
 #include "optimizer/optimizer.h"
@@ -71,7 +74,21 @@ Node* get_partition_constraint(Relation relation) {
   return conjuncts != NIL ? as_node(make_ands_explicit(conjuncts)) : nullptr;
 }
 
+// A stable user function may run a query, which must not start while a load is running.
+bool calls_mutable_user_function(Node* node, Index /*depth*/) {
+  const auto is_mutable_user_function = [](Oid function_oid, void*) {
+    return function_oid >= FirstNormalObjectId &&
+           func_volatile(function_oid) != PROVOLATILE_IMMUTABLE;
+  };
+  return call_postgres(
+      [&] { return check_functions_in_node(node, is_mutable_user_function, nullptr); });
+}
+
 bool can_check_on_nodes(Relation relation, List* violations) {
+  if (reads_pseudocolumn(violations) || has_descendant(violations, calls_mutable_user_function) ||
+      find_strongest_effect(violations) != Effect::kNone) {
+    return false;
+  }
   foreach_ptr(Node, violation, violations) {
     if (call_postgres([&] { return contain_volatile_functions(violation); }) ||
         !can_filter_on_nodes(RelationGetRelid(relation), violation)) {
@@ -91,7 +108,11 @@ Expression make_source_expression(const ColumnSource& source, Type type) {
 Expression bind_predicate(Relation relation, const TableDescriptor& table, Node* predicate,
                           const std::vector<ColumnSource>& sources) {
   List* filters = call_postgres([&] { return lappend(NIL, predicate); });
-  PlanNode node = bind_table_scan(RelationGetRelid(relation), NIL, filters, {}).plan.root;
+  // The binder evaluates stable expressions, such as now(), once for all nodes.
+  PlanState state{.type = T_ResultState, .state = call_postgres(CreateExecutorState)};
+  const absl::Cleanup free_executor = [&] { MemoryContextDelete(state.state->es_query_cxt); };
+  state.ps_ExprContext = call_postgres([&] { return MakePerTupleExprContext(state.state); });
+  PlanNode node = bind_table_scan(RelationGetRelid(relation), NIL, filters, {&state}).plan.root;
   const auto* filter = std::get_if<FilterOperator>(&node.operation);
   Expression conjunction = make_operation(ExpressionKind::kAnd, {TypeId::kBool},
                                           {make_constant(int64_t{1}, {TypeId::kBool})});
@@ -108,6 +129,11 @@ Expression bind_predicate(Relation relation, const TableDescriptor& table, Node*
 }
 
 }  // namespace
+
+bool reads_pseudocolumn(void* expression) {
+  return has_descendant(
+      expression, [](Node* node, Index) { return IsA(node, Var) && as<Var>(node)->varattno <= 0; });
+}
 
 List* list_violations(Relation relation) {
   const TupleConstr* constraints = RelationGetDescr(relation)->constr;

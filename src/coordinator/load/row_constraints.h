@@ -26,6 +26,9 @@ bool can_check_domains_on_nodes(Relation relation);
 std::optional<Expression> bind_row_predicate(Relation relation, Node* predicate,
                                              const std::vector<ColumnSource>& sources);
 
+// Returns whether an expression on a table's row reads a system column or the whole row.
+bool reads_pseudocolumn(void* expression);
+
 // Returns a `constraint IS FALSE` for each enforced CHECK constraint, and for the partition bounds.
 List* list_violations(Relation relation);
 

@@ -12,12 +12,29 @@
 
 extern "C" {
 #include "commands/defrem.h"
+#include "rewrite/rewriteHandler.h"
 #include "utils/lsyscache.h"
 }
 
 namespace mpp {
 
+namespace {
+
+// The change query computes these columns before the row has a partition or a locator.
+bool has_generated_pseudocolumn_reference(Relation relation) {
+  for (int number = 1; number <= RelationGetNumberOfAttributes(relation); ++number) {
+    if (TupleDescAttr(relation->rd_att, number - 1)->attgenerated != '\0' &&
+        reads_pseudocolumn(call_postgres([&] { return build_column_default(relation, number); }))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
 bool has_plain_partitions(Relation table) {
+  if (has_nondefault_row_trigger(table)) return false;
   const Oid access_method_oid =
       call_postgres([] { return get_table_am_oid(kAccessMethodName, true); });
   bool has_leaf = false;
@@ -57,10 +74,9 @@ WriteOperator make_partition_write(const WriteOperator& table_write, Oid partiti
   // partition.
   write.violations = {always};
   if (partition_oid == table.relation_oid) return write;
-  if (!is_distributed_table(relation.get()) || has_own_triggers(partition_oid)) {
-    throw_error(sqlstate::kSerializationFailure,
-                "partition \"{}\" was attached or altered during the statement",
-                RelationGetRelationName(relation.get()));
+  if (!is_distributed_table(relation.get()) || has_own_triggers(partition_oid) ||
+      !has_same_generated_columns(OpenRelation(table.relation_oid, NoLock).get(), relation.get())) {
+    throw UnsupportedPartition(relation.get());
   }
   const std::shared_ptr<const TableDescriptor> partition = describe_table(relation.get());
   write.schema = partition->schema;
@@ -96,6 +112,7 @@ const char* find_unsupported_table_property(Relation relation, const TriggerEven
   if (constraints != nullptr && constraints->has_generated_virtual) {
     return "a virtual generated column";
   }
+  if (has_generated_pseudocolumn_reference(relation)) return "a column generated from tableoid";
   if (!can_check_constraints_on_nodes(relation)) {
     return "a CHECK or partition constraint that only the coordinator can evaluate";
   }

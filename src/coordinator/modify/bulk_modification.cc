@@ -183,6 +183,8 @@ AttemptResult attempt_on_nodes(const AttemptInput& input, QueryPlan plan,
     return {.rollback_reason = request.reason,
             .contended_locators = std::move(request.contended_locators),
             .statistics = std::move(result.statistics)};
+  } catch (const UnsupportedPartition&) {
+    return {.rollback_reason = kUnsupportedPartitionReason};
   }
   return result;
 }

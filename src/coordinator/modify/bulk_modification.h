@@ -31,6 +31,9 @@ struct AttemptInput {
   RelationLocators contended_locators;
 };
 
+inline constexpr char kUnsupportedPartitionReason[] =
+    "a partition with its own triggers, placement or generation expression";
+
 struct AttemptResult {
   // If set, nothing was changed, and the PostgreSQL executor must run the whole statement.
   const char* rollback_reason = nullptr;

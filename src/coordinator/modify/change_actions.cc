@@ -4,6 +4,7 @@
 #include "coordinator/modify/query_layers.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/planning/distributed_subplan.h"
+#include "coordinator/query/source_order.h"
 #include "postgres/datum_conversion.h"
 
 extern "C" {
@@ -274,13 +275,8 @@ bool has_distributed_source(const Query& insert) {
 }
 
 bool has_ordered_source(const Query& insert) {
-  List* sources = list_concat_copy(insert.rtable, insert.cteList);
-  return !has_distributed_source(insert) || call_cpp([&] {
-    return has_descendant(sources, [](Node* node, Index) {
-      return IsA(node, Query) &&
-             (as<Query>(node)->sortClause != NIL || as<Query>(node)->setOperations != nullptr);
-    });
-  });
+  return call_cpp([&] { return find_source_order(const_cast<Query*>(&insert)); }) !=
+         SourceOrder::kArbitrary;
 }
 
 List* add_generated_columns(Relation target, List* row) {

@@ -113,13 +113,17 @@ Expression make_new_relation(const QueryPlan& plan, Relation target, const Table
 }
 
 // The binder has locked every partition that the plan scans.
-void add_partitions(Relation target, const ChangeColumns& columns, ClaimOperator& claim) {
+void add_partitions(Relation target, const TableDescriptor& table, const ChangeColumns& columns,
+                    ClaimOperator& claim) {
   claim.old_partition_column = columns.old_relation;
   claim.new_partition_column = columns.new_relation;
   for (const Oid leaf_oid : list_leaf_partitions(target)) {
     if (!CheckRelationOidLockedByMe(leaf_oid, AccessShareLock, true)) continue;
     const OpenRelation leaf(leaf_oid, NoLock);
     if (!is_distributed_table(leaf.get())) continue;
+    // The table has the placement of its first partition, which the plan may not have locked.
+    if (!has_same_placement(table, *describe_table(leaf.get())))
+      throw UnsupportedPartition(leaf.get());
     claim.partition_storage_ids.emplace_back(leaf_oid,
                                              describe_table(leaf.get())->schema.storage_id);
   }
@@ -182,7 +186,7 @@ void set_change_root(QueryPlan& plan, Relation target, const ChangeLayout& layou
   }
 
   ClaimOperator claim = make_claim(plan, *table, layout, columns);
-  if (is_partitioned_table(target)) add_partitions(target, columns, claim);
+  if (is_partitioned_table(target)) add_partitions(target, *table, columns, claim);
   WriteOperator write = make_write(target, *table, layout, columns, claim);
   std::vector<ColumnId> claimed_columns = {claim.outcome_column, claim.origin_column};
   add_columns(claimed_columns, write.columns);

@@ -6,7 +6,7 @@
 #include "coordinator/load/write_plan.h"
 #include "coordinator/modify/change_query.h"
 #include "coordinator/modify/modify_scan.h"
-#include "coordinator/query/binder/function_shippability.h"
+#include "coordinator/modify/supported_statements.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/query_settings.h"
@@ -15,14 +15,12 @@
 extern "C" {
 #include "access/sysattr.h"
 #include "access/table.h"
-#include "catalog/partition.h"
 #include "commands/explain.h"
 #include "commands/explain_format.h"
 #include "optimizer/optimizer.h"
 #include "parser/parse_relation.h"
 #include "parser/parsetree.h"
 #include "pgstat.h"
-#include "rewrite/rewriteHandler.h"
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
@@ -78,23 +76,6 @@ TriggerEvents list_trigger_events(const Query& statement, const ChangeTarget& ta
   return events;
 }
 
-const char* find_fallback_reason(Query* statement, Relation target, const TriggerEvents& events) {
-  if (const char* property =
-          call_cpp([&] { return find_unsupported_table_property(target, events); }))
-    return property;
-  if (statement->withCheckOptions != NIL) return "a row security policy or a view's CHECK OPTION";
-  if (statement->hasModifyingCTE) return "a data-modifying CTE";
-  if (const char* name = call_cpp([&] { return find_side_effect(as_node(statement)); })) {
-    return psprintf("volatile function %s", name);
-  }
-  if (statement->commandType != CMD_INSERT) return nullptr;
-  // Clients match such rows with their input by position.
-  if (statement->returningList != NIL && has_ordered_source(*statement)) {
-    return "RETURNING for a source that has an order";
-  }
-  return nullptr;
-}
-
 // Any other key that ON CONFLICT checks makes the attempt fail if it has a conflict.
 List* find_arbiter_columns(Relation target, const ModifyTable& plan) {
   return call_cpp([&] {
@@ -128,20 +109,12 @@ Plan* make_modify_scan(Plan* change_scan, const ChangeLayout& layout, int max_se
   return plan;
 }
 
-bool has_same_generated_columns(Relation table, Relation partition) {
-  for (AttrNumber number = 1; number <= RelationGetNumberOfAttributes(table); ++number) {
-    if (TupleDescAttr(table->rd_att, number - 1)->attgenerated == '\0') continue;
-    Node* expression = build_column_default(
-        partition, call_cpp([&] { return map_column(table->rd_id, number, partition->rd_id); }));
-    if (!equal(linitial(map_partition_varattnos(make_list({expression}), 1, table, partition)),
-               build_column_default(table, number)))
-      return false;
-  }
-  return true;
-}
-
-int count_constraints(Relation relation) {
-  int count = relation->rd_rel->relchecks;
+// A partition enforces all constraints that its table enforces, so equal counts mean equal sets.
+int count_enforced_constraints(Relation relation) {
+  const TupleConstr* constraints = relation->rd_att->constr;
+  if (constraints == nullptr) return 0;
+  auto count = static_cast<int>(std::ranges::count(
+      std::span(constraints->check, constraints->num_check), true, &ConstrCheck::ccenforced));
   for (int index = 0; index < RelationGetNumberOfAttributes(relation); ++index) {
     count += TupleDescAttr(relation->rd_att, index)->attnotnull ? 1 : 0;
   }
@@ -186,8 +159,9 @@ const char* inspect_partitions(const Query& statement, const PlannedStmt& planne
       return "a partition constraint that only the coordinator can evaluate";
     }
     // An upsert checks the table's constraints for a proposed row that it does not insert.
-    if ((is_upsert && count_constraints(leaf.get()) != count_constraints(target.relation)) ||
-        !call_postgres([&] { return has_same_generated_columns(target.relation, leaf.get()); })) {
+    if ((is_upsert &&
+         count_enforced_constraints(leaf.get()) != count_enforced_constraints(target.relation)) ||
+        !has_same_generated_columns(target.relation, leaf.get())) {
       return "a partition with its own constraint or generation expression";
     }
     add_key_columns(leaf.get(), target);
@@ -247,6 +221,15 @@ int choose_max_session_row_count(const Query& statement, Relation table, const M
   return static_cast<int>(std::min<double>(kToleratedEstimateError * row_count, INT_MAX));
 }
 
+// The plan relies on the triggers and placements of partitions that it neither scans nor locks.
+// Throws PostgresError.
+void add_partition_dependencies(Relation table, PlannedStmt& planned) {
+  for (const Oid partition_oid : list_partitions(table)) {
+    planned.relationOids =
+        call_postgres([&] { return lappend_oid(planned.relationOids, partition_oid); });
+  }
+}
+
 const char* plan_on_nodes(Query* statement, Relation table, PlannedStmt* planned) {
   const ModifyTable& plan = *as<ModifyTable>(planned->planTree);
   const int max_session_row_count = choose_max_session_row_count(*statement, table, plan);
@@ -265,10 +248,11 @@ const char* plan_on_nodes(Query* statement, Relation table, PlannedStmt* planned
                       .is_partition_key_assigned = plan.partColsUpdated};
   call_cpp([&] { add_key_columns(table, target); });
   const TriggerEvents events = list_trigger_events(*statement, target);
-  const char* reason = find_fallback_reason(statement, table, events);
+  const char* reason = call_cpp([&] { return find_unsupported_table_property(table, events); });
   if (reason == nullptr && is_partitioned_table(table)) {
     reason = call_cpp([&] { return inspect_partitions(*statement, *planned, events, target); });
   }
+  if (reason == nullptr) reason = find_unsupported_clause(statement, target);
   if (reason != nullptr) return reason;
   if (statement->onConflict != nullptr && target.arbiter_columns == NIL) return "no unique key";
   const ChangeQuery changes = make_change_query(*statement, target);
@@ -276,6 +260,7 @@ const char* plan_on_nodes(Query* statement, Relation table, PlannedStmt* planned
   if (subplan == nullptr) return reason != nullptr ? reason : "a source on the coordinator";
   planned->planTree = make_modify_scan(add_query_scan(planned, *subplan), changes.layout,
                                        max_session_row_count, planned->planTree);
+  if (is_partitioned_table(table)) call_cpp([&] { add_partition_dependencies(table, *planned); });
   return nullptr;
 }
 

@@ -8,6 +8,7 @@
 
 #include "coordinator/access/row_prefetch.h"
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/load/partitions.h"
 #include "coordinator/modify/bulk_modification.h"
 #include "coordinator/modify/change_plan.h"
 #include "coordinator/modify/query_layers.h"
@@ -17,6 +18,7 @@
 extern "C" {
 #include "commands/explain_format.h"
 #include "commands/explain_state.h"
+#include "commands/trigger.h"
 #include "executor/executor.h"
 }
 
@@ -35,13 +37,21 @@ absl::flat_hash_map<PlanState*, Modification*> restricted_sources;
 class ModifiedTable final : public RowDestination {
  public:
   bool redirect_plan(QueryPlan& plan) override {
-    set_change_root(plan, input.target, input.layout);
+    try {
+      QueryPlan change_plan = plan;
+      set_change_root(change_plan, input.target, input.layout);
+      plan = std::move(change_plan);
+    } catch (const UnsupportedPartition&) {
+      has_unsupported_partition_ = true;
+    }
     return true;
   }
 
   std::vector<OperatorStatistics> run_plan(QueryPlan plan, std::vector<ExternalSource> sources,
                                            bool is_analyzed) override {
-    result = attempt_on_nodes(input, std::move(plan), std::move(sources), is_analyzed);
+    result = has_unsupported_partition_
+                 ? AttemptResult{.rollback_reason = kUnsupportedPartitionReason}
+                 : attempt_on_nodes(input, std::move(plan), std::move(sources), is_analyzed);
     return std::move(result.statistics);
   }
 
@@ -66,6 +76,9 @@ class ModifiedTable final : public RowDestination {
 
   AttemptInput input;
   AttemptResult result;
+
+ private:
+  bool has_unsupported_partition_ = false;
 };
 
 // The methods other than the constructor are C-style code.
@@ -190,11 +203,33 @@ class Modification {
            (has_inner_parameters || prefetch_child(innerPlanState(node)));
   }
 
+  // Returns why the nodes cannot apply this execution of the plan, or null.
+  [[nodiscard]] const char* find_unsupported_state() const {
+    const AttemptInput& input = table_->input;
+    if (input.executor->es_crosscheck_snapshot != InvalidSnapshot)
+      return "the action of a foreign key at REPEATABLE READ";
+    if (!input.layout.has_old_rows || !input.layout.has_new_rows ||
+        input.target->trigdesc == nullptr) {
+      return nullptr;
+    }
+    // PostgreSQL skips the queued foreign key check of a version that has been replaced, and relies
+    // on the update to check the new version, even if it keeps the key.
+    const bool has_pending_triggers = call_cpp([&] {
+      return std::ranges::any_of(is_partitioned_table(input.target)
+                                     ? list_partitions(input.target)
+                                     : std::vector{input.target->rd_id},
+                                 AfterTriggerPendingOnRel);
+    });
+    return has_pending_triggers ? "a table with pending trigger events" : nullptr;
+  }
+
   void apply_on_nodes() {
     int64_t remaining_row_count = get_max_session_row_count();
     has_few_rows_ =
         remaining_row_count > 0 && prefetch_scans(postgres_source_, remaining_row_count);
-    for (int attempt_count = 1; !has_few_rows_; ++attempt_count) {
+    if (!has_few_rows_) table_->result.rollback_reason = find_unsupported_state();
+    const bool runs_on_nodes = !needs_postgres();
+    for (int attempt_count = 1; runs_on_nodes; ++attempt_count) {
       ExecProcNode(change_scan_);
       if (attempt_count == kMaxAttemptCount ||
           !call_cpp([this] { return table_->prepare_next_attempt(); }))
