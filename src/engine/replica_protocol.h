@@ -60,6 +60,18 @@ struct SplitReplica {
   // Ascending ranges that cover the source's.
   std::vector<SplitPart> parts;
   bool is_last_round = false;
+  // Their rows are divided by origin, even in the segments that name distribution columns.
+  std::vector<StorageId> round_robin_storage_ids;
+};
+
+// How one replica has divided a table.
+struct TableDivision {
+  StorageId storage_id = 0;
+  bool is_round_robin = false;
+  // For each part, the sum of the hashes of the row ids that are not deleted.
+  std::vector<uint64_t> row_digests;
+
+  bool operator==(const TableDivision&) const = default;
 };
 
 struct StorageDistribution {
@@ -84,6 +96,8 @@ struct ReplicaBuildReply {
   // Creating a replica raises the node's vote number. The coordinator must record this number
   // durably before the map lists the replica, so that it recognizes a disk from before the copy.
   uint64_t vote_number = 0;
+  // After the last round of a split, an entry for each table that has a segment.
+  std::vector<TableDivision> divisions;
 };
 
 // Removes the node's replica of the shard, and the files of an unfinished copy or split into it,

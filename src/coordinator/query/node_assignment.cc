@@ -7,6 +7,7 @@
 #include "coordinator/cluster/session/node_choice.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/query/locator_stability.h"
 #include "coordinator/query/query_settings.h"
 #include "planner/node_placeholders.h"
 #include "planner/plan_tree.h"
@@ -42,6 +43,7 @@ void assign_nodes(QueryPlan& plan, const ShardMap& map,
                   absl::FunctionRef<NodeIndex()> choose_any_node) {
   // A replica that was copied after the transaction's writes lacks them, even on the same node.
   check_written_leaders(map);
+  check_locator_stability(plan, map);
   const std::vector<NodeIndex> shard_nodes = list_assigned_nodes(plan.shards);
   if (plan.node_count == 1 && shard_nodes.size() > 1) {
     throw Error(sqlstate::kSerializationFailure,

@@ -1,6 +1,10 @@
 #include "engine/control/job_runner.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+
+#include "engine/control/split_comparison.h"
 
 namespace mpp {
 namespace {
@@ -144,6 +148,8 @@ bool JobRunner::advance_phase(RunningJob& job) {
         if (now_ > job.deadline) job.error = "its last round has timed out";
         return false;
       }
+      job.error = check_parts(job);
+      if (!job.error.empty()) return false;
       apply_result(job);
       job.final_version = editor_.get_next().map.version;
       job.phase = Phase::kPublishing;
@@ -165,6 +171,7 @@ bool JobRunner::advance_phase(RunningJob& job) {
 void JobRunner::start_round(RunningJob& job, bool is_last_round) {
   ++job.round_count;
   job.round_byte_count = 0;
+  job.divisions.clear();
   const auto send_request = [&](NodeIndex node_index, ReplicaRequest request) {
     job.unanswered_request_ids.insert(environment_.send_request(
         node_index, monitor_.get_node(node_index).connection.generation, std::move(request)));
@@ -176,8 +183,11 @@ void JobRunner::start_round(RunningJob& job, bool is_last_round) {
                                                .verifies_local_files = job.verifies_local_files,
                                                .is_last_round = is_last_round});
     } else if (job.kind == JobKind::kSplit) {
-      send_request(source.node_index,
-                   SplitReplica{{job.shard_id, source.replica_id}, job.parts, is_last_round});
+      send_request(source.node_index, SplitReplica{{job.shard_id, source.replica_id},
+                                                   job.parts,
+                                                   is_last_round,
+                                                   {round_robin_storage_ids_.begin(),
+                                                    round_robin_storage_ids_.end()}});
     }
   }
 }
@@ -188,12 +198,25 @@ bool JobRunner::handle_reply(uint64_t request_id, const ReplicaReply& reply) {
     if (const auto* result = std::get_if<ReplicaBuildReply>(&reply)) {
       job.round_byte_count += result->byte_count;
       job.total_byte_count += result->byte_count;
+      job.divisions.push_back(result->divisions);
     } else {
       job.error = std::get<ErrorInfo>(reply).message;
     }
     return true;
   }
   return false;
+}
+
+std::string JobRunner::check_parts(const RunningJob& job) {
+  const auto [round_robin_ids, diverged_ids] = compare_divisions(job.divisions);
+  round_robin_storage_ids_.insert(round_robin_ids.begin(), round_robin_ids.end());
+  if (!diverged_ids.empty()) {
+    return fmt::format(
+        "its replicas have different rows in the tables with the storage ids {}; reload or drop "
+        "those tables",
+        fmt::join(diverged_ids, ", "));
+  }
+  return round_robin_ids.empty() ? "" : "its replicas have divided a table differently";
 }
 
 void JobRunner::apply_result(const RunningJob& job) {

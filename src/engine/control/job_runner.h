@@ -77,6 +77,8 @@ class JobRunner {
     int round_count = 0;
     uint64_t round_byte_count = 0;
     uint64_t total_byte_count = 0;
+    // From each reply of a split's latest round.
+    std::vector<std::vector<TableDivision>> divisions;
     // The job is abandoned if this is not empty.
     std::string error;
   };
@@ -95,6 +97,8 @@ class JobRunner {
   // Returns whether the job has entered another phase.
   bool advance_phase(RunningJob& job);
   void start_round(RunningJob& job, bool is_last_round);
+  // Returns why the replicas' parts must not be published, or an empty string.
+  std::string check_parts(const RunningJob& job);
   void apply_result(const RunningJob& job);
   void release_lock(const RunningJob& job);
   void abandon_job(const RunningJob& job);
@@ -108,6 +112,8 @@ class JobRunner {
   // transaction writes many shards: with a delay per job, some job would nearly always be waiting
   // for a long transaction, and new transactions would queue behind that job.
   ControlTime next_write_lock_time_{};
+  // See SplitReplica.
+  std::set<StorageId> round_robin_storage_ids_;
   std::list<RunningJob> jobs_;
   std::map<std::tuple<JobKind, ShardId, NodeIndex>, Failure> failures_;
   std::vector<std::pair<NodeIndex, ShardReplica>> abandoned_replicas_;

@@ -17,6 +17,8 @@ class ModelCluster final : public ControlEnvironment {
   struct Replica {
     ReplicaStatus status;
     int last_commit = 0;
+    // What a split reports, unless the table counts as round-robin.
+    std::vector<uint64_t> row_digests = {1, 2};
   };
 
   struct Node {
@@ -180,7 +182,9 @@ class ModelCluster final : public ControlEnvironment {
       for (const SplitPart& part : split->parts) {
         if (split->is_last_round) install_replica(node_index, part.replica, source->last_commit);
       }
-      return ReplicaBuildReply{};
+      TableDivision division{7, !split->round_robin_storage_ids.empty(), source->row_digests};
+      if (division.is_round_robin) std::ranges::sort(division.row_digests);
+      return ReplicaBuildReply{.divisions = {division}};
     }
     if (const auto* drop = std::get_if<DropReplica>(&request)) {
       std::erase_if(node.replicas, [&](const auto& entry) {
@@ -416,6 +420,19 @@ TEST(ShardControllerTest, NothingIsDroppedOrCopiedBeforeTheStandbyHasTheMap) {
   cluster.is_standby_stalled = false;
   cluster.run_for(40s);
   EXPECT_TRUE(cluster.nodes[0].replicas.empty());
+}
+
+TEST(ShardControllerTest, SplitIsPublishedOnlyIfAllReplicasHaveTheSameParts) {
+  ModelCluster cluster(2, 2);
+  cluster.nodes[0].replicas.at(0).row_digests = {2, 1};
+  cluster.nodes[0].replicas.at(1).row_digests = {1, 3};
+  cluster.nodes.emplace_back();
+  cluster.options.nodes.emplace_back();
+  cluster.controller->try_set_options(cluster.options);
+  cluster.run_for(100s);
+  EXPECT_EQ(cluster.layout.map.find_shard(0), nullptr);
+  EXPECT_NE(cluster.layout.map.find_shard(1), nullptr);
+  EXPECT_NE(cluster.controller->make_summary().last_error.find("storage ids 7"), std::string::npos);
 }
 
 TEST(ShardControllerTest, RandomFaultsAndResizesEndBalanced) {

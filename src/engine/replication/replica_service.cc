@@ -27,6 +27,13 @@ std::set<std::string> list_damaged_file_names(const SegmentFiles& files) {
   return file_names;
 }
 
+// Version 0.2.0 could give one content key to the differing parts that two replicas made in a
+// split.
+bool have_same_rows(const SegmentMetadata& left, const SegmentMetadata& right) {
+  return std::tie(left.row_count, left.min_row_id, left.max_row_id) ==
+         std::tie(right.row_count, right.min_row_id, right.max_row_id);
+}
+
 // Returns whether no other shard has more replicas.
 bool has_all_replicas(const ShardMap& map, ShardId shard_id) {
   const Shard* shard = map.find_shard(shard_id);
@@ -127,7 +134,7 @@ ReplicaImage ReplicaService::export_replica(const Requester& requester, ShardRep
 }
 
 void ReplicaService::finish_round(const Requester& requester, NewReplicas replicas,
-                                  uint64_t byte_count) {
+                                  ReplicaBuildReply reply) {
   hit_fault_point(replicas.empty() ? "replica_after_round" : "replica_before_install");
   const NodeStore::Lock lock = store_.acquire_lock();
   // This check runs under the store's lock. The handshake of a later coordinator ends the
@@ -138,8 +145,8 @@ void ReplicaService::finish_round(const Requester& requester, NewReplicas replic
     store_.install_replica(replica, std::move(image));
     staging_.discard_build(replica);
   }
-  environment_.replies.send_reply_after_flush(
-      requester, ReplicaBuildReply{byte_count, store_.get_participant().get_vote_number()});
+  reply.vote_number = store_.get_participant().get_vote_number();
+  environment_.replies.send_reply_after_flush(requester, std::move(reply));
 }
 
 void ReplicaService::handle(const Requester& requester, CopyReplica request) {
@@ -183,7 +190,8 @@ void ReplicaService::copy_replica(const Requester& requester, const CopyReplica&
       [&](const SegmentReference& reference) -> std::shared_ptr<const StoredSegment> {
     environment_.replies.check_is_current(requester);
     if (const auto local = reusable.find(reference.content_key);
-        local != reusable.end() && (!request.verifies_local_files || is_intact(*local->second))) {
+        local != reusable.end() && have_same_rows(local->second->metadata, reference.metadata) &&
+        (!request.verifies_local_files || is_intact(*local->second))) {
       return local->second;
     }
     const auto start_time = std::chrono::steady_clock::now();
@@ -201,7 +209,7 @@ void ReplicaService::copy_replica(const Requester& requester, const CopyReplica&
     if (!reference.bytes.empty()) return obtain_segment(reference);
     const auto entry = staging_.get_or_make_entry(request.replica, reference.content_key, [&] {
       const auto stored = obtain_segment(reference);
-      return stored ? std::make_shared<const SegmentParts>(1, SegmentRows{stored, PositionSet()})
+      return stored ? std::make_shared<const SegmentParts>(1, SegmentPart{stored, PositionSet()})
                     : nullptr;
     });
     if (!entry) return nullptr;
@@ -223,7 +231,7 @@ void ReplicaService::copy_replica(const Requester& requester, const CopyReplica&
     staging_.end_round(request.replica);
     NewReplicas replicas;
     if (request.is_last_round && image) replicas.emplace_back(request.replica, std::move(*image));
-    return finish_round(requester, std::move(replicas), byte_count);
+    return finish_round(requester, std::move(replicas), {byte_count});
   }
   throw_error(sqlstate::kSerializationFailure,
               "the segments of shard {} kept changing during its copy", request.replica.shard_id);
@@ -238,29 +246,21 @@ void ReplicaService::handle(const Requester& requester, SplitReplica request) {
 
 void ReplicaService::split_replica(const Requester& requester, const SplitReplica& request) {
   const ShardReplica build = request.parts.front().replica;
-  // A repeated attempt may divide the shard differently.
-  std::string key_prefix = fmt::format("{}:", request.source.shard_id);
-  for (const SplitPart& part : request.parts) key_prefix += fmt::format("{}:", part.buckets.end);
-  uint64_t byte_count = 0;
-  const auto get_parts = [&](const StoredSegment& source, StorageId storage_id) {
-    const std::string key = fmt::format("{}{}:{}", key_prefix, storage_id, get_content_key(source));
-    return staging_.get_or_make_entry(build, key, [&] {
-      environment_.replies.check_is_current(requester);
-      byte_count += source.metadata.byte_count;
-      if (byte_count > kMaxUnpacedByteCount) environment_.suspend_large_merges();
-      return std::make_shared<const SegmentParts>(
-          split_segment(source, storage_id, request.parts, environment_.builder));
-    });
-  };
-  std::vector<ReplicaImage> images =
-      split_image(export_replica(requester, request.source, request.is_last_round),
-                  request.parts.size(), get_parts);
+  SplitImages split = split_image(
+      export_replica(requester, request.source, request.is_last_round), request,
+      environment_.builder, std::bind_front(&StagingArea::get_or_make_entry, &staging_, build),
+      [&](uint64_t byte_count) {
+        environment_.replies.check_is_current(requester);
+        if (byte_count > kMaxUnpacedByteCount) environment_.suspend_large_merges();
+      });
   staging_.end_round(build);
+  if (!request.is_last_round) return finish_round(requester, {}, {split.byte_count});
   NewReplicas replicas;
-  for (size_t index = 0; request.is_last_round && index < images.size(); ++index) {
-    replicas.emplace_back(request.parts[index].replica, std::move(images[index]));
+  for (size_t index = 0; index < split.images.size(); ++index) {
+    replicas.emplace_back(request.parts[index].replica, std::move(split.images[index]));
   }
-  finish_round(requester, std::move(replicas), byte_count);
+  finish_round(requester, std::move(replicas),
+               {.byte_count = split.byte_count, .divisions = std::move(split.divisions)});
 }
 
 void ReplicaService::handle(const Requester& requester, UpgradeStorages request) {

@@ -45,7 +45,7 @@ class ReplicaService {
   // With `is_last_round`, waits until the replica has no prepared transaction.
   ReplicaImage export_replica(const Requester& requester, ShardReplica replica, bool is_last_round);
   // Installs the replicas, if there are any, and sends the reply.
-  void finish_round(const Requester& requester, NewReplicas replicas, uint64_t byte_count);
+  void finish_round(const Requester& requester, NewReplicas replicas, ReplicaBuildReply reply);
 
   ReplicationEnvironment& environment_;
   NodeStore& store_;

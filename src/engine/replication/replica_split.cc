@@ -42,13 +42,74 @@ std::vector<std::vector<uint32_t>> assign_rows(const NumberedRows& rows,
     const auto part = std::ranges::find_if(
         parts, [&](const SplitPart& each) { return each.buckets.contains(bucket); });
     if (part == parts.end()) {
-      throw_error(sqlstate::kDataCorrupted, "a row has bucket {}, which is in no part of its shard",
+      throw_error(sqlstate::kDataCorrupted,
+                  "a row has bucket {}, which is in no part of its shard; run VACUUM on the tables "
+                  "whose distribution column was dropped",
                   bucket);
     }
     positions[part - parts.begin()].push_back(row);
   }
   return positions;
 }
+
+// A table whose distribution column is dropped stays round-robin for as long as it has its storage.
+// Its older segments name that column until VACUUM rewrites them, on each replica separately.
+bool is_round_robin(const TableImage& table, const SplitReplica& request) {
+  const auto newest = std::ranges::max_element(table.segments, {}, [](const SegmentImage& each) {
+    return each.stored->metadata.max_row_id;
+  });
+  return newest->stored->metadata.design.distribution_columns.empty() ||
+         std::ranges::count(request.round_robin_storage_ids, table.record.table_id.storage_id) > 0;
+}
+
+SegmentParts split_segment(const StoredSegment& source, StorageId storage_id,
+                           const SegmentDesign& design, std::span<const SplitPart> parts,
+                           const SegmentBuilder& builder) {
+  NumberedRows rows{.batch = {.row_count = source.metadata.row_count}};
+  for (const ColumnSchema& column : source.segment->get_columns()) {
+    rows.add_column(column.column_number, flatten_vector(source.segment->read_column(column)));
+  }
+  const auto positions = assign_rows(rows, design, parts);
+  SegmentParts results(parts.size());
+  for (size_t index = 0; index < parts.size(); ++index) {
+    if (positions[index].empty()) continue;
+    NumberedRows part{rows.column_numbers, select_rows(rows.batch, positions[index])};
+    for (Vector& column : part.batch.columns) column = flatten_vector(column);
+    // The parts keep the dead rows, on which replicas may disagree. All replicas that divide the
+    // same source file by the same rule therefore write parts with the same rows.
+    const std::string content_key = hash_to_content_key(fmt::format(
+        "{} {} {} {} {} {}", get_content_key(source), parts[0].replica.shard_id, parts.size(),
+        parts[index].buckets.begin, parts[index].buckets.end, design.distribution_columns.size()));
+    results[index] = {builder.build_segment(storage_id, part, design, content_key),
+                      PositionSet(positions[index].size(), positions[index].data())};
+  }
+  return results;
+}
+
+// Returns entries that have only their digests.
+SegmentParts compute_row_digests(const SegmentImage& source, const SegmentParts& parts) {
+  const Vector row_ids =
+      flatten_vector(source.stored->segment->read_column(get_hidden_column(kRowIdColumn)));
+  SegmentParts results(parts.size());
+  for (size_t index = 0; index < parts.size(); ++index) {
+    const auto& deleted = source.versions.get_deleted_positions();
+    const PositionSet live = deleted ? parts[index].positions - *deleted : parts[index].positions;
+    for (const uint32_t position : live)
+      results[index].row_digest += hash_integer(row_ids.get_values<RowId>()[position]);
+  }
+  return results;
+}
+
+// The next version of a deleted row may have another key, and so be in another part. A writer that
+// took such a row for deleted would lose its update.
+RowVersions mark_deletions_as_moves(const RowVersions& source) {
+  RowVersions versions = source;
+  if (const auto& deleted = source.get_deleted_positions())
+    versions.add_deletions(source.get_deletions(), *deleted - source.get_dead_positions());
+  return versions;
+}
+
+}  // namespace
 
 RowVersions select_versions(const RowVersions& source, uint32_t source_row_count,
                             const PositionSet& positions) {
@@ -62,49 +123,49 @@ RowVersions select_versions(const RowVersions& source, uint32_t source_row_count
   return versions;
 }
 
-}  // namespace
-
-SegmentParts split_segment(const StoredSegment& source, StorageId storage_id,
-                           std::span<const SplitPart> parts, const SegmentBuilder& builder) {
-  NumberedRows rows{.batch = {.row_count = source.metadata.row_count}};
-  for (const ColumnSchema& column : source.segment->get_columns()) {
-    rows.add_column(column.column_number, flatten_vector(source.segment->read_column(column)));
-  }
-  const auto positions = assign_rows(rows, source.metadata.design, parts);
-  SegmentParts results(parts.size());
-  for (size_t index = 0; index < parts.size(); ++index) {
-    if (positions[index].empty()) continue;
-    NumberedRows part{rows.column_numbers, select_rows(rows.batch, positions[index])};
-    for (Vector& column : part.batch.columns) column = flatten_vector(column);
-    // The parts keep the dead rows, on which replicas may disagree. All replicas with the same
-    // source file therefore write identical parts, and can give them the same content key.
-    const std::string content_key = hash_to_content_key(
-        fmt::format("{} {} {} {} {}", get_content_key(source), parts[0].replica.shard_id,
-                    parts.size(), parts[index].buckets.begin, parts[index].buckets.end));
-    results[index] = {builder.build_segment(storage_id, part, source.metadata.design, content_key),
-                      PositionSet(positions[index].size(), positions[index].data())};
-  }
-  return results;
-}
-
-std::vector<ReplicaImage> split_image(
-    const ReplicaImage& source, size_t part_count,
-    absl::FunctionRef<std::shared_ptr<const SegmentParts>(const StoredSegment&, StorageId)>
-        get_parts) {
-  std::vector<ReplicaImage> images(part_count, {.coverage = source.coverage});
+SplitImages split_image(const ReplicaImage& source, const SplitReplica& request,
+                        const SegmentBuilder& builder, SegmentPartCache cache,
+                        absl::FunctionRef<void(uint64_t)> before_rewrite) {
+  const size_t part_count = request.parts.size();
+  // A repeated attempt may divide the shard differently.
+  std::string key_prefix = fmt::format("{}:", request.source.shard_id);
+  for (const SplitPart& part : request.parts) key_prefix += fmt::format("{}:", part.buckets.end);
+  SplitImages result{.images = std::vector(part_count, ReplicaImage{source.coverage})};
   for (const TableImage& table : source.tables) {
-    for (ReplicaImage& image : images) image.tables.push_back({table.record});
-    for (const auto& [stored, versions] : table.segments) {
-      const auto parts = get_parts(*stored, table.record.table_id.storage_id);
+    for (ReplicaImage& image : result.images) image.tables.push_back({table.record});
+    if (table.segments.empty()) continue;
+    const StorageId storage_id = table.record.table_id.storage_id;
+    TableDivision& division = result.divisions.emplace_back(
+        storage_id, is_round_robin(table, request), std::vector<uint64_t>(part_count));
+    for (const SegmentImage& segment : table.segments) {
+      const StoredSegment& stored = *segment.stored;
+      SegmentDesign design = stored.metadata.design;
+      if (division.is_round_robin) design.distribution_columns.clear();
+      const std::string key =
+          fmt::format("{}{}:{}:{}", key_prefix, storage_id, design.distribution_columns.size(),
+                      get_content_key(stored));
+      const SharedSegmentParts parts = cache(key, [&] {
+        before_rewrite(result.byte_count += stored.metadata.byte_count);
+        return std::make_shared<const SegmentParts>(
+            split_segment(stored, storage_id, design, request.parts, builder));
+      });
+      // The deleted rows of a segment only increase, so their number identifies them.
+      const SharedSegmentParts digests =
+          cache(fmt::format("{}:{}", key, segment.versions.get_deleted_count()), [&] {
+            return std::make_shared<const SegmentParts>(compute_row_digests(segment, *parts));
+          });
+      const RowVersions versions =
+          division.is_round_robin ? segment.versions : mark_deletions_as_moves(segment.versions);
       for (size_t index = 0; index < part_count; ++index) {
-        const SegmentRows& part = parts->at(index);
+        const SegmentPart& part = parts->at(index);
         if (!part.stored) continue;
-        images[index].tables.back().segments.push_back(
-            {part.stored, select_versions(versions, stored->metadata.row_count, part.positions)});
+        division.row_digests[index] += digests->at(index).row_digest;
+        result.images[index].tables.back().segments.push_back(
+            {part.stored, select_versions(versions, stored.metadata.row_count, part.positions)});
       }
     }
   }
-  return images;
+  return result;
 }
 
 UpgradedImages upgrade_image(ReplicaImage source, std::span<const StorageDistribution> storages) {

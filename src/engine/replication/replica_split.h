@@ -9,19 +9,39 @@
 
 namespace mpp {
 
-// For each part of a split: the positions of its rows in the source segment, and a segment that has
-// those rows in the same order, or null if there are none.
-using SegmentParts = std::vector<SegmentRows>;
+// The rows of a source segment that belong to a new replica.
+struct SegmentPart {
+  // Has those rows in the same order. Null if there are none.
+  std::shared_ptr<const StoredSegment> stored;
+  // In the source segment.
+  PositionSet positions;
+  // See TableDivision::row_digests.
+  uint64_t row_digest = 0;
+};
+using SegmentParts = std::vector<SegmentPart>;
+using SharedSegmentParts = std::shared_ptr<const SegmentParts>;
 
-// Reads the whole segment, and may write files. Throws Error.
-SegmentParts split_segment(const StoredSegment& source, StorageId storage_id,
-                           std::span<const SplitPart> parts, const SegmentBuilder& builder);
+// Returns the result of an earlier call with the same key, or else that of the function.
+using SegmentPartCache = absl::FunctionRef<SharedSegmentParts(
+    const std::string& key, absl::FunctionRef<SharedSegmentParts()> make_parts)>;
 
-// Returns one image for each of `part_count` parts. `get_parts` returns split_segment().
-std::vector<ReplicaImage> split_image(
-    const ReplicaImage& source, size_t part_count,
-    absl::FunctionRef<std::shared_ptr<const SegmentParts>(const StoredSegment&, StorageId)>
-        get_parts);
+struct SplitImages {
+  // One for each part.
+  std::vector<ReplicaImage> images;
+  std::vector<TableDivision> divisions;
+  // The size of the source segments that were not in the cache.
+  uint64_t byte_count = 0;
+};
+
+// Reads the segments that are not in `cache`, and may write files. Calls `before_rewrite` with the
+// current SplitImages::byte_count before each. Throws Error.
+SplitImages split_image(const ReplicaImage& source, const SplitReplica& request,
+                        const SegmentBuilder& builder, SegmentPartCache cache,
+                        absl::FunctionRef<void(uint64_t)> before_rewrite);
+
+// Returns the stamps of the rows at `positions`, renumbered from 0.
+RowVersions select_versions(const RowVersions& source, uint32_t source_row_count,
+                            const PositionSet& positions);
 
 struct UpgradedImages {
   ReplicaImage hashed;

@@ -15,7 +15,7 @@ namespace mpp {
 // throw. Thread-safe.
 class StagingArea {
  public:
-  using Entry = std::shared_ptr<const SegmentParts>;
+  using Entry = SharedSegmentParts;
 
   void begin_round(ShardReplica build);
   // Returns the entry for `key`. If there is none, calls `make_entry`, which may return null.

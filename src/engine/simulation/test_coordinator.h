@@ -195,15 +195,14 @@ class SimulatedCoordinator final : public ControlEnvironment {
     export_settled_replica(
         order, order.node_index, split.source, [=, this](const ReplicaImage& image) {
           NodeProcess& process = get_process(order.node_index);
-          const auto images = split_image(
-              image, split.parts.size(), [&](const StoredSegment& source, StorageId storage_id) {
-                return std::make_shared<const SegmentParts>(
-                    split_segment(source, storage_id, split.parts, process.builder));
-              });
-          for (size_t index = 0; index < images.size(); ++index) {
-            process.store.install_replica(split.parts[index].replica, images[index]);
+          const SplitImages result = split_image(
+              image, split, process.builder,
+              [](const std::string& /*key*/, const auto& make_parts) { return make_parts(); },
+              [](uint64_t /*byte_count*/) {});
+          for (size_t index = 0; index < result.images.size(); ++index) {
+            process.store.install_replica(split.parts[index].replica, result.images[index]);
           }
-          answer_order(order, ReplicaBuildReply{});
+          answer_order(order, ReplicaBuildReply{.divisions = result.divisions});
         });
   }
 
