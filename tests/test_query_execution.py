@@ -220,7 +220,7 @@ def test_rescans_of_a_small_table_reuse_its_rows(accounts, connection):
                FROM generate_series(1, 50) n"""
     accounts.assert_same_result(query)
     (gather,) = find_nodes(explain(connection, query, ", ANALYZE"), "Gather")
-    assert gather["Actual Rows"] == 20
+    assert gather["Actual Rows"] == 10
 
 
 def test_rescans_of_a_large_table_push_the_parameter_down(accounts, connection):

@@ -18,8 +18,8 @@ enum class RowDemand : uint8_t {
 // itself is speculative, and leaves the demand on its children.
 class DemandAnalysis {
  public:
-  DemandAnalysis(RowDemand rows, const std::vector<ColumnId>& columns)
-      : rows_(rows), columns_(columns.begin(), columns.end()) {}
+  DemandAnalysis(const QueryPlan& plan, RowDemand rows, const std::vector<ColumnId>& columns)
+      : plan_(plan), rows_(rows), columns_(columns.begin(), columns.end()) {}
 
   bool is_speculative(const PlanNode& node) {
     if (std::visit([&](const auto& operation) { return check_operator(operation, node); },
@@ -37,7 +37,9 @@ class DemandAnalysis {
           columns.push_back(append->child_columns[child_index][index]);
         }
       }
-      if (DemandAnalysis(rows_, columns).is_speculative(node.children[child_index])) return true;
+      if (DemandAnalysis(plan_, rows_, columns).is_speculative(node.children[child_index])) {
+        return true;
+      }
     }
     return false;
   }
@@ -70,6 +72,13 @@ class DemandAnalysis {
     if (rows_ != RowDemand::kPrefix) return;
     rows_ = RowDemand::kAll;
     columns_.clear();
+  }
+
+  [[nodiscard]] bool can_overflow(AggregateFunction function, ColumnId result_column) const {
+    const TypeId type_id = plan_.column_types[result_column].id;
+    return function == AggregateFunction::kMoments ||
+           (function == AggregateFunction::kSum &&
+            (is_float(type_id) || type_id == TypeId::kInterval));
   }
 
   bool check_operator(const ScanOperator& scan, const PlanNode& /*node*/) const {
@@ -119,6 +128,10 @@ class DemandAnalysis {
   }
 
   bool check_operator(const AggregateOperator& grouping, const PlanNode& /*node*/) {
+    const bool result = std::ranges::any_of(grouping.aggregates, [&](const Aggregate& aggregate) {
+      return can_overflow(aggregate.function, aggregate.column_id) &&
+             !is_demanded(aggregate.column_id);
+    });
     demand_whole_input();
     // The optimizer also groups partially by the operands of expressions that may not be needed.
     const ColumnSet demanded_columns = std::exchange(columns_, {});
@@ -130,7 +143,7 @@ class DemandAnalysis {
         columns_.insert(*input);
       }
     }
-    return false;
+    return result;
   }
 
   bool check_operator(const LimitOperator& limit, const PlanNode& /*node*/) {
@@ -147,6 +160,13 @@ class DemandAnalysis {
   }
 
   bool check_operator(const WindowOperator& window, const PlanNode& node) {
+    const bool result = std::ranges::any_of(window.functions, [&](const WindowFunction& function) {
+      using enum WindowFunctionKind;
+      const bool can_fail = function.kind == kAggregate
+                                ? can_overflow(function.aggregate_function, function.column_id)
+                                : function.kind == kNtile || function.kind == kNthValue;
+      return can_fail && !is_demanded(function.column_id);
+    });
     check_operator(SortOperator{window.order_keys}, node);
     columns_.insert(window.partition_keys.begin(), window.partition_keys.end());
     for (const WindowFunction& function : window.functions) {
@@ -156,11 +176,12 @@ class DemandAnalysis {
                                    window.frame_end.kind != FrameBoundKind::kPreceding;
       if (reads_every_row) columns_.insert(function.arguments.begin(), function.arguments.end());
     }
-    return false;
+    return result;
   }
 
   static bool check_operator(const auto& /*operation*/, const PlanNode& /*node*/) { return false; }
 
+  const QueryPlan& plan_;
   RowDemand rows_;
   // The columns whose values the query needs in each of those rows.
   ColumnSet columns_;
@@ -178,9 +199,9 @@ bool has_speculative_errors(const QueryPlan& plan, bool may_stop_early) {
   // Without an order, any row may be the first. Such a result streams instead of being held back.
   const RowDemand rows =
       may_stop_early && has_sort(plan.root) ? RowDemand::kPrefix : RowDemand::kAll;
-  return DemandAnalysis(rows, plan.root.output_columns).is_speculative(plan.root) ||
-         std::ranges::any_of(plan.shared_plans, [](const SharedPlan& shared) {
-           return DemandAnalysis(RowDemand::kUnknown, {}).is_speculative(shared.root);
+  return DemandAnalysis(plan, rows, plan.root.output_columns).is_speculative(plan.root) ||
+         std::ranges::any_of(plan.shared_plans, [&](const SharedPlan& shared) {
+           return DemandAnalysis(plan, RowDemand::kUnknown, {}).is_speculative(shared.root);
          });
 }
 

@@ -22,15 +22,8 @@
 #include "postgres/postgres_expression.h"
 #include "postgres/settings.h"
 
-extern "C" {
-#include "utils/guc.h"
-}
-
 namespace mpp {
 namespace {
-
-// The server removes the files of this directory at startup, and base backups skip it.
-constexpr const char* kSpillDirectory = "base/pgsql_tmp";
 
 // With fewer running queries, the nodes have idle time, and a delay would only add latency.
 constexpr uint32_t kMinSharingQueryCount = 16;
@@ -192,10 +185,7 @@ class RetryingQuery final : public DistributedQuery {
       if (!returned_rows_.has_unmatched_rows()) break;
       if (const Batch new_rows = returned_rows_.remove_matching_rows(batch);
           new_rows.row_count > 0) {
-        if (!held_rows_)
-          held_rows_ = SpillFile::create(
-              {kSpillDirectory,
-               temp_file_limit < 0 ? UINT64_MAX : static_cast<uint64_t>(temp_file_limit) << 10});
+        if (!held_rows_) held_rows_ = SpillFile::create(make_session_spill_directory());
         held_rows_->write_batch(new_rows);
       }
     }

@@ -6,12 +6,12 @@
 
 namespace mpp {
 
-// Returns whether the value of an operand can have caused `error`, which is then an error of the
-// query only if the query needs that value. Errors of connections, transactions, privileges,
-// resources, operator intervention and storage are not of this kind.
+// Returns whether the evaluation of an expression can have caused `error`, which is then an error
+// of the query only if the query needs that value. Errors of connections, transactions, resources,
+// exchanges, operator intervention and storage are not of this kind.
 inline bool is_evaluation_error(const Error& error) {
-  constexpr std::string_view kOtherPrefixes[] = {"08", "23505", "25", "28", "40", "42501", "53",
-                                                 "54", "55",    "57", "58", "72", "XX"};
+  constexpr std::string_view kOtherPrefixes[] = {"08",  "23505", "25", "28", "40", "53",
+                                                 "54M", "55",    "57", "58", "72", "XX"};
   return std::ranges::none_of(kOtherPrefixes, [&](std::string_view prefix) {
     return error.get_info().sqlstate.starts_with(prefix);
   });

@@ -4,6 +4,8 @@
 
 extern "C" {
 #include "access/sysattr.h"
+#include "access/transam.h"
+#include "catalog/pg_proc.h"
 #include "catalog/pg_type_d.h"
 #include "utils/array.h"
 #include "utils/lsyscache.h"
@@ -117,6 +119,8 @@ bool has_outer_reference(void* node) {
         return as<Aggref>(descendant)->agglevelsup >= depth;
       case T_GroupingFunc:
         return as<GroupingFunc>(descendant)->agglevelsup >= depth;
+      case T_CurrentOfExpr:
+      case T_MergeSupportFunc:
       case T_ReturningExpr:
         return true;
       case T_RangeTblEntry:
@@ -126,6 +130,59 @@ bool has_outer_reference(void* node) {
         return false;
     }
   });
+}
+
+bool is_scalar_operation(Node* node) {
+  switch (nodeTag(node)) {
+    case T_ArrayCoerceExpr:
+    case T_ArrayExpr:
+    case T_BoolExpr:
+    case T_BooleanTest:
+    case T_CaseExpr:
+    case T_CaseTestExpr:
+    case T_CaseWhen:
+    case T_CoalesceExpr:
+    case T_CoerceToDomain:
+    case T_CoerceViaIO:
+    case T_CollateExpr:
+    case T_Const:
+    case T_ConvertRowtypeExpr:
+    case T_DistinctExpr:
+    case T_FieldSelect:
+    case T_FieldStore:
+    case T_FuncExpr:
+    case T_JsonBehavior:
+    case T_JsonConstructorExpr:
+    case T_JsonExpr:
+    case T_JsonIsPredicate:
+    case T_JsonValueExpr:
+    case T_List:
+    case T_MinMaxExpr:
+    case T_NamedArgExpr:
+    case T_NullIfExpr:
+    case T_NullTest:
+    case T_OpExpr:
+    case T_RelabelType:
+    case T_RowCompareExpr:
+    case T_RowExpr:
+    case T_SQLValueFunction:
+    case T_ScalarArrayOpExpr:
+    case T_SubscriptingRef:
+    case T_XmlExpr:
+      return true;
+    case T_Param:
+      return as<Param>(node)->paramkind != PARAM_MULTIEXPR;
+    default:
+      return false;
+  }
+}
+
+bool calls_mutable_user_function(Node* node) {
+  const auto is_mutable = [](Oid function_oid, void*) {
+    return function_oid >= FirstNormalObjectId &&
+           func_volatile(function_oid) != PROVOLATILE_IMMUTABLE;
+  };
+  return call_postgres([&] { return check_functions_in_node(node, is_mutable, nullptr); });
 }
 
 bool has_sublink(void* expression) {

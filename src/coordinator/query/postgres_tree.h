@@ -45,6 +45,13 @@ Node* transform_children(Node* node, absl::FunctionRef<Node*(Node*)> transform);
 // Returns whether `node` refers to a column, aggregate or CTE of a query that is not inside it.
 bool has_outer_reference(void* node);
 
+// Returns whether `node` is a constant, a parameter, a list, or a scalar expression whose value
+// depends only on its children and its functions, and not on a row or on the executor's state.
+bool is_scalar_operation(Node* node);
+// Returns whether `node` itself calls a user-defined function that is not immutable. Even a stable
+// one can return another value each time, if it runs a query with LIMIT.
+bool calls_mutable_user_function(Node* node);
+
 bool has_sublink(void* expression);
 bool is_deeper_than(void* node, int level_count);
 

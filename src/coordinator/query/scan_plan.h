@@ -24,6 +24,8 @@ enum QueryScanField {
   kRelationOidsField,
   // A list of lists with PostgresSourceFields.
   kPostgresSourcesField,
+  // A Boolean: the statement was planned for the values of its parameters.
+  kIsCustomPlanField,
 };
 
 enum PostgresSourceField { kNodeNumberField, kSourceAttributesField, kStatementField };

@@ -8,6 +8,7 @@
 
 extern "C" {
 #include "storage/ipc.h"
+#include "utils/guc.h"
 }
 
 namespace mpp {
@@ -16,6 +17,11 @@ namespace {
 MemoryBudget* shared_budget;
 
 }  // namespace
+
+SpillDirectory make_session_spill_directory() {
+  return {kSpillDirectory,
+          temp_file_limit < 0 ? UINT64_MAX : static_cast<uint64_t>(temp_file_limit) << 10};
+}
 
 MemoryBudget& get_session_memory_budget() {
   static MemoryBudget* const budget = [] {

@@ -1,8 +1,15 @@
 #pragma once
 
+#include "common/spill_directory.h"
 #include "execution/memory_budget.h"
 
 namespace mpp {
+
+// The server removes the files of this directory at startup, and base backups skip it.
+inline constexpr const char* kSpillDirectory = "base/pgsql_tmp";
+
+// Returns kSpillDirectory with a new quota of temp_file_limit.
+SpillDirectory make_session_spill_directory();
 
 // The parent of the budgets of this session's queries. All sessions share half of mpp.memory_limit.
 MemoryBudget& get_session_memory_budget();

@@ -1,4 +1,5 @@
 #include "coordinator/query/binder/binder.h"
+#include "coordinator/query/binder/function_shippability.h"
 #include "postgres/datum_conversion.h"
 
 extern "C" {
@@ -133,8 +134,8 @@ List* list_restrictions(Query* query, int index) {
       call_postgres([&] { return make_ands_implicit(as<Expr>(query->jointree->quals)); });
   foreach_ptr(Node, conjunct, conjuncts) {
     if (has_descendant(conjunct, [&](Node* node, Index) {
-          return IsA(node, SubLink) || (IsA(node, Var) && (as<Var>(node)->varno != index ||
-                                                           as<Var>(node)->varlevelsup != 0));
+          if (!IsA(node, Var)) return !is_scalar_operation(node);
+          return as<Var>(node)->varno != index || as<Var>(node)->varlevelsup != 0;
         })) {
       continue;
     }
@@ -182,6 +183,15 @@ size_t Binder::add_postgres_source(void* identity, Query* query) {
   if (!is_analyzing() || source.node_number < 0) {
     throw UnsupportedQuery(
         "a coordinator table in a subquery that is an argument of a SQL function");
+  }
+  // The engine reads a source whether or not the query needs its rows, and may read it again.
+  if (const char* name = find_side_effect(as_node(query))) {
+    throw UnsupportedQuery(fmt::format("volatile function {}", name));
+  }
+  if (has_descendant(query, [](Node* node, Index) {
+        return IsA(node, Query) && as<Query>(node)->rowMarks != NIL;
+      })) {
+    throw UnsupportedQuery("a locking clause");
   }
   const int first_width = list_length(expand_columns(linitial_node(RangeTblEntry, query->rtable)));
   foreach_node(TargetEntry, target, query->targetList) {

@@ -113,12 +113,19 @@ Expression Binder::bind_sample_filter(TableSampleClause* sample, ColumnId locato
                          make_int64(std::llrint(0x1p32 * percent / 100)));
 }
 
-PlanNode Binder::bind_virtual_columns(Relation relation, int index, PlanNode node, Scope& scope) {
+void Binder::bind_virtual_columns(Relation relation, int index, List* expressions, Scope& scope) {
   const TupleConstr* constraints = relation->rd_att->constr;
-  if (constraints == nullptr || !constraints->has_generated_virtual) return node;
+  if (constraints == nullptr || !constraints->has_generated_virtual) return;
   std::vector<NamedExpression> projection;
   for (int number = 1; number <= RelationGetNumberOfAttributes(relation); ++number) {
-    if (TupleDescAttr(relation->rd_att, number - 1)->attgenerated != ATTRIBUTE_GENERATED_VIRTUAL) {
+    const auto reads_column = [&](Node* node, Index depth) {
+      const auto* variable = as<Var>(node);
+      return IsA(node, Var) && variable->varlevelsup == depth && variable->varno == index &&
+             (variable->varattno == number || variable->varattno == InvalidAttrNumber);
+    };
+    if (TupleDescAttr(relation->rd_att, number - 1)->attgenerated != ATTRIBUTE_GENERATED_VIRTUAL ||
+        scope.columns.contains({index, number}) ||
+        (expressions != NIL && !has_descendant(expressions, reads_column))) {
       continue;
     }
     Node* definition = call_postgres([&] {
@@ -129,7 +136,7 @@ PlanNode Binder::bind_virtual_columns(Relation relation, int index, PlanNode nod
     Expression value = bind_expression(folder_.fold_expression(definition), scope);
     scope.columns[{index, number}] = define_column(plan_, std::move(value), projection);
   }
-  return add_projection(std::move(node), std::move(projection));
+  scope.node = add_projection(std::move(scope.node), std::move(projection));
 }
 
 void Binder::add_system_columns(PlanNode& scan, const RangeTblEntry& entry, bool has_table_oid,
@@ -180,17 +187,29 @@ List* Binder::list_members(Relation parent, int index, const Scope& scope) {
   if (!entry->inh || !parent->rd_rel->relhassubclass) {
     return call_postgres([&] { return lappend_oid(NIL, entry->relid); });
   }
+  // A table that has become a member since the analysis is not part of the statement.
+  const auto keep_planned = [&](List* member_oids) {
+    if (is_analyzing()) return member_oids;
+    const std::span planned_oids(list_head(relation_oids_), list_length(relation_oids_));
+    List* kept_oids = NIL;
+    foreach_oid(member_oid, member_oids) {
+      if (!std::ranges::binary_search(planned_oids, member_oid, {}, &ListCell::oid_value)) continue;
+      kept_oids = call_postgres([&] { return lappend_oid(kept_oids, member_oid); });
+    }
+    return kept_oids;
+  };
   if (parent->rd_rel->relkind != RELKIND_PARTITIONED_TABLE) {
-    return call_postgres(
-        [&] { return find_all_inheritors(entry->relid, AccessShareLock, nullptr); });
+    return keep_planned(
+        call_postgres([&] { return find_all_inheritors(entry->relid, AccessShareLock, nullptr); }));
   }
   // The analysis must cover every execution, so it prunes by immutable values only.
   Node* filter = copy_restrictions(scope.query, index);
-  List* member_oids = list_matching_partitions(
-      parent, is_analyzing() ? folder_.simplify_predicate(filter) : folder_.fold_predicate(filter));
+  List* member_oids = keep_planned(
+      list_matching_partitions(parent, is_analyzing() ? folder_.simplify_predicate(filter)
+                                                      : folder_.fold_predicate(filter)));
   if (has_distributed_table(member_oids)) return member_oids;
   // One scan remains in any case, because it defines the columns.
-  foreach_oid(member_oid, list_matching_partitions(parent, NIL)) {
+  foreach_oid(member_oid, keep_planned(list_matching_partitions(parent, NIL))) {
     if (!is_distributed_table(OpenRelation(member_oid).get())) continue;
     return call_postgres([&] { return lappend_oid(member_oids, member_oid); });
   }
@@ -272,13 +291,16 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
     scope.columns[{index, numbers[position]}] = column_id;
   }
   for (std::vector<ColumnId>& child : append.child_columns) std::erase(child, kUnboundColumn);
-  PlanNode node =
+  scope.node =
       scans.size() == 1 ? std::move(scans[0]) : PlanNode{std::move(append), std::move(scans)};
-  scope.node = bind_virtual_columns(parent.get(), index, std::move(node), scope);
+  // The error of a virtual column could reveal a row, so each is computed as late as possible.
   foreach_ptr(Node, policy, entry->securityQuals) {
+    bind_virtual_columns(parent.get(), index, call_postgres([&] { return lappend(NIL, policy); }),
+                         scope);
     bind_filter(folder_.fold_predicate(policy), scope);
     scope.node = make_node(FilterOperator{.is_barrier = true}, std::move(scope.node));
   }
+  bind_virtual_columns(parent.get(), index, NIL, scope);
   return std::move(scope.node);
 }
 

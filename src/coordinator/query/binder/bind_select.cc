@@ -5,6 +5,7 @@
 #include "postgres/datum_conversion.h"
 
 extern "C" {
+#include "catalog/pg_type_d.h"
 #include "optimizer/optimizer.h"
 #include "utils/builtins.h"
 #include "utils/lsyscache.h"
@@ -123,6 +124,12 @@ BoundSelect Binder::bind_select(Query* query, Scope* parent) {
   }
   if (query->rowMarks != NIL) throw UnsupportedQuery("a locking clause");
   if (query->hasTargetSRFs) check_target_set_functions(query);
+  foreach_node(TargetEntry, target, query->targetList) {
+    // PostgreSQL can convert such an operand of a set operation only if its planner sees it.
+    if (IsA(target->expr, CollateExpr) && exprType(as_node(target->expr)) == UNKNOWNOID) {
+      throw UnsupportedQuery("an untyped literal with COLLATE");
+    }
+  }
   check_plan_size(plan_);
   Scope scope{query, parent, static_cast<ColumnId>(plan_.column_types.size())};
   scope.system_attributes = list_system_attributes(query);

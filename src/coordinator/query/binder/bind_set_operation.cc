@@ -3,6 +3,7 @@
 #include "postgres/datum_conversion.h"
 
 extern "C" {
+#include "catalog/pg_type_d.h"
 #include "parser/parse_coerce.h"
 }
 
@@ -73,6 +74,7 @@ BoundSelect Binder::bind_set_operation(Node* node, Scope& scope) {
       const int position = foreach_current_index(type_oid);
       const Oid operand_type_oid = get_operand_type(operand, position, scope);
       if (operand_type_oid == type_oid) continue;
+      if (operand_type_oid == UNKNOWNOID) throw UnsupportedQuery("an untyped literal with COLLATE");
       Node* cast = call_postgres([&] {
         Param* value = makeNode(Param);
         *value = {.xpr = value->xpr,

@@ -62,13 +62,15 @@ Binder::NestingGuard::NestingGuard(Binder& binder) : depth_(binder.nesting_depth
 }
 
 Binder::Binder(Query* root, std::optional<ExecutionBinding> execution,
-               std::vector<PostgresSource> postgres_sources, std::vector<double> source_row_counts)
+               std::vector<PostgresSource> postgres_sources, std::vector<double> source_row_counts,
+               List* relation_oids)
     : root_(root),
       execution_(execution),
       folder_(execution ? execution->plan_state : nullptr),
       calls_(capture_session_settings()),
       postgres_sources_(std::move(postgres_sources)),
-      source_row_counts_(std::move(source_row_counts)) {}
+      source_row_counts_(std::move(source_row_counts)),
+      relation_oids_(relation_oids) {}
 
 ColumnId Binder::add_column(Type type, const char* qualifier, const char* name) {
   const ColumnId column_id = plan_.add_column(type);
@@ -174,8 +176,9 @@ bool can_filter_on_nodes(Oid relation_oid, Node* filter, bool is_error_allowed) 
 }
 
 BoundQuery bind_query(Query* query, const std::vector<PostgresSource>& postgres_sources,
-                      const std::vector<double>& source_row_counts, ExecutionBinding execution) {
-  Binder binder(query, execution, postgres_sources, source_row_counts);
+                      const std::vector<double>& source_row_counts, List* relation_oids,
+                      ExecutionBinding execution) {
+  Binder binder(query, execution, postgres_sources, source_row_counts, relation_oids);
   return binder.finish_query(binder.bind_select(query, nullptr));
 }
 

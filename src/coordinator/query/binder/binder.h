@@ -76,7 +76,7 @@ class Binder {
   // Without an `execution`, the binder only analyzes, and chooses the PostgreSQL sources itself.
   Binder(Query* root, std::optional<ExecutionBinding> execution,
          std::vector<PostgresSource> postgres_sources = {},
-         std::vector<double> source_row_counts = {});
+         std::vector<double> source_row_counts = {}, List* relation_oids = NIL);
 
   BoundSelect bind_select(Query* query, Scope* parent);
   BoundSelect bind_table_scan(Oid relation_oid, List* attribute_numbers, List* filters);
@@ -159,7 +159,8 @@ class Binder {
   void add_partition(ScanOperator& scan, Oid relation_oid, StorageId storage_id);
   Expression bind_sample_filter(TableSampleClause* sample, ColumnId locator_column);
   ColumnId add_row_locator(PlanNode& scan);
-  PlanNode bind_virtual_columns(Relation relation, int index, PlanNode node, Scope& scope);
+  // Adds the virtual columns that `expressions` read to scope.node, or all remaining ones for NIL.
+  void bind_virtual_columns(Relation relation, int index, List* expressions, Scope& scope);
 
   // bind_postgres_source.cc. `identity` is the RangeTblEntry or CommonTableExpr that the source is
   // for.
@@ -218,7 +219,8 @@ class Binder {
   ColumnSet referenced_columns_;
   // All references to a CTE with a TABLESAMPLE clause must get the same rows.
   absl::flat_hash_map<TableSampleClause*, uint32_t> sample_seeds_;
-  List* relation_oids_ = NIL;
+  // See QueryAnalysis. The analysis collects them, and an execution reads no others.
+  List* relation_oids_;
   int cte_reference_count_ = 0;
   int nesting_depth_ = 0;
   size_t expression_node_count_ = 0;

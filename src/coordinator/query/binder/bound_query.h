@@ -34,7 +34,7 @@ struct PostgresSource {
 
 struct QueryAnalysis {
   std::vector<PostgresSource> postgres_sources;
-  // The distributed tables that are scanned, and the parents of those that are partitions.
+  // The distributed tables that are scanned, and the parents of those that are partitions; sorted.
   List* relation_oids = NIL;
   // PlanInvalItems of the functions and domains that were inlined.
   List* invalidation_items = NIL;
@@ -89,9 +89,10 @@ struct ExecutionBinding {
 };
 
 // A Var of ctid with type bigint stands for the row locator. tableoid may have that type too.
-// `postgres_sources` are those of analyze_query(), with their estimated row counts.
+// `postgres_sources` and `relation_oids` are those of analyze_query().
 BoundQuery bind_query(Query* query, const std::vector<PostgresSource>& postgres_sources,
-                      const std::vector<double>& source_row_counts, ExecutionBinding execution);
+                      const std::vector<double>& source_row_counts, List* relation_oids,
+                      ExecutionBinding execution);
 
 // Binds a scan of one table that emits `attribute_numbers`; SelfItemPointerAttributeNumber stands
 // for the row locator. can_filter_on_nodes() holds for all `filters`.

@@ -1,5 +1,6 @@
 #include "coordinator/query/binder/constant_folder.h"
 
+#include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/evaluation_error.h"
 #include "postgres/subtransaction.h"
 
@@ -25,18 +26,10 @@ bool depends_on_row(Node* node) {
       return as<FuncExpr>(node)->funcretset || has_child(node, depends_on_row);
     case T_ArrayCoerceExpr:
       return depends_on_row(as_node(as<ArrayCoerceExpr>(node)->arg));
-    case T_Aggref:
-    case T_AlternativeSubPlan:
     case T_CaseTestExpr:
-    case T_GroupingFunc:
-    case T_PlaceHolderVar:
-    case T_SubLink:
-    case T_SubPlan:
-    case T_Var:
-    case T_WindowFunc:
       return true;
     default:
-      return has_child(node, depends_on_row);
+      return !is_scalar_operation(node) || has_child(node, depends_on_row);
   }
 }
 
@@ -69,20 +62,79 @@ bool is_replaceable(Node* node) {
   }
 }
 
-bool check_function_privilege(Oid function_oid, void* /*context*/) {
-  const AclResult result =
-      object_aclcheck(ProcedureRelationId, function_oid, GetUserId(), ACL_EXECUTE);
-  if (result != ACLCHECK_OK) aclcheck_error(result, OBJECT_FUNCTION, get_func_name(function_oid));
-  return false;
+// C-style code. Returns a function that `node` itself calls and `role_oid` may not execute, if any.
+Oid find_forbidden_function(Node* node, Oid role_oid) {
+  struct Search {
+    Oid role_oid;
+    Oid function_oid = InvalidOid;
+  } search{role_oid};
+  const auto is_forbidden = [](Oid function_oid, void* context) {
+    Search& state = *as<Search>(context);
+    state.function_oid = function_oid;
+    return object_aclcheck(ProcedureRelationId, function_oid, state.role_oid, ACL_EXECUTE) !=
+           ACLCHECK_OK;
+  };
+  return check_functions_in_node(node, is_forbidden, &search) ? search.function_oid : InvalidOid;
+}
+
+// C-style code. Does not examine the children of `node`.
+bool calls_user_function(Node* node) {
+  const auto is_user_defined = [](Oid oid, void*) { return oid >= FirstNormalObjectId; };
+  return check_functions_in_node(node, is_user_defined, nullptr);
+}
+
+// The functions down to inline_expressions() are C-style code.
+bool has_user_function(Node* node, void* context) {
+  if (node == nullptr || IsA(node, Query)) return false;
+  return calls_user_function(node) || expression_tree_walker_impl(node, has_user_function, context);
+}
+
+Node* inline_expressions(Node* node, void* root);
+
+Node* inline_subqueries(Node* node, void* root) {
+  if (node == nullptr) return nullptr;
+  return IsA(node, Query)
+             ? as_node(query_tree_mutator_impl(as<Query>(node), inline_expressions, root, 0))
+             : expression_tree_mutator_impl(node, inline_subqueries, root);
+}
+
+Node* inline_expressions(Node* node, void* root) {
+  if (node == nullptr) return nullptr;
+  if (IsA(node, List)) return expression_tree_mutator_impl(node, inline_expressions, root);
+  // A function in FROM remains a call, because that defines the entry's columns.
+  if (IsA(node, RangeTblFunction)) {
+    RangeTblFunction* entry = copy_node(as<RangeTblFunction>(node));
+    entry->funcexpr = expression_tree_mutator_impl(entry->funcexpr, inline_expressions, root);
+    return as_node(entry);
+  }
+  if (has_user_function(node, nullptr)) node = eval_const_expressions(as<PlannerInfo>(root), node);
+  return inline_subqueries(node, root);
 }
 
 }  // namespace
+
+void check_execute_privileges(Node* node, Oid role_oid) {
+  call_postgres([&] {
+    if (const Oid function_oid = find_forbidden_function(node, role_oid)) {
+      aclcheck_error(ACLCHECK_NO_PRIV, OBJECT_FUNCTION, get_func_name(function_oid));
+    }
+  });
+}
 
 ConstantFolder::ConstantFolder(PlanState* plan_state) : plan_state_(plan_state) {
   global_.type = T_PlannerGlobal;
   global_.boundParams = plan_state != nullptr ? plan_state->state->es_param_list_info : nullptr;
   root_.type = T_PlannerInfo;
   root_.glob = &global_;
+}
+
+Query* ConstantFolder::inline_user_functions(Query* query) {
+  if (!has_descendant(query, [](Node* node, Index) {
+        return call_postgres([&] { return calls_user_function(node); });
+      })) {
+    return query;
+  }
+  return as<Query>(call_postgres([&] { return inline_subqueries(as_node(query), &root_); }));
 }
 
 Node* ConstantFolder::fold_expression(void* expression) {
@@ -121,19 +173,40 @@ Node* ConstantFolder::fold_stable_parts(Node* node, bool is_conditional) {
   if (is_replaceable(node) && !depends_on_row(node) &&
       !call_postgres([&] { return contain_volatile_functions(node); })) {
     if (plan_state_ == nullptr) {
+      visit_descendants(node, [&](Node* part, Index) { check_privileges(part); });
       return as_node(call_postgres(
           [&] { return makeNullConst(exprType(node), exprTypmod(node), exprCollation(node)); }));
     }
-    return is_conditional && !IsA(node, Param) ? evaluate_in_subtransaction(node) : evaluate(node);
+    return evaluate_once(node, is_conditional);
   }
-  if (plan_state_ != nullptr) {
-    // Neither kernels nor the evaluators of the data nodes know the session's role.
-    call_postgres([&] { check_functions_in_node(node, check_function_privilege, nullptr); });
-  }
+  check_privileges(node);
   const bool has_branches = IsA(node, CaseExpr) || IsA(node, CoalesceExpr) ||
                             IsA(node, JsonBehavior) || is_orclause(node);
   return transform_children(
       node, [&](Node* child) { return fold_stable_parts(child, is_conditional || has_branches); });
+}
+
+// Neither kernels nor the evaluators of the data nodes know the session's role. At planning time, a
+// missing privilege leaves the query to PostgreSQL, which reports it only if its plan has the call.
+void ConstantFolder::check_privileges(Node* node) const {
+  if (plan_state_ != nullptr) return check_execute_privileges(node, GetUserId());
+  if (call_postgres([&] { return find_forbidden_function(node, GetUserId()); }) != InvalidOid) {
+    throw UnsupportedQuery("a function without the privilege EXECUTE");
+  }
+}
+
+// Each reference to a CTE is bound by itself, and all must get the same value of a function.
+Node* ConstantFolder::evaluate_once(Node* expression, bool is_conditional) {
+  const bool may_vary = has_descendant(
+      expression, [](Node* node, Index) { return calls_mutable_user_function(node); });
+  for (const auto& [known_expression, value] : varying_values_) {
+    if (may_vary && call_postgres([&] { return equal(known_expression, expression); }))
+      return value;
+  }
+  Node* value = is_conditional && !IsA(expression, Param) ? evaluate_in_subtransaction(expression)
+                                                          : evaluate(expression);
+  if (may_vary && IsA(value, Const)) varying_values_.emplace_back(expression, value);
+  return value;
 }
 
 Node* ConstantFolder::evaluate(Node* expression) {

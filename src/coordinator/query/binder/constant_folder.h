@@ -1,5 +1,8 @@
 #pragma once
 
+#include <utility>
+#include <vector>
+
 #include "coordinator/query/postgres_tree.h"
 
 extern "C" {
@@ -8,6 +11,9 @@ extern "C" {
 }
 
 namespace mpp {
+
+// Raises 42501 if `node` itself calls a function that `role_oid` may not execute.
+void check_execute_privileges(Node* node, Oid role_oid);
 
 // Simplifies PostgreSQL expressions, and replaces parameters and the stable expressions that read
 // no column by constants. Does not descend into subqueries.
@@ -18,7 +24,10 @@ class ConstantFolder {
   ConstantFolder(const ConstantFolder&) = delete;
   ConstantFolder& operator=(const ConstantFolder&) = delete;
 
-  // `expression` may be null or a list. An execution also checks the privileges on its functions.
+  // Returns `query`, or a copy in which user-defined functions are inlined and folded as by
+  // PostgreSQL's planner. That fixes their definitions and search_path for the life of a plan.
+  Query* inline_user_functions(Query* query);
+  // `expression` may be null or a list. Also checks the privileges on its functions.
   Node* fold_expression(void* expression);
   // As fold_expression(), but a stable part raises its error only when it is evaluated for a row.
   Node* fold_row_expression(void* expression);
@@ -32,6 +41,8 @@ class ConstantFolder {
  private:
   Node* simplify(Node* expression);
   Node* fold_stable_parts(Node* node, bool is_conditional);
+  void check_privileges(Node* node) const;
+  Node* evaluate_once(Node* expression, bool is_conditional);
   Node* evaluate(Node* expression);
   Node* replace_parameters(Node* node);
   Node* evaluate_in_subtransaction(Node* expression);
@@ -39,6 +50,8 @@ class ConstantFolder {
   PlanState* plan_state_;
   PlannerGlobal global_{};
   PlannerInfo root_{};
+  // The evaluated expressions that call a stable user-defined function, with their values.
+  std::vector<std::pair<Node*, Node*>> varying_values_;
 };
 
 }  // namespace mpp

@@ -34,17 +34,44 @@ bool has_identical_keys(const QueryPlan& plan, std::span<const ColumnId> keys, P
   return ambiguous_keys.empty();
 }
 
+bool is_expression_repeatable(const Expression& expression) {
+  return !has_subexpression(expression, [](const Expression& part) {
+    // Only the coordinator runs a function that reads a table.
+    return part.is_coordinator_only &&
+           has_descendant(call_postgres([&] { return stringToNode(part.text.c_str()); }),
+                          [](Node* node, Index) { return calls_mutable_user_function(node); });
+  });
+}
+
 bool is_operator_repeatable(const QueryPlan& plan, PlanNode& node) {
   if (const auto* window = get_operator<WindowOperator>(node)) {
     return is_window_repeatable(plan, *window);
   }
-  const auto* grouping = get_operator<AggregateOperator>(node);
-  if (grouping == nullptr) return get_operator<LimitOperator>(node) == nullptr;
-  return has_identical_keys(plan, grouping->keys, node.children[0]) &&
-         std::ranges::all_of(grouping->aggregates, [&](const Aggregate& aggregate) {
-           return !aggregate.argument ||
-                  is_aggregate_repeatable(plan, aggregate.function, *aggregate.argument);
-         });
+  if (const auto* grouping = get_operator<AggregateOperator>(node)) {
+    return has_identical_keys(plan, grouping->keys, node.children[0]) &&
+           std::ranges::all_of(grouping->aggregates, [&](const Aggregate& aggregate) {
+             return !aggregate.argument ||
+                    is_aggregate_repeatable(plan, aggregate.function, *aggregate.argument);
+           });
+  }
+  if (const auto* filter = get_operator<FilterOperator>(node)) {
+    return std::ranges::all_of(filter->filters, is_expression_repeatable);
+  }
+  if (const auto* project = get_operator<ProjectOperator>(node)) {
+    return std::ranges::all_of(project->expressions, is_expression_repeatable,
+                               &NamedExpression::expression);
+  }
+  if (const auto* join = get_operator<JoinOperator>(node)) {
+    return std::ranges::all_of(join->conditions, is_expression_repeatable);
+  }
+  if (const auto* unnest = get_operator<UnnestOperator>(node)) {
+    return is_expression_repeatable(unnest->call);
+  }
+  if (const auto* sort = get_operator<SortOperator>(node)) return !sort->row_limit;
+  // All scans of a PostgreSQL source or of a shared plan read one evaluation.
+  return get_operator<ScanOperator>(node) || get_operator<ValuesOperator>(node) ||
+         get_operator<AppendOperator>(node) || get_operator<ExternalScanOperator>(node) ||
+         get_operator<SharedScanOperator>(node);
 }
 
 void share_unrepeatable_parts(QueryPlan& plan, PlanNode& node) {

@@ -16,6 +16,7 @@
 
 extern "C" {
 #include "access/htup_details.h"
+#include "access/xact.h"
 #include "catalog/pg_statistic.h"
 #include "catalog/pg_type.h"
 #include "commands/vacuum.h"
@@ -135,8 +136,11 @@ TableInfo describe_scanned_table(Relation relation, const BoundTable& table, boo
                  .distribution_columns = descriptor->distribution_columns,
                  .row_count = is_joined ? estimate_joined_table_rows(relation)
                                         : estimate_table_rows(relation)};
+  // An old snapshot can see the transaction's own row beside a deleted one with the same key.
+  const bool are_keys_unique =
+      !IsolationUsesXactSnapshot() || !TransactionIdIsValid(GetTopTransactionIdIfAny());
   for (const UniqueKey& key : descriptor->schema.unique_keys) {
-    if (std::ranges::all_of(key.columns, [&](ColumnNumber column) {
+    if (are_keys_unique && std::ranges::all_of(key.columns, [&](ColumnNumber column) {
           return TupleDescCompactAttr(relation->rd_att, column - 1)->attnullability ==
                  ATTNULLABLE_VALID;
         })) {

@@ -57,7 +57,7 @@ void begin_scan(CustomScanState* node, EState* executor, int flags) {
   }
   state.cleanup = {.func = delete_engine_scan, .arg = node};
   MemoryContextRegisterResetCallback(executor->es_query_cxt, &state.cleanup);
-  state.engine_scan = call_cpp([&] { return new EngineScan(node); });
+  state.engine_scan = call_cpp([&] { return new EngineScan(node, state.recheck_filter); });
 }
 
 TupleTableSlot* fetch_row(ScanState* node) {

@@ -1,15 +1,18 @@
 #include "coordinator/query/executor/engine_scan.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <chrono>
 
+#include "coordinator/catalog/row_visibility.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/shared/admission.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/executor/key_read.h"
-#include "coordinator/query/planning/scan_paths.h"
+#include "coordinator/query/executor/rescans.h"
+#include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/shared_broadcast_history.h"
@@ -33,14 +36,28 @@ extern "C" {
 namespace mpp {
 namespace {
 
-// An error that arrives after this much of the result is reported without a repetition.
+// The part of a result that is held back in memory.
 constexpr size_t kMaxHeldBytes = size_t{64} << 20;
+// The memory that ReturnedRows needs for each row.
+constexpr size_t kFingerprintBytes = 16;
+
+// The scans of the running statements, without EvalPlanQual's copies.
+absl::flat_hash_map<std::pair<const EState*, const CustomScan*>, EngineScan*> scans_by_node;
+
+void run_speculatively(absl::FunctionRef<void()> function) {
+  // The writes of an enclosing statement must not be rolled back.
+  get_write_buffers().flush_all();
+  run_in_subtransaction(function);
+}
+
+BatchStore make_rescan_store() { return BatchStore(static_cast<size_t>(work_mem) * 1024); }
 
 }  // namespace
 
-EngineScan::EngineScan(CustomScanState* state)
+EngineScan::EngineScan(CustomScanState* state, ExprState* filter)
     : state_(state),
       node_(as<CustomScan>(state->ss.ps.plan)),
+      filter_(filter),
       query_fields_(is_table_scan() ? get_field<List>(node_->custom_private, kReductionField)
                                     : node_->custom_private) {
   if (are_cached_broadcasts_enabled()) options_.broadcast_history = &get_broadcast_history();
@@ -49,19 +66,95 @@ EngineScan::EngineScan(CustomScanState* state)
     return AllocSetContextCreate(state->ss.ps.state->es_query_cxt, "mpp binder",
                                  ALLOCSET_DEFAULT_SIZES);
   });
-  TupleDesc descriptor = state->ss.ss_ScanTupleSlot->tts_tupleDescriptor;
   if (is_table_scan()) {
-    foreach_int(number, get_field<List>(node_->custom_private, kScanAttributesField)) {
-      slot_indexes_.push_back(number == SelfItemPointerAttributeNumber ? -1 : number - 1);
-    }
+    set_node_filter_count(list_length(node_->custom_exprs));
   } else {
-    for (int index = 0; index < descriptor->natts; ++index) slot_indexes_.push_back(index);
+    List* numbers = NIL;
+    for (int number = 1; number <= state->ss.ss_ScanTupleSlot->tts_tupleDescriptor->natts;
+         ++number) {
+      numbers = call_postgres([&] { return lappend_int(numbers, number); });
+    }
+    set_emitted_columns(numbers);
   }
-  for (const int index : slot_indexes_) {
+  const EState* executor = state->ss.ps.state;
+  if (executor->es_epq_active == nullptr) {
+    // As in PostgreSQL's own plan, they check privileges and open their tables now.
+    if (!is_table_scan()) start_postgres_statements();
+    scans_by_node[{executor, node_}] = this;
+    return;
+  }
+  while (executor->es_epq_active != nullptr) executor = executor->es_epq_active->parentestate;
+  const auto entry = scans_by_node.find({executor, node_});
+  if (entry != scans_by_node.end() &&
+      !call_postgres([&] { return is_scanned_once(*executor, &node_->scan.plan); })) {
+    original_ = entry->second;
+  }
+}
+
+EngineScan::~EngineScan() { scans_by_node.erase({state_->ss.ps.state, node_}); }
+
+void EngineScan::set_emitted_columns(List* attribute_numbers) {
+  attribute_numbers_ = attribute_numbers;
+  slot_indexes_.clear();
+  converters_.clear();
+  TupleDesc descriptor = state_->ss.ss_ScanTupleSlot->tts_tupleDescriptor;
+  foreach_int(number, attribute_numbers) {
+    const int index = number == SelfItemPointerAttributeNumber ? -1 : number - 1;
+    slot_indexes_.push_back(index);
     converters_.emplace_back(index < 0
                                  ? Type{TypeId::kInt64}
                                  : get_engine_type(TupleDescAttr(descriptor, index)->atttypid, -1));
   }
+}
+
+void EngineScan::set_node_filter_count(int filter_count) {
+  if (!slot_indexes_.empty() && filter_count == node_filter_count_) return;
+  node_filter_count_ = filter_count;
+  const MemoryContextScope scope(state_->ss.ps.state->es_query_cxt);
+  List* numbers = get_field<List>(node_->custom_private, kScanAttributesField);
+  if (has_session_filters()) {
+    numbers = call_postgres([&] { return list_copy(numbers); });
+    visit_descendants(node_->custom_exprs, [&](Node* node, Index) {
+      if (!IsA(node, Var)) return;
+      numbers =
+          call_postgres([&] { return list_append_unique_int(numbers, as<Var>(node)->varattno); });
+    });
+  }
+  set_emitted_columns(numbers);
+}
+
+int EngineScan::count_ready_filters() const {
+  const ParamExecData* parameters = state_->ss.ps.state->es_param_exec_vals;
+  foreach_ptr(Node, filter, node_->custom_exprs) {
+    if (has_descendant(filter, [&](Node* node, Index) {
+          return IsA(node, Param) && as<Param>(node)->paramkind == PARAM_EXEC &&
+                 parameters[as<Param>(node)->paramid].execPlan != nullptr;
+        })) {
+      return foreach_current_index(filter);
+    }
+  }
+  return list_length(node_->custom_exprs);
+}
+
+// An initplan may fail or have a side effect, so it runs only if a row reaches it. The session
+// applies the filters to the first batch. If that runs the initplans, the nodes get their values.
+void EngineScan::run_reached_initplans() {
+  set_node_filter_count(count_ready_filters());
+  if (!has_session_filters()) return;
+  start_attempt();
+  Batch batch;
+  if (query_->fetch_batch(batch)) {
+    for (uint32_t row_index = 0;
+         row_index < batch.row_count && count_ready_filters() < list_length(node_->custom_exprs);
+         ++row_index) {
+      store_row(batch, row_index, state_->ss.ss_ScanTupleSlot);
+      passes_filter(state_->ss.ss_ScanTupleSlot);
+      ExecClearTuple(state_->ss.ss_ScanTupleSlot);
+    }
+  }
+  query_.reset();
+  plan_.reset();
+  set_node_filter_count(count_ready_filters());
 }
 
 BoundQuery EngineScan::bind_plan() {
@@ -70,10 +163,12 @@ BoundQuery EngineScan::bind_plan() {
       &state_->ss.ps,
       executor.es_instrument != 0 || (executor.es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) != 0};
   if (query_fields_ == NIL) {
-    return bind_table_scan(RelationGetRelid(state_->ss.ss_currentRelation),
-                           get_field<List>(node_->custom_private, kScanAttributesField),
-                           node_->custom_exprs, execution);
+    List* filters =
+        call_postgres([&] { return list_copy_head(node_->custom_exprs, node_filter_count_); });
+    return bind_table_scan(RelationGetRelid(state_->ss.ss_currentRelation), attribute_numbers_,
+                           filters, execution);
   }
+  context_.check_function_privileges(get_field<Query>(query_fields_, kQueryField));
   std::vector<PostgresSource> sources;
   std::vector<double> row_counts;
   foreach_ptr(List, source, get_field<List>(query_fields_, kPostgresSourcesField)) {
@@ -81,7 +176,8 @@ BoundQuery EngineScan::bind_plan() {
                        get_field<List>(source, kSourceAttributesField)});
     row_counts.push_back(get_field<PlannedStmt>(source, kStatementField)->planTree->plan_rows);
   }
-  return bind_query(get_field<Query>(query_fields_, kQueryField), sources, row_counts, execution);
+  return bind_query(get_field<Query>(query_fields_, kQueryField), sources, row_counts,
+                    get_field<List>(query_fields_, kRelationOidsField), execution);
 }
 
 void EngineScan::restrict_reduction(Node* filter) {
@@ -108,16 +204,26 @@ void EngineScan::add_locator_filter() {
   root.output_columns = columns;
 }
 
-void EngineScan::prepare_plan() {
-  if (plan_) return;
+bool EngineScan::prepare_plan() {
   const auto start_time = std::chrono::steady_clock::now();
   MemoryContextReset(memory_);
   const MemoryContextScope scope(memory_);
-  bound_ = bind_plan();
-  add_locator_filter();
   if (unused_destination_) destination_ = std::move(unused_destination_);
+  try {
+    run_speculatively([&] { bound_ = bind_plan(); });
+  } catch (const Error& error) {
+    // Binding evaluates parameters and stable expressions that no row may reach.
+    if (options_.is_only_explained || !can_repeat_after(error)) throw;
+    if (query_fields_ != NIL) {
+      repeat_in_postgres(error);
+      return false;
+    }
+    set_node_filter_count(0);
+    bound_ = bind_plan();
+  }
+  add_locator_filter();
   options_.is_result_stored = destination_ != nullptr;
-  // A second run would repeat the side effects of a PostgreSQL source.
+  // A second run would draw other random values in a PostgreSQL source.
   options_.can_restart =
       query_fields_ != NIL &&
       (bound_.postgres_source_indexes.empty() || !call_postgres([&] {
@@ -127,6 +233,8 @@ void EngineScan::prepare_plan() {
     options_.can_restart = false;
     options_.broadcast_history = nullptr;
   }
+  bound_.has_security_barrier_view |=
+      call_postgres([&] { return has_row_barrier(*state_->ss.ps.state); });
   optimize_bound_query(bound_, state_->ss.ps.state->es_snapshot, options_);
   may_restart_ = has_row_limits(bound_.plan) || has_pruned_groups(bound_.plan) ||
                  !list_cached_broadcasts(bound_.plan).empty();
@@ -141,14 +249,17 @@ void EngineScan::prepare_plan() {
   optimization_milliseconds_ +=
       std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start_time)
           .count();
+  return true;
 }
 
 void EngineScan::start_postgres_statements() {
-  finish_postgres_statements();
-  if (query_fields_ == NIL) return;
+  if (std::exchange(are_statements_used_, false)) finish_postgres_statements();
+  if (query_fields_ == NIL || !postgres_statements_.empty()) return;
   foreach_ptr(List, source, get_field<List>(query_fields_, kPostgresSourcesField)) {
-    postgres_statements_.push_back(std::make_unique<PostgresStatement>(
-        get_field<PlannedStmt>(source, kStatementField), state_->ss.ps.state, resource_owner_));
+    context_.run_in_context([&] {
+      postgres_statements_.push_back(std::make_unique<PostgresStatement>(
+          get_field<PlannedStmt>(source, kStatementField), state_->ss.ps.state, resource_owner_));
+    });
   }
 }
 
@@ -179,6 +290,7 @@ void EngineScan::start_query() {
   // This empty request does not wait. It keeps the session's grant between attempts, so that a
   // restart does not queue again.
   const AdmissionGrant retained_grant(AdmissionRequest{});
+  if (query_fields_ == NIL && !plan_) run_reached_initplans();
   while (true) {
     try {
       start_attempt();
@@ -189,46 +301,75 @@ void EngineScan::start_query() {
         throw;
       }
     }
-    held_batches_.clear();
+    held_batches_.reset();
     plan_.reset();
   }
+  if (!plan_) return;
   for (const ExchangeOperator* exchange : list_cached_broadcasts(*plan_)) {
     get_broadcast_history().record_success(exchange->cache_id, exchange->caching);
   }
 }
 
 void EngineScan::start_attempt() {
-  prepare_plan();
+  if (!plan_ && !prepare_plan()) return;
   start_postgres_statements();
-  if (!has_speculative_errors_) return start_engine_query();
-  // The writes of an enclosing statement must not be rolled back.
-  get_write_buffers().flush_all();
+  // When an exchange fails, the nodes that do not need it may have written their rows already.
+  if (!has_speculative_errors_ && !(destination_ && may_restart_)) return start_engine_query();
   try {
-    run_in_subtransaction([&] { start_engine_query(); });
+    run_speculatively([&] { start_engine_query(); });
   } catch (const Error& error) {
-    if (!is_evaluation_error(error)) throw;
-    // Such a destination has errors of its own, like a program's, which a repetition would hide.
-    const bool is_data_exception = error.get_info().sqlstate.starts_with("22");
-    if (destination_ && !destination_->is_repeatable() && !is_data_exception) throw;
+    if (!has_speculative_errors_ || !can_repeat_after(error)) throw;
     repeat_in_postgres(error);
   }
 }
 
-void EngineScan::hold_back_batches() {
+bool EngineScan::hold_back_batches(size_t byte_count) {
   absl::Cleanup cancel_query = [&] { query_.reset(); };
+  if (!held_batches_) {
+    held_batches_.emplace(kMaxHeldBytes);
+    next_held_index_ = 0;
+  }
   Batch batch;
-  for (size_t byte_count = 0; byte_count < kMaxHeldBytes && query_->fetch_batch(batch);) {
-    byte_count += batch.get_byte_count() + batch.row_count;
-    held_batches_.push_back(std::exchange(batch, {}));
+  while (held_batches_->get_byte_count() < byte_count && query_->fetch_batch(batch)) {
+    held_batches_->add_batch(std::exchange(batch, {}));
   }
   std::move(cancel_query).Cancel();
+  return held_batches_->get_byte_count() >= byte_count;
+}
+
+// A repetition can skip only the rows that are remembered in the form in which it emits them.
+// Before the scan returns any others, it holds back the whole rest of the result.
+void EngineScan::hold_back_next_batch() {
+  const bool can_remember = !is_plan_adapted_ && returned_row_count_ * kFingerprintBytes <
+                                                     get_session_memory_limit_bytes();
+  if (can_remember && held_batches_) return;
+  try {
+    run_speculatively([&] {
+      if (!hold_back_batches(can_remember ? 1 : SIZE_MAX)) returned_rows_.reset();
+    });
+  } catch (const Error& error) {
+    // The temporary file may have exceeded a limit, and the repetition needs none.
+    if (!error.get_info().sqlstate.starts_with("53") && !can_repeat_after(error)) throw;
+    const std::unique_ptr<ReturnedRows> rows = std::move(returned_rows_);
+    repeat_in_postgres(error);
+    skip_returned_rows(*rows, error);
+  }
+}
+
+bool EngineScan::can_repeat_after(const Error& error) const {
+  // Such a destination has errors of its own, like a program's, which a repetition would hide.
+  return destination_ && !destination_->is_repeatable()
+             ? error.get_info().sqlstate.starts_with("22")
+             : is_evaluation_error(error);
 }
 
 void EngineScan::repeat_in_postgres(const Error& error) {
   call_postgres([&] {
-    ereport(LOG, errmsg("repeating a query on the coordinator after error: %s", error.what()));
+    // The message may have a value of a row that the client must not see.
+    ereport(LOG_SERVER_ONLY,
+            errmsg("repeating a query on the coordinator after error: %s", error.what()));
   });
-  held_batches_.clear();
+  held_batches_.reset();
   for (const std::unique_ptr<PostgresStatement>& statement :
        std::exchange(postgres_statements_, {})) {
     statement->abandon();
@@ -244,15 +385,34 @@ void EngineScan::repeat_in_postgres(const Error& error) {
   if (destination_ && destination_->take_over_after_error()) return;
   destination_.reset();
   const MemoryContextScope scope(memory_);
-  PlannedStmt* statement = plan_without_speculation(get_field<Query>(query_fields_, kQueryField));
-  repetition_ =
-      std::make_unique<PostgresStatement>(statement, state_->ss.ps.state, resource_owner_);
+  EState* executor = state_->ss.ps.state;
+  const bool is_custom_plan = boolVal(list_nth(query_fields_, kIsCustomPlanField));
+  context_.run_in_context([&] {
+    PlannedStmt* statement = plan_repetition(
+        get_field<Query>(query_fields_, kQueryField),
+        is_custom_plan ? executor->es_param_list_info : nullptr, *executor->es_plannedstmt);
+    repetition_ = std::make_unique<PostgresStatement>(statement, executor, resource_owner_);
+  });
   // Reading ahead could raise the error again, for a row that is never fetched.
   read_repetition_ = repetition_->create_reader(may_stop_early_ ? 1 : kBatchRowCount);
 }
 
+// Raises `error` if the repetition does not have all `rows`, as with random values.
+void EngineScan::skip_returned_rows(ReturnedRows& rows, const Error& error) {
+  BatchStore new_batches(kMaxHeldBytes);
+  rows.start_matching();
+  for (Batch batch; rows.has_unmatched_rows();) {
+    if (!fetch_new_batch(batch)) throw Error(error.get_info());
+    batch = rows.remove_matching_rows(batch);
+    if (batch.row_count > 0) new_batches.add_batch(batch);
+  }
+  held_batches_ = std::move(new_batches);
+  next_held_index_ = 0;
+}
+
 void EngineScan::start_engine_query() {
   std::vector<ExternalSource> sources;
+  are_statements_used_ = true;
   for (const size_t index : bound_.postgres_source_indexes) {
     sources.push_back(postgres_statements_[index]->create_reader());
   }
@@ -263,7 +423,11 @@ void EngineScan::start_engine_query() {
   }
   query_ = DistributedQuery::start(plan_, state_->ss.ps.state->es_snapshot, std::move(sources),
                                    state_->ss.ps.instrument != nullptr);
-  if (has_speculative_errors_ || may_restart_) hold_back_batches();
+  if (!has_speculative_errors_ && !may_restart_) return;
+  if (hold_back_batches(kMaxHeldBytes) && has_speculative_errors_) {
+    returned_rows_ = std::make_unique<ReturnedRows>(SIZE_MAX);
+    returned_row_count_ = 0;
+  }
 }
 
 void EngineScan::stop_query() {
@@ -271,66 +435,82 @@ void EngineScan::stop_query() {
     std::ranges::move(query_->collect_statistics(), std::back_inserter(statistics_));
   }
   query_.reset();
-  held_batches_.clear();
+  held_batches_.reset();
+  returned_rows_.reset();
   if (repetition_) std::exchange(repetition_, nullptr)->finish();
 }
 
-// The rows become the complete `cached_batches_`, and no query starts.
+void EngineScan::discard_rows() {
+  stop_query();
+  stored_batches_.reset();
+  has_started_ = false;
+  plan_.reset();
+}
+
+// The rows become the complete `stored_batches_`, and no query starts.
 bool EngineScan::try_key_read() {
   if (is_table_scan() || destination_ || state_->ss.ps.instrument != nullptr) return false;
-  std::optional<std::vector<Batch>> batches =
+  const std::optional<std::vector<Batch>> batches =
       try_read_by_key(*get_field<Query>(query_fields_, kQueryField), &state_->ss.ps);
   if (!batches) return false;
-  cached_batches_ = std::move(batches);
+  stored_batches_.emplace(SIZE_MAX);
+  for (const Batch& batch : *batches) stored_batches_->add_batch(batch);
   return true;
 }
 
-bool EngineScan::fetch_new_batch() {
+bool EngineScan::fetch_new_batch(Batch& batch) {
   if (!query_ && !repetition_) start_query();
-  if (repetition_) return read_repetition_(batch_);
-  if (held_batches_.empty()) return !destination_ && query_->fetch_batch(batch_);
-  batch_ = std::move(held_batches_.front());
-  held_batches_.pop_front();
+  if (returned_rows_) hold_back_next_batch();
+  if (held_batches_) {
+    const bool has_batch = held_batches_->read_batch(next_held_index_++, batch);
+    if (next_held_index_ >= held_batches_->get_batch_count()) held_batches_.reset();
+    if (has_batch && returned_rows_) {
+      returned_rows_->add_rows(batch);
+      returned_row_count_ += batch.row_count;
+    }
+    if (has_batch) return true;
+  }
+  if (repetition_) return read_repetition_(batch);
+  return !destination_ && query_->fetch_batch(batch);
+}
+
+bool EngineScan::read_batch(size_t index, Batch& batch) {
+  if (!std::exchange(has_started_, true)) {
+    is_key_read_ = try_key_read();
+    if (!stored_batches_ && !destination_ &&
+        !call_postgres([&] { return is_scanned_once(*state_->ss.ps.state, &node_->scan.plan); })) {
+      stored_batches_ = make_rescan_store();
+    }
+  }
+  if (stored_batches_ && stored_batches_->read_batch(index, batch)) return true;
+  if (is_key_read_ || !fetch_new_batch(batch)) return false;
+  if (stored_batches_) stored_batches_->add_batch(batch);
   return true;
+}
+
+EngineScan& EngineScan::get_row_source() {
+  const bool has_same_rows =
+      original_ != nullptr && !have_parameters_changed_ && !original_->have_parameters_changed_;
+  return has_same_rows ? *original_ : *this;
 }
 
 bool EngineScan::fetch_batch() {
   next_row_index_ = 0;
-  if (!plan_ && !is_key_read_) is_key_read_ = try_key_read();
-  if (cached_batches_ && next_cached_index_ < cached_batches_->size()) {
-    batch_ = (*cached_batches_)[next_cached_index_++];
-    return true;
-  }
-  if (is_key_read_ || !fetch_new_batch()) {
+  if (!get_row_source().read_batch(next_batch_index_, batch_)) {
     batch_ = {};
     return false;
   }
-  if (cached_batches_) {
-    cached_batches_->push_back(batch_);
-    ++next_cached_index_;
-    cached_byte_count_ += batch_.get_byte_count();
-    if (cached_byte_count_ > static_cast<size_t>(work_mem) * 1024) cached_batches_.reset();
-  }
+  ++next_batch_index_;
   return true;
 }
 
-void EngineScan::fetch_row(TupleTableSlot* slot) {
-  ExecClearTuple(slot);
-  const MemoryContextScope scope(state_->ss.ps.ps_ExprContext->ecxt_per_tuple_memory);
-  if (next_row_index_ == batch_.row_count && !fetch_batch()) return;
-  if (is_plan_adapted_ && !repetition_) {
-    do {
-      receiver_->receive_batch(batch_);
-    } while (fetch_batch());
-    return;
-  }
-  const uint32_t row_index = next_row_index_++;
+void EngineScan::store_row(const Batch& batch, uint32_t row_index, TupleTableSlot* slot) {
   if (is_table_scan()) {
     std::fill_n(slot->tts_isnull, slot->tts_tupleDescriptor->natts, true);
     slot->tts_tableOid = RelationGetRelid(state_->ss.ss_currentRelation);
   }
   for (size_t column = 0; column < slot_indexes_.size(); ++column) {
-    const Vector& values = batch_.columns[column];
+    const Vector& values = batch.columns[column];
     if (const int index = slot_indexes_[column]; index >= 0) {
       slot->tts_values[index] =
           converters_[column].to_datum(values, row_index, slot->tts_isnull[index]);
@@ -341,37 +521,49 @@ void EngineScan::fetch_row(TupleTableSlot* slot) {
   ExecStoreVirtualTuple(slot);
 }
 
+bool EngineScan::passes_filter(TupleTableSlot* slot) {
+  ExprContext* context = state_->ss.ps.ps_ExprContext;
+  context->ecxt_scantuple = slot;
+  return call_postgres([&] { return ExecQual(filter_, context); });
+}
+
+void EngineScan::fetch_row(TupleTableSlot* slot) {
+  ExprContext* context = state_->ss.ps.ps_ExprContext;
+  const MemoryContextScope scope(context->ecxt_per_tuple_memory);
+  while (true) {
+    ExecClearTuple(slot);
+    if (next_row_index_ == batch_.row_count && !fetch_batch()) return;
+    if (is_plan_adapted_ && !repetition_) {
+      do {
+        receiver_->receive_batch(batch_);
+      } while (fetch_batch());
+      return;
+    }
+    EngineScan& source = get_row_source();
+    source.store_row(batch_, next_row_index_++, slot);
+    if (!source.has_session_filters() || passes_filter(slot)) return;
+    ResetExprContext(context);
+    check_for_interrupts();
+  }
+}
+
 bool EngineScan::prefetch_rows(int64_t& remaining_row_count) {
-  if (cached_batches_) return true;
-  cached_batches_.emplace();
-  while (cached_batches_ && remaining_row_count > 0 && fetch_batch())
-    remaining_row_count -= batch_.row_count;
-  batch_ = {};
-  next_row_index_ = 0;
-  next_cached_index_ = 0;
-  if (is_key_read_ || (cached_batches_ && remaining_row_count > 0)) return true;
-  stop_query();
-  cached_batches_.reset();
-  cached_byte_count_ = 0;
-  plan_.reset();
+  if (has_started_) return true;
+  stored_batches_ = make_rescan_store();
+  while (remaining_row_count > 0 && fetch_batch()) remaining_row_count -= batch_.row_count;
+  restart(false);
+  if (is_key_read_ || remaining_row_count > 0) return true;
+  discard_rows();
   return false;
 }
 
 void EngineScan::restart(bool have_parameters_changed) {
   batch_ = {};
   next_row_index_ = 0;
-  next_cached_index_ = 0;
+  next_batch_index_ = 0;
   have_parameters_changed &= query_fields_ == NIL;
-  if (cached_batches_ && !have_parameters_changed) return;
-  const bool has_run = query_ || repetition_;
-  stop_query();
-  cached_batches_.reset();
-  cached_byte_count_ = 0;
-  if (have_parameters_changed) {
-    plan_.reset();
-  } else if (has_run) {
-    cached_batches_.emplace();
-  }
+  have_parameters_changed_ |= have_parameters_changed;
+  if (have_parameters_changed || !stored_batches_) discard_rows();
 }
 
 void EngineScan::finish() {
@@ -382,10 +574,7 @@ void EngineScan::finish() {
 
 const BoundQuery& EngineScan::get_explained_query() {
   stop_query();
-  if (!plan_) {
-    prepare_plan();
-    start_postgres_statements();
-  }
+  if (!plan_ && prepare_plan()) start_postgres_statements();
   return bound_;
 }
 

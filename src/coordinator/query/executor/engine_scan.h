@@ -1,13 +1,15 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/distributed_query.h"
+#include "coordinator/query/executor/batch_store.h"
 #include "coordinator/query/executor/postgres_statement.h"
+#include "coordinator/query/executor/statement_context.h"
+#include "execution/operators/returned_rows.h"
 #include "planner/optimizer_input.h"
 #include "postgres/datum_conversion.h"
 
@@ -49,9 +51,16 @@ class BatchReceiver {
 // holds back its rows, and after an evaluation error it repeats the query with PostgreSQL's
 // executor, which either returns the rows or raises the error itself. If an exchange exceeds its
 // row limit, the scan optimizes the query again.
+//
+// Two runs of a plan can differ in their rows and order. A scan that PostgreSQL may read again
+// therefore stores its rows, and its copy for EvalPlanQual reads the same ones.
 class EngineScan {
  public:
-  explicit EngineScan(CustomScanState* state);
+  // `filter` evaluates the custom_exprs of a table scan in the session.
+  EngineScan(CustomScanState* state, ExprState* filter);
+  EngineScan(const EngineScan&) = delete;
+  EngineScan& operator=(const EngineScan&) = delete;
+  ~EngineScan();
 
   // Fills the scan slot, with datums in the per-tuple memory context. Leaves it empty at the end.
   void fetch_row(TupleTableSlot* slot);
@@ -69,7 +78,7 @@ class EngineScan {
   // If this is a reduced table scan, adds `filter` to the join that selects its rows.
   // Precondition: no row was fetched.
   void restrict_reduction(Node* filter);
-  // Fetches all rows into memory, and subtracts their number from `remaining_row_count`. Returns
+  // Stores all rows, and subtracts their number from `remaining_row_count`. Returns
   // false, and keeps none, if that count would not stay positive. Precondition: no row was fetched.
   bool prefetch_rows(int64_t& remaining_row_count);
   void restart(bool have_parameters_changed);
@@ -89,9 +98,19 @@ class EngineScan {
 
  private:
   [[nodiscard]] bool is_table_scan() const { return state_->ss.ss_currentRelation != nullptr; }
+  void set_emitted_columns(List* attribute_numbers);
+  // Leaves all but the first `filter_count` filters of a plain table scan to the session.
+  void set_node_filter_count(int filter_count);
+  [[nodiscard]] bool has_session_filters() const {
+    return node_filter_count_ < list_length(node_->custom_exprs);
+  }
+  // Returns the number of filters before the first one that needs an initplan which has not run.
+  [[nodiscard]] int count_ready_filters() const;
+  void run_reached_initplans();
   BoundQuery bind_plan();
   void add_locator_filter();
-  void prepare_plan();
+  // Returns false if binding has failed, and repeat_in_postgres() has taken over.
+  bool prepare_plan();
   void start_postgres_statements();
   void finish_postgres_statements();
   void start_query();
@@ -100,20 +119,38 @@ class EngineScan {
   // if `code` is not the error of an exchange, or if the options already ruled that exchange out.
   bool avoid_failed_exchange(const std::string& code);
   void start_engine_query();
-  void hold_back_batches();
+  // Fetches batches until the held ones have `byte_count` bytes. Returns false at the query's end.
+  bool hold_back_batches(size_t byte_count);
+  void hold_back_next_batch();
+  [[nodiscard]] bool can_repeat_after(const Error& error) const;
   void repeat_in_postgres(const Error& error);
-  bool fetch_new_batch();
+  void skip_returned_rows(ReturnedRows& rows, const Error& error);
+  bool fetch_new_batch(Batch& batch);
   void stop_query();
+  void discard_rows();
   bool try_key_read();
+  // Precondition: `index` is that of the next batch, or the scan stores its rows.
+  bool read_batch(size_t index, Batch& batch);
+  // Returns the scan whose batches this one returns.
+  EngineScan& get_row_source();
   bool fetch_batch();
+  void store_row(const Batch& batch, uint32_t row_index, TupleTableSlot* slot);
+  bool passes_filter(TupleTableSlot* slot);
 
   CustomScanState* state_;
   CustomScan* node_;
+  ExprState* filter_;
+  // Set in EvalPlanQual's copy of a scan.
+  EngineScan* original_ = nullptr;
+  const StatementContext context_;
   ResourceOwner resource_owner_ = CurrentResourceOwner;
   // The fields of the Query that is run, or NIL for a plain table scan.
   List* query_fields_;
   // For binding; a child of the executor's context.
   MemoryContext memory_ = nullptr;
+  // For a table scan: the columns of a batch, and the number of filters that the nodes apply.
+  List* attribute_numbers_ = NIL;
+  int node_filter_count_ = 0;
   // Per column of a batch: its index in the scan slot, or -1 for the row locator.
   std::vector<int> slot_indexes_;
   std::vector<DatumConverter> converters_;
@@ -135,19 +172,26 @@ class EngineScan {
   bool is_plan_adapted_ = false;
   double optimization_milliseconds_ = 0;
   std::vector<std::unique_ptr<PostgresStatement>> postgres_statements_;
+  // Whether a query has been given the rows of `postgres_statements_`.
+  bool are_statements_used_ = false;
   std::unique_ptr<DistributedQuery> query_;
-  std::deque<Batch> held_batches_;
+  std::optional<BatchStore> held_batches_;
+  size_t next_held_index_ = 0;
+  // Set while the scan returns rows of a query that can still raise a speculative error.
+  std::unique_ptr<ReturnedRows> returned_rows_;
+  size_t returned_row_count_ = 0;
   // Set instead of `query_` while PostgreSQL repeats the query.
   std::unique_ptr<PostgresStatement> repetition_;
   ExternalSource read_repetition_;
   std::vector<OperatorStatistics> statistics_;
   Batch batch_;
   uint32_t next_row_index_ = 0;
+  size_t next_batch_index_ = 0;
 
-  // After a rescan with unchanged parameters, the batches are kept while they fit in work_mem.
-  std::optional<std::vector<Batch>> cached_batches_;
-  size_t cached_byte_count_ = 0;
-  size_t next_cached_index_ = 0;
+  bool has_started_ = false;
+  bool have_parameters_changed_ = false;
+  // All batches so far, if they may be read again.
+  std::optional<BatchStore> stored_batches_;
   bool is_key_read_ = false;
 };
 

@@ -4,9 +4,12 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/binder/constant_folder.h"
 #include "coordinator/query/binder/table_statistics.h"
+#include "coordinator/query/evaluation_error.h"
 #include "coordinator/query/scan_plan.h"
 #include "postgres/postgres_objects.h"
+#include "postgres/subtransaction.h"
 
 extern "C" {
 #include "catalog/pg_inherits.h"
@@ -45,14 +48,20 @@ bool is_distributed_entry(const RangeTblEntry& entry) {
   return false;
 }
 
-std::optional<QueryAnalysis> try_analyze(Query* query, const char** reason) {
+// The analysis folds constants that PostgreSQL's planner may not reach, such as an unused column of
+// a subquery. That planner therefore decides whether their errors are raised.
+bool try_analysis(absl::FunctionRef<void()> analyze, const char** reason) {
   try {
-    return analyze_query(query);
-  } catch (const UnsupportedQuery& error) {
+    run_in_subtransaction(analyze);
+    return true;
+  } catch (const Error& error) {
+    if (!is_evaluation_error(error)) throw;
+    const bool is_unsupported = dynamic_cast<const UnsupportedQuery*>(&error) != nullptr;
     if (*reason == nullptr && *error.what() != '\0') {
-      *reason = call_postgres([&] { return pstrdup(error.what()); });
+      *reason = is_unsupported ? call_postgres([&] { return pstrdup(error.what()); })
+                               : "an error in a constant expression";
     }
-    return std::nullopt;
+    return false;
   }
 }
 
@@ -145,16 +154,21 @@ bool reads_distributed_table(void* node) {
 }
 
 bool can_distribute(Query* query, const char** reason) {
-  return call_cpp([&] { return try_analyze(query, reason).has_value(); });
+  return call_cpp([&] { return try_analysis([&] { analyze_query(query); }, reason); });
 }
 
 DistributedSubplan* try_distribute(Query* query, const char** reason) {
   return call_cpp([&]() -> DistributedSubplan* {
-    const std::optional<QueryAnalysis> analysis = try_analyze(query, reason);
-    if (!analysis) return nullptr;
+    ConstantFolder folder(nullptr);
+    QueryAnalysis analysis;
+    const auto analyze = [&] {
+      query = folder.inline_user_functions(query);
+      analysis = analyze_query(query);
+    };
+    if (!try_analysis(analyze, reason)) return nullptr;
     return call_postgres([&] {
       List* sources = NIL;
-      for (const PostgresSource& source : analysis->postgres_sources) {
+      for (const PostgresSource& source : analysis.postgres_sources) {
         sources =
             lappend(sources, make_list({makeInteger(source.node_number), source.attribute_numbers,
                                         planner(source.query, "", 0, nullptr)}));
@@ -162,8 +176,9 @@ DistributedSubplan* try_distribute(Query* query, const char** reason) {
       auto* subplan = palloc_object(DistributedSubplan);
       char* fallback_reason = pstrdup(*reason != nullptr ? *reason : "");
       *subplan = {query,
-                  make_list({makeString(fallback_reason), query, analysis->relation_oids, sources}),
-                  analysis->invalidation_items};
+                  make_list({makeString(fallback_reason), query, analysis.relation_oids, sources,
+                             makeBoolean(false)}),
+                  list_concat(analysis.invalidation_items, folder.get_invalidation_items())};
       return subplan;
     });
   });

@@ -1,5 +1,7 @@
 #include "coordinator/query/planning/planner_hook.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/interrupts.h"
 #include "coordinator/query/planning/query_splitter.h"
 #include "coordinator/query/planning/scan_paths.h"
@@ -16,21 +18,27 @@ extern "C" {
 namespace mpp {
 namespace {
 
+struct PlanningState {
+  const char* fallback_reason = nullptr;
+  // Set by plan_repetition().
+  const PlannedStmt* repeated_statement = nullptr;
+};
+
 // Of the statement that the PostgreSQL planner is planning.
-const char* current_fallback_reason = nullptr;
+PlanningState planning_state;
 
 PlannedStmt* run_postgres_planner(PlannerCall call, PlannerStage next_stage,
                                   const char* fallback_reason) {
-  const char* const enclosing_reason = current_fallback_reason;
+  const PlanningState enclosing_state = planning_state;
   PlannedStmt* volatile statement = nullptr;
-  current_fallback_reason = fallback_reason;
+  planning_state = {fallback_reason};
   PG_TRY();
   {
     statement = next_stage(call);
   }
   PG_FINALLY();
   {
-    current_fallback_reason = enclosing_reason;
+    planning_state = enclosing_state;
   }
   PG_END_TRY();
   return statement;
@@ -49,6 +57,7 @@ PlannedStmt* plan_distributed_query(PlannerCall call, PlannerStage next_stage) {
     } else if (const DistributedSubplan* subplan =
                    query->commandType == CMD_SELECT ? try_distribute(query, &split.fallback_reason)
                                                     : nullptr) {
+      boolVal(list_nth(subplan->fields, kIsCustomPlanField)) = call.parameters != nullptr;
       return make_distributed_statement(*subplan, call.cursor_options);
     } else {
       split_statement(query, split);
@@ -61,8 +70,24 @@ PlannedStmt* plan_distributed_query(PlannerCall call, PlannerStage next_stage) {
   return statement;
 }
 
+PlannedStmt* plan_repetition(const Query* query, ParamListInfo parameters,
+                             const PlannedStmt& statement) {
+  const absl::Cleanup restore_state =
+      [previous = std::exchange(planning_state, {.repeated_statement = &statement})] {
+        planning_state = previous;
+      };
+  return plan_without_speculation(query, parameters);
+}
+
 void add_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* entry) {
-  set_engine_path(root, relation, entry, current_fallback_reason);
+  if (const PlannedStmt* statement = planning_state.repeated_statement;
+      statement != nullptr && relation->reloptkind == RELOPT_OTHER_MEMBER_REL &&
+      entry->rtekind == RTE_RELATION &&
+      OidIsValid(root->append_rel_array[relation->relid]->parent_reloid) &&
+      !list_member_oid(statement->relationOids, entry->relid)) {
+    mark_dummy_rel(relation);
+  }
+  set_engine_path(root, relation, entry, planning_state.fallback_reason);
 }
 
 void initialize_queries() {

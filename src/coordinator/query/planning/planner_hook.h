@@ -14,6 +14,10 @@ namespace mpp {
 // Plans a query that the data nodes can run as a whole. Otherwise replaces the parts that they can
 // run, and lets the next stage plan the rest.
 PlannedStmt* plan_distributed_query(PlannerCall call, PlannerStage next_stage);
+// Returns plan_without_speculation() for `query`, a part of `statement`. The plan omits the
+// partitions and children that `statement` does not have. Throws PostgresError.
+PlannedStmt* plan_repetition(const Query* query, ParamListInfo parameters,
+                             const PlannedStmt& statement);
 // Replaces the paths of a distributed table or subquery with a scan on the data nodes.
 void add_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* entry);
 // Called from _PG_init.

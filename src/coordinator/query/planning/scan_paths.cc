@@ -190,11 +190,11 @@ void set_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* ent
   add_path(relation, &path->path);
 }
 
-PlannedStmt* plan_without_speculation(const Query* query) {
+PlannedStmt* plan_without_speculation(const Query* query, ParamListInfo parameters) {
   const absl::Cleanup restore_flag = [previous = std::exchange(are_failing_filters_local, true)] {
     are_failing_filters_local = previous;
   };
-  return call_postgres([&] { return standard_planner(copy_node(query), "", 0, nullptr); });
+  return call_postgres([&] { return standard_planner(copy_node(query), "", 0, parameters); });
 }
 
 }  // namespace mpp

@@ -16,6 +16,6 @@ void set_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* ent
 
 // Returns a PostgreSQL plan of the SELECT `query` in which the data nodes only scan, and apply the
 // filters that cannot raise an error. Throws PostgresError.
-PlannedStmt* plan_without_speculation(const Query* query);
+PlannedStmt* plan_without_speculation(const Query* query, ParamListInfo parameters);
 
 }  // namespace mpp

@@ -1,6 +1,7 @@
 #include "coordinator/query/planning/scan_reduction.h"
 
 #include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/scan_plan.h"
 #include "postgres/postgres_objects.h"
@@ -106,25 +107,69 @@ Query* make_reduction_query(const Query& statement, FromExpr* join_tree, int ind
   return query;
 }
 
+bool is_repeatable_aggregate(const Aggref& aggregate) {
+  constexpr std::string_view kNames[] = {"count", "sum", "avg", "min", "max"};
+  return aggregate.aggtype != FLOAT4OID && aggregate.aggtype != FLOAT8OID &&
+         contains(kNames, get_builtin_name(aggregate.aggfnoid));
+}
+
+bool is_repeatable_entry(const RangeTblEntry& entry) {
+  switch (entry.rtekind) {
+    case RTE_RELATION:
+      return entry.relkind != RELKIND_FOREIGN_TABLE && entry.tablesample == nullptr;
+    case RTE_CTE:
+    case RTE_FUNCTION:
+    case RTE_GROUP:
+    case RTE_JOIN:
+    case RTE_NAMEDTUPLESTORE:
+    case RTE_RESULT:
+    case RTE_SUBQUERY:
+    case RTE_TABLEFUNC:
+    case RTE_VALUES:
+      return true;
+    default:
+      return false;
+  }
+}
+
+// Does not examine the children of `node`.
+bool is_repeatable_node(Node* node) {
+  switch (nodeTag(node)) {
+    case T_Query: {
+      const Query& query = *as<Query>(node);
+      return query.commandType == CMD_SELECT && query.limitCount == nullptr &&
+             query.limitOffset == nullptr && !query.hasDistinctOn && !query.hasWindowFuncs &&
+             query.rowMarks == NIL;
+    }
+    case T_RangeTblEntry:
+      return is_repeatable_entry(*as<RangeTblEntry>(node));
+    case T_Aggref:
+      return is_repeatable_aggregate(*as<Aggref>(node));
+    case T_SubLink:
+      return as<SubLink>(node)->subLinkType != ARRAY_SUBLINK;
+    case T_CommonTableExpr:
+    case T_FromExpr:
+    case T_GroupingFunc:
+    case T_JoinExpr:
+    case T_RangeTblFunction:
+    case T_RangeTblRef:
+    case T_SetOperationStmt:
+    case T_SortGroupClause:
+    case T_TableFunc:
+    case T_TargetEntry:
+    case T_Var:
+      return true;
+    default:
+      return is_scalar_operation(node) && !calls_mutable_user_function(node);
+  }
+}
+
 }  // namespace
 
 bool has_arbitrary_result(Query* query) {
   return contain_volatile_functions(as_node(query)) || call_cpp([&] {
-           return has_descendant(query, [](Node* node, Index) {
-             if (IsA(node, Aggref)) {
-               const Oid type_oid = as<Aggref>(node)->aggtype;
-               const std::string_view name =
-                   call_postgres([&] { return get_func_name(as<Aggref>(node)->aggfnoid); });
-               return type_oid == FLOAT4OID || type_oid == FLOAT8OID ||
-                      (name != "count" && name != "sum" && name != "avg" && name != "min" &&
-                       name != "max");
-             }
-             const auto* part = as<Query>(node);
-             return IsA(node, TableSampleClause) ||
-                    (IsA(node, Query) &&
-                     (part->limitCount != nullptr || part->limitOffset != nullptr ||
-                      part->hasDistinctOn || part->hasWindowFuncs));
-           });
+           return has_descendant(query,
+                                 [](Node* node, Index) { return !is_repeatable_node(node); });
          });
 }
 

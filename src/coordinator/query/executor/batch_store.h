@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "execution/spill_file.h"
+
+namespace mpp {
+
+// A sequence of batches in the session. Those beyond `max_memory_bytes` are in a temporary file.
+class BatchStore {
+ public:
+  explicit BatchStore(size_t max_memory_bytes) : max_memory_bytes_(max_memory_bytes) {}
+
+  void add_batch(const Batch& batch);
+  [[nodiscard]] size_t get_batch_count() const { return batch_count_; }
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+  // Returns false unless `index` is less than get_batch_count().
+  bool read_batch(size_t index, Batch& batch) const;
+
+ private:
+  size_t max_memory_bytes_;
+  size_t batch_count_ = 0;
+  size_t byte_count_ = 0;
+  std::vector<Batch> memory_batches_;
+  std::unique_ptr<SpillFile> file_;
+};
+
+}  // namespace mpp

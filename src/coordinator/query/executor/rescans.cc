@@ -1,0 +1,72 @@
+#include "coordinator/query/executor/rescans.h"
+
+#include "coordinator/query/postgres_tree.h"
+
+extern "C" {
+#include "executor/executor.h"
+#include "nodes/extensible.h"
+}
+
+namespace mpp {
+namespace {
+
+// Searches the descendants of `plan` that run at most once if `plan` does.
+bool find_single_run(const PlannedStmt& statement, Plan* plan, const Plan* node) {
+  if (plan == nullptr || plan == node) return plan == node;
+  check_stack_depth();
+  const auto search_child = [&](Plan* child) { return find_single_run(statement, child, node); };
+  const auto search_children = [&](List* children) {
+    foreach_ptr(Plan, child, children) {
+      if (search_child(child)) return true;
+    }
+    return false;
+  };
+  foreach_node(SubPlan, initplan, plan->initPlan) {
+    if (search_child(exec_subplan_get_plan(&statement, initplan))) return true;
+  }
+  switch (nodeTag(plan)) {
+    case T_Append:
+      return search_children(as<Append>(plan)->appendplans);
+    case T_MergeAppend:
+      return search_children(as<MergeAppend>(plan)->mergeplans);
+    case T_SubqueryScan:
+      return search_child(as<SubqueryScan>(plan)->subplan);
+    case T_NestLoop:
+    case T_RecursiveUnion:
+      return search_child(plan->lefttree);
+    case T_CustomScan:
+      return std::string_view(as<CustomScan>(plan)->methods->CustomName) == "MppModify" &&
+             (search_children(as<CustomScan>(plan)->custom_plans) || search_child(plan->righttree));
+    case T_Agg:
+    case T_Group:
+    case T_Hash:
+    case T_HashJoin:
+    case T_IncrementalSort:
+    case T_Limit:
+    case T_LockRows:
+    case T_Material:
+    case T_MergeJoin:
+    case T_ModifyTable:
+    case T_ProjectSet:
+    case T_Result:
+    case T_SetOp:
+    case T_Sort:
+    case T_Unique:
+    case T_WindowAgg:
+      return search_child(plan->lefttree) || search_child(plan->righttree);
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+bool is_scanned_once(const EState& executor, const Plan* node) {
+  const PlannedStmt& statement = *executor.es_plannedstmt;
+  // A scrollable cursor is rewound, but a Material node at its top then returns its own rows.
+  const bool is_rewound =
+      (executor.es_top_eflags & EXEC_FLAG_REWIND) != 0 && !IsA(statement.planTree, Material);
+  return !is_rewound && find_single_run(statement, statement.planTree, node);
+}
+
+}  // namespace mpp

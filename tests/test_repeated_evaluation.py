@@ -1,0 +1,162 @@
+"""A statement uses one result of each subquery, although two runs of a plan can differ.
+
+Which rows a LIMIT returns depends on which data node answers first, so those tests repeat their
+statements.
+"""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import wait_until
+from harness.explain import explain, iterate_nodes
+
+
+def collect_row_counts(connection, statement, round_count):
+    """Runs `statement` in transactions that are rolled back, and returns its distinct counts."""
+    row_counts = set()
+    for _ in range(round_count):
+        with connection.transaction(force_rollback=True):
+            row_counts.add(connection.execute(statement).rowcount)
+    return row_counts
+
+
+def test_replanned_insert_stores_each_row_once(connection):
+    connection.execute(
+        """
+        CREATE TABLE accounts (id int PRIMARY KEY);
+        INSERT INTO accounts SELECT generate_series(1, 30000);
+        -- The two nodes without a row of this table write without waiting for the broadcast.
+        CREATE TABLE flagged_accounts (account_id int PRIMARY KEY);
+        INSERT INTO flagged_accounts VALUES (1);
+        CREATE TABLE orders (account_id int, product_id int)
+            WITH (mpp.distributed_by = 'account_id');
+        INSERT INTO orders SELECT n % 30000, n FROM generate_series(1, 40000) n;
+        CREATE TABLE products (id int, name text, category int, department int, brand int)
+            WITH (mpp.distributed_by = 'id');
+        INSERT INTO products SELECT n, md5(n::text), n % 10, n % 10, n % 10
+            FROM generate_series(1, 1800000) n;
+        ANALYZE accounts, flagged_accounts, orders, products;
+        CREATE TABLE report (round int, account_id int, order_count bigint);
+        """
+    )
+    for round_index in range(5):
+        statement = f"""
+            INSERT INTO report SELECT {round_index}, accounts.id, order_count FROM accounts
+            LEFT JOIN (flagged_accounts JOIN (
+                SELECT account_id, count(*) AS order_count
+                FROM orders JOIN products ON products.id = product_id
+                WHERE category = 1 AND department = 1 AND brand = 1 AND name NOT LIKE '%x%y%'
+                GROUP BY 1) totals USING (account_id)) ON account_id = accounts.id"""
+        plan = explain(connection, statement, ", ANALYZE")
+        assert any("Replanned" in node for node in iterate_nodes(plan))
+    counts = "SELECT count(*), count(DISTINCT (round, account_id)) FROM report"
+    assert connection.execute(counts).fetchone() == (150000, 150000)
+
+
+def test_rescanned_limit_has_the_same_row(connection):
+    connection.execute(
+        """
+        CREATE TABLE payments (id int PRIMARY KEY, account_id int, amount int);
+        INSERT INTO payments SELECT n, n, n FROM generate_series(1, 300) n;
+        INSERT INTO payments SELECT n, 0, 0 FROM generate_series(301, 306) n;
+        ANALYZE payments;
+        """
+    )
+    duplicates = "payments WHERE account_id = 0 AND amount = 0"
+    statement = f"DELETE FROM {duplicates} AND ctid IN (SELECT ctid FROM {duplicates} LIMIT 1)"
+    assert collect_row_counts(connection, statement, 100) == {1}
+
+
+def test_rescanned_rows_beyond_work_mem_keep_their_numbers(connection):
+    connection.execute(
+        """
+        CREATE TABLE jobs AS SELECT n AS id, md5(n::text) AS name FROM generate_series(1, 30000) n;
+        SET work_mem = '64kB';
+        """
+    )
+    query = """
+        SELECT count(DISTINCT ARRAY(
+            SELECT name FROM (SELECT name, row_number() OVER () AS position FROM jobs) numbered
+            WHERE position + 0 * n IN (1, 15000, 30000)))
+        FROM generate_series(1, 20) n"""
+    assert connection.execute(query).fetchone() == (1,)
+
+
+def test_stable_function_with_limit_is_one_source(connection):
+    connection.execute(
+        """
+        CREATE TABLE jobs (id int PRIMARY KEY, state text);
+        INSERT INTO jobs SELECT n, 'new' FROM generate_series(1, 12000) n;
+        ANALYZE jobs;
+        CREATE TRIGGER skip_unchanged BEFORE UPDATE ON jobs FOR EACH ROW
+            EXECUTE FUNCTION suppress_redundant_updates_trigger();
+        CREATE FUNCTION list_new_jobs(max_count int) RETURNS TABLE (id int) LANGUAGE sql STABLE
+            AS $$ SELECT id FROM jobs WHERE state = 'new' LIMIT max_count $$;
+        """
+    )
+    statement = "UPDATE jobs SET state = 'running' FROM list_new_jobs(50) b WHERE b.id = jobs.id"
+    assert collect_row_counts(connection, statement, 30) == {50}
+
+
+@pytest.mark.parametrize("argument", ["weight", "1"])
+def test_cte_with_stable_function_is_computed_once(connection, argument):
+    connection.execute(
+        """
+        CREATE TABLE drivers (id int PRIMARY KEY, max_weight int);
+        INSERT INTO drivers SELECT n, 1000 FROM generate_series(1, 30) n;
+        CREATE TABLE shipments (id int PRIMARY KEY, weight int);
+        INSERT INTO shipments SELECT n, n FROM generate_series(1, 10) n;
+        CREATE FUNCTION find_driver(weight int) RETURNS int LANGUAGE sql STABLE
+            AS 'SELECT id FROM drivers WHERE max_weight >= weight LIMIT 1';
+        """
+    )
+    query = f"""
+        WITH assignments AS MATERIALIZED (
+            SELECT id, find_driver({argument}) AS driver_id FROM shipments)
+        SELECT FROM assignments a JOIN assignments b USING (id, driver_id)"""
+    assert collect_row_counts(connection, query, 30) == {10}
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DELETE FROM events WHERE id NOT IN (SELECT id FROM events ORDER BY day LIMIT 3000)",
+        "UPDATE events SET day = 1 WHERE day < 0 OR id IN (SELECT id FROM events LIMIT 3000)",
+        "UPDATE events SET day = 1 WHERE day < 0 OR ctid IN (SELECT ctid FROM events LIMIT 0)"
+        " OR id IN (SELECT id FROM events WHERE day <= (SELECT 0) AND ctid IS NOT NULL LIMIT 3000)",
+    ],
+)
+def test_recheck_reads_the_first_result_of_a_subquery(cluster, connect, statement):
+    writer, waiter = connect(), connect()
+    is_waiting = f"SELECT pg_blocking_pids({waiter.info.backend_pid}) <> '{{}}'"
+    for _ in range(4):
+        writer.execute(
+            """
+            DROP TABLE IF EXISTS events;
+            CREATE TABLE events (id int PRIMARY KEY, day int, view_count int);
+            INSERT INTO events SELECT n, 0, 0 FROM generate_series(1, 6000) n;
+            ANALYZE events;
+            """
+        )
+        with ThreadPoolExecutor(1) as executor:
+            with writer.transaction():
+                writer.execute("UPDATE events SET view_count = 1")
+                result = executor.submit(waiter.execute, statement)
+                wait_until(lambda: cluster.fetch_value(is_waiting))
+            assert result.result().rowcount == 3000
+
+
+def test_locking_subquery_locks_only_the_rows_that_are_read(connect):
+    first, second = connect(), connect()
+    first.execute(
+        """
+        CREATE TABLE jobs USING heap AS SELECT generate_series(1, 10) AS id;
+        CREATE TABLE workers AS SELECT 1 AS id;
+        """
+    )
+    with first.transaction():
+        first.execute(
+            "SELECT id FROM workers UNION ALL SELECT * FROM (TABLE jobs FOR UPDATE) LIMIT 1"
+        )
+        assert second.execute("TABLE jobs FOR UPDATE SKIP LOCKED").rowcount == 10
