@@ -62,8 +62,9 @@ void reduce_input(QueryPlan& plan, PlanNode& node, AggregateOperator& grouping) 
            (aggregate.filter && operators.coordinator_columns.contains(*aggregate.filter));
   };
   const auto needs_every_row = [&](const Aggregate& aggregate) {
-    return is_on_coordinator(aggregate) && (depends_on_duplicates(aggregate.function) ||
-                                            aggregate.function == AggregateFunction::kConcatenate);
+    using enum AggregateFunction;
+    return is_on_coordinator(aggregate) &&
+           !contains(std::array{kMin, kMax, kAnyValue}, aggregate.function);
   };
   if (operators.on_coordinator.empty() || operators.has_volatile_part ||
       std::ranges::any_of(grouping.aggregates, needs_every_row)) {

@@ -23,7 +23,8 @@ std::vector<TopRowsRequirement> list_input_requirements(const PlanNode& node) {
   std::vector<TopRowsRequirement> requirements;
   for (const Aggregate& aggregate : aggregation->aggregates) {
     const bool is_maximum = aggregate.function == AggregateFunction::kMax;
-    if ((!is_maximum && aggregate.function != AggregateFunction::kMin) || aggregate.filter) {
+    if ((!is_maximum && aggregate.function != AggregateFunction::kMin) || aggregate.filter ||
+        aggregate.collation) {
       return {};
     }
     requirements.push_back({{aggregate.argument.value(), is_maximum}, 1});

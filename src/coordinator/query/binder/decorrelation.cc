@@ -48,7 +48,7 @@ std::optional<SortKey> get_extremum_key(const AggregateOperator& grouping) {
   const Aggregate& aggregate = grouping.aggregates[0];
   const bool is_max = aggregate.function == AggregateFunction::kMax;
   if (!is_max && aggregate.function != AggregateFunction::kMin) return std::nullopt;
-  return SortKey{*aggregate.argument, is_max};
+  return SortKey{*aggregate.argument, is_max, false, aggregate.collation};
 }
 
 // Returns the greatest value of `type` if `is_greatest`, and otherwise the least. Returns NULL if

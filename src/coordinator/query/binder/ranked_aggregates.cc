@@ -181,7 +181,8 @@ class RankedAggregation {
     std::vector<SortKey> order = call.order;
     if (call.aggregate->aggfnoid == F_MODE) {
       WindowOperator window{.partition_keys = keys, .frame_end = {FrameBoundKind::kUnbounded}};
-      append_unique(window.partition_keys, call.value_column);
+      // Equal values may differ in their bytes, as in citext, but not in their sort key.
+      append_unique(window.partition_keys, call.order[0].column_id);
       order.insert(order.begin(),
                    {add_window_count(window, call.value_column, FramePart::kAll), true});
       node_ = make_node(std::move(window), std::move(node_));
