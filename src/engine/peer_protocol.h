@@ -67,12 +67,21 @@ struct ReadSegmentBytes {
   std::string content_key;
   uint64_t offset = 0;
   uint32_t byte_count = 0;
+  // Set after a transfer has failed. The source sends no bytes, but verifies its file, and so
+  // reports any damage to the shard controller.
+  bool verifies_file = false;
 };
 
 struct ReadSegmentBytesReply {
   // nullopt if a merge, cleanup or an abort has removed the segment.
   std::optional<std::string> bytes;
+  // By position. Empty unless the verified file is damaged, and its row ids are still known.
+  std::vector<RowId> row_ids;
 };
+
+// Marks the errors of a transfer that its receiver has not caused.
+inline constexpr std::string_view kFailedSourceHint =
+    "Check the disk of the data node that sent the segment, and retry the transaction.";
 
 // A position among the segment ids of one run of a node.
 struct SegmentListCursor {

@@ -138,7 +138,6 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
       ++history.eviction_count;
     }
     if (!node.is_evicted) continue;
-    node.is_stalled |= is_slow && connection.is_partitioned;
     if (is_slow) {
       const ControlTime delay =
           (has_high_latency ? kMinReadmissionDelay : kMinPartitionReadmissionDelay) *
@@ -146,6 +145,7 @@ void NodeMonitor::update_evictions(const ControlOptions& options,
       history.readmission_time = now_ + delay;
     }
     node.is_evicted = now_ < history.readmission_time && !is_any_node_stopping;
+    node.is_slow = node.is_evicted && (node.is_slow || (is_slow && !connection.is_partitioned));
   }
 }
 

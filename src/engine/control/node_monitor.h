@@ -24,12 +24,14 @@ class NodeMonitor {
     ControlTime down_time{};
     // The duration of the current outage or eviction, less the time in which most nodes were down.
     ControlTime repair_timer{};
-    // Every commit would wait for the node's slow disk or link, so it gives up its replicas.
+    // The node is slow or cannot reach a peer, so it gives up its leaderships and gets no replica.
     bool is_evicted = false;
-    // The node answers, but its disk hangs or it cannot reach a peer, so its transactions cannot
-    // end.
+    // It is evicted because every commit waits for its disk or link, so its shards are moved.
+    bool is_slow = false;
+    // The node answers, but its disk hangs, so its transactions cannot end.
     bool is_stalled = false;
 
+    [[nodiscard]] bool is_cut_off() const { return is_evicted && connection.is_partitioned; }
     [[nodiscard]] bool is_leaving() const {
       return connection.is_stopping || is_evicted || is_stalled;
     }

@@ -18,6 +18,9 @@ enum class NodeAvailability : uint8_t {
   kAbsent,
   // Remains a target only of the shards for which the map still lists its replica.
   kLost,
+  // Must not be the target of any shard, but does not lower the number of copies. The node
+  // therefore keeps the replicas that no other node can take.
+  kSlow,
   // Must not be the target of any shard.
   kDrained,
 };

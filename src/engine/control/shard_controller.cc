@@ -73,7 +73,14 @@ void ShardController::run_step(ControlTime now) {
         [&](NodeIndex index) { return is_node_redundant(index); });
     update_targets();
     std::vector<const Shard*> shards = list_shards(editor_.get_next().map);
-    for (const Shard* shard : shards) remove_failed_replicas(*shard);
+    std::erase_if(cut_links_, [&](const auto& link) {
+      return link.first >= options_.nodes.size() ||
+             !monitor_.get_node(link.first).connection.is_partition_suspected;
+    });
+    for (const Shard* shard : shards) {
+      replace_cut_off_leader(*shard);
+      remove_failed_replicas(*shard);
+    }
     // The shards with the fewest replicas get the limited transfers first.
     std::ranges::stable_sort(shards.begin() + 1, shards.end(), {},
                              [](const Shard* shard) { return shard->replicas.size(); });
@@ -215,21 +222,47 @@ void ShardController::remove_failed_replicas(const Shard& shard) {
                                      replica != shard.replicas[0] &&
                                      has_reported(shard.id, shard.replicas[0]);
       remove_if_other(
-          !node.is_stalled                 ? "it is damaged"
-          : node.connection.is_partitioned ? "the node is cut off from another one"
-                                           : "its disk hangs, or the node is silent",
+          node.is_stalled ? "its disk hangs, or the node is silent" : "it is damaged",
           [&](ReplicaLocation other) { return is_healthy(shard.id, other) || can_leader_supply; });
     } else if (const auto vote =
                    missing_votes_.find({replica.node_index, {shard.id, replica.replica_id}});
                vote != missing_votes_.end() && node.is_answering() &&
                replica != shard.replicas[0] &&
-               has_answered_since(shard.get_leader_node(), vote->second)) {
+               has_answered_since(shard.get_leader_node(), vote->second) &&
+               has_reported(shard.id, shard.replicas[0])) {
       // Without the leader's answer, the cause may be the loss of the leader.
       if (try_replace_partitioned_leader(shard, replica)) return;
       remove_replica(shard, replica.node_index, "it did not vote");
       unreachable_followers_.emplace(replica.node_index, shard.id);
+      if (node.connection.is_partition_suspected)
+        cut_links_.emplace(replica.node_index, shard.get_leader_node());
+    } else if (node.is_cut_off() && is_healthy(shard.id, shard.replicas[0]) &&
+               cut_links_.contains({replica.node_index, shard.get_leader_node()})) {
+      remove_replica(shard, replica.node_index, "the node is cut off from the leader");
     }
   }
+}
+
+// A write that spans all leaders fails as long as two of them cannot reach each other, so this
+// change does not wait for the open transactions, and fails them. The former leader stays listed
+// until it misses a vote, because it may well reach the new one.
+void ShardController::replace_cut_off_leader(const Shard& shard) {
+  if (!monitor_.get_node(shard.get_leader_node()).is_cut_off()) return;
+  const auto follower = std::ranges::find_if(shard.replicas, [&](ReplicaLocation replica) {
+    return is_healthy(shard.id, replica) &&
+           !monitor_.get_node(replica.node_index).connection.is_partitioned;
+  });
+  if (follower == shard.replicas.end()) return;
+  environment_.log_event(fmt::format(
+      "moving the leadership of {} from data node \"{}\", because it is cut off from another one",
+      describe_shard(shard.id), options_.nodes[shard.get_leader_node()].name));
+  editor_.change_leader(shard.id, follower->node_index);
+  forget_missing_votes(shard.id);
+}
+
+void ShardController::forget_missing_votes(ShardId shard_id) {
+  std::erase_if(missing_votes_,
+                [&](const auto& entry) { return entry.first.second.shard_id == shard_id; });
 }
 
 // Removing the follower instead would leave shards on both sides of a partition, and no query could
@@ -243,8 +276,8 @@ bool ShardController::try_replace_partitioned_leader(const Shard& shard, Replica
   }
   editor_.change_leader(shard.id, follower.node_index);
   remove_replica(shard, leader_node, "the node is cut off from another one");
-  std::erase_if(missing_votes_,
-                [&](const auto& entry) { return entry.first.second.shard_id == shard.id; });
+  cut_links_.emplace(leader_node, follower.node_index);
+  forget_missing_votes(shard.id);
   return true;
 }
 
@@ -261,9 +294,11 @@ void ShardController::update_targets() {
   const std::set<NodeIndex> failing_nodes = jobs_.list_failing_nodes();
   std::vector<NodeAvailability> availabilities;
   for (NodeIndex index = 0; index < options_.nodes.size(); ++index) {
-    const bool is_lost = monitor_.get_node(index).repair_timer >= options_.repair_delay ||
-                         failing_nodes.contains(index);
+    const NodeMonitor::Node& node = monitor_.get_node(index);
+    const bool is_lost =
+        node.repair_timer >= options_.repair_delay || failing_nodes.contains(index);
     availabilities.push_back(options_.nodes[index].is_drained ? NodeAvailability::kDrained
+                             : node.is_slow                   ? NodeAvailability::kSlow
                              : is_lost                        ? NodeAvailability::kLost
                              : is_node_usable(index)          ? NodeAvailability::kAvailable
                                                               : NodeAvailability::kAbsent);
@@ -342,9 +377,8 @@ void ShardController::start_copies(const Shard& shard) {
                  target,
                  {source},
                  old_replica.is_damaged || !old_replica.is_complete};
-    const uint64_t free_bytes = target_node.report.free_disk_bytes;
-    if (free_bytes == 0 ||
-        free_bytes + old_replica.byte_count < get_status(source_node).byte_count) {
+    if (target_node.report.free_disk_bytes + old_replica.byte_count <
+        get_status(source_node).byte_count) {
       jobs_.record_failure(job, "the node has too little free disk space");
     } else {
       jobs_.start_job(std::move(job));
@@ -392,12 +426,12 @@ void ShardController::remove_surplus_replicas(const Shard& shard) {
             0) {
       continue;
     }
-    if (const NodeMonitor::Node& node = monitor_.get_node(node_index); node.is_leaving()) {
-      remove_replica(shard, node_index,
-                     node.is_evicted ? "the node is slow" : "the node is being stopped");
-    } else if (!contains_node(targets, node_index) &&
+    const NodeMonitor::Node& node = monitor_.get_node(node_index);
+    if (node.connection.is_stopping) {
+      remove_replica(shard, node_index, "the node is being stopped");
+    } else if ((node.is_slow || !contains_node(targets, node_index)) &&
                is_fully_replicated(editor_.get_next(), shard)) {
-      remove_replica(shard, node_index, "the shard has moved");
+      remove_replica(shard, node_index, node.is_slow ? "the node is slow" : "the shard has moved");
     }
   }
 }

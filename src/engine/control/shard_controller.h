@@ -63,6 +63,8 @@ class ShardController {
   [[nodiscard]] bool is_fully_replicated(const ClusterLayout& layout, const Shard& shard) const;
 
   void remove_failed_replicas(const Shard& shard);
+  void replace_cut_off_leader(const Shard& shard);
+  void forget_missing_votes(ShardId shard_id);
   bool try_replace_partitioned_leader(const Shard& shard, ReplicaLocation follower);
   void remove_replica(const Shard& shard, NodeIndex node_index, std::string_view reason);
   void update_targets();
@@ -92,6 +94,8 @@ class ShardController {
   // The replicas that were removed for a missing vote. They are copied only from the leader, since
   // a follower that cannot reach it would stall the next commit again.
   std::set<std::pair<NodeIndex, ShardId>> unreachable_followers_;
+  // A partitioned node, and a leader whose write set it has missed during this partition.
+  std::set<std::pair<NodeIndex, NodeIndex>> cut_links_;
   std::map<std::pair<NodeIndex, ShardId>, UnlistedReplica> unlisted_replicas_;
 };
 

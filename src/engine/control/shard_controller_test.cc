@@ -87,6 +87,17 @@ class ModelCluster final : public ControlEnvironment {
     }
   }
 
+  [[nodiscard]] size_t count_leaderships(NodeIndex node_index) const {
+    return std::ranges::count(layout.map.shards, node_index, &Shard::get_leader_node);
+  }
+
+  void run_with_all_copies(ControlTime duration) {
+    for (ControlTime elapsed{}; elapsed < duration; elapsed += 100ms) {
+      run_for(100ms);
+      for (const Shard& shard : list_shards()) ASSERT_GE(shard.replicas.size(), options.copy_count);
+    }
+  }
+
   void expect_balanced() {
     const ControlSummary summary = controller->make_summary();
     EXPECT_EQ(summary.unbalanced_shard_count, 0) << summary.last_error;
@@ -254,38 +265,61 @@ TEST(ShardControllerTest, LostNodeIsRemovedAndLaterReplaced) {
   cluster.expect_balanced();
 }
 
-TEST(ShardControllerTest, OneSlowNodeIsEvictedUntilItRecovers) {
+TEST(ShardControllerTest, SlowNodesAreReplacedUntilTheyRecover) {
   ModelCluster cluster(8, 2);
   for (ModelCluster::Node& node : cluster.nodes) node.connection.flush_latency = 400ms;
   cluster.run_for(20s);
   EXPECT_EQ(cluster.count_replicas(1), 8);
   for (const NodeIndex index : {0, 3, 4, 5, 6, 7})
     cluster.nodes[index].connection.flush_latency = 5ms;
-  cluster.run_for(10s);
+  cluster.run_with_all_copies(25s);
   EXPECT_EQ(cluster.count_replicas(1), 0);
-  EXPECT_EQ(cluster.count_replicas(2), 8);
+  EXPECT_EQ(cluster.count_replicas(2), 0);
   for (ModelCluster::Node& node : cluster.nodes) node.connection.flush_latency = 5ms;
-  cluster.run_for(60s);
+  cluster.run_with_all_copies(60s);
   EXPECT_EQ(cluster.count_replicas(1), 8);
-  EXPECT_EQ(cluster.full_copy_count, 0);
   cluster.expect_balanced();
+}
+
+TEST(ShardControllerTest, SlowNodeKeepsTheReplicasThatNoOtherNodeCanTake) {
+  ModelCluster cluster(4, 2);
+  for (const NodeIndex index : {1, 2, 3}) cluster.options.nodes[index].zone = "west";
+  cluster.controller->try_set_options(cluster.options);
+  cluster.run_for(60s);
+  cluster.nodes[0].connection.flush_latency = 400ms;
+  cluster.run_with_all_copies(100s);
+  EXPECT_EQ(cluster.count_replicas(0), 16);
+  EXPECT_EQ(cluster.count_leaderships(0), 0);
 }
 
 TEST(ShardControllerTest, SlowNodesWithoutACommonShardAreEvictedTogether) {
   ModelCluster cluster(16, 2);
   cluster.stop_node(12);
-  for (const NodeIndex index : {0, 1, 6}) cluster.nodes[index].connection.flush_latency = 400ms;
-  cluster.run_for(15s);
+  for (const NodeIndex index : {0, 6, 11}) cluster.nodes[index].connection.flush_latency = 400ms;
+  cluster.run_for(25s);
   EXPECT_EQ(cluster.count_replicas(0) + cluster.count_replicas(6), 0);
-  EXPECT_EQ(cluster.count_replicas(1), 8);
+  EXPECT_GE(cluster.count_replicas(11), 8);
 }
 
 TEST(ShardControllerTest, PartitionedNodesAreEvictedTogetherAndReturnSoon) {
   ModelCluster cluster(6, 3);
-  for (const NodeIndex index : {0, 1}) cluster.nodes[index].connection.is_partitioned = true;
-  cluster.run_for(4s);
-  EXPECT_EQ(cluster.count_replicas(0) + cluster.count_replicas(1), 0);
-  for (const NodeIndex index : {0, 1}) cluster.nodes[index].connection.is_partitioned = false;
+  for (const NodeIndex index : {0, 1}) {
+    cluster.nodes[index].connection.is_partitioned = true;
+    cluster.nodes[index].connection.is_partition_suspected = true;
+  }
+  cluster.run_with_all_copies(4s);
+  EXPECT_EQ(cluster.count_leaderships(0) + cluster.count_leaderships(1), 0);
+
+  // Node 0 loses only its replicas of the shards whose leader it cannot reach.
+  const ShardMap map = cluster.layout.map;
+  const NodeIndex peer = map.shards[0].get_leader_node();
+  cluster.controller->report_missing_vote(map.shards[0].id, *map.shards[0].find_replica(0));
+  cluster.run_for(3s);
+  for (const Shard& shard : map.shards) {
+    const bool is_removed = shard.get_leader_node() == peer && shard.find_replica(0) != nullptr;
+    EXPECT_EQ(cluster.layout.map.find_shard(shard.id)->replicas.size(), is_removed ? 2 : 3);
+  }
+  for (const NodeIndex index : {0, 1}) cluster.nodes[index].connection = {.is_up = true};
   cluster.run_for(25s);
   cluster.expect_balanced();
 }
@@ -388,7 +422,7 @@ TEST(ShardControllerTest, MissingVoteReplacesALeaderOnTheAvoidedSideOfAPartition
 TEST(ShardControllerTest, EvictedNodeTakesOverFromAStoppingOne) {
   ModelCluster cluster(4, 2);
   cluster.nodes[1].connection.flush_latency = 900ms;
-  cluster.run_for(10s);
+  cluster.run_for(25s);
   ASSERT_EQ(cluster.count_replicas(1), 0);
   cluster.nodes[0].connection.is_stopping = true;
   cluster.run_for(20s);

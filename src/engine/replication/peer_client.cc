@@ -31,8 +31,9 @@ std::future<ControlBody> PeerClient::send_request(NodeIndex node_index, ControlB
 
 ControlBody PeerClient::await_body(std::future<ControlBody> reply) {
   if (reply.wait_for(reply_timeout_) != std::future_status::ready) {
-    throw_error(sqlstate::kConnectionFailure, "another data node did not reply within {} ms",
-                reply_timeout_.count());
+    throw Error(sqlstate::kConnectionFailure,
+                fmt::format("another data node did not reply within {} ms", reply_timeout_.count()),
+                {}, std::string(kFailedSourceHint));
   }
   ControlBody body = reply.get();
   if (auto* error = std::get_if<ErrorInfo>(&body)) throw Error(std::move(*error));

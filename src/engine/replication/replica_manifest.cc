@@ -27,7 +27,7 @@ ReplicaManifest encode_manifest(const ReplicaImage& image, bool is_last_round,
 }
 
 std::optional<ReplicaImage> decode_manifest(const ReplicaManifest& manifest,
-                                            ImportSegment import_segment) {
+                                            ImportSegmentImage import_segment) {
   ReplicaImage image{.coverage = manifest.coverage};
   bool is_complete = true;
   for (const TableManifest& table : manifest.tables) {
@@ -40,8 +40,8 @@ std::optional<ReplicaImage> decode_manifest(const ReplicaManifest& manifest,
       }
       versions.add_deletions(decode_stamps(segment.deletions, row_count),
                              decode_positions(segment.moved_positions, row_count));
-      segments.push_back({import_segment(segment.segment), std::move(versions)});
-      is_complete &= segments.back().stored != nullptr;
+      is_complete &= import_segment(segment.segment, table.record.table_id.storage_id,
+                                    segments.emplace_back(nullptr, std::move(versions)));
     }
   }
   return is_complete ? std::optional(std::move(image)) : std::nullopt;

@@ -9,8 +9,13 @@ namespace mpp {
 ReplicaManifest encode_manifest(const ReplicaImage& image, bool is_last_round,
                                 SegmentExporter& exporter);
 
-// Calls `import_segment` for every segment. Returns nullopt if that has returned null for one.
+// Sets segment.stored, for which segment.versions has the source's stamps. Returns false if the
+// source has removed the segment.
+using ImportSegmentImage = absl::FunctionRef<bool(const SegmentReference& reference,
+                                                  StorageId storage_id, SegmentImage& segment)>;
+
+// Calls `import_segment` for every segment. Returns nullopt if that has returned false for one.
 std::optional<ReplicaImage> decode_manifest(const ReplicaManifest& manifest,
-                                            ImportSegment import_segment);
+                                            ImportSegmentImage import_segment);
 
 }  // namespace mpp

@@ -6,7 +6,9 @@
 #include "common/fault_point.h"
 #include "common/thread.h"
 #include "engine/replication/merge_follower.h"
+#include "engine/replication/replica_copy.h"
 #include "engine/replication/replica_manifest.h"
+#include "engine/replication/segment_repair.h"
 
 namespace mpp {
 namespace {
@@ -15,32 +17,6 @@ constexpr auto kOutcomePollInterval = std::chrono::milliseconds(2);
 constexpr int kPollsPerOutcomeRequest = 50;
 // A last round starts over if a merge on the source removes a segment before it is fetched.
 constexpr int kMaxLastRoundAttemptCount = 8;
-// At full speed, a copy takes the processor or the link of its source from the queries. A move
-// therefore pauses after each segment, for this multiple of its transfer time. A repair does not.
-constexpr int kMovePauseFactor = 6;
-constexpr auto kMaxMovePause = std::chrono::seconds(3);
-constexpr uint64_t kMaxUnpacedByteCount = uint64_t{4} << 20;
-
-std::set<std::string> list_damaged_file_names(const SegmentFiles& files) {
-  std::set<std::string> file_names;
-  for (const auto& damaged : files.list_damaged_files()) file_names.insert(damaged.file_name);
-  return file_names;
-}
-
-// Version 0.2.0 could give one content key to the differing parts that two replicas made in a
-// split.
-bool have_same_rows(const SegmentMetadata& left, const SegmentMetadata& right) {
-  return std::tie(left.row_count, left.min_row_id, left.max_row_id) ==
-         std::tie(right.row_count, right.min_row_id, right.max_row_id);
-}
-
-// Returns whether no other shard has more replicas.
-bool has_all_replicas(const ShardMap& map, ShardId shard_id) {
-  const Shard* shard = map.find_shard(shard_id);
-  return shard != nullptr && std::ranges::none_of(map.shards, [&](const Shard& other) {
-           return other.replicas.size() > shard->replicas.size();
-         });
-}
 
 }  // namespace
 
@@ -97,7 +73,12 @@ void ReplicaService::handle(const Requester& requester, DropReplica request) {
 void ReplicaService::handle(const Requester& requester, ReadSegmentBytes request) {
   submit(source_threads_, requester, [this, request = std::move(request)] {
     hit_fault_point("segment_before_send");
-    return environment_.exporter.read_bytes(request);
+    if (!request.verifies_file) return environment_.exporter.read_bytes(request);
+    const auto stored = environment_.exporter.find_segment(request.content_key);
+    if (!stored || stored->metadata.file_name.empty() ||
+        is_file_intact(environment_.files, *stored))
+      return ReadSegmentBytesReply{};
+    return ReadSegmentBytesReply{.row_ids = salvage_row_ids(*stored)};
   });
 }
 
@@ -155,83 +136,21 @@ void ReplicaService::handle(const Requester& requester, CopyReplica request) {
          [this, requester, request] { copy_replica(requester, request); });
 }
 
-std::map<std::string, std::shared_ptr<const StoredSegment>> ReplicaService::list_reusable_segments(
-    ShardId shard_id) {
-  std::vector<std::shared_ptr<const StoredSegment>> segments;
-  NodeStore::Lock lock = store_.acquire_lock();
-  for (const ReplicaRecord& record : store_.list_replicas()) {
-    if (record.replica.shard_id == shard_id) segments = store_.list_segments(record.replica);
-  }
-  lock.unlock();
-  const std::set<std::string> damaged_names = list_damaged_file_names(environment_.files);
-  std::map<std::string, std::shared_ptr<const StoredSegment>> reusable;
-  for (const auto& stored : segments) {
-    if (!damaged_names.contains(stored->metadata.file_name))
-      reusable[get_content_key(*stored)] = stored;
-  }
-  return reusable;
-}
-
-bool ReplicaService::is_intact(const StoredSegment& stored) const {
-  try {
-    const std::string& file_name = stored.metadata.file_name;
-    return !file_name.empty() && !environment_.files.read_verified_file(file_name).empty();
-  } catch (const Error&) {
-    return false;
-  }
-}
-
 void ReplicaService::copy_replica(const Requester& requester, const CopyReplica& request) {
   PeerClient& peers = environment_.peers;
   const NodeIndex source_node = request.source.node_index;
-  const auto reusable = list_reusable_segments(request.replica.shard_id);
-  uint64_t byte_count = 0;
-  const auto obtain_segment =
-      [&](const SegmentReference& reference) -> std::shared_ptr<const StoredSegment> {
-    environment_.replies.check_is_current(requester);
-    if (const auto local = reusable.find(reference.content_key);
-        local != reusable.end() && have_same_rows(local->second->metadata, reference.metadata) &&
-        (!request.verifies_local_files || is_intact(*local->second))) {
-      return local->second;
-    }
-    const auto start_time = std::chrono::steady_clock::now();
-    auto stored = environment_.fetch_segment(source_node, reference);
-    if (stored) byte_count += stored->metadata.byte_count;
-    if (!request.is_last_round && byte_count > kMaxUnpacedByteCount &&
-        has_all_replicas(*environment_.announced_map.load(), request.replica.shard_id)) {
-      std::this_thread::sleep_for(std::min<std::chrono::steady_clock::duration>(
-          kMovePauseFactor * (std::chrono::steady_clock::now() - start_time), kMaxMovePause));
-    }
-    return stored;
-  };
-  const auto import_segment =
-      [&](const SegmentReference& reference) -> std::shared_ptr<const StoredSegment> {
-    if (!reference.bytes.empty()) return obtain_segment(reference);
-    const auto entry = staging_.get_or_make_entry(request.replica, reference.content_key, [&] {
-      const auto stored = obtain_segment(reference);
-      return stored ? std::make_shared<const SegmentParts>(1, SegmentPart{stored, PositionSet()})
-                    : nullptr;
-    });
-    if (!entry) return nullptr;
-    // Equal bytes in two tables may come with different designs.
-    const StoredSegment& staged = *entry->front().stored;
-    auto stored =
-        std::make_shared<StoredSegment>(staged.metadata, staged.segment, staged.record_bytes);
-    stored->metadata.design = reference.metadata.design;
-    return stored;
-  };
-
+  CopyRound round(environment_, staging_, requester, request);
   const GetReplicaManifest manifest_request{{request.replica.shard_id, request.source.replica_id},
                                             request.is_last_round};
   for (int attempt = 0; attempt < kMaxLastRoundAttemptCount; ++attempt) {
     const auto manifest =
         peers.await_reply<ReplicaManifest>(peers.send_request(source_node, manifest_request));
-    std::optional<ReplicaImage> image = decode_manifest(manifest, import_segment);
+    std::optional<ReplicaImage> image = round.import_manifest(manifest);
     if (request.is_last_round && !image) continue;
     staging_.end_round(request.replica);
     NewReplicas replicas;
     if (request.is_last_round && image) replicas.emplace_back(request.replica, std::move(*image));
-    return finish_round(requester, std::move(replicas), {byte_count});
+    return finish_round(requester, std::move(replicas), {round.get_byte_count()});
   }
   throw_error(sqlstate::kSerializationFailure,
               "the segments of shard {} kept changing during its copy", request.replica.shard_id);

@@ -38,10 +38,6 @@ class ReplicaService {
   void submit(WorkerPool& pool, const Requester& requester, Serve serve);
   void copy_replica(const Requester& requester, const CopyReplica& request);
   void split_replica(const Requester& requester, const SplitReplica& request);
-  // Returns the intact segments of this node's replica of the shard, by content key.
-  std::map<std::string, std::shared_ptr<const StoredSegment>> list_reusable_segments(
-      ShardId shard_id);
-  [[nodiscard]] bool is_intact(const StoredSegment& stored) const;
   // With `is_last_round`, waits until the replica has no prepared transaction.
   ReplicaImage export_replica(const Requester& requester, ShardReplica replica, bool is_last_round);
   // Installs the replicas, if there are any, and sends the reply.

@@ -9,14 +9,21 @@
 
 namespace mpp {
 
+// Another node could not read a segment, or has sent damaged bytes.
+struct DamagedSourceError : Error {
+  DamagedSourceError(ErrorInfo info, std::vector<RowId> source_row_ids)
+      : Error(std::move(info)), row_ids(std::move(source_row_ids)) {}
+
+  // See ReadSegmentBytesReply.
+  std::vector<RowId> row_ids;
+};
+
 // The parts of a node that the services of this directory use.
 struct ReplicationEnvironment {
   // Returns a local copy of another node's segment, or null if that node has removed the segment.
+  // Throws DamagedSourceError, or another Error.
   [[nodiscard]] std::shared_ptr<const StoredSegment> fetch_segment(
-      NodeIndex source_node, const SegmentReference& reference) const {
-    std::optional<std::string> bytes = peers.fetch_segment(source_node, reference);
-    return bytes ? builder.import_segment(reference.metadata, std::move(*bytes)) : nullptr;
-  }
+      NodeIndex source_node, const SegmentReference& reference) const;
 
   // The parts of a split have small segments, and most of them soon move to nodes with less load.
   // Merging them here would delay queries, and make the moves fetch their rows twice.

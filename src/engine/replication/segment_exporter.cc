@@ -25,14 +25,16 @@ SegmentReference SegmentExporter::export_segment(const std::shared_ptr<const Sto
   return reference;
 }
 
-ReadSegmentBytesReply SegmentExporter::read_bytes(const ReadSegmentBytes& request) {
-  std::shared_ptr<const StoredSegment> stored;
-  {
-    const MutexLock lock(mutex_);
-    for (const auto& copy : segments_[request.content_key]) {
-      if (!stored) stored = copy.lock();
-    }
+std::shared_ptr<const StoredSegment> SegmentExporter::find_segment(const std::string& content_key) {
+  const MutexLock lock(mutex_);
+  for (const auto& copy : segments_[content_key]) {
+    if (auto stored = copy.lock()) return stored;
   }
+  return nullptr;
+}
+
+ReadSegmentBytesReply SegmentExporter::read_bytes(const ReadSegmentBytes& request) {
+  const std::shared_ptr<const StoredSegment> stored = find_segment(request.content_key);
   if (!stored) return {};
   const std::string& file_name = stored->metadata.file_name;
   if (file_name.empty()) return {stored->record_bytes.substr(request.offset, request.byte_count)};

@@ -28,6 +28,8 @@ class SegmentExporter {
   // They are then subtracted from it.
   SegmentReference export_segment(const std::shared_ptr<const StoredSegment>& stored,
                                   size_t& inline_byte_budget);
+  // Returns null if no exported segment has this key any longer.
+  std::shared_ptr<const StoredSegment> find_segment(const std::string& content_key);
   // May wait for the disk. Throws Error.
   ReadSegmentBytesReply read_bytes(const ReadSegmentBytes& request);
 

@@ -149,6 +149,9 @@ std::shared_ptr<const StoredSegment> VoteService::import_segment(
     }
   }
   std::shared_ptr<const StoredSegment> stored = offered.valid() ? offered.get() : nullptr;
+  // A segment without a file must not use up the reserve either.
+  if (reference.metadata.file_name.empty())
+    environment_.files.check_free_space(reference.metadata.byte_count);
   if (!stored) stored = environment_.fetch_segment(leader_node, reference);
   // The leader keeps the segments of a write set until it settles the transaction.
   if (!stored) throw make_ended_error(gxid);

@@ -182,10 +182,13 @@ class SimulatedCoordinator final : public ControlEnvironment {
         [=, this](const ReplicaImage& image) {
           NodeProcess& target = get_process(order.node_index);
           const ReplicaManifest manifest = encode_manifest(image, true, target.exporter);
-          target.store.install_replica(
-              copy.replica,
-              decode_manifest(manifest, std::bind_front(&NodeProcess::import_segment, &target))
-                  .value());
+          const auto import_segment = [&](const SegmentReference& reference, StorageId,
+                                          SegmentImage& segment) {
+            segment.stored = target.import_segment(reference);
+            return true;
+          };
+          target.store.install_replica(copy.replica,
+                                       decode_manifest(manifest, import_segment).value());
           answer_order(order, ReplicaBuildReply{});
         });
   }

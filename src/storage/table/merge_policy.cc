@@ -58,9 +58,10 @@ bool needs_rewrite(const Candidate& candidate, const MergePolicy& policy) {
   const SegmentMetadata& metadata = candidate.segment->stored->metadata;
   const uint64_t dead_count = metadata.row_count - candidate.row_count;
   if (policy.forced_design) return dead_count > 0 || metadata.design != *policy.forced_design;
+  // The dead rows may hold nearly all bytes. If the leader alone rewrote such a segment, its small
+  // output would not be sent to the followers, and they would keep the dead rows.
   return has_many_dead_rows(*candidate.segment) &&
-         is_small_merge(candidate.row_count, candidate.byte_count) ==
-             (policy.size == MergeSize::kSmall);
+         (candidate.row_count <= kMaxSmallMergeRowCount) == (policy.size == MergeSize::kSmall);
 }
 
 bool is_mergeable(const Candidate& candidate, const MergePolicy& policy) {
@@ -297,13 +298,14 @@ std::optional<MergePlan> plan_merge(Table& table, const MergePolicy& policy) {
   for (const SegmentId segment_id : segment_ids) {
     const std::optional<Candidate> candidate = describe_candidate(table, segment_id, policy);
     if (!candidate) continue;
+    const bool is_rewritten = needs_rewrite(*candidate, policy);
+    if (!rewrite && is_rewritten) rewrite = candidate;
     if (policy.size == MergeSize::kSmall &&
         !is_small_merge(candidate->row_count, candidate->byte_count)) {
-      table.get_catalog().dismiss_merge_candidate(policy.size, segment_id);
+      if (!is_rewritten) table.get_catalog().dismiss_merge_candidate(policy.size, segment_id);
       continue;
     }
     const TableSegment& segment = *candidate->segment;
-    if (!rewrite && needs_rewrite(*candidate, policy)) rewrite = candidate;
     bool needs_search = is_overlap_candidate(*candidate, policy);
     if (needs_search && ++search_count <= kMaxOverlapSearchCount) {
       const std::vector<Candidate> inputs = choose_overlapping(table, *candidate, policy);

@@ -274,6 +274,14 @@ void Table::erase_all_records() {
   if (record_id_ != kInvalidRecordId) log_.erase_record(record_id_);
 }
 
+void Table::remove_committed_segments() {
+  for (auto entry = segments_.begin(); entry != segments_.end();) {
+    const auto& [segment_id, segment] = *entry++;
+    if (segment.versions.get_owner() == kInvalidGxid) remove_segment(segment_id);
+  }
+  content_id_ = allocate_content_id();
+}
+
 std::vector<Gxid> Table::find_finished_writers(const DistributedSnapshot& snapshot) const {
   std::vector<Gxid> gxids;
   for (const auto& [gxid, segment_ids] : writers_) {

@@ -90,6 +90,8 @@ class Table {
   // nothing changed, if an abort has removed one of them.
   bool install_merged_segments(std::span<const MergedSegment> outputs);
   void erase_all_records();
+  // For a dropped table in a replica that the map no longer lists.
+  void remove_committed_segments();
 
   // Returns the writers that have inserted or deleted rows and are finished in `snapshot`.
   [[nodiscard]] std::vector<Gxid> find_finished_writers(const DistributedSnapshot& snapshot) const;

@@ -5,10 +5,12 @@
 #include "coordinator/cluster/session/dispatcher_link.h"
 #include "coordinator/cluster/session/node_requests.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
+#include "storage/replica_refusal.h"
 
 extern "C" {
 #include "storage/latch.h"
@@ -20,6 +22,14 @@ namespace {
 
 // A new map wakes no session, so a waiting session reads the map at this interval.
 constexpr std::chrono::milliseconds kMapPollInterval{50};
+
+// Returns whether the follower is unreachable, lacks its replica, or cannot use its own files. For
+// any other cause, such as a full disk or the leader's damaged file, the replica is as good as the
+// leader's, and its removal would leave all earlier commits with one copy fewer.
+bool is_follower_lost(const ErrorInfo& cause) {
+  return cause.hint != kFailedSourceHint && (cause.sqlstate == sqlstate::kConnectionFailure ||
+                                             is_replica_refusal(cause) || is_damage_error(cause));
+}
 
 }  // namespace
 
@@ -158,7 +168,8 @@ void VoteCollector::request_removal(ShardId shard_id, ReplicaLocation follower,
   // If the leader's connection was lost too, the follower is probably not the cause. Aborting the
   // transaction is then cheaper than removing a healthy replica and copying it again.
   const NodeIndex leader_node = shards_.at(shard_id).leader.node_index;
-  if (!get_node_status(leader_node).is_reachable(voters_.at(leader_node).generation) ||
+  if (!is_follower_lost(cause) ||
+      !get_node_status(leader_node).is_reachable(voters_.at(leader_node).generation) ||
       removal_wait_.has_timed_out()) {
     throw Error(cause);
   }

@@ -48,8 +48,8 @@ class VoteCollector {
   // Returns the nodes that request_votes() sends a request, and that must be told the outcome.
   [[nodiscard]] std::vector<NodeIndex> list_voters() const;
   void request_votes(const TransactionContext& transaction);
-  // Returns when all replicas that the newest map lists have voted. A follower that fails to vote
-  // delays the commit until the map omits it.
+  // Returns when all replicas that the newest map lists have voted. A follower that is lost
+  // delays the commit until the map omits it. Any other failure of a follower is thrown.
   void await_votes();
 
  private:

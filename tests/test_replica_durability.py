@@ -1,0 +1,142 @@
+"""The cluster gives up no intact replica, and repairs a shard from any that has its rows."""
+
+import shutil
+
+import psycopg
+import pytest
+
+from harness import wait_until
+from harness.cluster import run_mppctl
+from harness.shards import (
+    flip_middle_bit,
+    list_copy_counts,
+    list_segment_files,
+    list_shards,
+    wait_for_balance,
+)
+
+SETTINGS = {"autovacuum": "off", "mpp.scrub_pause": "1h"}
+# The key 0 has the hash 0, so it is in the first shard, which the first node leads.
+CREATE_NOTES = "CREATE TABLE {} (depot int, id int, note text) WITH (mpp.distributed_by = 'depot')"
+INSERT_NOTES = "INSERT INTO {} SELECT 0, n, md5(n::text) FROM generate_series({}, {}) n"
+READ_NOTES = "SELECT count(*), sum(id) FROM {} WHERE note = md5(id::text) AND depot + 0 = 0"
+
+
+def destroy_disk(node):
+    node.kill()
+    shutil.rmtree(node.data_directory)
+
+
+def set_reserved_disk_space(cluster, node, size):
+    cluster.execute(f"ALTER SYSTEM SET mpp.reserved_disk_space = '{size}'", node)
+
+
+@pytest.mark.parametrize("row_count", [10, 20000], ids=["record", "file"])
+def test_full_follower_fails_the_insert_and_keeps_its_replicas(start_cluster, row_count):
+    cluster = start_cluster(2, SETTINGS, has_mirrors=True)
+    leader, follower = cluster.data_nodes
+    for table in ("notes", "drafts"):
+        cluster.execute(CREATE_NOTES.format(table))
+        cluster.execute(INSERT_NOTES.format(table, 1, 101))
+    set_reserved_disk_space(cluster, follower, "2000GB")
+    cluster.restart()
+    with cluster.connect() as session, pytest.raises(psycopg.errors.DiskFull, match=follower.name):
+        session.execute("SET mpp.enable_query_pushdown = off")
+        session.execute(INSERT_NOTES.format("notes", 1001, 1000 + row_count))
+    cluster.execute("DELETE FROM notes WHERE id = 101")
+    cluster.execute("DROP TABLE drafts")
+    assert "removing the replica" not in cluster.coordinator.read_log()
+    destroy_disk(leader)
+    assert cluster.execute(READ_NOTES.format("notes")) == [(100, 5050)]
+
+
+def test_full_node_rejoins_and_frees_the_files_of_a_dropped_table(start_cluster):
+    cluster = start_cluster(2, SETTINGS, has_mirrors=True)
+    full = cluster.data_nodes[1]
+    for table in ("notes", "drafts"):
+        cluster.execute(CREATE_NOTES.format(table))
+    cluster.execute(INSERT_NOTES.format("drafts", 1, 100000))
+    set_reserved_disk_space(cluster, full, "2000GB")
+    cluster.stop(full)
+    cluster.execute("DROP TABLE drafts")
+    cluster.execute(INSERT_NOTES.format("notes", 1, 20000))
+    assert list_segment_files(full)
+    run_mppctl("start", "--dir", cluster.directory, "--timeout=3", check=False)
+    # The first shard has a new file, for which there is no space.
+    wait_until(lambda: len(list_shards(cluster, full)) == 8 and not list_segment_files(full))
+    cluster.execute("TRUNCATE notes")
+    wait_for_balance(cluster)
+
+
+def test_damaged_file_of_the_leader_fails_the_commit(start_cluster):
+    cluster = start_cluster(2, SETTINGS, has_mirrors=True)
+    leader = cluster.data_nodes[0]
+    cluster.execute(CREATE_NOTES.format("notes"))
+    leader.arm_fault("segment_before_send", "pause")
+    writer = cluster.connect(autocommit=False)
+    writer.execute(INSERT_NOTES.format("notes", 1, 20000))
+    (path,) = list_segment_files(leader)
+    flip_middle_bit(path)
+    leader.disarm_fault("segment_before_send")
+    with pytest.raises((psycopg.errors.DataCorrupted, psycopg.errors.SerializationFailure)):
+        writer.commit()
+    assert "did not vote" not in cluster.coordinator.read_log()
+    assert cluster.execute(READ_NOTES.format("notes")) == [(0, None)]
+
+
+def test_copy_reports_its_damaged_source(start_cluster):
+    cluster = start_cluster(3, SETTINGS, has_mirrors=True)
+    cluster.execute("CREATE TABLE notes (depot int DEFAULT 0, id int PRIMARY KEY, note text)")
+    cluster.execute(INSERT_NOTES.format("notes", 1, 300000))
+    cluster.stop()
+    for path in list_segment_files(cluster.data_nodes[0]):
+        flip_middle_bit(path)
+    cluster.start()
+    cluster.set_node_count(2)
+    run_mppctl("resize", "--dir", cluster.directory, "--nodes=2", "--timeout=30")
+    assert cluster.execute(READ_NOTES.format("notes")) == [(300000, 45000150000)]
+
+
+@pytest.mark.parametrize("is_other_damaged", [False, True])
+def test_damaged_file_is_rebuilt_from_differently_merged_ones(start_cluster, is_other_damaged):
+    settings = {**SETTINGS, "mpp.segment_file_min_rows": 1000}
+    cluster = start_cluster(2, settings, has_mirrors=True)
+    damaged, other = cluster.data_nodes
+    for table, batch_row_count in (("notes", 900), ("drafts", 600)):
+        cluster.execute(CREATE_NOTES.format(table))
+        for last_id in range(batch_row_count, 5 * batch_row_count, batch_row_count):
+            cluster.execute(INSERT_NOTES.format(table, last_id - batch_row_count + 1, last_id))
+        cluster.execute(f"DELETE FROM {table} WHERE id % 500 = 1")
+    # Each node makes its own file of each table's records.
+    cluster.execute("VACUUM notes, drafts")
+    wait_until(lambda: [len(list_segment_files(node)) for node in cluster.data_nodes] == [2, 2])
+    expected = {table: cluster.execute(READ_NOTES.format(table)) for table in ("notes", "drafts")}
+    cluster.stop()
+    flip_middle_bit(list_segment_files(damaged)[0])
+    if is_other_damaged:
+        flip_middle_bit(list_segment_files(other)[1])
+    cluster.start()
+    cluster.stop(other)
+    cluster.execute(INSERT_NOTES.format("notes", 0, 0))
+    expected["notes"] = [(row_count + 1, total) for row_count, total in expected["notes"]]
+    cluster.start(other)
+    wait_until(lambda: "because it is damaged" in cluster.coordinator.read_log())
+    wait_until(lambda: list_copy_counts(cluster) == [2] * 8)
+    for node in cluster.data_nodes:
+        with node.pause():
+            assert {
+                table: cluster.execute(READ_NOTES.format(table)) for table in expected
+            } == expected
+
+
+def test_follower_reclaims_deleted_wide_rows(start_cluster):
+    cluster = start_cluster(2, {**SETTINGS, "mpp.write_buffer": "64MB"}, has_mirrors=True)
+    cluster.execute(CREATE_NOTES.format("notes"))
+    cluster.execute("""
+        INSERT INTO notes SELECT 0, n, CASE WHEN n % 10 < 3 THEN (
+            SELECT string_agg(md5((n * 1000 + i)::text), '') FROM generate_series(1, 1000) i) END
+        FROM generate_series(1, 2000) n""")
+    query = "SELECT max(byte_count) FROM mpp.shards"
+    wait_until(lambda: cluster.fetch_value(query) > 5e6)
+    cluster.execute("DELETE FROM notes WHERE id % 10 < 3")
+    wait_until(lambda: cluster.fetch_value(query) < 1e6)
