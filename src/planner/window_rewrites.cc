@@ -70,8 +70,10 @@ bool is_sorted_by_window(PlanNode& node, const std::vector<SortKey>& keys) {
   if (window == nullptr || !window->partition_keys.empty()) return false;
   return window->order_keys == keys ||
          std::ranges::any_of(window->functions, [&](const WindowFunction& function) {
-           return function.kind == WindowFunctionKind::kRowNumber &&
-                  keys == std::vector<SortKey>{{function.column_id}};
+           return function.kind == WindowFunctionKind::kRowNumber && !keys.empty() &&
+                  keys.back() == SortKey{function.column_id} &&
+                  (keys.size() == 1 ||
+                   std::ranges::equal(std::span(keys).first(keys.size() - 1), window->order_keys));
          });
 }
 

@@ -160,6 +160,11 @@ void ExternalSorter::advance_intermediate_merge() {
 
 bool ExternalSorter::read_batch(Batch& batch) {
   const MutexLock lock(runs_mutex_);
+  if (order_.empty() && row_limit_ == UINT64_MAX) {
+    // A merge would interleave the runs.
+    while (!runs_.empty() && !runs_.front()->read_batch(batch)) runs_.pop_front();
+    return !runs_.empty();
+  }
   const MemoryBudget& budget = context_.memory_budget;
   size_t max_run_count = std::clamp<size_t>(
       std::max(budget.get_limit_bytes() / 8, 8 * kMergeBytesPerRun) / merge_bytes_per_run_, 2, 128);

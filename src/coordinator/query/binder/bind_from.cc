@@ -219,7 +219,7 @@ PlanNode Binder::bind_range_entry(int index, Scope& scope) {
       source_index = add_entry_source(index, scope);
     }
   }
-  if (source_index) select = bind_postgres_source(*source_index, entry);
+  if (source_index) select = bind_postgres_source(*source_index, entry, entry);
   for (size_t position = 0; position < select.columns.size(); ++position) {
     if (select.columns[position] == kUnboundColumn) continue;
     scope.columns[{index, position + 1}] = select.columns[position];
@@ -292,7 +292,7 @@ BoundSelect Binder::bind_cte(RangeTblEntry* entry, Scope& scope) {
     throw UnsupportedQuery("a recursive CTE that may be read only in part");
   }
   if (const std::optional<size_t> source_index = find_postgres_source(cte)) {
-    return bind_postgres_source(*source_index, entry);
+    return bind_postgres_source(*source_index, cte, entry);
   }
   if (const auto shared = shared_ctes_.find(cte); shared != shared_ctes_.end()) {
     ColumnMap copied_columns;
@@ -339,7 +339,7 @@ BoundSelect Binder::bind_cte(RangeTblEntry* entry, Scope& scope) {
     const std::optional<size_t> source_index =
         is_analyzing() ? add_cte_source(cte, entry) : std::nullopt;
     if (!source_index) throw;
-    return bind_postgres_source(*source_index, entry);
+    return bind_postgres_source(*source_index, cte, entry);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"
+#include "coordinator/query/binder/implied_order.h"
 #include "postgres/datum_conversion.h"
 
 extern "C" {
@@ -252,7 +253,7 @@ PlanNode Binder::bind_attached_function(AttachedFunction attached, Scope& scope)
     join_function(query, function, attached);
     source_index = add_postgres_source(function, query);
   }
-  BoundSelect select = bind_postgres_source(*source_index, input, function);
+  BoundSelect select = bind_postgres_source(*source_index, input, input, function);
   const int input_width = list_length(expand_columns(input));
   for (int number = 1; number <= std::ssize(select.columns); ++number) {
     if (select.columns[number - 1] == kUnboundColumn) continue;
@@ -264,8 +265,8 @@ PlanNode Binder::bind_attached_function(AttachedFunction attached, Scope& scope)
   return std::move(select.node);
 }
 
-BoundSelect Binder::bind_postgres_source(size_t source_index, RangeTblEntry* entry,
-                                         RangeTblEntry* function_entry) {
+BoundSelect Binder::bind_postgres_source(size_t source_index, void* definition,
+                                         RangeTblEntry* entry, RangeTblEntry* function_entry) {
   List* columns = expand_columns(entry);
   const int entry_width = list_length(columns);
   if (function_entry != nullptr) {
@@ -286,6 +287,14 @@ BoundSelect Binder::bind_postgres_source(size_t source_index, RangeTblEntry* ent
   }
   select.node = {std::move(scan)};
   if (!is_analyzing()) select.node.estimated_row_count = source_row_counts_[source_index];
+  // With a key for its order, the source is like a subquery that the engine sorts.
+  if (has_descendant(definition, [](Node* node, Index) {
+        return IsA(node, Query) &&
+               (as<Query>(node)->sortClause != NIL || as<Query>(node)->hasWindowFuncs);
+      })) {
+    const std::vector<SortKey> order = define_row_order(plan_, select.node, OrderLevel::kSources);
+    restore_order(select.node, order);
+  }
   return select;
 }
 

@@ -2,6 +2,7 @@
 
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"
+#include "coordinator/query/binder/implied_order.h"
 #include "postgres/datum_conversion.h"
 
 extern "C" {
@@ -117,6 +118,7 @@ Expression Binder::bind_target_set_function(FuncExpr* function, Scope& scope) {
   if (!scope.set_function_value) {
     UnnestOperator unnest = bind_set_function(function, scope);
     scope.set_function_value = make_column(plan_, unnest.columns[0]);
+    break_ties(plan_, scope.node, scope.row_order);
     if (!scope.row_order.empty()) scope.row_order.push_back({unnest.columns.back()});
     scope.node = make_node(std::move(unnest), std::move(scope.node));
   }

@@ -3,7 +3,7 @@
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/opaque_types.h"
-#include "coordinator/query/binder/plan_copy.h"
+#include "coordinator/query/binder/window_order.h"
 #include "postgres/datum_conversion.h"
 
 extern "C" {
@@ -99,41 +99,6 @@ int64_t convert_interval(const Interval& interval, TypeId order_type_id) {
   return -1;
 }
 
-// Makes a window without ORDER BY see the rows in the order of a sorted subquery, as PostgreSQL's
-// does. All rows of a partition remain peers.
-void inherit_order(WindowOperator& window, std::vector<SortKey> input_order) {
-  if (!window.order_keys.empty() || input_order.empty()) return;
-  for (const WindowFunction& function : window.functions) {
-    if (function.kind >= WindowFunctionKind::kRank &&
-        function.kind <= WindowFunctionKind::kCumeDist) {
-      return;
-    }
-  }
-  if (window.frame_unit != FrameUnit::kRows) {
-    window.frame_unit = FrameUnit::kRows;
-    window.frame_start = window.frame_end = {FrameBoundKind::kUnbounded};
-  }
-  window.order_keys = std::move(input_order);
-}
-
-// Returns the order in which PostgreSQL emits the rows of `window`. Merging the partitions of all
-// nodes is worth its cost only if the query `has_limit`, whose rows then depend on it.
-std::vector<SortKey> define_window_order(QueryPlan& plan, WindowOperator& window, bool has_limit) {
-  std::vector<SortKey> order;
-  for (const ColumnId key : window.partition_keys) {
-    if (!has_limit || plan.column_types[key].id == TypeId::kOpaque) return {};
-    order.push_back({key});
-  }
-  if (window.order_keys.empty() || is_window_repeatable(plan, window)) {
-    order.insert(order.end(), window.order_keys.begin(), window.order_keys.end());
-  } else {
-    // The functions' results show how the window has ordered its peers.
-    window.functions.push_back({plan.add_column(kInt64Type), WindowFunctionKind::kRowNumber});
-    order.push_back({window.functions.back().column_id});
-  }
-  return order;
-}
-
 }  // namespace
 
 FrameBound Binder::bind_frame_bound(const WindowClause& clause, bool is_start, Type order_type) {
@@ -174,11 +139,19 @@ void Binder::bind_windows(List* targets, Scope& scope) {
   visit_descendants(targets, [&](Node* node, Index depth) {
     if (depth == 0 && IsA(node, WindowFunc)) functions.push_back(as<WindowFunc>(node));
   });
-  const std::vector<SortKey> input_order = scope.row_order;
-  std::vector<ColumnId> partition_keys;
-  int window_count = 0;
+  std::vector<WindowClause*> clauses;
   foreach_node(WindowClause, clause, scope.query->windowClause) {
-    if (!contains(functions | std::views::transform(&WindowFunc::winref), clause->winref)) continue;
+    if (contains(functions | std::views::transform(&WindowFunc::winref), clause->winref)) {
+      clauses.push_back(clause);
+    }
+  }
+  sort_window_clauses(clauses);
+  WindowSequence sequence(plan_, scope.row_order, scope.query->limitCount != nullptr);
+  std::vector<ColumnId> partition_keys;
+  // Windows with equal keys get equal columns.
+  absl::flat_hash_map<Index, ColumnId> partition_key_by_reference;
+  absl::flat_hash_map<std::tuple<Index, Oid, bool>, SortKey> order_key_by_clause;
+  for (const WindowClause* clause : clauses) {
     const std::vector<FramePart> parts = list_frame_parts(*clause);
     WindowOperator window;
     std::vector<NamedExpression> projection;
@@ -188,14 +161,20 @@ void Binder::bind_windows(List* targets, Scope& scope) {
     foreach_node(SortGroupClause, key, clause->partitionClause) {
       Node* expression = get_clause_expression(*key, targets);
       require_grouping_key(*key, exprType(expression), exprCollation(expression));
-      append_unique(window.partition_keys,
-                    define(get_grouping_key(bind_window_key(expression, scope))));
+      const auto [entry, is_new] = partition_key_by_reference.try_emplace(key->tleSortGroupRef);
+      if (is_new) entry->second = define(get_grouping_key(bind_window_key(expression, scope)));
+      append_unique(window.partition_keys, entry->second);
     }
     foreach_node(SortGroupClause, key, clause->orderClause) {
-      Node* expression = get_clause_expression(*key, targets);
-      const ColumnId column_id = define(bind_window_key(expression, scope));
-      scope.node = add_projection(std::move(scope.node), std::exchange(projection, {}));
-      window.order_keys.push_back(make_sort_key(plan_, scope.node, *key, expression, column_id));
+      const auto [entry, is_new] =
+          order_key_by_clause.try_emplace({key->tleSortGroupRef, key->sortop, key->nulls_first});
+      if (is_new) {
+        Node* expression = get_clause_expression(*key, targets);
+        const ColumnId column_id = define(bind_window_key(expression, scope));
+        scope.node = add_projection(std::move(scope.node), std::exchange(projection, {}));
+        entry->second = make_sort_key(plan_, scope.node, *key, expression, column_id);
+      }
+      window.order_keys.push_back(entry->second);
     }
     if ((clause->frameOptions & FRAMEOPTION_ROWS) != 0) window.frame_unit = FrameUnit::kRows;
     if ((clause->frameOptions & FRAMEOPTION_GROUPS) != 0) window.frame_unit = FrameUnit::kGroups;
@@ -227,19 +206,13 @@ void Binder::bind_windows(List* targets, Scope& scope) {
       scope.computed_values.emplace_back(as_node(function), make_column(plan_, bound.column_id));
       window.functions.push_back(std::move(bound));
     }
-    if (is_analyzing() && parts.size() > 1 && window.order_keys.empty() && !input_order.empty()) {
-      throw UnsupportedQuery("a frame with EXCLUDE that takes its order from a subquery");
-    }
-    inherit_order(window, input_order);
-    ++window_count;
     partition_keys.insert(partition_keys.end(), window.partition_keys.begin(),
                           window.partition_keys.end());
-    scope.row_order = define_window_order(plan_, window, scope.query->limitCount != nullptr);
-    scope.node =
-        make_node(std::move(window), add_projection(std::move(scope.node), std::move(projection)));
+    scope.node = add_projection(std::move(scope.node), std::move(projection));
+    sequence.add_window(scope.node, std::move(window), clause == clauses.back());
   }
   // PostgreSQL moves a filter below the windows only if it reads keys that all of them have.
-  if (window_count > 1) protect_partitions(plan_, scope.node, partition_keys);
+  if (clauses.size() > 1) protect_partitions(plan_, scope.node, partition_keys);
 }
 
 Expression Binder::bind_window_key(Node* expression, Scope& scope) {

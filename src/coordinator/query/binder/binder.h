@@ -172,7 +172,8 @@ class Binder {
   static void attach_function(Node* left_item, Node* right_item, JoinType join_type, Scope& scope);
   PlanNode bind_attached_function(AttachedFunction attached, Scope& scope);
   // The columns of `function_entry`, if there is one, follow those of `entry`.
-  BoundSelect bind_postgres_source(size_t source_index, RangeTblEntry* entry,
+  // `definition` is `entry` or its CTE.
+  BoundSelect bind_postgres_source(size_t source_index, void* definition, RangeTblEntry* entry,
                                    RangeTblEntry* function_entry = nullptr);
   int get_node_number(void* identity);
 

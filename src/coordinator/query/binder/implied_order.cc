@@ -3,8 +3,6 @@
 namespace mpp {
 namespace {
 
-constexpr double kMaxNumberedSourceRowCount = 10'000;
-
 bool is_order_preserving(PlanNode& node) {
   return get_operator<FilterOperator>(node) || get_operator<ProjectOperator>(node) ||
          get_operator<LimitOperator>(node);
@@ -48,7 +46,30 @@ std::vector<SortKey> number_values(QueryPlan& plan, ValuesOperator& values) {
   return {{values.columns.emplace_back(plan.add_column(kInt64Type))}};
 }
 
+// Returns whether `column_id` numbers the rows of an operator in `node`, or those of one function
+// call.
+bool is_row_number(PlanNode& node, ColumnId column_id) {
+  if (const auto* unnest = get_operator<UnnestOperator>(node);
+      unnest != nullptr && unnest->columns.back() == column_id) {
+    return true;
+  }
+  if (const auto* window = get_operator<WindowOperator>(node);
+      window != nullptr && window->partition_keys.empty() &&
+      std::ranges::any_of(window->functions, [&](const WindowFunction& function) {
+        return function.column_id == column_id && function.kind == WindowFunctionKind::kRowNumber;
+      })) {
+    return true;
+  }
+  return node.children.size() == 1 && is_row_number(node.children[0], column_id);
+}
+
 }  // namespace
+
+void break_ties(QueryPlan& plan, PlanNode& node, std::vector<SortKey>& order) {
+  if (order.empty() || is_row_number(node, order.back().column_id)) return;
+  order.push_back({add_ranking(plan, node, WindowFunctionKind::kRowNumber, {}, order).column_id});
+  node = make_node(SortOperator{order}, std::move(node));
+}
 
 std::vector<SortKey> get_output_order(PlanNode& node) {
   if (const auto* sort = get_operator<SortOperator>(node)) return sort->keys;
@@ -65,6 +86,7 @@ std::vector<SortKey> define_row_order(QueryPlan& plan, PlanNode& node, OrderLeve
   if (is_order_preserving(node)) return define_row_order(plan, node.children[0], level);
   if (const auto* unnest = get_operator<UnnestOperator>(node)) {
     std::vector<SortKey> order = define_row_order(plan, node.children[0], level);
+    break_ties(plan, node.children[0], order);
     if (order.empty() && level != OrderLevel::kAll) return get_output_order(node);
     order.push_back({unnest->columns.back()});
     return order;
@@ -77,8 +99,7 @@ std::vector<SortKey> define_row_order(QueryPlan& plan, PlanNode& node, OrderLeve
   }
   if (level >= OrderLevel::kSources) {
     if (auto* values = get_operator<ValuesOperator>(node)) return number_values(plan, *values);
-    if (get_operator<ExternalScanOperator>(node) &&
-        (level == OrderLevel::kAll || node.estimated_row_count <= kMaxNumberedSourceRowCount)) {
+    if (get_operator<ExternalScanOperator>(node)) {
       return {{add_ranking(plan, node, WindowFunctionKind::kRowNumber, {}, {}).column_id}};
     }
   }

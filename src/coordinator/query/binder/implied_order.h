@@ -16,17 +16,21 @@ std::vector<SortKey> get_output_order(PlanNode& node);
 enum class OrderLevel : uint8_t {
   // Sorts, and a UNION ALL with a branch that is sorted or has one row.
   kSorts,
-  // VALUES and small PostgreSQL sources.
+  // VALUES and PostgreSQL sources.
   kSources,
   // The left input of a join.
   kJoins,
-  // Any PostgreSQL source or UNION ALL, and the rows of a function whose input has no order.
+  // Any UNION ALL, and the rows of a function whose input has no order.
   kAll,
 };
 
 // Returns the keys that sort the rows of `node` as PostgreSQL emits them, or nothing if no order of
 // `level` applies. Adds the columns that these keys need to `node`.
 std::vector<SortKey> define_row_order(QueryPlan& plan, PlanNode& node, OrderLevel level);
+
+// Extends `order`, unless it is empty, so that no two rows of `node` tie. Call this before an
+// operator makes several rows of each, which must stay together.
+void break_ties(QueryPlan& plan, PlanNode& node, std::vector<SortKey>& order);
 
 // Adds a sort to `node` unless `order` is empty or is its order already.
 void restore_order(PlanNode& node, const std::vector<SortKey>& order);

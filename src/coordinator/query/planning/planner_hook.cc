@@ -11,8 +11,10 @@
 #include "coordinator/query/shared_broadcast_history.h"
 
 extern "C" {
+#include "access/xact.h"
 #include "optimizer/paths.h"
 #include "optimizer/planner.h"
+#include "utils/syscache.h"
 }
 
 namespace mpp {
@@ -88,6 +90,19 @@ void add_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* ent
     mark_dummy_rel(relation);
   }
   set_engine_path(root, relation, entry, planning_state.fallback_reason);
+}
+
+void avoid_workers_after_write(QueryDesc* query) {
+  // CREATE TABLE AS and REFRESH write only once the executor runs.
+  const bool has_written = TransactionIdIsValid(GetTopTransactionIdIfAny()) ||
+                           query->dest->mydest == DestIntoRel ||
+                           query->dest->mydest == DestTransientRel;
+  if (!query->plannedstmt->parallelModeNeeded || !has_written) return;
+  // A plan has such an item for each user-defined function. ExecutorRun starts workers only for the
+  // first run of a plan.
+  foreach_node(PlanInvalItem, item, query->plannedstmt->invalItems) {
+    query->already_executed |= item->cacheId == PROCOID;
+  }
 }
 
 void initialize_queries() {

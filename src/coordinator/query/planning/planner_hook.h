@@ -6,6 +6,7 @@
 #include "postgres/hook_calls.h"
 
 extern "C" {
+#include "executor/execdesc.h"
 #include "nodes/pathnodes.h"
 }
 
@@ -20,6 +21,9 @@ PlannedStmt* plan_repetition(const Query* query, ParamListInfo parameters,
                              const PlannedStmt& statement);
 // Replaces the paths of a distributed table or subquery with a scan on the data nodes.
 void add_engine_path(PlannerInfo* root, RelOptInfo* relation, RangeTblEntry* entry);
+// Makes `query` run without parallel workers if one of its functions could read a distributed table
+// there after the transaction has written. Called before ExecutorRun.
+void avoid_workers_after_write(QueryDesc* query);
 // Called from _PG_init.
 void initialize_queries();
 

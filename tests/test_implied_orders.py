@@ -1,0 +1,78 @@
+"""Large results keep the orders that PostgreSQL's executor keeps without an outer ORDER BY."""
+
+import pytest
+
+
+@pytest.fixture
+def releases(oracle):
+    oracle.execute(
+        """
+        CREATE TABLE releases (id int, version int[]) WITH (mpp.distributed_by = 'id');
+        CREATE TABLE downloads (id int, byte_count int) WITH (mpp.distributed_by = 'id');
+        INSERT INTO releases SELECT n, ARRAY[n * 7919 % 200003] FROM generate_series(1, 200000) n;
+        INSERT INTO downloads SELECT n % 20000 + 1, n FROM generate_series(1, 60000) n;
+        CREATE INDEX ON downloads (id);
+        ANALYZE releases, downloads;
+        -- Only the coordinator can sort by an array.
+        CREATE VIEW newest_releases AS SELECT * FROM releases ORDER BY version DESC;
+        """
+    )
+    return oracle
+
+
+def test_large_source_keeps_its_order(releases):
+    total = "(SELECT sum(byte_count) FROM downloads WHERE downloads.id = source.id)"
+    for query in [
+        f"SELECT id, {total} FROM newest_releases source LIMIT 3",
+        f"SELECT id, {total} FROM generate_series(1, 20000) source (id) LIMIT 3",
+        """SELECT * FROM (SELECT id, row_number() OVER () FROM (
+               SELECT id FROM newest_releases UNION ALL SELECT 0 FROM releases) listed) numbered
+           WHERE id IN (1, 100000, 200000) ORDER BY 1""",
+    ]:
+        releases.assert_same_result(query, is_ordered=True)
+
+
+def test_window_without_keys_keeps_the_order_of_spilled_rows(oracle):
+    oracle.execute("CREATE TABLE accounts AS SELECT generate_series(0, 9) AS id")
+    oracle.execute("SET mpp.session_memory_limit = '1MB'")
+    oracle.assert_same_result(
+        """SELECT count(*), count(*) FILTER (WHERE position <> n)
+           FROM (SELECT n, row_number() OVER () AS position FROM generate_series(1, 300000) n) s
+           JOIN accounts ON id = n % 10"""
+    )
+
+
+@pytest.mark.parametrize("row_count", [300, 30000])
+def test_windows_see_the_order_of_their_input(oracle, row_count):
+    oracle.execute(
+        f"""CREATE TABLE entries AS
+            SELECT n AS id, n % 7 AS day, n * 53 % 211 AS amount
+            FROM generate_series(1, {row_count}) n;
+            ANALYZE entries"""
+    )
+    ordered = "(SELECT * FROM entries ORDER BY day, amount, id) sorted"
+    for query in [
+        f"SELECT id, row_number() OVER w, rank() OVER w, sum(amount) OVER w, first_value(id) OVER w"
+        f" FROM {ordered} WINDOW w AS (ORDER BY day)",
+        f"SELECT id, rank() OVER (ORDER BY day) FROM {ordered}",
+        f"SELECT id, lag(id) OVER (), cume_dist() OVER (), last_value(id) OVER () FROM {ordered}",
+        "SELECT id, row_number() OVER (), rank() OVER (ORDER BY amount, id) FROM entries",
+        "SELECT id, lag(id) OVER (ORDER BY day), lead(id) OVER (ORDER BY day, id) FROM entries",
+    ]:
+        oracle.assert_same_result(query, is_ordered=True)
+
+
+@pytest.mark.parametrize("keys", ["", "ORDER BY day", "PARTITION BY id % 2 ORDER BY day + 1"])
+def test_windows_with_equal_keys_order_their_peers_alike(oracle, keys):
+    oracle.execute(
+        "CREATE TABLE entries AS SELECT n AS id, n % 7 AS day FROM generate_series(1, 5000) n"
+    )
+    oracle.assert_same_result(
+        f"""SELECT bool_and(position = running_count), bool_and(last_id = following_id) FROM (
+                SELECT row_number() OVER w AS position,
+                    count(*) OVER (w ROWS UNBOUNDED PRECEDING) AS running_count,
+                    last_value(id) OVER (w RANGE CURRENT ROW) AS last_id,
+                    last_value(id) OVER (w RANGE BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW)
+                        AS following_id
+                FROM entries WINDOW w AS ({keys})) positions"""
+    )
