@@ -1,5 +1,7 @@
 """Every kind of snapshot keeps its row versions while cleanup removes the later ones."""
 
+import os
+import signal
 from functools import partial
 
 import psycopg
@@ -207,3 +209,21 @@ def test_statement_that_never_waits_does_not_delay_cleanup(cluster, statement):
     finally:
         session.cancel_safe()
     assert isinstance(result.exception(), psycopg.errors.QueryCanceled)
+
+
+def test_open_cursors_stop_cleanup(cluster):
+    """More cursors than a session's list has room for, with one snapshot."""
+    reader, _ = open_transaction(cluster, BALANCE, "REPEATABLE READ")
+    reader.execute("".join(f"DECLARE c{index} CURSOR FOR SELECT 1;" for index in range(4000)))
+    update_and_clean(cluster, 1)
+    assert reader.execute(BALANCE).fetchone() == (0,)
+
+
+def test_known_x9_paused_session_stops_cleanup(cluster):
+    reader, _ = open_transaction(cluster, BALANCE, "REPEATABLE READ")
+    os.kill(reader.info.backend_pid, signal.SIGSTOP)
+    try:
+        update_and_clean(cluster, 1)
+    finally:
+        os.kill(reader.info.backend_pid, signal.SIGCONT)
+    assert reader.execute(BALANCE).fetchone() == (0,)

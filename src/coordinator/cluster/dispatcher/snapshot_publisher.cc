@@ -1,6 +1,7 @@
 #include "coordinator/cluster/dispatcher/snapshot_publisher.h"
 
 #include <algorithm>
+#include <fstream>
 #include <tuple>
 
 #include "coordinator/cluster/shared/gxid.h"
@@ -21,6 +22,18 @@ namespace {
 // which covers its passing from an exporting session to an importing one.
 constexpr size_t kDelayRoundCount = 2;
 
+// A process that is stopped for this many rounds keeps only the snapshots that it has listed. If it
+// was stopped between taking a snapshot and listing it, the nodes refuse that one as too old.
+constexpr int kMaxStoppedRoundCount = 10;
+
+bool is_process_stopped(int process_number) {
+  std::ifstream status(fmt::format("/proc/{}/status", GetPGProcByNumber(process_number)->pid));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("State:")) return line.ends_with("stopped)") || line.ends_with("stop)");
+  }
+  return false;
+}
+
 DistributedSnapshot take_snapshot() {
   return widen_snapshot_ids(
       list_snapshot_ids(call_postgres([] { return GetTransactionSnapshot(); })));
@@ -31,10 +44,12 @@ bool holds_snapshots(int process_number, const SessionSnapshots& session) {
   const volatile PGPROC* process = GetPGProcByNumber(process_number);
   if (!TransactionIdIsValid(process->xmin)) return false;
   if (session.has_used_nodes) return true;
+  // A WAL sender has a transaction while it exports the snapshot of a new slot.
+  if (process->procgloballist == &ProcGlobal->walsenderFreeProcs)
+    return process->vxid.lxid != InvalidLocalTransactionId;
   // A parallel worker reads with its leader's snapshots. The others do not run users' queries.
   const PGPROC* leader = process->lockGroupLeader;
   return (leader == nullptr || leader == process) &&
-         process->procgloballist != &ProcGlobal->walsenderFreeProcs &&
          (process->statusFlags & (PROC_IS_AUTOVACUUM | PROC_IN_VACUUM)) == 0;
 }
 
@@ -77,11 +92,15 @@ void SnapshotPublisher::update_session(int process_number) {
   session.snapshots.clear();
   for (const auto& ids : current->snapshots) session.snapshots.push_back(widen_snapshot_ids(ids));
   const bool is_renewed = std::exchange(session.version, current->version) != current->version;
-  if (!holds_snapshots(process_number, *current)) {
+  const bool has_snapshots = holds_snapshots(process_number, *current);
+  const bool is_stopped = has_snapshots && !is_renewed && is_process_stopped(process_number);
+  session.stopped_round_count = is_stopped ? session.stopped_round_count + 1 : 0;
+  if (!has_snapshots) {
     session.floor = floors_.front();
     session.next_floor = floors_.back();
     if (!is_renewed && !session.snapshots.empty()) request_snapshot_registration(process_number);
-  } else if (is_renewed && !current->is_truncated) {
+  } else if ((is_renewed || session.stopped_round_count > kMaxStoppedRoundCount) &&
+             !current->is_truncated) {
     // The list was complete at some moment after the previous round, except for a snapshot that the
     // session had taken but not yet pushed on the active stack. The session may have been paused in
     // that state for any time, but it took the snapshot after its previous renewal, so the snapshot

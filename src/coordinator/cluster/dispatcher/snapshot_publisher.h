@@ -31,6 +31,8 @@ class SnapshotPublisher {
 
   struct Session {
     uint64_t version = 0;
+    // The consecutive rounds in which the process held the floor back and was stopped by a signal.
+    int stopped_round_count = 0;
     // Every snapshot of the session that is not listed is at or after this one.
     std::shared_ptr<const Floor> floor;
     // The publisher's snapshot of the round that last found a new version of the list. When the

@@ -4,6 +4,7 @@
 #include <utility>
 
 extern "C" {
+#include "access/xact.h"
 #include "storage/proc.h"
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
@@ -82,6 +83,8 @@ void visit_inactive_registered_snapshots(absl::FunctionRef<void(Snapshot)> visit
 void visit_held_snapshots(absl::FunctionRef<void(Snapshot)> visit) {
   // After an abort, the lists keep unusable snapshots until the transaction block ends.
   if (!TransactionIdIsValid(MyProc->xmin)) return;
+  // A WAL sender sets its xmin for a standby without any snapshot, and a probe would reset it.
+  if (!IsTransactionOrTransactionBlock()) return;
   const auto visit_if_mvcc = [&](Snapshot snapshot) {
     if (snapshot->snapshot_type == SNAPSHOT_MVCC) visit(snapshot);
   };

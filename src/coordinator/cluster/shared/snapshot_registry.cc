@@ -12,8 +12,6 @@
 extern "C" {
 #include "access/xact.h"
 #include "executor/executor.h"
-#include "libpq/auth.h"
-#include "replication/walsender.h"
 #include "storage/proc.h"
 #include "storage/procnumber.h"
 #include "tcop/utility.h"
@@ -35,11 +33,10 @@ struct Slot {
   std::atomic<uint32_t> word_count;
 };
 
-// PostgreSQL ignores this signal in a session's backend.
-constexpr int kRegistrationSignal = SIGUSR2;
+// No process of PostgreSQL uses this signal, so all inherit the postmaster's handler.
+constexpr int kRegistrationSignal = SIGWINCH;
 
 char* slots;
-ClientAuthentication_hook_type previous_client_authentication;
 
 // See ensure_snapshot_is_registered().
 std::vector<TransactionId> last_sent_snapshot_ids;
@@ -48,8 +45,9 @@ std::vector<TransactionId> last_sent_snapshot_ids;
 std::atomic<Snapshot> statement_snapshot;
 std::atomic<bool> is_writing_slot;
 
-// Room for a few snapshots during which every backend had a transaction id, or for many small ones.
-size_t get_word_capacity() { return 2 * static_cast<size_t>(MaxBackends) + 1024; }
+// Room for several snapshots during which every backend had a transaction id, or for many small
+// ones.
+size_t get_word_capacity() { return 2 * static_cast<size_t>(MaxBackends) + 8192; }
 size_t get_slot_bytes() {
   return CACHELINEALIGN(sizeof(Slot) + get_word_capacity() * sizeof(uint32_t));
 }
@@ -58,6 +56,14 @@ Slot& get_slot(int process_number) {
 }
 std::atomic<uint32_t>* get_words(Slot& slot) {
   return reinterpret_cast<std::atomic<uint32_t>*>(&slot + 1);
+}
+
+// Returns whether one of the snapshots before `start` equals the one in [start, end).
+bool is_listed(const std::atomic<uint32_t>* words, uint32_t start, uint32_t end) {
+  for (uint32_t offset = 0; offset < start; offset += 1 + words[offset]) {
+    if (std::equal(words + start, words + end, words + offset)) return true;
+  }
+  return false;
 }
 
 // May run in a signal handler, so it does not allocate.
@@ -81,7 +87,7 @@ void publish_held_snapshots() {
     is_truncated |= end > word_capacity;
     if (is_truncated) return;
     words[word_count].store(end - word_count - 1, kOrder);
-    word_count = end;
+    if (!is_listed(words, word_count, end)) word_count = end;
   };
   visit_held_snapshots([&](Snapshot snapshot) {
     append_snapshot([&](const auto& append_id) { visit_snapshot_ids(snapshot, append_id); });
@@ -111,11 +117,6 @@ void handle_registration_signal(SIGNAL_ARGS) {
       GetActiveSnapshot() == statement_snapshot) {
     get_slot(MyProcNumber).version += 2;
   }
-}
-
-void authenticate_client(Port* port, int status) {
-  if (previous_client_authentication != nullptr) previous_client_authentication(port, status);
-  if (!am_walsender) pqsignal(kRegistrationSignal, handle_registration_signal);
 }
 
 }  // namespace
@@ -170,9 +171,7 @@ void ensure_snapshot_is_registered(const std::vector<TransactionId>& snapshot_id
 void request_snapshot_registration(int process_number) {
   const volatile PGPROC* process = GetPGProcByNumber(process_number);
   const int pid = process->pid;
-  if (pid != 0 && process->isRegularBackend) {
-    kill(pid, kRegistrationSignal);
-  }
+  if (pid != 0) kill(pid, kRegistrationSignal);
 }
 
 void initialize_snapshot_registry() {
@@ -180,7 +179,7 @@ void initialize_snapshot_registry() {
       "mpp live snapshots", [] { return MaxBackends * get_slot_bytes(); },
       [](void* memory) { slots = static_cast<char*>(memory); });
   initialize_held_snapshots();
-  previous_client_authentication = std::exchange(ClientAuthentication_hook, authenticate_client);
+  pqsignal(kRegistrationSignal, handle_registration_signal);
 }
 
 }  // namespace mpp
