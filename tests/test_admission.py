@@ -144,3 +144,13 @@ def test_role_limit_and_hidden_query_text(cluster):
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             connection.execute("SET mpp.priority = 9")
     assert [future.result()[0] for future in futures] == [LARGE_ROW_COUNT] + 2 * [MEDIUM_ROW_COUNT]
+
+
+def test_open_cursor_bypasses_admission(cluster):
+    session = cluster.connect(autocommit=False)
+    session.execute("DECLARE rows NO SCROLL CURSOR FOR TABLE large; FETCH 1 FROM rows")
+    admitted_at = f"SELECT admitted_at FROM mpp.queries WHERE pid = {session.info.backend_pid}"
+    cursor_admitted_at = cluster.fetch_value(admitted_at)
+    assert session.execute(LARGE_QUERY).fetchone() == (LARGE_ROW_COUNT,)
+    assert cluster.fetch_value(admitted_at) > cursor_admitted_at
+    assert session.execute("MOVE ALL FROM rows").rowcount == LARGE_ROW_COUNT - 1

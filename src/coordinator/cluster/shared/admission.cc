@@ -14,6 +14,7 @@
 #include "postgres/settings.h"
 
 extern "C" {
+#include "access/xact.h"
 #include "storage/ipc.h"
 #include "storage/latch.h"
 #include "storage/lwlock.h"
@@ -340,6 +341,10 @@ AdmissionGrant::AdmissionGrant(AdmissionRequest request)
     : node_priority_(query_priority + (request.is_load ? kLoadPriorityIncrease : 0)) {
   const bool is_trivial = request.cost < kTrivialRowCount * get_node_count() &&
                           request.memory_bytes <= kTrivialMemoryBytes;
+  // A grant of an earlier statement belongs to an idle cursor, and has not counted since. A queued
+  // session holds no capacity, so giving it up cannot cause a deadlock.
+  if (!is_trivial && slots[MyProcNumber].queued_at < GetCurrentStatementStartTimestamp())
+    leave_queue();
   if (!is_trivial && slots[MyProcNumber].state == GrantState::kNone) {
     absl::Cleanup leave = leave_queue;
     enter_queue(request);

@@ -15,9 +15,9 @@ struct AdmissionRequest {
   bool is_load = false;
 };
 
-// The right to run a query. The constructor waits, interruptibly, unless the session already holds
-// a grant or the query is trivial. A grant stops counting against other sessions while its holder
-// is idle, waits for a lock or is stalled by its client. The destructor does not throw.
+// The right to run a query. The constructor waits, interruptibly, unless the statement already
+// holds a grant or the query is trivial. A grant stops counting against other sessions while its
+// holder is idle, waits for a lock or is stalled by its client. The destructor does not throw.
 class AdmissionGrant {
  public:
   explicit AdmissionGrant(AdmissionRequest request);
