@@ -13,6 +13,7 @@
 #include <system_error>
 
 #include "common/error.h"
+#include "common/small_file.h"
 
 namespace mpp {
 namespace {
@@ -21,6 +22,13 @@ constexpr int kStopCheckIntervalMs = 20;
 // As for the files of PostgreSQL's COPY TO.
 constexpr mode_t kNewFileMode = 0644;
 constexpr int kPipeBytes = 1 << 20;
+// The engine may exit without running a destructor, which must not look like the end of the
+// program's input. A watchdog in the program's process group therefore keeps the engine's end of
+// the data pipe open, and kills the group unless it reads a line from the engine.
+constexpr int kWatchdogInput = 3;
+constexpr int kWatchdogDataPipe = 4;
+constexpr char kWatchdogScript[] =
+    R"({ read -r line <&3 || kill -s KILL 0; } </dev/null >/dev/null & exec /bin/sh -c "$1" sh 3<&- 4<&-)";
 constexpr std::string_view kExternalRoutineException = "38000";
 
 // The SQLSTATEs are those of PostgreSQL's errcode_for_file_access().
@@ -49,6 +57,7 @@ ExternalStream::~ExternalStream() {
     kill(-pid_, SIGKILL);
     waitpid(pid_, nullptr, 0);
   }
+  if (watchdog_descriptor_ >= 0) close(watchdog_descriptor_);
   if (descriptor_ >= 0) close(descriptor_);
   if (!temporary_path_.empty()) unlink(temporary_path_.c_str());
 }
@@ -125,6 +134,7 @@ void ExternalStream::publish_output() {
   if (rename(temporary_path_.c_str(), final_path_.c_str()) != 0)
     throw_stream_error("replace", errno);
   temporary_path_.clear();
+  flush_path(std::filesystem::absolute(final_path_).parent_path());
 }
 
 void ExternalStream::check_is_running() const {
@@ -159,11 +169,20 @@ void ExternalStream::start_program(int program_descriptor) {
   descriptor_ = ends[is_output ? 1 : 0];
   fcntl(descriptor_, F_SETFL, O_NONBLOCK);
   fcntl(descriptor_, F_SETPIPE_SZ, kPipeBytes);
+  if (pipe2(ends, O_CLOEXEC) != 0) {
+    const int error_number = errno;
+    close(program_end);
+    throw_stream_error("start", error_number);
+  }
+  const int watchdog_end = ends[0];
+  watchdog_descriptor_ = ends[1];
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, program_end, program_descriptor);
+  posix_spawn_file_actions_adddup2(&actions, descriptor_, kWatchdogDataPipe);
+  posix_spawn_file_actions_adddup2(&actions, watchdog_end, kWatchdogInput);
   for (const int number : open_descriptors) {
-    if (number > STDERR_FILENO) posix_spawn_file_actions_addclose(&actions, number);
+    if (number > kWatchdogDataPipe) posix_spawn_file_actions_addclose(&actions, number);
   }
   // This thread blocks all signals, and the server ignores some.
   posix_spawnattr_t attributes;
@@ -175,18 +194,21 @@ void ExternalStream::start_program(int program_descriptor) {
   posix_spawnattr_setsigdefault(&attributes, &signals);
   posix_spawnattr_setflags(&attributes,
                            POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
-  const char* arguments[] = {"sh", "-c", source_.text.c_str(), nullptr};
+  const char* arguments[] = {"sh", "-c", kWatchdogScript, "sh", source_.text.c_str(), nullptr};
   pid_t pid = 0;
   const int error_number =
       posix_spawn(&pid, "/bin/sh", &actions, &attributes, const_cast<char**>(arguments), environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   close(program_end);
+  close(watchdog_end);
   if (error_number != 0) throw_stream_error("start", error_number);
   pid_ = pid;
 }
 
 void ExternalStream::wait_for_program(int accepted_exit_code) {
+  // This fails only if the watchdog has exited.
+  std::ignore = write(watchdog_descriptor_, "\n", 1);
   close(std::exchange(descriptor_, -1));
   int status = 0;
   while (waitpid(pid_, &status, WNOHANG) == 0) {

@@ -45,6 +45,8 @@ class ExternalStream {
   const CopySource& source_;
   const std::atomic<bool>& is_stopped_;
   int descriptor_ = -1;
+  // The pipe to the program's watchdog; see start_program().
+  int watchdog_descriptor_ = -1;
   pid_t pid_ = 0;
   // Empty unless the temporary file exists.
   std::string temporary_path_;
