@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/catalog/pending_drops.h"
 #include "coordinator/catalog/placement_labels.h"
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/cluster/session/node_client.h"
@@ -58,6 +59,10 @@ void drop_storages(const std::vector<StorageId>& storage_ids, bool is_replicated
     request.storage_ids = storage_ids;
   }
   request_from_nodes<EmptyReply>(requests);
+}
+
+void drop_storages_of_any_placement(const std::vector<StorageId>& storage_ids) {
+  for (const bool is_replicated : {false, true}) drop_storages(storage_ids, is_replicated);
 }
 
 // Sends the committed rows and the transaction's own from node to node, and returns their count.
@@ -188,6 +193,16 @@ void estimate_size(Relation relation, int32* attribute_widths, BlockNumber* bloc
 }  // namespace
 
 void drop_table_storage(Relation relation) {
+  if (RelationUsesLocalBuffers(relation)) {
+    // A session drops the orphans of its schema before it can create any temporary table, also one
+    // that needs no data node.
+    const Oid schema_oid = RelationGetNamespace(relation);
+    if (are_all_nodes_up()) {
+      drop_storages_of_any_placement(take_deferred_storages(schema_oid));
+    } else if (!relation->rd_islocaltemp) {
+      return defer_temporary_storage(schema_oid, read_storage_id(relation));
+    }
+  }
   // After a rewrite, the transient table has the old storage of the table that has the labels.
   const Oid original_oid = relation->rd_rel->relrewrite;
   const PlacementLabels labels =
@@ -196,8 +211,8 @@ void drop_table_storage(Relation relation) {
 }
 
 void drop_database_storages(Oid database_oid) {
-  const std::vector<StorageId> storage_ids = list_database_storages(database_oid);
-  for (const bool is_replicated : {false, true}) drop_storages(storage_ids, is_replicated);
+  drop_storages_of_any_placement(
+      record_database_storages(database_oid, list_database_storages(database_oid)));
 }
 
 void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels) {

@@ -1,0 +1,55 @@
+"""A drop that meets a lost data node leaks no rows, and blocks no work that needs no node."""
+
+import psycopg
+
+from harness import wait_until
+from harness.accounts import run_in_background
+
+STORED_BYTES = "SELECT sum(stored_bytes) FROM mpp.node_storage"
+ROWS = "SELECT md5(n::text) FROM generate_series(1, 20000) n"
+
+
+def wait_for_lost_node(cluster):
+    wait_until(lambda: cluster.execute("SELECT 1 FROM mpp.nodes WHERE state <> 'up'"))
+
+
+def test_drop_database_leak(start_cluster):
+    cluster = start_cluster(2)
+    cluster.execute("CREATE DATABASE staging")
+    with cluster.connect(dbname="staging") as connection:
+        connection.execute(f"CREATE TABLE items AS {ROWS}")
+    # DROP DATABASE deletes the comment after it has written to the nodes.
+    cluster.execute("COMMENT ON DATABASE staging IS 'text'")
+    lock_holder = cluster.connect(autocommit=False)
+    lock_holder.execute("LOCK pg_shdescription")
+    drop = run_in_background(cluster.execute, "DROP DATABASE staging")
+    wait_until(lambda: cluster.execute("SELECT 1 FROM pg_locks WHERE NOT granted"))
+    cluster.data_nodes[1].kill()
+    wait_for_lost_node(cluster)
+    lock_holder.close()
+    assert isinstance(drop.exception(), psycopg.Error)
+    cluster.start()
+    cluster.execute("DROP DATABASE staging")
+    wait_until(lambda: not cluster.fetch_value(STORED_BYTES))
+
+
+def test_temporary_orphan_blocks_heap(start_cluster):
+    cluster = start_cluster(2, {"max_connections": 12, "autovacuum": "off"})
+    sessions = [cluster.connect() for _ in range(4)]
+    for session in sessions:
+        session.execute(f"CREATE TEMP TABLE scratch AS {ROWS}")
+    cluster.data_nodes[1].kill()
+    wait_for_lost_node(cluster)
+    cluster.close_connections()
+    # New sessions take the process slots in turn.
+    for _ in range(30):
+        cluster.execute("CREATE TEMP TABLE local_rows (id int) USING heap")
+    cluster.start()
+
+    monitor = cluster.connect()
+
+    def is_storage_freed():
+        cluster.execute("CREATE TEMP TABLE scratch (id int); DROP TABLE scratch")
+        return not monitor.execute(STORED_BYTES).fetchone()[0]
+
+    wait_until(is_storage_freed)
