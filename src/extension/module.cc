@@ -1,5 +1,6 @@
 #include "common/spill_directory.h"
 #include "coordinator/coordinator.h"
+#include "coordinator/ddl/subscriptions.h"
 #include "coordinator/succession/succession_worker.h"
 #include "datanode/datanode.h"
 #include "datanode/segment_log.h"
@@ -29,6 +30,7 @@ void _PG_init() {
     mpp::initialize_cluster();
     mpp::initialize_statements();
     mpp::initialize_succession();
+    mpp::disable_parallel_apply();
     // Only the coordinator defines every setting, and all servers share one configuration.
     MarkGUCPrefixReserved("mpp");
   } else {

@@ -7,6 +7,7 @@
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/ddl/column_type_change.h"
 #include "coordinator/ddl/ddl_statement.h"
+#include "coordinator/ddl/subscriptions.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -220,6 +221,7 @@ void run_statement(UtilityCall call, UtilityStage next_stage) {
 }  // namespace
 
 void run_ddl_statement(UtilityCall call, UtilityStage next_stage) {
+  check_subscription_options(call.plan->utilityStmt);
   const size_t outer_statement_count = running_statements.size();
   call_cpp([&] {
     if (call.context == PROCESS_UTILITY_SUBCOMMAND) return;

@@ -1,0 +1,121 @@
+"""Replication workers and WAL senders neither stall, nor hold back or lose row versions."""
+
+import psycopg
+import pytest
+
+from harness import wait_until
+
+ROW_COUNT = 1000
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    settings = {
+        "wal_level": "logical",
+        "max_wal_senders": 10,
+        "logical_decoding_work_mem": "64kB",
+        "max_prepared_transactions": 5,
+    }
+    cluster = start_cluster(2, settings)
+    cluster.execute("CREATE DATABASE source")
+    cluster.execute(
+        f"CREATE TABLE accounts AS SELECT generate_series(1, {ROW_COUNT}) AS id, 0 AS amount"
+    )
+    return cluster
+
+
+def connect_publisher(cluster):
+    return cluster.connect(dbname="source", options="-c default_table_access_method=heap")
+
+
+def create_subscription(cluster, options="enabled = true"):
+    publisher = connect_publisher(cluster)
+    publisher.execute("CREATE PUBLICATION p FOR ALL TABLES")
+    publisher.execute("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+    source = cluster.get_connection_string(dbname="source", password=publisher.info.password)
+    cluster.execute(
+        f"CREATE SUBSCRIPTION s CONNECTION $${source}$$ PUBLICATION p"
+        f" WITH (create_slot = false, {options})"
+    )
+
+
+def update_and_clean(cluster):
+    """Replaces every row several times, and waits until at most one old version of each remains."""
+    for _ in range(5):
+        cluster.execute("UPDATE accounts SET amount = amount + 1")
+
+    def is_cleaned():
+        cluster.execute("VACUUM accounts")
+        query = "SELECT sum(dead_row_count) FROM mpp.get_node_sizes('accounts')"
+        return cluster.fetch_value(query) <= ROW_COUNT
+
+    wait_until(is_cleaned)
+
+
+def test_initial_copy_blocks_cleanup(cluster):
+    connect_publisher(cluster).execute("CREATE TABLE events AS SELECT 1 AS id")
+    cluster.execute("""
+        CREATE TABLE events (id int);
+        CREATE FUNCTION wait_for_lock() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END $$;
+        CREATE TRIGGER wait_for_lock BEFORE INSERT ON events
+            FOR EACH ROW EXECUTE FUNCTION wait_for_lock();
+        ALTER TABLE events ENABLE ALWAYS TRIGGER wait_for_lock""")
+    lock_holder = cluster.connect()
+    lock_holder.execute("SELECT pg_advisory_lock(1)")
+    create_subscription(cluster)
+    wait_until(lambda: cluster.execute("SELECT 1 FROM pg_locks WHERE objid = 1 AND NOT granted"))
+    update_and_clean(cluster)
+    lock_holder.close()
+    wait_until(lambda: cluster.execute("TABLE events") == [(1,)])
+
+
+def test_slot_snapshot_too_old(cluster):
+    exporter = cluster.connect(replication="database")
+    result = exporter.pgconn.exec_(
+        b"CREATE_REPLICATION_SLOT s LOGICAL pgoutput (SNAPSHOT 'export')"
+    )
+    update_and_clean(cluster)
+    importer = cluster.connect()
+    importer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    importer.execute(f"SET TRANSACTION SNAPSHOT '{result.get_value(0, 2).decode()}'")
+    assert importer.execute("SELECT count(*), sum(amount) FROM accounts").fetchone() == (
+        ROW_COUNT,
+        0,
+    )
+
+
+def test_parallel_apply_deadlock_loop(cluster):
+    first, second = connect_publisher(cluster), connect_publisher(cluster)
+    first.execute("CREATE TABLE customers (email text)")
+    cluster.execute("CREATE TABLE customers (email text) WITH (mpp.replicated)")
+    cluster.execute("CREATE UNIQUE INDEX ON customers (lower(email))")
+    create_subscription(cluster)
+    wait_until(
+        lambda: cluster.fetch_value("SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel")
+    )
+    first.execute("BEGIN; INSERT INTO customers SELECT generate_series(1, 3000)")
+    second.execute("INSERT INTO customers VALUES ('other')")
+    first.execute("COMMIT")
+    wait_until(lambda: cluster.fetch_value("SELECT count(*) FROM customers") == 3001)
+    assert "deadlock" not in cluster.coordinator.read_log()
+
+
+def test_two_phase_subscription_is_refused(cluster):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="two_phase"):
+        create_subscription(cluster, "two_phase = true")
+    assert cluster.execute("TABLE pg_subscription") == []
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=psycopg.errors.FeatureNotSupported,
+    reason="a transaction that writes a distributed table cannot be prepared",
+)
+def test_two_phase_subscription_stalls(cluster):
+    publisher = connect_publisher(cluster)
+    publisher.execute("CREATE TABLE accounts (id int, amount int)")
+    create_subscription(cluster, "two_phase = true")
+    publisher.execute("BEGIN; INSERT INTO accounts VALUES (0, 1); PREPARE TRANSACTION 'x'")
+    publisher.execute("COMMIT PREPARED 'x'")
+    wait_until(lambda: cluster.fetch_value("SELECT sum(amount) FROM accounts") == 1)
