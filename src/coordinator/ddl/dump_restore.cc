@@ -7,6 +7,7 @@
 #include "coordinator/catalog/placement_labels.h"
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/ddl/statement_attempt.h"
+#include "postgres/dump_settings.h"
 
 extern "C" {
 #include "access/relation.h"
@@ -16,6 +17,7 @@ extern "C" {
 #include "catalog/pg_am_d.h"
 #include "commands/extension.h"
 #include "commands/seclabel.h"
+#include "commands/tablecmds.h"
 #include "mb/pg_wchar.h"
 #include "nodes/makefuncs.h"
 #include "tcop/utility.h"
@@ -39,11 +41,11 @@ bool are_tables_distributed_by_default() {
   return std::string_view(GetConfigOptionResetString(kAccessMethodSetting)) == kAccessMethodName;
 }
 
-// Recognizes the settings at the start of every dump. A session that has the default `heap` from
+// A session that has the default `heap` from
 // its role, its database or PGOPTIONS gets what the dump says.
 bool is_restoring() {
-  return !check_function_bodies && namespace_search_path[0] == '\0' && !creating_extension &&
-         !IsBinaryUpgrade && are_tables_distributed_by_default();
+  return has_dump_settings() && !creating_extension && !IsBinaryUpgrade &&
+         are_tables_distributed_by_default();
 }
 
 bool is_restoring_heap_tables() {
@@ -150,8 +152,12 @@ void adapt_restored_statement(UtilityCall call, UtilityStage next_stage) {
     return AtEOXact_GUC(true, nest_level);
   }
   const RangeVar* name = find_constrained_table(statement);
+  // The lock keeps another job of a parallel restore from converting the table between attempts.
   const Oid table_oid =
-      name != nullptr && is_restoring() ? RangeVarGetRelid(name, NoLock, true) : InvalidOid;
+      name != nullptr && is_restoring()
+          ? RangeVarGetRelidExtended(name, ShareUpdateExclusiveLock, RVR_MISSING_OK,
+                                     RangeVarCallbackOwnsRelation, nullptr)
+          : InvalidOid;
   if (table_oid == InvalidOid || get_rel_relkind(table_oid) == RELKIND_PARTITIONED_TABLE ||
       get_rel_relam(table_oid) == HEAP_TABLE_AM_OID) {
     return next_stage(call);

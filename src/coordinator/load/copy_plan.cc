@@ -12,6 +12,7 @@
 #include "planner/node_placeholders.h"
 #include "planner/plan_tree.h"
 #include "postgres/datum_conversion.h"
+#include "postgres/dump_settings.h"
 
 extern "C" {
 #include "catalog/pg_type.h"
@@ -185,7 +186,8 @@ std::optional<std::vector<ColumnSource>> describe_copy_columns(CopyFromState sta
 }  // namespace
 
 bool may_have_byte_order_mark(CopyFromState state) {
-  return !state->opts.binary && is_utf8_input(state);
+  // In a dump, that character is a part of the first value.
+  return !state->opts.binary && is_utf8_input(state) && !has_dump_settings();
 }
 
 std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> sources,

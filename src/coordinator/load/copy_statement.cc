@@ -8,6 +8,7 @@
 #include "coordinator/load/copy_output.h"
 #include "coordinator/load/copy_plan.h"
 #include "coordinator/load/parallel_copy.h"
+#include "coordinator/write/transaction_writes.h"
 #include "postgres/error_boundary.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/settings.h"
@@ -64,6 +65,7 @@ class CopyFeeder {
   uint64_t run_copy() {
     CopyFeeder* const enclosing_feeder = std::exchange(current_feeder, this);
     const absl::Cleanup restore_feeder = [=] { current_feeder = enclosing_feeder; };
+    const CommandId command_id = call_postgres([] { return GetCurrentCommandId(false); });
     const uint64_t postgres_row_count = call_postgres([this] {
       ErrorContextCallback callback{error_context_stack, describe_source, this};
       error_context_stack = &callback;
@@ -71,6 +73,8 @@ class CopyFeeder {
       error_context_stack = callback.previous;
       return row_count;
     });
+    // If PostgreSQL inserts the rows one by one, it does not tell the access method of their end.
+    get_write_buffers().complete_statement(command_id, false);
     if (input_) input_->skip_remainder();
     if (parallel_copy_ && !parallel_copy_->get_row_count()) {
       throw Error(sqlstate::kBadCopyFileFormat, "the COPY input ends within a line");
@@ -248,6 +252,8 @@ int supply_binary_header(void* buffer, int /*min_count*/, int max_count) {
 void check_column_privileges(ParseState* parse_state, RTEPermissionInfo* permissions,
                              Relation relation, const CopyStmt& statement) {
   permissions->requiredPerms = statement.is_from ? ACL_INSERT : ACL_SELECT;
+  // A WHERE clause has marked the columns that it reads.
+  if (permissions->selectedCols != nullptr) permissions->requiredPerms |= ACL_SELECT;
   Bitmapset*& columns = statement.is_from ? permissions->insertedCols : permissions->selectedCols;
   foreach_int(number, CopyGetAttnums(RelationGetDescr(relation), relation, statement.attlist)) {
     columns = bms_add_member(columns, number - FirstLowInvalidHeapAttributeNumber);

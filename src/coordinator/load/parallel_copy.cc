@@ -39,7 +39,9 @@ ParallelCopy::ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input
   const auto& scan = std::get<CopyScanOperator>(leaf.operation);
   // PostgreSQL has consumed the input's own header.
   if (scan.format.is_binary) prefix.insert(0, kBinaryHeader);
-  if (input != nullptr) chunker_.emplace(scan.format, scan.chunk_bytes, std::move(prefix));
+  if (input != nullptr)
+    chunker_.emplace(scan.format, scan.chunk_bytes, get_max_value_bytes(get_memory_limit_bytes()),
+                     std::move(prefix));
   if (!scan.default_columns.empty()) defaults_.emplace(state);
   const CommandId command_id = call_postgres([] { return GetCurrentCommandId(true); });
   load_.emplace(std::move(plan), command_id, GetActiveSnapshot());

@@ -76,20 +76,25 @@ LineExtent measure_line(std::string_view bytes, const CopyFormat& format, LineEn
   return {bytes.size(), line_count, false};
 }
 
-CopyChunker::CopyChunker(CopyFormat format, size_t chunk_bytes, std::string prefix)
+CopyChunker::CopyChunker(CopyFormat format, size_t chunk_bytes, size_t max_line_bytes,
+                         std::string prefix)
     : format_(std::move(format)),
       chunk_bytes_(std::max(chunk_bytes, kByteOrderMark.size())),
+      max_line_bytes_(std::clamp(max_line_bytes, chunk_bytes_, kMaxLineBytes)),
       buffer_(std::move(prefix)) {}
 
 std::optional<CopyChunk> CopyChunker::read_chunk(ReadFunction read) {
   size_t end = 0;
   for (size_t byte_count = chunk_bytes_; end == 0; byte_count *= 2) {
-    if (buffer_.size() >= kMaxLineBytes) {
-      throw Error(sqlstate::kProgramLimitExceeded, "a line of the COPY input is longer than 1 GB",
-                  "", format_.is_csv ? "Check the input for an unterminated quoted field." : "");
-    }
-    fill_buffer(read, std::min(byte_count, kMaxLineBytes));
+    fill_buffer(read, std::min(byte_count, max_line_bytes_));
     end = format_.is_binary ? find_binary_chunk_end() : find_text_chunk_end();
+    if (end == 0 && buffer_.size() >= max_line_bytes_) {
+      throw Error(max_line_bytes_ == kMaxLineBytes ? sqlstate::kProgramLimitExceeded
+                                                   : sqlstate::kOutOfMemory,
+                  fmt::format("a line of the COPY input is longer than {} bytes", max_line_bytes_),
+                  "The limit is half of mpp.memory_limit, at least 64 MB and at most 1 GB.",
+                  format_.is_csv ? "Check the input for an unterminated quoted field." : "");
+    }
     if (is_at_end_ && buffer_.empty()) return std::nullopt;
   }
   std::string bytes = std::exchange(buffer_, buffer_.substr(end));

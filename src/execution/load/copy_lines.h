@@ -62,10 +62,11 @@ class CopyChunker {
   using ReadFunction = absl::FunctionRef<size_t(char*, size_t)>;
 
   // `prefix` holds the bytes that were already read from the input.
-  CopyChunker(CopyFormat format, size_t chunk_bytes, std::string prefix = {});
+  CopyChunker(CopyFormat format, size_t chunk_bytes, size_t max_line_bytes,
+              std::string prefix = {});
 
-  // Returns nullopt after the last chunk. Throws Error for a line of more than 1 GB, and for a
-  // bad binary header.
+  // Returns nullopt after the last chunk. Throws Error for a line of more than
+  // `max_line_bytes`, and for a bad binary header.
   std::optional<CopyChunk> read_chunk(ReadFunction read);
 
  private:
@@ -81,6 +82,7 @@ class CopyChunker {
 
   CopyFormat format_;
   size_t chunk_bytes_;
+  size_t max_line_bytes_;
   // Starts at the beginning of a line.
   std::string buffer_;
   uint64_t sequence_ = 0;

@@ -78,7 +78,8 @@ class ChunkSource final : public Source {
                                              {get_session_address(slice)}, slice.wake);
     } else {
       source_index_ = environment.node_index;
-      node_input_.emplace(scan_, scan_.sources.at(source_index_), slice.wake);
+      node_input_.emplace(scan_, scan_.sources.at(source_index_), evaluation_.max_value_bytes,
+                          slice.wake);
     }
   }
 

@@ -10,8 +10,9 @@ constexpr size_t kMaxQueuedChunkCount = 8;
 
 }  // namespace
 
-NodeInput::NodeInput(const CopyScanOperator& scan, const CopySource& source, WakeCallback wake)
-    : scan_(scan), source_(source), wake_(std::move(wake)) {
+NodeInput::NodeInput(const CopyScanOperator& scan, const CopySource& source, size_t max_line_bytes,
+                     WakeCallback wake)
+    : scan_(scan), source_(source), max_line_bytes_(max_line_bytes), wake_(std::move(wake)) {
   thread_ = start_thread("mpp-copy-input", [this] {
     std::exception_ptr error;
     try {
@@ -40,7 +41,7 @@ NodeInput::~NodeInput() {
 void NodeInput::read_input() {
   ExternalStream stream(source_, is_stopped_);
   stream.open_input();
-  CopyChunker chunker(scan_.format, scan_.chunk_bytes);
+  CopyChunker chunker(scan_.format, scan_.chunk_bytes, max_line_bytes_);
   while (std::optional<CopyChunk> chunk =
              chunker.read_chunk(std::bind_front(&ExternalStream::read_bytes, &stream))) {
     MutexLock lock(mutex_);

@@ -18,7 +18,8 @@ namespace mpp {
 class NodeInput {
  public:
   // `wake` is called when receive_chunk() may have a new result.
-  NodeInput(const CopyScanOperator& scan, const CopySource& source, WakeCallback wake);
+  NodeInput(const CopyScanOperator& scan, const CopySource& source, size_t max_line_bytes,
+            WakeCallback wake);
   ~NodeInput();
 
   // Throws Error if the input cannot be read or the program fails.
@@ -29,6 +30,7 @@ class NodeInput {
 
   const CopyScanOperator& scan_;
   const CopySource& source_;
+  const size_t max_line_bytes_;
   const WakeCallback wake_;
   Mutex mutex_;
   std::condition_variable has_room_;

@@ -1,0 +1,43 @@
+"""The memory of a load does not grow with its partitions, or with the rest of a malformed file."""
+
+import re
+from pathlib import Path
+
+import psycopg
+import pytest
+
+SETTINGS = {"mpp.memory_limit": "128MB", "mpp.write_buffer": "16MB", "mpp.exchange_memory": "16MB"}
+
+
+def get_peak_engine_mb(cluster):
+    (pid,) = cluster.data_nodes[0].get_worker_pids("pg_mpp engine")
+    return int(re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) >> 10
+
+
+def test_unmatched_quote_memory(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    cluster.execute("CREATE TABLE items (id int, description text)")
+    program = """: {node_index}; echo '2,12" pipe'; yes 3,box | head -c 100000000"""
+    for options in ("FORMAT csv", "FORMAT csv, ON_NODES"):
+        with pytest.raises(psycopg.errors.OutOfMemory, match="unterminated quoted field"):
+            cluster.execute(f"COPY items FROM PROGRAM $${program}$$ ({options})")
+    assert cluster.execute("TABLE items") == []
+
+
+@pytest.mark.needs_release_build
+def test_partitioned_load_memory(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    cluster.execute("CREATE TABLE events (day int, note text) PARTITION BY LIST (day)")
+    cluster.execute(
+        "".join(
+            f"CREATE TABLE events{n} PARTITION OF events FOR VALUES IN ({n});" for n in range(500)
+        )
+    )
+    cluster.execute(
+        "CREATE TABLE source AS SELECT n, repeat(md5(n::text), 10) AS note FROM generate_series(1, 30000) n"
+    )
+    cluster.execute(
+        "INSERT INTO events SELECT (n + g * 13) % 500, g || note FROM source, generate_series(1, 70) g"
+    )
+    assert cluster.fetch_value("SELECT count(*) FROM events") == 2_100_000
+    assert get_peak_engine_mb(cluster) < 400
