@@ -30,7 +30,8 @@ def test_copy_where_needs_select_privilege(connection):
 def test_restore_drops_byte_order_mark(cluster, connection, row_count):
     (schema,) = connection.execute("SELECT current_schema").fetchone()
     connection.execute(
-        f"CREATE TABLE carriers AS SELECT U&'\\FEFFDHL' AS code FROM generate_series(1, {row_count})"
+        f"CREATE TABLE carriers AS SELECT U&'\\FEFFDHL' AS code"
+        f" FROM generate_series(1, {row_count})"
     )
     dump = cluster.run_client("pg_dump", "--data-only", f"--table={schema}.carriers").stdout
     connection.execute("TRUNCATE carriers")

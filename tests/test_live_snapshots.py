@@ -227,3 +227,24 @@ def test_known_x9_paused_session_stops_cleanup(cluster):
     finally:
         os.kill(reader.info.backend_pid, signal.SIGCONT)
     assert reader.execute(BALANCE).fetchone() == (0,)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "COPY unread FROM PROGRAM 'while echo 1; do sleep 0.1; done'",
+        "DO $$ DECLARE x float8; BEGIN COMMIT; LOOP x := random(); END LOOP; END $$",
+    ],
+    ids=["copy", "procedure"],
+)
+def test_running_statement_stops_cleanup(cluster, statement):
+    cluster.execute("CREATE TABLE IF NOT EXISTS unread (id int)")
+    session = cluster.connect()
+    future = run_in_background(session.execute, statement)
+    activity = f"SELECT backend_xmin FROM pg_stat_activity WHERE pid = {session.info.backend_pid}"
+    wait_until(lambda: cluster.fetch_value(activity))
+    try:
+        update_and_clean(cluster, 1)
+        assert not future.done()
+    finally:
+        os.kill(session.info.backend_pid, signal.SIGTERM)

@@ -5,6 +5,7 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/node_client.h"
+#include "coordinator/cluster/shared/snapshot_registry.h"
 #include "coordinator/load/copy_output.h"
 #include "coordinator/load/copy_plan.h"
 #include "coordinator/load/parallel_copy.h"
@@ -69,7 +70,8 @@ class CopyFeeder {
     const uint64_t postgres_row_count = call_postgres([this] {
       ErrorContextCallback callback{error_context_stack, describe_source, this};
       error_context_stack = &callback;
-      const uint64_t row_count = CopyFrom(state_);
+      uint64_t row_count = 0;
+      run_with_statement_snapshot([&] { row_count = CopyFrom(state_); });
       error_context_stack = callback.previous;
       return row_count;
     });

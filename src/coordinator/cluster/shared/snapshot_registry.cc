@@ -14,6 +14,7 @@ extern "C" {
 #include "executor/executor.h"
 #include "storage/proc.h"
 #include "storage/procnumber.h"
+#include "tcop/pquery.h"
 #include "tcop/utility.h"
 #include "utils/snapmgr.h"
 #include "utils/wait_event.h"
@@ -43,6 +44,7 @@ std::vector<TransactionId> last_sent_snapshot_ids;
 // The active snapshot at the start of the innermost running statement, or null. It is listed with
 // all entries below it, and cannot be freed, so no other snapshot has this address.
 std::atomic<Snapshot> statement_snapshot;
+std::atomic<int> statement_depth;
 std::atomic<bool> is_writing_slot;
 
 // Room for several snapshots during which every backend had a transaction id, or for many small
@@ -66,8 +68,9 @@ bool is_listed(const std::atomic<uint32_t>* words, uint32_t start, uint32_t end)
   return false;
 }
 
-// May run in a signal handler, so it does not allocate.
-void publish_held_snapshots() {
+// May run in a signal handler, so it does not allocate. With `added_snapshot`, it only extends the
+// published list, and does not read the snapshot manager's lists.
+void publish_held_snapshots(Snapshot added_snapshot = nullptr) {
   if (MyProcNumber < 0 || MyProcNumber >= MaxBackends) return;
   constexpr auto kOrder = std::memory_order_release;
   is_writing_slot = true;
@@ -76,8 +79,8 @@ void publish_held_snapshots() {
   const uint64_t version = slot.version.load(std::memory_order_relaxed);
   slot.version.store(version + 1, kOrder);
   const size_t word_capacity = get_word_capacity();
-  uint32_t word_count = 0;
-  bool is_truncated = false;
+  uint32_t word_count = added_snapshot != nullptr ? slot.word_count.load() : 0;
+  bool is_truncated = added_snapshot != nullptr && slot.is_truncated;
   const auto append_snapshot = [&](const auto& visit_ids) {
     uint32_t end = word_count + 1;
     visit_ids([&](TransactionId id) {
@@ -89,10 +92,12 @@ void publish_held_snapshots() {
     words[word_count].store(end - word_count - 1, kOrder);
     if (!is_listed(words, word_count, end)) word_count = end;
   };
-  visit_held_snapshots([&](Snapshot snapshot) {
+  const auto append_held_snapshot = [&](Snapshot snapshot) {
     append_snapshot([&](const auto& append_id) { visit_snapshot_ids(snapshot, append_id); });
-  });
-  if (!last_sent_snapshot_ids.empty()) {
+  };
+  added_snapshot != nullptr ? append_held_snapshot(added_snapshot)
+                            : visit_held_snapshots(append_held_snapshot);
+  if (added_snapshot == nullptr && !last_sent_snapshot_ids.empty()) {
     append_snapshot([](const auto& append_id) {
       for (const TransactionId id : last_sent_snapshot_ids) append_id(id);
     });
@@ -113,9 +118,12 @@ void handle_registration_signal(SIGNAL_ARGS) {
   }
   // The session is computing. Its list is still complete if no snapshot has been pushed since the
   // statement started: a new cursor would have passed through start_executor().
-  if (statement_snapshot != nullptr && ActiveSnapshotSet() &&
-      GetActiveSnapshot() == statement_snapshot) {
+  if (statement_depth == 0 || !ActiveSnapshotSet()) return;
+  if (GetActiveSnapshot() == statement_snapshot) {
     get_slot(MyProcNumber).version += 2;
+  } else if (ActivePortal != nullptr && GetActiveSnapshot() == ActivePortal->portalSnapshot) {
+    // After COMMIT in a procedure, the portal's new snapshot is the only one that passed no hook.
+    publish_held_snapshots(GetActiveSnapshot());
   }
 }
 
@@ -126,12 +134,14 @@ void run_with_statement_snapshot(absl::FunctionRef<void()> run) {
   Snapshot snapshot = ActiveSnapshotSet() ? GetActiveSnapshot() : nullptr;
   Snapshot outer_snapshot = statement_snapshot.exchange(snapshot);
   const LocalTransactionId transaction_id = MyProc->vxid.lxid;
+  ++statement_depth;
   PG_TRY();
   {
     run();
   }
   PG_FINALLY();
   {
+    --statement_depth;
     statement_snapshot = MyProc->vxid.lxid == transaction_id ? outer_snapshot : nullptr;
   }
   PG_END_TRY();

@@ -1,0 +1,9 @@
+# A two-phase subscription stalled at its first prepared transaction
+
+- **Found by:** The independent test of clients and connectors.
+- **Symptom:** `two_phase = true` was accepted, and then failed on every attempt.
+- **Cause:** A transaction that writes a distributed table cannot be prepared.
+- **Fix:** Open: that would be a new feature. The option is refused at once, with a hint, in a database
+  that has distributed tables.
+- **Test:** `test_two_phase_subscription_is_refused`, and the expected failure
+  `test_two_phase_subscription_stalls`, in `tests/test_subscription_workers.py`.
