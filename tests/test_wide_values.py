@@ -133,3 +133,17 @@ def test_spilling_leaves_disk_space_for_inserts(start_cluster):
     for query in SPILLING_QUERIES:
         assert capture_outcome(connection, query).sqlstate == "53100", query
     assert connection.execute("INSERT INTO hashes VALUES ('new')").rowcount == 1
+
+
+@pytest.mark.needs_release_build
+def test_row_locks_return_a_bounded_size(cluster):
+    connection = cluster.connect()
+    connection.execute(f"""
+        CREATE TABLE attachments (id int PRIMARY KEY, body text);
+        INSERT INTO attachments SELECT id, name || body FROM {JOIN} WHERE id <= 1500;
+        CREATE TABLE links (id int REFERENCES attachments)""")
+    connection.execute("INSERT INTO links SELECT generate_series(1, 1500)")
+    assert_memory_is_bounded(cluster, connection)
+    locked = connection.execute("SELECT count(*) FROM (SELECT FROM attachments FOR UPDATE)")
+    assert locked.fetchone() == (1500,)
+    assert_memory_is_bounded(cluster, connection)

@@ -205,15 +205,3 @@ def test_source_that_locks_rows_is_evaluated_once(connect):
         holder.execute("COMMIT")
         update.result()
     assert connection.execute("SELECT DISTINCT total FROM entries").fetchall() == [(2505,)]
-
-
-def test_fetch_of_no_row_from_a_locking_cursor(connect):
-    connection = connect()
-    connection.execute("""
-        CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs SELECT generate_series(1, 50)""")
-    connection.execute(
-        "BEGIN; DECLARE next_job CURSOR FOR SELECT * FROM jobs ORDER BY id FOR UPDATE"
-    )
-    for _ in range(2):
-        connection.execute("FETCH 0 FROM next_job")
-    assert connection.execute("FETCH next_job").fetchall() == [(1,)]

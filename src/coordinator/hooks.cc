@@ -134,7 +134,7 @@ void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
   } else if (EngineScan* scan = find_engine_scan(query->planstate)) {
     scan->expect_all_rows();
   }
-  install_row_prefetch(query, row_limit == 0);
+  if (!ScanDirectionIsNoMovement(direction)) install_row_prefetch(query, row_limit == 0);
   run_with_statement_snapshot([&] {
     run_as_modification(query, [&] {
       get_hook_or(previous_hooks.run_executor, standard_ExecutorRun)(query, direction, row_limit);

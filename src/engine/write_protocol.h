@@ -84,6 +84,8 @@ struct AcquireRowLocks {
   bool stops_at_conflict = false;
   // The row ids come from FindKeys, so no snapshot protects them. A removed row is kDeleted.
   bool may_be_removed = false;
+  // See RowVersionsReply.
+  uint64_t max_row_bytes = UINT64_MAX;
 };
 
 // Locks the version with the key that the transaction's snapshot sees. The reply has no result if
@@ -105,6 +107,7 @@ struct ReadRowVersions {
   TableSchema schema;
   std::vector<RowId> row_ids;
   bool is_newest_version_requested = false;
+  uint64_t max_row_bytes = UINT64_MAX;
 };
 
 enum class RowStatus : uint8_t {
@@ -130,8 +133,9 @@ struct RowResult {
 };
 
 struct RowVersionsReply {
-  // Both have one entry per requested row, in order, whatever its status.
+  // One entry per requested row, in order, whatever its status.
   std::vector<RowResult> results;
+  // The values of the first of those rows, and of further ones up to about `max_row_bytes`.
   std::string rows;
   // The snapshot sees no row with the requested key.
   bool is_key_absent = false;

@@ -7,13 +7,11 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/scan_plan.h"
+#include "coordinator/query/source_order.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
-#include "catalog/pg_operator_d.h"
-#include "catalog/pg_type_d.h"
 #include "executor/executor.h"
-#include "utils/tuplesort.h"
 }
 
 namespace mpp {
@@ -22,16 +20,14 @@ namespace {
 constexpr size_t kMaxBatchRowCount = 8192;
 constexpr size_t kMaxBatchBytes = size_t{8} << 20;
 
-// The columns of a sorted tuple. The last one contains the source's row as a MinimalTuple.
-enum SortColumn { kRelationColumn, kValueColumn, kSequenceColumn, kRowColumn, kSortColumnCount };
-
 bool has_arrival_order(PlanState* node) {
   switch (nodeTag(node)) {
     case T_CustomScanState: {
       const auto* scan = castNode(CustomScan, node->plan);
       return scan->methods == &kTableScanMethods ||
              (scan->methods == &kQueryScanMethods &&
-              get_field<Query>(scan->custom_private, kQueryField)->sortClause == NIL);
+              find_source_order(get_field<Query>(scan->custom_private, kQueryField)) !=
+                  SourceOrder::kDefined);
     }
     case T_SeqScanState:
       return is_distributed_table(castNode(SeqScanState, node)->ss.ss_currentRelation);
@@ -66,6 +62,7 @@ class ReadAhead {
         read_source_(source->ExecProcNodeReal),
         prefetcher_(std::move(prefetcher)),
         needs_sort_(order == RowOrder::kSorted),
+        sorter_(source->state),
         batch_context_(make_memory_context(source->state->es_query_cxt)),
         output_slot_(
             call_postgres([&] { return make_slot(ExecGetResultSlotOps(source, nullptr)); })) {
@@ -93,60 +90,22 @@ class ReadAhead {
     return ExecInitExtraTupleSlot(source_->state, ExecGetResultType(source_), operations);
   }
 
-  void start_sort() {
-    TupleDesc descriptor = CreateTemplateTupleDesc(kSortColumnCount);
-    for (int column = 0; column < kSortColumnCount; ++column) {
-      TupleDescInitEntry(descriptor, static_cast<AttrNumber>(column + 1), nullptr,
-                         column == kRowColumn ? BYTEAOID : INT8OID, -1, 0);
-    }
-    AttrNumber columns[] = {kRelationColumn + 1, kValueColumn + 1, kSequenceColumn + 1};
-    Oid operators[] = {Int8LessOperator, Int8LessOperator, Int8LessOperator};
-    Oid collations[std::size(columns)] = {};
-    bool are_nulls_first[std::size(columns)] = {};
-    sort_ = tuplesort_begin_heap(descriptor, std::size(columns), columns, operators, collations,
-                                 are_nulls_first, maintenance_work_mem, nullptr, TUPLESORT_NONE);
-    sorted_slot_ = ExecInitExtraTupleSlot(source_->state, descriptor, &TTSOpsMinimalTuple);
-    sorted_row_slot_ = make_slot(&TTSOpsMinimalTuple);
-  }
-
   // Sorts the current batch together with the rest of the source.
   void sort_source() {
-    start_sort();
-    TupleTableSlot* slot =
-        ExecInitExtraTupleSlot(source_->state, sorted_slot_->tts_tupleDescriptor, &TTSOpsVirtual);
-    std::fill_n(slot->tts_isnull, kSortColumnCount, false);
     for (int64 sequence = 0; !tuples_.empty(); read_batch()) {
       call_cpp([&] { sort_keys_ = prefetcher_->compute_sort_keys(); });
       for (size_t index = 0; index < tuples_.size(); ++index) {
-        const uint32 byte_count = tuples_[index]->t_len;
-        void* row = MemoryContextAlloc(batch_context_, VARHDRSZ + byte_count);
-        SET_VARSIZE(row, VARHDRSZ + byte_count);
-        memcpy(VARDATA(row), tuples_[index], byte_count);
-        ExecClearTuple(slot);
-        slot->tts_values[kRelationColumn] = Int64GetDatum(sort_keys_[index].relation_oid);
-        slot->tts_values[kValueColumn] = Int64GetDatum(sort_keys_[index].value);
-        slot->tts_values[kSequenceColumn] = Int64GetDatum(sequence++);
-        slot->tts_values[kRowColumn] = PointerGetDatum(row);
-        tuplesort_puttupleslot(sort_, ExecStoreVirtualTuple(slot));
+        sorter_.add_row(sort_keys_[index], sequence++, tuples_[index]);
       }
     }
-    tuplesort_performsort(sort_);
-    is_sorted_ = true;
+    sorter_.sort_rows();
+    sorted_row_slot_ = make_slot(&TTSOpsMinimalTuple);
     is_exhausted_ = false;
   }
 
   TupleTableSlot* read_row() {
-    if (!is_sorted_) return read_source_(source_);
-    if (!tuplesort_gettupleslot(sort_, true, false, sorted_slot_, nullptr)) {
-      tuplesort_end(sort_);
-      return nullptr;
-    }
-    slot_getallattrs(sorted_slot_);
-    const Pointer row = DatumGetPointer(sorted_slot_->tts_values[kRowColumn]);
-    // The copy is aligned.
-    void* tuple = MemoryContextAlloc(source_->state->es_query_cxt, VARSIZE_ANY_EXHDR(row));
-    memcpy(tuple, VARDATA_ANY(row), VARSIZE_ANY_EXHDR(row));
-    return ExecStoreMinimalTuple(static_cast<MinimalTuple>(tuple), sorted_row_slot_, true);
+    if (sorted_row_slot_ == nullptr) return read_source_(source_);
+    return sorter_.fetch_row(sorted_row_slot_) ? sorted_row_slot_ : nullptr;
   }
 
   TupleTableSlot* store_row(size_t row_index) {
@@ -194,14 +153,13 @@ class ReadAhead {
   ExecProcNodeMtd read_source_;
   std::unique_ptr<Prefetcher> prefetcher_;
   bool needs_sort_;
+  RowSorter sorter_;
   MemoryContext batch_context_;
   TupleTableSlot* output_slot_;
-  Tuplesortstate* sort_ = nullptr;
-  TupleTableSlot* sorted_slot_ = nullptr;
+  // Null until the source is sorted.
   TupleTableSlot* sorted_row_slot_ = nullptr;
   // A member, because an error in sort_source() skips the destructors of its variables.
   std::vector<RowSortKey> sort_keys_;
-  bool is_sorted_ = false;
   bool is_started_ = false;
   bool is_exhausted_ = false;
   std::vector<MinimalTuple> tuples_;

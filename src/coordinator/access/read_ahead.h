@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "coordinator/access/row_sorter.h"
 #include "postgres/server.h"
 
 extern "C" {
@@ -12,11 +13,6 @@ extern "C" {
 }
 
 namespace mpp {
-
-struct RowSortKey {
-  Oid relation_oid = InvalidOid;
-  int64_t value = 0;
-};
 
 // Receives a batch of rows before PostgreSQL processes them, and sends in one round trip the
 // requests that PostgreSQL would cause one by one. All methods throw Error or PostgresError.

@@ -33,11 +33,6 @@ bool is_own_transaction(Gxid gxid) {
   return gxid != kInvalidGxid && gxid == GetTopFullTransactionIdIfAny().value;
 }
 
-bool is_creation_visible(const RowResult& row, Snapshot snapshot) {
-  return is_own_transaction(row.creator_gxid) ? row.creator_command_id < snapshot->curcid
-                                              : is_finished_in_snapshot(row.creator_gxid, snapshot);
-}
-
 // Returns whether no other transaction can have changed the row's status since it was cached.
 bool has_current_status(const CachedRow* row) {
   return row != nullptr && row->result.status != RowStatus::kBlocked &&
@@ -145,15 +140,37 @@ TM_Result claim_version(Relation relation, RowCache& cache, int64_t locator, Row
   }
   row.status = RowStatus::kSelfModified;
   row.command_id = command_id;
+  if (mode == RowLockMode::kExclusive) cache.forget_key_holders();
   return TM_Ok;
 }
 
+// The distribution key counts, because the locks of a row do not follow it to another shard.
 bool is_key_changed(const RowCache& cache, const CachedRow& old_row, TupleTableSlot* new_slot) {
   const TableDescriptor& table = cache.get_table();
-  return !std::ranges::all_of(table.key_columns, [&](ColumnNumber column) {
+  const auto is_equal = [&](ColumnNumber column) {
     return cache.get_converter().is_column_equal(table.get_column_index(column), *old_row.batch,
                                                  old_row.row_index, new_slot);
-  });
+  };
+  return !std::ranges::all_of(table.key_columns, is_equal) ||
+         !std::ranges::all_of(table.distribution_columns, is_equal);
+}
+
+// An upsert looks its key up again after a concurrent update, and the next transaction in the row's
+// queue would overtake it every time. After the second time, it queues for the newest version.
+void queue_for_missed_row(Relation relation, int64_t locator, const LockRequest& request) {
+  const int64_t origin = make_row_locator(get_locator_shard(locator),
+                                          get_row_cache(relation).find_row(locator)->result.origin);
+  if (std::exchange(get_transaction_writes().last_missed_origin, origin) != origin) return;
+  lock_rows_in_order({relation,
+                      {.mode = request.mode,
+                       .command_id = request.command_id,
+                       .is_newest_version_requested = true,
+                       .may_be_removed = true}},
+                     {&locator, 1});
+}
+
+roaring::Roaring64Map& get_locked_locators(const RowCache& cache) {
+  return get_transaction_writes().locked_locators[cache.get_table().schema.storage_id];
 }
 
 // An update that keeps the key does not conflict with FOR KEY SHARE, so PostgreSQL neither rechecks
@@ -315,6 +332,7 @@ TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot
                      TU_UpdateIndexes* updated_indexes) {
   *updated_indexes = TU_None;
   const ItemPointerData old_version = *item_pointer;
+  bool was_locked = false;
   const TM_Result outcome = call_cpp([&] {
     RowCache& cache = get_row_cache(relation);
     const int64_t locator =
@@ -326,6 +344,7 @@ TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot
         claim_version(relation, cache, locator, static_cast<RowLockMode>(*lock_mode), command_id,
                       crosscheck, *failure);
     if (result != TM_Ok) return result;
+    was_locked = get_locked_locators(cache).removeChecked(static_cast<uint64_t>(locator));
     if (note_removed_version(relation, command_id, locator)) *updated_indexes = TU_All;
     get_write_buffers().buffer_row(
         relation, command_id, slot,
@@ -335,8 +354,6 @@ TM_Result update_row(Relation relation, ItemPointer item_pointer, TupleTableSlot
   });
   if (outcome != TM_Ok) return outcome;
   if (*updated_indexes == TU_All) intercept_indexes(relation);
-  const bool was_locked =
-      get_row_locator(old_version) == get_transaction_writes().last_locked_locator;
   describe_new_row(relation, slot, was_locked ? GetTopTransactionId() : InvalidTransactionId);
   pgstat_count_heap_update(relation, false, false);
   return outcome;
@@ -355,10 +372,12 @@ TM_Result lock_row(Relation relation, ItemPointer item_pointer, Snapshot /*snaps
     const TM_Result result = mode == LockTupleKeyShare
                                  ? lock_key(relation, cache, locator, request, slot, *failure)
                                  : lock_version(relation, cache, locator, request, *failure);
+    if (result == TM_Updated && mode != LockTupleKeyShare && !IsolationUsesXactSnapshot())
+      queue_for_missed_row(relation, locator, request);
     if (result != TM_Ok) return result;
     const CachedRow row = cache.load_row(locator);
     cache.store_row(row, locator, slot);
-    get_transaction_writes().last_locked_locator = locator;
+    get_locked_locators(cache).add(static_cast<uint64_t>(locator));
     *item_pointer = slot->tts_tid;
     if (!is_own_transaction(row.result.creator_gxid) ||
         row.result.creator_command_id < command_id) {

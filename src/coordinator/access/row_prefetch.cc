@@ -6,7 +6,9 @@
 #include <map>
 
 #include "coordinator/access/merge_prediction.h"
+#include "coordinator/access/plan_effects.h"
 #include "coordinator/access/read_ahead.h"
+#include "coordinator/access/scan_order.h"
 #include "coordinator/access/upsert_prefetch.h"
 #include "coordinator/query/executor/unique_key_filter.h"
 #include "coordinator/write/foreign_key_checks.h"
@@ -18,10 +20,8 @@
 extern "C" {
 #include "access/sysattr.h"
 #include "access/xact.h"
-#include "catalog/pg_proc_d.h"
 #include "executor/executor.h"
 #include "nodes/nodeFuncs.h"
-#include "utils/lsyscache.h"
 #include "utils/snapmgr.h"
 }
 
@@ -232,6 +232,16 @@ RowRequest make_request(const EState* estate, RowLockMode mode, bool stops_at_co
 RowLockMode choose_update_lock_mode(ModifyTableState* node, ResultRelInfo* table) {
   // A row that moves to another partition is deleted from its own.
   if (castNode(ModifyTable, node->ps.plan)->partColsUpdated) return RowLockMode::kExclusive;
+  if (is_distributed_table(table->ri_RelationDesc)) {
+    const Bitmapset* columns =
+        call_postgres([&] { return ExecGetAllUpdatedCols(table, node->ps.state); });
+    const std::shared_ptr<const TableDescriptor> descriptor =
+        describe_table(table->ri_RelationDesc);
+    for (const ColumnNumber column : descriptor->distribution_columns) {
+      if (bms_is_member(column - FirstLowInvalidHeapAttributeNumber, columns))
+        return RowLockMode::kExclusive;
+    }
+  }
   return static_cast<RowLockMode>(
       call_postgres([&] { return ExecUpdateLockMode(node->ps.state, table); }));
 }
@@ -263,7 +273,6 @@ bool has_only_constants(const List* targets) {
 }
 
 void prefetch_for_modification(ModifyTableState* node) {
-  if (node->operation == CMD_INSERT) return install_upsert_prefetch(node);
   LockPlan plan{.table_oid_column = static_cast<AttrNumber>(node->mt_resultOidAttno),
                 .is_merge = node->operation == CMD_MERGE,
                 .is_update = node->operation == CMD_UPDATE};
@@ -308,48 +317,98 @@ void prefetch_for_locks(LockRowsState* node, size_t consumed_row_count) {
                      order);
 }
 
+// A volatile function must see what the statement has done with the earlier rows, and the code that
+// processes a row must not see what was done for later ones.
+bool can_read_ahead(PlanState* node, PlanState* root) {
+  const Effect effect = find_source_effect(node);
+  return effect == Effect::kNone ||
+         (effect == Effect::kSequence && find_consumer_effect(node, root) == Effect::kNone);
+}
+
 // Finds a LockRows node below the nodes whose demand for rows is known.
-void prefetch_for_query(PlanState* node, size_t consumed_row_count) {
+void prefetch_for_query(PlanState* node, PlanState* root, size_t consumed_row_count) {
   if (IsA(node, LockRowsState)) {
-    prefetch_for_locks(castNode(LockRowsState, node), consumed_row_count);
+    if (can_read_ahead(node, root))
+      prefetch_for_locks(castNode(LockRowsState, node), consumed_row_count);
   } else if (consumed_row_count == 0) {
     return;
   } else if (IsA(node, SubqueryScanState)) {
-    prefetch_for_query(castNode(SubqueryScanState, node)->subplan, consumed_row_count);
+    prefetch_for_query(castNode(SubqueryScanState, node)->subplan, root, consumed_row_count);
   } else if (IsA(node, SortState) || (IsA(node, AggState) && consumed_row_count == SIZE_MAX)) {
-    prefetch_for_query(outerPlanState(node), SIZE_MAX);
+    prefetch_for_query(outerPlanState(node), root, SIZE_MAX);
   } else if (IsA(node, LimitState) && castNode(Limit, node->plan)->limitCount != nullptr) {
     const int64 limit =
         DatumGetInt64(evaluate_constant(node, castNode(Limit, node->plan)->limitCount).value_or(0));
     if (limit > 1)
-      prefetch_for_query(outerPlanState(node), std::min<size_t>(consumed_row_count, limit));
+      prefetch_for_query(outerPlanState(node), root, std::min<size_t>(consumed_row_count, limit));
   }
 }
 
-bool is_volatile_user_function(Oid function_oid, void* /*context*/) {
-  return function_oid >= FirstNormalObjectId && func_volatile(function_oid) == PROVOLATILE_VOLATILE;
-}
-
-bool calls_volatile_user_function(Node* node, void* context) {
-  return node != nullptr && (check_functions_in_node(node, is_volatile_user_function, context) ||
-                             expression_tree_walker(node, calls_volatile_user_function, context));
-}
-
-// Such a function must see the statement's changes to earlier rows.
-bool may_read_own_changes(PlanState* node, void* context) {
-  Plan* plan = node->plan;
-  for (List* expressions :
-       {plan->targetlist, plan->qual,
-        IsA(plan, ValuesScan) ? castNode(ValuesScan, plan)->values_lists : NIL}) {
-    if (calls_volatile_user_function(reinterpret_cast<Node*>(expressions), context)) return true;
+// Orders the locks of the LockRows nodes that do not read ahead.
+void order_row_locks(PlanState* node, bool is_run_to_completion) {
+  if (node == nullptr || IsA(node, LimitState)) return;
+  for (PlanState* child : list_children(node)) order_row_locks(child, is_run_to_completion);
+  foreach_ptr(ExecAuxRowMark, mark,
+              IsA(node, LockRowsState) ? castNode(LockRowsState, node)->lr_arowMarks : NIL) {
+    const ExecRowMark& row_mark = *mark->rowmark;
+    // The check of a foreign key needs only the first referencing row.
+    if (is_distributed_table(row_mark.relation) && row_mark.waitPolicy == LockWaitBlock &&
+        (is_run_to_completion || row_mark.markType != ROW_MARK_KEYSHARE)) {
+      return install_scan_order(outerPlanState(node));
+    }
   }
-  return planstate_tree_walker(node, may_read_own_changes, context);
+}
+
+bool locks_distributed_rows(const ModifyTableState* node) {
+  if (node->operation != CMD_INSERT) {
+    return std::ranges::any_of(std::span(node->resultRelInfo, node->mt_nrels), is_distributed_table,
+                               &ResultRelInfo::ri_RelationDesc);
+  }
+  const Plan* source = outerPlan(node->ps.plan);
+  const bool has_one_row = IsA(source, Result) && outerPlan(source) == nullptr;
+  return castNode(ModifyTable, node->ps.plan)->onConflictAction != ONCONFLICT_NONE &&
+         !has_one_row &&
+         (node->mt_partition_tuple_routing != nullptr ||
+          is_distributed_table(node->resultRelInfo->ri_RelationDesc));
 }
 
 bool refers_to_ctid(Node* node, void* context) {
   if (node == nullptr) return false;
   if (IsA(node, Var)) return castNode(Var, node)->varattno == SelfItemPointerAttributeNumber;
   return expression_tree_walker(node, refers_to_ctid, context);
+}
+
+// Returns whether `node` locks rows of distributed tables in the order of its unchanged source.
+bool prepare_modification(ModifyTableState* node, PlanState* root, bool is_run_to_completion) {
+  if (refers_to_ctid(reinterpret_cast<Node*>(castNode(ModifyTable, node->ps.plan)->returningLists),
+                     nullptr)) {
+    get_write_buffers().require_final_ctids(node->ps.state->es_output_cid);
+  }
+  if (has_read_ahead(outerPlanState(node)) || !locks_distributed_rows(node)) return false;
+  if (!can_read_ahead(&node->ps, root)) return true;
+  if (node->operation == CMD_INSERT) {
+    install_upsert_prefetch(
+        node, is_run_to_completion && find_consumer_effect(&node->ps, root) != Effect::kAny);
+  } else {
+    prefetch_for_modification(node);
+  }
+  return !has_read_ahead(outerPlanState(node));
+}
+
+void prepare_statement(const QueryDesc& query, bool is_run_to_completion) {
+  PlanState* root = query.planstate;
+  const auto prepare = [&](PlanState* node, bool is_complete) {
+    if (prepare_modification(castNode(ModifyTableState, node), root, is_complete))
+      install_scan_order(outerPlanState(node));
+  };
+  if (IsA(root, ModifyTableState)) prepare(root, is_run_to_completion);
+  foreach_ptr(PlanState, node, query.estate->es_auxmodifytables) prepare(node, true);
+  if (query.plannedstmt->rowMarks == NIL) return;
+  prefetch_for_query(root, root, is_run_to_completion ? SIZE_MAX : 0);
+  order_row_locks(root, is_run_to_completion);
+  foreach_ptr(PlanState, subplan, query.estate->es_subplanstates) {
+    order_row_locks(subplan, is_run_to_completion);
+  }
 }
 
 }  // namespace
@@ -362,28 +421,13 @@ RowLockMode choose_lock_mode(ModifyTableState* node, ResultRelInfo* table) {
 }
 
 void install_modification_prefetch(PlanState* node) {
-  if (refers_to_ctid(reinterpret_cast<Node*>(castNode(ModifyTable, node->plan)->returningLists),
-                     nullptr)) {
-    call_cpp([&] { get_write_buffers().require_final_ctids(node->state->es_output_cid); });
-  }
-  if (has_read_ahead(outerPlanState(node))) return;
-  if (node->state->es_plannedstmt->invalItems == NIL ||
-      !may_read_own_changes(outerPlanState(node), nullptr)) {
-    call_cpp([&] { prefetch_for_modification(castNode(ModifyTableState, node)); });
-  }
+  call_cpp([&] { prepare_modification(castNode(ModifyTableState, node), node, true); });
 }
 
 void install_row_prefetch(QueryDesc* query, bool is_run_to_completion) {
+  if (query->already_executed) return;
   MemoryContext previous_context = MemoryContextSwitchTo(query->estate->es_query_cxt);
-  PlanState* root = query->planstate;
-  if (IsA(root, ModifyTableState)) install_modification_prefetch(root);
-  if (query->plannedstmt->rowMarks != NIL && !query->already_executed) {
-    call_cpp([&] { prefetch_for_query(root, is_run_to_completion ? SIZE_MAX : 0); });
-  }
-  const List* modifications = query->estate->es_auxmodifytables;
-  for (int index = 0; index < list_length(modifications); ++index) {
-    install_modification_prefetch(static_cast<PlanState*>(list_nth(modifications, index)));
-  }
+  call_cpp([&] { prepare_statement(*query, is_run_to_completion); });
   MemoryContextSwitchTo(previous_context);
 }
 

@@ -14,7 +14,8 @@ namespace mpp {
 // consume every row. Idempotent. Reports errors with ereport.
 void install_row_prefetch(QueryDesc* query, bool is_run_to_completion);
 
-// The same for one ModifyTable node that has not run. The memory context must be the executor's.
+// The same for the ModifyTable node below MppModify, which will run to completion. It has
+// not run, and the memory context is the executor's.
 void install_modification_prefetch(PlanState* node);
 
 // Returns the strongest mode in which `node` locks a row of `table`. Throws PostgresError.

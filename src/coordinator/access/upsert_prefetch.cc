@@ -6,6 +6,7 @@
 #include <map>
 
 #include "common/hash.h"
+#include "coordinator/access/plan_effects.h"
 #include "coordinator/access/read_ahead.h"
 #include "coordinator/write/key_lookup.h"
 #include "coordinator/write/row_wait.h"
@@ -237,14 +238,16 @@ class UpsertTarget {
     TableWriter writer(table_, command_id_, DuplicateKeyAction::kRecord);
     writer.write({.rows = select_rows(rows, new_rows), .new_locators = locators});
     writer.finish();
-    if (writer.get_duplicate_key()) {
-      remaining_rows.insert(remaining_rows.end(), new_rows.begin(), new_rows.end());
-      std::ranges::sort(remaining_rows);
-      return remaining_rows;
-    }
+    // A shard with a duplicate key stores none of its rows, but the other shards store theirs.
     for (size_t index = 0; index < new_rows.size(); ++index) {
-      prepared_rows_[new_rows[index]] = {.is_inserted = true, .locator = (*locators)[index]};
+      if (const int64_t locator = (*locators)[index];
+          get_locator_row_id(locator) != kInvalidRowId) {
+        prepared_rows_[new_rows[index]] = {.is_inserted = true, .locator = locator};
+      } else {
+        remaining_rows.push_back(new_rows[index]);
+      }
     }
+    std::ranges::sort(remaining_rows);
     return remaining_rows;
   }
 
@@ -262,9 +265,20 @@ class UpsertTarget {
   std::vector<std::optional<PreparedUpsert>> prepared_rows_;
 };
 
+// DO UPDATE has arbiters, which all have the same columns.
+bool is_arbiter_column(const ResultRelInfo& target, ColumnNumber column) {
+  return std::ranges::any_of(
+      describe_table(target.ri_RelationDesc)->schema.unique_keys, [&](const UniqueKey& key) {
+        return list_member_oid(target.ri_onConflictArbiterIndexes, key.key_id) &&
+               std::ranges::count(key.columns, column) > 0;
+      });
+}
+
 // A changed key could be one that a later row of the batch has already taken or found.
-bool may_change_key(const ModifyTableState* node, Relation relation, const UniqueKey& key) {
+bool may_change_key(const ModifyTableState* node, const ResultRelInfo& target,
+                    const UniqueKey& key) {
   const auto* plan = castNode(ModifyTable, node->ps.plan);
+  Relation relation = target.ri_RelationDesc;
   for (const ColumnNumber number : key.columns) {
     const FormData_pg_attribute& attribute = *TupleDescAttr(relation->rd_att, number - 1);
     if (attribute.attgenerated != '\0') return true;
@@ -275,8 +289,11 @@ bool may_change_key(const ModifyTableState* node, Relation relation, const Uniqu
     });
     for (int index = 0; index < list_length(plan->onConflictCols); ++index) {
       if (list_nth_int(plan->onConflictCols, index) != column) continue;
-      const Expr* value = list_nth_node(TargetEntry, plan->onConflictSet, index)->expr;
-      if (!IsA(value, Var) || reinterpret_cast<const Var*>(value)->varattno != column) return true;
+      const auto* value = reinterpret_cast<const Var*>(
+          list_nth_node(TargetEntry, plan->onConflictSet, index)->expr);
+      if (!IsA(value, Var) || value->varattno != column) return true;
+      // EXCLUDED has the existing row's values only in the columns of the arbiter.
+      if (value->varno == INNER_VAR && !is_arbiter_column(target, number)) return true;
     }
   }
   return false;
@@ -286,20 +303,25 @@ bool has_before_insert_trigger(Relation relation) {
   return relation->trigdesc != nullptr && relation->trigdesc->trig_insert_before_row;
 }
 
-Preparation choose_preparation(const ModifyTableState* node, Relation relation) {
+Preparation choose_preparation(const ModifyTableState* node, const ResultRelInfo& target,
+                               bool may_insert_ahead) {
+  Relation relation = target.ri_RelationDesc;
   if (!is_distributed_table(relation) || has_before_insert_trigger(relation) ||
       describe_table(relation)->has_checked_index)
     return Preparation::kNone;
   if (castNode(ModifyTable, node->ps.plan)->onConflictAction == ONCONFLICT_NOTHING) {
-    return Preparation::kLockAndInsert;
+    // A holder that is not locked may be gone when its row is processed.
+    return may_insert_ahead && find_table_effect(relation, *node) != Effect::kAny
+               ? Preparation::kLockAndInsert
+               : Preparation::kNone;
   }
   const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
   const bool may_change_keys =
-      (relation->trigdesc != nullptr && relation->trigdesc->trig_update_before_row) ||
-      std::ranges::any_of(table->schema.unique_keys, [&](const UniqueKey& key) {
-        return may_change_key(node, relation, key);
-      });
-  return may_change_keys ? Preparation::kLockHolders : Preparation::kLockAndInsert;
+      std::ranges::any_of(table->schema.unique_keys,
+                          [&](const UniqueKey& key) { return may_change_key(node, target, key); });
+  return may_insert_ahead && !may_change_keys && find_table_effect(relation, *node) != Effect::kAny
+             ? Preparation::kLockAndInsert
+             : Preparation::kLockHolders;
 }
 
 class UpsertPrefetcher;
@@ -308,8 +330,10 @@ UpsertPrefetcher* active_prefetcher = nullptr;
 
 class UpsertPrefetcher : public Prefetcher {
  public:
-  UpsertPrefetcher(ModifyTableState* node, RowOrder order)
-      : node_(node), min_batch_row_count_(order == RowOrder::kSorted ? 2 : kMinBatchRowCount) {}
+  UpsertPrefetcher(ModifyTableState* node, RowOrder order, bool may_insert_ahead)
+      : node_(node),
+        may_insert_ahead_(may_insert_ahead),
+        min_batch_row_count_(order == RowOrder::kSorted ? 2 : kMinBatchRowCount) {}
   ~UpsertPrefetcher() override {
     if (active_prefetcher == this) active_prefetcher = nullptr;
   }
@@ -328,7 +352,7 @@ class UpsertPrefetcher : public Prefetcher {
     auto entry = targets_.find(relation_oid);
     if (entry == targets_.end()) {
       // The trigger of one partition must not see the later rows of another.
-      preparation_ = std::min(preparation_, choose_preparation(node_, target->ri_RelationDesc));
+      preparation_ = std::min(preparation_, choose_preparation(node_, *target, may_insert_ahead_));
       if (preparation_ == Preparation::kNone) return;
       entry = targets_.try_emplace(relation_oid, node_, target).first;
     }
@@ -383,6 +407,7 @@ class UpsertPrefetcher : public Prefetcher {
   }
 
   ModifyTableState* node_;
+  bool may_insert_ahead_;
   size_t min_batch_row_count_;
   // Also counts the rows that `rows_` omits once `preparation_` is kNone.
   size_t row_count_ = 0;
@@ -397,15 +422,15 @@ class UpsertPrefetcher : public Prefetcher {
 
 }  // namespace
 
-void install_upsert_prefetch(ModifyTableState* node) {
-  if (castNode(ModifyTable, node->ps.plan)->onConflictAction == ONCONFLICT_NONE) return;
+void install_upsert_prefetch(ModifyTableState* node, bool may_insert_ahead) {
   Relation relation = node->resultRelInfo->ri_RelationDesc;
   if (node->mt_partition_tuple_routing != nullptr
           ? !has_before_insert_trigger(relation)
-          : choose_preparation(node, relation) != Preparation::kNone) {
+          : choose_preparation(node, *node->resultRelInfo, may_insert_ahead) !=
+                Preparation::kNone) {
     const RowOrder order = choose_row_order(outerPlanState(node));
-    install_read_ahead(outerPlanState(node), std::make_unique<UpsertPrefetcher>(node, order),
-                       order);
+    install_read_ahead(outerPlanState(node),
+                       std::make_unique<UpsertPrefetcher>(node, order, may_insert_ahead), order);
   }
 }
 

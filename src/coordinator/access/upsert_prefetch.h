@@ -15,8 +15,10 @@ extern "C" {
 
 namespace mpp {
 
-// Does nothing if a trigger may change the proposed rows. Throws Error or PostgresError.
-void install_upsert_prefetch(ModifyTableState* node);
+// Does nothing if a trigger may change the proposed rows. `may_insert_ahead` means that the
+// statement processes all rows, and runs no code between them that could see a later one. Throws
+// Error or PostgresError.
+void install_upsert_prefetch(ModifyTableState* node, bool may_insert_ahead);
 
 // What was done for the row that PostgreSQL is processing.
 struct PreparedUpsert {

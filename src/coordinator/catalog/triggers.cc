@@ -80,6 +80,30 @@ bool may_fire(const Trigger& trigger, const TriggerEvents& events) {
          });
 }
 
+// Considers the triggers that have all bits of `type`.
+bool has_own_trigger_of_type(Oid partition_oid, int type) {
+  return call_postgres([&] {
+    HeapTuple entry = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(partition_oid));
+    if (entry == nullptr || !reinterpret_cast<Form_pg_class>(GETSTRUCT(entry))->relhastriggers)
+      return false;
+    ScanKeyData key;
+    ScanKeyInit(&key, Anum_pg_trigger_tgrelid, BTEqualStrategyNumber, F_OIDEQ,
+                ObjectIdGetDatum(partition_oid));
+    Relation catalog = table_open(TriggerRelationId, AccessShareLock);
+    SysScanDesc scan = systable_beginscan(catalog, TriggerRelidNameIndexId, true, nullptr, 1, &key);
+    bool has_own_trigger = false;
+    while (HeapTuple tuple = systable_getnext(scan)) {
+      const auto* trigger = reinterpret_cast<Form_pg_trigger>(GETSTRUCT(tuple));
+      has_own_trigger |=
+          (trigger->tgtype & type) == type &&
+          (trigger->tgparentid == InvalidOid || trigger->tgenabled != TRIGGER_FIRES_ON_ORIGIN);
+    }
+    systable_endscan(scan);
+    table_close(catalog, AccessShareLock);
+    return has_own_trigger;
+  });
+}
+
 }  // namespace
 
 std::vector<ForeignKey> list_foreign_keys(Relation relation) {
@@ -109,26 +133,10 @@ bool has_nondefault_row_trigger(Relation relation) {
   });
 }
 
-bool has_own_triggers(Oid partition_oid) {
-  return call_postgres([&] {
-    HeapTuple entry = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(partition_oid));
-    if (entry == nullptr || !reinterpret_cast<Form_pg_class>(GETSTRUCT(entry))->relhastriggers)
-      return false;
-    ScanKeyData key;
-    ScanKeyInit(&key, Anum_pg_trigger_tgrelid, BTEqualStrategyNumber, F_OIDEQ,
-                ObjectIdGetDatum(partition_oid));
-    Relation catalog = table_open(TriggerRelationId, AccessShareLock);
-    SysScanDesc scan = systable_beginscan(catalog, TriggerRelidNameIndexId, true, nullptr, 1, &key);
-    bool has_own_trigger = false;
-    while (HeapTuple tuple = systable_getnext(scan)) {
-      const auto* trigger = reinterpret_cast<Form_pg_trigger>(GETSTRUCT(tuple));
-      has_own_trigger |=
-          trigger->tgparentid == InvalidOid || trigger->tgenabled != TRIGGER_FIRES_ON_ORIGIN;
-    }
-    systable_endscan(scan);
-    table_close(catalog, AccessShareLock);
-    return has_own_trigger;
-  });
+bool has_own_triggers(Oid partition_oid) { return has_own_trigger_of_type(partition_oid, 0); }
+
+bool has_own_before_row_trigger(Oid partition_oid) {
+  return has_own_trigger_of_type(partition_oid, TRIGGER_TYPE_BEFORE | TRIGGER_TYPE_ROW);
 }
 
 }  // namespace mpp

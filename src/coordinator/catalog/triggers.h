@@ -35,6 +35,8 @@ bool may_fire_triggers(Relation relation, const TriggerEvents& events);
 // Returns whether a partition has a trigger that is not an enabled copy of its parent's. Does not
 // lock the partition.
 bool has_own_triggers(Oid partition_oid);
+// The same for BEFORE ROW triggers only.
+bool has_own_before_row_trigger(Oid partition_oid);
 // Returns whether a row trigger is disabled, or enabled in another than the default mode. Its
 // copies on the table's partitions may then fire although it does not.
 bool has_nondefault_row_trigger(Relation relation);

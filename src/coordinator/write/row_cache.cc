@@ -22,6 +22,8 @@ namespace mpp {
 namespace {
 
 constexpr size_t kMaxCacheBytes = size_t{32} << 20;
+// For the values that all shards together return for one request.
+constexpr size_t kMaxReplyBytes = kMaxCacheBytes / 2;
 
 std::pair<uint32_t, std::string> make_holder_key(const UniqueKey& key, const Batch& keys,
                                                  uint32_t row) {
@@ -31,6 +33,13 @@ std::pair<uint32_t, std::string> make_holder_key(const UniqueKey& key, const Bat
 }
 
 }  // namespace
+
+bool is_creation_visible(const RowResult& row, Snapshot snapshot) {
+  const bool is_own_row =
+      row.creator_gxid != kInvalidGxid && row.creator_gxid == GetTopFullTransactionIdIfAny().value;
+  return is_own_row ? row.creator_command_id < snapshot->curcid
+                    : is_finished_in_snapshot(row.creator_gxid, snapshot);
+}
 
 RowCache& RowCaches::get_cache(Relation relation) {
   std::shared_ptr<const TableDescriptor> table = describe_table(relation);
@@ -72,7 +81,7 @@ std::pair<ShardRoute, TransactionContext> RowCache::prepare_request(ShardId shar
 }
 
 PendingReply RowCache::send_row_request(std::span<const int64_t> locators,
-                                        const RowRequest& request) {
+                                        const RowRequest& request, uint64_t max_row_bytes) {
   auto [leader, transaction] = prepare_request(get_locator_shard(locators.front()), request);
   std::vector<RowId> row_ids(locators.size());
   std::ranges::transform(locators, row_ids.begin(), get_locator_row_id);
@@ -85,10 +94,15 @@ PendingReply RowCache::send_row_request(std::span<const int64_t> locators,
         .row_ids = std::move(row_ids),
         .options = {*request.mode, request.is_newest_version_requested, request.has_update_intent},
         .stops_at_conflict = request.stops_at_conflict,
-        .may_be_removed = request.may_be_removed};
+        .may_be_removed = request.may_be_removed,
+        .max_row_bytes = max_row_bytes};
   } else {
-    message = ReadRowVersions{std::move(transaction), leader.replica, table_->schema,
-                              std::move(row_ids), request.is_newest_version_requested};
+    message = ReadRowVersions{std::move(transaction),
+                              leader.replica,
+                              table_->schema,
+                              std::move(row_ids),
+                              request.is_newest_version_requested,
+                              max_row_bytes};
   }
   return {leader.node_index, std::move(message)};
 }
@@ -105,7 +119,10 @@ size_t RowCache::request_rows(std::span<const int64_t> locators, const RowReques
     shard.locators.push_back(locators[index]);
     shard.indexes.push_back(index);
   }
-  for (auto& [shard_id, shard] : shards) shard.reply = send_row_request(shard.locators, request);
+  for (auto& [shard_id, shard] : shards) {
+    shard.reply = send_row_request(shard.locators, request,
+                                   kMaxReplyBytes * shard.locators.size() / locators.size());
+  }
   size_t first_blocked_index = locators.size();
   for (auto& [shard_id, shard] : shards) {
     const size_t index =
@@ -164,8 +181,10 @@ KeyLookup RowCache::request_key(const UniqueKey& unique_key, const Batch& values
   std::pair<uint32_t, std::string> key = make_holder_key(unique_key, values, 0);
   if (const auto holder = key_holders_.find(key); may_be_stale && holder != key_holders_.end()) {
     const CachedRow& row = rows_.at(holder->second);
-    if (row.result.status == RowStatus::kOk && row.held_mode >= request.mode)
+    if (row.result.status == RowStatus::kOk && row.held_mode >= request.mode &&
+        is_creation_visible(row.result, GetActiveSnapshot())) {
       return {holder->second};
+    }
   }
   const ShardId shard_id = route_keys(*table_, unique_key, values).front();
   auto [leader, transaction] = prepare_request(shard_id, request);
@@ -195,7 +214,7 @@ size_t RowCache::store_reply(const RowVersionsReply& reply, std::span<const int6
                              const RowRequest& request) {
   const ShardId shard_id = get_locator_shard(locators.front());
   const auto batch = std::make_shared<const Batch>(decode_batch(reply.rows));
-  if (reply.results.size() != locators.size() || batch->row_count != locators.size()) {
+  if (reply.results.size() != locators.size() || batch->row_count == 0) {
     throw_error(sqlstate::kProtocolViolation, "a data node returned {} of {} requested rows",
                 batch->row_count, locators.size());
   }
@@ -213,8 +232,10 @@ size_t RowCache::store_reply(const RowVersionsReply& reply, std::span<const int6
     }
     CachedRow& row = rows_[locator];
     row.result = result;
-    row.batch = batch;
-    row.row_index = index;
+    if (index < batch->row_count) {
+      row.batch = batch;
+      row.row_index = index;
+    }
     if (const auto command_id =
             owner_->buffers_.find_buffered_removal(table_->schema.storage_id, locator)) {
       row.result.status = RowStatus::kSelfModified;

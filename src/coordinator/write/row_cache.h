@@ -25,7 +25,7 @@ struct CachedRow {
   bool has_update_intent = false;
   // With kUpdated: the newest version when it was requested, or 0.
   int64_t successor_locator = 0;
-  // Null if only a successor was read.
+  // Null if only a successor was read, or the reply had no room for the values.
   std::shared_ptr<const Batch> batch;
   uint32_t row_index = 0;
 };
@@ -49,6 +49,9 @@ struct KeyLookup {
   bool is_absent = false;
 };
 
+// Returns whether `snapshot` sees the creation of the version.
+bool is_creation_visible(const RowResult& row, Snapshot snapshot);
+
 class PendingReply;
 class RowCaches;
 class WriteBuffers;
@@ -59,6 +62,9 @@ class RowCache {
   RowCache(RowCaches& owner, std::shared_ptr<const TableDescriptor> table);
 
   void clear();
+  // Called when the transaction deletes a row or changes its key. An entry may name an older
+  // version of that row, whose status does not change.
+  void forget_key_holders() { key_holders_.clear(); }
 
   [[nodiscard]] const TableDescriptor& get_table() const { return *table_; }
   [[nodiscard]] const RowConverter& get_converter() const { return converter_; }
@@ -91,7 +97,8 @@ class RowCache {
   std::pair<ShardRoute, TransactionContext> prepare_request(ShardId shard_id,
                                                             const RowRequest& request);
   // Precondition: the rows are in one shard.
-  PendingReply send_row_request(std::span<const int64_t> locators, const RowRequest& request);
+  PendingReply send_row_request(std::span<const int64_t> locators, const RowRequest& request,
+                                uint64_t max_row_bytes);
   size_t store_reply(const RowVersionsReply& reply, std::span<const int64_t> locators,
                      const RowRequest& request);
 

@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <optional>
+#include <roaring/roaring64map.hh>
 
 #include "coordinator/catalog/table_size.h"
 #include "coordinator/catalog/triggers.h"
@@ -33,9 +34,13 @@ struct TransactionWrites {
   // PostgreSQL splits some operations into several callbacks of the access method. The remaining
   // fields carry a result from one callback to the next.
 
-  // The version that was locked last. As in a heap, its successor shows the lock in xmax, which
-  // clients of INSERT ... ON CONFLICT use to tell updates from inserts.
-  std::optional<int64_t> last_locked_locator;
+  // The versions that PostgreSQL has locked by a call of its own. As in a heap, their successors
+  // show the lock in xmax, which clients of INSERT ... ON CONFLICT use to tell updates from
+  // inserts.
+  std::map<StorageId, roaring::Roaring64Map> locked_locators;
+  // The origin of the row that another transaction last updated between the key lookup of an upsert
+  // and its lock request.
+  std::optional<int64_t> last_missed_origin;
   // The version that was deleted last, until PostgreSQL fetches it for RETURNING.
   std::optional<int64_t> last_deleted_locator;
   // What the index insertions that follow a speculative insertion must report.

@@ -70,14 +70,14 @@ class RowLocker {
     }
   }
 
-  RowVersionsReply serve_row_ids(std::vector<RowId> row_ids) {
+  RowVersionsReply serve_row_ids(std::vector<RowId> row_ids, uint64_t max_row_bytes) {
     row_ids_ = std::move(row_ids);
     NodeStore::Lock lock = store_.acquire_lock();
     store_.observe_transaction(transaction_);
     find_all_versions(lock);
     RowVersionsReply reply = resolve_rows();
     lock.unlock();
-    encode_batch(read_rows(addresses_), reply.rows);
+    encode_batch(read_first_rows(max_row_bytes), reply.rows);
     return reply;
   }
 
@@ -249,6 +249,33 @@ class RowLocker {
     if (result.gxid != kInvalidGxid) result.status = RowStatus::kBlocked;
   }
 
+  // A row may be far wider than the average of its segment, so the rows are read in growing parts,
+  // each of which corrects the estimate.
+  [[nodiscard]] Batch read_first_rows(uint64_t max_byte_count) const {
+    constexpr size_t kFirstPartRowCount = 32;
+    constexpr size_t kPartGrowthFactor = 4;
+    std::vector<Batch> parts;
+    uint64_t byte_count = 0;
+    size_t end = 0;
+    do {
+      const size_t begin = end;
+      const size_t max_end =
+          std::min(addresses_.size(), std::max(kFirstPartRowCount, begin * kPartGrowthFactor));
+      const uint64_t measured_width = begin > 0 ? byte_count / begin : 0;
+      for (uint64_t estimate = byte_count; end < max_end && (end == 0 || estimate < max_byte_count);
+           ++end) {
+        const StoredSegment* stored = addresses_[end].stored.get();
+        estimate += std::max(measured_width,
+                             stored != nullptr
+                                 ? stored->metadata.decoded_byte_count / stored->metadata.row_count
+                                 : 0);
+      }
+      parts.push_back(read_rows(std::span(addresses_).subspan(begin, end - begin)));
+      byte_count += parts.back().get_byte_count();
+    } while (end < addresses_.size() && byte_count < max_byte_count);
+    return parts.size() == 1 ? std::move(parts[0]) : concatenate_batches(parts);
+  }
+
   [[nodiscard]] Batch read_rows(std::span<const RowAddress> addresses) const {
     struct SegmentRows {
       std::vector<uint32_t> positions;
@@ -312,7 +339,7 @@ RowVersionsReply acquire_row_locks(NodeStore& store, const AcquireRowLocks& requ
   return RowLocker(store, request,
                    {mode, is_newest_version_requested, has_update_intent, request.stops_at_conflict,
                     request.may_be_removed})
-      .serve_row_ids(request.row_ids);
+      .serve_row_ids(request.row_ids, request.max_row_bytes);
 }
 
 RowVersionsReply lock_row_by_key(NodeStore& store, const LockRowByKey& request) {
@@ -324,7 +351,7 @@ RowVersionsReply lock_row_by_key(NodeStore& store, const LockRowByKey& request) 
 RowVersionsReply read_row_versions(NodeStore& store, const ReadRowVersions& request) {
   return RowLocker(store, request,
                    {.is_newest_version_requested = request.is_newest_version_requested})
-      .serve_row_ids(request.row_ids);
+      .serve_row_ids(request.row_ids, request.max_row_bytes);
 }
 
 }  // namespace mpp

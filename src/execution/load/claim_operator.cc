@@ -136,7 +136,7 @@ class ClaimTransform final : public Transform {
       shard.claims.push_back({.row_id = get_locator_row_id(locator),
                               .action = action,
                               .is_exclusive = claim_.is_exclusive || action == RowAction::kDelete ||
-                                              changes_partition ||
+                                              changes_partition || changes_shard ||
                                               (is_update && is_key_changed[row]),
                               .is_moved = changes_partition || changes_shard});
       shard.results.push_back({&outcomes[row], &origins[row]});

@@ -1,0 +1,30 @@
+#pragma once
+
+// Whether a statement can observe that the rows of one of its nodes were computed ahead. A plan
+// node of an unknown kind has Effect::kAny. Functions throw Error or PostgresError.
+
+#include <vector>
+
+#include "coordinator/query/side_effects.h"
+
+struct ModifyTableState;
+struct PlanState;
+struct RelationData;
+
+namespace mpp {
+
+// Excludes subplans.
+std::vector<PlanState*> list_children(PlanState* node);
+
+// Returns the effect of computing the input of `node`, which is a ModifyTable or LockRows node.
+// Includes all subplans of the statement.
+Effect find_source_effect(PlanState* node);
+
+// Returns the effect of all that runs between two input rows of `node`, apart from subplans.
+// `root` is the root of the statement's plan.
+Effect find_consumer_effect(PlanState* node, PlanState* root);
+
+// Returns the effect of the triggers and constraints that run while `node` writes a row of `table`.
+Effect find_table_effect(RelationData* table, const ModifyTableState& node);
+
+}  // namespace mpp

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "postgres/postgres_objects.h"
+
+extern "C" {
+#include "nodes/execnodes.h"
+}
+
+namespace mpp {
+
+struct RowSortKey {
+  Oid relation_oid = InvalidOid;
+  int64_t value = 0;
+};
+
+// Sorts rows by a key, then by a number, and then by their bytes. Spills beyond
+// maintenance_work_mem. C-style code, whose memory belongs to the executor.
+class RowSorter {
+ public:
+  explicit RowSorter(EState* executor) : executor_(executor) {}
+
+  void add_row(RowSortKey key, int64_t number, MinimalTuple row);
+  // Precondition: there is at least one row.
+  void sort_rows() { tuplesort_performsort(sort_); }
+  // Stores the next row in `slot`, where it is valid until the next call, and returns its number.
+  // After the last row, returns nullopt and is empty again.
+  std::optional<int64_t> fetch_row(TupleTableSlot* slot);
+  void clear_rows();
+
+ private:
+  void start_sort();
+
+  EState* executor_;
+  Tuplesortstate* sort_ = nullptr;
+  TupleTableSlot* input_slot_ = nullptr;
+  TupleTableSlot* output_slot_ = nullptr;
+  MinimalTuple current_row_ = nullptr;
+};
+
+}  // namespace mpp

@@ -1,0 +1,139 @@
+#include "coordinator/access/scan_order.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "coordinator/access/plan_effects.h"
+#include "coordinator/access/read_ahead.h"
+#include "coordinator/access/row_sorter.h"
+#include "coordinator/catalog/table_descriptor.h"
+#include "coordinator/query/scan_plan.h"
+#include "coordinator/query/source_order.h"
+#include "coordinator/write/lock_order.h"
+
+extern "C" {
+#include "executor/executor.h"
+}
+
+namespace mpp {
+namespace {
+
+constexpr size_t kMaxBatchRowCount = 8192;
+constexpr size_t kMaxBatchBytes = size_t{8} << 20;
+constexpr int64_t kNoLocator = -1;
+
+class SortedScan;
+
+absl::flat_hash_map<PlanState*, SortedScan*> instances;
+
+// The methods other than the constructor are C-style code.
+class SortedScan {
+ public:
+  explicit SortedScan(ScanState* scan)
+      : scan_(scan), read_scan_(scan->ps.ExecProcNodeReal), sorter_(scan->ps.state) {
+    instances[&scan->ps] = this;
+  }
+  SortedScan(const SortedScan&) = delete;
+  ~SortedScan() { instances.erase(&scan_->ps); }
+
+  TupleTableSlot* emit_row() {
+    if (!is_sorted_) sort_rows();
+    return ExecScan(
+        scan_, [](ScanState* scan) { return instances[&scan->ps]->fetch_row(); }, nullptr);
+  }
+
+ private:
+  TupleTableSlot* fetch_row() {
+    TupleTableSlot* slot = scan_->ss_ScanTupleSlot;
+    const int64_t locator = sorter_.fetch_row(slot).value_or(kNoLocator);
+    if (locator != kNoLocator) slot->tts_tid = call_cpp([&] { return make_item_pointer(locator); });
+    return slot;
+  }
+
+  void sort_rows() {
+    ExprState* filter = std::exchange(scan_->ps.qual, nullptr);
+    ProjectionInfo* projection = std::exchange(scan_->ps.ps_ProjInfo, nullptr);
+    size_t row_count = 0;
+    size_t byte_count = 0;
+    for (TupleTableSlot* slot = read_scan_(&scan_->ps); !TupIsNull(slot);
+         slot = read_scan_(&scan_->ps), ++row_count) {
+      MinimalTuple row = ExecCopySlotMinimalTuple(slot);
+      call_cpp([&] {
+        rows_.push_back(row);
+        if (ItemPointerIsValid(&slot->tts_tid)) locators_.push_back(get_row_locator(slot->tts_tid));
+      });
+      byte_count += row->t_len;
+      if (rows_.size() == kMaxBatchRowCount || byte_count >= kMaxBatchBytes) {
+        add_batch(true);
+        byte_count = 0;
+      }
+    }
+    add_batch(row_count > 1);
+    if (row_count > 0) sorter_.sort_rows();
+    scan_->ps.qual = filter;
+    scan_->ps.ps_ProjInfo = projection;
+    is_sorted_ = true;
+    // PostgreSQL calls this before a rescan, and when the executor ends.
+    RegisterExprContextCallback(scan_->ps.ps_ExprContext, reset_scan, PointerGetDatum(this));
+  }
+
+  void add_batch(bool needs_origins) {
+    call_cpp([&] {
+      origins_ = needs_origins && !locators_.empty()
+                     ? read_origin_locators(*describe_table(scan_->ss_currentRelation), locators_)
+                     : std::vector<int64_t>(rows_.size());
+      locators_.resize(rows_.size(), kNoLocator);
+    });
+    for (size_t index = 0; index < rows_.size(); ++index) {
+      sorter_.add_row({.value = origins_[index]}, locators_[index], rows_[index]);
+      pfree(rows_[index]);
+    }
+    rows_.clear();
+    locators_.clear();
+  }
+
+  static void reset_scan(Datum argument) {
+    auto& self = *as<SortedScan>(DatumGetPointer(argument));
+    self.sorter_.clear_rows();
+    self.is_sorted_ = false;
+  }
+
+  ScanState* scan_;
+  ExecProcNodeMtd read_scan_;
+  RowSorter sorter_;
+  bool is_sorted_ = false;
+  // The current batch. Members, because an error skips the destructors of variables.
+  std::vector<MinimalTuple> rows_;
+  std::vector<int64_t> locators_;
+  std::vector<int64_t> origins_;
+};
+
+bool is_unordered_scan(PlanState* node) {
+  if (IsA(node, SeqScanState)) return is_distributed_table(as<ScanState>(node)->ss_currentRelation);
+  if (!IsA(node, CustomScanState)) return false;
+  const auto& scan = *as<CustomScan>(node->plan);
+  return scan.methods == &kTableScanMethods ||
+         (scan.methods == &kQueryScanMethods &&
+          find_source_order(get_field<Query>(scan.custom_private, kQueryField)) ==
+              SourceOrder::kArbitrary);
+}
+
+}  // namespace
+
+void install_scan_order(PlanState* source) {
+  // A sort has its own order, and a limit would not spare the scans any row.
+  if (IsA(source, SortState) || IsA(source, LimitState) || IsA(source, ModifyTableState) ||
+      has_read_ahead(source) || instances.contains(source)) {
+    return;
+  }
+  if (IsA(source, CteScanState)) return install_scan_order(as<CteScanState>(source)->cteplanstate);
+  if (!is_unordered_scan(source)) {
+    for (PlanState* child : list_children(source)) install_scan_order(child);
+    return;
+  }
+  make_in_context<SortedScan>(source->state->es_query_cxt, as<ScanState>(source));
+  ExecSetExecProcNode(source, [](PlanState* node) { return instances[node]->emit_row(); });
+}
+
+}  // namespace mpp

@@ -1,0 +1,16 @@
+#pragma once
+
+// Gives row locks a repeatable order where a statement's rows cannot be read ahead and sorted. The
+// scans below its functions, triggers and joins emit their rows in that order instead, as those of
+// heap tables do.
+
+struct PlanState;
+
+namespace mpp {
+
+// Sorts the scans of distributed tables at or below `source` that decide the order of its rows: by
+// the lock order if they emit ctids, and otherwise by content. A scan's own filter and target list
+// are still evaluated one row at a time. Idempotent. Throws Error or PostgresError.
+void install_scan_order(PlanState* source);
+
+}  // namespace mpp

@@ -1,0 +1,206 @@
+"""Work that the coordinator does ahead of PostgreSQL's executor is invisible to the statement."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from harness import wait_until
+
+COUNTERS = """
+    CREATE TABLE counters (id int PRIMARY KEY, total bigint);
+    INSERT INTO counters SELECT n, 0 FROM generate_series(1, 80) n;
+    CREATE FUNCTION count_changes() RETURNS bigint LANGUAGE plpgsql AS
+        'BEGIN RETURN (SELECT count(*) FROM counters WHERE total <> 0); END'
+"""
+
+
+def wait_until_blocked(observer, connection):
+    query = f"SELECT cardinality(pg_blocking_pids({connection.info.backend_pid}))"
+    wait_until(lambda: observer.execute(query).fetchone()[0] > 0)
+
+
+def test_fetch_of_no_row_from_a_locking_cursor(connect):
+    connection = connect()
+    connection.execute(COUNTERS)
+    connection.execute("BEGIN; DECLARE next CURSOR FOR TABLE counters ORDER BY id FOR UPDATE")
+    for _ in range(2):
+        connection.execute("FETCH 0 FROM next")
+    assert connection.execute("FETCH 1 FROM next").fetchall() == [(1, 0)]
+    unlocked = connect().execute("SELECT count(*) FROM (TABLE counters FOR UPDATE SKIP LOCKED) s")
+    assert unlocked.fetchone() == (79,)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE counters SET total = 1::limited",
+        "UPDATE counters SET total = 1 + (SELECT count_changes() WHERE id > 0)",
+        "UPDATE counters SET total = nextval('numbers') RETURNING total = currval('numbers')",
+        "UPDATE counters SET total = 1 + length(query_to_xml("
+        "'SELECT id * 0 FROM counters WHERE total <> 0', false, true, '')::text)",
+        "INSERT INTO counters SELECT 100 + n, 1 FROM generate_series(1, 80) n"
+        " ON CONFLICT DO NOTHING RETURNING (SELECT count_changes() WHERE id > 0)",
+        "WITH added AS (INSERT INTO counters SELECT 100 + n, 1 FROM generate_series(1, 80) n"
+        " ON CONFLICT DO NOTHING RETURNING id) SELECT count_changes() FROM added",
+        "INSERT INTO counters SELECT n, 1 FROM generate_series(160, 1, -1) n"
+        " ON CONFLICT (id) DO UPDATE SET total = 2 WHERE count_changes() < 100",
+        "INSERT INTO counters SELECT 100 + n, total FROM generate_series(1, 80) n, XMLTABLE('/a'"
+        " PASSING xmlelement(name a, count_changes() + n * 0 + 1) COLUMNS total int PATH '.')"
+        " ON CONFLICT DO NOTHING",
+    ],
+)
+def test_volatile_code_sees_exactly_the_earlier_rows(oracle, statement):
+    oracle.execute(f"""{COUNTERS};
+        CREATE SEQUENCE numbers;
+        CREATE DOMAIN limited AS int CHECK (count_changes() < 40)""")
+    oracle.assert_same_outcome(statement)
+    oracle.assert_same_result("SELECT total FROM counters")
+
+
+def test_volatile_constraint_of_an_upsert_sees_exactly_the_earlier_rows(oracle):
+    oracle.execute(
+        f"{COUNTERS}; ALTER TABLE counters ADD CHECK (count_changes() < id - 100) NOT VALID"
+    )
+    oracle.assert_same_result("""
+        INSERT INTO counters SELECT 100 + n, 1 FROM generate_series(1, 80) n
+        ON CONFLICT DO NOTHING""")
+
+
+@pytest.mark.parametrize("action", ["NOTHING", "UPDATE SET total = 2"])
+def test_upsert_whose_key_another_transaction_inserts(connect, action):
+    connection, other = connect(), connect()
+    connection.execute(f"{COUNTERS}; SET mpp.bulk_modification_rows = -1")
+    barrier = threading.Barrier(2)
+
+    def insert_keys():
+        for first_key in range(1000, 150_000, 1000):
+            barrier.wait(60)
+            for key in range(first_key, first_key + 80, 8):
+                other.execute(f"INSERT INTO counters VALUES ({key}, 0) ON CONFLICT DO NOTHING")
+
+    returned_count = 0
+    with ThreadPoolExecutor(1) as executor:
+        insertion = executor.submit(insert_keys)
+        try:
+            for first_key in range(1000, 150_000, 1000):
+                barrier.wait(60)
+                returned_count += connection.execute(
+                    f"INSERT INTO counters SELECT {first_key} + n, 1 FROM generate_series(0, 79) n"
+                    f" ON CONFLICT (id) DO {action}"
+                ).rowcount
+        except psycopg.Error:
+            barrier.abort()
+            raise
+        insertion.result()
+    assert connection.execute("SELECT count_changes()").fetchone() == (returned_count,)
+
+
+@pytest.mark.parametrize("action", ["NO ACTION", "CASCADE"])
+def test_referenced_row_is_deleted_after_a_concurrent_update(connect, action):
+    connection = connect()
+    connection.execute(f"""{COUNTERS};
+        CREATE TABLE readings (counter_id int REFERENCES counters ON DELETE {action})""")
+    connection.execute("BEGIN; INSERT INTO readings VALUES (1)")
+    connect().execute("UPDATE counters SET total = 5 WHERE id = 1")
+    with pytest.raises(psycopg.errors.ForeignKeyViolation):
+        connection.execute("DELETE FROM counters WHERE id = 1; INSERT INTO readings VALUES (1)")
+
+
+@pytest.mark.parametrize("bulk_row_count", [-1, 0])
+def test_key_share_lock_survives_an_update_of_the_distribution_key(connect, bulk_row_count):
+    holder, writer = connect(), connect()
+    holder.execute("""
+        CREATE TABLE entries (id int, account_id int) WITH (mpp.distributed_by = 'account_id');
+        INSERT INTO entries SELECT n, n FROM generate_series(1, 30) n""")
+    holder.execute("BEGIN; SELECT FROM entries FOR KEY SHARE")
+    writer.execute(f"SET lock_timeout = '50ms'; SET mpp.bulk_modification_rows = {bulk_row_count}")
+    with pytest.raises(psycopg.errors.LockNotAvailable):
+        writer.execute("UPDATE entries SET account_id = account_id + 100")
+
+
+LOCKING_STATEMENTS = [
+    "UPDATE counters SET total = add_one(total) RETURNING id",
+    "DELETE FROM counters WHERE add_one(total) > 0 RETURNING id",
+    "WITH locked AS (SELECT id FROM counters FOR UPDATE) TABLE locked",
+    "SELECT * FROM list_locked_ids()",
+    "SELECT c.id FROM counters c JOIN staging s USING (id) FOR UPDATE",
+    "INSERT INTO counters SELECT id, 0 FROM staging"
+    " ON CONFLICT (id) DO UPDATE SET total = 1 RETURNING id",
+]
+
+
+@pytest.mark.parametrize("statement", LOCKING_STATEMENTS)
+def test_rows_are_locked_in_a_repeatable_order(connection, statement):
+    connection.execute(f"""{COUNTERS};
+        CREATE TABLE staging AS SELECT id FROM counters;
+        CREATE FUNCTION add_one(bigint) RETURNS bigint LANGUAGE plpgsql AS
+            'BEGIN RETURN $1 + 1; END';
+        CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
+        CREATE TRIGGER keep_row BEFORE INSERT ON counters FOR EACH ROW EXECUTE FUNCTION keep_row();
+        CREATE FUNCTION list_locked_ids() RETURNS SETOF int LANGUAGE plpgsql AS $$
+            DECLARE locked_id int;
+            BEGIN
+                FOR locked_id IN SELECT id FROM counters FOR UPDATE LOOP
+                    RETURN NEXT locked_id;
+                END LOOP;
+            END $$;
+        ANALYZE counters, staging""")
+    orders = set()
+    for round_index in range(8):
+        # The new versions are scanned last.
+        for table in ("counters", "staging"):
+            connection.execute(f"UPDATE {table} SET id = id WHERE id % 8 = {round_index}")
+        with connection.transaction(force_rollback=True):
+            orders.add(tuple(connection.execute(statement).fetchall()))
+    assert len(orders) == 1
+    assert sorted(orders.pop()) == [(n,) for n in range(1, 81)]
+
+
+def test_sorted_scan_is_rescanned(oracle):
+    oracle.execute(COUNTERS)
+    oracle.assert_same_result("""
+        SELECT n, (SELECT sum(id) FROM (SELECT id FROM counters WHERE id < n FOR SHARE) locked),
+            EXISTS (SELECT FROM counters WHERE id > n * 20 FOR SHARE)
+        FROM generate_series(1, 6) n""")
+
+
+@pytest.mark.parametrize("action", ["NOTHING", "UPDATE SET total = counters.total + 1000"])
+def test_upsert_is_not_overtaken_by_later_updates(connect, action):
+    observer, connection = connect(), connect()
+    observer.execute(COUNTERS)
+    update = "BEGIN; UPDATE counters SET total = total + 1 WHERE id = 1"
+    holder, *idle = (connect() for _ in range(3))
+    holder.execute(update)
+    with ThreadPoolExecutor(3) as executor:
+        queue = []
+
+        def queue_update(updater):
+            queue.append((updater, executor.submit(updater.execute, update)))
+            wait_until_blocked(observer, updater)
+
+        for updater in idle:
+            queue_update(updater)
+        upsert = executor.submit(
+            connection.execute, f"INSERT INTO counters VALUES (1, 0) ON CONFLICT (id) DO {action}"
+        )
+        blocked_query = f"SELECT pg_blocking_pids({connection.info.backend_pid}) <> '{{}}'"
+        commit_count = 0
+        # Two updates are always queued when the row is released.
+        while commit_count < 30:
+            wait_until(lambda: upsert.done() or observer.execute(blocked_query).fetchone()[0])
+            if upsert.done():
+                break
+            holder.execute("COMMIT")
+            commit_count += 1
+            wait_until(lambda: any(future.done() for _, future in queue))
+            entry = next(entry for entry in queue if entry[1].done())
+            queue.remove(entry)
+            queue_update(holder)
+            holder = entry[0]
+        for _, future in queue:
+            future.add_done_callback(lambda done: done.result().execute("COMMIT"))
+        holder.execute("COMMIT")
+        upsert.result()
+    assert commit_count < 30
