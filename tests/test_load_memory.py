@@ -1,17 +1,11 @@
 """The memory of a load does not grow with its partitions, or with the rest of a malformed file."""
 
-import re
-from pathlib import Path
-
 import psycopg
 import pytest
 
+from harness.memory import get_peak_memory_mb
+
 SETTINGS = {"mpp.memory_limit": "128MB", "mpp.write_buffer": "16MB", "mpp.exchange_memory": "16MB"}
-
-
-def get_peak_engine_mb(cluster):
-    (pid,) = cluster.data_nodes[0].get_worker_pids("pg_mpp engine")
-    return int(re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) >> 10
 
 
 def test_unmatched_quote_memory(start_cluster):
@@ -43,4 +37,4 @@ def test_partitioned_load_memory(start_cluster):
         " FROM source, generate_series(1, 70) g"
     )
     assert cluster.fetch_value("SELECT count(*) FROM events") == 2_100_000
-    assert get_peak_engine_mb(cluster) < 400
+    assert get_peak_memory_mb(cluster.data_nodes[0]) < 400

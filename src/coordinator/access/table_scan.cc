@@ -5,6 +5,7 @@
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/catalog/table_size.h"
 #include "coordinator/query/distributed_query.h"
+#include "coordinator/query/executor/batch_store.h"
 #include "coordinator/write/row_slot.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/postgres_objects.h"
@@ -26,6 +27,9 @@ constexpr double kSampleRowsPerTarget = 300;
 constexpr double kSampleSurplus = 1.2;
 // A smaller sample cannot tell the number of distinct values.
 constexpr double kMinReliableSampleFraction = 0.1;
+
+// The size of the blocks that a sampling method such as system_rows chooses from.
+constexpr uint32_t kSampledBlockRowCount = 128;
 
 // PostgreSQL's scan descriptor is the first member, so that the two pointers are interchangeable.
 struct ScanHandle {
@@ -57,18 +61,43 @@ class TableScan {
       row_index_ = 0;
       if (distinct_counter_) distinct_counter_->add_sampled_rows(batch_);
     }
-    MemoryContextReset(row_context_);
-    const MemoryContextScope scope(row_context_);
-    converter_->store_row(batch_, row_index_, slot);
-    const int64_t locator = std::get<int64_t>(batch_.columns.back().get_value(row_index_++));
-    slot->tts_tableOid = RelationGetRelid(relation_);
-    slot->tts_tid = make_item_pointer(locator);
+    store_row(row_index_++, slot);
+    return true;
+  }
+
+  // The nodes have no blocks to choose from, so the first call stores the table's rows as blocks.
+  bool begin_chosen_block(SampleScanState& state) {
+    if (!blocks_) {
+      start_query(RelationGetDescr(relation_));
+      blocks_.emplace(static_cast<size_t>(work_mem) << 10);
+      for (Batch batch; query_->fetch_batch(batch);) {
+        for (uint32_t row = 0; row < batch.row_count; row += kSampledBlockRowCount) {
+          blocks_->add_batch(
+              slice_rows(batch, row, std::min(kSampledBlockRowCount, batch.row_count - row)));
+        }
+      }
+      query_.reset();
+    }
+    const auto block_count = static_cast<BlockNumber>(blocks_->get_batch_count());
+    if (block_count == 0) return false;
+    block_number_ =
+        call_postgres([&] { return state.tsmroutine->NextSampleBlock(&state, block_count); });
+    return blocks_->read_batch(block_number_, batch_);
+  }
+
+  bool fetch_chosen_row(SampleScanState& state, TupleTableSlot* slot) {
+    const OffsetNumber offset = call_postgres(
+        [&] { return state.tsmroutine->NextSampleTuple(&state, block_number_, batch_.row_count); });
+    if (offset == InvalidOffsetNumber) return false;
+    store_row(offset - 1, slot);
     return true;
   }
 
   [[nodiscard]] bool is_started() const { return converter_.has_value(); }
 
   void restart() {
+    // A method may promise the same sample for each scan.
+    if (blocks_) return;
     query_.reset();
     converter_.reset();
     batch_ = {};
@@ -113,6 +142,15 @@ class TableScan {
   }
 
  private:
+  void store_row(uint32_t row_index, TupleTableSlot* slot) {
+    MemoryContextReset(row_context_);
+    const MemoryContextScope scope(row_context_);
+    converter_->store_row(batch_, row_index, slot);
+    slot->tts_tableOid = RelationGetRelid(relation_);
+    slot->tts_tid =
+        make_item_pointer(std::get<int64_t>(batch_.columns.back().get_value(row_index)));
+  }
+
   // PostgreSQL keeps the whole sample in memory, where a heap table's wide values would be TOAST
   // pointers. Once such values have filled maintenance_work_mem, further ones are sampled as NULL.
   void limit_wide_values(TupleTableSlot* slot) {
@@ -158,6 +196,8 @@ class TableScan {
   std::optional<RowConverter> converter_;
   std::unique_ptr<DistributedQuery> query_;
   std::optional<DistinctCounter> distinct_counter_;
+  std::optional<BatchStore> blocks_;
+  BlockNumber block_number_ = InvalidBlockNumber;
   Batch batch_;
   uint32_t row_index_ = 0;
   double sample_fraction_ = 1;
@@ -214,15 +254,18 @@ bool fetch_next_row(TableScanDesc descriptor, ScanDirection direction, TupleTabl
   return call_cpp([&] { return get_scan(descriptor).fetch_row(slot); });
 }
 
-// The whole table is one block. BERNOULLI decides by a hash of the seed and the ctid.
+// Unless the method chooses blocks, the whole table is one. BERNOULLI decides by a hash of the seed
+// and the ctid.
 bool begin_sampled_block(TableScanDesc descriptor, SampleScanState* state) {
   if (state->tsmroutine->NextSampleBlock != nullptr) {
-    refuse_scan(descriptor->rs_rd, "sampling by blocks", "Use TABLESAMPLE BERNOULLI.");
+    return call_cpp([&] { return get_scan(descriptor).begin_chosen_block(*state); });
   }
   return !get_scan(descriptor).is_started();
 }
 
 bool fetch_sampled_row(TableScanDesc descriptor, SampleScanState* state, TupleTableSlot* slot) {
+  if (state->tsmroutine->NextSampleBlock != nullptr)
+    return call_cpp([&] { return get_scan(descriptor).fetch_chosen_row(*state, slot); });
   while (fetch_next_row(descriptor, ForwardScanDirection, slot)) {
     const auto block = static_cast<BlockNumber>(hash_integer(get_row_locator(slot->tts_tid)));
     if (state->tsmroutine->NextSampleTuple(state, block, 1) != InvalidOffsetNumber) {

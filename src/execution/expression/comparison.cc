@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "common/batch_codec.h"
 #include "common/hash.h"
 #include "execution/expression/kernel.h"
 #include "execution/expression/node.h"
@@ -24,6 +25,10 @@ class InListNode final : public ExpressionNode {
  public:
   InListNode(const Expression& expression, const CompilationScope& scope)
       : operand_(compile_expression(expression.arguments.at(0), scope)) {
+    if (expression.kind == ExpressionKind::kFunction) {
+      set_keys(decode_batch(std::get<std::string>(expression.value)).columns.at(0));
+      return;
+    }
     std::vector<Value> values;
     for (const Expression& element : std::span(expression.arguments).subspan(1)) {
       if (is_null(element.value)) {
@@ -39,17 +44,7 @@ class InListNode final : public ExpressionNode {
       return;
     }
     // An integer element may be outside the operand's type.
-    keys_ = flatten_vector(
-        normalize_keys(make_vector(is_integer(type_id) ? TypeId::kInt64 : type_id, values)));
-    visit_physical_type(keys_.physical_type, [&]<typename T>() {
-      for (const T& key : std::span(keys_.get_values<T>(), keys_.row_count)) {
-        if constexpr (std::is_same_v<T, int64_t>) {
-          integer_set_.insert(key);
-        } else {
-          byte_set_.insert(get_bytes(key));
-        }
-      }
-    });
+    set_keys(make_vector(is_integer(type_id) ? TypeId::kInt64 : type_id, values));
   }
 
   Vector evaluate(const Batch& input) override {
@@ -65,6 +60,19 @@ class InListNode final : public ExpressionNode {
   }
 
  private:
+  void set_keys(const Vector& elements) {
+    keys_ = flatten_vector(normalize_keys(elements));
+    visit_physical_type(keys_.physical_type, [&]<typename T>() {
+      for (const T& key : std::span(keys_.get_values<T>(), keys_.row_count)) {
+        if constexpr (std::is_same_v<T, int64_t>) {
+          integer_set_.insert(key);
+        } else {
+          byte_set_.insert(get_bytes(key));
+        }
+      }
+    });
+  }
+
   Vector compare_elements(const Vector& operand) {
     Vector result =
         generate_vector<int64_t>(TypeId::kBool, operand.row_count, [](size_t) { return 0; });

@@ -5,6 +5,7 @@
 #include "execution/expression/evaluation_slicer.h"
 #include "execution/expression/kernel.h"
 #include "execution/expression/node.h"
+#include "execution/expression/packed_list.h"
 #include "execution/expression/run_evaluation.h"
 #include "execution/expression/time_zone.h"
 #include "execution/time_slice.h"
@@ -307,6 +308,8 @@ NodePointer compile_expression(const Expression& expression, const CompilationSc
       if (expression.kind == ExpressionKind::kFunction &&
           expression.text == kZoneConversionFunction)
         return compile_zone_conversion(expression, scope);
+      if (expression.kind == ExpressionKind::kFunction && expression.text == kPackedListFunction)
+        return compile_in_list(expression, scope);
       return std::make_unique<KernelNode>(make_kernel(expression, scope.context.settings),
                                           expression, scope);
   }

@@ -1,8 +1,10 @@
+#include "common/batch_codec.h"
 #include "coordinator/query/binder/binder.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/opaque_types.h"
 #include "coordinator/query/binder/routine_builder.h"
 #include "coordinator/query/binder/text_output.h"
+#include "execution/expression/packed_list.h"
 #include "execution/expression/time_zone.h"
 #include "postgres/datum_conversion.h"
 
@@ -19,6 +21,8 @@ namespace {
 
 // Longer lists for an operator other than equality are evaluated by PostgreSQL.
 constexpr int kMaxExpandedListLength = 64;
+// A longer list is packed, so the planner and the scans do not see its values.
+constexpr int kMaxUnpackedListLength = 100'000;
 constexpr size_t kMaxExpressionNodeCount = 200'000;
 
 Type get_type(Node* node) { return get_engine_type(exprType(node), exprTypmod(node)); }
@@ -119,7 +123,32 @@ Node* substitute_case_operand(Node* node, Node* operand) {
                             [&](Node* child) { return substitute_case_operand(child, operand); });
 }
 
+Expression make_packed_list(Expression operand, List* constants) {
+  const Type type = get_type(as_node(linitial(constants)));
+  const DatumConverter converter(type);
+  // An integer element may be outside the operand's type.
+  VectorBuilder builder(is_integer(type.id) ? TypeId::kInt64
+                                            : get_equality_key(make_null(type)).type.id);
+  bool has_null = false;
+  foreach_node(Const, constant, constants) {
+    has_null |= constant->constisnull;
+    if (!constant->constisnull)
+      builder.append_value(converter.to_value(constant->constvalue, false));
+  }
+  if (builder.get_row_count() == 0) return make_null(kBoolType);
+  const Vector elements = builder.finish();
+  std::string bytes;
+  encode_batch({{elements}, elements.row_count}, bytes);
+  Expression test = make_function(std::string(kPackedListFunction), kBoolType,
+                                  {get_equality_key(std::move(operand))});
+  test.value = std::move(bytes);
+  if (!has_null) return test;
+  return make_operation(ExpressionKind::kOr, kBoolType, {std::move(test), make_null(kBoolType)});
+}
+
 Expression make_in_list(Expression operand, List* constants) {
+  if (list_length(constants) > kMaxUnpackedListLength)
+    return make_packed_list(std::move(operand), constants);
   Expression in_list =
       make_operation(ExpressionKind::kInList, kBoolType, {get_equality_key(std::move(operand))});
   const Type type = get_type(as_node(linitial(constants)));
