@@ -1,5 +1,6 @@
 """Work that the coordinator does ahead of PostgreSQL's executor is invisible to the statement."""
 
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,6 +8,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
+from harness.node import send_signal, stop_processes
 
 COUNTERS = """
     CREATE TABLE counters (id int PRIMARY KEY, total bigint);
@@ -16,9 +18,16 @@ COUNTERS = """
 """
 
 
+def is_blocked(observer, connection):
+    return observer.execute(
+        "SELECT wait_event_type = 'Lock' AND pg_blocking_pids(pid) <> '{}'"
+        " FROM pg_stat_activity WHERE pid = %s",
+        [connection.info.backend_pid],
+    ).fetchone()[0]
+
+
 def wait_until_blocked(observer, connection):
-    query = f"SELECT cardinality(pg_blocking_pids({connection.info.backend_pid}))"
-    wait_until(lambda: observer.execute(query).fetchone()[0] > 0)
+    wait_until(lambda: is_blocked(observer, connection))
 
 
 def test_fetch_of_no_row_from_a_locking_cursor(connect):
@@ -167,12 +176,14 @@ def test_sorted_scan_is_rescanned(oracle):
 
 
 @pytest.mark.parametrize("action", ["NOTHING", "UPDATE SET total = counters.total + 1000"])
-def test_upsert_is_not_overtaken_by_later_updates(connect, action):
-    observer, connection = connect(), connect()
+def test_upsert_is_not_overtaken_by_later_updates(start_cluster, action):
+    cluster = start_cluster(1, {"deadlock_timeout": "10min"})
+    observer, connection, holder, *idle = (cluster.connect() for _ in range(5))
     observer.execute(COUNTERS)
     update = "BEGIN; UPDATE counters SET total = total + 1 WHERE id = 1"
-    holder, *idle = (connect() for _ in range(3))
     holder.execute(update)
+    pid = connection.info.backend_pid
+    head_query = f"SELECT FROM pg_locks WHERE locktype = 'tuple' AND granted AND pid = {pid}"
     with ThreadPoolExecutor(3) as executor:
         queue = []
 
@@ -185,16 +196,20 @@ def test_upsert_is_not_overtaken_by_later_updates(connect, action):
         upsert = executor.submit(
             connection.execute, f"INSERT INTO counters VALUES (1, 0) ON CONFLICT (id) DO {action}"
         )
-        blocked_query = f"SELECT pg_blocking_pids({connection.info.backend_pid}) <> '{{}}'"
         commit_count = 0
-        # Two updates are always queued when the row is released.
-        while commit_count < 30:
-            wait_until(lambda: upsert.done() or observer.execute(blocked_query).fetchone()[0])
+        while commit_count < 40:
+            wait_until(lambda: upsert.done() or is_blocked(observer, connection))
             if upsert.done():
                 break
-            holder.execute("COMMIT")
+            # The upsert loses every race, unless it is the first in the row's queue.
+            if observer.execute(head_query).rowcount == 0:
+                stop_processes([pid])
+            try:
+                holder.execute("COMMIT")
+                wait_until(lambda: any(future.done() for _, future in queue))
+            finally:
+                send_signal([pid], signal.SIGCONT)
             commit_count += 1
-            wait_until(lambda: any(future.done() for _, future in queue))
             entry = next(entry for entry in queue if entry[1].done())
             queue.remove(entry)
             queue_update(holder)
@@ -203,4 +218,4 @@ def test_upsert_is_not_overtaken_by_later_updates(connect, action):
             future.add_done_callback(lambda done: done.result().execute("COMMIT"))
         holder.execute("COMMIT")
         upsert.result()
-    assert commit_count < 30
+    assert commit_count < 40

@@ -39,7 +39,8 @@ def runs_on_nodes(connection, statement):
     return bool(find_nodes(plan, "Write Changes") or find_nodes(plan, "Write"))
 
 
-DATED_LINES = [f"{n}\t{2020 if n % 4 else 2999}-01-01" for n in range(400)]
+# The first line is valid, because the coordinator may parse it.
+DATED_LINES = [f"{n}\t{2020 if n % 4 < 3 else 2999}-01-01" for n in range(400)]
 
 
 @pytest.mark.parametrize(
@@ -134,6 +135,7 @@ def test_subpartitions_with_other_column_numbers(oracle, key):
 def test_copy_fires_a_trigger_that_only_the_partition_enables(oracle):
     oracle.execute("""
         CREATE TABLE carriers (id int PRIMARY KEY);
+        INSERT INTO carriers VALUES (0);
         CREATE TABLE t (id int REFERENCES carriers, day date) PARTITION BY RANGE (day);
         CREATE TABLE t1 PARTITION OF t DEFAULT;
         ALTER TABLE t DISABLE TRIGGER ALL;

@@ -427,7 +427,10 @@ std::optional<int64_t> find_conflicting_row(Relation table, Relation index, cons
 void validate_checked_index(Relation table, Relation index) {
   // Otherwise the statement is refused, or builds the index again, when it ends.
   std::optional<ConflictRule> rule = describe_conflict_rule(index);
-  if (!rule || describe_table(table)->placement != Placement::kReplicated) return;
+  if (!rule || (is_checked_index(index->rd_indextuple) &&
+                describe_table(table)->placement != Placement::kReplicated)) {
+    return;
+  }
   const absl::flat_hash_set<int64_t> no_locators;
   ConflictIndex rows(index, std::move(*rule), no_locators);
   RowLoader(table, index, rows, DuplicateKeyAction::kReportIndexBuild).load_table();

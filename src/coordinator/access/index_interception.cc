@@ -13,6 +13,7 @@ extern "C" {
 #include "access/amapi.h"
 #include "access/genam.h"
 #include "replication/logicalworker.h"
+#include "utils/lsyscache.h"
 #include "utils/memutils.h"
 }
 
@@ -152,6 +153,29 @@ bool fetch_matching_row(IndexFetchTableData* fetch, ItemPointer item_pointer, Sn
   return true;
 }
 
+// REINDEX marks an invalid index as valid, whose key the nodes may not have enforced. Throws Error
+// or PostgresError.
+void validate_rebuilt_key(Relation table, Relation index, bool is_concurrent) {
+  const std::vector<ColumnNumber> columns(
+      index->rd_index->indkey.values,
+      index->rd_index->indkey.values + index->rd_index->indnkeyatts);
+  const std::shared_ptr<const TableDescriptor> descriptor = describe_table(table);
+  bool is_enforced = false;
+  for (const UniqueKey& key : descriptor->schema.unique_keys) {
+    if (key.columns != columns || key.are_nulls_distinct == index->rd_index->indnullsnotdistinct)
+      continue;
+    if (call_postgres([&] { return get_index_isvalid(key.key_id); })) return;
+    is_enforced = true;
+  }
+  if (!descriptor->can_route_key(columns) || (is_concurrent && !is_enforced)) {
+    throw Error(sqlstate::kFeatureNotSupported,
+                fmt::format("invalid unique index \"{}\" of a distributed table cannot be rebuilt",
+                            RelationGetRelationName(index)),
+                "", "Drop the index and create it again.");
+  }
+  validate_checked_index(table, index);
+}
+
 // Returns the known row count, which PostgreSQL stores as the table's statistic.
 double build_empty_index(Relation table, Relation index, IndexInfo* index_info, bool /*allow_sync*/,
                          bool /*any_visible*/, bool /*progress*/, BlockNumber /*first_block*/,
@@ -168,6 +192,9 @@ double build_empty_index(Relation table, Relation index, IndexInfo* index_info, 
       (index_info->ii_Unique || index_info->ii_ExclusionOps != nullptr)) {
     call_cpp([&] { validate_checked_index(table, index); });
   }
+  if (index_info->ii_Unique && !index->rd_index->indisvalid &&
+      !is_checked_index(index->rd_indextuple))
+    call_cpp([&] { validate_rebuilt_key(table, index, index_info->ii_Concurrent); });
   return table->rd_rel->reltuples;
 }
 

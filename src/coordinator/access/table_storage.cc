@@ -1,7 +1,9 @@
 #include "coordinator/access/table_storage.h"
 
 #include <algorithm>
+#include <roaring/roaring64map.hh>
 
+#include "coordinator/catalog/own_rewrites.h"
 #include "coordinator/catalog/pending_drops.h"
 #include "coordinator/catalog/placement_labels.h"
 #include "coordinator/catalog/storage_file.h"
@@ -12,6 +14,7 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/load/distributed_load.h"
 #include "coordinator/load/write_plan.h"
+#include "coordinator/query/distributed_query.h"
 #include "coordinator/write/shard_routing.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/postgres_objects.h"
@@ -19,6 +22,7 @@
 extern "C" {
 #include "access/multixact.h"
 #include "catalog/storage.h"
+#include "commands/tablecmds.h"
 #include "commands/vacuum.h"
 #include "optimizer/plancat.h"
 #include "pgstat.h"
@@ -82,6 +86,29 @@ double copy_rows(const TableDescriptor& source, double estimated_row_count, Rela
   DistributedLoad load(std::move(plan), call_postgres([] { return GetCurrentCommandId(true); }),
                        snapshot.get(), {}, false, DuplicateKeyAction::kReportIndexBuild);
   return static_cast<double>(load.finish());
+}
+
+roaring::Roaring64Map list_visible_locators(Relation relation, Snapshot snapshot) {
+  const std::unique_ptr<DistributedQuery> scan = DistributedQuery::start_table_scan(
+      relation, snapshot, {{.column_number = kRowLocatorColumn, .type = {TypeId::kInt64}}});
+  roaring::Roaring64Map locators;
+  for (Batch batch; scan->fetch_batch(batch);) {
+    const Vector column = flatten_vector(batch.columns[0]);
+    locators.addMany(batch.row_count, column.get_values<uint64_t>());
+  }
+  return locators;
+}
+
+// Returns the transaction's snapshot if it has one, and that does not see the table's latest rows.
+Snapshot find_outdated_snapshot(Relation relation) {
+  if (!IsolationUsesXactSnapshot() || RelationUsesLocalBuffers(relation)) return nullptr;
+  Snapshot snapshot = call_postgres(GetTransactionSnapshot);
+  const LatestSnapshot latest;
+  const bool is_current =
+      have_same_commits(*snapshot, *latest.get()) ||
+      (is_storage_visible(describe_table(relation)->schema.storage_id, snapshot) &&
+       list_visible_locators(relation, snapshot) == list_visible_locators(relation, latest.get()));
+  return is_current ? nullptr : snapshot;
 }
 
 void create_storage(Relation relation, const RelFileLocator* locator, char persistence,
@@ -216,13 +243,19 @@ void drop_database_storages(Oid database_oid) {
 }
 
 void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels) {
-  call_postgres([&] { LockRelation(relation, AccessExclusiveLock); });
+  call_postgres([&] {
+    LockRelation(relation, AccessExclusiveLock);
+    // Open scans and queued trigger events refer to the old storage.
+    CheckTableNotInUse(relation, "rewrite");
+  });
+  Snapshot outdated_snapshot = find_outdated_snapshot(relation);
   const std::shared_ptr<const TableDescriptor> source = describe_table(relation);
   const double estimated_row_count = relation->rd_rel->reltuples;
   // This drops the old storage, from the shards that the old labels name.
   call_postgres([&] { RelationSetNewRelfilenumber(relation, relation->rd_rel->relpersistence); });
   change_labels();
   call_postgres(CommandCounterIncrement);
+  note_own_rewrite(describe_table(relation)->schema.storage_id, outdated_snapshot);
   const double row_count = copy_rows(*source, estimated_row_count, relation);
   call_postgres([&] {
     CommandCounterIncrement();

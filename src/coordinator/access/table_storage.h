@@ -17,7 +17,8 @@ void drop_table_storage(Relation relation);
 void drop_database_storages(Oid database_oid);
 
 // Moves the rows into a new storage that enforces the table's unique keys, and has the placement
-// that results from `change_labels`. Takes an exclusive lock.
+// that results from `change_labels`. Takes an exclusive lock. The caller must have opened the table
+// once.
 void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels);
 
 void set_storage_callbacks(TableAmRoutine& routine);

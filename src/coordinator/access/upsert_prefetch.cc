@@ -309,13 +309,16 @@ Preparation choose_preparation(const ModifyTableState* node, const ResultRelInfo
   if (!is_distributed_table(relation) || has_before_insert_trigger(relation) ||
       describe_table(relation)->has_checked_index)
     return Preparation::kNone;
+  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
+  for (const UniqueKey& key : table->schema.unique_keys) {
+    if (!table->can_route_key(key.columns)) return Preparation::kNone;
+  }
   if (castNode(ModifyTable, node->ps.plan)->onConflictAction == ONCONFLICT_NOTHING) {
     // A holder that is not locked may be gone when its row is processed.
     return may_insert_ahead && find_table_effect(relation, *node) != Effect::kAny
                ? Preparation::kLockAndInsert
                : Preparation::kNone;
   }
-  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
   const bool may_change_keys =
       std::ranges::any_of(table->schema.unique_keys,
                           [&](const UniqueKey& key) { return may_change_key(node, target, key); });

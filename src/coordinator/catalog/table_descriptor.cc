@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/catalog/checked_indexes.h"
+#include "coordinator/catalog/own_rewrites.h"
 #include "coordinator/catalog/placement_labels.h"
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/cluster/session/transaction.h"
@@ -44,7 +45,7 @@ void invalidate_descriptor(Datum /*argument*/, Oid relation_oid) {
   }
 }
 
-void describe_index(Oid index_oid, TableDescriptor& table) {
+void describe_index(Oid index_oid, bool has_storage, TableDescriptor& table) {
   HeapTuple tuple =
       call_postgres([&] { return SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(index_oid)); });
   if (tuple == nullptr) return;
@@ -53,7 +54,10 @@ void describe_index(Oid index_oid, TableDescriptor& table) {
                                           index->indkey.values + index->indnkeyatts);
   const bool is_checked = is_checked_index(tuple);
   table.has_checked_index |= is_checked;
-  if (!index->indisunique || !index->indisvalid || (is_checked && !index->indisexclusion)) return;
+  // As in PostgreSQL, a key is enforced until DROP INDEX CONCURRENTLY marks it as not ready.
+  const bool is_enforced =
+      index->indisvalid || (has_storage && index->indisready && table.can_route_key(columns));
+  if (!index->indisunique || !is_enforced || (is_checked && !index->indisexclusion)) return;
   table.key_columns.insert(table.key_columns.end(), columns.begin(), columns.end());
   if (!is_checked)
     table.schema.unique_keys.push_back({index_oid, columns, !index->indnullsnotdistinct});
@@ -75,7 +79,8 @@ TableDescriptor build_descriptor(Relation relation) {
   if (!labels.is_replicated)
     table.schema.distribution_columns = table.distribution_columns = labels.distribution_columns;
   List* index_oids = call_postgres([&] { return RelationGetIndexList(original.get()); });
-  foreach_oid(index_oid, index_oids) describe_index(index_oid, table);
+  foreach_oid(index_oid, index_oids)
+      describe_index(index_oid, RELKIND_HAS_STORAGE(relation->rd_rel->relkind), table);
   // PostgreSQL builds, and so validates, the indexes after a rewrite.
   table.has_checked_index &= original_oid == InvalidOid;
   return table;
@@ -86,6 +91,13 @@ TableDescriptor build_descriptor(Relation relation) {
 size_t TableDescriptor::get_column_index(ColumnNumber column_number) const {
   return std::ranges::lower_bound(schema.columns, column_number, {}, &ColumnSchema::column_number) -
          schema.columns.begin();
+}
+
+bool TableDescriptor::can_route_key(std::span<const ColumnNumber> key) const {
+  return placement != Placement::kRoundRobin &&
+         std::ranges::all_of(distribution_columns, [&](ColumnNumber column) {
+           return std::ranges::count(key, column) > 0;
+         });
 }
 
 bool is_distributed_table(Relation relation) { return relation->rd_tableam == get_access_method(); }
@@ -143,9 +155,13 @@ bool is_finished_in_snapshot(Gxid gxid, Snapshot snapshot) {
       [&] { return XidInMVCCSnapshot(static_cast<TransactionId>(gxid), snapshot); });
 }
 
+bool is_storage_visible(StorageId storage_id, Snapshot snapshot) {
+  return is_finished_in_snapshot(get_creator_gxid(storage_id), snapshot) &&
+         !is_older_than_own_rewrite(storage_id, snapshot);
+}
+
 void check_storage_is_visible(Relation relation, Snapshot snapshot) {
-  const Gxid creator_gxid = get_creator_gxid(describe_table(relation)->schema.storage_id);
-  if (is_finished_in_snapshot(creator_gxid, snapshot)) return;
+  if (is_storage_visible(describe_table(relation)->schema.storage_id, snapshot)) return;
   throw Error(sqlstate::kSerializationFailure,
               fmt::format("could not serialize access to table \"{}\" due to concurrent DDL",
                           RelationGetRelationName(relation)),

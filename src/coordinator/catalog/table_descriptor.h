@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,9 @@ struct TableDescriptor {
 
   // Returns the index of the column in schema.columns.
   [[nodiscard]] size_t get_column_index(ColumnNumber column_number) const;
+  // Returns whether the values of `key` determine the shard. That is false only for the event
+  // triggers of the statement that adds the key, because the rows move when that statement ends.
+  [[nodiscard]] bool can_route_key(std::span<const ColumnNumber> key) const;
 };
 
 inline Placement choose_placement(bool is_replicated,
@@ -60,6 +64,7 @@ std::vector<ColumnSchema> describe_columns(TupleDesc tuple_descriptor);
 // Throws kSerializationFailure if the relation was created, truncated or rewritten after
 // `snapshot`.
 void check_storage_is_visible(Relation relation, Snapshot snapshot);
+bool is_storage_visible(StorageId storage_id, Snapshot snapshot);
 
 // Returns whether `snapshot` sees the transaction as finished, or it is the current transaction.
 bool is_finished_in_snapshot(Gxid gxid, Snapshot snapshot);

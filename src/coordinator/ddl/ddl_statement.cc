@@ -7,15 +7,19 @@
 #include "coordinator/catalog/storage_file.h"
 #include "coordinator/ddl/column_type_change.h"
 #include "coordinator/ddl/placement_rules.h"
+#include "coordinator/ddl/unlogged_tables.h"
+#include "coordinator/write/transaction_writes.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "catalog/index.h"
+#include "catalog/pg_constraint_d.h"
 #include "catalog/pg_database_d.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_publication_d.h"
 #include "catalog/pg_publication_namespace_d.h"
 #include "catalog/pg_publication_rel_d.h"
+#include "catalog/toasting.h"
 #include "commands/seclabel.h"
 #include "commands/tablecmds.h"
 #include "mb/pg_wchar.h"
@@ -114,7 +118,8 @@ void DdlStatement::change_placement(Oid table_oid, bool includes_partitions,
   }
 }
 
-void DdlStatement::note_catalog_change(Oid catalog_oid) {
+void DdlStatement::note_catalog_change(Oid catalog_oid, Oid object_oid) {
+  changed_objects_[catalog_oid].insert(object_oid);
   constexpr Oid kCatalogOids[] = {RelationRelationId, InheritsRelationId, PublicationRelationId,
                                   PublicationRelRelationId, PublicationNamespaceRelationId};
   may_publish_table_ |= std::ranges::count(kCatalogOids, catalog_oid) != 0;
@@ -136,6 +141,12 @@ void DdlStatement::note_created_relation(Oid relation_oid) {
     TableChange& change = table_changes_[original_oid];
     change.is_rewritten = true;
     change.was_distributed = is_distributed_table(OpenRelation(original_oid, NoLock).get());
+    // PostgreSQL gives the new heap a TOAST table only if the original has one.
+    if (change.was_distributed && !is_distributed_table(relation.get())) {
+      increment_command_counter();
+      call_postgres(
+          [&] { NewHeapCreateToastTable(relation_oid, 0, AccessExclusiveLock, InvalidOid); });
+    }
   } else if (expected_table_ && expected_table_->name == RelationGetRelationName(relation.get())) {
     note_created_table(relation.get());
   }
@@ -188,7 +199,17 @@ void DdlStatement::inspect_new_index(Oid index_oid) {
   });
 }
 
+// ADD CONSTRAINT ... USING INDEX can make an existing index deferrable.
+void DdlStatement::inspect_altered_index(Oid index_oid) {
+  const Oid table_oid = call_postgres([&] { return IndexGetRelation(index_oid, true); });
+  if (!may_be_distributed(table_oid, false)) return;
+  const OpenRelation index(index_oid, AccessShareLock);
+  if (!index->rd_index->indimmediate)
+    check_index_definition(OpenRelation(table_oid, AccessShareLock).get(), index.get());
+}
+
 void DdlStatement::apply_change(Relation table, const TableChange& change) {
+  if (change.is_rewritten) check_foreign_key_persistence(table);
   const bool is_distributed = is_distributed_table(table);
   if (!is_distributed && !is_partitioned(table)) {
     if (change.was_distributed) write_placement_labels(table, {});
@@ -214,7 +235,10 @@ void DdlStatement::apply_change(Relation table, const TableChange& change) {
   const bool has_unchecked_key =
       change.has_new_key && !change.is_rewritten && !has_only_keys(table, change.old_keys);
   if (labels == old_labels && !has_unchecked_key) return;
-  if (!is_distributed || change.is_new) return write_labels();
+  if (!is_distributed || (change.is_new && !get_transaction_writes().written_storage_ids.contains(
+                                               describe_table(table)->schema.storage_id))) {
+    return write_labels();
+  }
   rewrite_storage(table, write_labels);
   // An index that was built before the table became replicated has not been validated.
   if (!old_labels.is_replicated && describe_table(table)->has_checked_index) {
@@ -227,9 +251,13 @@ void DdlStatement::apply_change(Relation table, const TableChange& change) {
 }
 
 void DdlStatement::finish() {
-  if (!may_publish_table_ && table_changes_.empty()) return;
+  if (changed_objects_.empty() && table_changes_.empty()) return;
   increment_command_counter();
-  check_publications();
+  if (may_publish_table_ || !table_changes_.empty()) check_publications();
+  std::map<Oid, std::set<Oid>> changed_objects = std::exchange(changed_objects_, {});
+  std::ranges::for_each(changed_objects[IndexRelationId], inspect_altered_index);
+  std::ranges::for_each(changed_objects[ConstraintRelationId], check_referenced_persistence);
+  std::ranges::for_each(changed_objects[RelationRelationId], make_owned_sequences_logged);
   for (const Oid index_oid : std::exchange(new_index_oids_, {})) inspect_new_index(index_oid);
   for (const auto& [table_oid, change] : std::exchange(table_changes_, {})) {
     if (!can_have_placement(get_relation_kind(table_oid))) continue;

@@ -5,6 +5,7 @@
 // methods throw Error or PostgresError.
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "coordinator/ddl/placement_options.h"
@@ -24,7 +25,7 @@ class DdlStatement {
   void change_placement(Oid table_oid, bool includes_partitions, const PlacementOptions& options);
 
   // `catalog_oid` is the system catalog in which an object was created or altered.
-  void note_catalog_change(Oid catalog_oid);
+  void note_catalog_change(Oid catalog_oid, Oid object_oid);
   void note_created_relation(Oid relation_oid);
   void note_altered_column(Oid relation_oid);
   void note_attached_partition(Oid table_oid) { table_changes_.try_emplace(table_oid); }
@@ -39,7 +40,7 @@ class DdlStatement {
 
   struct TableChange {
     PlacementOptions options;
-    // Has no rows yet.
+    // Has no rows, unless an event trigger has written some.
     bool is_new = false;
     bool has_new_key = false;
     // PostgreSQL has copied the rows into a storage that has all current keys.
@@ -53,10 +54,13 @@ class DdlStatement {
 
   void note_created_table(Relation table);
   void inspect_new_index(Oid index_oid);
+  static void inspect_altered_index(Oid index_oid);
   static void apply_change(Relation table, const TableChange& change);
 
   std::optional<ExpectedTable> expected_table_;
   std::vector<Oid> new_index_oids_;
+  // The objects that were created or altered, by system catalog.
+  std::map<Oid, std::set<Oid>> changed_objects_;
   std::map<Oid, TableChange> table_changes_;
   bool may_publish_table_ = false;
 };

@@ -2,6 +2,7 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/ddl/statement_attempt.h"
+#include "coordinator/ddl/utility_statement.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -44,7 +45,9 @@ void adapt_temporary_table_statement(UtilityCall call, UtilityStage next_stage) 
   if (call.context == PROCESS_UTILITY_SUBCOMMAND || RecoveryInProgress()) return next_stage(call);
   if (IsA(statement, CreateStmt)) return create_table(call, next_stage);
   const RangeVar* name = find_altered_table(statement);
-  const Oid table_oid = name != nullptr ? RangeVarGetRelid(name, NoLock, true) : InvalidOid;
+  // ATTACH PARTITION adds the indexes of the altered table to the attached one.
+  Oid table_oid = call_cpp([&] { return find_attached_table(statement); });
+  if (table_oid == InvalidOid && name != nullptr) table_oid = RangeVarGetRelid(name, NoLock, true);
   if (table_oid == InvalidOid || !isTempNamespace(get_rel_namespace(table_oid)) ||
       !call_cpp([&] { return may_be_distributed(table_oid, true); })) {
     return next_stage(call);

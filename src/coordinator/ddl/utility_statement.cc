@@ -46,16 +46,6 @@ Oid find_relation(const RangeVar* name) {
   return call_postgres([&] { return RangeVarGetRelid(name, NoLock, true); });
 }
 
-// Returns the new partition of ATTACH PARTITION, or InvalidOid.
-Oid find_attached_table(Node* statement) {
-  if (!IsA(statement, AlterTableStmt)) return InvalidOid;
-  foreach_node(AlterTableCmd, command, castNode(AlterTableStmt, statement)->cmds) {
-    if (command->subtype == AT_AttachPartition)
-      return find_relation(castNode(PartitionCmd, command->def)->name);
-  }
-  return InvalidOid;
-}
-
 // Returns the target of CREATE TABLE AS, also below EXPLAIN, or null.
 IntoClause* find_into_clause(Node* statement) {
   if (IsA(statement, ExplainStmt)) statement = castNode(ExplainStmt, statement)->query;
@@ -212,6 +202,11 @@ void run_statement(UtilityCall call, UtilityStage next_stage) {
       const Oid table_oid = find_relation(name);
       if (table_oid != InvalidOid) current->change_placement(table_oid, name->inh, *options);
     }
+    // PostgreSQL does not report a change of a sequence's persistence.
+    if (IsA(statement, AlterTableStmt)) {
+      current->note_catalog_change(RelationRelationId,
+                                   find_relation(castNode(AlterTableStmt, statement)->relation));
+    }
     if (const Oid table_oid = find_attached_table(statement))
       current->note_attached_partition(table_oid);
     if (call.context != PROCESS_UTILITY_SUBCOMMAND) current->finish();
@@ -219,6 +214,15 @@ void run_statement(UtilityCall call, UtilityStage next_stage) {
 }
 
 }  // namespace
+
+Oid find_attached_table(Node* statement) {
+  if (!IsA(statement, AlterTableStmt)) return InvalidOid;
+  foreach_node(AlterTableCmd, command, castNode(AlterTableStmt, statement)->cmds) {
+    if (command->subtype == AT_AttachPartition)
+      return find_relation(castNode(PartitionCmd, command->def)->name);
+  }
+  return InvalidOid;
+}
 
 void run_ddl_statement(UtilityCall call, UtilityStage next_stage) {
   check_subscription_options(call.plan->utilityStmt);
@@ -246,7 +250,7 @@ void note_object_access(ObjectAccessType access, Oid class_oid, Oid object_oid, 
   DdlStatement* statement = get_current_statement();
   if (statement == nullptr) return;
   if (access == OAT_POST_CREATE || access == OAT_POST_ALTER)
-    statement->note_catalog_change(class_oid);
+    call_cpp([&] { statement->note_catalog_change(class_oid, object_oid); });
   if (class_oid != RelationRelationId) return;
   if (access == OAT_POST_CREATE && column_number == 0) {
     call_cpp([&] { statement->note_created_relation(object_oid); });

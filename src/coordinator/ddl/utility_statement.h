@@ -18,4 +18,7 @@ void note_object_access(ObjectAccessType access, Oid class_oid, Oid object_oid, 
 // Called from _PG_init.
 void register_placement_label_provider();
 
+// Returns the new partition of ATTACH PARTITION, or InvalidOid. Throws PostgresError.
+Oid find_attached_table(Node* statement);
+
 }  // namespace mpp

@@ -53,8 +53,13 @@ std::vector<std::optional<int64_t>> find_key_holders(const TableDescriptor& tabl
     std::optional<PendingReply> reply;
   };
   std::map<ShardId, ShardLookup> lookups;
-  const std::vector<ShardId> shard_ids = route_keys(table, key, keys);
-  for (uint32_t row = 0; row < keys.row_count; ++row) lookups[shard_ids[row]].rows.push_back(row);
+  const bool is_routed = table.can_route_key(key.columns);
+  const std::vector<ShardId> shard_ids =
+      is_routed ? route_keys(table, key, keys) : list_table_shards(false);
+  for (uint32_t row = 0; row < keys.row_count; ++row) {
+    for (const ShardId shard_id : is_routed ? std::span(shard_ids).subspan(row, 1) : shard_ids)
+      lookups[shard_id].rows.push_back(row);
+  }
   const auto send_request = [&](ShardId shard_id, ShardLookup& lookup) {
     const ShardRoute leader = lock_shard_leader(shard_id);
     FindKeys request{make_lookup_context(), leader.replica, table.schema, key.key_id};

@@ -7,6 +7,7 @@
 
 #include "common/batch_codec.h"
 #include "common/serialization.h"
+#include "coordinator/catalog/own_rewrites.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/key_lookup.h"
@@ -44,6 +45,11 @@ bool is_creation_visible(const RowResult& row, Snapshot snapshot) {
 RowCache& RowCaches::get_cache(Relation relation) {
   std::shared_ptr<const TableDescriptor> table = describe_table(relation);
   const StorageId storage_id = table->schema.storage_id;
+  // The versions of such a storage do not show that another transaction has changed them.
+  if (ActiveSnapshotSet() && IsolationUsesXactSnapshot() &&
+      is_older_than_own_rewrite(storage_id, GetActiveSnapshot())) {
+    check_storage_is_visible(relation, GetActiveSnapshot());
+  }
   RowCache& cache = caches_.try_emplace(storage_id, *this, table).first->second;
   if (&cache.get_table() != table.get()) cache = RowCache(*this, std::move(table));
   return cache;

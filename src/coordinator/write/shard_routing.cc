@@ -101,7 +101,6 @@ std::vector<ShardId> route_rows(const TableDescriptor& table, const Batch& rows)
 
 std::vector<ShardId> route_keys(const TableDescriptor& table, const UniqueKey& key,
                                 const Batch& keys) {
-  // A round-robin table has no unique key.
   if (table.placement != Placement::kHash) return route_to_replicated_shard(keys.row_count);
   std::vector<Vector> distribution_key;
   for (const ColumnNumber column : table.distribution_columns) {

@@ -15,6 +15,7 @@ namespace mpp {
 std::vector<ShardId> route_rows(const TableDescriptor& table, const Batch& rows);
 
 // Returns the shard in which each key must be unique. `keys` has the columns of `key`.
+// Precondition: TableDescriptor::can_route_key().
 std::vector<ShardId> route_keys(const TableDescriptor& table, const UniqueKey& key,
                                 const Batch& keys);
 

@@ -8,6 +8,7 @@
 #include "coordinator/catalog/logical_decoding.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/write/shard_routing.h"
+#include "coordinator/write/transaction_writes.h"
 #include "coordinator/write/writer_wait.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/postgres_objects.h"
@@ -28,6 +29,7 @@ TableWriter::TableWriter(std::shared_ptr<const TableDescriptor> table, CommandId
   if (duplicate_key_action != DuplicateKeyAction::kReportIndexBuild) {
     note_table_change(table_->relation_oid);
   }
+  get_transaction_writes().written_storage_ids.insert(table_->schema.storage_id);
   // Other sessions wait for this subtransaction's xid, so it must have one before it holds a row.
   call_postgres([] { GetCurrentTransactionId(); });
   // A query that is planned before the first rows are sent must already read them on the leader.

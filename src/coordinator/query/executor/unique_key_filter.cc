@@ -119,7 +119,8 @@ std::optional<UniqueKeyFilter> evaluate_key_filters(PlanState* node, const Table
     const auto is_key_column = [&](const auto& entry) {
       return std::ranges::count(key.columns, entry.first) == 1;
     };
-    if (key.columns.size() != values.size() || !std::ranges::all_of(values, is_key_column))
+    if (!table.can_route_key(key.columns) || key.columns.size() != values.size() ||
+        !std::ranges::all_of(values, is_key_column))
       continue;
     UniqueKeyFilter condition{.key = key, .values = {.row_count = 1}};
     for (const ColumnNumber column : key.columns)

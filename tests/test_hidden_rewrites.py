@@ -1,0 +1,241 @@
+"""DDL that rewrites or converts a table keeps the transaction's snapshot, rows and constraints."""
+
+import psycopg
+import pytest
+
+from harness import wait_until
+
+REWRITES = [
+    "CREATE UNIQUE INDEX ON rates (id)",
+    "ALTER TABLE rates ADD PRIMARY KEY (id)",
+    "ALTER TABLE rates SET (mpp.order_by = 'amount')",
+    "SECURITY LABEL FOR mpp ON TABLE rates IS 'replicated'",
+]
+RATES = """
+    CREATE TABLE rates (id int, amount int);
+    INSERT INTO rates SELECT n, 1 FROM generate_series(1, 100) n"""
+WIDE_VALUE = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 1000) n)"
+
+
+@pytest.mark.parametrize("rewrite", REWRITES)
+def test_older_snapshot_of_the_transaction_is_refused(connection, rewrite):
+    connection.execute(f"""{RATES};
+        CREATE FUNCTION sum_rates() RETURNS bigint STABLE LANGUAGE plpgsql AS
+            'BEGIN RETURN (SELECT sum(amount) FROM rates); END'""")
+    connection.execute(
+        "BEGIN; DECLARE sums CURSOR FOR SELECT sum_rates() FROM generate_series(1, 2)"
+    )
+    assert connection.execute("FETCH sums").fetchone() == (100,)
+    connection.execute(rewrite)
+    assert connection.execute("SELECT sum_rates()").fetchone() == (100,)
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        connection.execute("FETCH sums")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT sum(amount) FROM rates",
+        "SELECT amount FROM rates WHERE id = 1",
+        "UPDATE rates SET amount = 9 WHERE id = 1",
+        "INSERT INTO rates VALUES (1, 9) ON CONFLICT (id) DO UPDATE SET amount = 9",
+        "ALTER TABLE rates SET (mpp.replicated); SELECT sum(amount) FROM rates",
+    ],
+)
+def test_repeatable_read_does_not_see_later_commits(connect, statement):
+    connection = connect()
+    connection.execute(RATES)
+    connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
+    connect().execute("UPDATE rates SET amount = 5 WHERE id = 1")
+    connection.execute("CREATE UNIQUE INDEX ON rates (id); SAVEPOINT rewritten")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        connection.execute(statement)
+    connection.execute("ROLLBACK TO rewritten; COMMIT")
+    assert connection.execute("SELECT sum(amount) FROM rates").fetchone() == (104,)
+
+
+def test_repeatable_read_continues_if_only_other_tables_have_changed(connect):
+    connection = connect()
+    connection.execute(f"{RATES}; CREATE TABLE other (id int)")
+    connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM rates WHERE id = 1")
+    connect().execute("INSERT INTO other VALUES (1)")
+    connection.execute("CREATE UNIQUE INDEX ON rates (id); UPDATE rates SET amount = 2")
+    assert connection.execute("SELECT sum(amount) FROM rates").fetchone() == (198,)
+
+
+@pytest.mark.parametrize(
+    "use",
+    ["INSERT INTO part VALUES (1000, 1, 999)", "DECLARE parts CURSOR FOR TABLE part"],
+)
+def test_attached_table_is_not_rewritten_while_in_use(connection, use):
+    connection.execute("""
+        CREATE TABLE carriers (id int PRIMARY KEY);
+        CREATE TABLE whole (id int, year int, carrier_id int, UNIQUE (id, year))
+            PARTITION BY LIST (year);
+        CREATE TABLE part (id int, year int, carrier_id int REFERENCES carriers INITIALLY DEFERRED);
+        INSERT INTO part SELECT n, 1 FROM generate_series(1, 100) n""")
+    connection.execute(f"BEGIN; {use}")
+    with pytest.raises(psycopg.errors.ObjectInUse):
+        connection.execute("ALTER TABLE whole ATTACH PARTITION part FOR VALUES IN (1)")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE TABLE rates (id int PRIMARY KEY, amount int)",
+        "ALTER TABLE rates ADD PRIMARY KEY (id)",
+    ],
+)
+def test_event_trigger_uses_the_new_key(connection, statement):
+    connection.execute("""
+        CREATE FUNCTION add_rates() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+            FOR attempt IN 1..2 LOOP
+                INSERT INTO rates SELECT n, 1 FROM generate_series(1, 100) n ON CONFLICT DO NOTHING;
+            END LOOP;
+            FOR n IN 1..100 LOOP
+                UPDATE rates SET amount = 1 + (SELECT amount FROM rates WHERE id = n) WHERE id = n;
+            END LOOP;
+        END $$""")
+    with connection.transaction(force_rollback=True):
+        if statement.startswith("ALTER"):
+            connection.execute(RATES)
+        connection.execute(f"""
+            CREATE EVENT TRIGGER add_rates ON ddl_command_end EXECUTE FUNCTION add_rates();
+            {statement}""")
+        for key in range(1, 101):
+            rows = connection.execute(f"SELECT amount FROM rates WHERE id = {key}").fetchall()
+            assert rows == [(2,)]
+
+
+def cancel_concurrent_drop(connect):
+    reader, connection = connect(), connect()
+    connection.execute(f"{RATES}; CREATE UNIQUE INDEX rates_id ON rates (id)")
+    reader.execute("BEGIN; SELECT count(*) FROM rates")
+    connection.execute("SET lock_timeout = '100ms'")
+
+    def is_index_invalid():
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            connection.execute("DROP INDEX CONCURRENTLY rates_id")
+        return not connection.execute(
+            "SELECT indisvalid FROM pg_index WHERE indrelid = 'rates'::regclass"
+        ).fetchone()[0]
+
+    wait_until(is_index_invalid)
+    reader.execute("COMMIT")
+    connection.execute("RESET lock_timeout")
+    return connection
+
+
+@pytest.mark.parametrize("option", ["", "CONCURRENTLY"])
+def test_key_is_enforced_after_a_canceled_drop(connect, option):
+    connection = cancel_concurrent_drop(connect)
+    for repair in ("SELECT", f"REINDEX INDEX {option} rates_id"):
+        connection.execute(repair)
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            connection.execute("INSERT INTO rates VALUES (1)")
+
+
+def test_reindex_validates_a_key_that_was_not_enforced(connect):
+    connection = cancel_concurrent_drop(connect)
+    # The state after the next step of DROP INDEX CONCURRENTLY.
+    connection.execute("""
+        UPDATE pg_index SET indisready = false WHERE indrelid = 'rates'::regclass;
+        ALTER TABLE rates ALTER amount SET DEFAULT 0""")
+    connection.execute("INSERT INTO rates VALUES (1)")
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        connection.execute("REINDEX INDEX rates_id")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute("REINDEX INDEX CONCURRENTLY rates_id")
+
+
+def test_existing_index_cannot_become_deferrable(connection):
+    connection.execute(f"{RATES}; CREATE UNIQUE INDEX rates_id ON rates (id)")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute("ALTER TABLE rates ADD UNIQUE USING INDEX rates_id INITIALLY DEFERRED")
+    connection.execute("ALTER TABLE rates ADD UNIQUE USING INDEX rates_id")
+
+
+@pytest.mark.parametrize(
+    ("kind", "conversion"),
+    [
+        ("", "ALTER TABLE notes SET ACCESS METHOD heap"),
+        ("", "SECURITY LABEL FOR mpp ON TABLE notes IS 'local'"),
+        ("TEMPORARY", "CREATE UNIQUE INDEX ON notes ((id + 1))"),
+    ],
+)
+@pytest.mark.parametrize("row_count", [0, 1])
+def test_converted_heap_table_stores_wide_values(connection, kind, conversion, row_count):
+    connection.execute(f"""
+        CREATE {kind} TABLE notes AS SELECT 1 AS id, {WIDE_VALUE} AS body LIMIT {row_count};
+        {conversion};
+        INSERT INTO notes VALUES (2, {WIDE_VALUE})""")
+    query = f"SELECT count(*) FROM notes WHERE body = {WIDE_VALUE}"
+    assert connection.execute(query).fetchone() == (row_count + 1,)
+    connection.execute("VACUUM FULL notes")
+    connection.execute("ALTER TABLE notes SET ACCESS METHOD heap; DROP TABLE notes")
+
+
+UNLOGGED_TABLES = [
+    "CREATE UNLOGGED TABLE {0} (id int GENERATED ALWAYS AS IDENTITY)",
+    "CREATE UNLOGGED TABLE {0} (id serial)",
+    "CREATE TABLE {0} (id serial); ALTER TABLE {0} SET UNLOGGED",
+    "CREATE UNLOGGED TABLE {0} (id serial) USING heap; ALTER TABLE {0} SET ACCESS METHOD mpp",
+    "CREATE UNLOGGED TABLE {0} (note text); ALTER TABLE {0} ADD id serial",
+    "CREATE UNLOGGED SEQUENCE {0}_id; CREATE UNLOGGED TABLE {0} (id int DEFAULT nextval('{0}_id'));"
+    " ALTER SEQUENCE {0}_id OWNED BY {0}.id",
+    "CREATE UNLOGGED TABLE {0} (id serial); ALTER SEQUENCE {0}_id_seq SET UNLOGGED",
+]
+
+
+def test_sequence_of_an_unlogged_table_survives_a_crash(start_cluster):
+    cluster = start_cluster(1)
+    tables = [f"t{index}" for index in range(len(UNLOGGED_TABLES))]
+    insert = "".join(f"INSERT INTO {table} DEFAULT VALUES;" for table in tables)
+    cluster.execute("; ".join(map(str.format, UNLOGGED_TABLES, tables)))
+    cluster.execute(insert)
+    cluster.coordinator.kill()
+    cluster.start()
+    connection = cluster.connect()
+    connection.execute(insert)
+    for table in tables:
+        assert connection.execute(f"SELECT count(DISTINCT id) FROM {table}").fetchone() == (2,), (
+            table
+        )
+
+
+@pytest.mark.parametrize(
+    ("parent", "child", "statement"),
+    [
+        (
+            "UNLOGGED TABLE parent (id int UNIQUE) USING heap",
+            "(id int)",
+            "child ADD FOREIGN KEY (id) REFERENCES parent (id)",
+        ),
+        (
+            "UNLOGGED TABLE parent (id int UNIQUE) USING heap",
+            "(id int REFERENCES parent (id)) USING heap",
+            "child SET ACCESS METHOD mpp",
+        ),
+        (
+            "UNLOGGED TABLE parent (id int UNIQUE) USING heap",
+            "(id int REFERENCES parent (id) NOT ENFORCED)",
+            "child ALTER CONSTRAINT child_id_fkey ENFORCED",
+        ),
+        (
+            "TABLE parent (id int UNIQUE) USING heap",
+            "(id int REFERENCES parent (id))",
+            "parent SET UNLOGGED",
+        ),
+        (
+            "UNLOGGED TABLE parent (id int UNIQUE)",
+            "(id int REFERENCES parent (id))",
+            "parent SET ACCESS METHOD heap",
+        ),
+    ],
+)
+def test_distributed_table_cannot_reference_an_unlogged_heap_table(
+    connection, parent, child, statement
+):
+    connection.execute(f"CREATE {parent}; CREATE UNLOGGED TABLE child {child}")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute(f"ALTER TABLE {statement}")
