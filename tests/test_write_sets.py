@@ -6,6 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from harness.accounts import run_in_background
+from harness.relay import relay_first_node
 from harness.shards import list_segment_files, wait_for_balance, wait_for_removal
 from harness.waiting import wait_until
 
@@ -87,6 +89,33 @@ def test_commit_fails_if_its_leader_is_replaced_after_voting(cluster):
     follower.kill()
     wait_for_removal(cluster, follower)
     assert cluster.execute("TABLE counter") == [(10,)]
+
+
+def test_commit_ends_if_its_leader_loses_the_write_set_in_a_restart(start_cluster):
+    cluster = start_cluster(2, {"mpp.failover_delay": "60s"}, has_mirrors=True)
+    relays = relay_first_node(cluster)
+    leader = cluster.data_nodes[0]
+    cluster.execute("CREATE TABLE rates (id int PRIMARY KEY)")
+    writer = cluster.connect(autocommit=False)
+    # The key 0 has the hash 0, so it is in the first shard, which the first node leads.
+    writer.execute("INSERT INTO rates VALUES (0)")
+    try:
+        relays["data1"].reject_connections()
+        # Both nodes then know that they have no connection, and the leader queues the write set.
+        wait_until(
+            lambda: cluster.execute("SELECT 1 FROM mpp.node_load WHERE avoidance_reason > ''")
+        )
+        commit = run_in_background(writer.commit)
+        wait_until(lambda: cluster.execute("TABLE mpp.prepared_transactions", leader))
+        leader.kill("pg_mpp engine")
+        relays["data1"].heal_partition()
+        expected_rows = [] if commit.exception(60) else [(0,)]
+        cluster.wait_until_available()
+        assert cluster.execute("TABLE rates") == expected_rows
+    finally:
+        writer.cancel()
+        for relay in relays.values():
+            relay.close()
 
 
 def test_replicas_have_the_same_files_after_merges(start_cluster):

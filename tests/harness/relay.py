@@ -21,12 +21,21 @@ class Relay:
         self.is_inbound_open = Event()
         self.is_outbound_open = Event()
         self.chunk_delay = 0.0
+        self._clients: set[socket.socket] = set()
         self.heal_partition()
         self._target = (target_host, port)
         self._listener = socket.create_server((host, port))
         Thread(target=self._accept_connections, daemon=True).start()
 
+    def reject_connections(self) -> None:
+        """Closes the current connections, and each new one until heal_partition()."""
+        self._is_rejecting = True
+        for client in list(self._clients):
+            with suppress(OSError):
+                client.shutdown(socket.SHUT_RDWR)
+
     def heal_partition(self) -> None:
+        self._is_rejecting = False
         self.is_inbound_open.set()
         self.is_outbound_open.set()
 
@@ -42,6 +51,10 @@ class Relay:
                 Thread(target=self._serve_connection, args=(client,), daemon=True).start()
 
     def _serve_connection(self, client: socket.socket) -> None:
+        self._clients.add(client)
+        if self._is_rejecting:
+            client.close()
+            return
         with client, suppress(OSError), socket.create_connection(self._target) as server:
             replies = Thread(
                 target=self._forward_bytes,

@@ -8,6 +8,7 @@
 #include "coordinator/cluster/session/read_retry.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/shared/admission.h"
+#include "coordinator/cluster/shared/node_use.h"
 #include "coordinator/query/node_assignment.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/session_memory.h"
@@ -18,6 +19,7 @@
 #include "planner/cached_broadcasts.h"
 #include "planner/memory_estimate.h"
 #include "planner/node_placeholders.h"
+#include "planner/plan_tree.h"
 #include "postgres/error_boundary.h"
 #include "postgres/postgres_expression.h"
 #include "postgres/settings.h"
@@ -41,6 +43,23 @@ bool has_copy_scan(const PlanNode& node) {
          std::ranges::any_of(node.children, has_copy_scan);
 }
 
+// Returns true only if every attempt on one snapshot produces the same rows.
+bool has_fixed_rows(const PlanNode& node) {
+  bool is_fixed = std::holds_alternative<ExchangeOperator>(node.operation) ||
+                  std::holds_alternative<AppendOperator>(node.operation);
+  if (const auto* scan = std::get_if<ScanOperator>(&node.operation)) {
+    is_fixed = scan->sample_fraction == 1 && !scan->emits_distinct_samples &&
+               std::ranges::none_of(scan->filters, is_volatile) &&
+               std::ranges::none_of(scan->columns, [](const ScanColumn& column) {
+                 return column.schema.column_number == kRowLocatorColumn;
+               });
+  } else if (const auto* projection = std::get_if<ProjectOperator>(&node.operation)) {
+    is_fixed =
+        std::ranges::none_of(projection->expressions, is_volatile, &NamedExpression::expression);
+  }
+  return is_fixed && std::ranges::all_of(node.children, has_fixed_rows);
+}
+
 AdmissionRequest make_admission_request(const QueryPlan& plan) {
   double row_count = 0;
   visit_roots(plan, [&](const PlanNode& root) { row_count += sum_estimated_rows(root); });
@@ -59,6 +78,7 @@ class RunningQuery final : public DistributedQuery {
                                 node_indexes_.size() >= get_packet_sharing_node_count() &&
                                 estimate_running_query_count() >= kMinSharingQueryCount;
     const Urgency urgency = shares_packets ? Urgency::kDelayable : Urgency::kImmediate;
+    use_.emplace(node_indexes_);
     registration_.emplace(node_indexes_);
     SessionSettings settings = capture_session_settings();
     if (!node_indexes_.empty()) {
@@ -109,6 +129,15 @@ class RunningQuery final : public DistributedQuery {
 
   [[nodiscard]] std::span<const NodeIndex> get_nodes() const { return node_indexes_; }
 
+  // Lets the nodes be stopped until reclaim_nodes().
+  void release_nodes() { use_.reset(); }
+  // Returns whether the query still needs its nodes, and had released them.
+  bool reclaim_nodes() {
+    if (use_ || !execution_) return false;
+    use_.emplace(node_indexes_);
+    return true;
+  }
+
   FetchResult try_fetch_batch(Batch& batch) override {
     registration_->check_for_errors();
     return execution_->fetch(batch);
@@ -128,6 +157,7 @@ class RunningQuery final : public DistributedQuery {
     execution_.reset();
     if (is_analyzed_) collect_node_statistics();
     registration_.reset();
+    use_.reset();
     grant_.reset();
   }
 
@@ -153,6 +183,7 @@ class RunningQuery final : public DistributedQuery {
   MemoryBudget memory_budget_{get_session_memory_limit_bytes(), &get_session_memory_budget()};
   std::unique_ptr<PostgresEvaluator> postgres_evaluator_ = make_local_postgres_evaluator();
   std::optional<AdmissionGrant> grant_;
+  std::optional<NodeUse> use_;
   std::optional<QueryRegistration> registration_;
   std::unique_ptr<RootExecution> execution_;
 };
@@ -172,6 +203,12 @@ class RetryingQuery final : public DistributedQuery {
                                                    : kMaxUnreplicatedHistoryBytes) {}
 
   bool fetch_batch(Batch& batch) override {
+    if (attempt_ && attempt_->reclaim_nodes() && retry_.has_retired_node(attempt_->get_nodes())) {
+      last_error_ = {std::string(sqlstate::kConnectionFailure),
+                     "a data node of the query was stopped, and its repetition has other rows"};
+      attempt_.reset();
+      held_rows_.reset();
+    }
     while (true) {
       if (held_rows_ && !returned_rows_.has_unmatched_rows()) {
         if (held_rows_->read_batch(batch)) break;
@@ -190,6 +227,8 @@ class RetryingQuery final : public DistributedQuery {
       }
     }
     returned_rows_.add_rows(batch);
+    // An idle cursor that can continue on other nodes need not delay a planned stop.
+    if (returned_rows_.is_complete() && has_fixed_rows(plan_->root)) attempt_->release_nodes();
     return true;
   }
 

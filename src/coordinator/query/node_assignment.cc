@@ -5,7 +5,9 @@
 
 #include "common/error.h"
 #include "coordinator/cluster/session/node_choice.h"
+#include "coordinator/cluster/session/node_requests.h"
 #include "coordinator/cluster/session/transaction.h"
+#include "coordinator/cluster/session/vote_collector.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/query/locator_stability.h"
 #include "coordinator/query/query_settings.h"
@@ -61,6 +63,24 @@ void assign_nodes(QueryPlan& plan, const ShardMap& map,
   visit_roots(plan, [](PlanNode& root) { visit_plan(root, choose_relay_groups); });
 }
 
+bool is_failover_pending(const Shard& shard) {
+  const auto is_up = [](ReplicaLocation replica) { return is_node_up(replica.node_index); };
+  return !is_up(shard.replicas.front()) && std::ranges::any_of(shard.get_followers(), is_up);
+}
+
+// A plan that writes is not repeated, so it waits for new leaders of the shards that it reads.
+std::shared_ptr<const ShardMap> wait_for_leaders(const QueryPlan& plan) {
+  const std::vector<NodeIndex> participants = list_participants(plan);
+  const size_t any_node_count = std::ranges::count(participants, kAnyNode);
+  for (FailoverWait wait;; FailoverWait::wait_for_next_poll()) {
+    std::shared_ptr<const ShardMap> map = get_shard_map();
+    const bool is_pending = (any_node_count > 0 && is_failover_pending(map->replicated_shard)) ||
+                            (participants.size() > any_node_count &&
+                             std::ranges::any_of(map->shards, is_failover_pending));
+    if (!is_pending || wait.has_timed_out()) return map;
+  }
+}
+
 }  // namespace
 
 void assign_plan_to_replicas(QueryPlan& plan) {
@@ -83,7 +103,7 @@ void assign_plan_to_replicas(QueryPlan& plan) {
 }
 
 void assign_plan_to_leaders(QueryPlan& plan) {
-  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  const std::shared_ptr<const ShardMap> map = wait_for_leaders(plan);
   plan.shards = assign_shards_to_leaders(*map);
   plan.replicated_replica_ids = list_replica_ids_by_node(map->replicated_shard);
   assign_nodes(plan, *map, [&] { return map->replicated_shard.get_leader_node(); });

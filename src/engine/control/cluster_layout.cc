@@ -17,11 +17,14 @@ uint64_t hash_node_list(std::vector<ClusterNode> nodes) {
 void apply_configured_nodes(const std::vector<ClusterNode>& nodes, ClusterLayout& layout) {
   if (layout.nodes.empty()) layout.nodes = nodes;
   if (std::ranges::count(layout.replaced_node_list_hashes, hash_node_list(nodes)) > 0) return;
+  const uint64_t old_hash = hash_node_list(layout.nodes);
   for (size_t index = 0; index < std::min(nodes.size(), layout.nodes.size()); ++index) {
     const bool is_drained = layout.nodes[index].is_drained;
     layout.nodes[index] = nodes[index];
     layout.nodes[index].is_drained = is_drained;
   }
+  // The configuration has been edited since those lists, so one of them can only recur on purpose.
+  if (hash_node_list(layout.nodes) != old_hash) layout.replaced_node_list_hashes.clear();
 }
 
 }  // namespace mpp

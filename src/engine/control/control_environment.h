@@ -79,6 +79,9 @@ class ControlEnvironment {
   virtual bool try_acquire_lock(ShardLockKind kind, ShardId shard_id) = 0;
   virtual void release_lock(ShardLockKind kind, ShardId shard_id) = 0;
 
+  // Returns for how long the longest of the recently ended transactions has held its locks.
+  virtual ControlTime get_transaction_duration() = 0;
+
   virtual void log_event(const std::string& message) = 0;
 };
 

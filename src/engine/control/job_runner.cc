@@ -47,7 +47,8 @@ std::string JobRunner::describe_job(const ShardJob& job) const {
 
 bool JobRunner::may_start(JobKind kind, ShardId shard_id, NodeIndex node_index) const {
   const auto failure = failures_.find({kind, shard_id, node_index});
-  return failure == failures_.end() || now_ >= failure->second.retry_time;
+  return failure == failures_.end() || now_ >= failure->second.retry_time ||
+         is_handover({kind, shard_id, node_index});
 }
 
 void JobRunner::start_job(ShardJob job) {
@@ -63,6 +64,21 @@ ControlTime JobRunner::get_lock_timeout(const ShardJob& job) const {
   return kMinLockTimeout * (1 << std::min(doubling_count, kMaxDoublingCount));
 }
 
+bool JobRunner::is_handover(const ShardJob& job) const {
+  const Shard* shard = editor_.get_next().map.find_shard(job.shard_id);
+  return job.kind == JobKind::kLeaderChange && shard != nullptr &&
+         monitor_.get_node(shard->get_leader_node()).connection.is_stopping;
+}
+
+// Transactions that overlap never leave the lock free, unless one attempt outlasts them all.
+ControlTime JobRunner::get_drain_timeout(const ShardJob& job) const {
+  const ControlTime timeout = get_lock_timeout(job);
+  if (is_handover(job) && failures_.contains({job.kind, job.shard_id, job.node_index}))
+    return kMaxAwaitedTransactionDuration;
+  if (!is_operator_waiting_ || get_lock_kind(job) != ShardLockKind::kWrite) return timeout;
+  return std::max(timeout, environment_.get_transaction_duration() * 3 / 2);
+}
+
 void JobRunner::record_failure(const ShardJob& job, const std::string& reason) {
   const ControlTime delay = kRetryDelayFactor * get_lock_timeout(job);
   Failure& failure = failures_[{job.kind, job.shard_id, job.node_index}];
@@ -72,7 +88,10 @@ void JobRunner::record_failure(const ShardJob& job, const std::string& reason) {
   if (std::exchange(failure.message, message) != message) environment_.log_event(message);
 }
 
-void JobRunner::clear_failures() { failures_.clear(); }
+void JobRunner::clear_failures() {
+  failures_.clear();
+  next_write_lock_time_ = {};
+}
 
 void JobRunner::advance_jobs(ControlTime now, std::span<const NodeIndex> disconnected_nodes) {
   now_ = now;
@@ -125,27 +144,28 @@ bool JobRunner::advance_phase(RunningJob& job) {
         start_round(job, false);
         return false;
       }
-      if (get_lock_kind(job) == ShardLockKind::kWrite && !job.is_urgent &&
+      if (get_lock_kind(job) == ShardLockKind::kWrite && !job.is_urgent && !is_handover(job) &&
           now_ < next_write_lock_time_)
         return false;
-      job.deadline = now_ + get_lock_timeout(job);
+      job.phase_start_time = now_;
       job.phase = Phase::kLocking;
       return true;
     case Phase::kLocking:
       if (!environment_.try_acquire_lock(get_lock_kind(job), job.shard_id)) {
-        if (now_ <= job.deadline) return false;
+        if (now_ <= job.phase_start_time + get_drain_timeout(job)) return false;
         job.error = "a transaction that has written the shard is still open";
         next_write_lock_time_ =
-            std::max(next_write_lock_time_, now_ + kRetryDelayFactor * get_lock_timeout(job));
+            std::max(next_write_lock_time_, now_ + kRetryDelayFactor * get_drain_timeout(job));
         return false;
       }
       start_round(job, true);
-      job.deadline = now_ + kLastRoundTimeout + 2 * get_lock_timeout(job);
+      job.phase_start_time = now_;
       job.phase = Phase::kLastRound;
       return true;
     case Phase::kLastRound:
       if (!job.unanswered_request_ids.empty()) {
-        if (now_ > job.deadline) job.error = "its last round has timed out";
+        if (now_ > job.phase_start_time + kLastRoundTimeout + 2 * get_lock_timeout(job))
+          job.error = "its last round has timed out";
         return false;
       }
       job.error = check_parts(job);

@@ -41,6 +41,9 @@ class JobRunner {
   // Delays the next attempt of the job, for longer after each failure.
   void record_failure(const ShardJob& job, const std::string& reason);
   void clear_failures();
+  // While an operator waits for the balance, a split or leadership transfer holds back new writers
+  // for as long as the recent transactions have lasted.
+  void set_operator_waiting(bool is_waiting) { is_operator_waiting_ = is_waiting; }
 
   // Abandons the jobs that involve `disconnected_nodes`, and moves the others on.
   void advance_jobs(ControlTime now, std::span<const NodeIndex> disconnected_nodes);
@@ -71,8 +74,8 @@ class JobRunner {
     ReplicaId replica_id = 0;
     // The map version for which the phase kPublishing waits.
     ReplicaId final_version = 0;
-    // The deadline of the phases kLocking and kLastRound.
-    ControlTime deadline{};
+    // When the phase kLocking or kLastRound began.
+    ControlTime phase_start_time{};
     std::set<uint64_t> unanswered_request_ids;
     int round_count = 0;
     uint64_t round_byte_count = 0;
@@ -91,6 +94,10 @@ class JobRunner {
   };
 
   [[nodiscard]] ControlTime get_lock_timeout(const ShardJob& job) const;
+  // Returns whether the job takes a leadership from a node that is about to be stopped.
+  [[nodiscard]] bool is_handover(const ShardJob& job) const;
+  // At least get_lock_timeout().
+  [[nodiscard]] ControlTime get_drain_timeout(const ShardJob& job) const;
   [[nodiscard]] std::string describe_job(const ShardJob& job) const;
   [[nodiscard]] std::string find_abort_reason(const RunningJob& job,
                                               std::span<const NodeIndex> disconnected_nodes) const;
@@ -112,6 +119,7 @@ class JobRunner {
   // transaction writes many shards: with a delay per job, some job would nearly always be waiting
   // for a long transaction, and new transactions would queue behind that job.
   ControlTime next_write_lock_time_{};
+  bool is_operator_waiting_ = false;
   // See SplitReplica.
   std::set<StorageId> round_robin_storage_ids_;
   std::list<RunningJob> jobs_;

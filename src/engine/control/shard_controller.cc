@@ -8,6 +8,7 @@ namespace {
 // The copies and splits that read or write on one node at a time.
 constexpr size_t kMaxTransferCount = 2;
 constexpr ControlTime kDropDelay{3000};
+constexpr ControlTime kBalanceCheckInterval{1000};
 
 // The replicated shard comes first, because a node takes part in few queries without it.
 std::vector<const Shard*> list_shards(const ShardMap& map) {
@@ -27,7 +28,8 @@ ShardController::ShardController(ControlEnvironment& environment, const ClusterL
     : environment_(environment),
       monitor_(environment),
       editor_(environment, layout),
-      jobs_(environment, options_, monitor_, editor_) {
+      jobs_(environment, options_, monitor_, editor_),
+      max_initial_replica_id_(layout.is_upgrade_pending ? 0 : layout.map.version) {
   try_set_options(std::move(options));
 }
 
@@ -94,6 +96,17 @@ void ShardController::run_step(ControlTime now) {
   editor_.publish_changes();
   jobs_.advance_jobs(now, {});
   if (!is_upgrade_pending()) drop_replaced_replicas();
+  if (balance_check_time_ && now >= *balance_check_time_) {
+    const bool is_balanced = make_summary().unbalanced_shard_count == 0;
+    balance_check_time_ = is_balanced ? std::nullopt : std::optional(now + kBalanceCheckInterval);
+    jobs_.set_operator_waiting(!is_balanced);
+  }
+}
+
+void ShardController::retry_jobs() {
+  jobs_.clear_failures();
+  jobs_.set_operator_waiting(true);
+  balance_check_time_ = now_ + kBalanceCheckInterval;
 }
 
 bool ShardController::handle_reply(NodeIndex node_index, uint64_t request_id,
@@ -126,15 +139,26 @@ void ShardController::finish_upgrade() {
   if (editor_.get_next().is_upgrade_pending) editor_.edit_layout().is_upgrade_pending = false;
 }
 
-// A replica also counts as damaged if its node lacks it, although the node was asked under the
-// current map. The check of vote numbers should make that impossible.
-bool ShardController::is_damaged(ShardId shard_id, ReplicaLocation replica) const {
+// A restored map lists replicas that do not exist. A later replica may have been listed after the
+// report was requested, unless that was under the current map.
+bool ShardController::is_missing(ShardId shard_id, ReplicaLocation replica) const {
   const NodeMonitor::Node& node = monitor_.get_node(replica.node_index);
   const ReplicaStatus* status = node.find_replica(shard_id);
+  if ((status != nullptr && status->replica.replica_id == replica.replica_id) ||
+      node.report_map_version == 0 || is_upgrade_pending()) {
+    return false;
+  }
+  return replica.replica_id <= max_initial_replica_id_ ||
+         node.report_map_version == editor_.get_next().map.version;
+}
+
+// A missing replica also counts as damaged.
+bool ShardController::is_damaged(ShardId shard_id, ReplicaLocation replica) const {
+  const ReplicaStatus* status = monitor_.get_node(replica.node_index).find_replica(shard_id);
   if (status != nullptr && status->replica.replica_id == replica.replica_id) {
     return status->is_damaged || !status->is_complete;
   }
-  return node.report_map_version == editor_.get_next().map.version && !is_upgrade_pending();
+  return is_missing(shard_id, replica);
 }
 
 bool ShardController::is_node_usable(NodeIndex node_index) const {
@@ -504,9 +528,10 @@ ControlSummary ShardController::make_summary() const {
       summary.nodes[replica.node_index].has_replaceable_replica |= std::ranges::any_of(
           shard->replicas,
           [&](ReplicaLocation other) { return other != replica && is_healthy(shard->id, other); });
-      add_replica(
-          shard->id, replica.node_index, replica == shard->replicas[0],
-          is_damaged(shard->id, replica) ? ReplicaState::kDamaged : ReplicaState::kSynchronized);
+      add_replica(shard->id, replica.node_index, replica == shard->replicas[0],
+                  is_missing(shard->id, replica)   ? ReplicaState::kStale
+                  : is_damaged(shard->id, replica) ? ReplicaState::kDamaged
+                                                   : ReplicaState::kSynchronized);
     }
     for (const NodeIndex target : targets) {
       if (shard->find_replica(target) != nullptr || target >= options_.nodes.size()) continue;

@@ -26,8 +26,9 @@ class ShardController {
   bool handle_reply(NodeIndex node_index, uint64_t request_id, const ReplicaReply& reply);
   // A follower has not voted, and a commit waits for its removal.
   void report_missing_vote(ShardId shard_id, ReplicaLocation replica);
-  // Repeats the failed jobs without further delay.
-  void retry_jobs() { jobs_.clear_failures(); }
+  // Repeats the failed jobs without further delay. Until the cluster is balanced, jobs then hold
+  // back writers for as long as they need.
+  void retry_jobs();
   // For a coordinator that has just won an election, so that the nodes are not still starting.
   void skip_recovery_delay() { monitor_.skip_recovery_delay(); }
 
@@ -51,6 +52,8 @@ class ShardController {
 
   // Returns whether the node's latest report has this replica, complete.
   [[nodiscard]] bool has_reported(ShardId shard_id, ReplicaLocation replica) const;
+  // Returns whether the node's report lacks a listed replica that it should have.
+  [[nodiscard]] bool is_missing(ShardId shard_id, ReplicaLocation replica) const;
   [[nodiscard]] bool is_damaged(ShardId shard_id, ReplicaLocation replica) const;
   [[nodiscard]] bool is_node_usable(NodeIndex node_index) const;
   [[nodiscard]] bool is_healthy(ShardId shard_id, ReplicaLocation replica) const;
@@ -81,7 +84,11 @@ class ShardController {
   NodeMonitor monitor_;
   LayoutEditor editor_;
   JobRunner jobs_;
+  // Every replica with at most this id was listed before any node was asked for a report.
+  const ReplicaId max_initial_replica_id_;
   ControlTime now_{};
+  // Set by retry_jobs(). When to test next whether the cluster is balanced.
+  std::optional<ControlTime> balance_check_time_;
   // The nodes that are not drained.
   std::vector<NodeIndex> active_nodes_;
   // ControlOptions::copy_count, limited to the number of zones.

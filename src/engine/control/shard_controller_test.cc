@@ -83,6 +83,7 @@ class ModelCluster final : public ControlEnvironment {
           connection = {.is_up = true, .generation = connection.generation};
         }
       }
+      if (!has_commits) continue;
       for (const Shard& shard : list_shards()) check_and_commit(shard);
     }
   }
@@ -141,6 +142,7 @@ class ModelCluster final : public ControlEnvironment {
   void release_lock(ShardLockKind kind, ShardId shard_id) override {
     locks.erase({kind, shard_id});
   }
+  ControlTime get_transaction_duration() override { return {}; }
   void log_event(const std::string& /*message*/) override {}
 
   ClusterLayout layout;
@@ -149,6 +151,7 @@ class ModelCluster final : public ControlEnvironment {
   std::mt19937 generator;
   std::set<std::pair<ShardLockKind, ShardId>> locks;
   bool is_standby_stalled = false;
+  bool has_commits = true;
   // The copies to a node that had no files of the shard.
   int full_copy_count = 0;
   std::optional<ShardController> controller;
@@ -467,6 +470,21 @@ TEST(ShardControllerTest, SplitIsPublishedOnlyIfAllReplicasHaveTheSameParts) {
   EXPECT_EQ(cluster.layout.map.find_shard(0), nullptr);
   EXPECT_NE(cluster.layout.map.find_shard(1), nullptr);
   EXPECT_NE(cluster.controller->make_summary().last_error.find("storage ids 7"), std::string::npos);
+}
+
+TEST(ShardControllerTest, RestoredMapShowsNoAbsentReplicaAsSynchronized) {
+  ModelCluster cluster(4, 2);
+  cluster.nodes[1].replicas.erase(kReplicatedShardId);
+  cluster.has_commits = false;
+  cluster.is_standby_stalled = true;
+  // The next map then differs from the one under which the nodes report.
+  cluster.options.nodes[3].name = "restored";
+  cluster.controller.emplace(cluster, cluster.layout, cluster.options);
+  cluster.run_for(3s);
+  for (const ReplicaSummary& replica : cluster.controller->make_summary().replicas) {
+    const bool is_absent = replica.node_index == 1 && replica.shard_id == kReplicatedShardId;
+    EXPECT_EQ(replica.state, is_absent ? ReplicaState::kStale : ReplicaState::kSynchronized);
+  }
 }
 
 TEST(ShardControllerTest, RandomFaultsAndResizesEndBalanced) {

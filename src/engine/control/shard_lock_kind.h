@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 
 namespace mpp {
@@ -12,5 +13,9 @@ enum class ShardLockKind : uint8_t {
   // Held from before the followers are chosen for the vote. Excludes the addition of a replica.
   kCommit,
 };
+
+// On an operator's request, the controller holds back new transactions for long enough that those
+// of up to this duration can end.
+inline constexpr std::chrono::milliseconds kMaxAwaitedTransactionDuration{60000};
 
 }  // namespace mpp

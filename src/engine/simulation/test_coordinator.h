@@ -119,6 +119,7 @@ class SimulatedCoordinator final : public ControlEnvironment {
   void release_lock(ShardLockKind kind, ShardId shard_id) override {
     exclusive_locks.erase({kind, shard_id});
   }
+  ControlTime get_transaction_duration() override { return {}; }
   void log_event(const std::string& /*message*/) override {}
 
   ShardMap map;

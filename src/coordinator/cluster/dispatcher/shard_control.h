@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/cluster/dispatcher/node_supervisor.h"
+#include "coordinator/cluster/shared/shard_locks.h"
 #include "engine/control/shard_controller.h"
 
 namespace mpp {
@@ -24,6 +25,7 @@ class ShardControl final : private ControlEnvironment {
   bool try_publish_layout(const ClusterLayout& layout) override;
   bool try_acquire_lock(ShardLockKind kind, ShardId shard_id) override;
   void release_lock(ShardLockKind kind, ShardId shard_id) override;
+  ControlTime get_transaction_duration() override { return get_recent_lock_duration(); }
   void log_event(const std::string& message) override;
 
   void apply_session_requests();

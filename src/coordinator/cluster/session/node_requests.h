@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 
 #include "coordinator/cluster/session/node_client.h"
+#include "coordinator/cluster/shared/node_use.h"
 #include "coordinator/cluster/shared/shared_state.h"
 
 namespace mpp {
@@ -14,6 +16,8 @@ inline bool is_node_up(NodeIndex node_index) {
 // Sends each node its request, and waits for all replies. Throws Error or PostgresError.
 template <typename Reply, typename Request>
 std::map<NodeIndex, Reply> request_from_nodes(const std::map<NodeIndex, Request>& requests) {
+  const auto node_indexes = std::views::keys(requests);
+  const NodeUse use(std::vector<NodeIndex>(node_indexes.begin(), node_indexes.end()));
   std::map<NodeIndex, PendingReply> pending_replies;
   for (const auto& [node_index, request] : requests) {
     pending_replies.try_emplace(node_index, node_index, request);

@@ -4,6 +4,7 @@
 
 #include "coordinator/cluster/session/session_socket.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/node_use.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "postgres/error_boundary.h"
@@ -98,13 +99,22 @@ bool ReadRetry::should_retry(const Error& error) {
   }
   const bool is_dispatcher_stalled =
       get_shared_state().stalled_heartbeat == get_shared_state().dispatcher_heartbeat;
-  if (error.get_info().sqlstate != sqlstate::kConnectionFailure || !has_spare_replicas_ ||
+  // With one copy, the node may have been removed by a resize since the attempt chose it.
+  const bool has_other_replicas = has_spare_replicas_ || get_shard_map()->version != map_version_;
+  if (error.get_info().sqlstate != sqlstate::kConnectionFailure || !has_other_replicas ||
       is_dispatcher_stalled ||
       ++connection_failure_count_ > (is_any_shard_down() ? 2 : kMaxConnectionFailureCount)) {
     return false;
   }
   wait_before_retry(connection_failure_count_);
   return true;
+}
+
+bool ReadRetry::has_retired_node(std::span<const NodeIndex> node_indexes) const {
+  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  return map->version != map_version_ && !std::ranges::all_of(node_indexes, [&](NodeIndex index) {
+           return has_listed_replica(*map, index);
+         });
 }
 
 bool ReadRetry::should_move(std::span<const NodeIndex> node_indexes,

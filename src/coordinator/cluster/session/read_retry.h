@@ -25,6 +25,8 @@ class ReadRetry {
   void start_attempt();
   // Returns true, after a short wait, if another attempt may avoid `error`.
   bool should_retry(const Error& error);
+  // Returns whether one of the attempt's nodes has lost all its replicas, and so may be stopped.
+  [[nodiscard]] bool has_retired_node(std::span<const NodeIndex> node_indexes) const;
   // Returns whether to abandon the attempt on `node_indexes`. `choose_nodes` returns the nodes that
   // a new attempt would use. Cheap while no node has become avoided.
   bool should_move(std::span<const NodeIndex> node_indexes,

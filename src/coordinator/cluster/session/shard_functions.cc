@@ -4,9 +4,11 @@
 
 #include <set>
 
+#include "coordinator/cluster/session/node_requests.h"
 #include "coordinator/cluster/session/view_rows.h"
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/node_use.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "postgres/error_boundary.h"
 
@@ -75,7 +77,9 @@ bool announce_node_stop(uint32_t node_index) {
   ControlState& state = get_control_state();
   state.stop_deadlines[node_index] = std::chrono::steady_clock::now() + kStopAnnouncementDuration;
   notify_shard_controller();
-  return !state.summary.read_value().nodes.at(node_index).has_replaceable_replica;
+  if (state.summary.read_value().nodes.at(node_index).has_replaceable_replica) return false;
+  // New statements keep using a node that has the last replica of a shard.
+  return has_listed_replica(*get_shard_map(), node_index) || !is_node_used_by_session(node_index);
 }
 
 void set_data_nodes(std::string_view list, const std::set<std::string_view>& drained_names) {
@@ -90,6 +94,14 @@ void set_data_nodes(std::string_view list, const std::set<std::string_view>& dra
     throw_error(sqlstate::kObjectNotInPrerequisiteState,
                 "data node \"{}\" cannot be removed before it is drained",
                 get_cluster_nodes().at(replica.node_index).name);
+  }
+  for (size_t index = nodes.size(); index < get_cluster_nodes().size(); ++index) {
+    if (!is_node_up(index) || !is_node_used_by_session(index)) continue;
+    throw Error(
+        sqlstate::kObjectNotInPrerequisiteState,
+        fmt::format("data node \"{}\" cannot be removed while a statement or cursor reads from it",
+                    get_cluster_nodes()[index].name),
+        {}, "Repeat the resize when the queries in mpp.query_progress have left that node.");
   }
   state.requested_nodes.write_value(nodes);
   notify_shard_controller([&] { return get_cluster_nodes() == nodes; });

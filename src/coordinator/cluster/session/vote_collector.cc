@@ -156,11 +156,23 @@ void VoteCollector::await_votes() {
     bool have_all_voted = true;
     for (const auto& [shard_id, written] : shards_) {
       for (const ReplicaLocation& follower : map->find_shard(shard_id)->get_followers()) {
-        have_all_voted &= has_voted(shard_id, follower);
+        if (has_voted(shard_id, follower)) continue;
+        have_all_voted = false;
+        check_leader_connection(written.leader.node_index);
       }
     }
     if (have_all_voted) return;
   }
+}
+
+// A leader that has restarted since its vote may have lost the write sets that it had queued, and
+// does not answer the followers that wait for them.
+void VoteCollector::check_leader_connection(NodeIndex node_index) {
+  Voter& voter = voters_.at(node_index);
+  if (get_node_status(node_index).is_reachable(voter.generation)) return;
+  const auto now = std::chrono::steady_clock::now();
+  if (!voter.disconnect_time) voter.disconnect_time = now;
+  if (now > *voter.disconnect_time + get_peer_timeout()) throw make_node_error(node_index);
 }
 
 void VoteCollector::request_removal(ShardId shard_id, ReplicaLocation follower,

@@ -61,11 +61,15 @@ class VoteCollector {
     std::optional<PendingReply> reply;
     std::optional<ErrorInfo> error;
     std::vector<ReplicaFailure> failed_replicas;
+    // For a leader that has voted: when its connection was found to have ended.
+    std::optional<std::chrono::steady_clock::time_point> disconnect_time;
   };
 
   [[nodiscard]] bool are_followers_reachable(const ShardMap& map);
   void receive_replies();
   [[nodiscard]] bool has_voted(ShardId shard_id, ReplicaLocation replica);
+  // Throws once the leader's connection has been lost for mpp.peer_timeout.
+  void check_leader_connection(NodeIndex node_index);
   // Throws an error that names `cause` if the commit must not wait for the removal.
   void request_removal(ShardId shard_id, ReplicaLocation follower, const ErrorInfo& cause);
 

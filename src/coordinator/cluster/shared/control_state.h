@@ -32,6 +32,8 @@ struct ControlState {
   SharedMessage<std::vector<ClusterNode>> requested_nodes;
   std::atomic<bool> is_retry_requested = false;
   std::atomic<bool> are_storages_upgraded = false;
+  // By node index, the number of sessions that have a NodeUse of it. Needs no request.
+  std::array<std::atomic<uint32_t>, kMaxNodeCount> node_user_counts{};
   // By node index: until when the node's planned stop is announced.
   std::array<std::atomic<std::chrono::steady_clock::time_point>, kMaxNodeCount> stop_deadlines;
 };

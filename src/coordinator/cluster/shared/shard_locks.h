@@ -3,6 +3,7 @@
 // How sessions and the dispatcher's shard controller coordinate through shared memory. PostgreSQL's
 // lock manager is not used, because the dispatcher must never block on a session.
 
+#include <chrono>
 #include <utility>
 #include <vector>
 
@@ -29,6 +30,9 @@ void request_replica_removal(ShardId shard_id, ReplicaLocation replica);
 bool try_acquire_exclusive_shard_lock(ShardLockKind kind, ShardId shard_id);
 // Also ends an unsuccessful attempt.
 void release_exclusive_shard_lock(ShardLockKind kind, ShardId shard_id);
+// Returns the longest time for which a transaction that has ended recently has held its locks.
+// Ignores times above kMaxAwaitedTransactionDuration.
+std::chrono::milliseconds get_recent_lock_duration();
 // Releases the locks of an earlier dispatcher. Precondition: its last map has been published.
 void release_all_exclusive_shard_locks();
 std::vector<std::pair<ShardId, ReplicaLocation>> take_replica_removal_requests();

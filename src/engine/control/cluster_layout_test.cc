@@ -1,0 +1,24 @@
+#include "engine/control/cluster_layout.h"
+
+#include <gtest/gtest.h>
+
+namespace mpp {
+namespace {
+
+std::vector<ClusterNode> make_nodes(size_t count, const std::string& host) {
+  return std::vector(count, ClusterNode{.host = host});
+}
+
+TEST(ClusterLayoutTest, ReplacedNodeListIsIgnoredUntilTheConfigurationChanges) {
+  ClusterLayout layout{.nodes = make_nodes(3, "second"),
+                       .replaced_node_list_hashes = {hash_node_list(make_nodes(2, "first"))}};
+  apply_configured_nodes(make_nodes(3, "second"), layout);
+  apply_configured_nodes(make_nodes(2, "first"), layout);
+  EXPECT_EQ(layout.nodes[0].host, "second");
+  apply_configured_nodes(make_nodes(3, "third"), layout);
+  apply_configured_nodes(make_nodes(2, "first"), layout);
+  EXPECT_EQ(layout.nodes[0].host, "first");
+}
+
+}  // namespace
+}  // namespace mpp

@@ -1,0 +1,137 @@
+"""Planned stops and resizes complete under load, and fail no statement."""
+
+import threading
+from contextlib import contextmanager
+
+import psycopg
+
+from harness import wait_until
+from harness.accounts import run_in_background
+from harness.cluster import run_mppctl
+from harness.shards import wait_for_removal
+
+ROW_COUNT = 400000
+CREATE_PARCELS = (
+    "CREATE TABLE parcels AS"
+    f" SELECT id, md5(id::text) AS label FROM generate_series(1, {ROW_COUNT}) id"
+)
+# Longer than the 4 s for which an automatic change holds back new writers.
+TRANSACTION_SECONDS = 5
+
+
+def open_cursor(cluster, query, row_count):
+    session = cluster.connect(autocommit=False)
+    session.execute(f"DECLARE export NO SCROLL CURSOR FOR {query}")
+    session.execute(f"MOVE {row_count} IN export")
+    return session
+
+
+@contextmanager
+def run_overlapping_writers(cluster):
+    """Keeps at least one transaction open in every shard, unless new ones are held back.
+
+    Yields the list of the transactions' errors.
+    """
+    is_finished, errors = threading.Event(), []
+    cluster.execute("CREATE TABLE scans (id int) WITH (mpp.distributed_by = 'id')")
+
+    def write_batches(delay):
+        is_finished.wait(delay)
+        with cluster.connect() as session:
+            while not is_finished.is_set():
+                try:
+                    with session.transaction():
+                        session.execute("INSERT INTO scans SELECT generate_series(1, 1000)")
+                        is_finished.wait(TRANSACTION_SECONDS)
+                except psycopg.Error as error:
+                    errors.append(error)
+                # Transactions that were held back together would otherwise stay in step.
+                is_finished.wait(delay / 2)
+
+    writers = [run_in_background(write_batches, index * 0.7) for index in range(8)]
+    try:
+        wait_until(lambda: cluster.fetch_value("SELECT count(*) FROM scans"))
+        yield errors
+    finally:
+        is_finished.set()
+        for writer in writers:
+            writer.result(120)
+
+
+def test_stop_waits_for_a_read_that_cannot_be_repeated(start_cluster):
+    cluster = start_cluster(3, has_mirrors=True)
+    cluster.execute(CREATE_PARCELS)
+    node = cluster.data_nodes[1]
+    reader = open_cursor(cluster, "SELECT *, gen_random_uuid() FROM parcels", 1000)
+    reader.execute("SET mpp.session_memory_limit = '64kB'")
+    reader.execute("DECLARE long NO SCROLL CURSOR FOR TABLE parcels; MOVE 10000 IN long")
+    stop = run_in_background(cluster.stop, node)
+    wait_for_removal(cluster, node)
+    assert not cluster.fetch_value("SELECT mpp.announce_node_stop(1)")
+    assert reader.execute("MOVE ALL IN export").rowcount == ROW_COUNT - 1000
+    assert reader.execute("MOVE ALL IN long").rowcount == ROW_COUNT - 10000
+    stop.result(60)
+    assert node.get_pid() is None
+
+
+def test_shrinking_fails_no_cursor(start_cluster):
+    cluster = start_cluster(3)
+    cluster.execute(CREATE_PARCELS)
+    repeatable = cluster.connect(autocommit=False)
+    repeatable.execute("DECLARE export NO SCROLL CURSOR FOR SELECT id, label FROM parcels")
+    rows = repeatable.execute("FETCH 10 FROM export").fetchall()
+    unrepeatable = open_cursor(cluster, "TABLE parcels", 100000)
+    arguments = ("resize", "--dir", cluster.directory, "--nodes=2", "--timeout=8")
+    wait_until(lambda: "reads from it" in run_mppctl(*arguments, check=False).stderr, timeout=20)
+    assert unrepeatable.execute("MOVE ALL IN export").rowcount == ROW_COUNT - 100000
+    cluster.resize(2)
+    rows += repeatable.execute("FETCH ALL FROM export").fetchall()
+    assert sorted(row[0] for row in rows) == list(range(1, ROW_COUNT + 1))
+
+
+def test_stop_under_overlapping_writers_fails_none(start_cluster):
+    cluster = start_cluster(3, has_mirrors=True)
+    with run_overlapping_writers(cluster) as errors:
+        result = run_mppctl("stop", "--dir", cluster.directory, "--node=data1")
+    assert (errors, result.stderr) == ([], "")
+
+
+def test_resize_under_overlapping_writers_completes(start_cluster):
+    cluster = start_cluster(1, max_node_count=2)
+    cluster.set_node_count(2)
+    with run_overlapping_writers(cluster) as errors:
+        result = run_mppctl(
+            "resize", "--dir", cluster.directory, "--nodes=2", "--timeout=40", check=False
+        )
+    assert (errors, result.returncode) == ([], 0), result.stderr
+
+
+def test_held_back_writer_passes_the_stop_if_it_blocks_an_earlier_one(start_cluster):
+    cluster = start_cluster(2, has_mirrors=True)
+    cluster.execute("CREATE TABLE scans (id int) WITH (mpp.distributed_by = 'id')")
+    insertion = "INSERT INTO scans SELECT generate_series(1, 1000)"
+    earlier = cluster.connect(autocommit=False)
+    earlier.execute(insertion)
+    stop = run_in_background(run_mppctl, "stop", "--dir", cluster.directory, "--node=data1")
+    wait_until(lambda: "is still open" in cluster.coordinator.read_log())
+    later = run_in_background(cluster.execute, f"SELECT pg_advisory_xact_lock(1); {insertion}")
+    wait_until(
+        lambda: (
+            later.done() or cluster.execute("SELECT 1 FROM pg_locks WHERE locktype = 'advisory'")
+        )
+    )
+    earlier.execute("SELECT pg_advisory_xact_lock(1)")
+    earlier.commit()
+    later.result(60)
+    assert stop.result(60).stderr == ""
+    assert cluster.fetch_value("SELECT count(*) FROM scans") == 2000
+
+
+def test_write_to_a_replicated_table_waits_for_the_failover_of_its_source(start_cluster):
+    cluster = start_cluster(3, has_mirrors=True)
+    cluster.execute(f"{CREATE_PARCELS}; ANALYZE parcels")
+    cluster.execute("CREATE TABLE copies (id int) WITH (mpp.replicated)")
+    cluster.data_nodes[2].kill()
+    wait_until(lambda: cluster.execute("SELECT 1 FROM mpp.nodes WHERE state = 'down'"))
+    cluster.execute("INSERT INTO copies SELECT id FROM parcels")
+    assert cluster.fetch_value("SELECT count(*) FROM copies") == ROW_COUNT
