@@ -91,5 +91,6 @@ def test_guarded_stable_expression_in_other_statements(items):
         " FROM items WHERE id = 1",
     ]:
         items.assert_same_result(statement)
-    analysis = f"EXPLAIN ANALYZE SELECT * FROM items WHERE {condition}"
-    assert capture_outcome(items.mpp, analysis).error is None
+    for command in ["EXPLAIN", "EXPLAIN ANALYZE"]:
+        statement = f"{command} SELECT * FROM items WHERE {condition}"
+        assert capture_outcome(items.mpp, statement).error is None

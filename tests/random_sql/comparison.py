@@ -40,7 +40,9 @@ def estimate_cost(connection, query):
     return max(node["Total Cost"] for node in iterate_nodes(plans[0]["Plan"]))
 
 
-def compare_random_queries(connection, seed, query_count, large_row_count=0):
+def compare_random_queries(
+    connection, seed, query_count, large_row_count=0, generator_class=HazardGenerator
+):
     rng = random.Random(seed)
     connection.prepare_threshold = None
     connection.execute("SET jit = off")
@@ -52,7 +54,7 @@ def compare_random_queries(connection, seed, query_count, large_row_count=0):
     tables = create_tables(rng, connection, large_row_count)
     outcome = Outcome()
     while outcome.compared_count < query_count:
-        query = HazardGenerator(rng, tables).draw_query(depth=2)
+        query = generator_class(rng, tables).draw_query(depth=2)
         try:
             connection.execute("SET statement_timeout = '2s'")
             if large_row_count and estimate_cost(connection, query) > large_row_count:

@@ -135,6 +135,15 @@ def create_tables(rng, connection, large_row_count=0):
     for schema in [DISTRIBUTED_SCHEMA, REFERENCE_SCHEMA]:
         connection.execute(f"DROP SCHEMA IF EXISTS {schema} CASCADE")
         connection.execute(f"CREATE SCHEMA {schema}")
+        # Only the coordinator can run these, because they have a query.
+        connection.execute(
+            f"""
+            CREATE FUNCTION {schema}.is_odd(number bigint) RETURNS bool STABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN (SELECT number % 2 <> 0); END';
+            CREATE FUNCTION {schema}.find_any_id(number int) RETURNS int STABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN (SELECT id FROM t0 WHERE id >= number % 3 LIMIT 1); END';
+            """
+        )
     row_counts = [large_row_count, large_row_count // 100, 0, 0, 0]
     if large_row_count:
         row_counts = row_counts[:3]

@@ -417,6 +417,11 @@ Expression Binder::bind_list_position(Aggref* aggregate, const AggregateOperator
     const ColumnId column_id = add_key_column(std::move(value));
     order.push_back(make_sort_key(plan_, scope.node, *clause, key, column_id));
   }
+  // PostgreSQL does not sort rows that are sorted already, so their ties keep their order.
+  if (aggregate->aggdistinct == NIL &&
+      std::ranges::mismatch(order, scope.row_order).in1 == order.end()) {
+    order = scope.row_order;
+  }
   // Positions must be comparable within every group of every grouping set.
   std::vector<ColumnId> common_keys = grouping.keys;
   for (const std::vector<ColumnId>& set : grouping.grouping_sets) {

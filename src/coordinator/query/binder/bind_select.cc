@@ -245,8 +245,8 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
                                   column_by_reference.at(clause->tleSortGroupRef)));
   }
   // PostgreSQL does not sort rows that are sorted already, so their ties keep their order.
+  const std::vector<SortKey> stated_order = order;
   if (!order.empty() && (query.hasDistinctOn || distinct_keys.empty()) &&
-      query.limitOption != LIMIT_OPTION_WITH_TIES &&
       std::ranges::mismatch(order, scope.row_order).in1 == order.end()) {
     order = scope.row_order;
   }
@@ -266,7 +266,7 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
   LimitOperator limit{bind_row_count(query.limitCount, "LIMIT"),
                       bind_row_count(query.limitOffset, "OFFSET").value_or(0)};
   if (query.limitOption == LIMIT_OPTION_WITH_TIES && limit.row_limit > 0) {
-    const Expression rank = add_ranking(plan_, node, WindowFunctionKind::kRank, {}, order);
+    const Expression rank = add_ranking(plan_, node, WindowFunctionKind::kRank, {}, stated_order);
     filter_by_rank(node, rank,
                    {*limit.row_limit + std::min(limit.offset, INT64_MAX - *limit.row_limit)});
     limit.row_limit.reset();

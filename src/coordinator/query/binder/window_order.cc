@@ -27,7 +27,9 @@ bool is_positional(const WindowOperator& window, const WindowFunction& function)
 bool reads_peers(const WindowOperator& window, const WindowFunction& function) {
   using enum WindowFunctionKind;
   if (contains(std::array{kRowNumber, kNtile, kLag, kLead}, function.kind)) return false;
-  if (is_peer_rank(function) || function.frame_part != FramePart::kAll) return true;
+  constexpr std::array kPositionalParts{FramePart::kAll, FramePart::kBeforeRow,
+                                        FramePart::kAfterRow};
+  if (is_peer_rank(function) || !contains(kPositionalParts, function.frame_part)) return true;
   const bool reads_first_row = function.kind == kFirstValue &&
                                window.frame_start.kind == FrameBoundKind::kUnbounded &&
                                window.frame_end.kind != FrameBoundKind::kPreceding;
@@ -81,6 +83,12 @@ std::vector<SortKey> WindowSequence::find_peer_order(const WindowOperator& windo
         keys, [&](const SortKey& key) { return contains(window.partition_keys, key.column_id); });
     return keys;
   };
+  // PostgreSQL sorts again if the input does not start with the partition keys.
+  const size_t key_count = std::min(window.partition_keys.size(), full_order_.size());
+  if (!window.order_keys.empty() &&
+      !remove_partition_keys({full_order_.data(), full_order_.data() + key_count}).empty()) {
+    return {};
+  }
   std::vector<SortKey> order = remove_partition_keys(full_order_);
   const std::vector<SortKey> own_order = remove_partition_keys(window.order_keys);
   if (std::ranges::mismatch(own_order, order).in1 != own_order.end()) order.clear();
@@ -92,9 +100,6 @@ void WindowSequence::add_window(PlanNode& node, WindowOperator window, bool is_l
   const auto is_own_positional = std::bind_front(is_positional, std::cref(window));
   const bool has_positional = std::ranges::any_of(window.functions, is_own_positional);
   std::vector<SortKey> peer_order = find_peer_order(window);
-  const std::pair keys(window.partition_keys, window.order_keys);
-  const bool is_order_promised = window.order_keys.empty() || keys == positional_keys_;
-  if (has_positional) positional_keys_ = keys;
   if (peer_order.empty() || peer_order == window.order_keys) {
     return add_operator(node, std::move(window), is_last);
   }
@@ -114,10 +119,7 @@ void WindowSequence::add_window(PlanNode& node, WindowOperator window, bool is_l
   std::erase_if(ordered.functions, reads_own_peers);
   std::erase_if(peers.functions, std::not_fn(reads_own_peers));
   if (std::ranges::any_of(peers.functions, is_own_positional)) {
-    if (is_order_promised) {
-      throw UnsupportedQuery("a frame of peers that takes its order from a subquery or a window");
-    }
-    return add_operator(node, std::move(window), is_last);
+    throw UnsupportedQuery("a frame of peers that takes its order from a subquery or a window");
   }
   if (!peers.functions.empty()) node = make_node(std::move(peers), std::move(node));
   if (ordered.frame_unit != FrameUnit::kRows) {

@@ -19,7 +19,7 @@ class WindowSequence {
   WindowSequence(QueryPlan& plan, std::vector<SortKey>& row_order, bool has_limit)
       : plan_(plan), row_order_(row_order), full_order_(row_order), has_limit_(has_limit) {}
 
-  // Throws UnsupportedQuery if PostgreSQL promises an order of peers that no keys can state.
+  // Throws UnsupportedQuery if a function reads both the peer groups and the order within them.
   void add_window(PlanNode& node, WindowOperator window, bool is_last);
 
  private:
@@ -32,8 +32,6 @@ class WindowSequence {
   std::vector<SortKey> full_order_;
   const bool has_limit_;
   bool is_first_ = true;
-  // The keys of the last window whose results show the order of its peers.
-  std::optional<std::pair<std::vector<ColumnId>, std::vector<SortKey>>> positional_keys_;
 };
 
 }  // namespace mpp

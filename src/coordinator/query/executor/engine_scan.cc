@@ -213,7 +213,8 @@ bool EngineScan::prepare_plan() {
     run_speculatively([&] { bound_ = bind_plan(); });
   } catch (const Error& error) {
     // Binding evaluates parameters and stable expressions that no row may reach.
-    if (options_.is_only_explained || !can_repeat_after(error)) throw;
+    if (!can_repeat_after(error)) throw;
+    if (options_.is_only_explained) return false;
     if (query_fields_ != NIL) {
       repeat_in_postgres(error);
       return false;
@@ -572,9 +573,14 @@ void EngineScan::finish() {
   finish_postgres_statements();
 }
 
+bool EngineScan::prepare_explained_plan() {
+  if (!prepare_plan()) return false;
+  start_postgres_statements();
+  return true;
+}
+
 const BoundQuery& EngineScan::get_explained_query() {
   stop_query();
-  if (!plan_ && prepare_plan()) start_postgres_statements();
   return bound_;
 }
 

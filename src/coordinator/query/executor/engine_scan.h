@@ -85,7 +85,10 @@ class EngineScan {
   // Stops the query and releases PostgreSQL's resources.
   void finish();
 
-  // For EXPLAIN. Prepares the plan if it has not run, and stops it if it is running.
+  // For EXPLAIN without ANALYZE. Returns false if binding fails, so that an execution would have no
+  // plan of the engine.
+  bool prepare_explained_plan();
+  // For EXPLAIN. Stops the query if it is running. Precondition: has_plan().
   const BoundQuery& get_explained_query();
   [[nodiscard]] const QueryPlan& get_plan() const { return *plan_; }
   [[nodiscard]] bool has_plan() const { return plan_ != nullptr; }

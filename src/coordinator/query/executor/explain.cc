@@ -258,7 +258,8 @@ void explain_engine_scan(CustomScanState* state, EngineScan& scan, List* ancesto
   // Binding evaluates stable functions. A statement that is executed must call only those that it
   // needs, and auto_explain prints its plan when no snapshot is active.
   const bool is_executed = (state->ss.ps.state->es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) == 0;
-  if (scan.has_plan() || (!is_executed && !has_unknown_parameter)) {
+  if (scan.has_plan() ||
+      (!is_executed && !has_unknown_parameter && scan.prepare_explained_plan())) {
     PlanPrinter(*state, scan, explain).print_plan();
   }
 }

@@ -2,6 +2,7 @@
 
 #include "coordinator/query/binder/aggregate_expansion.h"
 #include "coordinator/query/binder/binder.h"
+#include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/planning/scan_reduction.h"
 
 extern "C" {
@@ -161,6 +162,11 @@ bool ignores_duplicates(Query* upper) {
 
 bool try_split(Query* query, SplitPoint point, SplitResult& result) {
   if (is_degenerate_grouping(*query) || (query->hasRecursive && can_stop_early(*query))) {
+    return false;
+  }
+  // PostgreSQL also evaluates the select list for the rows that OFFSET skips.
+  if (point == SplitPoint::kLimit && query->limitOffset != nullptr &&
+      call_cpp([&] { return find_side_effect(as_node(query->targetList)); }) != nullptr) {
     return false;
   }
   Query* lower = make_lower_part(*query, point);
