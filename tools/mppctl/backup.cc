@@ -1,8 +1,8 @@
 // Takes an online backup. README.md explains why it is consistent.
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -12,11 +12,13 @@
 #include "common/backup_and_standby.h"
 #include "common/serialization.h"
 #include "mppctl/backup_files.h"
+#include "mppctl/backup_shards.h"
 #include "mppctl/commands.h"
 #include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
 #include "mppctl/replication.h"
 #include "mppctl/standby.h"
+#include "storage/table/records.h"
 
 namespace mppctl {
 namespace {
@@ -36,8 +38,10 @@ using ShardSources = std::map<std::string, std::set<mpp::ShardId>>;
 // Chooses one replica of each shard. Throws if a shard has none on a node that is up.
 ShardSources choose_shard_sources(Connection& coordinator) {
   ShardSources sources;
-  // Afterwards the view shows every map that is in the WAL.
+  // Afterwards the views show the latest published map.
   coordinator.execute_statement("SELECT mpp.retry_shard_jobs()");
+  if (coordinator.fetch_value("SELECT is_upgrade_pending FROM mpp.balance") == "t")
+    throw_error("the upgrade is unfinished; \"mppctl start\" completes it");
   for (const auto& row :
        coordinator.execute_statement("SELECT name FROM mpp.nodes WHERE state = 'up'")) {
     sources[row[0]] = {};
@@ -107,6 +111,23 @@ struct PartWriter {
     });
   }
 
+  // Returns the node's complete replicas in the snapshot of the backup.
+  std::set<mpp::ShardReplica> list_replicas() {
+    std::set<mpp::ShardReplica> replicas;
+    const std::string query = fmt::format(
+        "SELECT key, encode(value, 'hex') FROM mpp_internal.records "
+        "WHERE octet_length(value) < 100 AND get_byte(value, 1) = {}",
+        mpp::Record(mpp::ReplicaRecord()).index());
+    for (const auto& row : connection->execute_statement(query.c_str())) {
+      std::string value;
+      if (!absl::HexStringToBytes(row[1], &value)) throw_error("record {} is not in hex", row[0]);
+      const auto record =
+          std::get<mpp::ReplicaRecord>(mpp::decode_record(std::stoull(row[0]), value));
+      if (record.is_complete) replicas.insert(record.replica);
+    }
+    return replicas;
+  }
+
   mpp::StoredFile store_file(const std::string& path, uint64_t byte_count) {
     if (is_on_node) {
       return mpp::deserialize<mpp::StoredFile>(
@@ -148,13 +169,14 @@ class Backup {
       throw_error("a backup cannot include tablespace \"{}\"", tablespaces[0][0]);
   }
 
-  void run() {
+  // `lock` is inherited by the programs that write to the backup.
+  void run(const FileDescriptor& lock) {
     // The slot retains the WAL since the last checkpoint, all of which is copied.
     coordinator_.execute_statement("CHECKPOINT");
     coordinator_.execute_statement(
         "SELECT pg_create_physical_replication_slot('mpp_backup_' || pg_backend_pid(), true, "
         "true)");
-    copy_coordinator_files();
+    copy_coordinator_files(lock);
     const std::string end_position = take_consistent_point();
     {
       Progress progress("Copied");
@@ -171,17 +193,20 @@ class Backup {
   }
 
  private:
-  void copy_coordinator_files() {
+  void copy_coordinator_files(const FileDescriptor& lock) {
     fmt::print(stderr, "Copying node \"{}\"\n", coordinator_node_.name);
     const fs::path target = output_directory_ / kBackupCoordinatorName;
     fs::remove_all(target);
+    store_password(config_, cluster_directory_);
     const CommandResult result = run_command(
         {.arguments = {find_runtime().server_prefix / "bin/pg_basebackup", "--pgdata", target,
                        "--checkpoint=fast", "--wal-method=none", "--no-manifest", "--no-password",
                        fmt::format("--dbname=host={} port={} user=postgres passfile=pgpass "
                                    "sslmode=disable gssencmode=disable",
                                    get_local_address(coordinator_node_), coordinator_node_.port)},
-         .working_directory = cluster_directory_});
+         .working_directory = cluster_directory_,
+         .lock = &lock,
+         .is_killed_with_caller = true});
     if (!result.is_success) {
       throw_error("could not copy node \"{}\":\n{}", coordinator_node_.name, result.output);
     }
@@ -219,6 +244,30 @@ class Backup {
     return geteuid() == 0 ? std::optional(Account{status.st_uid, status.st_gid}) : std::nullopt;
   }
 
+  // Adds a replica of each shard of `map` to the manifest. Throws if the parts have none, as when
+  // the coordinator has stored the map, but waits for its standby before it publishes it.
+  void list_stored_replicas(const mpp::ShardMap& map) {
+    std::vector<std::set<mpp::ShardReplica>> held(parts_.size());
+    run_in_parallel(parts_.size(),
+                    [&](size_t index) { held[index] = parts_[index].list_replicas(); });
+    manifest_.replicas.clear();
+    for (const mpp::Shard& shard : list_shards(map)) {
+      const auto part = std::ranges::find_if(
+          parts_, [&](const PartWriter& each) { return each.shard_ids.contains(shard.id); });
+      const mpp::ReplicaLocation* location =
+          part == parts_.end() ? nullptr : shard.find_replica(part->node->data_index);
+      if (location == nullptr) {
+        throw_error("the stored shard map is not yet in use; is the standby connected?");
+      }
+      const mpp::ShardReplica replica{shard.id, location->replica_id};
+      if (!held[part - parts_.begin()].contains(replica)) {
+        throw_error("node \"{}\" lacks replica {} of shard {}", part->node->name,
+                    replica.replica_id, shard.id);
+      }
+      manifest_.replicas[part->directory.filename()].insert(replica);
+    }
+  }
+
   // Leaves a snapshot open on each data node, and returns the matching end of the coordinator's
   // WAL.
   std::string try_take_consistent_point() {
@@ -241,6 +290,8 @@ class Backup {
                     [&](size_t index) { parts_[index].connection->fetch_value("SELECT 1"); });
     if (choose_shard_sources(pause) != sources) throw_error("a shard has moved");
     manifest_.data_node_count = std::stoul(pause.fetch_value("SELECT count(*) FROM mpp.nodes"));
+    const auto stored_map = mpp::deserialize<mpp::ShardMap>(
+        pause.fetch_bytes("SELECT mpp.read_shard_map()", {}).value());
     const std::vector<std::string> point =
         pause
             .execute_statement(
@@ -251,6 +302,7 @@ class Backup {
     const std::chrono::duration<double, std::milli> duration = Clock::now() - start_time;
     fmt::print(stderr, "Paused commits for {:.1f} ms\n", duration.count());
     manifest_.consistent_at = point[1];
+    list_stored_replicas(stored_map);
     return point[0];
   }
 
@@ -384,7 +436,7 @@ class Backup {
 
 void back_up_cluster(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
-  const ClusterConfig config = update_node_list(read_stored_config(directory), options);
+  const ClusterConfig config = update_node_list(read_stored_config(options), options);
   const std::optional<Server> coordinator = find_local_coordinator(config, directory);
   if (!coordinator) {
     throw_error("a backup runs beside the coordinator, but none is running on host \"{}\"",
@@ -414,10 +466,10 @@ void back_up_cluster(const Options& options) {
       output_directory,
       fs::perms::owner_all | (options.is_backup_on_nodes ? kSearchable : fs::perms::none));
   const FileDescriptor marker(marker_path, O_WRONLY | O_CREAT);
-  if (flock(marker.get(), LOCK_EX | LOCK_NB) != 0) {
+  if (!try_lock_file(marker, std::chrono::seconds(2))) {
     throw_error("another backup is being written to \"{}\"", output_directory.string());
   }
-  backup.run();
+  backup.run(marker);
 }
 
 }  // namespace mppctl

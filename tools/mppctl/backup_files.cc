@@ -12,12 +12,13 @@
 
 namespace mpp {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileSummary, byte_count, sha256)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardReplica, shard_id, replica_id)
 }  // namespace mpp
 
 namespace mppctl {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, consistent_at, data_node_count, settings, directories,
-                                   files)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Manifest, consistent_at, data_node_count, settings,
+                                                directories, files, replicas)
 
 namespace {
 

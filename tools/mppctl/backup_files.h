@@ -27,6 +27,8 @@ struct Manifest {
   // Paths are relative to the backup. A parent precedes its children.
   std::vector<std::string> directories;
   std::map<std::string, mpp::FileSummary> files;
+  // By part, one replica of each shard of the backup's map. Empty before release 0.2.1.
+  std::map<std::string, std::set<mpp::ShardReplica>> replicas;
 
   // A data node that was down has no part.
   [[nodiscard]] bool has_part(const std::string& name) const;

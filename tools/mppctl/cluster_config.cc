@@ -103,7 +103,7 @@ std::string read_credential(const toml::table& table, const std::string& key,
   if (file_name.empty() && credential.empty()) return "";
   const fs::path path = file_name.empty() ? config_path : config_path.parent_path() / file_name;
   if (!file_name.empty()) {
-    const std::optional<std::string> content = read_file(path);
+    const std::optional<std::string> content = read_file(fs::weakly_canonical(path));
     if (!content) throw_error("could not read {}_file \"{}\"", key, path.string());
     credential = content->substr(0, content->find_first_of("\r\n"));
   }
@@ -187,7 +187,7 @@ void parse_mirrors(const toml::table& table, ClusterConfig& config) {
 ClusterConfig parse_config(const toml::table& table, const fs::path& path) {
   check_keys(table,
              {"directory", "local_host", "secret", "secret_file", "password", "password_file",
-              "settings", "mirrors", "mirror", "coordinator", "data", "standby"});
+              "settings", "set_options", "mirrors", "mirror", "coordinator", "data", "standby"});
   ClusterConfig config{.local_host = get_value<std::string>(table, "local_host", ""),
                        .secret = read_credential(table, "secret", path),
                        .password = read_credential(table, "password", path)};
@@ -195,6 +195,12 @@ ClusterConfig parse_config(const toml::table& table, const fs::path& path) {
     config.directory = path.parent_path() / get_value<std::string>(table, "directory");
   }
   add_settings(table.get("settings"), "", config.settings);
+  if (const toml::array* names = table["set_options"].as_array()) {
+    for (const toml::node& name : *names) {
+      if (config.settings.contains(name.value_or("")))
+        config.option_setting_names.insert(name.value_or(""));
+    }
+  }
   config.nodes.push_back(
       parse_node(require_table(table.get("coordinator"), "coordinator"), "coordinator", true));
   if (const toml::array* data_nodes = table["data"].as_array()) {
@@ -301,6 +307,35 @@ void set_data_node_count(ClusterConfig& config, size_t data_node_count) {
   }
 }
 
+void add_default_former_mirrors(ClusterConfig& config) {
+  const std::span<const NodeConfig> nodes = config.get_data_nodes();
+  std::vector<std::string> hosts;
+  for (const NodeConfig& node : nodes) {
+    if (std::ranges::count(hosts, node.host) == 0) hosts.push_back(node.host);
+  }
+  for (const NodeConfig& node : nodes) {
+    if (std::ranges::count(config.former_mirrors, node.data_index, &NodeConfig::data_index) > 0)
+      continue;
+    const size_t rank =
+        std::ranges::count(nodes.first(node.data_index), node.host, &NodeConfig::host);
+    const size_t host_index = std::ranges::find(hosts, node.host) - hosts.begin();
+    NodeConfig mirror = *std::ranges::find(
+        nodes,
+        hosts[(host_index + 1 + rank % std::max<size_t>(hosts.size() - 1, 1)) % hosts.size()],
+        &NodeConfig::host);
+    for (const auto* servers : {&config.nodes, &config.former_mirrors}) {
+      for (const NodeConfig& other : *servers) {
+        if (other.host == mirror.host)
+          mirror.port = std::max({mirror.port, other.port + 1, other.engine_port + 1});
+      }
+    }
+    mirror.name = fmt::format("mirror{}", node.data_index);
+    mirror.engine_port = mirror.port + 1;
+    mirror.data_index = node.data_index;
+    config.former_mirrors.push_back(std::move(mirror));
+  }
+}
+
 ClusterConfig make_local_config(int data_node_count, int port) {
   ClusterConfig config{.local_host = kLoopbackAddress};
   config.nodes.push_back({"coordinator", kLoopbackAddress, kLoopbackAddress, port});
@@ -310,7 +345,7 @@ ClusterConfig make_local_config(int data_node_count, int port) {
 }
 
 ClusterConfig read_config(const fs::path& path) {
-  const std::optional<std::string> content = read_file(path);
+  const std::optional<std::string> content = read_file(fs::weakly_canonical(path));
   if (!content) throw_error("could not read \"{}\"", path.string());
   try {
     return parse_config(toml::parse(*content), fs::absolute(path));
@@ -327,6 +362,9 @@ std::string serialize_config(const ClusterConfig& config) {
   toml::table root{{"local_host", config.local_host},
                    {"mirrors", static_cast<int64_t>(config.mirror_count)}};
   insert_settings(root, config.settings);
+  toml::array option_names;
+  for (const std::string& name : config.option_setting_names) option_names.push_back(name);
+  if (!option_names.empty()) root.insert("set_options", std::move(option_names));
   toml::array data_nodes;
   for (const NodeConfig& node : config.nodes) {
     toml::table table = serialize_address(node);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -37,6 +38,8 @@ struct ClusterConfig {
   // The coordinator, the data nodes by index, and then any standby.
   std::vector<NodeConfig> nodes;
   Settings settings;
+  // The settings that came from --set. They take precedence over those of a later --config.
+  std::set<std::string> option_setting_names;
   // The number of additional copies of each row.
   size_t mirror_count = 0;
   // The mirror servers of release 0.1.0, until the upgrade has replaced them.
@@ -70,6 +73,8 @@ size_t count_zones(const ClusterConfig& config);
 // Removes the last data nodes, or adds nodes on the ports above all others. Throws if the cluster
 // has several hosts.
 void set_data_node_count(ClusterConfig& config, size_t data_node_count);
+// Adds the mirror servers that release 0.1.0 placed for the data nodes without a [[mirror]] table.
+void add_default_former_mirrors(ClusterConfig& config);
 // A cluster on loopback that uses the ports from `port` to `port` + 2 * `data_node_count`.
 ClusterConfig make_local_config(int data_node_count, int port);
 // Throws for an unknown key, a bad value, or a secret that other users can read.

@@ -1,5 +1,6 @@
 #include "mppctl/commands.h"
 
+#include <absl/strings/str_replace.h>
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
@@ -19,6 +20,26 @@ ClusterConfig read_stored_config(const fs::path& directory) {
   config.secret = read_first_line(directory / "secret");
   config.password = read_first_line(directory / "password");
   return config;
+}
+
+ClusterConfig read_stored_config(const Options& options) {
+  ClusterConfig config = read_stored_config(get_cluster_directory(options));
+  if (options.config_path.empty()) return config;
+  if (std::string password = read_config(options.config_path).password; !password.empty())
+    config.password = std::move(password);
+  return config;
+}
+
+void store_password(const ClusterConfig& config, const fs::path& directory) {
+  std::set<int> ports;
+  for (const NodeConfig& node : config.nodes) ports.insert(node.port);
+  std::string entries;
+  for (const int port : ports) {
+    entries += fmt::format("*:{}:*:postgres:{}\n", port,
+                           absl::StrReplaceAll(config.password, {{"\\", "\\\\"}, {":", "\\:"}}));
+  }
+  write_file(directory / "pgpass", entries);
+  write_file(directory / "password", config.password + "\n");
 }
 
 ClusterConfig update_node_list(ClusterConfig stored, const Options& options) {
@@ -59,12 +80,14 @@ std::vector<Server> select_servers(const ClusterConfig& config, const fs::path& 
 
 void stop_cluster(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
+  read_stored_config(directory);
+  const FileDescriptor lock = lock_directory(directory, options.get_timeout());
+  // The previous holder of the lock may have added nodes.
   const ClusterConfig config = read_stored_config(directory);
-  const FileDescriptor lock = lock_directory(directory);
   std::vector<Server> servers = select_servers(config, directory, options.node_names);
   if (!options.is_immediate && std::ranges::none_of(servers, is_acting_coordinator)) {
     constexpr int kMaxHandoverSeconds = 30;
-    hand_over_shards(update_node_list(config, options), servers,
+    hand_over_shards(update_node_list(read_stored_config(options), options), servers,
                      Clock::now() + std::chrono::seconds(
                                         std::min(options.timeout_seconds, kMaxHandoverSeconds)));
   }
@@ -81,14 +104,14 @@ void stop_cluster(const Options& options) {
 }
 
 void rebalance_cluster(const Options& options) {
-  wait_for_balance(update_node_list(read_stored_config(get_cluster_directory(options)), options),
+  wait_for_balance(update_node_list(read_stored_config(options), options),
                    std::chrono::seconds(options.timeout_seconds));
   fmt::print("The cluster is balanced.\n");
 }
 
 void print_status(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
-  const ClusterConfig config = read_stored_config(directory);
+  const ClusterConfig config = read_stored_config(options);
   static constexpr char kRowFormat[] = "{:<14} {:<12} {:<16} {:>5} {:>8}  {}\n";
   std::string table = fmt::format(kRowFormat, "NAME", "ROLE", "HOST", "PORT", "PID", "STATE");
   auto list = nlohmann::ordered_json::array();

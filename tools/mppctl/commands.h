@@ -10,6 +10,9 @@ namespace mppctl {
 
 // The cluster's description, in its directory.
 inline constexpr char kConfigFileName[] = "cluster.toml";
+// Identifies the backup from the first change that a restore makes to a data directory, until the
+// restore is complete or `start` is used instead.
+inline constexpr char kRestoreMarkerName[] = "restore.unfinished";
 
 struct Options {
   fs::path directory;
@@ -31,16 +34,27 @@ struct Options {
   // Makes `start` replace the selected server by a copy of the coordinator.
   bool is_attaching_standby = false;
   bool has_mirrors = false;
+  // The command is a step of `restore`.
+  bool is_restoring = false;
   // Lets a coordinator or a standby go on alone without a majority of the data nodes.
   bool is_forced = false;
   bool is_immediate = false;
   bool is_json = false;
+
+  [[nodiscard]] std::chrono::seconds get_timeout() const {
+    return std::chrono::seconds(timeout_seconds);
+  }
 };
 
 // Returns the absolute directory that --dir or the configuration file names.
 fs::path get_cluster_directory(const Options& options);
 // Returns the description of an existing cluster, with its secret and password.
 ClusterConfig read_stored_config(const fs::path& directory);
+// Takes the password from --config if that has one, because it may have been changed since the
+// start.
+ClusterConfig read_stored_config(const Options& options);
+// Writes DIR/password and DIR/pgpass.
+void store_password(const ClusterConfig& config, const fs::path& directory);
 // Replaces the nodes by those of --config, if it is given. A machine's stored description lacks the
 // nodes that were added, and a standby that was moved, since its servers started.
 ClusterConfig update_node_list(ClusterConfig stored, const Options& options);

@@ -15,6 +15,8 @@ Connection::Connection(const NodeConfig& node, const std::string& password, cons
       {"host", options.is_remote ? node.host.c_str() : get_local_address(node)},
       {"sslmode", options.is_remote ? "require" : "disable"},
       {"channel_binding", options.is_remote ? "require" : "disable"},
+      // Another process on the node's port must not get the password in clear text.
+      {"require_auth", "!password"},
       {"keepalives_idle", "10"},
       {"keepalives_interval", "5"},
       {"keepalives_count", "4"},
@@ -46,10 +48,12 @@ Connection::Connection(const NodeConfig& node, const std::string& password, cons
                *options.recovery_deadline);
   }
   connection_.reset(PQconnectdbParams(keywords.data(), values.data(), 0));
-  if (PQstatus(connection_.get()) != CONNECTION_OK) {
-    throw_error("could not connect to node \"{}\": {}", node_name_,
-                PQerrorMessage(connection_.get()));
-  }
+  if (PQstatus(connection_.get()) == CONNECTION_OK) return;
+  const std::string message = fmt::format("could not connect to node \"{}\": {}", node_name_,
+                                          PQerrorMessage(connection_.get()));
+  // libpq has no SQLSTATE for a failed connection.
+  if (message.find("password authentication failed") != message.npos) throw PasswordError(message);
+  throw std::runtime_error(message);
 }
 
 Connection::Result Connection::check_result(PGresult* result, const char* statement) const {

@@ -20,6 +20,12 @@ struct ConnectOptions {
   std::optional<Clock::time_point> recovery_deadline;
 };
 
+// The server answers, but does not accept the password.
+class PasswordError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // Returns the address at which this machine reaches one of its own nodes.
 const char* get_local_address(const NodeConfig& node);
 

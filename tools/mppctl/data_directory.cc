@@ -64,7 +64,7 @@ void copy_tree(const fs::path& source, const fs::path& target, std::optional<Acc
 }
 
 fs::path get_staging_directory(const fs::path& data_directory) {
-  return data_directory.string() + ".tmp";
+  return data_directory.string() + kStagingExtension;
 }
 
 }  // namespace

@@ -12,6 +12,10 @@ inline constexpr char kSettingsFileName[] = "mpp.conf";
 // Exists once the extension has been created.
 inline constexpr char kExtensionMarkerName[] = "mpp_extension_created";
 inline constexpr char kRestoreExtension[] = ".restore";
+// Marks a data directory or a file that is being written.
+inline constexpr char kStagingExtension[] = ".tmp";
+// The coordinator's stored node list and shard map, since release 0.2.0.
+inline constexpr char kLayoutFilePath[] = "global/9880";
 
 // Returns the directory in which a restore collects the server's files. It remains if the command
 // is killed, and the next restore replaces it.

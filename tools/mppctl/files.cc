@@ -6,9 +6,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <fstream>
-#include <sstream>
 #include <system_error>
+#include <thread>
 
 namespace mppctl {
 
@@ -39,13 +38,39 @@ FileDescriptor::~FileDescriptor() {
   if (descriptor_ >= 0) close(descriptor_);
 }
 
+namespace {
+
+// The owner of a directory could otherwise make root read any file for it. Returns a negative
+// descriptor if the file cannot be opened.
+FileDescriptor open_for_reading(const fs::path& path) {
+  constexpr int kFlags = O_RDONLY | O_CLOEXEC;
+  struct stat directory;
+  if (geteuid() != 0 || stat(fs::absolute(path).parent_path().c_str(), &directory) != 0 ||
+      directory.st_uid == 0) {
+    return FileDescriptor(open(path.c_str(), kFlags));
+  }
+  const int descriptor = open(path.c_str(), kFlags | O_NONBLOCK | O_NOFOLLOW);
+  const bool is_link = descriptor < 0 && errno == ELOOP;
+  FileDescriptor file(is_link ? open(path.c_str(), kFlags | O_NONBLOCK) : descriptor);
+  if (struct stat status; file.get() >= 0 && fstat(file.get(), &status) == 0 &&
+                          (is_link || status.st_nlink > 1) && status.st_uid != directory.st_uid) {
+    throw_error("\"{}\" is a link to a file of another user than the owner of its directory",
+                path.string());
+  }
+  return file;
+}
+
+}  // namespace
+
 std::optional<std::string> read_file(const fs::path& path, size_t offset) {
-  std::ifstream file(path, std::ios::binary);
-  if (!file) return std::nullopt;
-  if (offset > 0) file.seekg(static_cast<std::streamoff>(offset));
-  std::ostringstream content;
-  content << file.rdbuf();
-  return std::move(content).str();
+  const FileDescriptor file = open_for_reading(path);
+  if (file.get() < 0) return std::nullopt;
+  if (offset > 0) lseek(file.get(), static_cast<off_t>(offset), SEEK_SET);
+  std::string content;
+  char buffer[16384];
+  for (ssize_t count = 0; (count = read(file.get(), buffer, sizeof buffer)) > 0;)
+    content.append(buffer, count);
+  return content;
 }
 
 std::string read_first_line(const fs::path& path) {
@@ -55,7 +80,11 @@ std::string read_first_line(const fs::path& path) {
 
 void write_file(const fs::path& path, std::string_view content, mode_t mode,
                 std::optional<Account> owner) {
-  if (read_file(path) == content) return;
+  if (struct stat status; stat(path.c_str(), &status) == 0 &&
+                          (status.st_mode & ACCESSPERMS & ~mode) == 0 &&
+                          read_file(path) == content) {
+    return;
+  }
   const fs::path temporary_path = path.string() + ".tmp";
   fs::remove(temporary_path);
   const FileDescriptor file(temporary_path, O_WRONLY | O_CREAT | O_EXCL);
@@ -79,9 +108,22 @@ FileDescriptor make_memory_file(std::string_view content) {
   return file;
 }
 
-FileDescriptor lock_directory(const fs::path& directory) {
+bool try_lock_file(const FileDescriptor& file, std::chrono::seconds timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) check_system_call(-1, "lock a file");
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return true;
+}
+
+FileDescriptor lock_directory(const fs::path& directory, std::chrono::seconds timeout) {
   FileDescriptor file(directory / "lock", O_RDWR | O_CREAT);
-  check_system_call(flock(file.get(), LOCK_EX), "lock", directory);
+  if (!try_lock_file(file, timeout)) {
+    throw_error("another mppctl command has kept \"{}\" locked for {} s", directory.string(),
+                timeout.count());
+  }
   return file;
 }
 

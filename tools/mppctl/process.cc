@@ -6,6 +6,7 @@
 #include <fcntl.h>
 #include <grp.h>
 #include <pwd.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -78,6 +79,7 @@ pid_t spawn_process(const Command& command, const FileDescriptor& output) {
   const std::string failure = fmt::format("could not run \"{}\" in \"{}\"\n", arguments[0],
                                           command.working_directory.string());
 
+  const pid_t caller_pid = getpid();
   const pid_t pid = check_system_call(fork(), "start", arguments[0]);
   if (pid > 0) return pid;
   dup2(input.get(), STDIN_FILENO);
@@ -93,7 +95,9 @@ pid_t spawn_process(const Command& command, const FileDescriptor& output) {
     }
   }
   if (setsid() >= 0 && chdir(command.working_directory.c_str()) == 0 &&
-      switch_account(command.account)) {
+      switch_account(command.account) &&
+      (!command.is_killed_with_caller ||
+       (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == caller_pid))) {
     execv(arguments[0], arguments.data());
   }
   _exit(write(STDERR_FILENO, failure.data(), failure.size()) < 0 ? 126 : 127);

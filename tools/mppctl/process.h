@@ -22,6 +22,8 @@ struct Command {
   // A locked file that the process and its children keep open, so that the lock outlives a killed
   // caller.
   const FileDescriptor* lock = nullptr;
+  // Sends SIGKILL to the process when the calling thread ends.
+  bool is_killed_with_caller = false;
 };
 
 struct CommandResult {

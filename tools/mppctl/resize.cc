@@ -2,6 +2,8 @@
 // command can be interrupted at any step and repeated.
 
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
 
 #include <algorithm>
 #include <thread>
@@ -35,12 +37,23 @@ ClusterConfig resolve_target(const Options& options, const ClusterConfig& stored
   return target;
 }
 
+// Only one resize runs on a machine.
+FileDescriptor lock_resize(const fs::path& directory) {
+  read_stored_config(directory);
+  FileDescriptor file(directory / "resize.lock", O_RDWR | O_CREAT);
+  if (!try_lock_file(file, std::chrono::seconds(1)))
+    throw_error("another resize is running in \"{}\"; wait for it, or interrupt it",
+                directory.string());
+  return file;
+}
+
 class Resize {
  public:
   Resize(const Options& options, fs::path directory)
       : options_(options),
         directory_(std::move(directory)),
-        stored_(read_stored_config(directory_)),
+        lock_(lock_resize(directory_)),
+        stored_(read_stored_config(options)),
         target_(resolve_target(options, stored_)),
         coordinator_(stored_) {}
 
@@ -49,7 +62,7 @@ class Resize {
     set_data_nodes(format_node_list(target_) + removed_entries_, list_drained_names());
     wait_for_balance(stored_, std::chrono::seconds(options_.timeout_seconds));
     set_data_nodes(format_node_list(target_), list_drained_names());
-    apply_local_config(stored_, target_);
+    apply_local_config(target_);
     fmt::print("The cluster is balanced (data nodes: {}).\n", target_.get_data_node_count());
   }
 
@@ -66,19 +79,59 @@ class Resize {
     return names;
   }
 
-  // Names, hosts and zones have been validated, and need no escaping.
+  // Returns the name, the entry of mpp.data_nodes and is_drained of each node of the stored layout.
+  Rows read_members(Clock::time_point deadline) {
+    // Until the coordinator has loaded its layout, mpp.nodes shows the configured nodes.
+    constexpr char kQuery[] =
+        "SELECT name, format(',%s=%s:%s@%s', name, host, port, zone), is_drained FROM mpp.nodes "
+        "WHERE EXISTS (TABLE mpp.balance) ORDER BY node_index";
+    Rows members;
+    if (!wait_until(
+            [&] { return !(members = coordinator_.execute_statement(kQuery, deadline)).empty(); },
+            get_deadline())) {
+      throw_error("the coordinator did not load its shard map within --timeout ({} s)",
+                  options_.timeout_seconds);
+    }
+    return members;
+  }
+
+  static std::string describe_members(const Rows& members) {
+    std::string text;
+    for (const auto& row : members) text += fmt::format("{}={},", row[0], row[2]);
+    return text;
+  }
+
+  // Replaces the node list unless a resize on another machine has changed it meanwhile. Names,
+  // hosts and zones have been validated, and need no escaping.
   void set_data_nodes(const std::string& list, const std::vector<std::string>& drained_names) {
-    coordinator_.execute_statement(fmt::format("SELECT mpp.set_data_nodes('{}', '{}')", list,
-                                               absl::StrJoin(drained_names, ",")),
-                                   get_deadline());
+    Rows members;
+    for (const std::string_view entry : absl::StrSplit(list, ',', absl::SkipEmpty())) {
+      const std::string name(entry.substr(0, entry.find('=')));
+      members.push_back({name, "", std::ranges::count(drained_names, name) > 0 ? "t" : "f"});
+    }
+    // An attempt that has lost its connection may have set the list already.
+    const std::string statement = fmt::format(
+        "LOCK mpp.nodes IN SHARE UPDATE EXCLUSIVE MODE; "
+        "SELECT mpp.set_data_nodes('{}', '{}') FROM mpp.balance "
+        "WHERE (SELECT string_agg(format('%s=%s,', name, is_drained), '' ORDER BY node_index) "
+        "       FROM mpp.nodes) IN ('{}', '{}')",
+        list, absl::StrJoin(drained_names, ","), expected_members_, describe_members(members));
+    const Clock::time_point deadline = get_deadline();
+    while (coordinator_.execute_statement(statement, deadline).empty()) check_members(members);
+    expected_members_ = describe_members(members);
+  }
+
+  // Throws unless the coordinator's nodes are those that this command last saw, or `members`.
+  void check_members(const Rows& members = {}) {
+    const std::string actual = describe_members(read_members(get_deadline()));
+    if (actual != expected_members_ && actual != describe_members(members))
+      throw_error("another command has changed the data nodes during this resize");
   }
 
   // Adds the new nodes as drained ones, and checks them. If that fails, restores the node list.
   void add_empty_nodes() {
-    const Rows members = coordinator_.execute_statement(
-        "SELECT name, format(',%s=%s:%s@%s', name, host, port, zone), is_drained FROM mpp.nodes "
-        "ORDER BY node_index",
-        Clock::now());
+    const Rows members = read_members(Clock::now());
+    expected_members_ = describe_members(members);
     const std::span<const NodeConfig> nodes = target_.get_data_nodes();
     std::string original_list;
     std::vector<std::string> drained_names;
@@ -102,45 +155,60 @@ class Resize {
     for (size_t index = members.size(); index < nodes.size(); ++index)
       drained_names.push_back(nodes[index].name);
     try {
-      start_added_servers();
+      start_added_servers(std::min(members.size(), stored_.get_data_node_count()));
       set_data_nodes(original_list + "," + format_node_list(target_, members.size()),
                      drained_names);
       check_remaining_nodes();
     } catch (const std::exception&) {
       set_data_nodes(original_list, drained_names);
-      if (members.size() == stored_.get_data_node_count()) apply_local_config(target_, stored_);
+      if (members.size() == stored_.get_data_node_count()) apply_local_config(stored_);
       throw;
     }
   }
 
-  // Returns the servers of this machine that `config` has and `other` lacks.
-  [[nodiscard]] std::vector<Server> list_extra_servers(const ClusterConfig& config,
-                                                       const ClusterConfig& other) const {
+  // Returns the servers of this machine from the data node with `first_index` on.
+  [[nodiscard]] std::vector<Server> list_last_servers(const ClusterConfig& config,
+                                                      size_t first_index) const {
     std::vector<Server> servers;
     for (const NodeConfig& node : config.get_data_nodes()) {
-      if (node.host == config.local_host && node.data_index >= other.get_data_node_count())
+      if (node.host == config.local_host && node.data_index >= first_index)
         servers.emplace_back(node, directory_);
     }
     return servers;
   }
 
-  void start_added_servers() {
-    Options options{.directory = directory_, .timeout_seconds = options_.timeout_seconds};
-    for (const Server& server : list_extra_servers(target_, stored_))
+  void start_added_servers(size_t first_index) {
+    Options options{.directory = directory_,
+                    .timeout_seconds = options_.timeout_seconds,
+                    .is_restoring = options_.is_restoring};
+    for (const Server& server : list_last_servers(target_, first_index))
       options.node_names.push_back(server.get_node().name);
     if (options.node_names.empty()) return;
-    apply_local_config(stored_, target_);
+    apply_local_config(target_);
+    store_password(target_, directory_);
     start_cluster(options);
   }
 
-  // Stops the servers that only `previous` has. Their directories, which hold no replica, remain.
-  void apply_local_config(const ClusterConfig& previous, const ClusterConfig& next) {
-    const std::vector<Server> servers = list_extra_servers(previous, next);
-    if (!servers.empty() && next.has_standby()) std::this_thread::sleep_for(kVoterUpdateDelay);
+  // Stores the nodes of `next`, and stops this machine's others. Their directories, which hold no
+  // replica, remain.
+  void apply_local_config(const ClusterConfig& next) {
+    const size_t node_count = next.get_data_node_count();
+    if (next.has_standby() &&
+        !list_last_servers(read_stored_config(directory_), node_count).empty())
+      std::this_thread::sleep_for(kVoterUpdateDelay);
     const FileDescriptor lock = lock_directory(directory_);
+    // A restart may have stored other settings since this command began.
+    ClusterConfig config = read_stored_config(directory_);
+    const std::vector<Server> servers = list_last_servers(config, node_count);
+    if (!servers.empty()) check_members();
     run_in_parallel(servers.size(),
                     [&](size_t index) { servers[index].stop(false, get_deadline()); });
-    write_file(directory_ / kConfigFileName, serialize_config(next));
+    if (options_.data_node_count) {
+      set_data_node_count(config, node_count);
+    } else {
+      config.nodes = next.nodes;
+    }
+    write_file(directory_ / kConfigFileName, serialize_config(config));
   }
 
   // Each remaining node must be up, and have room for an equal share and for the replicated tables.
@@ -176,9 +244,12 @@ class Resize {
 
   const Options& options_;
   const fs::path directory_;
+  const FileDescriptor lock_;
   const ClusterConfig stored_;
   const ClusterConfig target_;
   CoordinatorClient coordinator_;
+  // The result of describe_members() for the coordinator's nodes, as this command has left them.
+  std::string expected_members_;
   // The nodes that the coordinator has and `target_` lacks. Each entry begins with a comma.
   std::string removed_entries_;
   std::vector<std::string> removed_names_;

@@ -4,8 +4,11 @@
 
 #include "common/backup_and_standby.h"
 #include "mppctl/backup_files.h"
+#include "mppctl/backup_shards.h"
 #include "mppctl/commands.h"
 #include "mppctl/data_directory.h"
+#include "mppctl/node_readiness.h"
+#include "mppctl/shards.h"
 #include "mppctl/standby.h"
 #include "storage/segment.h"
 
@@ -21,7 +24,9 @@ std::optional<fs::path> get_path_in_node(const std::string& path, const std::str
 class BackupReader {
  public:
   explicit BackupReader(const fs::path& directory)
-      : directory_(fs::absolute(directory)), manifest_(read_manifest(directory_)) {}
+      : directory_(fs::absolute(directory)), manifest_(read_manifest(directory_)) {
+    check_no_part_is_omitted(manifest_);
+  }
 
   [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
 
@@ -62,6 +67,7 @@ class BackupReader {
       for (const auto& [path, byte_count] : mpp::list_part_segments(node_directory)) {
         mpp::verify_segment_file(node_directory / path);
       }
+      check_part_replicas(manifest_, node_name, node_directory);
     }
     // Children first, so that the account cannot interfere with root's copy.
     for (auto path = directories.rbegin(); path != directories.rend(); ++path) {
@@ -113,9 +119,22 @@ void check_target_is_empty(const fs::path& directory) {
   for (const auto& entry : fs::directory_iterator(directory)) {
     if (entry.path().filename() == "lock" || entry.path().filename() == "runtime") continue;
     if (entry.is_directory() && fs::is_empty(entry.path())) continue;
-    if (entry.path().extension() == kRestoreExtension) continue;
+    const fs::path extension = entry.path().extension();
+    if (extension == kRestoreExtension || extension == kStagingExtension) continue;
+    if (entry.path().filename() == kRestoreMarkerName) continue;
     throw_error("cannot restore into \"{}\", which is not empty: it has \"{}\"", directory.string(),
                 entry.path().filename().string());
+  }
+}
+
+// Empties the data directories that an interrupted restore has created. No server has run in them,
+// because the cluster has no description yet.
+void discard_installed_servers(const ClusterConfig& config, const fs::path& directory) {
+  fs::remove(directory / "password");
+  for (const Server& server : select_servers(config, directory, {})) {
+    if (!server.has_data_directory()) continue;
+    for (const auto& entry : fs::directory_iterator(server.get_data_directory()))
+      fs::remove_all(entry.path());
   }
 }
 
@@ -150,13 +169,21 @@ size_t restore_files(Options options, const fs::path& directory) {
   const BackupReader backup(options.backup_directory);
   const Manifest& manifest = backup.get_manifest();
   fs::create_directories(directory);
-  const FileDescriptor lock = lock_directory(directory);
-  check_target_is_empty(directory);
+  const FileDescriptor lock = lock_directory(directory, options.get_timeout());
+  const std::optional<std::string> unfinished_backup = read_file(directory / kRestoreMarkerName);
+  const bool has_cluster = fs::exists(directory / kConfigFileName);
+  if (has_cluster && unfinished_backup == manifest.consistent_at) {
+    fmt::print("Continuing the interrupted restore of the commits up to {}.\n",
+               manifest.consistent_at);
+    return manifest.data_node_count;
+  }
 
   options.data_node_count = static_cast<int>(manifest.data_node_count);
   // The start validates these before it stores them.
   options.settings.clear();
   ClusterConfig config = resolve_config(options, std::nullopt);
+  if (unfinished_backup && !has_cluster) discard_installed_servers(config, directory);
+  check_target_is_empty(directory);
   if (config.get_data_node_count() < manifest.data_node_count) {
     throw_error(
         "the backup has {} data nodes, but the configuration has {}; add the others "
@@ -201,6 +228,8 @@ size_t restore_files(Options options, const fs::path& directory) {
                        progress);
     });
   }
+  if (!config.has_several_hosts()) try_check_layout_file(manifest, options.backup_directory);
+  write_file(directory / kRestoreMarkerName, manifest.consistent_at);
   install_servers(config, servers, context);
   write_file(directory / "password", config.password + "\n");
   write_file(directory / kConfigFileName, serialize_config(config));
@@ -210,18 +239,30 @@ size_t restore_files(Options options, const fs::path& directory) {
 
 }  // namespace
 
-void restore_cluster(const Options& options) {
+void restore_cluster(const Options& user_options) {
+  Options options = user_options;
+  options.is_restoring = true;
   const fs::path directory = get_cluster_directory(options);
   const size_t backup_node_count = restore_files(options, directory);
   Options start_options = options;
   start_options.data_node_count.reset();
-  start_cluster(start_options);
+  bool has_caught_up = true;
+  try {
+    start_cluster(start_options);
+  } catch (const CatchUpTimeout&) {
+    has_caught_up = false;
+  }
   const ClusterConfig config = read_stored_config(directory);
-  const size_t node_count = options.data_node_count.value_or(static_cast<int>(
-      std::ranges::count(config.get_data_nodes(), false, &NodeConfig::is_drained)));
-  const bool has_other_nodes =
-      node_count != backup_node_count || config.get_data_node_count() != backup_node_count;
-  if (has_other_nodes && find_local_coordinator(config, directory)) resize_cluster(options);
+  if (find_local_coordinator(config, directory)) {
+    // Also with the same node count, other nodes may be drained than in the backup.
+    if (options.config_path.empty() && !options.data_node_count)
+      options.data_node_count = static_cast<int>(backup_node_count);
+    resize_cluster(options);
+  } else if (!has_caught_up) {
+    wait_for_balance(config, options.get_timeout());
+  }
+  fs::remove(directory / kRestoreMarkerName);
+  sync_path(directory);
 }
 
 void verify_backup(const Options& options) {
@@ -242,6 +283,12 @@ void verify_backup(const Options& options) {
     run_in_parallel(node_names.size(), [&](size_t index) {
       backup.copy_node(node_names[index], {}, std::nullopt, progress);
     });
+  }
+  if (options.node_names.empty() &&
+      !try_check_layout_file(backup.get_manifest(), options.backup_directory)) {
+    throw_error(
+        "the files are intact, but release 0.2.0 wrote them while shards were changing, so only "
+        "\"mppctl restore\" can show whether the backup has all shards");
   }
   fmt::print("The {} is intact. It has the commits up to {}.\n",
              options.node_names.empty() ? "backup" : "selection",

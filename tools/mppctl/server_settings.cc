@@ -170,7 +170,7 @@ Settings compute_settings(const ClusterConfig& config, const NodeConfig& node,
 }
 
 std::string format_settings(const Settings& settings) {
-  std::string text = "# mppctl rewrites this file at every start; use its option --set.\n";
+  std::string text = fmt::format("{}\n", kSettingsHeader);
   for (const auto& [name, value] : settings) {
     text += fmt::format("{} = '{}'\n", name,
                         absl::StrReplaceAll(value, {{"'", "''"}, {"\\", "\\\\"}, {"\n", "\\n"}}));

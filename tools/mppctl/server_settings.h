@@ -7,6 +7,10 @@
 
 namespace mppctl {
 
+// The first line of a settings file. It tells which release has started the server.
+inline constexpr char kSettingsHeader[] =
+    "# mppctl " MPP_VERSION " rewrites this file at every start; use its option --set.";
+
 // Returns the data nodes from `first_index` on, in the form of the setting mpp.data_nodes.
 std::string format_node_list(const ClusterConfig& config, size_t first_index = 0);
 

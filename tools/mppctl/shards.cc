@@ -27,6 +27,8 @@ constexpr char kBalanceQuery[] = R"(
            AND NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_priority > 0)),
         last_error) job_error)";
 
+}  // namespace
+
 std::vector<size_t> list_data_indexes(const std::vector<Server>& servers) {
   std::vector<size_t> indexes;
   for (const Server& server : servers) {
@@ -37,20 +39,9 @@ std::vector<size_t> list_data_indexes(const std::vector<Server>& servers) {
   return indexes;
 }
 
-// Polls a query of one boolean. Returns false if it still returns false at the deadline.
-bool wait_while_false(const ClusterConfig& config, const std::string& query,
-                      Clock::time_point deadline) {
-  CoordinatorClient coordinator(config);
-  while (coordinator.try_execute(query) == Rows{{"f"}}) {
-    if (Clock::now() >= deadline) return false;
-    std::this_thread::sleep_for(kPollInterval);
-  }
-  return true;
-}
-
-}  // namespace
-
 std::optional<Rows> CoordinatorClient::try_execute(const std::string& statement) {
+  has_answered_ = false;
+  std::exception_ptr password_error;
   for (const NodeConfig& node : config_.nodes) {
     if (!node.is_coordinator()) continue;
     try {
@@ -59,12 +50,17 @@ std::optional<Rows> CoordinatorClient::try_execute(const std::string& statement)
         if (connection.fetch_value("SELECT pg_is_in_recovery()") == "t") continue;
         connection_ = std::move(connection);
       }
+      has_answered_ = true;
       return connection_->execute_statement(statement.c_str());
+    } catch (const PasswordError&) {
+      // A detached standby may have a former password.
+      password_error = std::current_exception();
     } catch (const std::runtime_error& error) {
-      last_error_ = error.what();
+      if (connection_ || !has_answered_) last_error_ = error.what();
       connection_.reset();
     }
   }
+  if (password_error && !has_answered_) std::rethrow_exception(password_error);
   return std::nullopt;
 }
 
@@ -84,27 +80,22 @@ void hand_over_shards(const ClusterConfig& config, const std::vector<Server>& se
       "SELECT bool_and(mpp.announce_node_stop(node_index)) FROM mpp.nodes WHERE state = 'up' AND "
       "node_index IN ({})",
       absl::StrJoin(indexes, ", "));
-  if (!wait_while_false(config, query, deadline)) {
+  CoordinatorClient coordinator(config);
+  const auto is_complete = [&] {
+    try {
+      const std::optional<Rows> rows = coordinator.try_execute(query);
+      return rows ? rows != Rows{{"f"}} : !coordinator.has_answered();
+    } catch (const PasswordError& error) {
+      throw_error(
+          "{}No node was stopped, because their shards cannot be handed over. Pass the current "
+          "password with --config, or use --immediate.",
+          error.what());
+    }
+  };
+  if (!wait_until(is_complete, deadline)) {
     fmt::print(stderr,
                "Not all shards were handed over in time. Their open transactions will fail, and "
                "those without another replica are unavailable until the next start.\n");
-  }
-}
-
-void wait_for_catch_up(const ClusterConfig& config, const std::vector<Server>& servers,
-                       Clock::time_point deadline) {
-  const std::vector<size_t> indexes = list_data_indexes(servers);
-  if (indexes.empty()) return;
-  const std::string query = fmt::format(R"(
-      WITH replicas AS (SELECT shards.*, node_index, nodes.state AS node_state, free_disk_bytes
-                        FROM mpp.shards JOIN mpp.nodes ON name = node)
-      SELECT count(*) = 0 FROM replicas
-      WHERE node_index IN ({}) AND state IN ('stale', 'copying') AND node_state <> 'refused'
-        AND free_disk_bytes IS DISTINCT FROM 0
-        AND shard IN (SELECT shard FROM replicas WHERE is_leader AND node_state = 'up'))",
-                                        absl::StrJoin(indexes, ", "));
-  if (!wait_while_false(config, query, deadline)) {
-    fmt::print(stderr, "Some replicas are still catching up; the view mpp.shards shows them.\n");
   }
 }
 

@@ -19,26 +19,28 @@ class CoordinatorClient {
   // `config` must outlive this object.
   explicit CoordinatorClient(const ClusterConfig& config) : config_(config) {}
 
-  // Returns nullopt if no coordinator answers or the statement fails.
+  // Returns nullopt if no coordinator answers or the statement fails. Throws PasswordError.
   std::optional<Rows> try_execute(const std::string& statement);
   // Repeats the idempotent statement until it succeeds, and throws its last error at the deadline.
   Rows execute_statement(const std::string& statement, Clock::time_point deadline);
+  // Returns whether the last attempt has opened a session, even if its statement failed.
+  [[nodiscard]] bool has_answered() const { return has_answered_; }
+  [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
 
  private:
   const ClusterConfig& config_;
   std::optional<Connection> connection_;
+  bool has_answered_ = false;
   std::string last_error_;
 };
+
+// Returns the indexes of the running data nodes among `servers`.
+std::vector<size_t> list_data_indexes(const std::vector<Server>& servers);
 
 // Moves the leaderships and votes of the data nodes among `servers` to other replicas, so that
 // their stop fails no transaction. Gives up at the deadline, or if no coordinator answers.
 void hand_over_shards(const ClusterConfig& config, const std::vector<Server>& servers,
                       Clock::time_point deadline);
-
-// Waits until the data nodes among `servers` have caught up with every shard that another node can
-// supply. Prints a notice if they have not at the deadline. Returns if no coordinator answers.
-void wait_for_catch_up(const ClusterConfig& config, const std::vector<Server>& servers,
-                       Clock::time_point deadline);
 
 // Prints progress until every shard has its planned size, replicas and leader, and no obsolete
 // replica is left. Throws if there is no progress for `timeout`.

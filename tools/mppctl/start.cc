@@ -1,11 +1,10 @@
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/str_replace.h>
 #include <openssl/rand.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
-#include <set>
 
 #include "common/file_limit.h"
 #include "mppctl/certificates.h"
@@ -13,9 +12,9 @@
 #include "mppctl/commands.h"
 #include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
+#include "mppctl/node_readiness.h"
 #include "mppctl/replication.h"
 #include "mppctl/server_settings.h"
-#include "mppctl/shards.h"
 #include "mppctl/standby.h"
 #include "mppctl/upgrade.h"
 
@@ -49,6 +48,11 @@ ClusterConfig resolve_config(const Options& options, const std::optional<Cluster
   if (!options.config_path.empty()) {
     config = read_config(options.config_path);
     config.local_host = options.host;
+    if (stored) {
+      config.option_setting_names = stored->option_setting_names;
+      for (const std::string& name : stored->option_setting_names)
+        config.settings[name] = stored->settings.at(name);
+    }
   } else if (stored && !options.data_node_count && !options.port) {
     config = *stored;
   } else {
@@ -63,6 +67,7 @@ ClusterConfig resolve_config(const Options& options, const std::optional<Cluster
       check_same_nodes(*stored, config);
       if (config.nodes[0].port == stored->nodes[0].port) config = *stored;
       config.settings = stored->settings;
+      config.option_setting_names = stored->option_setting_names;
     }
   }
   if (options.has_mirrors || (stored && stored->mirror_count > 0))
@@ -75,6 +80,7 @@ ClusterConfig resolve_config(const Options& options, const std::optional<Cluster
     const size_t equals = setting.find('=');
     if (equals == setting.npos) throw_error("--set {} does not have the form NAME=VALUE", setting);
     add_setting(config.settings, setting.substr(0, equals), setting.substr(equals + 1));
+    config.option_setting_names.insert(absl::AsciiStrToLower(setting.substr(0, equals)));
   }
   return config;
 }
@@ -98,28 +104,31 @@ void resolve_credential(const ClusterConfig& config, const fs::path& path,
 }
 
 void store_config(const ClusterConfig& config, const fs::path& directory) {
-  std::set<int> ports;
-  for (const NodeConfig& node : config.nodes) ports.insert(node.port);
-  std::string entries;
-  for (const int port : ports) {
-    entries += fmt::format("*:{}:*:postgres:{}\n", port,
-                           absl::StrReplaceAll(config.password, {{"\\", "\\\\"}, {":", "\\:"}}));
-  }
-  write_file(directory / "pgpass", entries);
-  write_file(directory / "password", config.password + "\n");
+  store_password(config, directory);
   write_file(directory / "secret", config.secret + "\n");
   write_file(directory / kRootCertificateName, issue_certificates(config.secret, {}).authority,
              0644);
   write_file(directory / kConfigFileName, serialize_config(config));
 }
 
-// Omits the other hosts' data nodes, which a resize changes while this host's servers run.
-std::string describe_local_servers(ClusterConfig config) {
+// Describes what this host's servers have been started with. A data node connects to the nodes of
+// lower index. The others, and those from `node_count` on, may change while the servers run.
+std::string describe_local_servers(ClusterConfig config, size_t node_count) {
+  size_t end_index = 0;
+  for (const NodeConfig& node : config.get_data_nodes()) {
+    if (node.host == config.local_host && node.data_index < node_count)
+      end_index = node.data_index + 1;
+  }
   std::erase_if(config.nodes, [&](const NodeConfig& node) {
-    return !node.is_coordinator() && node.host != config.local_host;
+    return !node.is_coordinator() && node.data_index >= end_index;
   });
-  for (NodeConfig& node : config.nodes) node.is_drained = false;
+  for (NodeConfig& node : config.nodes) {
+    node.is_drained = false;
+    if (node.is_coordinator() || node.host == config.local_host) continue;
+    node = {.host = node.host, .engine_port = node.engine_port, .role = node.role};
+  }
   config.former_mirrors.clear();
+  config.option_setting_names.clear();
   return serialize_config(config);
 }
 
@@ -158,43 +167,19 @@ void validate_settings(const Server& server, Settings settings, const LaunchCont
   }
 }
 
-// Waits until the coordinator, if it runs here, can use the data nodes that it should be able to.
-void wait_for_data_nodes(const ClusterConfig& config, const fs::path& directory,
-                         const Options& options, Clock::time_point deadline) {
-  const std::optional<Server> coordinator = find_local_coordinator(config, directory);
-  if (!coordinator) return;
-  const auto is_selected = [&](const NodeConfig& node) {
-    return options.node_names.empty() || std::ranges::count(options.node_names, node.name) > 0;
-  };
-  std::set<std::string> expected_names;
-  for (const NodeConfig& node : config.nodes) {
-    if (is_selected(node) || (is_selected(coordinator->get_node()) &&
-                              Server(node, directory).get_status().state == "running")) {
-      expected_names.insert(node.name);
-    }
+// A resize stores the shorter node list only at its end. Until then, the nodes that it removes have
+// replicas, so those beside the coordinator are still started.
+void keep_removed_nodes(const ClusterConfig& stored, const fs::path& directory,
+                        ClusterConfig& config) {
+  const size_t node_count = config.get_data_node_count();
+  if (stored.get_data_node_count() <= node_count) return;
+  const std::span<const NodeConfig> nodes = stored.get_data_nodes().subspan(node_count);
+  if (std::ranges::count(nodes, config.local_host, &NodeConfig::host) == 0 ||
+      std::ranges::none_of(select_servers(stored, directory, {}), is_acting_coordinator)) {
+    return;
   }
-  Connection connection(coordinator->get_node(), config.password, "postgres",
-                        {.recovery_deadline = deadline});
-  std::string problems;
-  const auto are_all_up = [&] {
-    problems.clear();
-    bool is_refused = false;
-    for (const auto& row : connection.execute_statement(
-             "SELECT name, state, last_error FROM mpp.nodes WHERE state <> 'up' "
-             "AND (NOT is_drained OR name IN (SELECT node FROM mpp.shards))")) {
-      if (!expected_names.contains(row[0])) continue;
-      problems += fmt::format("\n  node \"{}\" is {}: {}", row[0], row[1], row[2]);
-      is_refused |= row[1] == "refused";
-    }
-    if (is_refused)
-      throw_error("the coordinator is running, but cannot use all nodes:{}", problems);
-    return problems.empty();
-  };
-  if (!wait_until(are_all_up, deadline)) {
-    throw_error(
-        "the coordinator is running, but did not reach all nodes within --timeout ({} s):{}",
-        options.timeout_seconds, problems);
-  }
+  config.nodes.insert(config.nodes.begin() + 1 + node_count, nodes.begin(), nodes.end());
+  validate_config(config);
 }
 
 }  // namespace
@@ -213,31 +198,34 @@ LaunchContext make_launch_context(const ClusterConfig& config, const fs::path& d
 void start_cluster(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
   fs::create_directories(directory);
-  const FileDescriptor lock = lock_directory(directory);
+  std::optional<FileDescriptor> lock = lock_directory(directory, options.get_timeout());
   std::optional<ClusterConfig> stored;
   if (fs::exists(directory / kConfigFileName)) stored = read_config(directory / kConfigFileName);
   if (!stored && !options.node_names.empty() && options.config_path.empty()) {
     throw_error("there is no cluster in \"{}\"", directory.string());
   }
   ClusterConfig config = resolve_config(options, stored);
+  if (stored) {
+    check_no_earlier_release_runs(*stored, directory);
+    // Release 0.1.0 has no resize, so its stored description is current on every host.
+    if (is_format_upgrade_pending(*stored, directory)) check_same_node_count(*stored, config);
+    keep_removed_nodes(*stored, directory, config);
+  }
   const std::vector<Server> local_servers = select_servers(config, directory, {});
   std::vector<Server> servers = select_servers(config, directory, options.node_names);
   for (const Server& server : local_servers) {
-    if (stored || !fs::exists(get_restore_directory(server))) continue;
+    if (stored ||
+        (!fs::exists(get_restore_directory(server)) && !fs::exists(directory / kRestoreMarkerName)))
+      continue;
     throw_error("the restore into \"{}\" was interrupted; repeat it, or remove that directory",
                 directory.string());
   }
   if (!stored) {
     for (const Server& server : local_servers) check_memory_share(config, server.get_node());
   }
-  // The other hosts learn of a resize from their configuration file.
-  if (stored && !config.has_standby() &&
-      std::ranges::any_of(local_servers, is_acting_coordinator)) {
-    check_same_node_count(*stored, config);
-  }
   resolve_credential(config, directory / "secret", config.secret);
   resolve_credential(config, directory / "password", config.password);
-  const LaunchContext context = make_launch_context(config, directory, options);
+  LaunchContext context = make_launch_context(config, directory, options);
 
   const std::optional<Server> standby =
       extract_unattached_standby(config, directory, options, servers);
@@ -246,7 +234,8 @@ void start_cluster(const Options& options) {
   std::erase_if(stopped_servers, is_started);
   const bool has_changed = !stored || serialize_config(*stored) != serialize_config(config);
   const bool needs_restart =
-      !stored || describe_local_servers(*stored) != describe_local_servers(config);
+      !stored || describe_local_servers(*stored, stored->get_data_node_count()) !=
+                     describe_local_servers(config, stored->get_data_node_count());
   if (stored && needs_restart && options.node_names.empty() &&
       std::ranges::any_of(local_servers, is_started)) {
     throw_error("the cluster is running with other ports or settings; stop it first");
@@ -269,6 +258,7 @@ void start_cluster(const Options& options) {
     }
   }
   store_config(config, directory);
+  if (!options.is_restoring) fs::remove(directory / kRestoreMarkerName);
   for (const Server& server : stopped_servers) {
     if (!config.former_mirrors.empty() && !server.get_node().is_coordinator())
       remove_replication_state(server);
@@ -287,9 +277,11 @@ void start_cluster(const Options& options) {
   run_in_parallel(servers.size(),
                   [&](size_t index) { install_extension(servers[index], config, context); });
   if (standby) create_standby(config, *standby, context, options.is_forced);
-  finish_upgrade(config, directory, options, context);
+  if (finish_upgrade(config, directory, options, context))
+    context.deadline = Clock::now() + options.get_timeout();
+  // The remaining steps only wait, and must not delay a stop.
+  lock.reset();
   wait_for_data_nodes(config, directory, options, context.deadline);
-  wait_for_catch_up(config, servers, context.deadline);
   if (config.mirror_count >= count_zones(config)) {
     fmt::print(stderr,
                "With one data node, each row has only one copy until the cluster is resized.\n");

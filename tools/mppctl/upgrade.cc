@@ -5,6 +5,7 @@
 
 #include "mppctl/data_directory.h"
 #include "mppctl/replication.h"
+#include "mppctl/server_settings.h"
 #include "mppctl/shards.h"
 #include "mppctl/standby.h"
 
@@ -116,7 +117,45 @@ void remove_directory(const fs::path& path) {
   fs::remove_all(removed_path);
 }
 
+// A machine that has replaced a lost one has no stored description, which would list the mirrors.
+// Returns false unless a coordinator answers that the upgrade is pending.
+bool discover_former_mirrors(ClusterConfig& config, const Options& options,
+                             Clock::time_point deadline) {
+  CoordinatorClient coordinator(config);
+  std::optional<Rows> rows;
+  wait_until(
+      [&] {
+        rows = coordinator.try_execute("SELECT is_upgrade_pending FROM mpp.balance");
+        return !coordinator.has_answered() || (rows && !rows->empty());
+      },
+      deadline);
+  if (rows != Rows{{"t"}}) return false;
+  if (!options.config_path.empty())
+    config.former_mirrors = read_config(options.config_path).former_mirrors;
+  add_default_former_mirrors(config);
+  return true;
+}
+
 }  // namespace
+
+void check_no_earlier_release_runs(const ClusterConfig& stored, const fs::path& directory) {
+  for (const Server& server : select_servers(stored, directory, {})) {
+    if (server.get_status().pid &&
+        read_first_line(server.get_data_directory() / kSettingsFileName) != kSettingsHeader) {
+      throw_error("node \"{}\" runs another release than {}; stop the cluster before the upgrade",
+                  server.get_node().name, MPP_VERSION);
+    }
+  }
+}
+
+bool is_format_upgrade_pending(const ClusterConfig& stored, const fs::path& directory) {
+  // That release wrote no version to the marker, and had no layout file.
+  return !stored.former_mirrors.empty() ||
+         std::ranges::any_of(select_servers(stored, directory, {}), [](const Server& server) {
+           return read_file(server.get_data_directory() / kExtensionMarkerName) == "" &&
+                  !fs::exists(server.get_data_directory() / kLayoutFilePath);
+         });
+}
 
 void install_extension(const Server& server, const ClusterConfig& config,
                        const LaunchContext& context) {
@@ -152,7 +191,7 @@ std::vector<Server> list_former_mirrors(const ClusterConfig& config, const fs::p
   return servers;
 }
 
-void finish_upgrade(ClusterConfig config, const fs::path& directory, const Options& options,
+bool finish_upgrade(ClusterConfig config, const fs::path& directory, const Options& options,
                     LaunchContext context) {
   const std::chrono::seconds timeout(options.timeout_seconds);
   const std::optional<Server> coordinator = find_local_coordinator(config, directory);
@@ -169,10 +208,16 @@ void finish_upgrade(ClusterConfig config, const fs::path& directory, const Optio
         context.deadline);
   }
   const bool must_upgrade_storages = is_pending == Rows{{"t"}};
-  if (!must_upgrade_storages && config.former_mirrors.empty()) return;
+  if (config.former_mirrors.empty() && config.mirror_count > 0 && !options.is_restoring &&
+      (must_upgrade_storages || !coordinator) &&
+      !list_data_indexes(select_servers(config, directory, options.node_names)).empty()) {
+    if (ClusterConfig assumed = config; discover_former_mirrors(assumed, options, context.deadline))
+      recover_from_mirrors(assumed, directory, context, timeout);
+  }
+  if (!must_upgrade_storages && config.former_mirrors.empty()) return false;
   recover_from_mirrors(config, directory, context, timeout);
   if (must_upgrade_storages) upgrade_storages(config, coordinator->get_node());
-  if (config.former_mirrors.empty()) return;
+  if (config.former_mirrors.empty()) return true;
 
   const std::vector<Server> mirrors = list_former_mirrors(config, directory);
   for (const Server& mirror : mirrors) mirror.stop(false, Clock::now() + timeout);
@@ -187,12 +232,19 @@ void finish_upgrade(ClusterConfig config, const fs::path& directory, const Optio
                first_node.host, config.former_mirrors[0].host);
   }
   wait_for_balance(config, timeout);
-  for (const Server& mirror : mirrors)
-    remove_directory(fs::weakly_canonical(mirror.get_data_directory()));
+  for (const Server& mirror : mirrors) {
+    if (count_zones(config) > 1) {
+      remove_directory(fs::weakly_canonical(mirror.get_data_directory()));
+    } else {
+      fmt::print(stderr, "No other data node can replace the copy in \"{}\", which is kept.\n",
+                 mirror.get_data_directory().string());
+    }
+  }
   for (const Server& server : select_servers(config, directory, {}))
     remove_directory(get_outdated_directory(server));
   config.former_mirrors.clear();
   write_file(directory / kConfigFileName, serialize_config(config));
+  return true;
 }
 
 }  // namespace mppctl

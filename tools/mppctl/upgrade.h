@@ -1,14 +1,20 @@
 #pragma once
 
-// Upgrades a cluster of release 0.1.0. Every step is idempotent, and none removes a copy of the
-// data before the coordinator reports that all shards have their replicas. docs/upgrade.md is its
-// manual.
+// Upgrades a cluster of an earlier release. Every step is idempotent, and none removes a copy of
+// the data before the coordinator reports that all shards have their replicas. docs/upgrade.md is
+// its manual.
 
 #include <vector>
 
 #include "mppctl/commands.h"
 
 namespace mppctl {
+
+// Throws if a server of this machine runs that another release has started.
+void check_no_earlier_release_runs(const ClusterConfig& stored, const fs::path& directory);
+
+// Returns whether this machine has a data directory or a mirror server of release 0.1.0.
+bool is_format_upgrade_pending(const ClusterConfig& stored, const fs::path& directory);
 
 // Creates the extension on a new server, or updates it in all databases of an older one.
 void install_extension(const Server& server, const ClusterConfig& config,
@@ -20,8 +26,9 @@ void remove_replication_state(const Server& server);
 // Returns the mirror servers of release 0.1.0 whose directories are on this machine.
 std::vector<Server> list_former_mirrors(const ClusterConfig& config, const fs::path& directory);
 
-// Called when this machine's servers run. Returns at once unless the cluster needs the upgrade.
-void finish_upgrade(ClusterConfig config, const fs::path& directory, const Options& options,
+// Called when this machine's servers run. Returns false at once unless the cluster needs the
+// upgrade.
+bool finish_upgrade(ClusterConfig config, const fs::path& directory, const Options& options,
                     LaunchContext context);
 
 }  // namespace mppctl

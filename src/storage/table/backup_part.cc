@@ -132,6 +132,16 @@ PartFileSizes list_part_segments(const fs::path& part_directory) {
   return {files.begin(), files.end()};
 }
 
+std::set<ShardReplica> list_part_replicas(const fs::path& part_directory) {
+  std::set<ShardReplica> replicas;
+  read_records(part_directory / kRestoredRecordsFileName, [&](RecordId id, std::string_view value) {
+    const Record record = decode_record(id, value);
+    const auto* replica = std::get_if<ReplicaRecord>(&record);
+    if (replica != nullptr && replica->is_complete) replicas.insert(replica->replica);
+  });
+  return replicas;
+}
+
 PartFileSizes begin_backup_part(const fs::path& part_directory, const std::set<ShardId>& shard_ids,
                                 absl::FunctionRef<void(const fs::path&)> write_records) {
   if (fs::exists(part_directory / kManifestFileName) ||

@@ -31,6 +31,9 @@ using PartFileSizes = std::vector<std::pair<std::string, uint64_t>>;
 // segment that is stored in its record, is damaged.
 PartFileSizes list_part_segments(const std::filesystem::path& part_directory);
 
+// Returns the complete replicas that the records in `part_directory` hold.
+std::set<ShardReplica> list_part_replicas(const std::filesystem::path& part_directory);
+
 // Creates the part, or continues an unfinished one. Calls `write_records` with the path of the
 // records, and keeps only the node's own and those of `shard_ids`. Removes the segment files that
 // these do not name, and returns all files of the part.

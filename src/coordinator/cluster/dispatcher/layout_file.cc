@@ -4,8 +4,10 @@
 
 #include "common/serialization.h"
 #include "coordinator/cluster/shared/cluster_file.h"
+#include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/logged_file.h"
 #include "engine/control/shard_allocation.h"
+#include "postgres/datum_conversion.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 
@@ -32,9 +34,10 @@ struct Header {
   }
 };
 
-std::string read_block(BlockNumber block_number, size_t byte_count) {
+std::string read_block(BlockNumber block_number, size_t byte_count,
+                       RelFileNumber file_number = kLayoutFileNumber) {
   std::string bytes(byte_count, '\0');
-  update_block(kLayoutFileNumber, block_number, block_number == 0, [&](Page page) {
+  update_block(file_number, block_number, block_number == 0, [&](Page page) {
     std::copy_n(PageGetContents(page), byte_count, bytes.begin());
     return false;
   });
@@ -66,7 +69,16 @@ ClusterLayout make_first_layout() {
   const std::vector<ClusterNode>& nodes = get_configured_nodes();
   // Only format version 1 wrote the cluster file without a layout.
   if (std::filesystem::exists(fmt::format("global/{}", kClusterFileNumber))) {
-    ClusterLayout layout = make_layout(make_initial_shard_map(nodes.size(), 1));
+    // Its rows were hashed for the node count in that file. A resize adds any further nodes.
+    const auto [format_version, node_count] = deserialize<std::pair<uint32_t, uint32_t>>(
+        read_block(0, 2 * sizeof(uint32_t), kClusterFileNumber));
+    if (node_count == 0 || node_count > nodes.size()) {
+      throw_error(sqlstate::kInvalidParameterValue,
+                  "the cluster to upgrade has {} data nodes, but mpp.data_nodes has {} entries",
+                  node_count, nodes.size());
+    }
+    ClusterLayout layout = make_layout(make_initial_shard_map(node_count, 1));
+    layout.nodes.assign(nodes.begin(), nodes.begin() + node_count);
     layout.is_upgrade_pending = true;
     return layout;
   }
@@ -75,10 +87,18 @@ ClusterLayout make_first_layout() {
   return make_initial_layout(allocation_nodes, get_copy_count());
 }
 
-}  // namespace
+// The header is durable before the file grows, so a longer file without one has lost that block.
+void create_layout() {
+  const std::string path = fmt::format("global/{}", kLayoutFileNumber);
+  if (read_header().format_version == 0 && std::filesystem::file_size(path) > BLCKSZ) {
+    throw_error(sqlstate::kDataCorrupted, "block 0 of file \"{}\" is empty", path);
+  }
+  write_block(0, serialize(Header{kFormatVersion}));
+  call_postgres([] { XLogFlush(XactLastRecEnd); });
+  write_layout(make_first_layout());
+}
 
-ClusterLayout load_layout() {
-  if (read_header().first_block == 0) write_layout(make_first_layout());
+ClusterLayout read_layout() {
   const Header header = read_header();
   if (header.format_version != kFormatVersion) {
     throw_error(sqlstate::kDataCorrupted, "file \"global/{}\" has format version {}, not {}",
@@ -89,7 +109,14 @@ ClusterLayout load_layout() {
     bytes += read_block(header.get_block_number(bytes.size()),
                         std::min(kBytesPerBlock, header.byte_count - bytes.size()));
   }
-  auto layout = deserialize<ClusterLayout>(bytes, sqlstate::kDataCorrupted);
+  return deserialize<ClusterLayout>(bytes, sqlstate::kDataCorrupted);
+}
+
+}  // namespace
+
+ClusterLayout load_layout() {
+  if (read_header().first_block == 0) create_layout();
+  ClusterLayout layout = read_layout();
   apply_configured_nodes(get_configured_nodes(), layout);
   return layout;
 }
@@ -100,3 +127,19 @@ uint64_t flush_layout(const ClusterLayout& layout) {
 }
 
 }  // namespace mpp
+
+extern "C" {
+
+PG_FUNCTION_INFO_V1(mpp_read_shard_map);
+Datum mpp_read_shard_map(FunctionCallInfo /*fcinfo*/) {
+  return mpp::call_cpp([] {
+    if (mpp::get_node_role() != mpp::NodeRole::kCoordinator) {
+      mpp::throw_error(mpp::sqlstate::kFeatureNotSupported, "only a coordinator has a shard map");
+    }
+    // Waits until the dispatcher has stored a layout.
+    mpp::get_shard_map();
+    const std::string bytes = mpp::serialize(mpp::read_layout().map);
+    return mpp::call_postgres([&] { return mpp::make_varlena(bytes); });
+  });
+}
+}

@@ -1,0 +1,105 @@
+#include "mppctl/backup_shards.h"
+
+#include <algorithm>
+#include <regex>
+
+#include "common/serialization.h"
+#include "mppctl/data_directory.h"
+#include "mppctl/runtime.h"
+
+namespace mppctl {
+namespace {
+
+std::string describe_shard(mpp::ShardId shard_id) {
+  return shard_id == mpp::kReplicatedShardId ? "the replicated tables"
+                                             : fmt::format("shard {}", shard_id);
+}
+
+std::string get_layout_path() {
+  return fmt::format("{}/{}", kBackupCoordinatorName, kLayoutFilePath);
+}
+
+// src/coordinator/cluster/README.md describes the file. The layout begins with the shard map.
+mpp::ShardMap read_layout_file(const fs::path& path) {
+  constexpr size_t kBlockBytes = 8192;
+  constexpr size_t kPageHeaderBytes = 24;
+  const std::string file = read_file(path).value();
+  const auto read_block = [&](size_t number) {
+    return file.substr(number * kBlockBytes + kPageHeaderBytes, kBlockBytes - kPageHeaderBytes);
+  };
+  const auto [format_version, first_block, byte_count] =
+      mpp::ByteReader(read_block(0)).read<std::tuple<uint32_t, uint32_t, uint64_t>>();
+  std::string bytes;
+  for (size_t number = first_block; bytes.size() < byte_count; number += 2)
+    bytes += read_block(number);
+  return mpp::ByteReader(bytes).read<mpp::ShardMap>();
+}
+
+bool has_layout_change_in_wal(const fs::path& data_directory) {
+  const std::string label = read_file(data_directory / "backup_label").value();
+  std::smatch match;
+  if (!std::regex_search(label, match, std::regex(R"(START WAL LOCATION: (\S+) \(file (\w{8}))")))
+    throw_error("the backup is corrupt: its backup_label has no start position");
+  const std::string timeline = "0x" + match.str(2);
+  const auto has_record = [&](const std::string& filter) {
+    // The program always fails, at the end of the WAL.
+    return run_command({.arguments = {find_runtime().server_prefix / "bin/pg_waldump", "--limit=1",
+                                      "--path", fs::absolute(data_directory) / "pg_wal", "--start",
+                                      match.str(1), "--timeline", timeline, filter}})
+               .output.find("rmgr: ") != std::string::npos;
+  };
+  if (!has_record("--rmgr=LogicalMessage"))
+    throw_error("the backup is corrupt: its WAL ends before the consistent point");
+  return has_record("--relation=1664/0/" + fs::path(kLayoutFilePath).filename().string());
+}
+
+}  // namespace
+
+std::vector<mpp::Shard> list_shards(const mpp::ShardMap& map) {
+  std::vector<mpp::Shard> shards = map.shards;
+  shards.push_back(map.replicated_shard);
+  return shards;
+}
+
+void check_part_replicas(const Manifest& manifest, const std::string& part_name,
+                         const fs::path& part_directory) {
+  const auto entry = manifest.replicas.find(part_name);
+  if (entry == manifest.replicas.end()) return;
+  const std::set<mpp::ShardReplica> replicas = mpp::list_part_replicas(part_directory);
+  for (const mpp::ShardReplica replica : entry->second) {
+    if (replicas.contains(replica)) continue;
+    throw_error("the backup is incomplete: part \"{}\" lacks {}", part_name,
+                describe_shard(replica.shard_id));
+  }
+}
+
+void check_no_part_is_omitted(const Manifest& manifest) {
+  // Release 0.1.0 had no layout file, and one shard on each node.
+  const bool has_layout = manifest.files.contains(get_layout_path());
+  for (size_t index = 0; index < manifest.data_node_count; ++index) {
+    const std::string name = get_backup_node_name(index);
+    if ((!has_layout || manifest.replicas.contains(name)) && !manifest.has_part(name))
+      throw_error("the backup is incomplete: it has no part \"{}\"", name);
+  }
+}
+
+bool try_check_layout_file(const Manifest& manifest, const fs::path& backup_directory) {
+  if (!manifest.replicas.empty() || !manifest.files.contains(get_layout_path())) return true;
+  if (has_layout_change_in_wal(backup_directory / kBackupCoordinatorName)) return false;
+  std::map<size_t, std::set<mpp::ShardReplica>> replicas_by_node;
+  for (size_t index = 0; index < manifest.data_node_count; ++index) {
+    if (const std::string name = get_backup_node_name(index); manifest.has_part(name))
+      replicas_by_node[index] = mpp::list_part_replicas(backup_directory / name);
+  }
+  for (const mpp::Shard& shard :
+       list_shards(read_layout_file(backup_directory / get_layout_path()))) {
+    if (std::ranges::none_of(shard.replicas, [&](mpp::ReplicaLocation location) {
+          return replicas_by_node[location.node_index].contains({shard.id, location.replica_id});
+        })) {
+      throw_error("the backup is incomplete: no part has {}", describe_shard(shard.id));
+    }
+  }
+  return true;
+}
+
+}  // namespace mppctl
