@@ -19,7 +19,8 @@ PYTEST = pytest -n $(PYTEST_JOBS) --dist worksteal --durations 20
 CTEST = ctest --output-on-failure --no-tests=error --timeout 900 -j $(CORE_COUNT) --test-dir
 
 .PHONY: build configure environment test unit-test integration-test sanitize sanitize-address \
-  sanitize-thread sanitized-build sanitize-integration upgrade-test lint format demo package clean
+  sanitize-thread sanitized-build sanitize-integration previous-releases upgrade-test lint format \
+  demo package clean
 .NOTPARALLEL:
 
 build: configure
@@ -45,17 +46,28 @@ unit-test: build
 integration-test: build
 	$(PYTEST) $(PYTEST_ARGUMENTS)
 
-# Release 0.1.0, from this repository's history.
-build-previous/Makefile:
-	mkdir -p $(@D)
-	git archive 7d6d4fd | tar -x -C $(@D)
+# The earlier releases, from this repository's history.
+build-0.1.0/Makefile: COMMIT = 7d6d4fd
+build-0.2.0/Makefile: COMMIT = fda57e7
+build-0.1.0/Makefile build-0.2.0/Makefile: | environment
+	rm -rf $(@D) $(@D).tmp
+	mkdir $(@D).tmp
+	git archive --output=$(@D).tmp/source.tar $(COMMIT)
+	tar -xf $(@D).tmp/source.tar -C $(@D).tmp
+	ln -s $(ENVIRONMENT) $(@D).tmp/.env
+	mv $(@D).tmp $(@D)
 
-build-previous/build/bin/mppctl: build-previous/Makefile
-	$(MAKE) -C build-previous build TARGETS="pg_mpp extension_script mppctl"
+build-%/build/bin/mppctl: build-%/Makefile
+	$(MAKE) -C build-$* build TARGETS="pg_mpp extension_script"
+	$(MAKE) -C build-$* build TARGETS=mppctl
 
-MPP_PREVIOUS_BIN_DIRECTORY ?= build-previous/build/bin
-upgrade-test: build $(MPP_PREVIOUS_BIN_DIRECTORY)/mppctl
-	MPP_PREVIOUS_BIN_DIRECTORY=$(abspath $(MPP_PREVIOUS_BIN_DIRECTORY)) $(PYTEST) -m previous_release
+MPP_PREVIOUS_BIN_DIRECTORY ?= build-0.1.0/build/bin
+MPP_FORMAT_2_BIN_DIRECTORY ?= build-0.2.0/build/bin
+previous-releases: $(MPP_PREVIOUS_BIN_DIRECTORY)/mppctl $(MPP_FORMAT_2_BIN_DIRECTORY)/mppctl
+
+upgrade-test: build previous-releases
+	MPP_PREVIOUS_BIN_DIRECTORY=$(abspath $(MPP_PREVIOUS_BIN_DIRECTORY)) \
+	MPP_FORMAT_2_BIN_DIRECTORY=$(abspath $(MPP_FORMAT_2_BIN_DIRECTORY)) $(PYTEST) -m previous_release
 
 build-asan/build.ninja: | environment
 	$(CONFIGURE) -DMPP_SANITIZE=address,undefined
@@ -102,4 +114,4 @@ package: build
 	tar -C build --owner=0 --group=0 --exclude=$(PACKAGE)/lock -czf build/$(PACKAGE).tar.gz $(PACKAGE)
 
 clean:
-	rm -rf build build-asan build-tsan
+	rm -rf build build-*

@@ -83,6 +83,8 @@ def advance_row_ids(cluster, next_row_id):
         "  FROM mpp_internal.records WHERE get_byte(value, 1) = 4)",
         node,
     )
+    # The next start then computes a new checksum of the records.
+    cluster.execute("COMMENT ON TABLE mpp_internal.records IS NULL", node)
     cluster.restart(node)
 
 

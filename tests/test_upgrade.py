@@ -1,6 +1,6 @@
-"""Clusters and backups of release 0.1.0 open whole.
+"""Clusters and backups of releases 0.1.0 and 0.2.0 open whole.
 
-The tests marked `previous_release` run that release's mppctl; `make upgrade-test` builds it.
+The tests marked `previous_release` run their mppctl, which `make upgrade-test` builds.
 """
 
 import os
@@ -13,7 +13,8 @@ import psycopg
 import pytest
 
 from harness import Cluster, run_mppctl, wait_until
-from harness.accounts import create_accounts
+from harness.accounts import create_accounts, run_in_background
+from harness.commands import edit_manifest, get_mppctl_error
 from harness.hosts import Hosts
 from harness.node import Node
 from harness.paths import BIN_DIRECTORY
@@ -22,6 +23,7 @@ from upgrade_data import SETTINGS, check_tables, store_tables
 
 # Release 0.1.0 wrote this backup of two nodes after store_tables(). Its password has no other use.
 BACKUP_ARCHIVE = Path(__file__).with_name("backup-0.1.0.tar.xz")
+RELEASES = ["0.1.0", "0.2.0"]
 EXTENSION_QUERY = """
     SELECT pg_describe_object(classid, objid, 0),
            CASE classid WHEN 'pg_proc'::regclass THEN pg_get_functiondef(objid)
@@ -47,12 +49,20 @@ def make_server(cluster, name):
     return Node(name, 0, cluster.directory / name, cluster.directory / "logs" / f"{name}.log")
 
 
-def get_previous_bin_directory():
-    return Path(os.environ["MPP_PREVIOUS_BIN_DIRECTORY"])
+def get_previous_bin_directory(release="0.1.0"):
+    variables = {"0.1.0": "MPP_PREVIOUS_BIN_DIRECTORY", "0.2.0": "MPP_FORMAT_2_BIN_DIRECTORY"}
+    return Path(os.environ[variables[release]])
 
 
-def run_previous_mppctl(cluster, *arguments):
-    run_mppctl(*arguments, "--dir", cluster.directory, bin_directory=get_previous_bin_directory())
+def run_previous_mppctl(cluster, *arguments, release="0.1.0"):
+    bin_directory = get_previous_bin_directory(release)
+    run_mppctl(*arguments, "--dir", cluster.directory, bin_directory=bin_directory)
+
+
+def extract_stored_backup(directory):
+    with tarfile.open(BACKUP_ARCHIVE) as archive:
+        archive.extractall(directory, filter="data")
+    return directory / "backup"
 
 
 def fail_over_first_node(cluster):
@@ -61,11 +71,10 @@ def fail_over_first_node(cluster):
     wait_until(lambda: cluster.execute(query) == [("up",)], ignored_errors=(psycopg.Error,))
 
 
-def start_previous_release(cluster, *arguments):
+def start_previous_release(cluster, *arguments, release="0.1.0"):
     settings = [f"--set={name}={value}" for name, value in cluster.settings.items()]
-    run_previous_mppctl(
-        cluster, "start", "--nodes=2", f"--port={cluster.port}", *settings, *arguments
-    )
+    layout = (f"--nodes={len(cluster.data_nodes)}", f"--port={cluster.port}")
+    run_previous_mppctl(cluster, "start", *layout, *settings, *arguments, release=release)
 
 
 def restore_and_check(cluster, backup_directory):
@@ -77,29 +86,42 @@ def restore_and_check(cluster, backup_directory):
 
 
 def test_stored_backup_is_restored(cluster, upgraded, tmp_path):
-    with tarfile.open(BACKUP_ARCHIVE) as archive:
-        archive.extractall(tmp_path, filter="data")
+    restore_and_check(upgraded, extract_stored_backup(tmp_path))
+    assert upgraded.execute(EXTENSION_QUERY) == cluster.execute(EXTENSION_QUERY)
+
+
+def test_stored_backup_is_restored_onto_more_hosts(tmp_path):
+    backup = extract_stored_backup(tmp_path)
+    with Hosts(tmp_path / "hosts", node_count=3) as hosts:
+        hosts.password = (backup / "password").read_text().strip()
+        hosts.edit_config('password = "password"', f'password = "{hosts.password}"')
+        hosts.start("restore", "--from", backup)
+        with hosts.connect() as session:
+            insertion = "INSERT INTO parcels SELECT id + 0 FROM parcels ON CONFLICT DO NOTHING"
+            assert session.execute(insertion).rowcount == 0
+        assert hosts.execute("SELECT count(*) FROM parcels") == [(5400,)]
+
+
+@pytest.mark.previous_release
+@pytest.mark.parametrize("release", RELEASES)
+def test_backup_of_the_previous_release_is_restored(cluster, upgraded, tmp_path, release):
+    start_previous_release(upgraded, release=release)
+    store_tables(upgraded)
+    run_previous_mppctl(upgraded, "backup", "--to", tmp_path / "backup", release=release)
+    run_previous_mppctl(upgraded, "stop", release=release)
+    shutil.rmtree(upgraded.directory)
     restore_and_check(upgraded, tmp_path / "backup")
     assert upgraded.execute(EXTENSION_QUERY) == cluster.execute(EXTENSION_QUERY)
 
 
 @pytest.mark.previous_release
-def test_backup_of_the_previous_release_is_restored(upgraded, tmp_path):
-    start_previous_release(upgraded)
-    store_tables(upgraded)
-    run_previous_mppctl(upgraded, "backup", "--to", tmp_path / "backup")
-    run_previous_mppctl(upgraded, "stop")
-    shutil.rmtree(upgraded.directory)
-    restore_and_check(upgraded, tmp_path / "backup")
-
-
-@pytest.mark.previous_release
+@pytest.mark.parametrize("release", RELEASES)
 @pytest.mark.parametrize("is_crashed", [False, True], ids=["stopped", "crashed"])
 @pytest.mark.parametrize("options", ["", "--mirrors", "--standby", "--mirrors --standby"])
-def test_cluster_is_upgraded(upgraded, options, is_crashed):
-    start_previous_release(upgraded, *options.split())
+def test_cluster_is_upgraded(upgraded, options, is_crashed, release):
+    start_previous_release(upgraded, *options.split(), release=release)
     store_tables(upgraded)
-    run_previous_mppctl(upgraded, "stop", *["--immediate"] * is_crashed)
+    run_previous_mppctl(upgraded, "stop", *["--immediate"] * is_crashed, release=release)
     upgraded.start()
     check_tables(upgraded)
     assert list_copy_counts(upgraded) == [1 + ("--mirrors" in options)] * 8
@@ -109,7 +131,7 @@ def test_cluster_is_upgraded(upgraded, options, is_crashed):
     if "--standby" in options:
         upgraded.coordinator.kill()
         run_mppctl("promote", "--dir", upgraded.directory)
-        port = upgraded.port + (9 if "--mirrors" in options else 5)
+        port = upgraded.port + (9 if "--mirrors" in options and release == "0.1.0" else 5)
         assert upgraded.connect(port=port).execute("DELETE FROM parcels").rowcount == row_count
 
 
@@ -160,4 +182,105 @@ def test_several_hosts_are_upgraded_after_a_failover(tmp_path):
         hosts.coordinator.kill()
         hosts.promote()
         hosts.data_nodes[1].kill()
+        assert hosts.fetch_balance() == 0
+
+
+@pytest.mark.previous_release
+@pytest.mark.parametrize("release", RELEASES)
+def test_start_beside_the_previous_release_changes_nothing(upgraded, release):
+    start_previous_release(upgraded, release=release)
+    store_tables(upgraded)
+    assert "stop the cluster" in get_mppctl_error("start", "--dir", upgraded.directory)
+    run_previous_mppctl(upgraded, "stop", release=release)
+    upgraded.start()
+    check_tables(upgraded)
+
+
+@pytest.mark.previous_release
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_upgrade_refuses_another_node_count(tmp_path, node_count):
+    with Hosts(tmp_path / "hosts", node_count=3) as hosts:
+        hosts.set_data_nodes(2)
+        hosts.bin_directory = get_previous_bin_directory()
+        hosts.start()
+        create_accounts(hosts)
+        for node in (hosts.coordinator, hosts.standby, *hosts.data_nodes):
+            hosts.run("stop", node)
+        hosts.bin_directory = BIN_DIRECTORY
+        hosts.set_data_nodes(node_count)
+        assert "has 2 data nodes" in get_mppctl_error("start", *hosts.get_layout(hosts.coordinator))
+        hosts.set_data_nodes(2)
+        hosts.start()
+        assert hosts.fetch_balance() == 0
+
+
+@pytest.mark.previous_release
+def test_unfinished_upgrade_is_not_backed_up(upgraded, tmp_path):
+    start_previous_release(upgraded)
+    store_tables(upgraded)
+    upgraded.execute("CREATE DATABASE monitoring")
+    upgraded.connect(dbname="monitoring").execute("CREATE VIEW states AS TABLE mpp.nodes")
+    run_previous_mppctl(upgraded, "stop")
+    backup = ("backup", "--dir", upgraded.directory, "--to", tmp_path / "backup")
+    with pytest.raises(RuntimeError, match="cannot drop view"):
+        run_previous_mppctl(upgraded, "start", release="0.2.0")
+    query = "SELECT bool_and(state = 'up') FROM mpp.nodes"
+    wait_until(lambda: upgraded.fetch_value(query))
+    assert "the upgrade is unfinished" in get_mppctl_error(*backup)
+    # That release writes a backup without rows.
+    run_previous_mppctl(upgraded, "backup", "--to", tmp_path / "backup", release="0.2.0")
+    assert "no part has shard" in get_mppctl_error("verify-backup", "--from", tmp_path / "backup")
+    upgraded.connect(dbname="monitoring").execute("DROP VIEW states")
+    upgraded.restart()
+    check_tables(upgraded)
+
+
+@pytest.mark.previous_release
+@pytest.mark.parametrize("release", RELEASES)
+def test_omitted_part_of_an_earlier_backup_is_found(upgraded, tmp_path, release):
+    start_previous_release(upgraded, release=release)
+    run_previous_mppctl(upgraded, "backup", "--to", tmp_path / "backup", release=release)
+    with edit_manifest(tmp_path / "backup") as manifest:
+        manifest["directories"].remove("data1")
+    assert "is incomplete" in get_mppctl_error("verify-backup", "--from", tmp_path / "backup")
+
+
+@pytest.mark.previous_release
+def test_mirror_replaces_a_disk_that_is_lost_after_the_stop(upgraded):
+    start_previous_release(upgraded, "--mirrors")
+    store_tables(upgraded)
+    run_previous_mppctl(upgraded, "stop")
+    shutil.rmtree(upgraded.data_nodes[0].data_directory)
+    upgraded.start()
+    check_tables(upgraded)
+
+
+@pytest.mark.previous_release
+def test_mirror_of_a_single_node_is_kept(upgraded):
+    upgraded.set_node_count(1)
+    start_previous_release(upgraded, "--mirrors")
+    run_previous_mppctl(upgraded, "stop")
+    upgraded.start()
+    assert (upgraded.directory / "mirror0/PG_VERSION").exists()
+
+
+@pytest.mark.previous_release
+def test_replaced_machine_is_upgraded_from_its_mirror(tmp_path):
+    with Hosts(tmp_path / "hosts", has_mirrors=True) as hosts:
+        hosts.bin_directory = get_previous_bin_directory()
+        lost, other = hosts.data_nodes
+        try:
+            hosts.start()
+            fail_over_first_node(hosts)
+            create_accounts(hosts)
+        finally:
+            for node in hosts.nodes:
+                hosts.run("stop", node)
+        shutil.rmtree(lost.data_directory.parent)
+        hosts.bin_directory = BIN_DIRECTORY
+        nodes = (hosts.coordinator, hosts.standby, other)
+        runs = [run_in_background(hosts.run, "start", node) for node in nodes]
+        wait_until(lambda: hosts.execute("TABLE mpp.balance"), ignored_errors=(psycopg.Error,))
+        hosts.run("start", lost)
+        assert [run.exception() for run in runs] == [None] * 3
         assert hosts.fetch_balance() == 0

@@ -17,12 +17,15 @@ from pathlib import Path
 
 LOG_DIRECTORY = Path("build/logs")
 # These stages start servers whose timeouts are real, so they get the processor first.
-SERVER_STAGES = ["unit-test", "integration-test", "sanitize-integration"]
+SERVER_STAGES = ["unit-test", "integration-test", "sanitize-integration", "upgrade-test"]
 # Builds the extension for sanitize-integration, and the tests of sanitize-address.
 SANITIZED_BUILD_STAGE = "sanitized-build"
+# Builds the releases that upgrade-test starts from.
+RELEASE_BUILD_STAGE = "previous-releases"
 MIN_CONCURRENT_CORE_COUNT = 8
-# Each sanitizer needs a build of its own. On two cores, one could exceed CI's time limit.
-MIN_SANITIZER_CORE_COUNT = 4
+# Each sanitizer and each earlier release needs a build of its own. On two cores, one could exceed
+# CI's time limit.
+MIN_EXTRA_BUILD_CORE_COUNT = 4
 STAGE_TIMEOUT_SECONDS = 60 * (45 if len(os.sched_getaffinity(0)) >= 4 else 120)
 FAILURE_TAIL_LINE_COUNT = 400
 SUMMARY_PATTERN = re.compile(r"^(?:\d+% tests passed.*|=+ .* in [\d.]+s.* =+)$", re.MULTILINE)
@@ -44,7 +47,7 @@ def run_stage(name: str) -> StageResult:
     if name not in SERVER_STAGES:
         command += ["nice"]
     # The caller has built everything; two ninja processes must not share a directory.
-    built_targets = {"build", "configure", SANITIZED_BUILD_STAGE} - {name}
+    built_targets = {"build", "configure", SANITIZED_BUILD_STAGE, RELEASE_BUILD_STAGE} - {name}
     command += ["make", "--no-print-directory", name]
     command += [f"--old-file={target}" for target in built_targets]
     with log_path.open("w") as log:
@@ -86,22 +89,28 @@ def run_stages_concurrently() -> list[StageResult]:
     with ThreadPoolExecutor() as pool:
         plain_tests = pool.submit(run_stages, ["unit-test", "integration-test"])
         results = run_stages([SANITIZED_BUILD_STAGE])
+        release_build = pool.submit(run_stages, [RELEASE_BUILD_STAGE])
         other_checks = pool.submit(run_stages, ["lint", "sanitize-address", "sanitize-thread"])
-        results += plain_tests.result()
-        return results + run_stages(["sanitize-integration"]) + other_checks.result()
+        results += plain_tests.result() + run_stages(["sanitize-integration"])
+        results += release_build.result() + run_stages(["upgrade-test"])
+        return results + other_checks.result()
 
 
 def run_stages_on_few_cores(core_count: int) -> list[StageResult]:
     check_names = ["lint"]
-    for name in ["sanitize-address", "sanitize-thread"]:
-        if core_count >= MIN_SANITIZER_CORE_COUNT:
+    for name in ["sanitize-address", "sanitize-thread", RELEASE_BUILD_STAGE]:
+        if core_count >= MIN_EXTRA_BUILD_CORE_COUNT:
             check_names.append(name)
         else:
             report_skipped_stage(name, core_count)
     report_skipped_stage("sanitize-integration", core_count)
     with ThreadPoolExecutor() as pool:
         other_checks = pool.submit(run_stages, check_names)
-        return run_stages(["unit-test", "integration-test"]) + other_checks.result()
+        results = run_stages(["unit-test", "integration-test"]) + other_checks.result()
+    if RELEASE_BUILD_STAGE in check_names:
+        return results + run_stages(["upgrade-test"])
+    report_skipped_stage("upgrade-test", core_count)
+    return results
 
 
 def run_all_stages() -> list[StageResult]:

@@ -11,6 +11,7 @@
 #include <new>
 #include <utility>
 
+#include "common/allocation_failure.h"
 #include "common/file_backed_memory.h"
 #include "common/free_ranges.h"
 #include "common/mutex.h"
@@ -48,7 +49,8 @@ struct SizeClass {
 // An aligned allocation of glibc before 2.38 cannot reuse a freed block of the same size, so the
 // heap can grow with every request. The byte before the block is its offset in the allocation.
 void* create_heap_block(size_t byte_count) {
-  auto* allocation = static_cast<uint8_t*>(::operator new(byte_count + kCacheLineBytes));
+  auto* allocation = static_cast<uint8_t*>(std::malloc(byte_count + kCacheLineBytes));
+  if (allocation == nullptr) report_allocation_failure();
   const size_t offset = kCacheLineBytes - reinterpret_cast<uintptr_t>(allocation) % kCacheLineBytes;
   allocation[offset - 1] = offset;
   return allocation + offset;
@@ -57,7 +59,7 @@ void* create_heap_block(size_t byte_count) {
 char* map_huge_pages(size_t byte_count) {
   void* mapping = mmap(nullptr, byte_count + kHugePageBytes, PROT_READ | PROT_WRITE,
                        MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (mapping == MAP_FAILED) throw std::bad_alloc();
+  if (mapping == MAP_FAILED) report_allocation_failure();
   const size_t offset = -reinterpret_cast<uintptr_t>(mapping) % kHugePageBytes;
   char* block = static_cast<char*>(mapping) + offset;
   if (offset != 0) munmap(mapping, offset);
@@ -109,7 +111,7 @@ void destroy_block(void* block, size_t byte_count) {
     arena->return_block(block, byte_count);
   } else {
     auto* bytes = static_cast<uint8_t*>(block);
-    ::operator delete(bytes - bytes[-1]);
+    std::free(bytes - bytes[-1]);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "common/backup_and_standby.h"
@@ -11,6 +12,7 @@
 #include "storage/table/backup_part.h"
 
 #include "postgres/error_boundary.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include "executor/spi.h"
@@ -56,11 +58,30 @@ Datum begin_part(FunctionCallInfo call) {
       serialize(begin_backup_part(get_text_argument(call, 0), shard_ids, write_records)));
 }
 
+// A part on the node's own file system must leave room for WAL, and for inserts.
+void check_free_space(const fs::path& directory, uint64_t byte_count) {
+  struct stat target;
+  struct stat data_directory;
+  check_file_operation(stat(directory.c_str(), &target) == 0 && stat(".", &data_directory) == 0,
+                       "find", directory);
+  const uint64_t free_bytes = fs::space(directory).available;
+  if (target.st_dev == data_directory.st_dev &&
+      free_bytes < byte_count + 2 * get_reserved_disk_bytes()) {
+    throw_error(sqlstate::kDiskFull,
+                "the disk of \"{}\" has {} free bytes, but the backup needs {} beyond twice "
+                "mpp.reserved_disk_space",
+                directory.string(), free_bytes, byte_count);
+  }
+}
+
 Datum store_file(FunctionCallInfo call) {
   const std::string relative_path = get_text_argument(call, 2);
   const StoredFile file =
       store_part_file(get_text_argument(call, 0), get_text_argument(call, 1), relative_path,
-                      [&](const fs::path& target) { fs::copy_file(relative_path, target); });
+                      [&](const fs::path& target) {
+                        check_free_space(target.parent_path(), fs::file_size(relative_path));
+                        fs::copy_file(relative_path, target);
+                      });
   if (relative_path != kRestoredRecordsFileName) hit_fault_point("backup_after_segment");
   return make_bytea(serialize(file));
 }

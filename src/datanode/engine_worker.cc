@@ -6,6 +6,7 @@
 #include <fstream>
 #include <thread>
 
+#include "common/allocation_failure.h"
 #include "common/backup_and_standby.h"
 #include "common/file_limit.h"
 #include "common/memory_pool.h"
@@ -27,6 +28,7 @@ extern "C" {
 #include "storage/latch.h"
 }
 #include "storage/io/segment_cache.h"
+#include "storage/table/roaring_allocation.h"
 
 namespace mpp {
 namespace {
@@ -146,6 +148,8 @@ void run_engine() {
   // The engine's descriptors bypass PostgreSQL's accounting. If they exhausted the limit,
   // PostgreSQL would PANIC when it opens the next WAL file.
   raise_file_limit();
+  install_new_handler();
+  install_roaring_allocator();
   prepare_directories();
   // Never destroyed; see exit_without_destructors().
   DurableStore& store = *open_heap_store().release();

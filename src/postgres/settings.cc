@@ -92,7 +92,9 @@ void define_cluster_settings() {
   define_string("mpp.data_nodes",
                 "Comma-separated NAME=HOST:PORT[@ZONE] of every data node's engine.",
                 &data_node_list, "");
-  define_integer("mpp.mirrors", "Number of additional copies of each row.", &mirror_count, 0, 0, 0);
+  // The dispatcher applies a new value at the next call of mpp.set_data_nodes().
+  DefineCustomIntVariable("mpp.mirrors", "Number of additional copies of each row.", nullptr,
+                          &mirror_count, 0, 0, INT_MAX, PGC_SIGHUP, 0, nullptr, nullptr, nullptr);
   define_integer("mpp.slow_flush_latency",
                  "Flush latency from which a node that is far slower than the others gives up its "
                  "replicas; 0 for never.",

@@ -23,6 +23,21 @@ constexpr uint64_t kHeaderReadBytes = 4096;
 constexpr uint64_t kDirectoryPrefetchBytes = 16 << 10;
 constexpr size_t kMaxPrefetchedRowCount = 16;
 
+constexpr std::string_view kChecksumLabel = ".c";
+constexpr size_t kChecksumTagLength = kChecksumLabel.size() + 8;
+
+std::string format_checksum_tag(uint32_t checksum) {
+  return fmt::format("{}{:08x}", kChecksumLabel, checksum);
+}
+
+// The file names of earlier releases have no checksum.
+bool does_name_match_checksum(std::string_view name, uint32_t checksum) {
+  const size_t end = name.rfind(kSegmentFileExtension);
+  if (end == name.npos || end < kChecksumTagLength) return true;
+  const std::string_view tag = name.substr(end - kChecksumTagLength, kChecksumTagLength);
+  return !tag.starts_with(kChecksumLabel) || tag == format_checksum_tag(checksum);
+}
+
 // The verified header, with a cache slot for each column.
 class SegmentHeader : public CachedObject {
  public:
@@ -65,6 +80,8 @@ class SegmentHeader : public CachedObject {
     CompactReader header(bytes.get_view(), source_->get_name());
     header.require(compute_checksum(bytes.get_view()) == checksum,
                    "checksum mismatch in the header");
+    header.require(does_name_match_checksum(source_->get_name(), checksum),
+                   "it has the content of another segment");
     read_column_table(header, covered.offset + covered.byte_count, byte_count);
     charge_bytes(sizeof *this + entries_.size() * sizeof(ColumnEntry));
   }
@@ -208,10 +225,18 @@ void verify_segment(const std::shared_ptr<const SegmentSource>& source) {
 
 }  // namespace
 
-void verify_segment_file(const std::filesystem::path& path, DamageHandler report_damage) {
+std::string add_checksum_to_file_name(std::string_view file_name, std::string_view bytes) {
+  CompactReader header(bytes.substr(kMagic.size() + sizeof kFormatVersion), file_name);
+  return fmt::format("{}{}{}", file_name.substr(0, file_name.rfind(kSegmentFileExtension)),
+                     format_checksum_tag(header.read_uint32()), kSegmentFileExtension);
+}
+
+void verify_segment_file(const std::filesystem::path& path, DamageHandler report_damage,
+                         uint64_t expected_byte_count) {
   verify_segment(std::make_shared<SegmentSource>(
       path, SegmentSource::FileOptions{.bypasses_page_cache = true,
-                                       .report_damage = std::move(report_damage)}));
+                                       .report_damage = std::move(report_damage),
+                                       .expected_byte_count = expected_byte_count}));
 }
 
 void verify_segment_bytes(std::string_view bytes, std::string name) {
@@ -253,6 +278,8 @@ std::string encode_segment(std::span<const ColumnNumber> column_numbers, uint32_
   std::string table;
   write_varint(data.size(), table);
   table += entries;
+  // Makes the header's checksum identify the segment. Readers skip it.
+  if (!is_small) write_uint32(compute_checksum(data), table);
   std::string covered;
   write_varint(row_count, covered);
   write_varint(column_numbers.size(), covered);
@@ -270,9 +297,11 @@ std::string encode_segment(std::span<const ColumnNumber> column_numbers, uint32_
 }
 
 std::shared_ptr<const Segment> Segment::open_file(const std::filesystem::path& path,
-                                                  DamageHandler report_damage) {
+                                                  DamageHandler report_damage,
+                                                  uint64_t expected_byte_count) {
   return std::make_shared<LazySegment>(std::make_shared<SegmentSource>(
-      path, SegmentSource::FileOptions{.report_damage = std::move(report_damage)}));
+      path, SegmentSource::FileOptions{.report_damage = std::move(report_damage),
+                                       .expected_byte_count = expected_byte_count}));
 }
 
 std::shared_ptr<const Segment> Segment::from_bytes(std::string_view bytes) {

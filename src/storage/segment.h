@@ -35,9 +35,16 @@ std::string encode_segment(std::span<const ColumnNumber> column_numbers, uint32_
 // Called with each error that shows a segment's file to be damaged, missing or unreadable.
 using DamageHandler = std::function<void(const Error&)>;
 
+inline constexpr std::string_view kSegmentFileExtension = ".segment";
+
+// Inserts the checksum of the segment `bytes` before the extension of `file_name`. Whatever reads a
+// segment under a name that contains the result refuses any other segment.
+std::string add_checksum_to_file_name(std::string_view file_name, std::string_view bytes);
+
 // These two verify every byte of a segment, and throw Error(kDataCorrupted) or Error(kIoError). The
 // first reads the disk rather than the page cache, and holds one column in memory at a time.
-void verify_segment_file(const std::filesystem::path& path, DamageHandler report_damage = {});
+void verify_segment_file(const std::filesystem::path& path, DamageHandler report_damage = {},
+                         uint64_t expected_byte_count = 0);
 // `name` describes the segment in error messages.
 void verify_segment_bytes(std::string_view bytes, std::string name);
 
@@ -49,7 +56,8 @@ class Segment {
   // Reads nothing before the first access. Holds no file descriptor. The file must exist for as
   // long as the segment does.
   static std::shared_ptr<const Segment> open_file(const std::filesystem::path& path,
-                                                  DamageHandler report_damage = {});
+                                                  DamageHandler report_damage = {},
+                                                  uint64_t expected_byte_count = 0);
   static std::shared_ptr<const Segment> from_bytes(std::string_view bytes);
   virtual ~Segment() = default;
 

@@ -38,6 +38,7 @@ class Hosts:
             f"mirrors = {str(has_mirrors).lower()}\n[settings]",
             *(f'"{name}" = "{value}"' for name, value in settings.items()),
         ]
+        self.password = "password"
         self.nodes: list[Node] = []
         self.coordinator = self._add_node("[coordinator]", "coordinator", 1, 0)
         self.standby = self._add_node("[standby]", "standby", 2, 1)
@@ -77,6 +78,10 @@ class Hosts:
         self._config_path.write_text("\n".join(self._lines))
         return node
 
+    def edit_config(self, old_text: str, new_text: str) -> None:
+        self._lines = [line.replace(old_text, new_text) for line in self._lines]
+        self._config_path.write_text("\n".join(self._lines))
+
     def start(self, command: str = "start", *arguments: object) -> None:
         """Runs the command on all hosts at once."""
         nodes = [self.coordinator, self.standby, *self.data_nodes]
@@ -90,11 +95,13 @@ class Hosts:
         self, command: str, node: Node, *arguments: object, check: bool = True
     ) -> subprocess.CompletedProcess[str]:
         """Runs mppctl on the host of `node`."""
+        arguments = (*self.get_layout(node), *arguments)
+        return run_mppctl(command, *arguments, check=check, bin_directory=self.bin_directory)
+
+    def get_layout(self, node: Node) -> tuple[object, ...]:
+        """Returns the options of mppctl for the host of `node`."""
         directory = node.data_directory.parent
-        layout = ("--dir", directory, "--config", self._config_path, "--host", directory.name)
-        return run_mppctl(
-            command, *layout, *arguments, check=check, bin_directory=self.bin_directory
-        )
+        return ("--dir", directory, "--config", self._config_path, "--host", directory.name)
 
     def wait_for_attachment(self) -> None:
         """Waits until the standby has an election record with the current data nodes."""
@@ -127,7 +134,11 @@ class Hosts:
         node = node or self.coordinator
         host = node.data_directory.parent.name
         return psycopg.connect(
-            host=host, port=node.port, user="postgres", password="password", autocommit=autocommit
+            host=host,
+            port=node.port,
+            user="postgres",
+            password=self.password,
+            autocommit=autocommit,
         )
 
     def execute(self, statement: str, node: Node | None = None) -> list[TupleRow]:

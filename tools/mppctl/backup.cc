@@ -13,6 +13,7 @@
 #include "common/serialization.h"
 #include "mppctl/backup_files.h"
 #include "mppctl/backup_shards.h"
+#include "mppctl/backup_wal.h"
 #include "mppctl/commands.h"
 #include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
@@ -35,8 +36,20 @@ constexpr char kPauseStatement[] =
 // The shards that are read from each data node that is up, by node name.
 using ShardSources = std::map<std::string, std::set<mpp::ShardId>>;
 
-// Chooses one replica of each shard. Throws if a shard has none on a node that is up.
-ShardSources choose_shard_sources(Connection& coordinator) {
+// A node has failed to supply its part.
+class PartError : public std::runtime_error {
+ public:
+  PartError(const std::string& name, const char* reason)
+      : std::runtime_error(fmt::format("could not back up node \"{}\": {}", name, reason)),
+        node_name(name) {}
+
+  std::string node_name;
+};
+
+// Chooses one replica of each shard, if possible on none of `avoided_nodes`. Throws if a shard has
+// none on a node that is up.
+ShardSources choose_shard_sources(Connection& coordinator,
+                                  const std::set<std::string>& avoided_nodes) {
   ShardSources sources;
   // Afterwards the views show the latest published map.
   coordinator.execute_statement("SELECT mpp.retry_shard_jobs()");
@@ -44,14 +57,16 @@ ShardSources choose_shard_sources(Connection& coordinator) {
     throw_error("the upgrade is unfinished; \"mppctl start\" completes it");
   for (const auto& row :
        coordinator.execute_statement("SELECT name FROM mpp.nodes WHERE state = 'up'")) {
-    sources[row[0]] = {};
+    if (!avoided_nodes.contains(row[0])) sources[row[0]] = {};
   }
-  for (const auto& row : coordinator.execute_statement(
-           "SELECT DISTINCT ON (shard) shard, name, nodes.state, last_error "
-           "FROM mpp.shards JOIN mpp.nodes ON name = node "
-           "WHERE shards.state = 'synchronized' OR is_leader "
-           "ORDER BY shard, nodes.state <> 'up', shards.state <> 'synchronized', NOT is_leader, "
-           "name")) {
+  const std::string query = fmt::format(
+      "SELECT DISTINCT ON (shard) shard, name, nodes.state, last_error "
+      "FROM mpp.shards JOIN mpp.nodes ON name = node "
+      "WHERE shards.state = 'synchronized' OR is_leader "
+      "ORDER BY shard, nodes.state <> 'up', shards.state <> 'synchronized', "
+      "name = ANY ('{{{}}}'), NOT is_leader, name",
+      absl::StrJoin(avoided_nodes, ","));
+  for (const auto& row : coordinator.execute_statement(query.c_str())) {
     if (row[2] != "up") {
       throw_error("a backup needs a copy of shard {}, but data node \"{}\" is {}: {}", row[0],
                   row[1], row[2], row[3]);
@@ -154,15 +169,16 @@ struct PartWriter {
 class Backup {
  public:
   Backup(const ClusterConfig& config, const Options& options, const NodeConfig& coordinator,
-         fs::path output_directory)
+         fs::path output_directory, std::set<std::string> avoided_nodes)
       : config_(config),
         options_(options),
         cluster_directory_(get_cluster_directory(options)),
         coordinator_node_(coordinator),
         output_directory_(std::move(output_directory)),
+        avoided_nodes_(std::move(avoided_nodes)),
         coordinator_(connect_to_node(config_, coordinator)),
         manifest_{.settings = config.settings} {
-    choose_shard_sources(coordinator_);
+    choose_shard_sources(coordinator_, avoided_nodes_);
     const auto tablespaces = coordinator_.execute_statement(
         "SELECT spcname FROM pg_tablespace WHERE pg_tablespace_location(oid) LIKE '/%'");
     if (!tablespaces.empty())
@@ -181,6 +197,7 @@ class Backup {
     {
       Progress progress("Copied");
       copy_coordinator_wal(end_position, progress);
+      check_backup_wal(output_directory_);
       run_in_parallel(parts_.size(), [&](size_t index) { write_part(parts_[index], progress); });
       write_file(output_directory_ / kBackupPasswordName, config_.password + "\n");
     }
@@ -271,7 +288,7 @@ class Backup {
   // Leaves a snapshot open on each data node, and returns the matching end of the coordinator's
   // WAL.
   std::string try_take_consistent_point() {
-    const ShardSources sources = choose_shard_sources(coordinator_);
+    const ShardSources sources = choose_shard_sources(coordinator_, avoided_nodes_);
     parts_.clear();
     for (const auto& [name, shard_ids] : sources)
       parts_.push_back(make_part_writer(name, shard_ids));
@@ -288,7 +305,7 @@ class Backup {
     pause.execute_statement(kPauseStatement);
     run_in_parallel(parts_.size(),
                     [&](size_t index) { parts_[index].connection->fetch_value("SELECT 1"); });
-    if (choose_shard_sources(pause) != sources) throw_error("a shard has moved");
+    if (choose_shard_sources(pause, avoided_nodes_) != sources) throw_error("a shard has moved");
     manifest_.data_node_count = std::stoul(pause.fetch_value("SELECT count(*) FROM mpp.nodes"));
     const auto stored_map = mpp::deserialize<mpp::ShardMap>(
         pause.fetch_bytes("SELECT mpp.read_shard_map()", {}).value());
@@ -362,6 +379,10 @@ class Backup {
       for (const auto& [path, byte_count] : files) progress.expected_bytes += byte_count;
       for (const auto& [path, byte_count] : files) {
         const mpp::StoredFile file = part.store_file(path, byte_count);
+        if (file.summary.byte_count != byte_count) {
+          throw_error("file \"{}\" has {} bytes instead of {}", path, file.summary.byte_count,
+                      byte_count);
+        }
         progress.copied_bytes += byte_count;
         const std::lock_guard lock(mutex_);
         manifest_.files[name / path] = file.summary;
@@ -369,7 +390,7 @@ class Backup {
       }
       part.connection->execute_statement("SELECT pg_advisory_unlock_all()");
     } catch (const std::exception& error) {
-      throw_error("could not back up node \"{}\": {}", part.node->name, error.what());
+      throw PartError(part.node->name, error.what());
     }
     const std::lock_guard lock(mutex_);
     manifest_.directories.insert(manifest_.directories.end(),
@@ -423,6 +444,7 @@ class Backup {
   const fs::path cluster_directory_;
   const NodeConfig& coordinator_node_;
   const fs::path output_directory_;
+  const std::set<std::string> avoided_nodes_;
   // Holds the replication slot.
   Connection coordinator_;
   std::vector<PartWriter> parts_;
@@ -458,7 +480,9 @@ void back_up_cluster(const Options& options) {
     }
   }
   if (!options.base_backup_directory.empty()) read_manifest(options.base_backup_directory);
-  Backup backup(config, options, coordinator->get_node(), output_directory);
+  std::set<std::string> avoided_nodes;
+  std::optional<Backup> backup;
+  backup.emplace(config, options, coordinator->get_node(), output_directory, avoided_nodes);
   fs::create_directories(output_directory);
   // Each entry is private by itself, so the servers' user may be allowed to reach its own.
   constexpr fs::perms kSearchable = fs::perms::group_exec | fs::perms::others_exec;
@@ -469,7 +493,15 @@ void back_up_cluster(const Options& options) {
   if (!try_lock_file(marker, std::chrono::seconds(2))) {
     throw_error("another backup is being written to \"{}\"", output_directory.string());
   }
-  backup.run(marker);
+  while (true) {
+    try {
+      return backup->run(marker);
+    } catch (const PartError& error) {
+      if (config.mirror_count == 0 || !avoided_nodes.insert(error.node_name).second) throw;
+      fmt::print(stderr, "Retrying with other replicas after: {}\n", error.what());
+      backup.emplace(config, options, coordinator->get_node(), output_directory, avoided_nodes);
+    }
+  }
 }
 
 }  // namespace mppctl

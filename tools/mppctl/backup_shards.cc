@@ -1,11 +1,10 @@
 #include "mppctl/backup_shards.h"
 
 #include <algorithm>
-#include <regex>
 
 #include "common/serialization.h"
+#include "mppctl/backup_wal.h"
 #include "mppctl/data_directory.h"
-#include "mppctl/runtime.h"
 
 namespace mppctl {
 namespace {
@@ -35,22 +34,9 @@ mpp::ShardMap read_layout_file(const fs::path& path) {
   return mpp::ByteReader(bytes).read<mpp::ShardMap>();
 }
 
-bool has_layout_change_in_wal(const fs::path& data_directory) {
-  const std::string label = read_file(data_directory / "backup_label").value();
-  std::smatch match;
-  if (!std::regex_search(label, match, std::regex(R"(START WAL LOCATION: (\S+) \(file (\w{8}))")))
-    throw_error("the backup is corrupt: its backup_label has no start position");
-  const std::string timeline = "0x" + match.str(2);
-  const auto has_record = [&](const std::string& filter) {
-    // The program always fails, at the end of the WAL.
-    return run_command({.arguments = {find_runtime().server_prefix / "bin/pg_waldump", "--limit=1",
-                                      "--path", fs::absolute(data_directory) / "pg_wal", "--start",
-                                      match.str(1), "--timeline", timeline, filter}})
-               .output.find("rmgr: ") != std::string::npos;
-  };
-  if (!has_record("--rmgr=LogicalMessage"))
-    throw_error("the backup is corrupt: its WAL ends before the consistent point");
-  return has_record("--relation=1664/0/" + fs::path(kLayoutFilePath).filename().string());
+bool has_layout_change_in_wal(const fs::path& backup_directory) {
+  return has_wal_record(backup_directory,
+                        "--relation=1664/0/" + fs::path(kLayoutFilePath).filename().string());
 }
 
 }  // namespace
@@ -85,7 +71,7 @@ void check_no_part_is_omitted(const Manifest& manifest) {
 
 bool try_check_layout_file(const Manifest& manifest, const fs::path& backup_directory) {
   if (!manifest.replicas.empty() || !manifest.files.contains(get_layout_path())) return true;
-  if (has_layout_change_in_wal(backup_directory / kBackupCoordinatorName)) return false;
+  if (has_layout_change_in_wal(backup_directory)) return false;
   std::map<size_t, std::set<mpp::ShardReplica>> replicas_by_node;
   for (size_t index = 0; index < manifest.data_node_count; ++index) {
     if (const std::string name = get_backup_node_name(index); manifest.has_part(name))

@@ -1,6 +1,14 @@
 #include "mppctl/connection.h"
 
+#include <poll.h>
+
 namespace mppctl {
+namespace {
+
+constexpr int kPingIntervalMilliseconds = 2000;
+constexpr int kPingTimeoutSeconds = 20;
+
+}  // namespace
 
 const char* get_local_address(const NodeConfig& node) {
   return node.listen_address == "0.0.0.0" ? "127.0.0.1" : node.listen_address.c_str();
@@ -48,7 +56,12 @@ Connection::Connection(const NodeConfig& node, const std::string& password, cons
                *options.recovery_deadline);
   }
   connection_.reset(PQconnectdbParams(keywords.data(), values.data(), 0));
-  if (PQstatus(connection_.get()) == CONNECTION_OK) return;
+  if (PQstatus(connection_.get()) == CONNECTION_OK) {
+    ping_parameters_ =
+        fmt::format("hostaddr={} port={} user=postgres gssencmode=disable connect_timeout={}",
+                    PQhostaddr(connection_.get()), node.port, kPingTimeoutSeconds);
+    return;
+  }
   const std::string message = fmt::format("could not connect to node \"{}\": {}", node_name_,
                                           PQerrorMessage(connection_.get()));
   // libpq has no SQLSTATE for a failed connection.
@@ -56,9 +69,28 @@ Connection::Connection(const NodeConfig& node, const std::string& password, cons
   throw std::runtime_error(message);
 }
 
-Connection::Result Connection::check_result(PGresult* result, const char* statement) const {
-  Result owner(result, PQclear);
-  const ExecStatusType status = PQresultStatus(result);
+// The kernel of a paused server still answers the keepalives.
+void Connection::receive_input(const char* statement) const {
+  pollfd socket{.fd = PQsocket(connection_.get()), .events = POLLIN};
+  while (socket.fd >= 0 && poll(&socket, 1, kPingIntervalMilliseconds) == 0) {
+    if (PQping(ping_parameters_.c_str()) == PQPING_NO_RESPONSE && poll(&socket, 1, 0) == 0)
+      throw_error("node \"{}\" stopped answering during \"{}\"", node_name_, statement);
+  }
+  if (PQconsumeInput(connection_.get()) == 0) {
+    throw_error("\"{}\" failed on node \"{}\": {}", statement, node_name_,
+                PQerrorMessage(connection_.get()));
+  }
+}
+
+Connection::Result Connection::await_result(int send_status, const char* statement) const {
+  Result owner(nullptr, PQclear);
+  while (send_status != 0 && PQresultStatus(owner.get()) != PGRES_COPY_OUT) {
+    while (PQisBusy(connection_.get()) != 0) receive_input(statement);
+    PGresult* result = PQgetResult(connection_.get());
+    if (result == nullptr) break;
+    owner.reset(result);
+  }
+  const ExecStatusType status = PQresultStatus(owner.get());
   if (status != PGRES_TUPLES_OK && status != PGRES_COMMAND_OK && status != PGRES_COPY_OUT) {
     throw_error("\"{}\" failed on node \"{}\": {}", statement, node_name_,
                 PQerrorMessage(connection_.get()));
@@ -75,8 +107,8 @@ std::optional<std::string> Connection::fetch_bytes(const char* statement,
   std::vector<const char*> values;
   for (const std::string& parameter : parameters) values.push_back(parameter.c_str());
   const Result result =
-      check_result(PQexecParams(connection_.get(), statement, static_cast<int>(values.size()),
-                                nullptr, values.data(), nullptr, nullptr, 1),
+      await_result(PQsendQueryParams(connection_.get(), statement, static_cast<int>(values.size()),
+                                     nullptr, values.data(), nullptr, nullptr, 1),
                    statement);
   if (PQgetisnull(result.get(), 0, 0) != 0) return std::nullopt;
   return std::string(PQgetvalue(result.get(), 0, 0), PQgetlength(result.get(), 0, 0));
@@ -84,17 +116,21 @@ std::optional<std::string> Connection::fetch_bytes(const char* statement,
 
 void Connection::copy_out(const char* statement,
                           const std::function<void(std::string_view)>& consume) {
-  check_result(PQexec(connection_.get(), statement), statement);
+  await_result(PQsendQuery(connection_.get(), statement), statement);
   char* data = nullptr;
-  for (int size = 0; (size = PQgetCopyData(connection_.get(), &data, 0)) > 0;) {
+  for (int size = 0; (size = PQgetCopyData(connection_.get(), &data, 1)) >= 0;) {
+    if (size == 0) {
+      receive_input(statement);
+      continue;
+    }
     const std::unique_ptr<char, decltype(&PQfreemem)> owner(data, PQfreemem);
     consume({data, static_cast<size_t>(size)});
   }
-  check_result(PQgetResult(connection_.get()), statement);
+  await_result(1, statement);
 }
 
 std::vector<std::vector<std::string>> Connection::execute_statement(const char* statement) {
-  const Result result = check_result(PQexec(connection_.get(), statement), statement);
+  const Result result = await_result(PQsendQuery(connection_.get(), statement), statement);
   std::vector<std::vector<std::string>> rows(PQntuples(result.get()));
   for (int row_index = 0; row_index < std::ssize(rows); ++row_index) {
     for (int column_index = 0; column_index < PQnfields(result.get()); ++column_index) {

@@ -29,7 +29,8 @@ class PasswordError : public std::runtime_error {
 // Returns the address at which this machine reaches one of its own nodes.
 const char* get_local_address(const NodeConfig& node);
 
-// A superuser session on a node. All methods throw on failure.
+// A superuser session on a node. All methods throw on failure. A statement may take any time, but
+// fails if the server stops answering other connections too.
 class Connection {
  public:
   Connection(const NodeConfig& node, const std::string& password, const char* database,
@@ -48,10 +49,13 @@ class Connection {
  private:
   using Result = std::unique_ptr<PGresult, decltype(&PQclear)>;
 
-  // Takes ownership of `result`, and throws if it is an error.
-  Result check_result(PGresult* result, const char* statement) const;
+  void receive_input(const char* statement) const;
+  // Returns the last result of `statement`, and throws if it is an error. `send_status` is the
+  // result of sending it.
+  Result await_result(int send_status, const char* statement) const;
 
   std::string node_name_;
+  std::string ping_parameters_;
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
 };
 

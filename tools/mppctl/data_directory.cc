@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -95,6 +96,14 @@ void configure_server(const ClusterConfig& config, const Server& server,
     write_replication_credentials(directory, config.secret, context.account,
                                   list_host_names(config, server.get_node()));
   }
+}
+
+void append_setting(const Server& server, const std::string& name, const std::string& value) {
+  const fs::path path = server.get_data_directory() / kSettingsFileName;
+  struct stat status;
+  check_system_call(stat(server.get_data_directory().c_str(), &status), "find", path);
+  write_file(path, read_file(path).value() + format_settings({{name, value}}), 0600,
+             geteuid() == 0 ? std::optional(Account{status.st_uid, status.st_gid}) : std::nullopt);
 }
 
 void create_data_directories(const std::vector<Server>& servers, const LaunchContext& context,

@@ -28,6 +28,9 @@ void set_owner(const fs::path& path, std::optional<Account> account);
 void configure_server(const ClusterConfig& config, const Server& server,
                       const LaunchContext& context);
 
+// Overrides a setting until the next start. The running server must then reload its files.
+void append_setting(const Server& server, const std::string& name, const std::string& value);
+
 // Creates the data directories that are absent or empty, by copying the result of one initdb. An
 // interruption leaves no partial directory.
 void create_data_directories(const std::vector<Server>& servers, const LaunchContext& context,

@@ -9,8 +9,10 @@
 #include <thread>
 
 #include "mppctl/commands.h"
+#include "mppctl/data_directory.h"
 #include "mppctl/server_settings.h"
 #include "mppctl/shards.h"
+#include "mppctl/standby.h"
 
 namespace mppctl {
 namespace {
@@ -27,6 +29,9 @@ ClusterConfig resolve_target(const Options& options, const ClusterConfig& stored
   } else {
     target = update_node_list(stored, options);
     check_same_nodes(stored, target);
+    // For example, a second data host implies a second copy.
+    target.mirror_count =
+        std::max(stored.mirror_count, read_config(options.config_path).mirror_count);
   }
   validate_config(target);
   if (const size_t zone_count = count_zones(target);
@@ -59,6 +64,8 @@ class Resize {
 
   void run() {
     add_empty_nodes();
+    raise_mirror_count();
+    applied_mirror_count_ = target_.mirror_count;
     set_data_nodes(format_node_list(target_) + removed_entries_, list_drained_names());
     wait_for_balance(stored_, std::chrono::seconds(options_.timeout_seconds));
     set_data_nodes(format_node_list(target_), list_drained_names());
@@ -166,6 +173,28 @@ class Resize {
     }
   }
 
+  void raise_mirror_count() {
+    if (std::stoul(coordinator_.execute_statement("SHOW mpp.mirrors", get_deadline())[0][0]) >=
+        target_.mirror_count) {
+      return;
+    }
+    const std::optional<Server> server = find_local_coordinator(stored_, directory_);
+    if (!server) throw_error("a resize that adds mirrors must run on the coordinator's machine");
+    const std::string count = std::to_string(target_.mirror_count);
+    {
+      const FileDescriptor lock = lock_directory(directory_);
+      append_setting(*server, "mpp.mirrors", count);
+    }
+    coordinator_.execute_statement("SELECT pg_reload_conf()", get_deadline());
+    const auto is_reloaded = [&] {
+      return coordinator_.execute_statement("SHOW mpp.mirrors", get_deadline()) == Rows{{count}};
+    };
+    if (!wait_until(is_reloaded, get_deadline()))
+      throw_error("the coordinator did not apply mpp.mirrors = {}", count);
+    // Returns after a step of the dispatcher, which has then reloaded its settings too.
+    coordinator_.execute_statement("SELECT mpp.retry_shard_jobs()", get_deadline());
+  }
+
   // Returns the servers of this machine from the data node with `first_index` on.
   [[nodiscard]] std::vector<Server> list_last_servers(const ClusterConfig& config,
                                                       size_t first_index) const {
@@ -208,6 +237,7 @@ class Resize {
     } else {
       config.nodes = next.nodes;
     }
+    config.mirror_count = std::max(config.mirror_count, applied_mirror_count_);
     write_file(directory_ / kConfigFileName, serialize_config(config));
   }
 
@@ -248,6 +278,7 @@ class Resize {
   const ClusterConfig stored_;
   const ClusterConfig target_;
   CoordinatorClient coordinator_;
+  size_t applied_mirror_count_ = 0;
   // The result of describe_members() for the coordinator's nodes, as this command has left them.
   std::string expected_members_;
   // The nodes that the coordinator has and `target_` lacks. Each entry begins with a comma.

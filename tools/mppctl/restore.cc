@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "common/backup_and_standby.h"
+#include "common/restore_marker.h"
 #include "mppctl/backup_files.h"
 #include "mppctl/backup_shards.h"
+#include "mppctl/backup_wal.h"
 #include "mppctl/commands.h"
 #include "mppctl/data_directory.h"
 #include "mppctl/node_readiness.h"
@@ -62,10 +64,12 @@ class BackupReader {
       sync_path(target / *relative_path);
       set_owner(target / *relative_path, account);
     }
-    if (node_name != kBackupCoordinatorName) {
+    if (node_name == kBackupCoordinatorName) {
+      check_backup_wal(directory_);
+    } else {
       const fs::path node_directory = target.empty() ? directory_ / node_name : target;
       for (const auto& [path, byte_count] : mpp::list_part_segments(node_directory)) {
-        mpp::verify_segment_file(node_directory / path);
+        mpp::verify_segment_file(node_directory / path, {}, byte_count);
       }
       check_part_replicas(manifest_, node_name, node_directory);
     }
@@ -153,6 +157,7 @@ void install_servers(const ClusterConfig& config, const std::vector<Server>& ser
     const fs::path source = get_restore_directory(server);
     const fs::path target = fs::weakly_canonical(server.get_data_directory());
     if (server.get_node().is_coordinator()) {
+      write_file(source / mpp::kRestoredLayoutMarkerName, "", 0600, context.account);
       fs::rename(source, target);
       sync_path(target.parent_path());
       continue;

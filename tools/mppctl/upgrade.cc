@@ -32,7 +32,7 @@ fs::path get_outdated_directory(const Server& server) {
   return fs::weakly_canonical(server.get_data_directory()).string() + ".outdated";
 }
 
-// Starts a mirror that had been promoted as a plain server, from which its data node can be copied.
+// Starts a mirror as a plain server, from which its data node can be copied.
 void start_copy_source(const ClusterConfig& config, const Server& mirror,
                        const LaunchContext& context) {
   NodeConfig node = mirror.get_node();
@@ -80,6 +80,14 @@ void recover_from_mirrors(const ClusterConfig& config, const fs::path& directory
       const NodeConfig& node = config.get_data_nodes()[std::stoul(row[0])];
       const auto mirror =
           std::ranges::find(unused_mirrors, node.data_index, &NodeConfig::data_index);
+      // A mirror that was still following the node has the commits of its lost disk.
+      for (const Server& server : list_former_mirrors(config, directory)) {
+        if (row[1] != "t" || server.get_node().data_index != node.data_index || !is_replica(server))
+          continue;
+        server.stop(false, context.deadline);
+        remove_replication_state(server);
+        start_copy_source(config, server, context);
+      }
       if (row[1] != "t" || node.host != config.local_host || mirror == unused_mirrors.end())
         continue;
       if (PQping(fmt::format("host={} port={} user=postgres connect_timeout=3", mirror->host,

@@ -17,7 +17,8 @@ class NodeEngine final : public Engine {
  public:
   NodeEngine(const EngineOptions& options, DurableStore& durable_store,
              PostgresEvaluator& postgres_evaluator)
-      : mesh_(std::make_unique<TcpMesh>(
+      : node_index_(options.mesh.node_index),
+        mesh_(std::make_unique<TcpMesh>(
             options.mesh,
             MeshCallbacks{
                 .on_message = std::bind_front(&NodeEngine::handle_message, this),
@@ -68,8 +69,10 @@ class NodeEngine final : public Engine {
         queries_->handle_stream_message(std::move(message));
       }
     } catch (...) {
-      write_log(fmt::format("dropped a message from node index {}: {}", source.node_index,
+      write_log(fmt::format("could not handle a message from node index {}: {}", source.node_index,
                             describe_current_exception().message));
+      // The mesh closes the connection, so that the sender does not wait for a reply.
+      if (source.node_index != node_index_) throw;
     }
   }
 
@@ -117,6 +120,7 @@ class NodeEngine final : public Engine {
     return serialize(VoteReply{candidate, store_.get_incarnation()});
   }
 
+  const NodeIndex node_index_;
   Mutex callback_mutex_;
   bool is_stopped_ ABSL_GUARDED_BY(callback_mutex_) = false;
   std::atomic<std::shared_ptr<std::string>> superuser_password_;

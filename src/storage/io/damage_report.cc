@@ -1,23 +1,25 @@
 #include "storage/io/damage_report.h"
 
+#include <ranges>
+
 #include "common/log.h"
 
 namespace mpp {
 
-void DamageReport::add_file(const std::string& file_name) {
+void DamageReport::add_file(const std::string& file_name, uint64_t byte_count) {
   const MutexLock lock(mutex_);
-  file_names_.insert(file_name);
+  byte_counts_.emplace(file_name, byte_count);
 }
 
 void DamageReport::remove_file(const std::string& file_name) {
   const MutexLock lock(mutex_);
-  file_names_.extract(file_name);
-  if (!file_names_.contains(file_name)) messages_by_file_name_.erase(file_name);
+  byte_counts_.extract(file_name);
+  if (!byte_counts_.contains(file_name)) messages_by_file_name_.erase(file_name);
 }
 
 void DamageReport::mark_damaged(const std::string& file_name, std::string message) {
   const MutexLock lock(mutex_);
-  if (!file_names_.contains(file_name)) return;
+  if (!byte_counts_.contains(file_name)) return;
   const auto [entry, is_new] = messages_by_file_name_.try_emplace(file_name, std::move(message));
   if (is_new) write_log(entry->second);
 }
@@ -27,9 +29,16 @@ void DamageReport::mark_intact(const std::string& file_name) {
   messages_by_file_name_.erase(file_name);
 }
 
+uint64_t DamageReport::get_byte_count(const std::string& file_name) const {
+  const MutexLock lock(mutex_);
+  const auto entry = byte_counts_.find(file_name);
+  return entry == byte_counts_.end() ? 0 : entry->second;
+}
+
 std::vector<std::string> DamageReport::list_files() const {
   const MutexLock lock(mutex_);
-  return {file_names_.begin(), file_names_.end()};
+  const auto file_names = std::views::keys(byte_counts_);
+  return {file_names.begin(), file_names.end()};
 }
 
 std::vector<DamagedFile> DamageReport::list_damaged_files() const {

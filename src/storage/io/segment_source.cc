@@ -63,6 +63,11 @@ uint64_t SegmentSource::measure_size() const {
   if (is_in_memory()) return window_offset_ + window_.byte_count;
   struct stat status{};
   if (stat(path_.c_str(), &status) != 0) throw_io_error("open");
+  if (options_.expected_byte_count != 0 &&
+      std::cmp_not_equal(status.st_size, options_.expected_byte_count)) {
+    throw_corruption(name_, fmt::format("it has {} bytes instead of {}; it may be truncated",
+                                        status.st_size, options_.expected_byte_count));
+  }
   return status.st_size;
 }
 

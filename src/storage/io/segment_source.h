@@ -39,6 +39,8 @@ class SegmentSource {
     bool bypasses_page_cache = false;
     // Called with each error that shows the file to be damaged, missing or unreadable.
     std::function<void(const Error&)> report_damage;
+    // The size in the segment's record; 0 if it is unknown.
+    uint64_t expected_byte_count = 0;
   };
 
   SegmentSource(const std::filesystem::path& path, FileOptions options);

@@ -14,7 +14,7 @@
 #include "common/serialization.h"
 #include "common/small_file.h"
 #include "storage/segment.h"
-#include "storage/table/records.h"
+#include "storage/table/record_digest.h"
 
 namespace mpp {
 namespace {
@@ -75,7 +75,10 @@ void copy_shard_records(const fs::path& source, const fs::path& target,
                         const std::set<ShardId>& shard_ids) {
   std::ofstream file(target, std::ios::binary);
   file << kCopyHeader;
+  DigestCheck check;
   read_records(source, [&](RecordId record_id, std::string_view value) {
+    check.add_record(record_id, value);
+    if (record_id == kDigestRecordId) return;
     Record record = decode_record(record_id, value);
     if (!restrict_to_shards(record, shard_ids)) return;
     const std::string bytes = serialize(std::tie(kRecordFormatVersion, record));
@@ -83,6 +86,10 @@ void copy_shard_records(const fs::path& source, const fs::path& target,
                                  htobe32(bytes.size())))
          << bytes;
   });
+  if (!check.is_intact()) {
+    throw_error(sqlstate::kDataCorrupted,
+                "the records in mpp_internal.records do not match their checksum");
+  }
   file << kCopyTrailer << std::flush;
   check_file_operation(file.good(), "write", target);
 }

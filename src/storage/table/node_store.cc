@@ -70,9 +70,10 @@ void NodeStore::restore_record(RecordId record_id, Record& record, SegmentFiles&
     get_or_create_table(table->table_id).restore_table(record_id, *table);
   } else if (auto* segment = std::get_if<SegmentRecord>(&record)) {
     auto stored = std::make_shared<StoredSegment>(std::move(segment->metadata));
-    stored->segment = stored->metadata.file_name.empty()
-                          ? Segment::from_bytes(segment->bytes)
-                          : files.open_file(stored->metadata.file_name);
+    stored->segment =
+        stored->metadata.file_name.empty()
+            ? Segment::from_bytes(segment->bytes)
+            : files.open_file(stored->metadata.file_name, stored->metadata.byte_count);
     stored->record_bytes = std::move(segment->bytes);
     get_or_create_table(segment->table_id)
         .restore_segment(record_id, std::move(stored), segment->insertions, participant_);

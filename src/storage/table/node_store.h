@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "common/allocation_failure.h"
 #include "common/mutex.h"
 #include "storage/table/table.h"
 #include "transaction/participant.h"
@@ -19,7 +20,27 @@ namespace mpp {
 // requires the lock, which must not be held while segments are read or written.
 class ABSL_LOCKABLE NodeStore {
  public:
-  using Lock = MutexLock;
+  // Its holder is in a critical section: a change of the store completes, or the engine exits
+  // before another thread can read or flush a part of it.
+  class ABSL_SCOPED_LOCKABLE Lock {
+   public:
+    explicit Lock(Mutex& mutex) MPP_ACQUIRES(mutex) : lock_(mutex) { ++critical_section_count; }
+    Lock(const Lock&) = delete;
+    Lock& operator=(const Lock&) = delete;
+    ~Lock() ABSL_UNLOCK_FUNCTION() { critical_section_count -= lock_.owns_lock() ? 1 : 0; }
+
+    void lock() MPP_ACQUIRES() {
+      lock_.lock();
+      ++critical_section_count;
+    }
+    void unlock() ABSL_UNLOCK_FUNCTION() {
+      lock_.unlock();
+      --critical_section_count;
+    }
+
+   private:
+    std::unique_lock<std::mutex> lock_;
+  };
   using Tables = std::map<TableId, Table>;
 
   // Recovers from `store`. Reads no segment.

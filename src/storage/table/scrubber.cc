@@ -44,10 +44,13 @@ uint64_t Scrubber::verify_file(const std::string& file_name) {
   const std::filesystem::path path = directory_ / file_name;
   bool is_damaged = false;
   try {
-    verify_segment_file(path, [&](const Error& error) {
-      is_damaged = true;
-      report_.mark_damaged(file_name, error.what());
-    });
+    verify_segment_file(
+        path,
+        [&](const Error& error) {
+          is_damaged = true;
+          report_.mark_damaged(file_name, error.what());
+        },
+        report_.get_byte_count(file_name));
     report_.mark_intact(file_name);
   } catch (...) {
     if (!is_damaged) write_log("scrubbing failed: " + describe_current_exception().message);

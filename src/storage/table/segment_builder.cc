@@ -251,6 +251,7 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::store_segment(SegmentMetada
     bytes.shrink_to_fit();
     stored->record_bytes = std::move(bytes);
   } else {
+    stored->metadata.file_name = add_checksum_to_file_name(stored->metadata.file_name, bytes);
     stored->segment = files_.create_file(stored->metadata.file_name, bytes);
   }
   return stored;

@@ -15,8 +15,6 @@
 namespace mpp {
 namespace {
 
-constexpr std::string_view kExtension = ".segment";
-
 [[noreturn]] void throw_file_error(std::string_view action, const std::filesystem::path& path) {
   const int code = errno;
   throw_error(code == ENOSPC || code == EDQUOT ? sqlstate::kDiskFull : sqlstate::kIoError,
@@ -40,7 +38,7 @@ void write_and_sync(const std::filesystem::path& path, int open_flags, std::stri
 
 std::string SegmentFiles::make_file_name(StorageId storage_id) {
   return fmt::format("{:x}-{:x}-{}{}", storage_id, options_.incarnation, next_file_number_++,
-                     kExtension);
+                     kSegmentFileExtension);
 }
 
 std::shared_ptr<const Segment> SegmentFiles::create_file(const std::string& file_name,
@@ -50,18 +48,21 @@ std::shared_ptr<const Segment> SegmentFiles::create_file(const std::string& file
   write_and_sync(options_.directory / file_name, O_WRONLY | O_CREAT | O_EXCL, bytes);
   write_and_sync(options_.directory, O_RDONLY | O_DIRECTORY, {});
   // From here on, a failure releases the file.
-  std::shared_ptr<const Segment> segment = open_file(file_name);
+  std::shared_ptr<const Segment> segment = open_file(file_name, bytes.size());
   std::move(remove_partial_file).Cancel();
   hit_fault_point("segment_file_written");
   return segment;
 }
 
-std::shared_ptr<const Segment> SegmentFiles::open_file(const std::string& file_name) const {
-  std::shared_ptr<const Segment> segment =
-      Segment::open_file(options_.directory / file_name, [this, file_name](const Error& error) {
+std::shared_ptr<const Segment> SegmentFiles::open_file(const std::string& file_name,
+                                                       uint64_t byte_count) const {
+  std::shared_ptr<const Segment> segment = Segment::open_file(
+      options_.directory / file_name,
+      [this, file_name](const Error& error) {
         damage_report_.mark_damaged(file_name, error.what());
-      });
-  damage_report_.add_file(file_name);
+      },
+      byte_count);
+  damage_report_.add_file(file_name, byte_count);
   const Segment* pointer = segment.get();
   return {pointer, [this, file_name, segment = std::move(segment)](const Segment*) mutable {
             segment.reset();
@@ -71,10 +72,11 @@ std::shared_ptr<const Segment> SegmentFiles::open_file(const std::string& file_n
 }
 
 std::string SegmentFiles::read_verified_file(const std::string& file_name) const {
-  const SegmentSource source(options_.directory / file_name,
-                             {.report_damage = [&](const Error& error) {
-                               damage_report_.mark_damaged(file_name, error.what());
-                             }});
+  const SegmentSource source(
+      options_.directory / file_name,
+      {.report_damage =
+           [&](const Error& error) { damage_report_.mark_damaged(file_name, error.what()); },
+       .expected_byte_count = damage_report_.get_byte_count(file_name)});
   return source.run_verification([&] {
     std::string bytes(source.read_range({0, source.measure_size()}).get_view());
     verify_segment_bytes(bytes, std::string(source.get_name()));
@@ -87,7 +89,7 @@ std::vector<std::string> SegmentFiles::list_other_files(
   std::vector<std::string> other_names;
   for (const auto& entry : std::filesystem::directory_iterator(options_.directory)) {
     std::string file_name = entry.path().filename();
-    if (file_name.ends_with(kExtension) && !file_names.contains(file_name)) {
+    if (file_name.ends_with(kSegmentFileExtension) && !file_names.contains(file_name)) {
       other_names.push_back(std::move(file_name));
     }
   }

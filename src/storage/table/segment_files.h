@@ -38,7 +38,8 @@ class SegmentFiles {
   std::string make_file_name(StorageId storage_id);
   // Writes and syncs the file. Throws Error, with kDiskFull if space is short.
   std::shared_ptr<const Segment> create_file(const std::string& file_name, std::string_view bytes);
-  [[nodiscard]] std::shared_ptr<const Segment> open_file(const std::string& file_name) const;
+  [[nodiscard]] std::shared_ptr<const Segment> open_file(const std::string& file_name,
+                                                         uint64_t byte_count) const;
   // Returns the segment files that are not in `file_names`.
   [[nodiscard]] std::vector<std::string> list_other_files(
       const std::set<std::string>& file_names) const;

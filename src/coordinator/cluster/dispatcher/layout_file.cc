@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "common/restore_marker.h"
 #include "common/serialization.h"
 #include "coordinator/cluster/shared/cluster_file.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
@@ -20,6 +21,8 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kBytesPerBlock = BLCKSZ - MAXALIGN(SizeOfPageHeaderData);
+
+bool has_mirrored_layout = false;
 
 // The content of block 0. Successive layouts alternate between the odd and the even blocks after
 // it, so the one WAL record that changes the header replaces the whole layout.
@@ -117,8 +120,20 @@ ClusterLayout read_layout() {
 ClusterLayout load_layout() {
   if (read_header().first_block == 0) create_layout();
   ClusterLayout layout = read_layout();
+  // A restored cluster may have fewer copies than the original.
+  if (std::filesystem::exists(kRestoredLayoutMarkerName)) {
+    for (auto& targets : layout.targets) targets.resize(std::min(targets.size(), get_copy_count()));
+    write_layout(layout);
+    std::filesystem::remove(kRestoredLayoutMarkerName);
+  }
+  has_mirrored_layout =
+      std::ranges::any_of(layout.targets, [](const auto& targets) { return targets.size() > 1; });
   apply_configured_nodes(get_configured_nodes(), layout);
   return layout;
+}
+
+size_t get_target_copy_count() {
+  return std::max<size_t>(get_copy_count(), has_mirrored_layout ? 2 : 1);
 }
 
 uint64_t flush_layout(const ClusterLayout& layout) {

@@ -1,6 +1,7 @@
 #pragma once
 
-// The durable ClusterLayout. Both functions need a transaction, and throw Error or PostgresError.
+// The durable ClusterLayout. Loading and flushing need a transaction, and throw Error or
+// PostgresError.
 
 #include "engine/control/cluster_layout.h"
 
@@ -9,6 +10,10 @@ namespace mpp {
 // Returns the stored layout with the configured addresses. If none is stored, first stores that of
 // a new cluster, or that of a cluster of format version 1. Precondition: begin_epoch() has not run.
 ClusterLayout load_layout();
+
+// Returns the number of replicas that each shard should have. It is at least 2 if the loaded layout
+// had mirrors, whatever this server's mpp.mirrors is.
+size_t get_target_copy_count();
 
 // Atomically replaces the stored layout, after the vote numbers that have been received so far.
 // Returns the end of its WAL, which is flushed.

@@ -26,7 +26,7 @@ constexpr std::chrono::milliseconds kStepInterval{50};
 constexpr std::chrono::milliseconds kMaxStepDuration{250};
 
 ControlOptions make_options(std::vector<ClusterNode> nodes) {
-  return {std::move(nodes),   get_copy_count(),         get_failover_delay(),
+  return {std::move(nodes),   get_target_copy_count(),  get_failover_delay(),
           get_repair_delay(), get_slow_flush_latency(), get_peer_timeout()};
 }
 

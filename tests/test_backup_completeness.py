@@ -1,0 +1,167 @@
+"""A backup that succeeds has every shard, and an interrupted backup or restore can be repeated."""
+
+import hashlib
+import shutil
+import signal
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import Cluster, run_mppctl, wait_until
+from harness.accounts import create_accounts, make_balance_query
+from harness.commands import edit_manifest, get_mppctl_error, spawn_mppctl
+from harness.hosts import Hosts
+from harness.node import is_process_alive, send_signal, stop_processes
+from harness.shards import flip_middle_bit, list_copy_counts
+
+BALANCE = make_balance_query()
+RETENTION_LOCK = "SELECT pg_advisory_lock(x'6d7070'::integer)"
+RETENTION_WAIT = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+
+
+@pytest.fixture
+def backup(tmp_path):
+    yield tmp_path / "backup"
+    shutil.rmtree(tmp_path / "backup", ignore_errors=True)
+
+
+@pytest.fixture
+def restored(tmp_path):
+    cluster = Cluster(tmp_path / "restored", 2)
+    yield cluster
+    cluster.close()
+    shutil.rmtree(cluster.directory, ignore_errors=True)
+
+
+def make_restore_command(backup, restored):
+    return ("restore", "--from", backup, "--dir", restored.directory, "--port", restored.port)
+
+
+def make_backup_command(cluster, backup):
+    return ("backup", "--dir", cluster.directory, "--to", backup)
+
+
+def test_stored_but_unpublished_split_fails_the_backup(start_cluster, backup):
+    cluster = start_cluster(1, max_node_count=2)
+    standby = cluster.add_standby()
+    create_accounts(cluster)
+    cluster.set_node_count(2)
+    node = cluster.data_nodes[0]
+    node.arm_fault("replica_before_install", "pause")
+    with spawn_mppctl("resize", "--dir", cluster.directory, "--nodes=2"):
+        node.wait_for_fault("replica_before_install")
+    holder = cluster.connect(node)
+    holder.execute(RETENTION_LOCK)
+    with spawn_mppctl(*make_backup_command(cluster, backup)) as command:
+        wait_until(lambda: cluster.execute(RETENTION_WAIT, node))
+        with standby.pause():
+            cluster.coordinator.arm_fault("shard_map_after_flush", "pause")
+            node.disarm_all_faults()
+            cluster.coordinator.wait_for_fault("shard_map_after_flush")
+            cluster.coordinator.disarm_all_faults()
+            holder.close()
+            error = command.communicate()[1]
+    assert command.returncode == 1, error
+    assert not (backup / "manifest.json").exists()
+
+
+def test_missing_shards_are_found_in_a_consistent_manifest(start_cluster, backup, restored):
+    cluster = start_cluster(2)
+    create_accounts(cluster)
+    run_mppctl(*make_backup_command(cluster, backup))
+    # The first part gets the shards of the second.
+    shutil.copy(backup / "data1/mpp_restored_records", backup / "data0")
+    content = (backup / "data0/mpp_restored_records").read_bytes()
+    with edit_manifest(backup) as manifest:
+        summary = {"byte_count": len(content), "sha256": hashlib.sha256(content).hexdigest()}
+        manifest["files"]["data0/mpp_restored_records"] = summary
+    assert 'part "data0" lacks shard' in get_mppctl_error("verify-backup", "--from", backup)
+    assert 'part "data0" lacks shard' in get_mppctl_error(*make_restore_command(backup, restored))
+    with edit_manifest(backup) as manifest:
+        manifest["directories"].remove("data0")
+    assert 'no part "data0"' in get_mppctl_error("verify-backup", "--from", backup)
+
+
+def test_tablespace_that_is_created_meanwhile_fails_the_backup(start_cluster, backup):
+    cluster = start_cluster(1)
+    node, session = cluster.data_nodes[0], cluster.connect()
+    holder = cluster.connect(node)
+    holder.execute(RETENTION_LOCK)
+    with spawn_mppctl(*make_backup_command(cluster, backup)) as command:
+        wait_until(lambda: cluster.execute(RETENTION_WAIT, node))
+        session.execute("SET allow_in_place_tablespaces = on")
+        session.execute("CREATE TABLESPACE fast LOCATION ''")
+        session.execute("DROP TABLESPACE fast")
+        holder.close()
+        assert "cannot include a tablespace" in command.communicate()[1]
+
+
+def test_damaged_replica_is_replaced_by_its_mirror(start_cluster, backup, restored):
+    cluster = start_cluster(2, {"mpp.scrub_rate": 0}, has_mirrors=True)
+    cluster.execute("CREATE TABLE ledger AS SELECT hashint4(generate_series(1, 300000)) AS amount")
+    cluster.execute("VACUUM ledger")
+    query = "SELECT count(*), sum(amount) FROM ledger"
+    rows = cluster.execute(query)
+    for path in cluster.data_nodes[0].data_directory.glob("mpp_segments/*.segment"):
+        flip_middle_bit(path)
+    run_mppctl(*make_backup_command(cluster, backup))
+    run_mppctl(*make_restore_command(backup, restored))
+    assert restored.execute(query) == rows
+    assert list_copy_counts(restored) == [1] * 8
+
+
+def test_part_does_not_fill_the_disk_of_its_node(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE TABLE ledger AS SELECT hashint4(generate_series(1, 300000))")
+    cluster.settings["mpp.reserved_disk_space"] = "2000GB"
+    cluster.restart()
+    node = cluster.data_nodes[0]
+    name = next(node.data_directory.glob("mpp_segments/*.segment")).name
+    cluster.execute("COPY (SELECT) TO PROGRAM 'mkdir -p part/mpp_segments'", node)
+    with pytest.raises(psycopg.errors.DiskFull):
+        cluster.execute(f"SELECT mpp.store_backup_file('part', '', 'mpp_segments/{name}')", node)
+
+
+def test_killed_backup_leaves_no_copy_running(start_cluster, backup):
+    cluster = start_cluster(1)
+    # Lengthens the copy.
+    cluster.execute("CREATE TABLE notes USING heap AS SELECT generate_series(1, 1000000)")
+    with spawn_mppctl(*make_backup_command(cluster, backup)) as command:
+        children_path = Path(f"/proc/{command.pid}/task/{command.pid}/children")
+        wait_until((backup / "coordinator").exists)
+        copy_pids = [int(pid) for pid in children_path.read_text().split()]
+        stop_processes(copy_pids)
+    try:
+        wait_until(lambda: not any(map(is_process_alive, copy_pids)))
+    except TimeoutError:
+        send_signal(copy_pids, signal.SIGKILL)
+        raise
+    run_mppctl(*make_backup_command(cluster, backup))
+    run_mppctl("verify-backup", "--from", backup)
+
+
+@pytest.mark.parametrize("entry", ["data0.tmp", "coordinator", "logs"])
+def test_killed_restore_is_repeated(start_cluster, backup, restored, entry):
+    cluster = start_cluster(2)
+    create_accounts(cluster)
+    run_mppctl(*make_backup_command(cluster, backup))
+    command = make_restore_command(backup, restored)
+    with spawn_mppctl(*command):
+        wait_until(lambda: any((restored.directory / name).exists() for name in (entry, "logs")))
+    run_mppctl(*command)
+    assert restored.fetch_value(BALANCE) == 0
+    assert "not empty" in get_mppctl_error(*command)
+
+
+def test_restore_uses_a_node_that_was_drained_in_the_backup(tmp_path, backup):
+    with Hosts(tmp_path / "source") as source:
+        source.start()
+        create_accounts(source)
+        source.set_data_nodes(2, drained_index=1)
+        source.run("resize", source.coordinator)
+        source.run("backup", source.coordinator, "--to", backup)
+    with Hosts(tmp_path / "target", has_mirrors=True) as target:
+        target.start("restore", "--from", backup)
+        assert list_copy_counts(target) == [2] * 8
+        assert target.fetch_balance() == 0

@@ -1,0 +1,129 @@
+"""A node serves only the records and files that it has written."""
+
+import os
+import resource
+import shutil
+from contextlib import suppress
+
+import psycopg
+import pytest
+
+from harness import run_mppctl, wait_until
+from harness.accounts import run_in_background
+from harness.commands import get_mppctl_error
+from harness.shards import list_copy_counts, list_segment_files, wait_for_balance
+
+PAGE_BYTES = 8192
+TOTALS = "SELECT count(*), sum(amount) FROM shipments"
+# Byte 1 of a value is its kind, and 4 is a segment.
+PAGE_QUERY = """
+    SELECT pg_relation_filepath('mpp_internal.records'), (ctid::text::point)[0]::int
+    FROM mpp_internal.records GROUP BY 2 HAVING bool_and(get_byte(value, 1) = 4) ORDER BY 2"""
+
+
+def overwrite_bytes(path, offset, content):
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), content, offset)
+
+
+def damage_record_page(cluster, content):
+    """Stops the cluster, and overwrites the end of a page that has only segments."""
+    cluster.execute("CREATE TABLE shipments AS SELECT hashint4(generate_series(1, 12000)) amount")
+    totals, node = cluster.execute(TOTALS), cluster.data_nodes[0]
+    cluster.execute("VACUUM FULL mpp_internal.records", node)
+    path, page = cluster.execute(PAGE_QUERY, node)[0]
+    cluster.stop()
+    overwrite_bytes(node.data_directory / path, (page + 1) * PAGE_BYTES - len(content), content)
+    return totals
+
+
+@pytest.mark.parametrize("content", [bytes(PAGE_BYTES), b"damaged"], ids=["zeroed", "changed"])
+def test_node_with_a_damaged_record_page_is_copied_again(start_cluster, content):
+    cluster = start_cluster(2, has_mirrors=True)
+    totals = damage_record_page(cluster, content)
+    cluster.start()
+    wait_for_balance(cluster)
+    assert list_copy_counts(cluster) == [2] * 8
+    cluster.restart()
+    assert cluster.data_nodes[0].read_log().count("mpp_internal.records is corrupt") == 1
+    cluster.stop(cluster.data_nodes[1])
+    assert cluster.execute(TOTALS) == totals
+
+
+def test_only_replica_with_a_zeroed_record_page_is_refused(start_cluster):
+    cluster = start_cluster(1)
+    damage_record_page(cluster, bytes(PAGE_BYTES))
+    assert "is refused" in get_mppctl_error("start", "--dir", cluster.directory)
+    with pytest.raises(psycopg.OperationalError):
+        cluster.execute(TOTALS)
+    assert cluster.execute(PAGE_QUERY, cluster.data_nodes[0])
+
+
+def test_backup_refuses_records_that_are_lost_while_the_node_runs(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE TABLE shipments AS SELECT 1 AS amount")
+    statement = "DELETE FROM mpp_internal.records WHERE get_byte(value, 1) = 4"
+    cluster.execute(statement, cluster.data_nodes[0])
+    error = get_mppctl_error("backup", "--dir", cluster.directory, "--to", tmp_path / "backup")
+    assert "do not match their checksum" in error
+
+
+@pytest.mark.parametrize("row_count", [20000, 40000], ids=["same_size", "larger"])
+def test_file_with_the_content_of_another_is_refused(start_cluster, row_count):
+    cluster = start_cluster(1)
+    node = cluster.data_nodes[0]
+    create = "CREATE TABLE {} WITH (mpp.replicated) AS SELECT {} + generate_series(1, {}) amount"
+    cluster.execute(create.format("shipments", 100000, 20000))
+    (path,) = list_segment_files(node)
+    cluster.execute(create.format("other", 200000, row_count))
+    (other_path,) = set(list_segment_files(node)) - {path}
+    assert (path.stat().st_size == other_path.stat().st_size) == (row_count == 20000)
+    cluster.stop()
+    shutil.copyfile(other_path, path)
+    cluster.start()
+    with pytest.raises(psycopg.errors.DataCorrupted, match=path.name):
+        cluster.execute(TOTALS)
+
+
+def test_zeroed_layout_header_is_not_taken_for_an_upgrade(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE TABLE shipments AS SELECT generate_series(1, 1000) amount")
+    cluster.stop()
+    path = cluster.coordinator.data_directory / "global/9880"
+    content = path.read_bytes()
+    overwrite_bytes(path, 0, bytes(PAGE_BYTES))
+    run_mppctl("start", "--dir", cluster.directory, "--timeout=5", check=False)
+    wait_until(lambda: 'block 0 of file "global/9880" is empty' in cluster.coordinator.read_log())
+    cluster.stop()
+    path.write_bytes(content)
+    cluster.start()
+    assert cluster.execute(TOTALS) == [(1000, 500500)]
+
+
+@pytest.mark.needs_release_build
+def test_commit_is_applied_completely_if_memory_runs_out(start_cluster):
+    cluster = start_cluster(1, {"mpp.memory_limit": "4MB"})
+    node = cluster.data_nodes[0]
+    cluster.execute("CREATE TABLE shipments AS SELECT generate_series(1, 8000000) id, 1 amount")
+    cluster.execute("DELETE FROM shipments WHERE id % 15 = 0")
+    totals = cluster.execute(TOTALS)
+    (engine_pid,) = node.get_worker_pids("pg_mpp engine")
+    reader, writer = cluster.connect(autocommit=False), cluster.connect()
+    # Each cursor shares the delete marks, which the next commit must then copy.
+    with suppress(psycopg.Error):
+        for index in range(40):
+            reader.execute(f"DECLARE c{index} CURSOR FOR TABLE shipments; FETCH c{index}")
+            node.arm_fault("settle_before_apply", "pause")
+            update = f"UPDATE shipments SET amount = 1 WHERE id % 150000 = {15 * index + 1}"
+            commit = run_in_background(writer.execute, update)
+            node.wait_for_fault("settle_before_apply")
+            # The engine can then allocate only what it has freed before.
+            resource.prlimit(engine_pid, resource.RLIMIT_DATA, (1, resource.RLIM_INFINITY))
+            node.disarm_all_faults()
+            commit.result()
+            wait_until(lambda: not cluster.execute("TABLE mpp.prepared_transactions"))
+            if "out of memory" in node.read_log():
+                break
+            resource.prlimit(engine_pid, resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
+            assert cluster.execute(TOTALS) == totals
+    assert wait_until(lambda: cluster.execute(TOTALS), ignored_errors=(psycopg.Error,)) == totals
