@@ -17,7 +17,7 @@ from harness.shards import flip_middle_bit, list_copy_counts
 
 BALANCE = make_balance_query()
 RETENTION_LOCK = "SELECT pg_advisory_lock(x'6d7070'::integer)"
-RETENTION_WAIT = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+RETENTION_WAIT = "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
 
 
 @pytest.fixture

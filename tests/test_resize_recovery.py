@@ -16,7 +16,7 @@ def hold_resize(cluster, node_count, *arguments):
     writer = cluster.connect(autocommit=False)
     writer.execute("UPDATE accounts SET balance = 1")
     with closing(writer), spawn_mppctl("resize", *arguments) as resize:
-        query = "SELECT FROM mpp.nodes WHERE NOT is_drained"
+        query = "SELECT 1 FROM mpp.nodes WHERE NOT is_drained"
         wait_until(lambda: len(cluster.execute(query)) == node_count)
         yield resize, writer
 

@@ -39,7 +39,7 @@ def test_start_waits_for_a_node_that_was_given_up(start_hosts):
     hosts = start_hosts(has_mirrors=True, settings={"mpp.repair_delay": "100ms"})
     node = hosts.data_nodes[0]
     hosts.run("stop", node)
-    wait_until(lambda: not hosts.execute(f"SELECT FROM mpp.shards WHERE node = '{node.name}'"))
+    wait_until(lambda: not hosts.execute(f"SELECT 1 FROM mpp.shards WHERE node = '{node.name}'"))
     node.arm_fault("replica_before_install", "pause")
     assert "has not caught up" in get_mppctl_error("start", *hosts.get_layout(node), "--timeout=15")
     node.disarm_all_faults()
@@ -85,12 +85,12 @@ def test_commands_use_the_changed_password_of_the_file(start_hosts, tmp_path):
     assert "No node was stopped" in get_mppctl_error("stop", *hosts.get_layout(node))
     hosts.edit_config('password = "password"', 'password = "changed"')
     for server in hosts.data_nodes:
-        wait_until(lambda node=server: hosts.execute("SELECT", node), ignored_errors=(Exception,))
+        wait_until(lambda node=server: hosts.execute("SELECT 1", node), ignored_errors=(Exception,))
     hosts.run("backup", hosts.coordinator, "--to", tmp_path / "backup")
     with hosts.connect(autocommit=False) as session:
         session.execute("UPDATE accounts SET balance = 1")
         stop = run_in_background(hosts.run, "stop", node)
-        query = "SELECT FROM pg_stat_activity WHERE query ~ '^SELECT bool_and.mpp.announce'"
+        query = "SELECT 1 FROM pg_stat_activity WHERE query ~ '^SELECT bool_and.mpp.announce'"
         wait_until(lambda: stop.done() or hosts.execute(query))
     stop.result()
     assert hosts.fetch_balance() == 1

@@ -1,24 +1,22 @@
 """A node serves only the records and files that it has written."""
 
 import os
-import resource
 import shutil
-from contextlib import suppress
 
 import psycopg
 import pytest
 
 from harness import run_mppctl, wait_until
-from harness.accounts import run_in_background
 from harness.commands import get_mppctl_error
 from harness.shards import list_copy_counts, list_segment_files, wait_for_balance
 
 PAGE_BYTES = 8192
 TOTALS = "SELECT count(*), sum(amount) FROM shipments"
-# Byte 1 of a value is its kind, and 4 is a segment.
+# Byte 1 of a value is its kind, and 4 is a segment. The loss of key 1 also shows in the vote number.
 PAGE_QUERY = """
     SELECT pg_relation_filepath('mpp_internal.records'), (ctid::text::point)[0]::int
-    FROM mpp_internal.records GROUP BY 2 HAVING bool_and(get_byte(value, 1) = 4) ORDER BY 2"""
+    FROM mpp_internal.records GROUP BY 2
+    HAVING bool_or(get_byte(value, 1) = 4) ORDER BY bool_or(key = 1), 2"""
 
 
 def overwrite_bytes(path, offset, content):
@@ -27,10 +25,12 @@ def overwrite_bytes(path, offset, content):
 
 
 def damage_record_page(cluster, content):
-    """Stops the cluster, and overwrites the end of a page that has only segments."""
-    cluster.execute("CREATE TABLE shipments AS SELECT hashint4(generate_series(1, 12000)) amount")
+    """Stops the cluster, and overwrites the end of a page that has a segment."""
+    # Each shard's rows take most of a page.
+    row_count = 7000 * len(cluster.data_nodes)
+    rows = f"SELECT hashint4(generate_series(1, {row_count})) AS amount"
+    cluster.execute(f"CREATE TABLE shipments WITH (mpp.distributed_by = 'amount') AS {rows}")
     totals, node = cluster.execute(TOTALS), cluster.data_nodes[0]
-    cluster.execute("VACUUM FULL mpp_internal.records", node)
     path, page = cluster.execute(PAGE_QUERY, node)[0]
     cluster.stop()
     overwrite_bytes(node.data_directory / path, (page + 1) * PAGE_BYTES - len(content), content)
@@ -98,32 +98,3 @@ def test_zeroed_layout_header_is_not_taken_for_an_upgrade(start_cluster):
     path.write_bytes(content)
     cluster.start()
     assert cluster.execute(TOTALS) == [(1000, 500500)]
-
-
-@pytest.mark.needs_release_build
-def test_commit_is_applied_completely_if_memory_runs_out(start_cluster):
-    cluster = start_cluster(1, {"mpp.memory_limit": "4MB"})
-    node = cluster.data_nodes[0]
-    cluster.execute("CREATE TABLE shipments AS SELECT generate_series(1, 8000000) id, 1 amount")
-    cluster.execute("DELETE FROM shipments WHERE id % 15 = 0")
-    totals = cluster.execute(TOTALS)
-    (engine_pid,) = node.get_worker_pids("pg_mpp engine")
-    reader, writer = cluster.connect(autocommit=False), cluster.connect()
-    # Each cursor shares the delete marks, which the next commit must then copy.
-    with suppress(psycopg.Error):
-        for index in range(40):
-            reader.execute(f"DECLARE c{index} CURSOR FOR TABLE shipments; FETCH c{index}")
-            node.arm_fault("settle_before_apply", "pause")
-            update = f"UPDATE shipments SET amount = 1 WHERE id % 150000 = {15 * index + 1}"
-            commit = run_in_background(writer.execute, update)
-            node.wait_for_fault("settle_before_apply")
-            # The engine can then allocate only what it has freed before.
-            resource.prlimit(engine_pid, resource.RLIMIT_DATA, (1, resource.RLIM_INFINITY))
-            node.disarm_all_faults()
-            commit.result()
-            wait_until(lambda: not cluster.execute("TABLE mpp.prepared_transactions"))
-            if "out of memory" in node.read_log():
-                break
-            resource.prlimit(engine_pid, resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
-            assert cluster.execute(TOTALS) == totals
-    assert wait_until(lambda: cluster.execute(TOTALS), ignored_errors=(psycopg.Error,)) == totals

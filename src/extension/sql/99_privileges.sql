@@ -2,6 +2,9 @@
 -- Revokes what ALTER DEFAULT PRIVILEGES has granted on the extension's objects at their creation.
 -- pg_init_privs lists those grants, and none that a user has made. This file also ends the update
 -- script.
+
+-- An object gets its entry in pg_init_privs from a GRANT or REVOKE.
+REVOKE ALL ON mpp.transaction_status_hold FROM PUBLIC;
 DO $$
 DECLARE
   statement text;
