@@ -3,6 +3,7 @@
 import hashlib
 import shutil
 import signal
+import tempfile
 from pathlib import Path
 
 import psycopg
@@ -30,6 +31,7 @@ def backup(tmp_path):
 def restored(tmp_path):
     cluster = Cluster(tmp_path / "restored", 2)
     yield cluster
+    run_mppctl("stop", "--dir", cluster.directory, "--immediate", check=False)
     cluster.close()
     shutil.rmtree(cluster.directory, ignore_errors=True)
 
@@ -165,3 +167,31 @@ def test_restore_uses_a_node_that_was_drained_in_the_backup(tmp_path, backup):
         target.start("restore", "--from", backup)
         assert list_copy_counts(target) == [2] * 8
         assert target.fetch_balance() == 0
+
+
+def test_restored_subscriptions_are_disabled(start_cluster, backup, restored):
+    publisher, cluster = start_cluster(1, {"wal_level": "logical"}), start_cluster(1)
+    publisher.execute("CREATE TABLE events (id int PRIMARY KEY) USING heap")
+    publisher.execute("INSERT INTO events VALUES (0); CREATE PUBLICATION feed FOR TABLE events")
+    cluster.execute("CREATE TABLE events (id int PRIMARY KEY)")
+    password = (publisher.directory / "password").read_text().strip()
+    source = f"host=127.0.0.1 port={publisher.port} user=postgres password={password}"
+    cluster.execute(f"CREATE SUBSCRIPTION feed CONNECTION '{source}' PUBLICATION feed")
+    wait_until(lambda: cluster.fetch_value("SELECT srsubstate = 'r' FROM pg_subscription_rel"))
+    run_mppctl(*make_backup_command(cluster, backup))
+    cluster.stop()
+    run_mppctl(*make_restore_command(backup, restored), "--standby")
+    assert restored.execute("SELECT subenabled FROM pg_subscription") == [(False,)]
+    restored.execute("ALTER SUBSCRIPTION feed ENABLE")
+    publisher.execute("INSERT INTO events VALUES (1)")
+    wait_until(lambda: restored.fetch_value("SELECT count(*) FROM events") == 2)
+
+
+def test_base_that_the_nodes_cannot_read_is_not_needed(start_cluster, backup):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE TABLE ledger AS SELECT hashint4(generate_series(1, 300000))")
+    run_mppctl(*make_backup_command(cluster, backup))
+    # Under root, the servers' user can reach this directory, but not the base.
+    with tempfile.TemporaryDirectory() as name:
+        run_mppctl(*make_backup_command(cluster, name), "--on-nodes", "--base", backup)
+        run_mppctl("verify-backup", "--from", name)

@@ -104,7 +104,8 @@ bool try_link_equal_file(const fs::path& path, const mpp::FileSummary& summary,
     return false;
   }
   const fs::path link_path = path.string() + ".link";
-  fs::create_hard_link(base_path, link_path);
+  fs::create_hard_link(base_path, link_path, error);
+  if (error) return false;
   fs::rename(link_path, path);
   return true;
 }

@@ -169,6 +169,29 @@ void install_servers(const ClusterConfig& config, const std::vector<Server>& ser
   }
 }
 
+// The copy would consume the replication slots of the original, which may still be running. Only
+// single-user mode starts no subscription worker.
+void disable_subscriptions(const ClusterConfig& config, const Server& server,
+                           const fs::path& backup_directory, const LaunchContext& context) {
+  // This file of pg_subscription is absent if the table has been rewritten.
+  if (read_file(server.get_data_directory() / "global/6100") == "" &&
+      !has_wal_record(backup_directory, "--relation=1664/0/6100")) {
+    return;
+  }
+  configure_server(config, server, context);
+  Command command = context.make_command(
+      "postgres", server.get_data_directory(),
+      {"--mpp.role=none", "--exit_on_error=on", "--search_path=pg_catalog", "--role=none",
+       "--default_transaction_read_only=off", "--default_transaction_isolation=read committed",
+       "--statement_timeout=0", "--transaction_timeout=0", "postgres"});
+  command.arguments.insert(command.arguments.begin() + 1, "--single");
+  command.input = "UPDATE pg_subscription SET subenabled = false\n";
+  command.is_killed_with_caller = true;
+  const CommandResult result = run_command(command);
+  if (!result.is_success) throw_error("could not disable the subscriptions:\n{}", result.output);
+  fmt::print("All subscriptions are disabled; ALTER SUBSCRIPTION enables them.\n");
+}
+
 // Returns the node count of the backup.
 size_t restore_files(Options options, const fs::path& directory) {
   const BackupReader backup(options.backup_directory);
@@ -236,6 +259,10 @@ size_t restore_files(Options options, const fs::path& directory) {
   if (!config.has_several_hosts()) try_check_layout_file(manifest, options.backup_directory);
   write_file(directory / kRestoreMarkerName, manifest.consistent_at);
   install_servers(config, servers, context);
+  for (const Server& server : servers) {
+    if (server.get_node().is_coordinator())
+      disable_subscriptions(config, server, options.backup_directory, context);
+  }
   write_file(directory / "password", config.password + "\n");
   write_file(directory / kConfigFileName, serialize_config(config));
   fmt::print("Restored the commits up to {}.\n", manifest.consistent_at);

@@ -5,6 +5,7 @@
 #include "common/serialization.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/load/line_plan.h"
+#include "coordinator/load/source_nodes.h"
 #include "coordinator/load/write_execution.h"
 #include "coordinator/query/executor/engine_scan.h"
 #include "coordinator/query/scan_plan.h"
@@ -130,7 +131,7 @@ class ExportDestination final : public RowDestination {
     const std::unique_ptr<DistributedQuery> query =
         DistributedQuery::start(std::make_shared<const QueryPlan>(std::move(plan)),
                                 state_.query->estate->es_snapshot, std::move(sources), is_analyzed);
-    const std::vector<Address> nodes = get_node_addresses(list_data_nodes());
+    const std::vector<Address> nodes = get_node_addresses(list_source_nodes(operation_.targets));
     const std::unique_ptr<StreamReceiver> reports =
         get_session_streams().open_receiver({query->get_query_id(), export_id}, nodes, [] {});
     const std::unique_ptr<StreamSender> commit_stream = get_session_streams().open_sender(

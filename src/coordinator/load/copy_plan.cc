@@ -4,6 +4,7 @@
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/load/copy_defaults.h"
 #include "coordinator/load/partitions.h"
+#include "coordinator/load/source_nodes.h"
 #include "coordinator/load/write_plan.h"
 #include "coordinator/query/binder/expression_builder.h"
 #include "coordinator/query/binder/function_shippability.h"
@@ -193,6 +194,7 @@ bool may_have_byte_order_mark(CopyFromState state) {
 std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> sources,
                                    uint32_t chunk_bytes, std::optional<uint32_t> parser_count) {
   const bool reads_on_nodes = !sources.empty();
+  const std::vector<NodeIndex> source_nodes = list_source_nodes(sources);
   // A byte of a multibyte character can look like a backslash or a quote in these encodings.
   if (PG_ENCODING_IS_CLIENT_ONLY(get_input_encoding(state))) {
     if (!reads_on_nodes) return std::nullopt;
@@ -221,7 +223,7 @@ std::optional<QueryPlan> plan_copy(CopyFromState state, std::vector<CopySource> 
   input.operation = std::move(scan);
   const std::vector<NodeIndex> parsers =
       reads_on_nodes
-          ? list_data_nodes()
+          ? source_nodes
           : std::vector{parser_count ? add_node_group(plan, {.node_count = *parser_count})
                                      : kShardNodes};
   if (columns) {

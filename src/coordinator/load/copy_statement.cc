@@ -1,7 +1,6 @@
 #include "coordinator/load/copy_statement.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/str_replace.h>
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/cluster/session/node_client.h"
@@ -9,6 +8,7 @@
 #include "coordinator/load/copy_output.h"
 #include "coordinator/load/copy_plan.h"
 #include "coordinator/load/parallel_copy.h"
+#include "coordinator/load/source_nodes.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/error_boundary.h"
 #include "postgres/postgres_objects.h"
@@ -162,38 +162,6 @@ class CopyFeeder {
   size_t offset_ = 0;
 };
 
-void check_source_node(NodeIndex node_index) {
-  try {
-    wait_for_node(node_index);
-  } catch (const PostgresError&) {
-    throw;
-  } catch (const Error& error) {
-    throw Error(error.get_info().sqlstate, error.get_info().message,
-                "COPY with ON_NODES needs every data node, because each has a part of the data.",
-                "Start the node, or copy the data without ON_NODES.");
-  }
-}
-
-std::vector<CopySource> list_sources(const CopyStmt& statement) {
-  const std::vector<Endpoint>& nodes = get_data_nodes();
-  const std::string_view text = statement.filename;
-  std::vector<CopySource> sources;
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    sources.push_back({nodes[index].name,
-                       absl::StrReplaceAll(text, {{"{node_index}", std::to_string(index)},
-                                                  {"{node_count}", std::to_string(nodes.size())}}),
-                       statement.is_program});
-  }
-  // On a shared file system, one file would be loaded once for each node.
-  if (text.find("{node_index}") == text.npos) {
-    throw Error(sqlstate::kInvalidParameterValue,
-                "COPY with ON_NODES needs {node_index} in its file name or command", "",
-                "Every data node has its own file or program, named by its index.");
-  }
-  for (const NodeIndex node_index : list_data_nodes()) check_source_node(node_index);
-  return sources;
-}
-
 // C-style code, as are the functions below. Returns the other options.
 List* extract_nodes_option(List* options, bool& is_on_nodes) {
   List* other_options = NIL;
@@ -284,7 +252,9 @@ std::optional<uint64_t> try_copy_from(const CopyStmt& statement, bool reads_on_n
       statement.is_program && !reads_on_nodes, reads_on_nodes ? supply_binary_header : nullptr,
       statement.attlist, statement.options);
   const uint64_t row_count = call_cpp([&] {
-    return CopyFeeder(state, reads_on_nodes ? list_sources(statement) : std::vector<CopySource>())
+    return CopyFeeder(state, reads_on_nodes
+                                 ? assign_sources(statement.filename, statement.is_program)
+                                 : std::vector<CopySource>())
         .run_copy();
   });
   EndCopyFrom(state);
@@ -350,7 +320,10 @@ std::optional<uint64_t> try_copy_to(CopyStmt& statement, bool writes_on_nodes,
   set_copied_table(table_oid);
   if (!writes_on_nodes) return std::nullopt;
   require_file_or_program(statement);
-  return call_cpp([&] { return export_on_nodes(parse_state, statement, list_sources(statement)); });
+  return call_cpp([&] {
+    return export_on_nodes(parse_state, statement,
+                           assign_sources(statement.filename, statement.is_program));
+  });
 }
 
 }  // namespace

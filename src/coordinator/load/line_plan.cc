@@ -3,6 +3,7 @@
 #include "common/serialization.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/load/plan_stack.h"
+#include "coordinator/load/source_nodes.h"
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/text_output.h"
 #include "coordinator/query/node_assignment.h"
@@ -138,7 +139,8 @@ void add_line_export(QueryPlan& plan, const CopyToStateData& state, ExportOperat
   PlanStack stack(plan, std::move(plan.root), senders.value_or(std::vector{kCoordinatorIndex}));
   const ColumnId line_column = add_line_column(plan, stack, std::move(line));
   // A node without rows must replace its file too, which may be from an earlier export.
-  if (const std::vector<NodeIndex> nodes = list_data_nodes(); stack.get_nodes() != nodes)
+  if (const std::vector<NodeIndex> nodes = list_source_nodes(operation.targets);
+      stack.get_nodes() != nodes)
     stack.add_exchange({.kind = ExchangeKind::kConsolidate, .receivers = nodes}, {line_column});
   stack.add_operator(std::move(operation), {});
   stack.add_exchange({.receivers = {kCoordinatorIndex}}, {});

@@ -4,6 +4,7 @@
 #include "common/serialization.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/load/write_plan.h"
+#include "execution/load/node_sources.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 
@@ -161,7 +162,7 @@ void ParallelCopy::accept_report(ChunkReport report, InputPosition& position) {
     input_parts_.emplace_back(
         NodeRows{end - std::exchange(queued_row_count, end),
                  end == report.row_count ? std::optional(report.parser_index) : std::nullopt,
-                 report.sequence});
+                 get_chunk_key(report)});
   };
   for (DeferredLines& lines : report.deferred_lines) {
     queue_rows(lines.preceding_row_count);

@@ -6,6 +6,7 @@
 #include "execution/load/copy_parser.h"
 #include "execution/load/load_operators.h"
 #include "execution/load/node_input.h"
+#include "execution/load/node_sources.h"
 #include "execution/operators/operators.h"
 
 namespace mpp {
@@ -26,7 +27,8 @@ class DefaultsReceiver {
 
   void add_chunk(ParsedChunk chunk) {
     const MutexLock lock(mutex_);
-    chunks_.emplace(chunk.report.sequence, std::move(chunk));
+    const uint64_t key = get_chunk_key(chunk.report);
+    chunks_.emplace(key, std::move(chunk));
   }
 
   [[nodiscard]] size_t get_chunk_count() const {
@@ -77,9 +79,10 @@ class ChunkSource final : public Source {
           environment.streams->open_receiver({environment.query_id, get_chunk_stream_id(node.id)},
                                              {get_session_address(slice)}, slice.wake);
     } else {
-      source_index_ = environment.node_index;
-      node_input_.emplace(scan_, scan_.sources.at(source_index_), evaluation_.max_value_bytes,
-                          slice.wake);
+      for (const NodeIndex index : list_sources_of_node(scan_.sources, node_index_)) {
+        node_inputs_.try_emplace(index, scan_, scan_.sources.at(index), evaluation_.max_value_bytes,
+                                 slice.wake);
+      }
     }
   }
 
@@ -99,11 +102,12 @@ class ChunkSource final : public Source {
       const size_t incomplete_count = defaults ? defaults->get_chunk_count() : 0;
       if (incomplete_count >= kMaxIncompleteChunkCount) return ReadResult::kBlocked;
       CopyChunk chunk;
-      const ReceiveResult result = source_.receive_chunk(chunk);
+      NodeIndex source_index = kCoordinatorIndex;
+      const ReceiveResult result = source_.receive_chunk(chunk, source_index);
       if (result == ReceiveResult::kFinished && incomplete_count == 0) return ReadResult::kFinished;
       if (result != ReceiveResult::kPayload) return ReadResult::kBlocked;
       ParsedChunk parsed = parse_chunk(std::move(chunk), source_.scan_, source_.evaluation_);
-      parsed.report.source_index = source_.source_index_;
+      parsed.report.source_index = source_index;
       parsed.report.parser_index = source_.node_index_;
       report_ = serialize(parsed.report);
       batch = {};
@@ -127,12 +131,23 @@ class ChunkSource final : public Source {
     std::optional<std::string> report_;
   };
 
-  ReceiveResult receive_chunk(CopyChunk& chunk) {
-    if (node_input_) return node_input_->receive_chunk(chunk);
+  ReceiveResult receive_chunk(CopyChunk& chunk, NodeIndex& source_index) {
+    if (!session_input_) return receive_node_chunk(chunk, source_index);
     std::string payload;
     const ReceiveResult result = session_input_->receive(payload);
     if (result == ReceiveResult::kPayload) chunk = decode_chunk(std::move(payload));
     return result;
+  }
+
+  ReceiveResult receive_node_chunk(CopyChunk& chunk, NodeIndex& source_index) {
+    bool is_blocked = false;
+    for (auto& [index, input] : node_inputs_) {
+      source_index = index;
+      const ReceiveResult result = input.receive_chunk(chunk);
+      if (result == ReceiveResult::kPayload) return result;
+      is_blocked |= result == ReceiveResult::kBlocked;
+    }
+    return is_blocked ? ReceiveResult::kBlocked : ReceiveResult::kFinished;
   }
 
   const CopyScanOperator& scan_;
@@ -140,9 +155,9 @@ class ChunkSource final : public Source {
   const std::unique_ptr<StreamSender> reports_;
   const NodeIndex node_index_;
   std::optional<DefaultsReceiver> defaults_;
-  NodeIndex source_index_ = kCoordinatorIndex;
   std::unique_ptr<StreamReceiver> session_input_;
-  std::optional<NodeInput> node_input_;
+  // By source index.
+  std::map<NodeIndex, NodeInput> node_inputs_;
 };
 
 std::vector<ColumnId> list_columns(const CopyScanOperator& scan) {

@@ -1,6 +1,9 @@
+#include <list>
+
 #include "common/serialization.h"
 #include "execution/load/load_operators.h"
 #include "execution/load/node_output.h"
+#include "execution/load/node_sources.h"
 #include "execution/operators/operators.h"
 
 namespace mpp {
@@ -11,12 +14,15 @@ class Export final : public PhysicalOperator {
   Export(const SliceContext& slice, const PlanNode& node, const ExportOperator& operation)
       : counters_(slice.get_counters(node)),
         input_(slice, node.children[0]),
-        output_(operation.targets[slice.query.environment.node_index], slice.wake),
         reports_(open_report_stream(slice, node)),
         commit_stream_(slice.query.environment.streams->open_receiver(
             {slice.query.environment.query_id, get_commit_stream_id(node.id)},
             {get_session_address(slice)}, slice.wake)) {
-    queue_bytes(operation.header);
+    for (const NodeIndex index :
+         list_sources_of_node(operation.targets, slice.query.environment.node_index)) {
+      outputs_.emplace_back(operation.targets[index], slice.wake).queue_bytes(operation.header);
+      byte_count_ += operation.header.size();
+    }
     input_.open({node.children[0].output_columns});
   }
 
@@ -52,7 +58,7 @@ class Export final : public PhysicalOperator {
     }
     void finish() override {}
     SinkState flush() override {
-      return owner_.output_.has_room() ? SinkState::kReady : SinkState::kBlocked;
+      return owner_.outputs_.front().has_room() ? SinkState::kReady : SinkState::kBlocked;
     }
 
    private:
@@ -61,24 +67,31 @@ class Export final : public PhysicalOperator {
 
   void queue_bytes(std::string bytes) {
     byte_count_ += bytes.size();
-    output_.queue_bytes(std::move(bytes));
+    outputs_.front().queue_bytes(std::move(bytes));
+  }
+
+  bool try_step(NodeOutput::Step step) {
+    bool is_complete = true;
+    for (NodeOutput& output : outputs_) is_complete &= output.try_step(step);
+    return is_complete;
   }
 
   // The session ends the commit stream once every node has reported.
   bool try_publish() {
-    if (!output_.try_step(NodeOutput::Step::kFlush)) return false;
+    if (!try_step(NodeOutput::Step::kFlush)) return false;
     if (!is_reported_) {
       std::string report = serialize(ExportReport{row_count_, byte_count_});
       is_reported_ = reports_->send(0, report, 1, true) != SendResult::kBlocked;
     }
     std::string payload;
     return commit_stream_->receive(payload) == ReceiveResult::kFinished &&
-           output_.try_step(NodeOutput::Step::kPublish);
+           try_step(NodeOutput::Step::kPublish);
   }
 
   PlanNodeCounters& counters_;
   PlanInput input_;
-  NodeOutput output_;
+  // The first gets all rows. The others stand in for those of drained nodes.
+  std::list<NodeOutput> outputs_;
   const std::unique_ptr<StreamSender> reports_;
   const std::unique_ptr<StreamReceiver> commit_stream_;
   std::atomic<uint64_t> row_count_ = 0;

@@ -183,9 +183,10 @@ StoredFile store_part_file(const fs::path& part_directory, const fs::path& base_
   const fs::path path = part_directory / relative_path;
   bool is_reused = false;
   if (relative_path != kRestoredRecordsFileName) {
-    if (!base_directory.empty() && !fs::exists(path) &&
-        fs::exists(base_directory / relative_path)) {
-      fs::create_hard_link(base_directory / relative_path, path);
+    if (!base_directory.empty()) {
+      // A file that the base lacks, or that cannot be linked, is copied.
+      std::error_code ignored;
+      fs::create_hard_link(base_directory / relative_path, path, ignored);
     }
     is_reused = fs::exists(path) && is_intact_segment(path);
     if (!is_reused) {

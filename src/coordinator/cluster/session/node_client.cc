@@ -4,7 +4,6 @@
 #include <absl/container/node_hash_map.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "coordinator/cluster/session/dispatcher_link.h"
 #include "coordinator/cluster/shared/read_routing.h"
@@ -165,12 +164,6 @@ Session& get_session() {
 }
 
 }  // namespace
-
-std::vector<NodeIndex> list_data_nodes() {
-  std::vector<NodeIndex> node_indexes(get_node_count());
-  std::iota(node_indexes.begin(), node_indexes.end(), 0);
-  return node_indexes;
-}
 
 bool are_all_nodes_up() {
   for (NodeIndex node_index = 0; node_index < get_node_count(); ++node_index) {

@@ -15,7 +15,6 @@
 
 namespace mpp {
 
-[[nodiscard]] std::vector<NodeIndex> list_data_nodes();
 [[nodiscard]] bool are_all_nodes_up();
 // Waits briefly for a node that is reconnecting. Throws if it is not up.
 void wait_for_node(NodeIndex node_index);
