@@ -12,7 +12,7 @@ from harness.shards import list_copy_counts, list_segment_files, wait_for_balanc
 
 PAGE_BYTES = 8192
 TOTALS = "SELECT count(*), sum(amount) FROM shipments"
-# Byte 1 of a value is its kind, and 4 is a segment. The loss of key 1 also shows in the vote number.
+# Byte 1 of a value is its kind, and 4 is a segment. Losing key 1 also lowers the vote number.
 PAGE_QUERY = """
     SELECT pg_relation_filepath('mpp_internal.records'), (ctid::text::point)[0]::int
     FROM mpp_internal.records GROUP BY 2
