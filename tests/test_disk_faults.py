@@ -11,7 +11,7 @@ import psycopg
 import pytest
 
 from harness import Cluster, wait_until
-from harness.accounts import create_accounts, make_balance_query
+from harness.accounts import create_accounts, make_balance_query, run_in_background
 from harness.disks import Disk
 from harness.shards import wait_for_balance, wait_for_removal
 from history.runs import check_recording, record_in_background
@@ -161,3 +161,26 @@ def test_server_that_cannot_extend_its_wal_resumes_when_space_is_freed(cluster_a
         cluster.wait_until_available()
         cluster.execute(DEPOSIT)
     assert cluster.fetch_value(make_balance_query()) == 2
+
+
+def test_redo_waits_for_free_space(cluster_and_disks):
+    cluster, disks = cluster_and_disks
+    node, disk = cluster.coordinator, disks["coordinator"]
+    cluster.execute("CHECKPOINT")
+    cluster.execute(
+        "CREATE TABLE notes USING heap AS SELECT repeat('x', 100) FROM generate_series(1, 50000)"
+    )
+    path = node.data_directory / cluster.fetch_value("SELECT pg_relation_filepath('notes')")
+    node.kill()
+    # As after a power loss, redo must extend the file again.
+    os.truncate(path, 0)
+    (disk.directory / "reserve").write_bytes(bytes(2 << 20))
+    disk.fill_free_space()
+    (disk.directory / "reserve").unlink()
+    log_length = len(node.read_log())
+    start = run_in_background(cluster.start)
+    wait_until(lambda: start.done() or "recovery waits" in node.read_log()[log_length:])
+    disk.release_filled_space()
+    start.result()
+    assert cluster.fetch_value("SELECT count(*) FROM notes") == 50000
+    cluster.execute("DROP TABLE notes")

@@ -33,10 +33,11 @@ def hosts(module_hosts):
     return module_hosts
 
 
-def begin_unreplicated_commit(hosts):
+def begin_unreplicated_commit(hosts, last_statement="SELECT"):
     """Returns a session whose commit record the stopped standby lacks, and its COMMIT."""
     connection = hosts.connect(autocommit=False)
     connection.execute(DEPOSIT)
+    connection.execute(last_statement)
     hosts.standby.kill()
     commit = run_in_background(connection.commit)
     wait_until(lambda: hosts.execute(SYNC_WAITERS))
@@ -91,23 +92,35 @@ def test_paused_coordinator_is_fenced_under_load(hosts):
     assert "was replaced by its promoted standby" in refusal.stderr
 
 
-def test_cancel_does_not_end_the_wait_for_the_standby(hosts):
-    connection, commit = begin_unreplicated_commit(hosts)
-    connection.cancel_safe()
+@pytest.mark.parametrize("trigger", ["none", "cancel", "statement_timeout"])
+def test_cancel_does_not_end_the_wait_for_the_standby(hosts, trigger):
+    """The client is disconnected instead, which reports an unknown outcome."""
+    setup = "SET statement_timeout = '2s'" if trigger == "statement_timeout" else "SELECT"
+    connection, commit = begin_unreplicated_commit(hosts, setup)
+    ((pid,),) = hosts.execute(SYNC_WAITERS)
+    if trigger == "cancel":
+        connection.cancel_safe()
     with pytest.raises(psycopg.OperationalError, match="standby coordinator did not confirm"):
         hosts.execute("INSERT INTO accounts VALUES (0, 0)")
     with pytest.raises(psycopg.OperationalError, match="standby coordinator did not confirm"):
         hosts.execute(BALANCE)
+    if trigger == "none":
+        assert not commit.done()
+    else:
+        wait_until(commit.done)
+        assert isinstance(commit.exception(), psycopg.OperationalError)
+        assert connection.broken
     is_visible = (
         "SELECT pg_visible_in_snapshot(backend_xid::text::xid8, pg_current_snapshot())"
-        f" FROM pg_stat_activity WHERE pid = {connection.info.backend_pid}"
+        f" FROM pg_stat_activity WHERE pid = {pid}"
     )
     assert hosts.execute(is_visible) == [(False,)]
     assert hosts.execute(SYNC_WAITERS)
     assert hosts.count_prepared() == 2
-    assert not commit.done()
     hosts.run("start", hosts.standby)
-    commit.result(timeout=60)
+    if trigger == "none":
+        commit.result(timeout=60)
+    wait_until(lambda: not hosts.execute(f"SELECT 1 FROM pg_locks WHERE pid = {pid}"))
     assert hosts.fetch_balance() == 1
     connection.close()
 
@@ -116,7 +129,11 @@ def test_terminated_commit_reaches_no_node(hosts):
     connection, commit = begin_unreplicated_commit(hosts)
     hosts.execute(f"SELECT pg_terminate_backend({connection.info.backend_pid})")
     gxid = hosts.execute("SELECT gxid FROM mpp.prepared_transactions")[0][0]
-    wait_until(lambda: hosts.execute(f"SELECT pg_xact_status('{gxid}')") == [("committed",)])
+    is_visible = f"SELECT pg_visible_in_snapshot('{gxid}', pg_current_snapshot())"
+    wait_until(lambda: hosts.execute(is_visible) == [(True,)])
+    assert "already committed locally" in hosts.coordinator.read_log()
+    with pytest.raises(psycopg.OperationalError, match="standby coordinator did not confirm"):
+        hosts.execute(f"SELECT pg_xact_status('{gxid}')")
     with pytest.raises(psycopg.OperationalError, match="standby coordinator did not confirm"):
         hosts.execute(BALANCE)
     assert hosts.count_prepared() == 2

@@ -26,6 +26,15 @@ inline constexpr char kVoteFileName[] = "mpp_election_votes";
 // Exists on a standby once mppctl has completed its attachment, and until its promotion.
 inline constexpr char kAttachedFileName[] = "mpp_standby_attached";
 
+// A read-only setting with the server's serialized PartnerStatus, in Base64. The partner reads it
+// on a replication connection, which needs no catalog, no lock and no slot of max_connections.
+inline constexpr char kPartnerStatusSetting[] = "mpp.partner_status";
+
+// The last_error in mpp.nodes of a node that a started coordinator does not use yet.
+inline constexpr char kMajorityWaitReason[] =
+    "after its start, the coordinator waits for most data nodes, which could show that its disk is "
+    "old; if they are lost, run \"mppctl start --force\"";
+
 // The libpq parameters "host" and "port" of a standby that was attached after the coordinator's
 // start, which take precedence over those in its configuration.
 inline constexpr char kStandbyAddressSetting[] = "mpp.standby_address";

@@ -26,6 +26,7 @@
 #include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/succession/read_confirmation.h"
 #include "coordinator/succession/result_gate.h"
+#include "coordinator/succession/tablespace_check.h"
 #include "coordinator/write/transaction_writes.h"
 #include "postgres/error_boundary.h"
 
@@ -182,6 +183,7 @@ void process_utility(PlannedStmt* plan, const char* query_text, bool is_read_onl
                      ::QueryEnvironment* environment, DestReceiver* receiver,
                      QueryCompletion* completion) {
   request_utility_confirmation(plan);
+  refuse_shared_tablespace(*plan);
   call_cpp(prepare_for_utility_statement);
   adapt_restored_statement(
       {plan, query_text, is_read_only_tree, context, parameters, environment, receiver, completion},
@@ -198,6 +200,7 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
                     void* argument) {
   call_if_set(previous_hooks.observe_object, access, class_oid, object_oid, column_number,
               argument);
+  if (access == OAT_FUNCTION_EXECUTE) request_function_confirmation(object_oid);
   note_object_access(access, class_oid, object_oid, column_number);
   if (access == OAT_POST_CREATE && class_oid == RelationRelationId && column_number == 0) {
     update_local_label(object_oid);

@@ -4,6 +4,7 @@
 #include "coordinator/cluster/shared/admission.h"
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/gxid_block.h"
+#include "coordinator/cluster/shared/history_check.h"
 #include "coordinator/cluster/shared/outcome_queue.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/cluster/shared/shard_locks.h"
@@ -16,6 +17,7 @@ namespace mpp {
 
 void initialize_cluster() {
   initialize_shared_state();
+  initialize_history_check();
   initialize_control_state();
   initialize_shard_locks();
   initialize_outcome_queues();

@@ -85,6 +85,12 @@ struct SettleTransactions {
   uint64_t commit_position = 0;
 };
 
+// Session to data node, before a commit is acknowledged. Answered once the node has flushed
+// `position` as its EpochPosition::commit_position.
+struct StoreCommitPosition {
+  uint64_t position = 0;
+};
+
 // Notification that drops the writes and locks of transaction.aborted_subtransactions at once.
 struct RollbackSubtransactions {
   TransactionContext transaction;

@@ -251,7 +251,8 @@ asio::awaitable<void> TcpMesh::keep_connected(Peer& peer) {
       peer.reconnect_timer.expires_at(asio::steady_timer::time_point::max());
       co_await peer.reconnect_timer.async_wait(kWithErrorCode);
     }
-    peer.reconnect_timer.expires_after(delay);
+    peer.reconnect_timer.expires_after(
+        std::max(delay, std::exchange(peer.requested_reconnect_delay, {})));
     co_await peer.reconnect_timer.async_wait(kWithErrorCode);
   }
   peer.is_dialing = false;
@@ -333,6 +334,10 @@ void TcpMesh::install_connection(Socket socket, HandshakeResult handshake) {
 
 void TcpMesh::disconnect(NodeIndex node_index, const std::string& reason) {
   if (const auto connection = get_peer(node_index).connection) connection->close(reason);
+}
+
+void TcpMesh::delay_reconnection(NodeIndex node_index, milliseconds delay) {
+  get_peer(node_index).requested_reconnect_delay = delay;
 }
 
 void TcpMesh::handle_close(Peer& peer, const std::string& reason) {

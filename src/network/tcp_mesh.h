@@ -36,6 +36,8 @@ class TcpMesh : public Mesh {
   void stop();
   // Closes the connection, which is then established again. For the network thread.
   void disconnect(NodeIndex node_index, const std::string& reason);
+  // Makes the next reconnection to the node wait for `delay`. For the network thread.
+  void delay_reconnection(NodeIndex node_index, std::chrono::milliseconds delay);
   // Replaces the list of nodes to which this one connects. For the network thread.
   void set_endpoints(const std::vector<Endpoint>& endpoints);
   // Whether the node's last connection was closed for its silence. For the network thread.
@@ -65,6 +67,7 @@ class TcpMesh : public Mesh {
     // The rest belongs to the network thread. Timeouts count ticks instead of reading a clock, so
     // that a process does not report its peers as down after it was paused itself.
     asio::steady_timer reconnect_timer;
+    std::chrono::milliseconds requested_reconnect_delay{};
     std::string last_error = "the node has not connected";
     // Not set unless this node connects to the peer.
     std::optional<Endpoint> endpoint;

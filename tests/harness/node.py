@@ -1,5 +1,6 @@
 import os
 import re
+import shutil
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -119,6 +120,20 @@ class Node:
             yield
         finally:
             send_signal(pids, signal.SIGCONT)
+
+    def copy_disk(self, name: str = "old_disk") -> Path:
+        """Returns a copy of the data directory, as it would be after a crash at this moment."""
+        path = self.data_directory.with_name(name)
+        with self.pause():
+            subprocess.run(["cp", "-a", self.data_directory, path], check=True)
+        return path
+
+    def restore_disk(self, path: Path) -> None:
+        """Kills the node, and moves the result of copy_disk() to its data directory."""
+        self.destroy()
+        shutil.rmtree(self.data_directory)
+        path.rename(self.data_directory)
+        self.disarm_all_faults()
 
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace") if self.log_path.exists() else ""

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/backup_and_standby.h"
 #include "mppctl/shards.h"
 #include "mppctl/standby.h"
 
@@ -51,7 +52,11 @@ class NodeWait {
         return;
       }
     }
-    wait_until_usable();
+    if (!wait_until_usable()) {
+      fmt::print(stderr, "mppctl: warning: the servers are running, but {}\n",
+                 mpp::kMajorityWaitReason);
+      return;
+    }
     if (!indexes.empty()) wait_for_catch_up(indexes);
     if (is_coordinator_selected_ && options_.node_names.empty() && !options_.is_restoring)
       report_unfinished_resize();
@@ -76,17 +81,24 @@ class NodeWait {
            (is_coordinator_selected_ && Server(*node, directory_).get_status().state == "running");
   }
 
-  void wait_until_usable() {
+  // Returns false if the awaited nodes lack only the answers of nodes that are not awaited.
+  bool wait_until_usable() {
     const Clock::time_point refusal_deadline =
         Clock::now() + (local_coordinator_ ? std::chrono::seconds(0) : kReconnectionTimeout);
     std::string problems;
+    bool needs_other_nodes = false;
     const auto are_all_up = [&] {
       problems.clear();
+      needs_other_nodes = false;
       bool is_refused = false;
       for (const auto& row : execute_query(kUnusableNodesQuery)) {
         const auto entry = std::ranges::find(config_.nodes, row[0], &NodeConfig::name);
         const NodeConfig* node = entry == config_.nodes.end() ? nullptr : &*entry;
         if (!is_awaited(node, row[3])) continue;
+        if (row[1] == "connecting" && row[2] == mpp::kMajorityWaitReason) {
+          needs_other_nodes = true;
+          continue;
+        }
         problems += fmt::format("\n  node \"{}\" is {}: {}", row[0], row[1], row[2]);
         is_refused |= row[1] == "refused";
         if (node == nullptr) {
@@ -104,6 +116,7 @@ class NodeWait {
           "the coordinator is running, but did not reach all nodes within --timeout ({} s):{}",
           options_.timeout_seconds, problems);
     }
+    return !needs_other_nodes;
   }
 
   void wait_for_catch_up(const std::vector<size_t>& indexes) {

@@ -1,17 +1,20 @@
 #include "mppctl/standby.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <atomic>
+#include <csignal>
 #include <random>
 
 #include "common/backup_and_standby.h"
+#include "common/serialization.h"
 #include "mppctl/connection.h"
 #include "mppctl/data_directory.h"
 #include "mppctl/replication.h"
-#include "transaction/succession/succession_state.h"
+#include "transaction/succession/succession.h"
 
 namespace mppctl {
 namespace {
@@ -26,6 +29,8 @@ constexpr int kProbeTimeoutSeconds = 1;
 constexpr int kAttachProbeTimeoutSeconds = 15;
 constexpr int kConnectTimeoutSeconds = 5;
 constexpr std::chrono::seconds kNodeWaitTimeout{15};
+// For a standby that is starting.
+constexpr std::chrono::seconds kSessionTimeout{3};
 constexpr std::chrono::seconds kElectionTimeout{30};
 
 bool has_file(const Server& server, const char* name) {
@@ -35,6 +40,18 @@ bool has_file(const Server& server, const char* name) {
 std::optional<SuccessionRole> read_succession_role(const Server& server) {
   const auto state = mpp::read_succession_state(server.get_data_directory());
   return state ? std::optional(state->role) : std::nullopt;
+}
+
+// mppctl may have been interrupted before it marked the attachment, and a promotion removes the
+// mark.
+bool is_attached(const Server& server) {
+  if (has_file(server, kAttachedFileName)) return true;
+  const auto state = mpp::read_succession_state(server.get_data_directory());
+  const std::string suffix =
+      read_first_line(server.get_data_directory() / mpp::kReplicaNameSuffixFileName);
+  return state && state->own_name == server.get_node().name + suffix &&
+         (state->role == SuccessionRole::kPromoting ||
+          (state->role == SuccessionRole::kStandby && !state->records.empty()));
 }
 
 // Returns "complete", "lost" or "timeout".
@@ -66,10 +83,24 @@ void win_election(const ClusterConfig& config, const NodeConfig& node, Connectio
   }
 }
 
+// Returns nullopt if the server has not published a status yet, or runs another release.
+std::optional<mpp::PartnerStatus> fetch_status(Connection& connection) {
+  std::string bytes;
+  absl::Base64Unescape(connection.fetch_value(fmt::format("SHOW {}", mpp::kPartnerStatusSetting)),
+                       &bytes);
+  try {
+    return mpp::deserialize<mpp::PartnerStatus>(bytes);
+  } catch (const mpp::Error&) {
+    return std::nullopt;
+  }
+}
+
 struct PartnerState {
   bool is_replica = false;
-  // Only if it is not a replica.
+  // 0 unless it may commit. A standby after pg_promote() has a timeline, but needs an election too.
   uint32_t timeline = 0;
+  // Whether it is a coordinator that commits without a standby.
+  bool is_alone = false;
 };
 
 // Returns nullopt if the server's partner does not answer.
@@ -80,10 +111,9 @@ std::optional<PartnerState> probe_partner(const ClusterConfig& config, const Ser
   try {
     Connection connection = connect_to_node(config, *partner, timeout_seconds);
     if (connection.fetch_value("SELECT pg_is_in_recovery()") == "t") return PartnerState{true};
-    const std::string file_name =
-        connection.fetch_value("SELECT pg_walfile_name(pg_current_wal_lsn())");
-    return PartnerState{false,
-                        static_cast<uint32_t>(std::stoul(file_name.substr(0, 8), nullptr, 16))};
+    const std::optional<mpp::PartnerStatus> status = fetch_status(connection);
+    if (!status || status->state.role == SuccessionRole::kStandby) return PartnerState{};
+    return PartnerState{false, status->timeline, status->state.role == SuccessionRole::kAlone};
   } catch (const std::runtime_error&) {
     return std::nullopt;
   }
@@ -98,12 +128,33 @@ uint32_t read_timeline(const Server& server) {
   return timeline;
 }
 
+// As probe_partner(), but reads the files of a partner that is on this machine.
+std::optional<PartnerState> find_partner_state(const ClusterConfig& config, const Server& server,
+                                               int timeout_seconds = kProbeTimeoutSeconds) {
+  const NodeConfig* partner = config.find_partner(server.get_node());
+  if (partner == nullptr) return std::nullopt;
+  const Server local(*partner, server.get_data_directory().parent_path());
+  if (partner->host != config.local_host || !local.has_data_directory())
+    return probe_partner(config, server, timeout_seconds);
+  const std::optional<SuccessionRole> role = read_succession_role(local);
+  if (is_replica(local)) {
+    return PartnerState{true, role == SuccessionRole::kPromoting ? read_timeline(local) + 1 : 0};
+  }
+  const bool may_commit =
+      role != SuccessionRole::kStandby && !has_file(local, mpp::kSupersededFileName);
+  return PartnerState{false, may_commit ? read_timeline(local) : 0,
+                      may_commit && role == SuccessionRole::kAlone};
+}
+
 bool is_superseded(const ClusterConfig& config, const Server& server,
                    int timeout_seconds = kProbeTimeoutSeconds) {
   if (has_file(server, mpp::kSupersededFileName)) return true;
   if (!server.has_data_directory() || is_replica(server)) return false;
-  const std::optional<PartnerState> partner = probe_partner(config, server, timeout_seconds);
-  return partner && partner->timeline > read_timeline(server);
+  const std::optional<PartnerState> partner = find_partner_state(config, server, timeout_seconds);
+  if (!partner) return false;
+  // After pg_promote(), a standby that is not elected can only be replaced.
+  if (read_succession_role(server) == SuccessionRole::kStandby) return partner->is_alone;
+  return partner->timeline > read_timeline(server);
 }
 
 std::string describe_superseded(const Server& server) {
@@ -113,11 +164,14 @@ std::string describe_superseded(const Server& server) {
       server.get_node().name);
 }
 
-// Returns why a new cluster must not be created, or nothing if most data nodes on the other hosts
+// Returns why a new cluster must not be created, or nothing if most data nodes that may have data
 // answer and no coordinator has ever used one of those.
-std::string find_obstacle_to_new_cluster(const ClusterConfig& config) {
+std::string find_obstacle_to_new_cluster(const ClusterConfig& config, const fs::path& directory) {
   std::vector<NodeConfig> nodes(config.get_data_nodes().begin(), config.get_data_nodes().end());
-  std::erase_if(nodes, [&](const NodeConfig& node) { return node.host == config.local_host; });
+  std::erase_if(nodes, [&](const NodeConfig& node) {
+    return node.host == config.local_host &&
+           !has_file(Server(node, directory), kExtensionMarkerName);
+  });
   std::vector<std::string> errors(nodes.size());
   std::atomic<bool> is_any_used = false;
   run_in_parallel(nodes.size(), [&](size_t index) {
@@ -145,12 +199,9 @@ bool must_copy_partner(const ClusterConfig& config, const fs::path& directory, c
   std::optional<PartnerState> state;
   std::string obstacle;
   const auto is_decided = [&] {
-    state = probe_partner(config, server);
-    if (const Server local(partner, directory); !state && local.has_data_directory()) {
-      state = PartnerState{is_replica(local)};
-    }
+    state = find_partner_state(config, server);
     if (state || is_standby) return true;
-    obstacle = find_obstacle_to_new_cluster(config);
+    obstacle = find_obstacle_to_new_cluster(config, directory);
     return obstacle.empty();
   };
   if (!wait_until(is_decided, deadline)) {
@@ -183,10 +234,14 @@ Server select_pair_server(const ClusterConfig& config, const fs::path& directory
 }
 
 // Stops the partner if it is on this machine. It can then not continue alone, so the data nodes
-// need not vote. Returns whether that is so, and the partner had `expected_role`.
-bool fence_local_partner(const Server& partner, SuccessionRole expected_role,
-                         Clock::time_point deadline) {
-  if (read_succession_role(partner) != expected_role) return false;
+// need not vote, unless they must check the disk of the server of `connection`. Returns whether
+// that is so, and the partner had `expected_role`.
+bool fence_local_partner(Connection& connection, const Server& partner,
+                         SuccessionRole expected_role, Clock::time_point deadline) {
+  const std::optional<mpp::PartnerStatus> status = fetch_status(connection);
+  if (!status || status->history_state != mpp::HistoryState::kConfirmed ||
+      read_succession_role(partner) != expected_role)
+    return false;
   partner.stop(true, deadline);
   return read_succession_role(partner) == expected_role;
 }
@@ -200,8 +255,7 @@ void check_replacement(const Server& server, const NodeConfig& source, Connectio
                "SELECT bool_or(state = 'up') AND NOT bool_or(state = 'refused') FROM mpp.nodes") ==
            "t";
   };
-  if ((has_file(server, kAttachedFileName) ||
-       (server.has_data_directory() && !is_replica(server))) &&
+  if (server.has_data_directory() && (is_attached(server) || !is_replica(server)) &&
       !wait_until(is_source_accepted, std::min(deadline, Clock::now() + kNodeWaitTimeout))) {
     throw_error(
         "the data of node \"{}\" is not replaced while coordinator \"{}\" has no data node that "
@@ -254,6 +308,27 @@ std::string wait_for_nodes_after_election(Connection& connection, const Server& 
   return problems;
 }
 
+// Returns a session of the running standby, once nothing but the election delays its promotion.
+Connection connect_for_promotion(const ClusterConfig& config, const fs::path& directory,
+                                 const Options& options, const Server& server) {
+  const LaunchContext context = make_launch_context(config, directory, options);
+  const auto has_started = [&] { return server.get_status().state != "starting"; };
+  if (!wait_until(has_started, std::min(context.deadline, Clock::now() + kSessionTimeout))) {
+    // After a checkpoint during a transaction with many savepoints, PostgreSQL accepts no session
+    // until the coordinator sends more WAL. This is pg_promote(), which still needs the election.
+    write_file(server.get_data_directory() / "promote", "", 0600, context.account);
+    if (const auto pid = server.get_status().pid) kill(*pid, SIGUSR1);
+    server.start(context);
+  }
+  // At its start, a standby raises the settings for which it has paused its replay.
+  if (connect_to_node(config, server.get_node(), kConnectTimeoutSeconds)
+          .fetch_value("SELECT max(state) FROM mpp.standby") == "attaching") {
+    server.stop(true, context.deadline);
+    server.start(context);
+  }
+  return connect_to_node(config, server.get_node(), kConnectTimeoutSeconds);
+}
+
 }  // namespace
 
 void add_local_standby(ClusterConfig& config) {
@@ -298,13 +373,15 @@ std::optional<Server> extract_unattached_standby(const ClusterConfig& config,
       return false;
     }
     if (!options.is_attaching_standby && is_superseded(config, server)) {
-      if (!options.node_names.empty()) throw_error("{}", describe_superseded(server));
+      const Server partner(*config.find_partner(server.get_node()), directory);
+      if (!options.node_names.empty() || has_file(partner, mpp::kSupersededFileName))
+        throw_error("{}", describe_superseded(server));
       fmt::print(stderr, "mppctl: warning: {}\n", describe_superseded(server));
       return true;
     }
     const bool is_unattached =
         options.is_attaching_standby ||
-        (server.has_data_directory() ? is_replica(server) && !has_file(server, kAttachedFileName)
+        (server.has_data_directory() ? is_replica(server) && !is_attached(server)
                                      : must_copy_partner(config, directory, server, deadline));
     if (is_unattached) standby = server;
     return is_unattached;
@@ -359,6 +436,14 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
   fmt::print("Node \"{}\" is the synchronous standby of \"{}\".\n", name, source.name);
 }
 
+void confirm_coordinator_disk(const ClusterConfig& config, const std::vector<Server>& servers) {
+  for (const Server& server : servers) {
+    if (!is_acting_coordinator(server)) continue;
+    Connection connection = connect_to_node(config, server.get_node(), kConnectTimeoutSeconds);
+    run_succession_command(connection, "confirm_disk", Clock::now());
+  }
+}
+
 void wait_for_attachment(const ClusterConfig& config, const std::vector<Server>& servers,
                          Clock::time_point deadline) {
   const auto standby = std::ranges::find_if(servers, [](const Server& server) {
@@ -403,23 +488,26 @@ void clear_standby_requirement(const fs::path& data_directory) {
 
 void promote_standby(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
-  const ClusterConfig config = read_stored_config(directory);
+  const ClusterConfig config = read_stored_config(options);
   const FileDescriptor lock = lock_directory(directory);
   const auto deadline = Clock::now() + std::chrono::seconds(options.timeout_seconds);
-  const Server server =
-      select_pair_server(config, directory, options, "standby coordinator", is_replica);
+  const Server server = select_pair_server(
+      config, directory, options, "standby coordinator", [](const Server& candidate) {
+        return is_replica(candidate) || read_succession_role(candidate) >= SuccessionRole::kStandby;
+      });
   const std::string& name = server.get_node().name;
-  if (!has_file(server, kAttachedFileName)) {
+  if (!is_attached(server)) {
     throw_error("standby \"{}\" is not attached, so it may lack commits and is not promoted", name);
   }
-  if (server.get_status().state != "running") {
+  if (!server.get_status().pid) {
     throw_error("standby \"{0}\" is not running; run \"mppctl start --node {0}\" first", name);
   }
-  Connection connection = connect_to_node(config, server.get_node(), kConnectTimeoutSeconds);
+  Connection connection = connect_for_promotion(config, directory, options, server);
   const Server partner(*config.find_partner(server.get_node()), directory);
-  const bool is_fenced = fence_local_partner(partner, SuccessionRole::kPrimary, deadline);
-  if (is_fenced) write_file(partner.get_data_directory() / mpp::kSupersededFileName, "");
+  const bool is_fenced =
+      fence_local_partner(connection, partner, SuccessionRole::kPrimary, deadline);
   win_election(config, server.get_node(), connection, options.is_forced || is_fenced, deadline);
+  if (partner.has_data_directory()) partner.stop(true, deadline);
   if (!wait_until(
           [&] { return connection.fetch_value("SELECT state FROM mpp.standby") == "detached"; },
           deadline)) {
@@ -428,13 +516,15 @@ void promote_standby(const Options& options) {
         options.timeout_seconds);
   }
   const std::string problems = wait_for_nodes_after_election(connection, server, deadline);
+  if (partner.has_data_directory())
+    write_file(partner.get_data_directory() / mpp::kSupersededFileName, "");
   fmt::print("Node \"{}\" is the coordinator, at host {} port {}. It has no standby.\n{}", name,
              server.get_node().host, server.get_node().port, problems);
 }
 
 void detach_standby(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
-  const ClusterConfig config = read_stored_config(directory);
+  const ClusterConfig config = read_stored_config(options);
   const Server server =
       select_pair_server(config, directory, options, "coordinator that has not been replaced",
                          [&](const Server& candidate) {
@@ -445,23 +535,29 @@ void detach_standby(const Options& options) {
   if (partner == nullptr) throw_error("the cluster has no standby coordinator");
   const FileDescriptor lock = lock_directory(directory);
   const LaunchContext context = make_launch_context(config, directory, options);
-  const Server standby(*partner, directory);
-  const bool is_fenced = fence_local_partner(standby, SuccessionRole::kStandby, context.deadline);
-  if (is_fenced) {
-    fs::remove(standby.get_data_directory() / kAttachedFileName);
-    fs::remove(standby.get_data_directory() / mpp::kSuccessionFileName);
-    sync_path(standby.get_data_directory());
-  }
   const bool was_stopped = !server.get_status().pid;
   if (was_stopped) configure_server(config, server, context);
   server.start(context);
   Connection connection = connect_to_node(config, server.get_node(), kConnectTimeoutSeconds);
+  const Server standby(*partner, directory);
+  const auto discard_attachment = [&] {
+    fs::remove(standby.get_data_directory() / kAttachedFileName);
+    fs::remove(standby.get_data_directory() / mpp::kSuccessionFileName);
+    sync_path(standby.get_data_directory());
+  };
+  const bool is_fenced =
+      fence_local_partner(connection, standby, SuccessionRole::kStandby, context.deadline);
+  if (is_fenced) discard_attachment();
   try {
     win_election(config, server.get_node(), connection, options.is_forced || is_fenced,
                  context.deadline);
   } catch (const std::runtime_error&) {
     if (was_stopped) server.stop(true, context.deadline);
     throw;
+  }
+  if (is_replica(standby)) {
+    standby.stop(true, context.deadline);
+    discard_attachment();
   }
   drop_replication_slot(connection, context.deadline);
   fmt::print("Node \"{}\" commits without a standby.\n{}", server.get_node().name,
@@ -470,7 +566,7 @@ void detach_standby(const Options& options) {
 
 void attach_standby(const Options& options) {
   const fs::path directory = get_cluster_directory(options);
-  const ClusterConfig config = read_stored_config(directory);
+  const ClusterConfig config = read_stored_config(options);
   const Server server = select_pair_server(
       config, directory, options, "standby or replaced coordinator", [&](const Server& candidate) {
         return config.find_partner(candidate.get_node()) != nullptr &&

@@ -31,6 +31,10 @@ std::optional<Server> extract_unattached_standby(const ClusterConfig& config,
 void create_standby(const ClusterConfig& config, const Server& server, const LaunchContext& context,
                     bool is_forced);
 
+// Lets the coordinator among the started `servers` use the data nodes although most of them have
+// not confirmed its disk.
+void confirm_coordinator_disk(const ClusterConfig& config, const std::vector<Server>& servers);
+
 // If one of the started `servers` is a standby, waits briefly until its coordinator has attached it
 // again, and warns otherwise.
 void wait_for_attachment(const ClusterConfig& config, const std::vector<Server>& servers,

@@ -274,6 +274,7 @@ void start_cluster(const Options& options) {
     }
     throw;
   }
+  if (options.is_forced) confirm_coordinator_disk(config, servers);
   run_in_parallel(servers.size(),
                   [&](size_t index) { install_extension(servers[index], config, context); });
   if (standby) create_standby(config, *standby, context, options.is_forced);

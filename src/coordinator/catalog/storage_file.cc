@@ -1,9 +1,13 @@
 #include "coordinator/catalog/storage_file.h"
 
+#include <absl/strings/numbers.h>
+
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <set>
 
+#include "coordinator/cluster/shared/gxid.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -22,8 +26,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A storage id is the creator's gxid followed by a counter of this many bits. A gxid is durable
-// before it reaches a node, so ids are not reused after a crash.
+// A storage id is the creator's gxid followed by a counter of this many bits. The gxid is made
+// unique before the id reaches a file, which can outlast a crash of its transaction.
 constexpr int kCounterBits = 20;
 constexpr uint64_t kMagicNumber = 0x3130'5453'5050'4DFF;
 
@@ -114,11 +118,37 @@ void list_directory_storages(const fs::path& directory, Oid database_oid,
   }
 }
 
+std::vector<StorageId> list_file_storages(Oid database_oid) {
+  const std::string database = std::to_string(database_oid);
+  std::vector<StorageId> storage_ids;
+  list_directory_storages(fs::path("base") / database, database_oid, storage_ids);
+  for (const fs::directory_entry& tablespace : fs::directory_iterator(PG_TBLSPC_DIR)) {
+    list_directory_storages(tablespace.path() / TABLESPACE_VERSION_DIRECTORY / database,
+                            database_oid, storage_ids);
+  }
+  return storage_ids;
+}
+
+std::set<Oid> list_database_directories() {
+  std::set<Oid> database_oids;
+  const auto add_directories = [&](const fs::path& parent) {
+    std::error_code error;
+    for (const fs::directory_entry& entry : fs::directory_iterator(parent, error)) {
+      if (Oid oid = 0; absl::SimpleAtoi(entry.path().filename().string(), &oid))
+        database_oids.insert(oid);
+    }
+  };
+  add_directories("base");
+  for (const fs::directory_entry& tablespace : fs::directory_iterator(PG_TBLSPC_DIR))
+    add_directories(tablespace.path() / TABLESPACE_VERSION_DIRECTORY);
+  return database_oids;
+}
+
 }  // namespace
 
 StorageId allocate_storage_id() {
   static StorageId last_storage_id = 0;
-  const Gxid gxid = call_postgres([] { return GetTopFullTransactionId().value; });
+  const Gxid gxid = assign_unique_gxid().gxid;
   const StorageId storage_id = std::max(last_storage_id + 1, gxid << kCounterBits);
   if (get_creator_gxid(storage_id) != gxid) {
     throw_error(sqlstate::kProgramLimitExceeded,
@@ -175,13 +205,14 @@ StorageId read_storage_id(Relation relation) {
   return *storage_id;
 }
 
+// Release 0.2.0 could reuse the id of an orphaned file for a table of another database.
 std::vector<StorageId> list_database_storages(Oid database_oid) {
-  const std::string database = std::to_string(database_oid);
-  std::vector<StorageId> storage_ids;
-  list_directory_storages(fs::path("base") / database, database_oid, storage_ids);
-  for (const fs::directory_entry& tablespace : fs::directory_iterator(PG_TBLSPC_DIR)) {
-    list_directory_storages(tablespace.path() / TABLESPACE_VERSION_DIRECTORY / database,
-                            database_oid, storage_ids);
+  std::vector<StorageId> storage_ids = list_file_storages(database_oid);
+  for (const Oid other_oid : list_database_directories()) {
+    if (other_oid == database_oid || storage_ids.empty()) continue;
+    const std::vector<StorageId> other_ids = list_file_storages(other_oid);
+    const std::set<StorageId> used_ids(other_ids.begin(), other_ids.end());
+    std::erase_if(storage_ids, [&](StorageId id) { return used_ids.contains(id); });
   }
   return storage_ids;
 }

@@ -15,6 +15,7 @@
 extern "C" {
 #include "access/xact.h"
 #include "access/xlog.h"
+#include "replication/logicalworker.h"
 #include "tcop/tcopprot.h"
 #include "utils/wait_event.h"
 }
@@ -98,18 +99,22 @@ void track_commit_phase(bool is_commit_starting) {
   if (rounds == nullptr) return;
   if (is_commit_starting) {
     static bool has_handler = false;
-    if (!std::exchange(has_handler, true) && AmRegularBackendProcess()) {
+    if (!std::exchange(has_handler, true) && (AmRegularBackendProcess() || IsLogicalWorker())) {
       pqsignal(SIGTERM, handle_termination_request);
     }
-    commit_phase = CommitPhase::kCommitting;
+    // COMMIT PREPARED has begun the phase before the callback.
+    CommitPhase expected = CommitPhase::kNone;
+    commit_phase.compare_exchange_strong(expected, CommitPhase::kCommitting);
   } else if (commit_phase.exchange(CommitPhase::kNone) == CommitPhase::kTerminated) {
     hit_fault_point("terminated_commit_visible");
-    raise_atomic(get_shared_state().early_visible_commit_position, XactLastCommitEnd);
+    if (!RecoveryInProgress())
+      raise_atomic(get_shared_state().early_visible_commit_position, GetFlushRecPtr(nullptr));
     --rounds->terminated_commit_count;
   }
 }
 
 uint64_t request_confirmation() {
+  if (rounds == nullptr) return 0;
   const uint64_t round_number = rounds->begun_number + 1;
   rounds->requested_number.raise_value(round_number);
   return round_number;
@@ -117,7 +122,7 @@ uint64_t request_confirmation() {
 
 void wait_for_confirmation(uint64_t round_number) {
   const auto deadline = std::chrono::steady_clock::now() + get_peer_timeout();
-  while (is_standby_required()) {
+  while (rounds != nullptr && is_standby_required()) {
     pgstat_report_wait_start(WAIT_EVENT_SYNC_REP);
     const bool is_confirmed = rounds->confirmed_number.wait_for_value(round_number, kPollInterval);
     pgstat_report_wait_end();

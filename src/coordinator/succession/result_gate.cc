@@ -4,21 +4,28 @@
 
 #include <algorithm>
 
+#include "coordinator/cluster/session/transaction.h"
+#include "coordinator/cluster/shared/gxid.h"
+#include "coordinator/cluster/shared/history_check.h"
 #include "coordinator/cluster/shared/standby.h"
 #include "coordinator/succession/client_redirection.h"
+#include "coordinator/succession/monitoring_query.h"
 #include "coordinator/succession/read_confirmation.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
 #include "access/xact.h"
 #include "access/xlog.h"
-#include "catalog/catalog.h"
-#include "catalog/pg_authid_d.h"
-#include "executor/executor.h"
 #include "libpq/libpq.h"
+#include "port/pg_bswap.h"
+#include "replication/logicalworker.h"
+#include "replication/origin.h"
+#include "replication/walsender.h"
+#include "replication/walsender_private.h"
 #include "tcop/pquery.h"
 #include "tcop/utility.h"
-#include "utils/acl.h"
+#include "utils/fmgroids.h"
+#include "utils/guc.h"
 }
 
 namespace mpp {
@@ -33,35 +40,39 @@ const PQcommMethods* socket_methods;
 // Whether the client's current statement has requested a round. Its nested statements share that
 // round.
 bool has_statement_round = false;
-// The round that must be confirmed before the next result is sent, or 0.
-uint64_t pending_round_number = 0;
+// The round that must be confirmed before the next result is sent. It is 0 if only the server's
+// disk must be.
+std::optional<uint64_t> pending_round_number;
+// Whether the statement reads WAL, which has commits that still wait for the standby.
+bool is_decoding_wal = false;
 
 void request_statement_round(absl::FunctionRef<bool()> needs_confirmation) {
-  if (has_statement_round || !is_standby_required()) return;
-  if (!AmRegularBackendProcess() || !IsNormalProcessingMode() || RecoveryInProgress()) return;
-  if (!needs_confirmation()) return;
+  if (has_statement_round ||
+      (!is_standby_required() && get_history_state() == HistoryState::kConfirmed))
+    return;
+  if (!(AmRegularBackendProcess() || am_db_walsender) || !IsNormalProcessingMode() ||
+      RecoveryInProgress() || !needs_confirmation())
+    return;
   has_statement_round = true;
   pending_round_number = call_cpp(request_confirmation);
 }
 
 void confirm_pending_round() {
-  if (pending_round_number == 0) return;
-  wait_for_confirmation(pending_round_number);
-  pending_round_number = 0;
+  if (!pending_round_number) return;
+  wait_for_confirmation(*pending_round_number);
+  require_current_history();
+  if (is_decoding_wal) require_replicated(GetFlushRecPtr(nullptr));
+  is_decoding_wal = false;
+  pending_round_number.reset();
 }
 
-// An operator must be able to inspect a coordinator whose standby is lost. The status views read
-// functions, which they join with the names in shared catalogs.
-bool is_monitoring_query(const PlannedStmt& plan) {
-  bool has_function = false;
-  bool has_shared_catalog = false;
-  foreach_node(RangeTblEntry, entry, plan.rtable) {
-    has_function |= entry->rtekind == RTE_FUNCTION;
-    if (entry->rtekind != RTE_RELATION || entry->relkind == RELKIND_VIEW) continue;
-    if (!IsSharedRelation(entry->relid)) return false;
-    has_shared_catalog = true;
+// A client may pass its transaction's id to pg_xact_status after a crash. No id is assigned in
+// parallel mode, which the start of the executor precedes.
+void protect_assigned_gxid() {
+  if (TransactionIdIsValid(GetTopTransactionIdIfAny()) && IsTransactionState() &&
+      !IsInParallelMode() && AmRegularBackendProcess()) {
+    call_cpp(make_assigned_gxid_unique);
   }
-  return (has_function || !has_shared_catalog) && has_privs_of_role(GetUserId(), ROLE_PG_MONITOR);
 }
 
 // `fields` is the body of an ErrorResponse: strings that each begin with a field type.
@@ -90,7 +101,7 @@ int put_error_message(std::string_view fields) {
       fields = replacement;
     }
   }
-  pending_round_number = 0;
+  pending_round_number.reset();
   has_statement_round = false;
   return socket_methods->putmessage(PqMsg_ErrorResponse, fields.data(), fields.size());
 }
@@ -111,9 +122,9 @@ int put_message(char type, const char* body, size_t byte_count) {
     case PqMsg_NoticeResponse:
       // Only the server's own diagnostics are sent while interrupts are held, and it may not wait
       // then.
-      if (pending_round_number != 0 && INTERRUPTS_CAN_BE_PROCESSED()) {
-        call_cpp(confirm_pending_round);
-      }
+      if (!INTERRUPTS_CAN_BE_PROCESSED()) break;
+      if (pending_round_number) call_cpp(confirm_pending_round);
+      if (type != PqMsg_CommandComplete) protect_assigned_gxid();
       break;
     case PqMsg_BackendKeyData:
       call_cpp(redirect_new_client);
@@ -128,30 +139,87 @@ int put_message(char type, const char* body, size_t byte_count) {
   return socket_methods->putmessage(type, body, byte_count);
 }
 
+// A logical WAL sender decodes the commits that still wait for the standby too. Its message 'w'
+// begins with the position of the change, which for a commit is the end of its record.
+void put_stream_message(char type, const char* body, size_t byte_count) {
+  static uint64_t replicated_position = 0;
+  if (am_db_walsender && type == PqMsg_CopyData && byte_count > sizeof(uint64_t) &&
+      body[0] == 'w' && MyWalSnd->kind == REPLICATION_KIND_LOGICAL && !RecoveryInProgress()) {
+    uint64_t position = 0;
+    memcpy(&position, body + 1, sizeof position);
+    if (pg_ntoh64(position) >= replicated_position) {
+      const uint64_t flush_position = GetFlushRecPtr(nullptr);
+      call_cpp([&] {
+        require_replicated(std::min<uint64_t>(pg_ntoh64(position), flush_position));
+        require_current_history();
+      });
+      replicated_position = pg_ntoh64(position) + 1;
+    }
+  }
+  socket_methods->putmessage_noblock(type, body, byte_count);
+}
+
+// A subscription's worker confirms to the publisher what it has committed, and at its start all
+// that its replication origin shows. The publisher never sends those changes again.
+void prepare_subscription_commit() {
+  if (is_standby_configured() && synchronous_commit < SYNCHRONOUS_COMMIT_REMOTE_FLUSH)
+    SetConfigOption("synchronous_commit", "on", PGC_USERSET, PGC_S_SESSION);
+  static bool has_checked_origin = false;
+  if (has_checked_origin || replorigin_session_origin == InvalidRepOriginId) return;
+  call_cpp([] {
+    require_replicated(GetFlushRecPtr(nullptr));
+    require_current_history();
+  });
+  has_checked_origin = true;
+}
+
 }  // namespace
 
 void install_result_gate() {
   static PQcommMethods gated_methods = *PqCommMethods;
   gated_methods.putmessage = put_message;
+  gated_methods.putmessage_noblock = put_stream_message;
   socket_methods = std::exchange(PqCommMethods, &gated_methods);
 }
 
 void request_query_confirmation(const PlannedStmt& plan) {
+  protect_assigned_gxid();
   request_statement_round([&] { return !is_monitoring_query(plan); });
 }
 
+void request_function_confirmation(Oid function_oid) {
+  is_decoding_wal |= function_oid == F_PG_LOGICAL_SLOT_GET_CHANGES ||
+                     function_oid == F_PG_LOGICAL_SLOT_GET_BINARY_CHANGES ||
+                     function_oid == F_PG_LOGICAL_SLOT_PEEK_CHANGES ||
+                     function_oid == F_PG_LOGICAL_SLOT_PEEK_BINARY_CHANGES;
+  request_statement_round([&] { return !is_monitoring_function(function_oid); });
+}
+
 void request_utility_confirmation(PlannedStmt* plan) {
+  const Node* statement = plan->utilityStmt;
+  if (IsA(statement, TransactionStmt)) {
+    const TransactionStmtKind kind = reinterpret_cast<const TransactionStmt*>(statement)->kind;
+    if (kind != TRANS_STMT_COMMIT_PREPARED && kind != TRANS_STMT_ROLLBACK_PREPARED) return;
+    track_commit_phase(true);
+    return call_cpp(prepare_two_phase_decision);
+  }
+  // The statements and functions of a DO block request their own round.
   request_statement_round([&] {
-    return PlannedStmtRequiresSnapshot(plan) && !IsA(plan->utilityStmt, AlterSystemStmt);
+    return PlannedStmtRequiresSnapshot(plan) && !IsA(statement, AlterSystemStmt) &&
+           !IsA(statement, DoStmt);
   });
 }
 
 // No error may follow a commit, so the wait precedes it. A commit record that the standby must
 // flush is a confirmation by itself.
 void await_confirmation_before_commit() {
-  if (pending_round_number != 0 && !will_commit_wait_for_standby()) call_cpp(confirm_pending_round);
+  if (IsLogicalWorker()) prepare_subscription_commit();
+  if (pending_round_number && !(is_standby_required() && is_commit_synchronous() &&
+                                get_history_state() == HistoryState::kConfirmed)) {
+    call_cpp(confirm_pending_round);
+  }
 }
 
-void note_confirmed_commit() { pending_round_number = 0; }
+void note_confirmed_commit() { pending_round_number.reset(); }
 
 }  // namespace mpp

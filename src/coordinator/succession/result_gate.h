@@ -1,8 +1,10 @@
 #pragma once
 
 // Holds back every row, row count, notice and error of a statement until the standby has confirmed
-// that this server is still the coordinator. The check is in the function that writes protocol
-// messages to the client, so no execution path can bypass it.
+// that this server is still the coordinator, and its disk is known to be current. The check is in
+// the function that writes protocol messages to the client, so no execution path can bypass it.
+
+#include "postgres/server.h"
 
 struct PlannedStmt;
 
@@ -12,8 +14,9 @@ namespace mpp {
 void install_result_gate();
 
 // The remaining functions are stages of PostgreSQL's hooks, and report errors with ereport. The
-// first two are called after the statement has taken its snapshot.
+// first three are called after the statement has taken its snapshot.
 void request_query_confirmation(const PlannedStmt& plan);
+void request_function_confirmation(Oid function_oid);
 void request_utility_confirmation(PlannedStmt* plan);
 void await_confirmation_before_commit();
 void note_confirmed_commit();

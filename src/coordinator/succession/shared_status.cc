@@ -22,6 +22,7 @@ constexpr size_t kMaxStatusBytes = size_t{3} * kMaxNodeCount * 280;
 struct StatusArea {
   std::atomic<OperatorCommand> command;
   std::atomic<std::chrono::steady_clock::time_point> command_expiry;
+  std::atomic<std::chrono::steady_clock::time_point> publication_time;
   // Guards the remaining fields.
   LWLock lock;
   size_t byte_count;
@@ -64,6 +65,7 @@ void initialize_shared_status() {
 
 void publish_status(const SharedStatus& status) {
   const std::string bytes = serialize(status);
+  area->publication_time = std::chrono::steady_clock::now();
   call_postgres([&] {
     LWLockAcquire(&area->lock, LW_EXCLUSIVE);
     area->byte_count = bytes.copy(area->bytes, kMaxStatusBytes);
@@ -77,6 +79,10 @@ std::optional<SharedStatus> read_shared_status() {
   const absl::Cleanup release_lock = [] { LWLockRelease(&area->lock); };
   if (area->byte_count == 0) return std::nullopt;
   return deserialize<SharedStatus>({area->bytes, area->byte_count});
+}
+
+std::chrono::steady_clock::duration get_status_age() {
+  return std::chrono::steady_clock::now() - area->publication_time.load();
 }
 
 void submit_command(OperatorCommand command) {

@@ -2,18 +2,17 @@
 
 // What the succession worker shares with the sessions of its server and with its partner.
 
+#include <chrono>
+
+#include "common/backup_and_standby.h"
 #include "transaction/succession/succession.h"
 
 namespace mpp {
 
-// A read-only setting with the server's serialized PartnerStatus, in Base64. The partner reads it
-// on a replication connection, which needs no catalog, no lock and no slot of max_connections.
-inline constexpr char kPartnerStatusSetting[] = "mpp.partner_status";
-
 struct SharedStatus {
   PartnerStatus own_status;
   bool has_lost_election = false;
-  // The election record that the partner last reported, or 0.
+  // The election record with which the partner last reported that it can be promoted, or 0.
   uint64_t partner_election_id = 0;
   // See Succession::may_be_superseded().
   bool may_be_superseded = false;
@@ -25,6 +24,8 @@ void initialize_shared_status();
 void publish_status(const SharedStatus& status);
 // Returns nullopt until the worker has published a status.
 std::optional<SharedStatus> read_shared_status();
+// Precondition: a status has been published.
+std::chrono::steady_clock::duration get_status_age();
 
 // A command expires unless it is submitted again within a second, so it ends with its session.
 void submit_command(OperatorCommand command);

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "coordinator/cluster/shared/history_check.h"
+#include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/succession/shared_status.h"
 #include "coordinator/succession/voters.h"
 #include "datanode/worker.h"
@@ -39,7 +41,8 @@ const char* describe_attachment(const SharedStatus& status) {
     case SuccessionRole::kAlone:
       return state.is_attachment_enabled ? "lost" : "detached";
     case SuccessionRole::kStandby:
-      return has_lost_attachment(status) ? "detached" : "attached";
+      if (has_lost_attachment(status)) return "detached";
+      return status.own_status.is_replay_blocked ? "attaching" : "attached";
     case SuccessionRole::kPromoting:
       return "promoting";
     default:
@@ -61,7 +64,7 @@ OperatorCommand parse_command(std::string_view name) {
   if (name == "continue_alone") return OperatorCommand::kContinueAlone;
   if (name == "force_alone") return OperatorCommand::kForceAlone;
   throw_error(sqlstate::kInvalidParameterValue,
-              "command \"{}\" is not attach, continue_alone or force_alone", name);
+              "command \"{}\" is not attach, confirm_disk, continue_alone or force_alone", name);
 }
 
 bool is_command_complete(OperatorCommand command, const SharedStatus& status) {
@@ -97,6 +100,14 @@ PG_FUNCTION_INFO_V1(mpp_run_succession_command);
 Datum mpp_run_succession_command(PG_FUNCTION_ARGS) {
   const char* name = text_to_cstring(PG_GETARG_TEXT_PP(0));
   const std::chrono::seconds timeout(PG_GETARG_INT32(1));
+  if (strcmp(name, "confirm_disk") == 0) {
+    mpp::call_cpp([] {
+      // Throws on a data node.
+      mpp::get_shared_state();
+      mpp::confirm_history();
+    });
+    PG_RETURN_TEXT_P(cstring_to_text("complete"));
+  }
   PG_RETURN_TEXT_P(cstring_to_text(
       mpp::call_cpp([&] { return mpp::run_command(mpp::parse_command(name), timeout); })));
 }

@@ -1,81 +1,152 @@
 #include "coordinator/succession/stream_gate.h"
 
+#include <absl/strings/strip.h>
+
+#include <cinttypes>
+#include <csignal>
+#include <span>
+
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/succession/wal_fingerprint.h"
 #include "postgres/error_boundary.h"
+#include "postgres/replication_queue.h"
+#include "transaction/succession/succession_state.h"
 
 extern "C" {
 #include "access/xlog.h"
-#include "access/xlogrecovery.h"
 #include "libpq/auth.h"
+#include "replication/walreceiver.h"
 #include "replication/walsender.h"
+#include "replication/walsender_private.h"
+#include "storage/procnumber.h"
+#include "utils/guc.h"
 }
 
 namespace mpp {
 namespace {
 
-constexpr int kPollIntervalMicroseconds = 10'000;
-// Includes a page header.
-constexpr uint64_t kMaxCheckpointRecordBytes = 192;
+// The standby's token, and the position and checksum of its last record.
+constexpr char kOriginSetting[] = "mpp.stream_origin";
 
-struct StreamGate {
-  // Constant. Any later replica has another name, and is copied from this disk.
-  char standby_name[NAMEDATALEN];
-  // The end of the WAL at the server's start. Only the succession worker uses it.
-  uint64_t start_position;
-  // The number of the standby's answers that were not beyond `start_position`.
-  std::atomic<uint64_t> answer_count;
-  // From here on, the standby may have later WAL.
-  std::atomic<bool> is_open;
+struct Stream {
+  std::atomic<pid_t> pid;
+  // 0 for a connection that is not a standby's stream.
+  std::atomic<uint64_t> token;
 };
 
-StreamGate* gate;
+uint64_t own_token;
+std::atomic<uint64_t>* diverged_token;
+// An element for each process number of a WAL sender.
+std::span<Stream> streams;
 ClientAuthentication_hook_type previous_client_authentication;
+WalReceiverFunctionsType receiver_functions;
+walrcv_connect_fn connect_receiver;
 
-uint64_t find_start_position() {
-  const XLogRecPtr replay_end = GetXLogReplayRecPtr(nullptr);
-  // Without a recovery, the WAL ended with the shutdown checkpoint.
-  return replay_end != InvalidXLogRecPtr ? replay_end : GetRedoRecPtr() + kMaxCheckpointRecordBytes;
+// The startup process requests a stream only after it has replayed all WAL that the standby has.
+WalReceiverConn* connect_with_origin(const char* parameters, bool is_replication, bool is_logical,
+                                     bool needs_password, const char* name, char** error_message) {
+  if (AmWalReceiverProcess()) {
+    const WalFingerprint record = call_cpp(find_last_replayed_record);
+    parameters = psprintf("%s options='-c %s=%" PRIu64 ",%" PRIu64 ",%u'", parameters,
+                          kOriginSetting, own_token, record.position, record.checksum);
+  }
+  return connect_receiver(parameters, is_replication, is_logical, needs_password, name,
+                          error_message);
 }
 
-// authentication_timeout ends the wait, after which the standby connects again.
-void hold_back_standby(Port* port, int status) {
-  if (previous_client_authentication != nullptr) previous_client_authentication(port, status);
-  if (status != STATUS_OK || !am_walsender || am_db_walsender || gate->standby_name[0] == '\0' ||
-      port->application_name == nullptr || strcmp(port->application_name, gate->standby_name) != 0)
-    return;
-  // The standby connects once it has replayed its own WAL. The next answer may be older than that.
-  const uint64_t required_count = gate->answer_count + 2;
-  if (!gate->is_open) ereport(LOG, errmsg("comparing the standby's WAL position before streaming"));
-  while (!gate->is_open && gate->answer_count < required_count) {
-    CHECK_FOR_INTERRUPTS();
-    pg_usleep(kPollIntervalMicroseconds);
+// Returns the stream's token, or 0. Throws if the connection must be refused.
+uint64_t check_stream_origin(const Port& port) {
+  uint64_t token = 0;
+  WalFingerprint record;
+  std::string_view options = port.cmdline_options != nullptr ? port.cmdline_options : "";
+  if (!absl::ConsumePrefix(&options, fmt::format("-c {}=", kOriginSetting)) ||
+      sscanf(std::string(options).c_str(), "%" SCNu64 ",%" SCNu64 ",%u", &token, &record.position,
+             &record.checksum) != 3) {
+    const std::optional<SuccessionState> state = read_succession_state(".");
+    if (!state || state->standby_name.empty() || port.application_name == nullptr ||
+        state->standby_name != port.application_name)
+      return 0;
+    throw_error(sqlstate::kObjectNotInPrerequisiteState,
+                "application_name \"{}\" is reserved for the standby coordinator",
+                state->standby_name);
   }
-  gate->is_open = true;
+  if (has_wal_record(record)) return token;
+  *diverged_token = token;
+  throw_error(sqlstate::kObjectNotInPrerequisiteState,
+              "the comparison before streaming shows that the coordinator lacks the standby's WAL "
+              "record at {:X}/{:X}",
+              record.position >> 32, static_cast<uint32_t>(record.position));
+}
+
+void register_stream(Port* port, int status) {
+  if (previous_client_authentication != nullptr) previous_client_authentication(port, status);
+  if (status != STATUS_OK || !am_walsender) return;
+  // The WAL senders have the last process numbers.
+  Stream& stream = streams[MaxBackends - 1 - MyProcNumber];
+  stream.token = 0;
+  stream.pid = MyProcPid;
+  if (am_db_walsender || RecoveryInProgress()) return;
+  stream.token = call_cpp([&] { return check_stream_origin(*port); });
+}
+
+uint64_t find_stream_token(pid_t pid) {
+  for (const Stream& stream : streams) {
+    if (pid != 0 && stream.pid == pid) return stream.token;
+  }
+  return 0;
+}
+
+std::span<WalSnd> list_wal_senders() {
+  return {WalSndCtl->walsnds, static_cast<size_t>(max_wal_senders)};
 }
 
 }  // namespace
 
 void initialize_stream_gate() {
+  static char* unused_value;
+  DefineCustomStringVariable(kOriginSetting, "Identity of a standby coordinator's WAL stream.",
+                             nullptr, &unused_value, "", PGC_BACKEND,
+                             GUC_NO_SHOW_ALL | GUC_DISALLOW_IN_FILE, nullptr, nullptr, nullptr);
+  own_token = call_cpp(generate_random_id);
   add_shared_memory(
-      "mpp stream gate", [] { return sizeof(StreamGate); },
-      [](void* memory) {
-        gate = new (memory) StreamGate{};
-        call_cpp([] {
-          if (const auto state = read_succession_state("."))
-            state->standby_name.copy(gate->standby_name, NAMEDATALEN - 1);
-        });
-      });
-  previous_client_authentication = std::exchange(ClientAuthentication_hook, hold_back_standby);
+      "mpp diverged stream", [] { return sizeof *diverged_token; },
+      [](void* memory) { diverged_token = new (memory) std::atomic<uint64_t>; });
+  add_shared_memory(
+      "mpp streams", [] { return sizeof(Stream) * max_wal_senders; },
+      [](void* memory) { streams = std::span(static_cast<Stream*>(memory), max_wal_senders); });
+  previous_client_authentication = std::exchange(ClientAuthentication_hook, register_stream);
+  load_file("libpqwalreceiver", false);
+  receiver_functions = *std::exchange(WalReceiverFunctions, &receiver_functions);
+  connect_receiver = std::exchange(receiver_functions.walrcv_connect, connect_with_origin);
 }
 
-bool check_standby_position(const std::optional<PartnerStatus>& partner) {
-  if (gate->start_position == InvalidXLogRecPtr) gate->start_position = find_start_position();
-  if (gate->is_open || !partner || partner->state.role != SuccessionRole::kStandby ||
-      partner->state.own_name != gate->standby_name)
-    return true;
-  if (partner->wal_position > gate->start_position) return false;
-  ++gate->answer_count;
-  return true;
+uint64_t get_stream_token() { return own_token; }
+
+bool has_standby_diverged(uint64_t token) { return token != 0 && *diverged_token == token; }
+
+// A WAL sender with a priority releases the waiting commits itself. It resets the priority at each
+// reload, because no stream has the name in synchronous_standby_names.
+std::optional<uint64_t> select_confirming_stream(uint64_t token) {
+  std::optional<uint64_t> flush_position;
+  for (WalSnd& sender : list_wal_senders()) {
+    SpinLockAcquire(&sender.mutex);
+    const bool is_selected = token != 0 && find_stream_token(sender.pid) == token;
+    sender.sync_standby_priority = is_selected ? 1 : 0;
+    const WalSnd copy = sender;
+    SpinLockRelease(&sender.mutex);
+    if (!is_selected) continue;
+    // The standby does not repeat the positions that it has reported before the selection.
+    call_postgres([&] { raise_confirmed_positions(copy.write, copy.flush, copy.apply); });
+    flush_position = std::max(flush_position.value_or(0), copy.flush);
+  }
+  return flush_position;
+}
+
+void terminate_other_streams(uint64_t token) {
+  for (const WalSnd& sender : list_wal_senders()) {
+    const pid_t pid = sender.pid;
+    if (const uint64_t own = find_stream_token(pid); own != 0 && own != token) kill(pid, SIGTERM);
+  }
 }
 
 }  // namespace mpp

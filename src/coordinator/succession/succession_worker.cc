@@ -2,6 +2,9 @@
 
 #include "coordinator/succession/succession_worker.h"
 
+#include <absl/strings/str_replace.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <map>
 
@@ -10,6 +13,7 @@
 #include "common/log.h"
 #include "common/serialization.h"
 #include "coordinator/cluster/shared/control_state.h"
+#include "coordinator/cluster/shared/history_check.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/standby.h"
 #include "coordinator/succession/client_redirection.h"
@@ -17,6 +21,7 @@
 #include "coordinator/succession/read_confirmation.h"
 #include "coordinator/succession/result_gate.h"
 #include "coordinator/succession/shared_status.h"
+#include "coordinator/succession/standby_limits.h"
 #include "coordinator/succession/stream_gate.h"
 #include "coordinator/succession/voters.h"
 #include "coordinator/succession/wal_replication.h"
@@ -32,6 +37,7 @@ extern "C" {
 #include "access/xlogrecovery.h"
 #include "postmaster/bgworker.h"
 #include "postmaster/interrupt.h"
+#include "replication/syncrep.h"
 #include "storage/ipc.h"
 #include "utils/fmgrprotos.h"
 #include "utils/guc.h"
@@ -42,12 +48,16 @@ namespace {
 
 constexpr std::chrono::milliseconds kTickInterval{50};
 constexpr std::chrono::milliseconds kVoteTimeout{1500};
-// No replica has this name, so a standby that is promoted without an election cannot commit.
-constexpr char kAbsentStandbyName[] = "mpp absent standby";
+// The constant value of synchronous_standby_names. It is longer than any application_name, so only
+// the stream that the worker selects confirms commits.
+constexpr char kStandbyNames[] =
+    "\"the standby coordinator, whose stream the succession worker of pg_mpp selects\"";
 
 int detachment_delay_ms;
 int promotion_delay_ms;
 char* standby_address;
+// The value of synchronous_standby_names in the configuration files.
+std::string configured_standby_names;
 
 int convert_to_ticks(int milliseconds) {
   return static_cast<int>((milliseconds + kTickInterval.count() - 1) / kTickInterval.count());
@@ -55,42 +65,48 @@ int convert_to_ticks(int milliseconds) {
 
 // A new replica has the file of the coordinator that it was copied from. A coordinator of format
 // version 1 has no file, and cannot detach its standby before that has an election record.
-SuccessionState load_state() {
+SuccessionState read_state(bool is_in_recovery) {
   SuccessionState state{.own_name = get_own_replica_name()};
-  const bool is_in_recovery = RecoveryInProgress();
   if (const auto stored = read_succession_state(".");
       stored && stored->own_name == state.own_name &&
       (!is_in_recovery || stored->role >= SuccessionRole::kStandby)) {
     state = *stored;
   } else if (is_in_recovery) {
     state.role = SuccessionRole::kStandby;
-  } else if (state.standby_name = get_required_standby_name(); !state.standby_name.empty()) {
+  } else if (!configured_standby_names.empty()) {
+    state.standby_name = absl::StrReplaceAll(configured_standby_names, {{"\"", ""}});
     state.role = SuccessionRole::kPrimary;
   }
+  return state;
+}
+
+SuccessionState load_state() {
+  SuccessionState state = read_state(RecoveryInProgress());
   // A previous worker may have stopped between renaming the file and flushing the directory.
   write_succession_state(".", state);
   return state;
 }
 
-std::string get_standby_name_to_require(const SuccessionState& state) {
-  switch (state.role) {
-    case SuccessionRole::kAttaching:
-    case SuccessionRole::kPrimary:
-      return state.standby_name;
-    case SuccessionRole::kStandby:
-      return kAbsentStandbyName;
-    default:
-      return "";
-  }
+// A standby that is promoted without an election has no stream, and therefore cannot commit.
+bool must_commits_wait(SuccessionRole role) {
+  return role != SuccessionRole::kAlone && role != SuccessionRole::kPromoting;
 }
+
+bool has_standby_signal() { return access(STANDBY_SIGNAL_FILE, F_OK) == 0; }
 
 // In a libpq connection string, a later parameter overrides an earlier one.
 std::string make_partner_connection_string(SuccessionRole role) {
-  if (*standby_address != '\0' &&
-      (role == SuccessionRole::kStandby ||
-       std::string_view(PrimaryConnInfo).starts_with(fmt::format("{} ", standby_address)))) {
+  // With an error in a configuration file, the reload has no effect.
+  static std::string cleared_address;
+  if (*standby_address == '\0') {
+    cleared_address.clear();
+  } else if (cleared_address != standby_address &&
+             (role == SuccessionRole::kStandby ||
+              std::string_view(PrimaryConnInfo).starts_with(fmt::format("{} ", standby_address)))) {
+    cleared_address = standby_address;
     alter_system_setting(kStandbyAddressSetting, "");
   }
+  if (cleared_address == standby_address) return PrimaryConnInfo;
   return fmt::format("{} {}", PrimaryConnInfo, standby_address);
 }
 
@@ -105,6 +121,11 @@ CommitProgress read_replayed_progress() {
                                                                   : GetFlushRecPtr(nullptr)};
 }
 
+CommitProgress read_start_progress() {
+  const auto stored = RecoveryInProgress() ? std::nullopt : read_unreplicated_start();
+  return stored ? *stored : read_replayed_progress();
+}
+
 std::unique_ptr<CandidateClient> start_requests(const std::vector<Voter>& voters,
                                                 const VoteRequest& request) {
   MeshOptions options = load_mesh_options();
@@ -116,6 +137,14 @@ std::unique_ptr<CandidateClient> start_requests(const std::vector<Voter>& voters
   return std::make_unique<CandidateClient>(std::move(options), serialize(request));
 }
 
+// An old disk may not know the partner as its standby, and the nodes refuse its connections.
+bool is_successor(const std::optional<PartnerStatus>& partner, const PartnerStatus& own_status) {
+  return partner && partner->state.role != SuccessionRole::kStandby &&
+         partner->history_state == HistoryState::kConfirmed &&
+         own_status.history_state != HistoryState::kConfirmed &&
+         partner->timeline > own_status.timeline;
+}
+
 class SuccessionWorker final : SuccessionEnvironment {
  public:
   // Returns false if the server is being stopped.
@@ -125,34 +154,52 @@ class SuccessionWorker final : SuccessionEnvironment {
     observation.command = get_submitted_command();
     observation.is_partner_isolated = probe_lost_majority(observation);
     if (!observation.is_in_recovery) {
-      monitor_.take_sample();
+      if (!check_standby_stream(observation.partner)) {
+        write_log("this coordinator's disk is an old copy: its standby has replayed other WAL");
+        stop_superseded_coordinator();
+        return false;
+      }
       observation.is_replication_stalled = monitor_.is_replication_stalled();
       observation.is_replica_current = monitor_.is_replica_current();
       observation.voters = list_voters();
     }
     const uint64_t wal_position =
         observation.is_in_recovery ? GetXLogReplayRecPtr(nullptr) : GetFlushRecPtr(nullptr);
-    if (!check_own_disk(observation, wal_position)) {
-      write_log("this coordinator's disk is an old copy: its standby has replayed later WAL");
-      stop_superseded_coordinator();
-      return false;
-    }
+    update_disk_progress(observation, wal_position);
     previous_elections_ = std::exchange(elections_, {});
+    // PostgreSQL would exit at the promotion of a blocked standby.
+    const bool is_blocked = observation.is_in_recovery && is_replay_blocked();
     const SuccessionDelays delays{convert_to_ticks(detachment_delay_ms),
-                                  convert_to_ticks(promotion_delay_ms)};
+                                  is_blocked ? 0 : convert_to_ticks(promotion_delay_ms)};
+    const SuccessionRole previous_role = succession_.get_status().state.role;
     succession_.run_tick(observation, delays);
     if (const auto& partner = observation.partner) {
-      partner_election_id_ = partner->state.records.empty() ? 0 : partner->state.records.back().id;
+      const std::vector<ElectionRecord>& records = partner->state.records;
+      partner_election_id_ = records.empty() || partner->is_replay_blocked ? 0 : records.back().id;
     }
     PartnerStatus status = succession_.get_status();
+    const SuccessionRole role = status.state.role;
+    // The voters have checked the winner's disk.
+    if (role != previous_role &&
+        (previous_role == SuccessionRole::kPrimary || previous_role == SuccessionRole::kStandby)) {
+      confirm_history();
+    }
     status.wal_position = wal_position;
-    if (status.state.role == SuccessionRole::kPrimary) status.lost_majority = list_lost_majority();
+    if (role == SuccessionRole::kPrimary) status.lost_majority = list_lost_majority();
+    status.history_state = get_history_state();
+    status.timeline = observation.is_in_recovery ? 0 : GetWALInsertionTimeLine();
+    status.stream_token = get_stream_token();
+    status.is_replay_blocked = is_blocked;
+    // After pg_promote(), a standby without an election record can never commit.
+    const bool may_be_superseded = succession_.may_be_superseded(delays) ||
+                                   status.history_state == HistoryState::kOutdated ||
+                                   (role == SuccessionRole::kStandby &&
+                                    !observation.is_in_recovery && status.state.records.empty());
     // From here on, a standby that has won confirms no more reads.
-    const bool may_be_superseded = succession_.may_be_superseded(delays);
     publish_status(
         {status, succession_.has_lost_election(), partner_election_id_, may_be_superseded});
     if (!std::exchange(may_be_superseded_, may_be_superseded) && may_be_superseded) {
-      write_log("terminating the clients' sessions, because the standby may have been promoted");
+      write_log("terminating the clients' sessions, because the partner may be the coordinator");
       terminate_client_sessions();
     }
     apply_state(status.state, observation.is_in_recovery);
@@ -161,8 +208,8 @@ class SuccessionWorker final : SuccessionEnvironment {
       return false;
     }
     // Clients look for the server that is not in recovery, so the loser must not accept them.
-    if (succession_.has_lost_election() && !observation.is_in_recovery &&
-        observation.command == OperatorCommand::kNone) {
+    if ((succession_.has_lost_election() || is_successor(observation.partner, status)) &&
+        !observation.is_in_recovery && observation.command == OperatorCommand::kNone) {
       write_log("stopping this coordinator, because the data nodes have elected its partner");
       kill(PostmasterPid, SIGQUIT);
       return false;
@@ -186,29 +233,44 @@ class SuccessionWorker final : SuccessionEnvironment {
     return 2 * silent_count < probed_nodes_.size();
   }
 
-  // Updates disk_progress_. Returns false if this is a coordinator that is behind its standby.
-  bool check_own_disk(const SuccessionObservation& observation, uint64_t wal_position) {
+  // Returns false if this coordinator lacks WAL of its attached standby.
+  bool check_standby_stream(const std::optional<PartnerStatus>& partner) {
     const SuccessionState state = succession_.get_status().state;
+    if (partner && partner->state.role == SuccessionRole::kStandby) {
+      standby_token_ = partner->state.own_name == state.standby_name ? partner->stream_token : 0;
+      if (standby_token_ != 0) terminate_other_streams(standby_token_);
+    }
+    const bool is_attached = state.role == SuccessionRole::kPrimary;
+    if (is_attached && has_standby_diverged(standby_token_) &&
+        get_history_state() != HistoryState::kConfirmed)
+      return false;
+    const std::optional<uint64_t> standby_position = select_confirming_stream(standby_token_);
+    // An attached standby has every acknowledged commit, and this server has all its WAL.
+    if (standby_position && is_attached) confirm_history();
+    has_compared_wal_ |= standby_position.has_value();
+    monitor_.take_sample(standby_position.value_or(0));
+    return true;
+  }
+
+  void update_disk_progress(const SuccessionObservation& observation, uint64_t wal_position) {
     const std::optional<PartnerStatus>& partner = observation.partner;
     std::optional<CommitProgress> progress = disk_progress_;
     if (observation.is_in_recovery) {
-      if (partner && partner->state.standby_name == state.own_name && !first_partner_position_) {
+      if (partner && partner->history_state == HistoryState::kConfirmed &&
+          partner->state.standby_name == succession_.get_status().state.own_name &&
+          !first_partner_position_) {
         first_partner_position_ = partner->wal_position;
       }
       progress = read_replayed_progress();
-      if (first_partner_position_ && wal_position >= *first_partner_position_) progress.reset();
-    } else {
-      if (!check_standby_position(partner)) return false;
-      if (partner && partner->state.role == SuccessionRole::kStandby &&
-          partner->state.own_name == state.standby_name) {
-        if (partner->wal_position > wal_position) return false;
-        first_partner_position_ = first_partner_position_.value_or(partner->wal_position);
+      if (first_partner_position_ && wal_position >= *first_partner_position_) {
+        progress.reset();
+        confirm_history();
       }
+    } else if (get_shared_state().durable_gxid != kInvalidGxid) {
       // The nodes learn positions of this run only after the standby has confirmed an id.
-      if (get_shared_state().durable_gxid != kInvalidGxid) progress.reset();
+      progress.reset();
     }
     if (std::exchange(disk_progress_, progress) != progress) elections_.clear();
-    return true;
   }
 
   void apply_state(const SuccessionState& state, bool is_in_recovery) {
@@ -219,13 +281,14 @@ class SuccessionWorker final : SuccessionEnvironment {
       write_log(
           fmt::format("this coordinator {}", kRoleDescriptions[static_cast<int>(state.role)]));
     }
-    // A standby confirms no read before its WAL position has been compared with this server's.
+    // A standby confirms no read before its WAL has been compared with this server's.
     link_.set_partner(make_partner_connection_string(state.role),
-                      first_partner_position_ ? state.standby_name : "");
-    set_required_standby_name(get_standby_name_to_require(state));
+                      has_compared_wal_ ? state.standby_name : "");
+    set_standby_requirement(must_commits_wait(state.role));
     if (state.role != SuccessionRole::kPromoting) return;
     std::filesystem::remove(kAttachedFileName);
     if (!is_in_recovery) return;
+    terminate_conflicting_sessions();
     // PostgreSQL first replays all the WAL that it has received.
     if (!std::exchange(has_requested_promotion_, true)) {
       get_control_state().is_newly_promoted = true;
@@ -264,13 +327,24 @@ class SuccessionWorker final : SuccessionEnvironment {
   std::map<uint64_t, std::unique_ptr<CandidateClient>> previous_elections_;
   std::vector<Voter> probed_nodes_;
   std::unique_ptr<CandidateClient> probe_;
-  std::optional<CommitProgress> disk_progress_ = read_replayed_progress();
+  std::optional<CommitProgress> disk_progress_ = read_start_progress();
   std::optional<uint64_t> first_partner_position_;
+  // The token that this coordinator's standby last reported, or 0.
+  uint64_t standby_token_ = 0;
+  bool has_compared_wal_ = false;
   uint64_t partner_election_id_ = 0;
   std::optional<SuccessionRole> logged_role_;
   bool has_requested_promotion_ = false;
   bool may_be_superseded_ = false;
 };
+
+void check_no_standby_is_required() {
+  const std::optional<SuccessionState> state = read_succession_state(".");
+  if (!state || state->role != SuccessionRole::kPrimary) return;
+  throw_error(sqlstate::kInvalidParameterValue,
+              "primary_conninfo is empty, but standby \"{}\" is attached and could be promoted",
+              state->standby_name);
+}
 
 void run_worker() {
   // The threads must end before the process detaches the shared memory.
@@ -295,12 +369,20 @@ void initialize_succession() {
   DefineCustomStringVariable(kStandbyAddressSetting, "Address of a standby on a new machine.",
                              nullptr, &standby_address, "", PGC_SIGHUP, GUC_SUPERUSER_ONLY, nullptr,
                              nullptr, nullptr);
+  install_result_gate();
   // mppctl sets this on both servers of the pair, whatever their current roles.
-  if (*PrimaryConnInfo == '\0') return;
+  if (*PrimaryConnInfo == '\0') return call_cpp(check_no_standby_is_required);
+  configured_standby_names = SyncRepStandbyNames;
+  SetConfigOption("synchronous_standby_names", kStandbyNames, PGC_POSTMASTER, PGC_S_OVERRIDE);
+  add_shared_memory(
+      "mpp standby requirement", [] { return size_t{1}; },
+      [](void* /*memory*/) {
+        initialize_standby_requirement(must_commits_wait(read_state(has_standby_signal()).role));
+      });
+  if (has_standby_signal()) raise_standby_limits();
   initialize_read_confirmation();
   initialize_shared_status();
   initialize_stream_gate();
-  install_result_gate();
   register_worker("pg_mpp succession", "mpp_run_succession_worker", true);
 }
 

@@ -1,6 +1,5 @@
 #include "coordinator/succession/wal_replication.h"
 
-#include <absl/strings/str_replace.h>
 #include <libpq-fe.h>
 
 #include <csignal>
@@ -14,9 +13,9 @@ extern "C" {
 #include "access/xlog.h"
 #include "access/xlogrecovery.h"
 #include "nodes/makefuncs.h"
-#include "replication/slot.h"
 #include "replication/syncrep.h"
 #include "replication/walsender_private.h"
+#include "storage/lwlock.h"
 #include "utils/guc.h"
 }
 
@@ -35,44 +34,17 @@ XLogRecPtr read_confirmed_position() {
   });
 }
 
-// A physical slot is at the position that its replica has flushed. mppctl keeps only the slot of
-// the newest standby.
-XLogRecPtr read_active_slot_position() {
-  constexpr std::string_view kSlotNamePrefix = "mpp_replica";
-  XLogRecPtr position = InvalidXLogRecPtr;
-  call_postgres([] { LWLockAcquire(ReplicationSlotControlLock, LW_SHARED); });
-  for (int index = 0; index < max_replication_slots; ++index) {
-    ReplicationSlot& slot = ReplicationSlotCtl->replication_slots[index];
-    if (!slot.in_use || !std::string_view(slot.data.name.data).starts_with(kSlotNamePrefix))
-      continue;
-    SpinLockAcquire(&slot.mutex);
-    if (slot.active_pid != 0) position = slot.data.restart_lsn;
-    SpinLockRelease(&slot.mutex);
-  }
-  LWLockRelease(ReplicationSlotControlLock);
-  return position;
-}
-
 }  // namespace
 
-std::string get_own_replica_name() {
+std::string get_partner_parameter(std::string_view name) {
   const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
       PQconninfoParse(PrimaryConnInfo, nullptr), PQconninfoFree);
   for (auto* option = options.get(); option != nullptr && option->keyword != nullptr; ++option) {
-    if (option->val != nullptr && strcmp(option->keyword, "application_name") == 0) {
+    if (option->val != nullptr && option->keyword == name) {
       return option->val;
     }
   }
-  throw Error(sqlstate::kInvalidParameterValue, "primary_conninfo has no application_name");
-}
-
-std::string get_required_standby_name() {
-  return absl::StrReplaceAll(SyncRepStandbyNames, {{"\"", ""}});
-}
-
-void set_required_standby_name(const std::string& name) {
-  if (name == get_required_standby_name()) return;
-  alter_system_setting("synchronous_standby_names", name.empty() ? "" : '"' + name + '"');
+  throw_error(sqlstate::kInvalidParameterValue, "primary_conninfo has no {}", name);
 }
 
 void alter_system_setting(const char* name, const std::string& value) {
@@ -91,7 +63,8 @@ void alter_system_setting(const char* name, const std::string& value) {
   call_postgres([] { ProcessConfigFile(PGC_SIGHUP); });
 }
 
-void ReplicationMonitor::take_sample() {
+void ReplicationMonitor::take_sample(uint64_t standby_position) {
+  standby_position_ = standby_position;
   const XLogRecPtr confirmed_position = read_confirmed_position();
   is_stalled_ = std::exchange(confirmed_position_, confirmed_position) == confirmed_position &&
                 !flushed_positions_.empty() && confirmed_position < flushed_positions_.back();
@@ -101,9 +74,8 @@ void ReplicationMonitor::take_sample() {
   if (!is_standby_required_) attachment_position_ = InvalidXLogRecPtr;
 }
 
-// The previous detachment must have taken effect, or it could do so during the next attachment.
 bool ReplicationMonitor::is_replica_current() const {
-  return !is_standby_required_ && read_active_slot_position() >= flushed_positions_.front();
+  return !is_standby_required_ && standby_position_ >= flushed_positions_.front();
 }
 
 bool ReplicationMonitor::has_standby_all_commits() {

@@ -235,6 +235,16 @@ void StoreService::handle(const Requester& /*requester*/, const SettleTransactio
   }
 }
 
+void StoreService::handle(const Requester& requester, StoreCommitPosition request) {
+  const NodeStore::Lock lock = store_.acquire_lock();
+  if (EpochPosition epoch = store_.get_node_record().epoch;
+      epoch.commit_position < request.position) {
+    epoch.commit_position = request.position;
+    store_.set_epoch(epoch);
+  }
+  replies_.send_reply_after_flush(requester, EmptyReply{});
+}
+
 void StoreService::handle(const Requester& requester, ListUndecidedTransactions /*request*/) {
   replies_.send_reply(requester,
                       SynchronizeNodeReply{.undecided_transactions = get_undecided_transactions()});

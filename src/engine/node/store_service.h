@@ -53,6 +53,7 @@ class StoreService {
   void handle(const Requester& requester, const ActivateNode& request);
   void handle(const Requester& requester, const SynchronizeNode& request);
   void handle(const Requester& requester, const SettleTransactions& request);
+  void handle(const Requester& requester, StoreCommitPosition request);
   void handle(const Requester& requester, ListUndecidedTransactions request);
   void handle(const Requester& requester, const CompactStorage& request);
   void handle(const Requester& requester, const GetStorageSizes& request);

@@ -86,10 +86,12 @@ void Succession::run_primary(const SuccessionObservation& observation, int delay
 
 void Succession::run_standby(const SuccessionObservation& observation, int delay_tick_count) {
   const std::optional<PartnerStatus>& partner = observation.partner;
-  const bool is_own_coordinator = partner && partner->state.standby_name == state_.own_name;
+  const bool is_own_coordinator = partner && partner->state.standby_name == state_.own_name &&
+                                  partner->history_state != HistoryState::kOutdated;
   count_unhealthy_ticks(is_own_coordinator, observation.is_partner_isolated);
   if (observation.is_partner_shut_down) has_heard_partner_ = false;
-  if (partner && is_own_coordinator) {
+  // The state of an old disk must not replace the record with which this server can take over.
+  if (partner && is_own_coordinator && partner->history_state == HistoryState::kConfirmed) {
     state_.records.clear();
     if (partner->state.role == SuccessionRole::kPrimary && !partner->state.records.empty()) {
       state_.records.push_back(partner->state.records.back());

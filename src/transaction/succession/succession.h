@@ -9,7 +9,10 @@ namespace mpp {
 // With fewer voters, an old disk on a single node can give both candidates a majority.
 inline constexpr size_t kMinAutomaticVoterCount = 3;
 
-// What a server tells its partner. Every field but the last describes durable state.
+// Whether a server's disk is known not to be an old copy.
+enum class HistoryState : uint8_t { kUnconfirmed, kConfirmed, kOutdated };
+
+// What a server tells its partner.
 struct PartnerStatus {
   SuccessionState state;
   // The last election in which the server requested votes without a result, or 0.
@@ -18,6 +21,13 @@ struct PartnerStatus {
   uint64_t wal_position = 0;
   // The data nodes that a coordinator cannot reach, if they are the majority.
   std::vector<Voter> lost_majority = {};
+  HistoryState history_state = HistoryState::kConfirmed;
+  // Of a server that is not in recovery.
+  uint32_t timeline = 0;
+  // Of a standby: identifies the run of the server in its WAL streams.
+  uint64_t stream_token = 0;
+  // Of a standby: whether it must be restarted before it can replay more WAL.
+  bool is_replay_blocked = false;
 };
 
 enum class OperatorCommand : uint8_t {

@@ -13,14 +13,15 @@ Candidate cast_vote(const std::filesystem::path& path, const VoteRequest& reques
   std::vector<VoteRequest> votes;
   if (const auto content = read_small_file(path)) votes = deserialize<decltype(votes)>(*content);
   auto vote = std::ranges::find(votes, request.election_id, &VoteRequest::election_id);
-  if (vote == votes.end()) {
+  // An old disk may have the record of an election that its server has won since.
+  if (vote == votes.end() || vote->candidate == request.candidate) {
     const CommitProgress progress = request.disk_progress.value_or(known_progress);
     if (progress.next_gxid < known_progress.next_gxid ||
         progress.wal_position < known_progress.wal_position) {
       throw Error(sqlstate::kDataCorrupted, "the candidate's disk lacks acknowledged commits");
     }
-    vote = votes.insert(vote, request);
   }
+  if (vote == votes.end()) vote = votes.insert(vote, request);
   // An earlier attempt may have failed after the rename, so an existing vote is flushed too.
   write_small_file(path, serialize(votes));
   return vote->candidate;

@@ -11,6 +11,7 @@
 #include "coordinator/cluster/shared/admission.h"
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
+#include "coordinator/cluster/shared/history_check.h"
 #include "coordinator/cluster/shared/outcome_queue.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "coordinator/cluster/shared/standby.h"
@@ -74,8 +75,7 @@ void wait_until_epoch_is_replicated() {
   }
 }
 
-// A coordinator with an old disk can pass succession/stream_gate.h at its second start, and
-// overwrite records that this server had replayed. The checkpoint makes those records unnecessary.
+// The checkpoint makes the streamed WAL unnecessary for crash recovery.
 void checkpoint_after_promotion() {
   if (!get_control_state().is_newly_promoted) return;
   call_postgres(
@@ -87,10 +87,15 @@ void run_dispatcher() {
   call_postgres([] { StartTransactionCommand(); });
   ClusterLayout layout = load_layout();
   ClusterHistory history = begin_epoch();
+  if (const Epoch& epoch = history.epochs.back(); is_standby_required())
+    store_unreplicated_start({epoch.start_position, epoch.start_wal_position});
+  // No data node has followed a new coordinator yet.
+  if (history.epochs.size() == 1) confirm_history();
   layout.first_vote_number = choose_first_vote_number(layout.first_vote_number);
   flush_layout(layout);
   call_postgres([] { CommitTransactionCommand(); });
   wait_until_epoch_is_replicated();
+  remove_unreplicated_start();
   publish_shard_map(layout.map, layout.nodes);
   release_all_exclusive_shard_locks();
   ++get_shared_state().dispatcher_start_count;

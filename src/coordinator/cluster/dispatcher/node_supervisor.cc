@@ -3,15 +3,19 @@
 #include <asio/post.hpp>
 
 #include <filesystem>
+#include <set>
 
+#include "common/backup_and_standby.h"
 #include "common/log.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/dispatcher_watchdog.h"
-#include "coordinator/cluster/shared/standby.h"
+#include "coordinator/cluster/shared/history_check.h"
 #include "postgres/settings.h"
 
 namespace mpp {
 namespace {
+
+constexpr std::chrono::milliseconds kReleasedReconnectDelay{500};
 
 // Numbers are recorded here, and not by the session that counts the vote. Otherwise a node could
 // vote, come back with an old disk and pass the handshake before the vote is counted.
@@ -37,6 +41,17 @@ std::vector<ShardId> list_initial_shards(NodeIndex node_index) {
   return shard_ids;
 }
 
+std::set<NodeIndex> list_nodes_with_replicas() {
+  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  std::set<NodeIndex> node_indexes;
+  const auto add_nodes = [&](const Shard& shard) {
+    for (const ReplicaLocation replica : shard.replicas) node_indexes.insert(replica.node_index);
+  };
+  add_nodes(map->replicated_shard);
+  std::ranges::for_each(map->shards, add_nodes);
+  return node_indexes;
+}
+
 bool is_node_redundant(NodeIndex node_index) {
   return std::ranges::none_of(get_shard_map()->shards, [&](const Shard& shard) {
     return shard.replicas.size() == 1 && shard.get_leader_node() == node_index;
@@ -58,11 +73,13 @@ NodeSupervisor::NodeSupervisor(MeshOptions options, ClusterHistory history,
                  [this](NodeIndex index, const std::string& reason) {
                    nodes_[index].has_timed_out = mesh_.has_timed_out(index);
                    nodes_[index].outdated_disk_id = 0;
-                   set_node_state(index, NodeState::kDown, reason);
+                   nodes_[index].deferred_activation.reset();
+                   if (!nodes_[index].is_released) set_node_state(index, NodeState::kDown, reason);
                    router_.announce_node_loss(index);
                  },
              .on_connect_failure =
                  [this](NodeIndex index, const ErrorInfo& error) {
+                   nodes_[index].is_released = false;
                    const bool is_unreachable = error.sqlstate == sqlstate::kConnectionFailure;
                    set_node_state(index, is_unreachable ? NodeState::kDown : NodeState::kRefused,
                                   error.message);
@@ -136,16 +153,28 @@ void NodeSupervisor::schedule_heartbeat() {
   ++get_shared_state().dispatcher_heartbeat;
   heartbeat_timer_.expires_after(kDispatcherHeartbeatInterval);
   heartbeat_timer_.async_wait([this](const asio::error_code& error) {
-    if (!error) schedule_heartbeat();
+    if (error) return;
+    run_deferred_activations();
+    schedule_heartbeat();
   });
 }
 
 void NodeSupervisor::start_handshake(NodeIndex node_index) {
-  get_node_status(node_index).set_state(NodeState::kConnecting);
+  if (!nodes_[node_index].is_released)
+    get_node_status(node_index).set_state(NodeState::kConnecting);
   send_handshake_request(node_index, GetNodeState{});
 }
 
+// A node that an old disk had activated would lack the epochs of the current disk, and reject it.
 void NodeSupervisor::activate_node(NodeIndex node_index, bool is_disk_outdated) {
+  if (get_history_state() != HistoryState::kConfirmed) {
+    nodes_[node_index].deferred_activation = is_disk_outdated;
+    return;
+  }
+  if (NodeStatus& status = get_node_status(node_index);
+      status.get_last_error() == kMajorityWaitReason) {
+    status.set_state(NodeState::kConnecting, "it waited for the other data nodes");
+  }
   uint64_t& min_vote_number = nodes_[node_index].min_vote_number;
   min_vote_number = kActivationVoteGap + std::max({min_vote_number, first_vote_number_,
                                                    get_node_status(node_index).vote_number.load()});
@@ -161,28 +190,66 @@ void NodeSupervisor::send_handshake_request(NodeIndex node_index, ControlBody re
   mesh_.send(encode_control_message({node_index}, {request_id, std::move(request)}));
 }
 
+void NodeSupervisor::run_deferred_activations() {
+  for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
+    if (const auto is_disk_outdated = std::exchange(nodes_[index].deferred_activation, {}))
+      activate_node(index, *is_disk_outdated);
+  }
+}
+
+// A node accepts one coordinator at a time, so this one must not keep a node that follows another.
+void NodeSupervisor::release_node(NodeIndex node_index, const std::string& reason) {
+  nodes_[node_index].is_released = true;
+  set_node_state(node_index, NodeState::kRefused, reason);
+  mesh_.delay_reconnection(node_index, kReleasedReconnectDelay);
+  mesh_.disconnect(node_index, reason);
+}
+
+void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateReply& state) {
+  if (is_superseded(history_, state)) {
+    is_superseded_ = true;
+    wake_main_thread_();
+  }
+  Node& node = nodes_[node_index];
+  node.has_answered = true;
+  node.is_released = false;
+  get_node_status(node_index).incarnation = state.incarnation;
+  const std::optional<DiskMismatch> mismatch = find_disk_mismatch(history_, node_index, state);
+  const std::set<NodeIndex> listed_nodes = list_nodes_with_replicas();
+  if (mismatch && mismatch->is_coordinator_outdated && listed_nodes.contains(node_index)) {
+    reject_history(mismatch->reason);
+  }
+  if (get_history_state() == HistoryState::kOutdated) {
+    for (NodeIndex index = 0; index < get_node_count(); ++index) {
+      if (mesh_.is_connected(index)) release_node(index, std::string(get_history_rejection()));
+    }
+    return;
+  }
+  // Each commit is stored by half of the nodes before it is acknowledged.
+  const size_t answer_count = std::ranges::count_if(
+      listed_nodes, [&](NodeIndex index) { return nodes_[index].has_answered; });
+  if (2 * answer_count > listed_nodes.size()) confirm_history();
+  run_deferred_activations();
+  if (!mismatch) {
+    activate_node(node_index, false);
+    if (!node.deferred_activation) return;
+    get_node_status(node_index).set_state(NodeState::kConnecting, kMajorityWaitReason);
+  } else if (mismatch->is_node_outdated) {
+    node.outdated_disk_id = allocate_request_id();
+    // No operator needs to act if the shard controller can remove the node's replicas.
+    set_node_state(node_index,
+                   is_node_redundant(node_index) ? NodeState::kDown : NodeState::kRefused,
+                   mismatch->reason);
+  } else {
+    release_node(node_index, mismatch->reason);
+  }
+}
+
 void NodeSupervisor::continue_handshake(NodeIndex node_index, const ControlBody& reply) {
   if (const auto* error = std::get_if<ErrorInfo>(&reply)) {
     mesh_.disconnect(node_index, error->message);
   } else if (const auto* state = std::get_if<GetNodeStateReply>(&reply)) {
-    if (is_superseded(history_, *state)) {
-      is_superseded_ = true;
-      wake_main_thread_();
-    }
-    get_node_status(node_index).incarnation = state->incarnation;
-    const std::optional<DiskMismatch> mismatch = find_disk_mismatch(history_, node_index, *state);
-    if (!mismatch) return activate_node(node_index, false);
-    // The standby has the missing commits, and is promoted once this server has stopped.
-    if (mismatch->is_coordinator_outdated && is_standby_required() &&
-        std::ranges::all_of(nodes_, [](const auto& node) { return node.min_vote_number == 0; })) {
-      is_superseded_ = true;
-      wake_main_thread_();
-    }
-    if (mismatch->is_node_outdated) nodes_[node_index].outdated_disk_id = allocate_request_id();
-    // No operator needs to act if the shard controller can remove the node's replicas.
-    const bool will_rejoin = mismatch->is_node_outdated && is_node_redundant(node_index);
-    set_node_state(node_index, will_rejoin ? NodeState::kDown : NodeState::kRefused,
-                   mismatch->reason);
+    check_node_state(node_index, *state);
   } else {
     set_node_state(node_index, NodeState::kUp);
     wake_main_thread_();

@@ -60,6 +60,12 @@ class NodeSupervisor {
     uint64_t handshake_request_id = 0;
     // ActivateNode::min_vote_number of the last activation.
     uint64_t min_vote_number = 0;
+    // Whether the node has presented its disk to this dispatcher.
+    bool has_answered = false;
+    // ActivateNode::is_disk_outdated of an activation that waits for the history's confirmation.
+    std::optional<bool> deferred_activation;
+    // Whether the node's state is kRefused although it has no connection.
+    bool is_released = false;
     // The last state change in the log, which is not repeated.
     std::string logged_state;
     std::atomic<bool> has_timed_out = false;
@@ -69,6 +75,9 @@ class NodeSupervisor {
   void schedule_heartbeat();
   void start_handshake(NodeIndex node_index);
   void activate_node(NodeIndex node_index, bool is_disk_outdated);
+  void run_deferred_activations();
+  void check_node_state(NodeIndex node_index, const GetNodeStateReply& state);
+  void release_node(NodeIndex node_index, const std::string& reason);
   void send_handshake_request(NodeIndex node_index, ControlBody request);
   void continue_handshake(NodeIndex node_index, const ControlBody& reply);
   void handle_message(Message message);

@@ -15,6 +15,8 @@
 extern "C" {
 #include "access/xact.h"
 #include "access/xlog.h"
+#include "catalog/pg_authid_d.h"
+#include "storage/lmgr.h"
 }
 
 namespace mpp {
@@ -46,7 +48,9 @@ std::chrono::milliseconds Resolver::run_due_work(std::span<const NodeMessage> me
     next_round_time_ = now + round_interval_;
     advance_oldest_unsettled_gxid();
     call_postgres([] { StartTransactionCommand(); });
-    superuser_password_ = read_superuser_password();
+    // The dispatcher must not wait for a session, such as one that rewrites this catalog.
+    if (call_postgres([] { return ConditionalLockRelationOid(AuthIdRelationId, AccessShareLock); }))
+      superuser_password_ = read_superuser_password();
     call_postgres([] { CommitTransactionCommand(); });
     if (auto live = publisher_.collect_live_snapshots()) live_snapshots_ = std::move(*live);
   }

@@ -30,7 +30,7 @@ class Resolver {
     Gxid request_floor_gxid = kInvalidGxid;
     Gxid oldest_unsettled_gxid = kInvalidGxid;
     // The password verifier that was last sent to the node.
-    std::string superuser_password;
+    std::optional<std::string> superuser_password;
   };
 
   void synchronize_node(NodeIndex node_index, bool is_round_due);
@@ -42,7 +42,8 @@ class Resolver {
   const std::chrono::milliseconds flush_timeout_;
   SnapshotPublisher publisher_;
   LiveSnapshots live_snapshots_;
-  std::string superuser_password_;
+  // Absent until it has been read.
+  std::optional<std::string> superuser_password_;
   std::vector<Node> nodes_;
   std::chrono::milliseconds round_interval_{};
   std::chrono::steady_clock::time_point next_round_time_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/fault_point.h"
+#include "coordinator/cluster/session/commit_position.h"
 #include "coordinator/cluster/session/node_client.h"
 #include "coordinator/cluster/session/node_requests.h"
 #include "coordinator/cluster/session/transaction_wait.h"
@@ -23,6 +24,7 @@ extern "C" {
 #include "access/xact.h"
 #include "access/xlog.h"
 #include "commands/tablecmds.h"
+#include "replication/logicalworker.h"
 #include "storage/ipc.h"
 #include "utils/guc.h"
 #include "utils/snapmgr.h"
@@ -43,6 +45,8 @@ struct TransactionState {
   SubTransactionId last_written_subtransaction_id = InvalidSubTransactionId;
   bool has_used_shared_table = false;
   bool has_voted = false;
+  // Whether the transaction ends with a record that is flushed, also on a required standby.
+  bool is_synchronous = false;
 };
 
 TransactionState state;
@@ -175,20 +179,17 @@ void run_phase_one() {
 
 // Sends the outcome to the participants. PostgreSQL turns an error in this callback into a PANIC,
 // so failures are ignored. The resolver later settles the transaction on any node that missed it.
-void run_phase_two(bool is_committed) noexcept {
-  TransactionState finished = std::exchange(state, {});
-  if (!finish_commit_replication(is_committed) || finished.participants.empty()) return;
-  const Gxid gxid = finished.context.gxid;
+void run_phase_two(Gxid gxid, std::vector<NodeIndex> participants, bool is_committed) noexcept {
+  if (participants.empty()) return;
   try {
     hit_fault_point(is_committed ? "commit_after_decision" : "abort_before_settle");
     if (is_committed) {
-      std::erase_if(finished.participants, [&](NodeIndex node_index) {
+      std::erase_if(participants, [&](NodeIndex node_index) {
         return queue_commit_outcome(node_index, gxid, XactLastCommitEnd);
       });
     }
-    try_notify_nodes(
-        finished.participants,
-        SettleTransactions{{{gxid, is_committed}}, is_committed ? XactLastCommitEnd : 0});
+    try_notify_nodes(participants, SettleTransactions{{{gxid, is_committed}},
+                                                      is_committed ? XactLastCommitEnd : 0});
     hit_fault_point("commit_after_settle");
   } catch (const std::exception&) {
     // The error is ignored, because the protocol already recovers from a lost message.
@@ -307,7 +308,7 @@ void set_write_callbacks(void (*flush)(), void (*send_final)()) {
 
 void refuse_prepare_transaction() {
   flush_writes();
-  if (state.participants.empty()) return;
+  if (state.participants.empty()) return begin_commit_replication();
   throw Error(sqlstate::kFeatureNotSupported,
               "cannot PREPARE a transaction that has changed or locked rows of distributed tables",
               {}, "Use COMMIT, which is atomic across all nodes.");
@@ -316,14 +317,29 @@ void refuse_prepare_transaction() {
 void prepare_commit() {
   call_postgres(install_commit_exit_handler);
   run_phase_one();
+  if (!is_commit_synchronous()) return;
+  state.is_synchronous = true;
+  begin_commit_replication();
+}
+
+void prepare_two_phase_decision() {
+  if (synchronous_commit < SYNCHRONOUS_COMMIT_REMOTE_FLUSH) return;
+  state.is_synchronous = true;
   begin_commit_replication();
 }
 
 void end_transaction(bool is_committed) noexcept {
   is_in_commit_callback = is_committed;
-  run_phase_two(is_committed);
-  is_in_commit_callback = false;
+  const TransactionState finished = std::exchange(state, {});
+  const bool is_replicated = finish_commit_replication(is_committed);
+  if (is_replicated) run_phase_two(finished.context.gxid, finished.participants, is_committed);
   release_shard_locks();
+  // Only a client or a publisher receives an acknowledgement.
+  if (is_committed && is_replicated && finished.is_synchronous &&
+      (AmRegularBackendProcess() || IsLogicalWorker()) && !proc_exit_inprogress) {
+    store_commit_position(XactLastCommitEnd, finished.participants);
+  }
+  is_in_commit_callback = false;
 }
 
 }  // namespace mpp

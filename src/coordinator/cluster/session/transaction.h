@@ -63,6 +63,8 @@ void prepare_commit();
 void end_transaction(bool is_committed) noexcept;
 // Throws if the transaction has written or locked rows. Called for PREPARE TRANSACTION.
 void refuse_prepare_transaction();
+// Called before COMMIT PREPARED and ROLLBACK PREPARED, whose records precede every callback.
+void prepare_two_phase_decision();
 void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransaction_id);
 
 }  // namespace mpp

@@ -13,6 +13,7 @@ extern "C" {
 #include "access/xlog.h"
 #include "access/xloginsert.h"
 #include "catalog/pg_control.h"
+#include "postmaster/bgwriter.h"
 #include "storage/lwlock.h"
 #include "storage/procarray.h"
 }
@@ -34,6 +35,32 @@ LoggedGxid assign_logged_gxid() {
   // A record carries the id of the innermost subtransaction, which may not have one yet.
   call_postgres([] { GetCurrentTransactionId(); });
   return {gxid, insert_empty_wal_record()};
+}
+
+// Returns whether PostgreSQL refuses to assign ids, to prevent a wraparound.
+bool is_at_stop_limit() {
+  return call_postgres([] {
+    LWLockAcquire(XidGenLock, LW_SHARED);
+    const bool is_reached = TransactionIdFollowsOrEquals(
+        XidFromFullTransactionId(TransamVariables->nextXid), TransamVariables->xidStopLimit);
+    LWLockRelease(XidGenLock);
+    return is_reached;
+  });
+}
+
+// A checkpoint records the next id without assigning one.
+LoggedGxid log_last_gxid() {
+  return call_postgres([] {
+    const Gxid gxid = U64FromFullTransactionId(ReadNextFullTransactionId()) - 1;
+    if (gxid > get_shared_state().durable_gxid)
+      RequestCheckpoint(CHECKPOINT_IMMEDIATE | CHECKPOINT_FORCE | CHECKPOINT_WAIT);
+    return LoggedGxid{gxid, GetFlushRecPtr(nullptr)};
+  });
+}
+
+bool is_gxid_unique(Gxid gxid) {
+  const Gxid durable_gxid = get_shared_state().durable_gxid;
+  return durable_gxid != kInvalidGxid && gxid < get_gxid_block_end(durable_gxid);
 }
 
 bool flush_gxid(LoggedGxid logged, bool (*replicate)(uint64_t position)) {
@@ -80,14 +107,15 @@ uint64_t insert_empty_wal_record() {
 
 LoggedGxid assign_unique_gxid() {
   const LoggedGxid logged = assign_logged_gxid();
-  const Gxid durable_gxid = get_shared_state().durable_gxid;
   // With a standby, every id is made durable at once. If the standby is lost, a transaction then
   // fails here, before it takes row locks for a commit that could not succeed.
-  if (durable_gxid == kInvalidGxid || logged.gxid >= get_gxid_block_end(durable_gxid) ||
-      is_standby_required()) {
-    make_gxid_durable(logged);
-  }
+  if (!is_gxid_unique(logged.gxid) || is_standby_required()) make_gxid_durable(logged);
   return logged;
+}
+
+void make_assigned_gxid_unique() {
+  const Gxid gxid = U64FromFullTransactionId(GetTopFullTransactionIdIfAny());
+  if (gxid != kInvalidGxid && !is_gxid_unique(gxid)) make_gxid_durable(assign_logged_gxid());
 }
 
 void make_gxid_durable(LoggedGxid logged) {
@@ -99,7 +127,7 @@ void make_gxid_durable(LoggedGxid logged) {
 
 Gxid try_assign_durable_gxid() {
   if (is_standby_stalled()) return kInvalidGxid;
-  const LoggedGxid logged = assign_logged_gxid();
+  const LoggedGxid logged = is_at_stop_limit() ? log_last_gxid() : assign_logged_gxid();
   return flush_gxid(logged, try_replicate_in_dispatcher) ? logged.gxid : kInvalidGxid;
 }
 

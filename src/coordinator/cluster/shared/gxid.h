@@ -42,11 +42,14 @@ struct LoggedGxid {
 // Assigns the current transaction's id, and ensures that it is not assigned again after a crash
 // or a promotion. That needs a flush only at the start of a block (gxid_block.h).
 LoggedGxid assign_unique_gxid();
+// The same for an id that the transaction already has, if any, before a client can learn it.
+void make_assigned_gxid_unique();
 // Ensures that a WAL record with this id or a higher one survives a crash and a promotion. This
 // often needs no flush, because a concurrent commit has already flushed the record.
 void make_gxid_durable(LoggedGxid logged);
 // Assigns the current transaction's id and makes it durable, for the dispatcher. Returns
-// kInvalidGxid if the standby does not confirm the id.
+// kInvalidGxid if the standby does not confirm the id. At PostgreSQL's stop limit, which VACUUM can
+// end only while the dispatcher runs, uses the last assigned id instead.
 Gxid try_assign_durable_gxid();
 // Inserts a WAL record without content into the current transaction, and returns its end.
 uint64_t insert_empty_wal_record();

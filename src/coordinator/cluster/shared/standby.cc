@@ -22,6 +22,8 @@ extern "C" {
 #include "storage/lock.h"
 #include "storage/pmsignal.h"
 #include "storage/proc.h"
+#include "utils/timeout.h"
+#include "utils/timestamp.h"
 #include "utils/wait_event.h"
 }
 
@@ -32,6 +34,9 @@ using namespace std::chrono_literals;
 
 constexpr std::chrono::milliseconds kDispatcherTimeout = 500ms;
 constexpr std::chrono::milliseconds kShutdownPollInterval = 100ms;
+// While no standby is required, this is the confirmed position, so that no commit waits. Unlike a
+// change of synchronous_standby_names, that needs no catalog, reload or checkpointer.
+constexpr XLogRecPtr kDetachedPosition = UINT64_MAX;
 
 // The position of the dispatcher's last failed wait.
 XLogRecPtr stalled_position = InvalidXLogRecPtr;
@@ -68,13 +73,48 @@ void set_cancel_signal_mask(int action) {
   sigprocmask(action, &signals, nullptr);
 }
 
+// Runs in a signal handler. The commit can neither be undone nor acknowledged, so the client learns
+// that its outcome is unknown. The session keeps waiting, with its locks.
+void disconnect_cancelled_client() {
+  sigset_t pending_signals;
+  sigpending(&pending_signals);
+  const bool has_timed_out =
+      StatementTimeout > 0 && TimestampDifferenceExceeds(GetCurrentStatementStartTimestamp(),
+                                                         GetCurrentTimestamp(), StatementTimeout);
+  if (MyProc->syncRepState == SYNC_REP_WAITING &&
+      (has_timed_out || sigismember(&pending_signals, SIGINT) == 1)) {
+    shutdown(MyProcPort->sock, SHUT_RDWR);
+  }
+}
+
+TimeoutId get_cancel_check_timeout() {
+  static const TimeoutId timeout_id = RegisterTimeout(USER_TIMEOUT, disconnect_cancelled_client);
+  return timeout_id;
+}
+
 }  // namespace
 
-// The checkpointer publishes the setting, so that all processes see a change at the same time.
-bool is_standby_required() {
-  const bits8 status = static_cast<volatile WalSndCtlData*>(WalSndCtl)->sync_standbys_status;
-  if (status & SYNC_STANDBY_INIT) return status & SYNC_STANDBY_DEFINED;
+bool is_standby_configured() {
   return SyncRepStandbyNames != nullptr && SyncRepStandbyNames[0] != '\0';
+}
+
+bool is_standby_required() {
+  return is_standby_configured() &&
+         static_cast<volatile WalSndCtlData*>(WalSndCtl)->lsn[SYNC_REP_WAIT_FLUSH] !=
+             kDetachedPosition;
+}
+
+void initialize_standby_requirement(bool is_required) {
+  for (XLogRecPtr& position : WalSndCtl->lsn)
+    position = is_required ? InvalidXLogRecPtr : kDetachedPosition;
+}
+
+void set_standby_requirement(bool is_required) {
+  if (is_required == is_standby_required()) return;
+  call_postgres([&] {
+    if (is_required) return reset_confirmed_positions();
+    raise_confirmed_positions(kDetachedPosition, kDetachedPosition, kDetachedPosition);
+  });
 }
 
 bool wait_for_standby(uint64_t position, std::chrono::milliseconds timeout) {
@@ -141,22 +181,30 @@ bool is_commit_known_replicated(uint64_t gxid) {
   return has_ended && wait_for_standby(get_shared_state().early_visible_commit_position, 0ms);
 }
 
-bool will_commit_wait_for_standby() {
-  return is_standby_required() && synchronous_commit >= SYNCHRONOUS_COMMIT_REMOTE_FLUSH &&
+bool is_commit_synchronous() {
+  return synchronous_commit >= SYNCHRONOUS_COMMIT_REMOTE_FLUSH &&
          XactLastRecEnd != InvalidXLogRecPtr && TransactionIdIsValid(GetTopTransactionIdIfAny());
 }
 
+// A standby that is not required yet may be attached before PostgreSQL decides whether to wait.
 void begin_commit_replication() {
-  if (!will_commit_wait_for_standby()) return;
-  is_commit_replicating = true;
+  if (!is_standby_configured() || std::exchange(is_commit_replicating, true)) return;
   set_cancel_signal_mask(SIG_BLOCK);
   check_for_interrupts();
+  if (MyProcPort == nullptr) return;
+  call_postgres([] {
+    enable_timeout_every(
+        get_cancel_check_timeout(),
+        TimestampTzPlusMilliseconds(GetCurrentTimestamp(), get_peer_timeout().count()),
+        kShutdownPollInterval.count());
+  });
 }
 
 // A termination request ends PostgreSQL's wait and makes the commit visible. The session then keeps
 // its locks, and new snapshots wait, until the record is replicated or the dispatcher has stopped.
 bool finish_commit_replication(bool is_committed) noexcept {
   if (!std::exchange(is_commit_replicating, false)) return true;
+  if (MyProcPort != nullptr) disable_timeout(get_cancel_check_timeout(), false);
   set_cancel_signal_mask(SIG_UNBLOCK);
   if (!is_committed) return true;
   // As in PostgreSQL's own wait: an error would tell the client that the transaction has failed.

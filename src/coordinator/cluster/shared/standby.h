@@ -10,8 +10,14 @@
 
 namespace mpp {
 
+// Returns whether this server has a synchronous standby, which may be detached.
+bool is_standby_configured();
 // Returns whether commits wait for a standby.
 bool is_standby_required();
+// These set the result of is_standby_required(). The first is for the postmaster, after it has
+// created the shared memory. The second is for the succession worker, and may end all waits.
+void initialize_standby_requirement(bool is_required);
+void set_standby_requirement(bool is_required);
 
 // Returns whether the standby has flushed the WAL up to `position` within `timeout`. It may return
 // false early if an interrupt is pending. Precondition: `position` is flushed locally.
@@ -30,10 +36,12 @@ Error make_standby_timeout_error();
 // needs no transaction. Precondition: pg_xact shows `gxid` as committed.
 [[nodiscard]] bool is_commit_known_replicated(uint64_t gxid);
 
-// Returns whether PostgreSQL would wait for the standby if the current transaction committed now.
-[[nodiscard]] bool will_commit_wait_for_standby();
-// The last step before a commit record. Until finish_commit_replication(), a cancel request cannot
-// end PostgreSQL's wait for the standby.
+// Returns whether the current transaction, if it committed now, would have a commit record that is
+// flushed, also on a required standby.
+[[nodiscard]] bool is_commit_synchronous();
+// The last step before a record for which PostgreSQL waits for the standby. Until
+// finish_commit_replication(), a cancel request cannot end that wait. Once the wait has lasted for
+// mpp.peer_timeout, a cancel request or statement_timeout closes the client's connection instead.
 void begin_commit_replication();
 // Called at the end of every transaction. Returns false if its commit record is not replicated,
 // which happens only while the server stops.

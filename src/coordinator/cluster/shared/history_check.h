@@ -1,0 +1,38 @@
+#pragma once
+
+// Whether this coordinator's disk is known to have every acknowledged commit. A server that has
+// started cannot tell that by itself, because its disk may be an old copy. README.md has the rules.
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "transaction/succession/succession.h"
+
+namespace mpp {
+
+// Called from _PG_init. The state lasts as long as the postmaster, because a restart after a
+// crashed process keeps the disk. kOutdated is final.
+void initialize_history_check();
+
+// These call no PostgreSQL function.
+HistoryState get_history_state();
+void confirm_history();
+// For the dispatcher's network thread.
+void reject_history(std::string_view reason);
+std::string_view get_history_rejection();
+
+// For sessions. Throws Error if the disk is an old copy. If that is not known yet, waits for the
+// data nodes. Without their confirmation it then throws only if the server has a partner, which may
+// have replaced it.
+void require_current_history();
+
+// Recovery and sessions advance the positions of an old disk too. An election must therefore judge
+// the disk by its positions at the first start that has not reached the standby. These functions
+// keep them in a file, and throw Error.
+void store_unreplicated_start(CommitProgress progress);
+std::optional<CommitProgress> read_unreplicated_start();
+void remove_unreplicated_start();
+
+}  // namespace mpp

@@ -1,0 +1,17 @@
+#pragma once
+
+// An operator must be able to inspect a coordinator that is not confirmed. These functions tell
+// which queries describe only the server, and not stored data. They report errors with ereport.
+
+#include "postgres/server.h"
+
+struct PlannedStmt;
+
+namespace mpp {
+
+// Returns whether a member of pg_monitor runs `plan`, and it reads no table but the shared catalogs
+// that status views join. Each function that it calls must be checked too.
+bool is_monitoring_query(const PlannedStmt& plan);
+bool is_monitoring_function(Oid function_oid);
+
+}  // namespace mpp

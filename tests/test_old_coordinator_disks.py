@@ -1,0 +1,269 @@
+"""An old disk of the coordinator or its standby never serves, and never harms the current one."""
+
+import shutil
+import signal
+import time
+from threading import Event
+
+import psycopg
+import pytest
+
+from harness import run_mppctl, wait_until
+from harness.accounts import create_accounts, make_balance_query, run_in_background
+from harness.manual_hosts import ManualHosts
+from harness.node import send_signal
+
+BALANCE = make_balance_query()
+DEPOSIT = "UPDATE accounts SET balance = balance + 1"
+NOTES = "SELECT id FROM notes"
+
+
+@pytest.fixture
+def hosts(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=3) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        hosts.execute("CREATE TABLE notes (id int) USING heap")
+        yield hosts
+
+
+def stop_resolver(coordinator):
+    """Keeps the periodic rounds from telling the nodes about later commits."""
+    coordinator.arm_fault("resolver_before_round", "pause")
+    coordinator.wait_for_fault("resolver_before_round")
+
+
+def start_with_disk(hosts, node, disk=None):
+    if disk:
+        node.restore_disk(disk)
+    hosts.run("start", node, "--timeout=2", check=False)
+
+
+def wait_for_sessions(hosts):
+    wait_until(lambda: hosts.execute("SELECT 1"), ignored_errors=(psycopg.Error,))
+
+
+def remove_node(cluster, node):
+    node.kill()
+    wait_until(lambda: cluster.execute(DEPOSIT) == [], ignored_errors=(psycopg.Error,))
+
+
+@pytest.mark.parametrize("statement", [DEPOSIT, "INSERT INTO notes VALUES (1)"])
+def test_disk_that_lacks_only_the_last_commit_is_refused(start_cluster, statement):
+    cluster = start_cluster(2)
+    coordinator = cluster.coordinator
+    create_accounts(cluster)
+    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    with cluster.connect(autocommit=False) as connection:
+        connection.execute(statement)
+        # This commit makes the id of the open transaction durable.
+        cluster.execute("CREATE SCHEMA later")
+        stop_resolver(coordinator)
+        old_disk = coordinator.copy_disk()
+    cluster.kill()
+    coordinator.restore_disk(old_disk)
+    run_mppctl("start", "--dir", cluster.directory, check=False)
+    for query in (BALANCE, NOTES, "INSERT INTO notes VALUES (2)"):
+        with pytest.raises(psycopg.OperationalError, match="disk is an old copy"):
+            cluster.execute(query)
+
+
+@pytest.mark.parametrize("is_current_node_running", [True, False])
+def test_old_disk_does_not_serve_from_a_stale_replica(start_cluster, is_current_node_running):
+    cluster = start_cluster(2, has_mirrors=True)
+    coordinator, (stale_node, current_node) = cluster.coordinator, cluster.data_nodes
+    create_accounts(cluster)
+    old_disk = coordinator.copy_disk()
+    remove_node(cluster, stale_node)
+    current_disk = coordinator.copy_disk("current_disk")
+    coordinator.restore_disk(old_disk)
+    if not is_current_node_running:
+        current_node.kill()
+    selection = ("--node", "coordinator", "--node", stale_node.name)
+    run_mppctl("start", "--dir", cluster.directory, *selection, check=False)
+    with pytest.raises(psycopg.OperationalError, match="disk is"):
+        cluster.execute(BALANCE)
+    coordinator.restore_disk(current_disk)
+    cluster.start()
+    assert cluster.fetch_value(BALANCE) == 1
+
+
+def test_forced_start_continues_with_half_of_the_nodes(start_cluster):
+    cluster = start_cluster(2, has_mirrors=True)
+    create_accounts(cluster)
+    cluster.coordinator.kill()
+    cluster.data_nodes[0].kill()
+    arguments = ("start", "--dir", cluster.directory, "--node", "coordinator")
+    assert "start --force" in run_mppctl(*arguments).stderr
+    run_mppctl(*arguments, "--force")
+    wait_until(lambda: cluster.execute(DEPOSIT) == [], ignored_errors=(psycopg.Error,))
+    assert cluster.fetch_value(BALANCE) == 1
+
+
+def test_standby_that_lacks_only_the_last_heap_commit_is_not_promoted(hosts):
+    stop_resolver(hosts.coordinator)
+    hosts.execute("CREATE SCHEMA later")
+    old_disk = hosts.standby.copy_disk()
+    hosts.execute("INSERT INTO notes VALUES (1)")
+    hosts.coordinator.kill()
+    hosts.standby.restore_disk(old_disk)
+    hosts.run("start", hosts.standby)
+    refusal = hosts.run("promote", hosts.standby, "--timeout=3", check=False)
+    assert "did not get enough votes" in refusal.stderr
+
+
+@pytest.mark.parametrize("command", ["detach-standby", "stop"])
+def test_disk_from_a_time_without_the_standby_is_replaced(hosts, command):
+    old = hosts.coordinator
+    if command == "stop":
+        hosts.set_setting("mpp.detachment_delay", "500ms")
+        hosts.run("stop", hosts.standby)
+        hosts.wait_for_state("lost")
+    else:
+        hosts.run(command, old)
+    old_disk = old.copy_disk()
+    hosts.set_setting("mpp.detachment_delay", "0")
+    hosts.run("start" if command == "stop" else "attach-standby", hosts.standby)
+    hosts.wait_for_attachment()
+    hosts.execute(f"{DEPOSIT}; INSERT INTO notes VALUES (1)")
+    start_with_disk(hosts, old, old_disk)
+    wait_until(lambda: "old copy" in old.read_log())
+    for statement in (NOTES, "INSERT INTO notes VALUES (2)"):
+        with pytest.raises(psycopg.OperationalError):
+            hosts.execute(statement)
+    hosts.promote()
+    assert hosts.execute(NOTES) == [(1,)]
+    wait_until(lambda: not old.get_pid())
+    hosts.run("attach-standby", old)
+    assert hosts.fetch_balance() == 1
+
+
+@pytest.mark.parametrize("history", ["started_twice", "earlier_election"])
+def test_old_disk_wins_no_detachment(hosts, history):
+    old = hosts.coordinator
+    old_disk = old.copy_disk()
+    if history == "earlier_election":
+        hosts.set_setting("mpp.detachment_delay", "500ms")
+        hosts.run("stop", hosts.standby)
+        hosts.wait_for_state("lost")
+        hosts.set_setting("mpp.detachment_delay", "0")
+        hosts.run("start", hosts.standby)
+        hosts.wait_for_attachment()
+    hosts.execute("INSERT INTO notes VALUES (1)")
+    old.kill()
+    hosts.standby.kill()
+    start_with_disk(hosts, old, old_disk)
+    wait_until(
+        lambda: hosts.execute("SELECT 1 FROM mpp.nodes WHERE last_error ~ 'standby'"),
+        ignored_errors=(psycopg.Error,),
+    )
+    hosts.execute("SELECT pg_logical_emit_message(false, '', repeat('x', 2000000), true)")
+    old.kill()
+    start_with_disk(hosts, old)
+    wait_for_sessions(hosts)
+    refusal = hosts.run("detach-standby", old, "--timeout=3", check=False)
+    assert "did not get enough votes" in refusal.stderr
+    old.kill()
+    hosts.run("start", hosts.standby)
+    hosts.promote()
+    assert hosts.execute(NOTES) == [(1,)]
+
+
+def test_old_disk_that_has_written_more_wal_does_not_overwrite_the_standbys(hosts):
+    old = hosts.coordinator
+    old_disk = old.copy_disk()
+    hosts.execute(f"{DEPOSIT}; INSERT INTO notes VALUES (1)")
+    with hosts.standby.pause():
+        start_with_disk(hosts, old, old_disk)
+        wait_for_sessions(hosts)
+        hosts.execute("SELECT pg_logical_emit_message(false, '', repeat('x', 2000000), true)")
+        old.kill()
+        start_with_disk(hosts, old)
+    wait_until(lambda: not old.get_pid())
+    hosts.standby.kill()
+    hosts.run("start", hosts.standby)
+    assert hosts.execute(NOTES, hosts.standby) == [(1,)]
+    hosts.promote()
+    assert hosts.fetch_balance() == 1
+
+
+def test_local_promotion_checks_the_standbys_disk(start_cluster):
+    cluster = start_cluster(2)
+    standby = cluster.add_standby()
+    create_accounts(cluster)
+    old_disk = standby.copy_disk()
+    cluster.execute(DEPOSIT)
+    cluster.coordinator.kill()
+    standby.restore_disk(old_disk)
+    cluster.start(standby)
+    refusal = run_mppctl("promote", "--dir", cluster.directory, "--timeout=3", check=False)
+    assert "did not get enough votes" in refusal.stderr
+    cluster.start()
+    assert cluster.fetch_value(BALANCE) == 1
+
+
+def test_empty_coordinator_is_not_created_beside_used_data_nodes(start_cluster):
+    cluster = start_cluster(2)
+    standby = cluster.add_standby()
+    create_accounts(cluster)
+    for node in (cluster.coordinator, standby):
+        node.destroy()
+        shutil.rmtree(node.data_directory)
+    refusal = run_mppctl("start", "--dir", cluster.directory, "--timeout=2", check=False)
+    assert "no new cluster is created" in refusal.stderr
+    assert not cluster.coordinator.data_directory.exists()
+
+
+def test_refused_coordinator_releases_the_data_nodes(hosts):
+    hosts.run("stop", hosts.coordinator)
+    foreign = hosts.start_foreign_coordinator("127.0.0.9")
+    wait_until(lambda: foreign.read_log().count("belongs to another cluster") >= 3)
+    hosts.run("start", hosts.coordinator, "--timeout=60")
+    assert hosts.fetch_balance() == 0
+
+
+def test_standby_that_is_ahead_through_the_archive_does_not_stop_the_coordinator(hosts):
+    archive = hosts.coordinator.data_directory.parent.parent / "archive"
+    archive.mkdir()
+    archive.chmod(0o777)
+    hosts.set_setting("archive_mode", "on")
+    hosts.set_setting("archive_command", "cp %p ../../archive/%f")
+    hosts.set_setting("restore_command", "cp ../../archive/%f %p")
+    hosts.set_setting("mpp.detachment_delay", "500ms")
+    hosts.run("stop", hosts.standby)
+    hosts.wait_for_state("lost")
+    hosts.run("stop", hosts.coordinator)
+    hosts.run("start", hosts.coordinator)
+    hosts.execute(DEPOSIT)
+    ((name,),) = hosts.execute("SELECT pg_walfile_name(pg_switch_wal() - 1)")
+    wait_until(
+        lambda: hosts.execute(f"SELECT 1 FROM pg_stat_archiver WHERE last_archived_wal >= '{name}'")
+    )
+    hosts.run("start", hosts.standby)
+    assert "restored log file" in hosts.standby.read_log()
+    hosts.wait_for_attachment()
+    assert hosts.fetch_balance() == 1
+
+
+def test_slow_wal_switch_does_not_stop_the_coordinator(hosts):
+    """The standby replays a switch record to the segment's end before the padding is flushed."""
+    is_done = Event()
+
+    def commit_rows():
+        with hosts.connect() as connection:
+            while not is_done.is_set():
+                connection.execute("INSERT INTO notes VALUES (1)")
+
+    writers = [run_in_background(commit_rows) for _ in range(4)]
+    with hosts.connect() as connection:
+        for index in range(20):
+            switch = run_in_background(connection.execute, "SELECT pg_switch_wal()")
+            time.sleep(0.001 * (index + 1))
+            send_signal([connection.info.backend_pid], signal.SIGSTOP)
+            time.sleep(0.3)
+            send_signal([connection.info.backend_pid], signal.SIGCONT)
+            switch.result()
+    is_done.set()
+    for writer in writers:
+        writer.result()
+    assert hosts.fetch_balance() == 0

@@ -1,0 +1,168 @@
+"""From every stored state of the coordinator's pair, one command brings the cluster back."""
+
+import psycopg
+import pytest
+
+from harness import run_mppctl, wait_until
+from harness.accounts import create_accounts, make_balance_query, run_in_background
+from harness.manual_hosts import ManualHosts
+
+BALANCE = make_balance_query()
+DEPOSIT = "UPDATE accounts SET balance = balance + 1"
+
+
+@pytest.fixture
+def hosts(tmp_path):
+    with ManualHosts(tmp_path / "hosts", node_count=3) as hosts:
+        hosts.start()
+        create_accounts(hosts)
+        hosts.execute(f"{DEPOSIT}; CREATE TABLE notes (id int) USING heap")
+        yield hosts
+
+
+def wait_for_replay(hosts):
+    ((position,),) = hosts.execute("SELECT pg_current_wal_flush_lsn()")
+    query = f"SELECT 1 WHERE pg_last_wal_replay_lsn() >= '{position}'"
+    wait_until(lambda: hosts.execute(query, hosts.standby))
+
+
+def swap_roles(hosts):
+    hosts.coordinator, hosts.standby = hosts.standby, hosts.coordinator
+
+
+def assert_detachment_succeeds(hosts):
+    hosts.standby.kill()
+    hosts.run("detach-standby", hosts.coordinator)
+    hosts.execute(DEPOSIT)
+    assert hosts.execute(BALANCE) == [(2,)]
+
+
+def test_detachment_needs_no_valid_configuration_file(hosts):
+    with (hosts.coordinator.data_directory / "postgresql.conf").open("a") as file:
+        file.write("work_mme = '8MB'\n")
+    assert_detachment_succeeds(hosts)
+
+
+def test_detachment_needs_no_checkpointer(hosts):
+    with hosts.coordinator.pause("checkpointer"):
+        assert_detachment_succeeds(hosts)
+
+
+def test_detachment_needs_no_catalog(hosts):
+    hosts.set_setting("mpp.detachment_delay", "500ms")
+    with hosts.connect() as connection:
+        connection.execute("BEGIN; INSERT INTO notes VALUES (1); ALTER ROLE postgres CREATEDB")
+        connection.execute("LOCK pg_authid")
+        hosts.standby.kill()
+        run_in_background(connection.execute, "COMMIT").result(timeout=60)
+    assert hosts.fetch_balance() == 1
+
+
+def test_standby_that_crashed_in_its_promotion_starts(hosts):
+    hosts.coordinator.kill()
+    with hosts.standby.pause("startup"):
+        promotion = run_in_background(hosts.run, "promote", hosts.standby)
+        wait_until(lambda: not (hosts.standby.data_directory / "mpp_standby_attached").exists())
+        hosts.standby.kill()
+    assert promotion.exception()
+    hosts.run("start", hosts.standby, "--timeout=60")
+    swap_roles(hosts)
+    assert hosts.fetch_balance() == 1
+
+
+def test_query_on_the_standby_does_not_delay_the_promotion(hosts):
+    hosts.set_setting("max_standby_streaming_delay", "-1")
+    hosts.set_setting("max_standby_archive_delay", "-1")
+    wait_for_replay(hosts)
+    with hosts.connect(hosts.standby) as reader:
+        reader.execute("BEGIN; TABLE notes")
+        hosts.execute("ALTER TABLE notes ADD COLUMN body text")
+        hosts.coordinator.kill()
+        hosts.run("promote", hosts.standby, "--timeout=60")
+    swap_roles(hosts)
+    assert hosts.execute("SELECT body FROM notes") == []
+
+
+@pytest.mark.parametrize("is_coordinator_lost", [False, True])
+def test_standby_starts_after_a_checkpoint_with_many_savepoints(hosts, is_coordinator_lost):
+    with hosts.connect() as loader:
+        loader.execute("BEGIN" + "; SAVEPOINT batch; INSERT INTO notes VALUES (1)" * 100)
+        hosts.execute("CHECKPOINT")
+        wait_for_replay(hosts)
+        hosts.execute("CHECKPOINT", hosts.standby)
+        hosts.coordinator.kill()
+        hosts.standby.kill()
+    hosts.run("start", hosts.standby, "--timeout=1", check=False)
+    if is_coordinator_lost:
+        hosts.promote()
+    else:
+        hosts.run("start", hosts.coordinator, "--timeout=60")
+        hosts.wait_for_attachment()
+    assert hosts.fetch_balance() == 1
+
+
+def test_standby_with_a_lower_limit_than_its_coordinator_is_promoted(hosts):
+    hosts.execute("ALTER SYSTEM SET max_locks_per_transaction = 256")
+    hosts.run("stop", hosts.coordinator)
+    hosts.run("start", hosts.coordinator)
+    hosts.execute(DEPOSIT)
+    hosts.wait_for_state("attaching", hosts.standby)
+    hosts.wait_for_state("attaching")
+    hosts.coordinator.kill()
+    hosts.promote()
+    assert hosts.fetch_balance() == 2
+
+
+def test_limit_is_lowered_on_both_servers(start_cluster):
+    cluster = start_cluster(1)
+    cluster.add_standby()
+    cluster.stop()
+    run_mppctl("start", "--dir", cluster.directory, "--set=max_connections=50")
+    assert cluster.fetch_value("SHOW max_connections") == "50"
+    wait_until(lambda: cluster.fetch_value("SELECT state FROM mpp.standby") == "attached")
+
+
+def test_pg_promote_of_a_detached_standby_does_not_replace_the_coordinator(hosts):
+    hosts.run("detach-standby", hosts.coordinator)
+    hosts.wait_for_state("detached", hosts.standby)
+    hosts.execute(DEPOSIT)
+    hosts.coordinator.kill()
+    hosts.execute("SELECT pg_promote(false)", hosts.standby)
+    wait_until(lambda: not (hosts.standby.data_directory / "standby.signal").exists())
+    hosts.run("start", hosts.coordinator)
+    assert hosts.coordinator.get_pid()
+    hosts.run("attach-standby", hosts.standby)
+    hosts.wait_for_attachment()
+    assert hosts.fetch_balance() == 2
+
+
+def test_start_skips_the_local_coordinator_after_an_automatic_promotion(start_cluster):
+    cluster = start_cluster(3)
+    standby = cluster.add_standby()
+    create_accounts(cluster)
+    cluster.execute("ALTER SYSTEM SET mpp.promotion_delay = '1s'", standby)
+    cluster.coordinator.kill()
+    cluster.execute("SELECT pg_reload_conf()", standby)
+    wait_until(lambda: cluster.execute(BALANCE, standby), ignored_errors=(psycopg.Error,))
+    cluster.stop()
+    assert "was replaced" in run_mppctl("start", "--dir", cluster.directory).stderr
+    assert not cluster.coordinator.get_pid()
+    assert cluster.fetch_value(BALANCE, standby) == 0
+
+
+def test_status_link_of_a_silent_standby_frees_its_wal_sender(hosts):
+    query = "SELECT 1 FROM pg_stat_replication WHERE application_name = 'mpp_link'"
+    wait_until(lambda: hosts.execute(query))
+    with hosts.standby.pause():
+        wait_until(lambda: not hosts.execute(query))
+    hosts.wait_for_attachment()
+
+
+def test_coordinator_whose_succession_worker_hangs_redirects_new_clients(hosts):
+    def is_reported_as_standby():
+        with hosts.connect() as connection:
+            return connection.info.parameter_status("in_hot_standby") == "on"
+
+    with hosts.coordinator.pause("pg_mpp succession"):
+        wait_until(is_reported_as_standby)
+    wait_until(lambda: not is_reported_as_standby())

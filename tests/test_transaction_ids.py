@@ -1,0 +1,98 @@
+"""An id that has reached a client or a file is never assigned again."""
+
+import shutil
+import subprocess
+
+import psycopg
+
+from harness import run_mppctl, wait_until
+from harness.accounts import create_accounts, make_balance_query
+
+IDS_PER_BLOCK = 819
+IDS_PER_STATUS_FILE = 1 << 20
+
+
+def stop_background_flushes(cluster):
+    """Returns a session after which no process makes an id durable by itself."""
+    connection = cluster.connect()
+    cluster.coordinator.arm_fault("resolver_before_round", "pause")
+    cluster.coordinator.wait_for_fault("resolver_before_round")
+    return connection
+
+
+def consume_block_of_ids(connection):
+    loop = f"FOR i IN 1..{IDS_PER_BLOCK} LOOP PERFORM txid_current(); ROLLBACK; END LOOP"
+    connection.execute(f"DO $$ BEGIN {loop}; END $$")
+
+
+def restart_after_crash(cluster):
+    cluster.coordinator.kill()
+    cluster.coordinator.disarm_all_faults()
+    cluster.start()
+
+
+def test_id_that_a_client_has_seen_is_not_assigned_again(start_cluster):
+    cluster = start_cluster(1)
+    with cluster.coordinator.pause("walwriter"), cluster.coordinator.pause("background writer"):
+        connection = stop_background_flushes(cluster)
+        consume_block_of_ids(connection)
+        connection.execute("BEGIN")
+        ((lost_id,),) = connection.execute("SELECT txid_current()").fetchall()
+        restart_after_crash(cluster)
+    assert cluster.fetch_value("SELECT txid_current()") > lost_id
+    assert cluster.fetch_value(f"SELECT txid_status({lost_id})") == "aborted"
+
+
+def test_id_in_the_file_of_a_table_is_not_assigned_again(start_cluster):
+    cluster = start_cluster(1)
+    with cluster.coordinator.pause("walwriter"), cluster.coordinator.pause("background writer"):
+        connection = stop_background_flushes(cluster)
+        consume_block_of_ids(connection)
+        connection.execute("BEGIN; CREATE TABLE lost (id int)")
+        query = (
+            f"SELECT backend_xid FROM pg_stat_activity WHERE pid = {connection.info.backend_pid}"
+        )
+        lost_id = int(cluster.fetch_value(query))
+        restart_after_crash(cluster)
+    assert cluster.fetch_value("SELECT txid_current()") > lost_id
+
+
+def test_drop_database_keeps_the_storage_that_an_orphaned_file_shares(start_cluster):
+    """Release 0.2.0 could leave such a file in a crash."""
+    cluster = start_cluster(1)
+    create_accounts(cluster)
+    cluster.execute("CREATE DATABASE other")
+    oids = dict(cluster.execute("SELECT datname, oid FROM pg_database"))
+    directory = cluster.coordinator.data_directory
+    page = (directory / cluster.fetch_value("SELECT pg_relation_filepath('accounts')")).read_bytes()
+    # The page ends with the database's oid and 4 bytes of padding.
+    assert page[-8:-4] == oids["postgres"].to_bytes(4, "little")
+    orphan = directory / f"base/{oids['other']}/999999"
+    orphan.write_bytes(page[:-8] + oids["other"].to_bytes(4, "little") + page[-4:])
+    shutil.chown(orphan, directory.stat().st_uid)
+    cluster.execute("DROP DATABASE other")
+    assert cluster.fetch_value(make_balance_query()) == 0
+
+
+def test_vacuum_ends_the_stop_limit_of_transaction_ids(start_cluster):
+    """pg_resetwal stands in for two billion transactions."""
+    cluster = start_cluster(2)
+    cluster.execute("ALTER DATABASE template0 ALLOW_CONNECTIONS true")
+    create_accounts(cluster)
+    bin_directory = cluster.fetch_value("SELECT setting FROM pg_config WHERE name = 'BINDIR'")
+    cluster.stop()
+    directory = cluster.coordinator.data_directory
+    # PostgreSQL assigns no id within 3 million ids of the wraparound.
+    command = [f"{bin_directory}/pg_resetwal", f"-x{(1 << 31) - 2 * IDS_PER_STATUS_FILE}", "."]
+    subprocess.run(command, cwd=directory, user=directory.stat().st_uid, check=True)
+    run_mppctl("start", "--dir", cluster.directory, "--timeout=60")
+    assert cluster.fetch_value(make_balance_query()) == 0
+
+    def vacuum_and_deposit():
+        for name in ("template0", "template1", "postgres"):
+            with cluster.connect(dbname=name) as connection:
+                connection.execute("VACUUM")
+        return cluster.execute("UPDATE accounts SET balance = balance + 1") == []
+
+    wait_until(vacuum_and_deposit, ignored_errors=(psycopg.errors.ProgramLimitExceeded,))
+    assert cluster.fetch_value(make_balance_query()) == 1
