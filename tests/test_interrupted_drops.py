@@ -6,6 +6,7 @@ from harness import wait_until
 from harness.accounts import run_in_background
 
 STORED_BYTES = "SELECT sum(stored_bytes) FROM mpp.node_storage"
+SESSION_COUNT = "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend'"
 ROWS = "SELECT md5(n::text) FROM generate_series(1, 20000) n"
 
 
@@ -41,6 +42,7 @@ def test_temporary_orphan_blocks_heap(start_cluster):
     cluster.data_nodes[1].kill()
     wait_for_lost_node(cluster)
     cluster.close_connections()
+    wait_until(lambda: cluster.fetch_value(SESSION_COUNT) == 1)
     # New sessions take the process slots in turn.
     for _ in range(30):
         cluster.execute("CREATE TEMP TABLE local_rows (id int) USING heap")

@@ -132,13 +132,13 @@ def test_more_cursors_than_fit_in_shared_memory(cluster):
     holder = cluster.connect(autocommit=False)
     writer = cluster.connect()
     writer.execute("SET synchronous_commit = off")
-    for index in range(800):
+    for index in range(5000):
         holder.execute(f"DECLARE c{index} CURSOR FOR SELECT read_balance()")
         writer.execute("SELECT txid_current()" if index % 100 else DEPOSIT)
     cluster.execute(DEPOSIT)
     with pytest.raises(TimeoutError):
         wait_until(lambda: cluster.execute("VACUUM accounts"), timeout=3)
-    for index, expected_balance in [(0, 0), (350, 4), (799, 8)]:
+    for index, expected_balance in [(0, 0), (350, 4), (799, 8), (4999, 50)]:
         assert holder.execute(f"FETCH c{index}").fetchone() == (expected_balance,)
 
 

@@ -72,7 +72,7 @@ def test_paused_evaluator_hang(cluster):
     assert connection.execute(query).fetchone() == (100,)
     with (
         cluster.data_nodes[0].pause("pg_mpp evaluator"),
-        pytest.raises(psycopg.errors.ConnectionFailure, match="evaluator"),
+        pytest.raises(psycopg.errors.IoError, match="evaluator"),
     ):
         connection.execute(query)
     assert connection.execute(query).fetchone() == (100,)

@@ -30,7 +30,8 @@ void check_cancellation(const EvaluationContext& context) {
 void EvaluatorPool::StallDetector::count_wait(int64_t progress) {
   wait_count_ = std::exchange(progress_, progress) == progress ? wait_count_ + 1 : 0;
   if (wait_count_ * kMaxWaitTime < kMaxStallTime) return;
-  throw_error(sqlstate::kConnectionFailure, "an evaluator process has not run for {} s",
+  // This SQLSTATE makes the session repeat the query on other replicas.
+  throw_error(sqlstate::kIoError, "an evaluator process has not run for {} s",
               kMaxStallTime.count());
 }
 
