@@ -10,6 +10,7 @@ REWRITES = [
     "ALTER TABLE rates ADD PRIMARY KEY (id)",
     "ALTER TABLE rates SET (mpp.order_by = 'amount')",
     "SECURITY LABEL FOR mpp ON TABLE rates IS 'replicated'",
+    "ALTER TABLE rates ALTER id TYPE oid",
 ]
 RATES = """
     CREATE TABLE rates (id int, amount int);

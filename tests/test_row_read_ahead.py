@@ -167,6 +167,18 @@ def test_rows_are_locked_in_a_repeatable_order(connection, statement):
     assert sorted(orders.pop()) == [(n,) for n in range(1, 81)]
 
 
+def test_upsert_does_not_wait_for_an_update_that_a_trigger_has_skipped(connect):
+    holder, connection = connect(), connect()
+    holder.execute(f"""{COUNTERS};
+        CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER skip BEFORE UPDATE ON counters FOR EACH ROW EXECUTE FUNCTION skip_row()""")
+    holder.execute("BEGIN; UPDATE counters SET total = 1 WHERE id = 1")
+    connection.execute("SET lock_timeout = '100ms'")
+    assert (
+        connection.execute("INSERT INTO counters VALUES (1) ON CONFLICT DO NOTHING").rowcount == 0
+    )
+
+
 def test_sorted_scan_is_rescanned(oracle):
     oracle.execute(COUNTERS)
     oracle.assert_same_result("""

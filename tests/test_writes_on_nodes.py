@@ -157,6 +157,8 @@ def test_copy_fires_a_trigger_that_only_the_partition_enables(oracle):
         "MERGE INTO t USING (SELECT id + 100 FROM t) s (id) ON t.id = s.id WHEN MATCHED"
         " THEN UPDATE SET label = 'new' WHEN NOT MATCHED THEN INSERT VALUES (s.id)"
         " RETURNING t::text, t.tableoid::regclass::text",
+        "MERGE INTO t USING (SELECT id + 100 FROM t) s (id) ON t.id = s.id"
+        " WHEN NOT MATCHED BY SOURCE THEN DELETE RETURNING s::text",
         "DELETE FROM labelled RETURNING old.constant, new.constant",
         "INSERT INTO located SELECT id FROM t RETURNING id, table_oid = 'located'::regclass",
     ],
@@ -207,3 +209,34 @@ def test_source_that_locks_rows_is_evaluated_once(connect):
         holder.execute("COMMIT")
         update.result()
     assert connection.execute("SELECT DISTINCT total FROM entries").fetchall() == [(2505,)]
+
+
+def test_update_checks_the_foreign_key_of_a_row_of_its_transaction(oracle):
+    oracle.execute("""
+        CREATE TABLE carriers (id int PRIMARY KEY);
+        CREATE TABLE t (id int, carrier_id int);
+        BEGIN;
+        INSERT INTO t SELECT n, n FROM generate_series(1, 200) n;
+        ALTER TABLE t ADD FOREIGN KEY (carrier_id) REFERENCES carriers NOT VALID""")
+    assert oracle.assert_same_error("UPDATE t SET id = 0") == "23503"
+
+
+def test_volatile_constraint_of_an_unassigned_domain_column(oracle):
+    oracle.execute("""
+        CREATE FUNCTION count_rows() RETURNS int LANGUAGE plpgsql AS
+            'BEGIN RETURN (SELECT count(*) FROM t); END';
+        CREATE DOMAIN limited AS int CHECK (count_rows() < 100);
+        CREATE TABLE t (id int PRIMARY KEY, amount limited);
+        CREATE TABLE s AS SELECT generate_series(1, 200) AS id""")
+    assert oracle.assert_same_error("INSERT INTO t (id) TABLE s ON CONFLICT DO NOTHING") == "23514"
+
+
+@pytest.mark.parametrize(("bounds", "sqlstate"), [("1, 200", "23505"), ("200, 1, -1", None)])
+def test_upsert_changes_a_second_key_in_the_order_of_its_rows(oracle, bounds, sqlstate):
+    oracle.execute("""
+        CREATE TABLE seats (room int, id int, seat int, UNIQUE (room, id), UNIQUE (room, seat));
+        INSERT INTO seats SELECT 1, n, n FROM generate_series(1, 200) n""")
+    outcome = oracle.assert_same_outcome(f"""
+        INSERT INTO seats SELECT 1, n, n + 1 FROM generate_series({bounds}) n
+        ON CONFLICT (room, id) DO UPDATE SET seat = excluded.seat""")
+    assert outcome.sqlstate == sqlstate

@@ -66,7 +66,8 @@ const char* make_search_query(IndexScanDesc scan, Oid* parameter_types) {
     const Form_pg_attribute attribute =
         TupleDescAttr(RelationGetDescr(table), get_table_column(index, key) - 1);
     const char* column = quote_identifier(NameStr(attribute->attname));
-    parameter_types[position] = attribute->atttypid;
+    // A domain cannot be cast to the operator's type if that is anyenum.
+    const Oid type_oid = parameter_types[position] = getBaseType(attribute->atttypid);
     appendStringInfoString(text, " AND ");
     if (is_null_key(key)) {
       // Unlike IS NULL, this is false for a composite value whose fields are all NULL.
@@ -76,8 +77,13 @@ const char* make_search_query(IndexScanDesc scan, Oid* parameter_types) {
     const Oid input_type = index->rd_opcintype[key.sk_attno - 1];
     const Oid operator_oid = get_opfamily_member(index->rd_opfamily[key.sk_attno - 1], input_type,
                                                  input_type, static_cast<int16>(key.sk_strategy));
-    generate_operator_clause(text, column, attribute->atttypid, operator_oid,
-                             psprintf("$%d", position + 1), attribute->atttypid);
+    if (type_oid != attribute->atttypid) {
+      column = psprintf("%s::%s", column,
+                        format_type_extended(
+                            type_oid, -1, FORMAT_TYPE_TYPEMOD_GIVEN | FORMAT_TYPE_FORCE_QUALIFY));
+    }
+    generate_operator_clause(text, column, type_oid, operator_oid, psprintf("$%d", position + 1),
+                             type_oid);
   }
   return text->data;
 }

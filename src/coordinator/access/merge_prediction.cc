@@ -1,5 +1,6 @@
 #include "coordinator/access/merge_prediction.h"
 
+#include "coordinator/query/side_effects.h"
 #include "postgres/error_boundary.h"
 
 extern "C" {
@@ -18,6 +19,7 @@ MergePredictor::MergePredictor(ModifyTableState* node, ResultRelInfo* table)
     auto* expression = reinterpret_cast<Node*>(condition->expr);
     are_conditions_repeatable_ &= call_postgres(
         [&] { return !contain_volatile_functions(expression) && !contain_subplans(expression); });
+    are_conditions_repeatable_ &= find_strongest_effect(expression) == Effect::kNone;
   };
   add_condition(table->ri_MergeJoinCondition);
   for (const MergeMatchKind kind : {MERGE_WHEN_MATCHED, MERGE_WHEN_NOT_MATCHED_BY_SOURCE}) {

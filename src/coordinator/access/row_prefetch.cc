@@ -45,6 +45,7 @@ struct LockPlan {
   AttrNumber table_oid_column = InvalidAttrNumber;
   absl::flat_hash_map<Oid, TargetTable> targets;
   bool is_merge = false;
+  // The statement updates every row that it locks.
   bool is_update = false;
   // Set if the source is a scan for one key.
   std::optional<UniqueKeyFilter> key_condition;
@@ -279,6 +280,7 @@ void prefetch_for_modification(ModifyTableState* node) {
   for (ResultRelInfo& table : std::span(node->resultRelInfo, node->mt_nrels)) {
     if (!is_distributed_table(table.ri_RelationDesc)) continue;
     plan.ctid_column = table.ri_RowIdAttNo;
+    plan.is_update &= table.ri_TrigDesc == nullptr || !table.ri_TrigDesc->trig_update_before_row;
     plan.targets[RelationGetRelid(table.ri_RelationDesc)] = make_target_table(node, &table);
   }
   if (plan.targets.empty()) return;

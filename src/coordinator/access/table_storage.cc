@@ -265,6 +265,16 @@ void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels)
   });
 }
 
+void note_transient_table(Relation transient) {
+  // The storage id of a temporary table is in the catalog.
+  call_postgres(CommandCounterIncrement);
+  const OpenRelation original(transient->rd_rel->relrewrite, NoLock);
+  const bool copies_rows =
+      is_distributed_table(original.get()) && original->rd_rel->relkind != RELKIND_MATVIEW;
+  note_own_rewrite(read_storage_id(transient),
+                   copies_rows ? find_outdated_snapshot(original.get()) : nullptr);
+}
+
 void set_storage_callbacks(TableAmRoutine& routine) {
   routine.relation_set_new_filelocator = create_storage;
   routine.relation_nontransactional_truncate = truncate_new_storage;

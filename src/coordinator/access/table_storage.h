@@ -21,6 +21,9 @@ void drop_database_storages(Oid database_oid);
 // once.
 void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels);
 
+// Called when PostgreSQL has created the transient table into which it will rewrite another.
+void note_transient_table(Relation transient);
+
 void set_storage_callbacks(TableAmRoutine& routine);
 
 }  // namespace mpp

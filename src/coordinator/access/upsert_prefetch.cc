@@ -336,6 +336,7 @@ class UpsertPrefetcher : public Prefetcher {
   UpsertPrefetcher(ModifyTableState* node, RowOrder order, bool may_insert_ahead)
       : node_(node),
         may_insert_ahead_(may_insert_ahead),
+        order_(order),
         min_batch_row_count_(order == RowOrder::kSorted ? 2 : kMinBatchRowCount) {}
   ~UpsertPrefetcher() override {
     if (active_prefetcher == this) active_prefetcher = nullptr;
@@ -385,6 +386,9 @@ class UpsertPrefetcher : public Prefetcher {
     if (preparation_ == Preparation::kNone) return;
     const auto& [target, target_row_index] = rows_[row_index];
     current_relation_ = target->get_relation();
+    // As in a heap, an update cannot take a key that only a later row frees.
+    if (order_ == RowOrder::kSource && preparation_ == Preparation::kLockHolders)
+      get_write_buffers().flush_unchecked_keys(*describe_table(current_relation_));
     current_row_ = target->get_prepared_row(target_row_index);
     active_prefetcher = this;
   }
@@ -411,6 +415,7 @@ class UpsertPrefetcher : public Prefetcher {
 
   ModifyTableState* node_;
   bool may_insert_ahead_;
+  RowOrder order_;
   size_t min_batch_row_count_;
   // Also counts the rows that `rows_` omits once `preparation_` is kNone.
   size_t row_count_ = 0;

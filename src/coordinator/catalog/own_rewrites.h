@@ -1,8 +1,7 @@
 #pragma once
 
-// The rewrites that the current transaction has made where PostgreSQL makes none, such as for a new
-// unique key. The copied rows count as the transaction's own, so they would be wrong for a snapshot
-// that saw other rows in the old storage.
+// The rewrites that the current transaction has made. The copied rows count as its own, so they
+// would be wrong for a snapshot that saw other rows in the old storage.
 
 #include "storage/schema.h"
 
@@ -10,8 +9,9 @@ struct SnapshotData;
 
 namespace mpp {
 
-// Called before the current command copies the rows into `storage_id`. `outdated_snapshot` is the
-// transaction's snapshot if that sees other rows than those, and otherwise null.
+// Called before the current or a later command copies the rows into `storage_id`.
+// `outdated_snapshot` is the transaction's snapshot if that sees other rows than those, and
+// otherwise null.
 void note_own_rewrite(StorageId storage_id, const SnapshotData* outdated_snapshot);
 
 bool is_older_than_own_rewrite(StorageId storage_id, const SnapshotData* snapshot);

@@ -141,12 +141,6 @@ void DdlStatement::note_created_relation(Oid relation_oid) {
     TableChange& change = table_changes_[original_oid];
     change.is_rewritten = true;
     change.was_distributed = is_distributed_table(OpenRelation(original_oid, NoLock).get());
-    // PostgreSQL gives the new heap a TOAST table only if the original has one.
-    if (change.was_distributed && !is_distributed_table(relation.get())) {
-      increment_command_counter();
-      call_postgres(
-          [&] { NewHeapCreateToastTable(relation_oid, 0, AccessExclusiveLock, InvalidOid); });
-    }
   } else if (expected_table_ && expected_table_->name == RelationGetRelationName(relation.get())) {
     note_created_table(relation.get());
   }
@@ -235,10 +229,9 @@ void DdlStatement::apply_change(Relation table, const TableChange& change) {
   const bool has_unchecked_key =
       change.has_new_key && !change.is_rewritten && !has_only_keys(table, change.old_keys);
   if (labels == old_labels && !has_unchecked_key) return;
-  if (!is_distributed || (change.is_new && !get_transaction_writes().written_storage_ids.contains(
-                                               describe_table(table)->schema.storage_id))) {
-    return write_labels();
-  }
+  const bool is_empty =
+      change.is_new && !get_transaction_writes().written_table_oids.contains(table->rd_id);
+  if (!is_distributed || is_empty) return write_labels();
   rewrite_storage(table, write_labels);
   // An index that was built before the table became replicated has not been validated.
   if (!old_labels.is_replicated && describe_table(table)->has_checked_index) {
@@ -264,6 +257,17 @@ void DdlStatement::finish() {
     apply_change(OpenRelation(table_oid, AccessShareLock).get(), change);
   }
   increment_command_counter();
+}
+
+void prepare_transient_table(Oid relation_oid) {
+  const OpenRelation table(relation_oid, NoLock);
+  if (table->rd_rel->relrewrite == InvalidOid || !can_have_placement(table->rd_rel->relkind))
+    return;
+  if (is_distributed_table(table.get())) return note_transient_table(table.get());
+  if (!may_be_distributed(table->rd_rel->relrewrite, false)) return;
+  // PostgreSQL gives the new heap a TOAST table only if the original has one.
+  increment_command_counter();
+  call_postgres([&] { NewHeapCreateToastTable(relation_oid, 0, AccessExclusiveLock, InvalidOid); });
 }
 
 void prepare_object_drop(const ObjectAddress& object) {

@@ -65,6 +65,9 @@ class DdlStatement {
   bool may_publish_table_ = false;
 };
 
+// Prepares the relation that PostgreSQL has just created, if it is the target of a rewrite.
+void prepare_transient_table(Oid relation_oid);
+
 // Releases what depends on a relation, column or database that PostgreSQL is about to drop.
 void prepare_object_drop(const ObjectAddress& object);
 

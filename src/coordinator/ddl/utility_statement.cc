@@ -247,6 +247,8 @@ void note_object_access(ObjectAccessType access, Oid class_oid, Oid object_oid, 
   if (access == OAT_DROP) {
     call_cpp([&] { prepare_object_drop({class_oid, object_oid, column_number}); });
   }
+  if (access == OAT_POST_CREATE && class_oid == RelationRelationId && column_number == 0)
+    call_cpp([&] { prepare_transient_table(object_oid); });
   DdlStatement* statement = get_current_statement();
   if (statement == nullptr) return;
   if (access == OAT_POST_CREATE || access == OAT_POST_ALTER)

@@ -10,6 +10,7 @@
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/query_settings.h"
+#include "coordinator/query/side_effects.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -256,6 +257,8 @@ const char* plan_on_nodes(Query* statement, Relation table, PlannedStmt* planned
   if (reason != nullptr) return reason;
   if (statement->onConflict != nullptr && target.arbiter_columns == NIL) return "no unique key";
   const ChangeQuery changes = make_change_query(*statement, target);
+  if (call_cpp([&] { return find_strongest_effect(changes.query); }) != Effect::kNone)
+    return "a domain with a volatile constraint";
   const DistributedSubplan* subplan = try_distribute(changes.query, &reason);
   if (subplan == nullptr) return reason != nullptr ? reason : "a source on the coordinator";
   planned->planTree = make_modify_scan(add_query_scan(planned, *subplan), changes.layout,

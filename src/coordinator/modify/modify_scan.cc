@@ -13,12 +13,12 @@
 #include "coordinator/modify/change_plan.h"
 #include "coordinator/modify/query_layers.h"
 #include "coordinator/query/executor/engine_scan.h"
+#include "coordinator/write/transaction_writes.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
 #include "commands/explain_format.h"
 #include "commands/explain_state.h"
-#include "commands/trigger.h"
 #include "executor/executor.h"
 }
 
@@ -34,9 +34,18 @@ class Modification;
 // By the plan node below ModifyTable, while that emits only the deferred rows.
 absl::flat_hash_map<PlanState*, Modification*> restricted_sources;
 
+bool has_written_table(Relation table) {
+  return std::ranges::any_of(
+      is_partitioned_table(table) ? list_partitions(table) : std::vector{table->rd_id},
+      [](Oid oid) { return get_transaction_writes().written_table_oids.contains(oid); });
+}
+
 class ModifiedTable final : public RowDestination {
  public:
   bool redirect_plan(QueryPlan& plan) override {
+    // PostgreSQL skips the queued foreign key check of a version that has been replaced. An update
+    // of the transaction's own row therefore checks even the keys that it keeps.
+    input.layout.checks_foreign_keys |= has_written_table(input.target);
     try {
       QueryPlan change_plan = plan;
       set_change_root(change_plan, input.target, input.layout);
@@ -203,31 +212,13 @@ class Modification {
            (has_inner_parameters || prefetch_child(innerPlanState(node)));
   }
 
-  // Returns why the nodes cannot apply this execution of the plan, or null.
-  [[nodiscard]] const char* find_unsupported_state() const {
-    const AttemptInput& input = table_->input;
-    if (input.executor->es_crosscheck_snapshot != InvalidSnapshot)
-      return "the action of a foreign key at REPEATABLE READ";
-    if (!input.layout.has_old_rows || !input.layout.has_new_rows ||
-        input.target->trigdesc == nullptr) {
-      return nullptr;
-    }
-    // PostgreSQL skips the queued foreign key check of a version that has been replaced, and relies
-    // on the update to check the new version, even if it keeps the key.
-    const bool has_pending_triggers = call_cpp([&] {
-      return std::ranges::any_of(is_partitioned_table(input.target)
-                                     ? list_partitions(input.target)
-                                     : std::vector{input.target->rd_id},
-                                 AfterTriggerPendingOnRel);
-    });
-    return has_pending_triggers ? "a table with pending trigger events" : nullptr;
-  }
-
   void apply_on_nodes() {
     int64_t remaining_row_count = get_max_session_row_count();
     has_few_rows_ =
         remaining_row_count > 0 && prefetch_scans(postgres_source_, remaining_row_count);
-    if (!has_few_rows_) table_->result.rollback_reason = find_unsupported_state();
+    // The nodes would also change the rows that this snapshot does not see.
+    if (!has_few_rows_ && root_->ss.ps.state->es_crosscheck_snapshot != InvalidSnapshot)
+      table_->result.rollback_reason = "the action of a foreign key at REPEATABLE READ";
     const bool runs_on_nodes = !needs_postgres();
     for (int attempt_count = 1; runs_on_nodes; ++attempt_count) {
       ExecProcNode(change_scan_);

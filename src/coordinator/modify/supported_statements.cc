@@ -1,7 +1,6 @@
 #include "coordinator/modify/supported_statements.h"
 
 #include "coordinator/query/binder/function_shippability.h"
-#include "coordinator/query/side_effects.h"
 
 extern "C" {
 #include "parser/parsetree.h"
@@ -87,8 +86,9 @@ const char* find_unsupported_node(const Query& statement) {
   });
   const auto is_pseudocolumn = [&](Node* node, Index depth) {
     const auto* column = as<Var>(node);
-    return IsA(node, Var) && column->varlevelsup == depth &&
-           column->varno == statement.resultRelation && column->varattno <= 0;
+    // The source of a MERGE is not marked as the nullable side of a join.
+    return IsA(node, Var) && column->varlevelsup == depth && column->varattno <= 0 &&
+           (column->varno == statement.resultRelation || statement.commandType == CMD_MERGE);
   };
   if (reason == nullptr && has_descendant(statement.returningList, is_pseudocolumn))
     return "RETURNING of a system column or a whole row";
@@ -123,8 +123,6 @@ const char* find_unsupported_clause(Query* statement, const ChangeTarget& target
   if (const char* name = call_cpp([&] { return find_side_effect(as_node(statement)); })) {
     return psprintf("volatile function %s", name);
   }
-  if (call_cpp([&] { return find_strongest_effect(statement); }) != Effect::kNone)
-    return "a domain with a volatile constraint";
   if (const char* reason = call_cpp([&] { return find_unsupported_node(*statement); }))
     return reason;
   if (!has_only_known_fields(*statement) ||

@@ -29,7 +29,7 @@ TableWriter::TableWriter(std::shared_ptr<const TableDescriptor> table, CommandId
   if (duplicate_key_action != DuplicateKeyAction::kReportIndexBuild) {
     note_table_change(table_->relation_oid);
   }
-  get_transaction_writes().written_storage_ids.insert(table_->schema.storage_id);
+  get_transaction_writes().written_table_oids.insert(table_->relation_oid);
   // Other sessions wait for this subtransaction's xid, so it must have one before it holds a row.
   call_postgres([] { GetCurrentTransactionId(); });
   // A query that is planned before the first rows are sent must already read them on the leader.

@@ -27,8 +27,8 @@ struct TransactionWrites {
   // The subtransaction of each data-modifying statement that is running, from the outermost on.
   std::vector<SubTransactionId> running_modifications;
 
-  // The storages to which the transaction may have written.
-  std::set<StorageId> written_storage_ids;
+  // The tables and partitions to which the transaction may have written.
+  std::set<Oid> written_table_oids;
   // The row locks that the transaction has requested. The modes are indexed by RowLockMode.
   size_t requested_lock_count = 0;
   std::bitset<4> requested_lock_modes;

@@ -298,6 +298,11 @@ void WriteBuffers::flush_new_keys(const TableDescriptor& table) {
     flush_storage(found->first);
 }
 
+void WriteBuffers::flush_unchecked_keys(const TableDescriptor& table) {
+  const auto found = buffers_.find(table.schema.storage_id);
+  if (found != buffers_.end() && found->second->may_conflict()) flush_storage(found->first);
+}
+
 void WriteBuffers::flush_all() {
   await_acknowledgements();
   while (!buffers_.empty()) flush_storage(buffers_.begin()->first);

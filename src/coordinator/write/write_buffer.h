@@ -54,6 +54,8 @@ class WriteBuffers {
 
   // Returns once the nodes have all rows that a lookup by key in the table could find.
   void flush_new_keys(const TableDescriptor& table);
+  // Checks the keys of the table's buffered rows, before a later change can free one of them.
+  void flush_unchecked_keys(const TableDescriptor& table);
   // Returns once the nodes have applied all writes.
   void flush_all();
   // As flush_all(), but does not wait for replies that cannot require another request.
