@@ -176,6 +176,12 @@ def test_converted_heap_table_stores_wide_values(connection, kind, conversion, r
     connection.execute("ALTER TABLE notes SET ACCESS METHOD heap; DROP TABLE notes")
 
 
+def test_table_that_is_emptied_at_commit_cannot_become_distributed(connection):
+    connection.execute("BEGIN; CREATE TEMPORARY TABLE notes (id int) ON COMMIT DELETE ROWS")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute("ALTER TABLE notes SET ACCESS METHOD mpp")
+
+
 UNLOGGED_TABLES = [
     "CREATE UNLOGGED TABLE {0} (id int GENERATED ALWAYS AS IDENTITY)",
     "CREATE UNLOGGED TABLE {0} (id serial)",

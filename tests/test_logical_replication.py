@@ -185,3 +185,30 @@ def test_amcheck_does_not_confirm_an_index_without_entries(create_database):
     connection.execute("INSERT INTO facts VALUES (1)")
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="has no entries"):
         connection.execute("SELECT bt_index_check('facts_pkey', heapallindexed => true)")
+
+
+def test_subscription_searches_an_index_on_a_domain_over_an_enum(cluster, create_database):
+    publisher, subscriber = create_database(), create_database()
+    publisher.execute("SET default_table_access_method = heap")
+    for connection in (publisher, subscriber):
+        connection.execute(f"""
+            CREATE TYPE color AS ENUM ('red', 'blue');
+            CREATE DOMAIN paint AS color;
+            CREATE TABLE walls (paint paint);
+            CREATE INDEX ON walls (paint);
+            INSERT INTO walls VALUES ('red');
+            {FULL.format("walls")}""")
+    publisher.execute("CREATE PUBLICATION p FOR TABLE walls")
+    publisher.execute("SELECT pg_create_logical_replication_slot('walls', 'pgoutput')")
+    publisher.execute("UPDATE walls SET paint = 'blue'")
+    source = cluster.get_connection_string(
+        dbname=publisher.info.dbname, password=publisher.info.password
+    )
+    subscriber.execute(f"""
+        CREATE SUBSCRIPTION walls CONNECTION $${source}$$ PUBLICATION p
+        WITH (create_slot = false, copy_data = false, disable_on_error)""")
+    is_applied = "SELECT paint::text = 'blue' FROM walls"
+    query = f"SELECT ({is_applied}) OR NOT subenabled FROM pg_subscription WHERE subname = 'walls'"
+    wait_until(lambda: subscriber.execute(query).fetchone()[0])
+    subscriber.execute("DROP SUBSCRIPTION walls")
+    assert subscriber.execute(is_applied).fetchone() == (True,)

@@ -284,3 +284,16 @@ def test_replaced_machine_is_upgraded_from_its_mirror(tmp_path):
         hosts.run("start", lost)
         assert [run.exception() for run in runs] == [None] * 3
         assert hosts.fetch_balance() == 0
+
+
+@pytest.mark.previous_release
+@pytest.mark.parametrize("release", RELEASES)
+def test_sequence_of_an_unlogged_table_becomes_logged(upgraded, release):
+    start_previous_release(upgraded, release=release)
+    insert = "INSERT INTO staged DEFAULT VALUES RETURNING id"
+    upgraded.execute(f"CREATE UNLOGGED TABLE staged (id serial); {insert}")
+    run_previous_mppctl(upgraded, "stop", release=release)
+    upgraded.start()
+    upgraded.coordinator.kill()
+    upgraded.start()
+    assert upgraded.fetch_value(insert) > 1

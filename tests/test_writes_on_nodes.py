@@ -240,3 +240,27 @@ def test_upsert_changes_a_second_key_in_the_order_of_its_rows(oracle, bounds, sq
         INSERT INTO seats SELECT 1, n, n + 1 FROM generate_series({bounds}) n
         ON CONFLICT (room, id) DO UPDATE SET seat = excluded.seat""")
     assert outcome.sqlstate == sqlstate
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="UPDATE and MERGE check a key after they have removed the old versions of a batch",
+)
+def test_update_cannot_exchange_two_keys(oracle):
+    oracle.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)")
+    assert oracle.assert_same_error("UPDATE t SET id = 3 - id") == "23505"
+
+
+@pytest.mark.parametrize("options", ["FORMAT csv", "FORMAT text"])
+def test_inputs_on_the_nodes_have_their_own_line_ends(connection, options):
+    # A trigger leaves all lines to the coordinator.
+    connection.execute("""
+        CREATE TABLE t (id int);
+        CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
+        CREATE TRIGGER keep_row BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION keep_row()""")
+    program = 'if [ {node_index} = 0 ]; then seq 100 | tr "\\n" "\\r"; else sleep 0.2; seq 100; fi'
+    assert (
+        connection.execute(f"COPY t FROM PROGRAM '{program}' ({options}, ON_NODES)").rowcount == 300
+    )
+    assert connection.execute("SELECT sum(id) FROM t").fetchone() == (3 * 5050,)

@@ -1,6 +1,7 @@
 #include "coordinator/ddl/utility_statement.h"
 
 #include <list>
+#include <set>
 
 #include "coordinator/catalog/extension.h"
 #include "coordinator/catalog/storage_file.h"
@@ -30,6 +31,9 @@ namespace {
 // Statements nest through functions and extension scripts. An entry is empty for a statement that
 // cannot change a placement or a key.
 std::list<std::optional<DdlStatement>> running_statements;
+
+// The session's tables with ON COMMIT DELETE ROWS, which the catalog does not record.
+std::set<Oid> emptied_table_oids;
 
 DdlStatement* get_current_statement() {
   if (running_statements.empty() || !running_statements.back()) return nullptr;
@@ -61,6 +65,29 @@ bool can_distribute_temporary_table(const RangeVar* name) {
          !std::string_view(name->relname).starts_with("pg_temp_");
 }
 
+// PostgreSQL empties such a table after the data nodes have voted.
+[[noreturn]] void refuse_emptied_table(const char* name) {
+  throw Error(
+      sqlstate::kFeatureNotSupported,
+      fmt::format("table \"{}\" cannot be distributed, because it has ON COMMIT DELETE ROWS", name),
+      "", "Remove the mpp options to keep it on the coordinator, or use ON COMMIT DROP.");
+}
+
+void track_emptied_tables(Node* statement) {
+  if (IsA(statement, CreateStmt)) {
+    const auto* create = castNode(CreateStmt, statement);
+    if (create->oncommit == ONCOMMIT_DELETE_ROWS)
+      emptied_table_oids.insert(find_relation(create->relation));
+  } else if (const IntoClause* into = find_into_clause(statement)) {
+    if (into->onCommit == ONCOMMIT_DELETE_ROWS) emptied_table_oids.insert(find_relation(into->rel));
+  } else if (IsA(statement, AlterTableStmt)) {
+    const RangeVar* name = castNode(AlterTableStmt, statement)->relation;
+    const Oid table_oid = find_relation(name);
+    if (emptied_table_oids.contains(table_oid) && may_be_distributed(table_oid, false))
+      refuse_emptied_table(name->relname);
+  }
+}
+
 // The tables of other extensions are local unless they ask otherwise.
 void prepare_table_creation(RangeVar* name, List*& definitions, char*& access_method,
                             Oid source_oid, bool is_partitioned, OnCommitAction commit_action) {
@@ -75,15 +102,9 @@ void prepare_table_creation(RangeVar* name, List*& definitions, char*& access_me
     if (!is_requested && !is_default) return;
     const bool is_temporary = name->relpersistence == RELPERSISTENCE_TEMP ||
                               isAnyTempNamespace(RangeVarGetCreationNamespace(name));
-    // PostgreSQL empties such a table after the data nodes have voted.
     const bool is_emptied_at_commit = is_temporary && commit_action == ONCOMMIT_DELETE_ROWS;
-    if (is_emptied_at_commit && is_requested) {
-      ereport(
-          ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-          errmsg("table \"%s\" cannot be distributed, because it has ON COMMIT DELETE ROWS",
-                 name->relname),
-          errhint("Remove the mpp options to keep it on the coordinator, or use ON COMMIT DROP."));
-    }
+    if (is_emptied_at_commit && is_requested)
+      call_cpp([&] { refuse_emptied_table(name->relname); });
     if (!is_requested && (creating_extension || is_emptied_at_commit ||
                           (is_temporary && !can_distribute_temporary_table(name)))) {
       if (!is_partitioned) access_method = pstrdup(DEFAULT_TABLE_ACCESS_METHOD);
@@ -202,6 +223,7 @@ void run_statement(UtilityCall call, UtilityStage next_stage) {
       const Oid table_oid = find_relation(name);
       if (table_oid != InvalidOid) current->change_placement(table_oid, name->inh, *options);
     }
+    track_emptied_tables(statement);
     // PostgreSQL does not report a change of a sequence's persistence.
     if (IsA(statement, AlterTableStmt)) {
       current->note_catalog_change(RelationRelationId,

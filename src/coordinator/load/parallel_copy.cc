@@ -60,6 +60,11 @@ ParallelCopy::ParallelCopy(CopyFromState state, QueryPlan plan, CopyInput* input
 }
 
 std::string ParallelCopy::fetch_deferred_lines() {
+  // PostgreSQL reads ahead after a carriage return, but the next lines may be of another input.
+  if (std::exchange(has_final_carriage_return_, false) && INPUT_BUF_BYTES(state_) == 1) {
+    state_->eol_type = EOL_CRNL;
+    return "\n";
+  }
   while (!is_postgres_input_closed_) {
     if (!input_parts_.empty()) {
       auto part = std::move(input_parts_.front());
@@ -79,7 +84,7 @@ std::string ParallelCopy::fetch_deferred_lines() {
 }
 
 std::string ParallelCopy::start_postgres_lines(PostgresLines entry) {
-  // PostgreSQL also reads ahead, after a carriage return or an invalid byte.
+  // PostgreSQL also reads ahead after an invalid byte.
   if (state_->raw_buf_len == 0 && INPUT_BUF_BYTES(state_) == 0) {
     current_source_ = entry.source_index;
     state_->cur_lineno = entry.lines.line_index + 1;
@@ -88,6 +93,8 @@ std::string ParallelCopy::start_postgres_lines(PostgresLines entry) {
   }
   // Lines of another input must not continue this one.
   is_postgres_input_closed_ = entry.lines.is_incomplete;
+  has_final_carriage_return_ = entry.line_end == LineEnd::kCarriageReturn &&
+                               !entry.lines.is_incomplete && entry.lines.bytes.ends_with('\r');
   return std::move(entry.lines.bytes);
 }
 

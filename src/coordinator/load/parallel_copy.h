@@ -83,6 +83,8 @@ class ParallelCopy {
   std::optional<std::string> header_;
   NodeIndex current_source_ = kCoordinatorIndex;
   bool is_postgres_input_closed_ = false;
+  // The last lines that PostgreSQL has received end with a bare carriage return.
+  bool has_final_carriage_return_ = false;
   uint64_t reported_byte_count_ = 0;
   uint64_t reported_row_count_ = 0;
   uint64_t excluded_row_count_ = 0;

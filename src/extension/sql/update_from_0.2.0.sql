@@ -5,3 +5,19 @@
 CREATE FUNCTION mpp.read_shard_map() RETURNS bytea
 AS 'MODULE_PATHNAME', 'mpp_read_shard_map' LANGUAGE C;
 REVOKE EXECUTE ON FUNCTION mpp.read_shard_map() FROM PUBLIC;
+
+-- An unlogged distributed table keeps its rows in a crash, so its sequences must keep their values.
+DO $$
+DECLARE
+    sequence_name regclass;
+BEGIN
+    FOR sequence_name IN
+        SELECT s.oid FROM pg_class s
+        JOIN pg_depend d ON d.classid = 'pg_class'::regclass AND d.objid = s.oid
+        JOIN pg_class t ON d.refclassid = 'pg_class'::regclass AND d.refobjid = t.oid
+        JOIN pg_am ON pg_am.oid = t.relam
+        WHERE s.relkind = 'S' AND s.relpersistence = 'u' AND t.relpersistence = 'u' AND amname = 'mpp'
+    LOOP
+        EXECUTE format('ALTER SEQUENCE %s SET LOGGED', sequence_name);
+    END LOOP;
+END $$;
