@@ -67,12 +67,17 @@ def test_windows_with_equal_keys_order_their_peers_alike(oracle, keys):
     oracle.execute(
         "CREATE TABLE entries AS SELECT n AS id, n % 7 AS day FROM generate_series(1, 5000) n"
     )
-    oracle.assert_same_result(
-        f"""SELECT bool_and(position = running_count), bool_and(last_id = following_id) FROM (
-                SELECT row_number() OVER w AS position,
-                    count(*) OVER (w ROWS UNBOUNDED PRECEDING) AS running_count,
-                    last_value(id) OVER (w RANGE CURRENT ROW) AS last_id,
-                    last_value(id) OVER (w RANGE BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW)
-                        AS following_id
-                FROM entries WINDOW w AS ({keys})) positions"""
-    )
+    for first_call, second_call in [
+        ("row_number() OVER (w ROWS CURRENT ROW)", "count(*) OVER (w ROWS UNBOUNDED PRECEDING)"),
+        (
+            "last_value(id) OVER (w RANGE UNBOUNDED PRECEDING)",
+            "last_value(id) OVER (w RANGE CURRENT ROW)",
+        ),
+    ]:
+        oracle.assert_same_result(
+            f"""SELECT bool_and(first_result = second_result), max(other_rank) FROM (
+                    SELECT {first_call} AS first_result,
+                        rank() OVER (ORDER BY id * 53 % 211) AS other_rank,
+                        {second_call} AS second_result
+                    FROM entries WINDOW w AS ({keys})) results"""
+        )

@@ -21,7 +21,9 @@ def collect_row_counts(connection, statement, round_count):
     return row_counts
 
 
-def test_replanned_insert_stores_each_row_once(connection):
+@pytest.fixture
+def underestimated_join(connection):
+    """Returns a FROM clause with {} for a further filter on the rows of its broadcast."""
     connection.execute(
         """
         CREATE TABLE accounts (id int PRIMARY KEY);
@@ -40,14 +42,27 @@ def test_replanned_insert_stores_each_row_once(connection):
         CREATE TABLE report (round int, account_id int, order_count bigint);
         """
     )
+    return """
+        FROM accounts LEFT JOIN (flagged_accounts JOIN (
+            SELECT account_id, count(*) AS order_count
+            FROM orders JOIN products ON products.id = product_id
+            WHERE category = 1 AND department = 1 AND brand = 1 AND {}
+            GROUP BY 1) totals USING (account_id)) ON account_id = accounts.id"""
+
+
+@pytest.mark.needs_release_build
+def test_query_restarts_after_some_nodes_have_sent_a_large_result(connection, underestimated_join):
+    # The filter is slow, so that two nodes send their 200 MB before the broadcast is too large.
+    copy_count = "CASE WHEN products.id < 650000 THEN 4000 ELSE 1 END"
+    source = underestimated_join.format(f"sha512(repeat(name, {copy_count})::bytea) <> ''")
+    query = f"SELECT accounts.id, repeat(accounts.id::text, 2000), order_count {source}"
+    assert connection.execute(f"COPY ({query}) TO '/dev/null'").rowcount == 30000
+
+
+def test_replanned_insert_stores_each_row_once(connection, underestimated_join):
+    source = underestimated_join.format("name NOT LIKE '%x%y%'")
     for round_index in range(5):
-        statement = f"""
-            INSERT INTO report SELECT {round_index}, accounts.id, order_count FROM accounts
-            LEFT JOIN (flagged_accounts JOIN (
-                SELECT account_id, count(*) AS order_count
-                FROM orders JOIN products ON products.id = product_id
-                WHERE category = 1 AND department = 1 AND brand = 1 AND name NOT LIKE '%x%y%'
-                GROUP BY 1) totals USING (account_id)) ON account_id = accounts.id"""
+        statement = f"INSERT INTO report SELECT {round_index}, accounts.id, order_count {source}"
         plan = explain(connection, statement, ", ANALYZE")
         assert any("Replanned" in node for node in iterate_nodes(plan))
     counts = "SELECT count(*), count(DISTINCT (round, account_id)) FROM report"

@@ -136,6 +136,7 @@ void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
     scan->expect_all_rows();
   }
   if (!ScanDirectionIsNoMovement(direction)) install_row_prefetch(query, row_limit == 0);
+  avoid_workers_after_write(query);
   run_with_statement_snapshot([&] {
     run_as_modification(query, [&] {
       get_hook_or(previous_hooks.run_executor, standard_ExecutorRun)(query, direction, row_limit);

@@ -68,7 +68,48 @@ class LimitAssignment {
   bool has_unknown_timing_ = false;
 };
 
+bool waits_for_other_nodes(PlanNode& node) {
+  return get_operator<ExchangeOperator>(node) || get_operator<SharedScanOperator>(node) ||
+         std::ranges::any_of(node.children, waits_for_other_nodes);
+}
+
+// Returns whether `node` is a join that may skip an exchange of its probe side on some nodes only,
+// because they have no build rows.
+bool may_skip_exchange(PlanNode& node) {
+  using enum JoinKind;
+  const auto* join = get_operator<JoinOperator>(node);
+  if (join == nullptr || contains(std::array{kLeft, kFull, kAnti, kSingle, kMark}, join->kind)) {
+    return false;
+  }
+  const auto* exchange = get_operator<ExchangeOperator>(node.children[1]);
+  const auto* scan = get_operator<ScanOperator>(node.children[1]);
+  const bool has_all_build_rows =
+      (exchange != nullptr && exchange->kind == ExchangeKind::kBroadcast) ||
+      (scan != nullptr && scan->is_replicated);
+  return !has_all_build_rows && waits_for_other_nodes(node.children[0]);
+}
+
+// `is_consumed_first`: an operator above `node` in its slice reads all its input before it emits.
+bool find_skipped_exchange(PlanNode& node, bool is_on_nodes, bool is_consumed_first) {
+  if (const auto* exchange = get_operator<ExchangeOperator>(node)) {
+    // Such a receiver waits for all senders.
+    if (is_consumed_first || !exchange->merge_keys.empty()) return false;
+    is_on_nodes = exchange->senders.front() != kCoordinatorIndex;
+  }
+  if (is_on_nodes && is_consumed_first && may_skip_exchange(node)) return true;
+  for (size_t index = 0; index < node.children.size(); ++index) {
+    const bool is_blocking = get_input_timing(node, index) == ResultTiming::kAfterCompletion;
+    if (find_skipped_exchange(node.children[index], is_on_nodes,
+                              is_consumed_first || is_blocking)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+bool may_emit_rows_early(QueryPlan& plan) { return find_skipped_exchange(plan.root, false, false); }
 
 void propose_row_limit(PlanNode& node, double min_row_count) {
   auto* exchange = get_operator<ExchangeOperator>(node);

@@ -21,4 +21,7 @@ bool has_row_limits(QueryPlan& plan);
 // Returns whether a branch of an append can return rows of `node` before the other branches run.
 bool has_streaming_append(PlanNode& node);
 
+// Returns whether some nodes may emit rows while others still wait for an exchange that can fail.
+bool may_emit_rows_early(QueryPlan& plan);
+
 }  // namespace mpp

@@ -4,10 +4,23 @@
 
 extern "C" {
 #include "access/xact.h"
+#include "storage/lock.h"
 #include "utils/resowner.h"
 }
 
 namespace mpp {
+namespace {
+
+// C-style code. A commit starts a new command, which fails while a parallel plan of a writing
+// statement runs. Nothing can be written then, so a rollback that keeps the locks is equivalent.
+void release_subtransaction() {
+  if (!IsInParallelMode()) return ReleaseCurrentSubTransaction();
+  CurrentResourceOwner = CurTransactionResourceOwner;
+  LockReassignCurrentOwner(nullptr, 0);
+  RollbackAndReleaseCurrentSubTransaction();
+}
+
+}  // namespace
 
 void run_in_subtransaction(absl::FunctionRef<void()> function) {
   MemoryContext caller_context = CurrentMemoryContext;
@@ -20,11 +33,11 @@ void run_in_subtransaction(absl::FunctionRef<void()> function) {
   MemoryContextSwitchTo(caller_context);
   try {
     function();
+    finish_subtransaction(release_subtransaction);
   } catch (...) {
     finish_subtransaction(RollbackAndReleaseCurrentSubTransaction);
     throw;
   }
-  finish_subtransaction(ReleaseCurrentSubTransaction);
 }
 
 }  // namespace mpp

@@ -44,10 +44,19 @@ constexpr size_t kFingerprintBytes = 16;
 // The scans of the running statements, without EvalPlanQual's copies.
 absl::flat_hash_map<std::pair<const EState*, const CustomScan*>, EngineScan*> scans_by_node;
 
-void run_speculatively(absl::FunctionRef<void()> function) {
-  // The writes of an enclosing statement must not be rolled back.
+// Runs `function` in a subtransaction. If it fails with an error for which `is_recoverable` holds,
+// returns that error.
+std::optional<Error> run_speculatively(absl::FunctionRef<void()> function,
+                                       absl::FunctionRef<bool(const Error&)> is_recoverable) {
+  // The writes of an enclosing statement must not be rolled back, nor their errors be ignored.
   get_write_buffers().flush_all();
-  run_in_subtransaction(function);
+  try {
+    run_in_subtransaction(function);
+    return std::nullopt;
+  } catch (const Error& error) {
+    if (!is_recoverable(error)) throw;
+    return Error(error.get_info());
+  }
 }
 
 BatchStore make_rescan_store() { return BatchStore(static_cast<size_t>(work_mem) * 1024); }
@@ -209,14 +218,12 @@ bool EngineScan::prepare_plan() {
   MemoryContextReset(memory_);
   const MemoryContextScope scope(memory_);
   if (unused_destination_) destination_ = std::move(unused_destination_);
-  try {
-    run_speculatively([&] { bound_ = bind_plan(); });
-  } catch (const Error& error) {
-    // Binding evaluates parameters and stable expressions that no row may reach.
-    if (!can_repeat_after(error)) throw;
+  // Binding evaluates parameters and stable expressions that no row may reach.
+  if (const std::optional<Error> error = run_speculatively(
+          [&] { bound_ = bind_plan(); }, std::bind_front(&EngineScan::can_repeat_after, this))) {
     if (options_.is_only_explained) return false;
     if (query_fields_ != NIL) {
-      repeat_in_postgres(error);
+      repeat_in_postgres(*error);
       return false;
     }
     set_node_filter_count(0);
@@ -239,6 +246,7 @@ bool EngineScan::prepare_plan() {
   optimize_bound_query(bound_, state_->ss.ps.state->es_snapshot, options_);
   may_restart_ = has_row_limits(bound_.plan) || has_pruned_groups(bound_.plan) ||
                  !list_cached_broadcasts(bound_.plan).empty();
+  may_restart_late_ = may_restart_ && may_emit_rows_early(bound_.plan);
   // The filters of a plain table scan run in PostgreSQL's order.
   has_speculative_errors_ =
       query_fields_ != NIL && has_speculative_errors(bound_.plan, may_stop_early_ && !destination_);
@@ -316,11 +324,10 @@ void EngineScan::start_attempt() {
   start_postgres_statements();
   // When an exchange fails, the nodes that do not need it may have written their rows already.
   if (!has_speculative_errors_ && !(destination_ && may_restart_)) return start_engine_query();
-  try {
-    run_speculatively([&] { start_engine_query(); });
-  } catch (const Error& error) {
-    if (!has_speculative_errors_ || !can_repeat_after(error)) throw;
-    repeat_in_postgres(error);
+  if (const std::optional<Error> error = run_speculatively(
+          [&] { start_engine_query(); },
+          [&](const Error& cause) { return has_speculative_errors_ && can_repeat_after(cause); })) {
+    repeat_in_postgres(*error);
   }
 }
 
@@ -344,17 +351,18 @@ void EngineScan::hold_back_next_batch() {
   const bool can_remember = !is_plan_adapted_ && returned_row_count_ * kFingerprintBytes <
                                                      get_session_memory_limit_bytes();
   if (can_remember && held_batches_) return;
-  try {
-    run_speculatively([&] {
-      if (!hold_back_batches(can_remember ? 1 : SIZE_MAX)) returned_rows_.reset();
-    });
-  } catch (const Error& error) {
-    // The temporary file may have exceeded a limit, and the repetition needs none.
-    if (!error.get_info().sqlstate.starts_with("53") && !can_repeat_after(error)) throw;
-    const std::unique_ptr<ReturnedRows> rows = std::move(returned_rows_);
-    repeat_in_postgres(error);
-    skip_returned_rows(*rows, error);
-  }
+  const std::optional<Error> error = run_speculatively(
+      [&] {
+        if (!hold_back_batches(can_remember ? 1 : SIZE_MAX)) returned_rows_.reset();
+      },
+      // The temporary file may have exceeded a limit, and the repetition needs none.
+      [&](const Error& cause) {
+        return cause.get_info().sqlstate.starts_with("53") || can_repeat_after(cause);
+      });
+  if (!error) return;
+  const std::unique_ptr<ReturnedRows> rows = std::move(returned_rows_);
+  repeat_in_postgres(*error);
+  skip_returned_rows(*rows, *error);
 }
 
 bool EngineScan::can_repeat_after(const Error& error) const {
@@ -425,7 +433,7 @@ void EngineScan::start_engine_query() {
   query_ = DistributedQuery::start(plan_, state_->ss.ps.state->es_snapshot, std::move(sources),
                                    state_->ss.ps.instrument != nullptr);
   if (!has_speculative_errors_ && !may_restart_) return;
-  if (hold_back_batches(kMaxHeldBytes) && has_speculative_errors_) {
+  if (hold_back_batches(may_restart_late_ ? SIZE_MAX : kMaxHeldBytes) && has_speculative_errors_) {
     returned_rows_ = std::make_unique<ReturnedRows>(SIZE_MAX);
     returned_row_count_ = 0;
   }

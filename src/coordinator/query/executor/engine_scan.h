@@ -168,6 +168,8 @@ class EngineScan {
   bool has_speculative_errors_ = false;
   // An exchange of the plan can fail, after which the query is optimized again.
   bool may_restart_ = false;
+  // That can happen after any number of rows, so all are held back.
+  bool may_restart_late_ = false;
   // It moves to `unused_destination_` if it does not redirect the plan.
   std::unique_ptr<RowDestination> destination_;
   std::unique_ptr<RowDestination> unused_destination_;

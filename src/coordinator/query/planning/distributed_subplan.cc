@@ -51,18 +51,22 @@ bool is_distributed_entry(const RangeTblEntry& entry) {
 // The analysis folds constants that PostgreSQL's planner may not reach, such as an unused column of
 // a subquery. That planner therefore decides whether their errors are raised.
 bool try_analysis(absl::FunctionRef<void()> analyze, const char** reason) {
+  const char* failure = nullptr;
   try {
-    run_in_subtransaction(analyze);
-    return true;
+    run_in_subtransaction([&] {
+      // Only an error needs the rollback, which also discards caches of the running statements.
+      try {
+        analyze();
+      } catch (const UnsupportedQuery& error) {
+        failure = call_postgres([&] { return pstrdup(error.what()); });
+      }
+    });
   } catch (const Error& error) {
     if (!is_evaluation_error(error)) throw;
-    const bool is_unsupported = dynamic_cast<const UnsupportedQuery*>(&error) != nullptr;
-    if (*reason == nullptr && *error.what() != '\0') {
-      *reason = is_unsupported ? call_postgres([&] { return pstrdup(error.what()); })
-                               : "an error in a constant expression";
-    }
-    return false;
+    failure = "an error in a constant expression";
   }
+  if (*reason == nullptr && failure != nullptr && *failure != '\0') *reason = failure;
+  return failure == nullptr;
 }
 
 double estimate_row_count(const DistributedSubplan& subplan) {
