@@ -81,3 +81,21 @@ def test_windows_with_equal_keys_order_their_peers_alike(oracle, keys):
                         {second_call} AS second_result
                     FROM entries WINDOW w AS ({keys})) results"""
         )
+
+
+def test_subquery_in_the_select_list_keeps_the_order_of_windows_and_unions(oracle):
+    oracle.execute("CREATE TABLE orders AS SELECT generate_series(1, 20000) AS id; ANALYZE orders")
+    match = "(SELECT max(id) FROM orders WHERE orders.id = source.id)"
+    for source in [
+        "SELECT id, row_number() OVER () FROM (VALUES (6), (5), (4), (3), (2), (1)) v (id)",
+        "SELECT id, count(*) OVER () FROM generate_series(30, 1, -1) id",
+        "SELECT * FROM (VALUES (6), (5), (4)) v (id) UNION ALL VALUES (3), (2), (1)",
+        "SELECT * FROM generate_series(30, 1, -1) id UNION ALL TABLE orders",
+        "SELECT row_number() OVER () AS id FROM orders",
+    ]:
+        oracle.assert_same_result(
+            f"SELECT *, {match} FROM ({source}) source LIMIT 5", is_ordered=True
+        )
+    oracle.assert_same_result(
+        f"SELECT row_number() OVER (), {match} > 0 FROM orders source LIMIT 5", is_ordered=True
+    )

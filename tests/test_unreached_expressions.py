@@ -94,3 +94,13 @@ def test_guarded_stable_expression_in_other_statements(items):
     for command in ["EXPLAIN", "EXPLAIN ANALYZE"]:
         statement = f"{command} SELECT * FROM items WHERE {condition}"
         assert capture_outcome(items.mpp, statement).error is None
+
+
+def test_unreached_function_without_a_used_column_raises_no_error(items):
+    elements = "jsonb_array_elements('1')"
+    for query in [
+        f"SELECT CASE WHEN id < 0 THEN (SELECT count(*) FROM {elements}) END"
+        " FROM items WHERE id < 3",
+        f"SELECT count(*) FROM items WHERE id > 0 OR EXISTS (SELECT FROM {elements})",
+    ]:
+        items.assert_same_result(query)

@@ -87,7 +87,8 @@ class DemandAnalysis {
   }
 
   bool check_operator(const ExternalScanOperator& scan, const PlanNode& /*node*/) const {
-    return !std::ranges::all_of(scan.columns, [&](ColumnId id) { return is_demanded(id); });
+    return rows_ != RowDemand::kAll ||
+           !std::ranges::all_of(scan.columns, [&](ColumnId id) { return is_demanded(id); });
   }
 
   bool check_operator(const FilterOperator& filter, const PlanNode& node) {

@@ -8,6 +8,20 @@ bool is_order_preserving(PlanNode& node) {
          get_operator<LimitOperator>(node);
 }
 
+bool is_window_without_keys(PlanNode& node) {
+  const auto* window = get_operator<WindowOperator>(node);
+  return window != nullptr && window->partition_keys.empty() && window->order_keys.empty();
+}
+
+// Returns whether a branch of UNION ALL has the rows of VALUES or of a PostgreSQL source.
+bool has_source_order(PlanNode& node, OrderLevel level) {
+  if (is_order_preserving(node) || is_window_without_keys(node)) {
+    return has_source_order(node.children[0], level);
+  }
+  return get_operator<ValuesOperator>(node) ||
+         (level >= OrderLevel::kSources && get_operator<ExternalScanOperator>(node));
+}
+
 // The keys are the number of the branch, and then the keys of each branch, which are NULL in the
 // other branches.
 std::vector<SortKey> define_branch_order(QueryPlan& plan, PlanNode& node) {
@@ -83,7 +97,9 @@ std::vector<SortKey> get_output_order(PlanNode& node) {
 }
 
 std::vector<SortKey> define_row_order(QueryPlan& plan, PlanNode& node, OrderLevel level) {
-  if (is_order_preserving(node)) return define_row_order(plan, node.children[0], level);
+  if (is_order_preserving(node) || is_window_without_keys(node)) {
+    return define_row_order(plan, node.children[0], level);
+  }
   if (const auto* unnest = get_operator<UnnestOperator>(node)) {
     std::vector<SortKey> order = define_row_order(plan, node.children[0], level);
     break_ties(plan, node.children[0], order);
@@ -92,8 +108,9 @@ std::vector<SortKey> define_row_order(QueryPlan& plan, PlanNode& node, OrderLeve
     return order;
   }
   if (get_operator<AppendOperator>(node) &&
-      (level == OrderLevel::kAll || std::ranges::any_of(node.children, [](PlanNode& branch) {
-         return has_single_row_source(branch) || !get_output_order(branch).empty();
+      (level == OrderLevel::kAll || std::ranges::any_of(node.children, [&](PlanNode& branch) {
+         return has_single_row_source(branch) || !get_output_order(branch).empty() ||
+                has_source_order(branch, level);
        }))) {
     return define_branch_order(plan, node);
   }

@@ -23,6 +23,10 @@ bool is_positional(const WindowOperator& window, const WindowFunction& function)
   return window.frame_unit == FrameUnit::kRows && !has_whole_partition_frame(window);
 }
 
+bool has_positional_function(const WindowOperator& window) {
+  return std::ranges::any_of(window.functions, std::bind_front(is_positional, std::cref(window)));
+}
+
 // Returns whether the function's result depends on which rows are peers.
 bool reads_peers(const WindowOperator& window, const WindowFunction& function) {
   using enum WindowFunctionKind;
@@ -53,7 +57,8 @@ std::vector<SortKey> define_window_order(QueryPlan& plan, WindowOperator& window
     if (!has_limit || plan.column_types[key].id == TypeId::kOpaque) return {};
     order.push_back({key});
   }
-  if (window.order_keys.empty() || is_window_repeatable(plan, window)) {
+  if (window.order_keys.empty() ? !has_positional_function(window)
+                                : is_window_repeatable(plan, window)) {
     order.insert(order.end(), window.order_keys.begin(), window.order_keys.end());
   } else {
     // The functions' results show how the window has ordered its peers.
@@ -97,14 +102,12 @@ std::vector<SortKey> WindowSequence::find_peer_order(const WindowOperator& windo
 
 void WindowSequence::add_window(PlanNode& node, WindowOperator window, bool is_last) {
   const bool is_first = std::exchange(is_first_, false);
-  const auto is_own_positional = std::bind_front(is_positional, std::cref(window));
-  const bool has_positional = std::ranges::any_of(window.functions, is_own_positional);
   std::vector<SortKey> peer_order = find_peer_order(window);
   if (peer_order.empty() || peer_order == window.order_keys) {
     return add_operator(node, std::move(window), is_last);
   }
   // The rounding of a float sum also shows the order of a sorted subquery.
-  if (!has_positional && !(is_first && window.order_keys.empty())) {
+  if (!has_positional_function(window) && !(is_first && window.order_keys.empty())) {
     const bool keeps_order = window.partition_keys.empty();
     if (!keeps_order && has_limit_) row_order_ = define_window_order(plan_, window, true);
     if (!keeps_order && !has_limit_) row_order_.clear();
@@ -118,7 +121,7 @@ void WindowSequence::add_window(PlanNode& node, WindowOperator window, bool is_l
   const auto reads_own_peers = std::bind_front(reads_peers, std::cref(window));
   std::erase_if(ordered.functions, reads_own_peers);
   std::erase_if(peers.functions, std::not_fn(reads_own_peers));
-  if (std::ranges::any_of(peers.functions, is_own_positional)) {
+  if (has_positional_function(peers)) {
     throw UnsupportedQuery("a frame of peers that takes its order from a subquery or a window");
   }
   if (!peers.functions.empty()) node = make_node(std::move(peers), std::move(node));
@@ -135,8 +138,7 @@ void WindowSequence::add_operator(PlanNode& node, WindowOperator window, bool is
   full_order_.clear();
   for (const ColumnId key : window.partition_keys) full_order_.push_back({key});
   full_order_.insert(full_order_.end(), window.order_keys.begin(), window.order_keys.end());
-  if (!is_last &&
-      std::ranges::any_of(window.functions, std::bind_front(is_positional, std::cref(window)))) {
+  if (!is_last && has_positional_function(window)) {
     full_order_.push_back({add_row_number(plan_, window)});
   }
   node = make_node(std::move(window), std::move(node));
