@@ -1,6 +1,7 @@
 #include "coordinator/modify/supported_statements.h"
 
 #include "coordinator/query/binder/function_shippability.h"
+#include "coordinator/query/source_order.h"
 
 extern "C" {
 #include "parser/parsetree.h"
@@ -114,6 +115,16 @@ bool may_change_key(const Query& upsert, const ChangeTarget& target) {
   return false;
 }
 
+// A join of VALUES or a function with a distributed table returns its rows in no order. Throws
+// Error or PostgresError.
+bool may_return_in_order(Query* insert) {
+  return find_source_order(insert) == SourceOrder::kDefined ||
+         has_descendant(insert, [](Node* node, Index) {
+           return IsA(node, Query) &&
+                  (as<Query>(node)->sortClause != NIL || as<Query>(node)->setOperations != nullptr);
+         });
+}
+
 }  // namespace
 
 const char* find_unsupported_clause(Query* statement, const ChangeTarget& target) {
@@ -131,7 +142,8 @@ const char* find_unsupported_clause(Query* statement, const ChangeTarget& target
   }
   if (statement->commandType != CMD_INSERT || !has_ordered_source(*statement)) return nullptr;
   // Clients match such rows with their input by position.
-  if (statement->returningList != NIL) return "RETURNING for a source that has an order";
+  if (statement->returningList != NIL && call_cpp([&] { return may_return_in_order(statement); }))
+    return "RETURNING for a source that has an order";
   return statement->onConflict != nullptr && may_change_key(*statement, target)
              ? "a change of a unique key for a source that has an order"
              : nullptr;

@@ -1,0 +1,7 @@
+# A deferrable key was accepted and checked at once
+
+- **Found by:** The independent test of writes, constraints and DDL.
+- **Symptom:** `ADD UNIQUE USING INDEX ... DEFERRABLE` bypassed the refusal.
+- **Cause:** Only new indexes were inspected.
+- **Fix:** So are altered ones.
+- **Test:** `tests/test_hidden_rewrites.py`.

@@ -1,0 +1,7 @@
+# SET ACCESS METHOD bypassed the refusal of ON COMMIT DELETE ROWS
+
+- **Found by:** The independent test of writes, constraints and DDL.
+- **Symptom:** The commit failed with a message about votes.
+- **Cause:** Only CREATE TABLE was checked, and the catalog does not record the clause.
+- **Fix:** The session remembers these tables, and refuses the statement.
+- **Test:** `tests/test_hidden_rewrites.py`.

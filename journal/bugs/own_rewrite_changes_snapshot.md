@@ -1,0 +1,11 @@
+# A transaction's own rewrite changed its snapshots
+
+- **Found by:** The independent test of writes, constraints and DDL. Also reported as
+  `own_unique_index_hides_rows`.
+- **Symptom:** After CREATE UNIQUE INDEX, REPEATABLE READ saw and overwrote later commits, and older
+  cursors saw an empty table.
+- **Cause:** The copy of the latest rows counts as the transaction's own insertion.
+- **Fix:** Snapshots of earlier commands get 40001 for the table, as other transactions' do. So does the
+  REPEATABLE READ snapshot if it saw other row ids; the DDL itself succeeds. Cost: two scans of the row
+  ids at that level.
+- **Test:** `tests/test_hidden_rewrites.py`.

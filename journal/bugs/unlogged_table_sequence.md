@@ -1,0 +1,8 @@
+# The sequence of an unlogged table started again
+
+- **Found by:** The independent tests of failover, histories and restores. Also reported as
+  `unlogged_identity` and `unlogged_sequence_after_restore`.
+- **Symptom:** After a crash or a restore, identity values repeated.
+- **Cause:** PostgreSQL resets an unlogged sequence, but the distributed table keeps its rows.
+- **Fix:** Such a table's sequences become logged after each statement, and in the upgrade.
+- **Test:** `tests/test_hidden_rewrites.py`, `tests/test_upgrade.py`.
