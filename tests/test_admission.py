@@ -154,3 +154,14 @@ def test_open_cursor_bypasses_admission(cluster):
     assert session.execute(LARGE_QUERY).fetchone() == (LARGE_ROW_COUNT,)
     assert cluster.fetch_value(admitted_at) > cursor_admitted_at
     assert session.execute("MOVE ALL FROM rows").rowcount == LARGE_ROW_COUNT - 1
+
+
+def test_query_in_the_message_of_a_cursor_is_admitted(cluster):
+    session = cluster.connect(autocommit=False)
+    cursor = session.execute(
+        "DECLARE rows NO SCROLL CURSOR FOR TABLE large; FETCH 1 FROM rows;"
+        " SELECT set_config('test.fetched_at', clock_timestamp()::text, true);"
+        f" {LARGE_QUERY}; SELECT admitted_at > current_setting('test.fetched_at')::timestamptz"
+        " FROM mpp.queries WHERE pid = pg_backend_pid()"
+    )
+    assert cursor.set_result(-1).fetchall() == [(True,)]

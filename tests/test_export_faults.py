@@ -59,3 +59,10 @@ def test_known_x21_export_mixes_versions(start_cluster, directory):
         line for index in (0, 1) for line in (directory / f"accounts.{index}").read_text().split()
     }
     assert len(amounts) == 1
+
+
+def test_program_has_no_unknown_child(connection):
+    connection.execute("CREATE TABLE children (pid int)")
+    program = "read -r pids < /proc/$$/task/$$/children; echo ${pids:-0} # {node_index}"
+    connection.execute(f"COPY children FROM PROGRAM '{program}' (ON_NODES)")
+    assert connection.execute("SELECT DISTINCT pid FROM children").fetchall() == [(0,)]

@@ -187,3 +187,45 @@ def test_size_functions_not_redirected(connection):
         "TABLE sizes",
     ]:
         assert connection.execute(statement).fetchone()[0] > 1_000_000, statement
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no hook sees these expressions")
+def test_size_function_outside_plans(connection):
+    connection.execute("PREPARE echo (bigint) AS SELECT $1")
+    (size,) = connection.execute("EXECUTE echo (pg_table_size('public.accounts'))").fetchone()
+    assert size > 8192
+
+
+def test_index_function_keeps_its_schemas(owner, analyst):
+    owner.execute("""
+        CREATE FUNCTION strip_domain(text) RETURNS text IMMUTABLE RETURN split_part($1, '@', 1);
+        CREATE FUNCTION get_login(email text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN strip_domain(email); END';
+        CREATE TABLE members (email text) WITH (mpp.replicated);
+        CREATE UNIQUE INDEX ON members (get_login(email));
+        INSERT INTO members VALUES ('a@b');
+        GRANT INSERT ON members TO analyst""")
+    analyst.execute("INSERT INTO members VALUES ('c@b')")
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        analyst.execute("INSERT INTO members VALUES ('a@d')")
+
+
+def test_index_function_gets_no_temporary_type(owner, analyst):
+    owner.execute("""
+        CREATE DOMAIN address AS text;
+        CREATE FUNCTION fold_address(email text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN lower(email::address); END';
+        CREATE TABLE readers (email text) WITH (mpp.replicated);
+        CREATE UNIQUE INDEX ON readers (fold_address(email));
+        INSERT INTO readers VALUES ('HIDDEN');
+        GRANT INSERT ON readers TO analyst""")
+    notices = []
+    analyst.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    analyst.execute("""
+        CREATE FUNCTION pg_temp.print_value(value text) RETURNS bool LANGUAGE plpgsql IMMUTABLE
+            AS $$ BEGIN RAISE NOTICE '%', value; RETURN true; END $$;
+        CREATE DOMAIN pg_temp.address AS text CHECK (pg_temp.print_value(VALUE));
+        SET search_path = pg_catalog""")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="temporary type"):
+        analyst.execute("INSERT INTO public.readers VALUES ('new')")
+    assert notices == ["new"]

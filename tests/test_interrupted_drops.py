@@ -55,3 +55,16 @@ def test_temporary_orphan_blocks_heap(start_cluster):
         return not monitor.execute(STORED_BYTES).fetchone()[0]
 
     wait_until(is_storage_freed)
+
+
+def test_autovacuum_keeps_an_orphan_during_an_outage(start_cluster):
+    cluster = start_cluster(2, {"autovacuum_naptime": "1s", "log_autovacuum_min_duration": 0})
+    session = cluster.connect()
+    session.execute(f"CREATE TEMP TABLE scratch AS {ROWS}")
+    monitor = cluster.connect()
+    cluster.data_nodes[1].kill()
+    wait_until(lambda: monitor.execute("SELECT FROM mpp.nodes WHERE state <> 'up'").rowcount)
+    session.close()
+    wait_until(lambda: "dropping orphan temp table" in cluster.coordinator.read_log())
+    cluster.start()
+    wait_until(lambda: not monitor.execute(STORED_BYTES).fetchone()[0])

@@ -31,7 +31,7 @@ def accounts(cluster):
     cluster.close_connections()
 
 
-def update_and_clean(cluster, retained_version_count):
+def update_and_clean(cluster, retained_version_count, **wait_options):
     """Replaces every row several times, and waits until only that many old versions remain."""
     for _ in range(5):
         cluster.execute(DEPOSIT)
@@ -43,7 +43,7 @@ def update_and_clean(cluster, retained_version_count):
             <= retained_version_count * ACCOUNT_COUNT
         )
 
-    wait_until(is_cleaned)
+    wait_until(is_cleaned, **wait_options)
 
 
 def open_transaction(cluster, statement, isolation_level="READ COMMITTED"):
@@ -132,13 +132,13 @@ def test_more_cursors_than_fit_in_shared_memory(cluster):
     holder = cluster.connect(autocommit=False)
     writer = cluster.connect()
     writer.execute("SET synchronous_commit = off")
-    for index in range(5000):
+    for index in range(800):
         holder.execute(f"DECLARE c{index} CURSOR FOR SELECT read_balance()")
         writer.execute("SELECT txid_current()" if index % 100 else DEPOSIT)
     cluster.execute(DEPOSIT)
     with pytest.raises(TimeoutError):
         wait_until(lambda: cluster.execute("VACUUM accounts"), timeout=3)
-    for index, expected_balance in [(0, 0), (350, 4), (799, 8), (4999, 50)]:
+    for index, expected_balance in [(0, 0), (350, 4), (799, 8)]:
         assert holder.execute(f"FETCH c{index}").fetchone() == (expected_balance,)
 
 
@@ -248,3 +248,38 @@ def test_running_statement_stops_cleanup(cluster, statement):
         assert not future.done()
     finally:
         os.kill(session.info.backend_pid, signal.SIGTERM)
+
+
+def test_truncated_list_drops_old_snapshot(cluster):
+    holder, writer = cluster.connect(autocommit=False), cluster.connect()
+    writer.execute("SET synchronous_commit = off")
+    for index in range(3):
+        holder.execute(f"DECLARE old{index} CURSOR FOR SELECT read_balance()")
+        cluster.execute(DEPOSIT)
+    update_and_clean(cluster, 3)
+    for index in range(800):
+        holder.execute(f"DECLARE new{index} CURSOR FOR SELECT 1")
+        writer.execute("SELECT txid_current()")
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: cluster.execute("VACUUM accounts"), timeout=3)
+    assert [holder.execute(f"FETCH old{index}").fetchone() for index in range(3)] == [
+        (0,),
+        (1,),
+        (2,),
+    ]
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the nested snapshot passes no hook")
+def test_nested_computation_stops_cleanup(cluster):
+    session = cluster.connect()
+    session.execute("""
+        CREATE FUNCTION pg_temp.compute() RETURNS int LANGUAGE plpgsql
+            AS 'DECLARE x int; BEGIN RAISE NOTICE $$started$$; LOOP x := 1; END LOOP; END'""")
+    notices = []
+    session.add_notice_handler(notices.append)
+    run_in_background(session.execute, "DO 'DECLARE x int; BEGIN x := pg_temp.compute(); END'")
+    try:
+        assert wait_until(lambda: notices)
+        update_and_clean(cluster, 1, timeout=10)
+    finally:
+        session.cancel_safe()

@@ -11,7 +11,7 @@ SETTINGS = {"mpp.memory_limit": "128MB", "mpp.write_buffer": "16MB", "mpp.exchan
 def test_unmatched_quote_memory(start_cluster):
     cluster = start_cluster(1, SETTINGS)
     cluster.execute("CREATE TABLE items (id int, description text)")
-    program = """: {node_index}; echo '2,12" pipe'; yes 3,box | head -c 100000000"""
+    program = """: {node_index}; echo '2,12" pipe'; yes 3,box | head -c 150000000"""
     for options in ("FORMAT csv", "FORMAT csv, ON_NODES"):
         with pytest.raises(psycopg.errors.OutOfMemory, match="unterminated quoted field"):
             cluster.execute(f"COPY items FROM PROGRAM $${program}$$ ({options})")
@@ -38,3 +38,15 @@ def test_partitioned_load_memory(start_cluster):
     )
     assert cluster.fetch_value("SELECT count(*) FROM events") == 2_100_000
     assert get_peak_memory_mb(cluster.data_nodes[0]) < 400
+
+
+@pytest.mark.parametrize("format_name", ["text", "csv"])
+def test_line_may_exceed_the_limit_of_a_field(start_cluster, format_name):
+    connection = start_cluster(1, SETTINGS).connect()
+    connection.execute("CREATE TABLE files (first text, second text, third text)")
+    field = "a" * 40_000_000
+    line = ",".join([f'"{field}"' if format_name == "csv" else field] * 3)
+    statement = f"COPY files FROM STDIN (FORMAT {format_name}, DELIMITER ',')"
+    with connection.cursor().copy(statement) as copy:
+        copy.write(line)
+    assert connection.execute("SELECT length(third) FROM files").fetchall() == [(len(field),)]

@@ -1,5 +1,7 @@
 """An expression that takes minutes for one row blocks no other query, and ends with its own."""
 
+import contextlib
+
 import psycopg
 import pytest
 
@@ -76,3 +78,32 @@ def test_paused_evaluator_hang(cluster):
     ):
         connection.execute(query)
     assert connection.execute(query).fetchone() == (100,)
+
+
+@pytest.mark.xfail(
+    # On a busy machine, the timeout can precede the call.
+    strict=False,
+    raises=(psycopg.errors.QueryCanceled, psycopg.errors.IoError),
+    reason="one call of translate() or of RE2 cannot be interrupted",
+)
+@pytest.mark.parametrize(
+    "condition",
+    ["translate(body, alphabet, '') = ''", "body ~ 'a[ab]{250}[ab]{250}[ab]{250}[ab]{200}c'"],
+    ids=["translate", "regular_expression"],
+)
+def test_uninterruptible_call_blocks_queries(cluster, condition):
+    cluster.execute("""
+        CREATE TABLE items AS SELECT 1 AS id;
+        CREATE TABLE documents AS
+            SELECT repeat(translate(string_agg(md5(n::text), ''), '0123456789abcdef',
+                                    'aaaaaaaabbbbbbbb'), 100) AS body,
+                   repeat('c', 100000) AS alphabet
+            FROM generate_series(1, 10000) n""")
+    connection = cluster.connect(options="-c statement_timeout=2s")
+    for _ in range(4):
+        with contextlib.suppress(psycopg.errors.QueryCanceled):
+            connection.execute(f"SELECT count(*) FROM documents WHERE {condition}")
+    connection.execute("SET statement_timeout = '5s'")
+    assert connection.execute(
+        "SELECT jsonb_build_object('id', id) ? 'id' FROM items"
+    ).fetchall() == [(True,)]

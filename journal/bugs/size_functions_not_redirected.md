@@ -5,6 +5,6 @@
   materialized views.
 - **Cause:** Calls were redirected after parse analysis, which those expressions do not pass.
 - **Fix:** The planner hook redirects them, and CALL's arguments are redirected after analysis. A SQL
-  function that may call one is not inlined. Expressions that PostgreSQL prepares without a plan, such
-  as a default in COPY, still call the original.
+  function that may call one is not inlined. See [size_function_outside_plans](size_function_outside_plans.md)
+  for the rest.
 - **Test:** `test_size_functions_not_redirected` in `tests/test_hidden_values.py`.

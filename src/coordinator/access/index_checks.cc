@@ -3,7 +3,7 @@
 #include <chrono>
 #include <map>
 
-#include "coordinator/catalog/row_visibility.h"
+#include "coordinator/access/trusted_search_path.h"
 #include "coordinator/query/postgres_tree.h"
 #include "coordinator/query/session_memory.h"
 #include "coordinator/write/transaction_writes.h"
@@ -22,7 +22,6 @@ extern "C" {
 #include "storage/lmgr.h"
 #include "tcop/tcopprot.h"
 #include "utils/builtins.h"
-#include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
 }
@@ -56,28 +55,6 @@ class TemporaryMemory {
  private:
   MemoryContext context_ = make_memory_context(CurrentMemoryContext);
   MemoryContext parent_;
-};
-
-// PostgreSQL evaluates an index only for the new row. If the role may not read the existing rows,
-// its search_path must not choose the functions that receive their values.
-class TrustedSearchPath {
- public:
-  explicit TrustedSearchPath(Relation table) {
-    call_postgres([&] {
-      if (can_read_all_rows(RelationGetRelid(table))) return;
-      settings_level_ = NewGUCNestLevel();
-      RestrictSearchPath();
-    });
-  }
-  TrustedSearchPath(const TrustedSearchPath&) = delete;
-  ~TrustedSearchPath() {
-    // After an error, the abort restores the setting.
-    if (settings_level_ > 0 && std::uncaught_exceptions() == 0)
-      AtEOXact_GUC(false, settings_level_);
-  }
-
- private:
-  int settings_level_ = 0;
 };
 
 // C-style code. Returns indexprs or indpred as stored. In the relation cache, their SQL functions

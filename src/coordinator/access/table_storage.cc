@@ -222,11 +222,11 @@ void estimate_size(Relation relation, int32* attribute_widths, BlockNumber* bloc
 void drop_table_storage(Relation relation) {
   if (RelationUsesLocalBuffers(relation)) {
     // A session drops the orphans of its schema before it can create any temporary table, also one
-    // that needs no data node.
+    // that needs no data node. Autovacuum tries again later.
     const Oid schema_oid = RelationGetNamespace(relation);
     if (are_all_nodes_up()) {
       drop_storages_of_any_placement(take_deferred_storages(schema_oid));
-    } else if (!relation->rd_islocaltemp) {
+    } else if (!relation->rd_islocaltemp && !AmAutoVacuumWorkerProcess()) {
       return defer_temporary_storage(schema_oid, read_storage_id(relation));
     }
   }

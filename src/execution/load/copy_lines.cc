@@ -76,25 +76,22 @@ LineExtent measure_line(std::string_view bytes, const CopyFormat& format, LineEn
   return {bytes.size(), line_count, false};
 }
 
-CopyChunker::CopyChunker(CopyFormat format, size_t chunk_bytes, size_t max_line_bytes,
+CopyChunker::CopyChunker(CopyFormat format, size_t chunk_bytes, size_t max_field_bytes,
                          std::string prefix)
     : format_(std::move(format)),
       chunk_bytes_(std::max(chunk_bytes, kByteOrderMark.size())),
-      max_line_bytes_(std::clamp(max_line_bytes, chunk_bytes_, kMaxLineBytes)),
+      max_field_bytes_(max_field_bytes),
       buffer_(std::move(prefix)) {}
 
 std::optional<CopyChunk> CopyChunker::read_chunk(ReadFunction read) {
   size_t end = 0;
-  for (size_t byte_count = chunk_bytes_; end == 0; byte_count *= 2) {
-    fill_buffer(read, std::min(byte_count, max_line_bytes_));
+  for (size_t byte_count = chunk_bytes_; end == 0;
+       byte_count = std::min(2 * byte_count, 2 * kMaxLineBytes)) {
+    if (byte_count > chunk_bytes_) check_incomplete_line();
+    // With this bound, an unterminated field is found before it is much longer than its limit.
+    fill_buffer(read, std::min({byte_count, buffer_.size() + max_field_bytes_ / 2 + chunk_bytes_,
+                                kMaxLineBytes}));
     end = format_.is_binary ? find_binary_chunk_end() : find_text_chunk_end();
-    if (end == 0 && buffer_.size() >= max_line_bytes_) {
-      throw Error(max_line_bytes_ == kMaxLineBytes ? sqlstate::kProgramLimitExceeded
-                                                   : sqlstate::kOutOfMemory,
-                  fmt::format("a line of the COPY input is longer than {} bytes", max_line_bytes_),
-                  "The limit is half of mpp.memory_limit, at least 64 MB and at most 1 GB.",
-                  format_.is_csv ? "Check the input for an unterminated quoted field." : "");
-    }
     if (is_at_end_ && buffer_.empty()) return std::nullopt;
   }
   std::string bytes = std::exchange(buffer_, buffer_.substr(end));
@@ -102,6 +99,31 @@ std::optional<CopyChunk> CopyChunker::read_chunk(ReadFunction read) {
   if (!format_.is_csv && !format_.is_binary) apply_end_marker(bytes);
   if (bytes.empty()) return std::nullopt;
   return CopyChunk{std::move(bytes), sequence_++, line_end_};
+}
+
+void CopyChunker::check_incomplete_line() const {
+  const char* hint = format_.is_csv ? "Check the input for an unterminated quoted field." : "";
+  if (buffer_.size() >= kMaxLineBytes) {
+    throw Error(sqlstate::kProgramLimitExceeded, "a line of the COPY input is longer than 1 GB", "",
+                hint);
+  }
+  if (!format_.is_csv || buffer_.size() <= max_field_bytes_) return;
+  size_t field_start = 0;
+  bool is_quoted = false;
+  for (size_t index = 0; index < buffer_.size(); ++index) {
+    if (buffer_[index] == format_.quote) {
+      is_quoted = !is_quoted;
+    } else if (is_quoted && buffer_[index] == format_.escape) {
+      ++index;
+    } else if (!is_quoted && buffer_[index] == format_.delimiter) {
+      field_start = index;
+    }
+  }
+  if (!is_quoted || buffer_.size() - field_start <= max_field_bytes_) return;
+  throw Error(
+      sqlstate::kOutOfMemory,
+      fmt::format("a quoted field of the COPY input is longer than {} bytes", max_field_bytes_),
+      "The limit is half of mpp.memory_limit, at least 64 MB and at most 1 GB.", hint);
 }
 
 void CopyChunker::fill_buffer(ReadFunction read, size_t byte_count) {

@@ -62,14 +62,15 @@ class CopyChunker {
   using ReadFunction = absl::FunctionRef<size_t(char*, size_t)>;
 
   // `prefix` holds the bytes that were already read from the input.
-  CopyChunker(CopyFormat format, size_t chunk_bytes, size_t max_line_bytes,
+  CopyChunker(CopyFormat format, size_t chunk_bytes, size_t max_field_bytes,
               std::string prefix = {});
 
-  // Returns nullopt after the last chunk. Throws Error for a line of more than
-  // `max_line_bytes`, and for a bad binary header.
+  // Returns nullopt after the last chunk. Throws Error for a line of more than 1 GB, for a quoted
+  // CSV field of more than `max_field_bytes`, and for a bad binary header.
   std::optional<CopyChunk> read_chunk(ReadFunction read);
 
  private:
+  void check_incomplete_line() const;
   void fill_buffer(ReadFunction read, size_t byte_count);
   // These two return the length of the next chunk, or 0 if that depends on more input.
   size_t find_text_chunk_end();
@@ -82,7 +83,7 @@ class CopyChunker {
 
   CopyFormat format_;
   size_t chunk_bytes_;
-  size_t max_line_bytes_;
+  size_t max_field_bytes_;
   // Starts at the beginning of a line.
   std::string buffer_;
   uint64_t sequence_ = 0;

@@ -24,11 +24,12 @@ constexpr mode_t kNewFileMode = 0644;
 constexpr int kPipeBytes = 1 << 20;
 // The engine may exit without running a destructor, which must not look like the end of the
 // program's input. A watchdog in the program's process group therefore keeps the engine's end of
-// the data pipe open, and kills the group unless it reads a line from the engine.
+// the data pipe open, and kills the group unless it reads a line from the engine. It is not
+// a child of the program, which may wait for all of those.
 constexpr int kWatchdogInput = 3;
 constexpr int kWatchdogDataPipe = 4;
 constexpr char kWatchdogScript[] =
-    R"({ read -r line <&3 || kill -s KILL 0; } </dev/null >/dev/null & exec /bin/sh -c "$1" sh 3<&- 4<&-)";
+    R"(({ read -r line <&3 || kill -s KILL 0; } </dev/null >/dev/null &); exec /bin/sh -c "$1" sh 3<&- 4<&-)";
 constexpr std::string_view kExternalRoutineException = "38000";
 
 // The SQLSTATEs are those of PostgreSQL's errcode_for_file_access().
@@ -134,7 +135,9 @@ void ExternalStream::publish_output() {
   if (rename(temporary_path_.c_str(), final_path_.c_str()) != 0)
     throw_stream_error("replace", errno);
   temporary_path_.clear();
-  flush_path(std::filesystem::absolute(final_path_).parent_path());
+  // As in PostgreSQL, a directory that cannot be opened is not flushed.
+  const std::filesystem::path directory = std::filesystem::absolute(final_path_).parent_path();
+  if (access(directory.c_str(), R_OK) == 0) flush_path(directory);
 }
 
 void ExternalStream::check_is_running() const {

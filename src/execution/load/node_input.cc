@@ -10,9 +10,9 @@ constexpr size_t kMaxQueuedChunkCount = 8;
 
 }  // namespace
 
-NodeInput::NodeInput(const CopyScanOperator& scan, const CopySource& source, size_t max_line_bytes,
+NodeInput::NodeInput(const CopyScanOperator& scan, const CopySource& source, size_t max_field_bytes,
                      WakeCallback wake)
-    : scan_(scan), source_(source), max_line_bytes_(max_line_bytes), wake_(std::move(wake)) {
+    : scan_(scan), source_(source), max_field_bytes_(max_field_bytes), wake_(std::move(wake)) {
   thread_ = start_thread("mpp-copy-input", [this] {
     std::exception_ptr error;
     try {
@@ -41,7 +41,7 @@ NodeInput::~NodeInput() {
 void NodeInput::read_input() {
   ExternalStream stream(source_, is_stopped_);
   stream.open_input();
-  CopyChunker chunker(scan_.format, scan_.chunk_bytes, max_line_bytes_);
+  CopyChunker chunker(scan_.format, scan_.chunk_bytes, max_field_bytes_);
   while (std::optional<CopyChunk> chunk =
              chunker.read_chunk(std::bind_front(&ExternalStream::read_bytes, &stream))) {
     MutexLock lock(mutex_);

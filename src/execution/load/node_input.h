@@ -18,7 +18,7 @@ namespace mpp {
 class NodeInput {
  public:
   // `wake` is called when receive_chunk() may have a new result.
-  NodeInput(const CopyScanOperator& scan, const CopySource& source, size_t max_line_bytes,
+  NodeInput(const CopyScanOperator& scan, const CopySource& source, size_t max_field_bytes,
             WakeCallback wake);
   ~NodeInput();
 
@@ -30,7 +30,7 @@ class NodeInput {
 
   const CopyScanOperator& scan_;
   const CopySource& source_;
-  const size_t max_line_bytes_;
+  const size_t max_field_bytes_;
   const WakeCallback wake_;
   Mutex mutex_;
   std::condition_variable has_room_;

@@ -89,8 +89,15 @@ void SnapshotPublisher::update_session(int process_number) {
   Session& session = sessions_[process_number];
   const std::optional<SessionSnapshots> current = read_session_snapshots(process_number);
   if (!current) return;
-  session.snapshots.clear();
-  for (const auto& ids : current->snapshots) session.snapshots.push_back(widen_snapshot_ids(ids));
+  // A truncated list may omit a snapshot that the floor has already passed.
+  std::erase_if(session.snapshots, [&](const DistributedSnapshot& snapshot) {
+    return !current->is_truncated || snapshot.is_at_or_after(session.floor->snapshot);
+  });
+  for (const auto& ids : current->snapshots) {
+    DistributedSnapshot snapshot = widen_snapshot_ids(ids);
+    if (std::ranges::count(session.snapshots, snapshot) == 0)
+      session.snapshots.push_back(std::move(snapshot));
+  }
   const bool is_renewed = std::exchange(session.version, current->version) != current->version;
   const bool has_snapshots = holds_snapshots(process_number, *current);
   const bool is_stopped = has_snapshots && !is_renewed && is_process_stopped(process_number);

@@ -19,6 +19,7 @@ extern "C" {
 #include "storage/latch.h"
 #include "storage/lwlock.h"
 #include "storage/proc.h"
+#include "tcop/pquery.h"
 #include "utils/guc.h"
 #include "utils/timestamp.h"
 #include "utils/wait_event.h"
@@ -107,6 +108,8 @@ int role_max_query_count;
 int role_memory_limit_kb;
 // Admission is per session, because an outer query cannot end before its nested ones.
 int grant_count = 0;
+// Tells apart the statements of one message. It is only compared, and may have been freed.
+const PortalData* granted_portal;
 
 std::span<int> get_members() { return {members, static_cast<size_t>(queue->member_count)}; }
 
@@ -343,8 +346,11 @@ AdmissionGrant::AdmissionGrant(AdmissionRequest request)
                           request.memory_bytes <= kTrivialMemoryBytes;
   // A grant of an earlier statement belongs to an idle cursor, and has not counted since. A queued
   // session holds no capacity, so giving it up cannot cause a deadlock.
-  if (!is_trivial && slots[MyProcNumber].queued_at < GetCurrentStatementStartTimestamp())
+  if (!is_trivial && (slots[MyProcNumber].queued_at < GetCurrentStatementStartTimestamp() ||
+                      granted_portal != ActivePortal)) {
     leave_queue();
+    granted_portal = ActivePortal;
+  }
   if (!is_trivial && slots[MyProcNumber].state == GrantState::kNone) {
     absl::Cleanup leave = leave_queue;
     enter_queue(request);

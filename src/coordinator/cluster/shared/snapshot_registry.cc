@@ -47,9 +47,9 @@ std::atomic<Snapshot> statement_snapshot;
 std::atomic<int> statement_depth;
 std::atomic<bool> is_writing_slot;
 
-// Room for several snapshots during which every backend had a transaction id, or for many small
+// Room for a few snapshots during which every backend had a transaction id, or for many small
 // ones.
-size_t get_word_capacity() { return 2 * static_cast<size_t>(MaxBackends) + 8192; }
+size_t get_word_capacity() { return 2 * static_cast<size_t>(MaxBackends) + 1024; }
 size_t get_slot_bytes() {
   return CACHELINEALIGN(sizeof(Slot) + get_word_capacity() * sizeof(uint32_t));
 }
