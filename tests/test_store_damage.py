@@ -98,3 +98,14 @@ def test_zeroed_layout_header_is_not_taken_for_an_upgrade(start_cluster):
     path.write_bytes(content)
     cluster.start()
     assert cluster.execute(TOTALS) == [(1000, 500500)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one damaged record makes the whole node unusable"
+)
+def test_damaged_small_segment_without_a_mirror_affects_only_its_table(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE TABLE rates AS SELECT generate_series(1, 20000) AS rate")
+    damage_record_page(cluster, b"damaged")
+    assert run_mppctl("start", "--dir", cluster.directory, check=False).returncode == 0
+    assert cluster.fetch_value("SELECT count(*) FROM rates") == 20000

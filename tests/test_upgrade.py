@@ -297,3 +297,18 @@ def test_sequence_of_an_unlogged_table_becomes_logged(upgraded, release):
     upgraded.coordinator.kill()
     upgraded.start()
     assert upgraded.fetch_value(insert) > 1
+
+
+@pytest.mark.previous_release
+def test_database_settings_do_not_affect_the_update(upgraded):
+    start_previous_release(upgraded, release="0.2.0")
+    upgraded.execute("CREATE ROLE owner")
+    for name in ("closed", "owned"):
+        upgraded.execute(f"CREATE DATABASE {name} OWNER owner")
+    upgraded.execute("ALTER DATABASE closed ALLOW_CONNECTIONS false")
+    upgraded.execute("ALTER DATABASE owned SET role = owner")
+    run_previous_mppctl(upgraded, "stop", release="0.2.0")
+    assert '"closed" allows no' in run_mppctl("start", "--dir", upgraded.directory).stderr
+    query = "SELECT installed_version = default_version FROM pg_available_extensions"
+    session = upgraded.connect(dbname="owned")
+    assert session.execute(f"{query} WHERE name = 'pg_mpp'").fetchone() == (True,)

@@ -2,9 +2,10 @@
 
 #include <unistd.h>
 
-#include <cstdlib>
 #include <new>
 #include <string_view>
+
+#include "common/memory_headroom.h"
 
 namespace mpp {
 
@@ -24,9 +25,8 @@ void install_new_handler() {
   std::set_new_handler([] {
     // The handler is not told the size. If this much is available, the request was larger.
     constexpr size_t kLargeByteCount = size_t{4} << 20;
-    void* volatile probe = std::malloc(kLargeByteCount);
-    if (probe == nullptr) exit_out_of_memory();
-    std::free(probe);
+    if (should_retry_allocation()) return;
+    if (!can_allocate(kLargeByteCount)) exit_out_of_memory();
     report_allocation_failure();
   });
 }

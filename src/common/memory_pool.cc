@@ -14,6 +14,7 @@
 #include "common/allocation_failure.h"
 #include "common/file_backed_memory.h"
 #include "common/free_ranges.h"
+#include "common/memory_headroom.h"
 #include "common/mutex.h"
 
 namespace mpp {
@@ -49,6 +50,7 @@ struct SizeClass {
 // An aligned allocation of glibc before 2.38 cannot reuse a freed block of the same size, so the
 // heap can grow with every request. The byte before the block is its offset in the allocation.
 void* create_heap_block(size_t byte_count) {
+  check_memory_headroom(byte_count);
   auto* allocation = static_cast<uint8_t*>(std::malloc(byte_count + kCacheLineBytes));
   if (allocation == nullptr) report_allocation_failure();
   const size_t offset = kCacheLineBytes - reinterpret_cast<uintptr_t>(allocation) % kCacheLineBytes;
@@ -57,6 +59,7 @@ void* create_heap_block(size_t byte_count) {
 }
 
 char* map_huge_pages(size_t byte_count) {
+  check_memory_headroom(byte_count);
   void* mapping = mmap(nullptr, byte_count + kHugePageBytes, PROT_READ | PROT_WRITE,
                        MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mapping == MAP_FAILED) report_allocation_failure();

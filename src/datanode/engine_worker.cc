@@ -9,6 +9,7 @@
 #include "common/allocation_failure.h"
 #include "common/backup_and_standby.h"
 #include "common/file_limit.h"
+#include "common/memory_headroom.h"
 #include "common/memory_pool.h"
 #include "common/thread.h"
 #include "datanode/engine_status.h"
@@ -149,6 +150,7 @@ void run_engine() {
   // PostgreSQL would PANIC when it opens the next WAL file.
   raise_file_limit();
   install_new_handler();
+  enable_memory_headroom_checks();
   install_roaring_allocator();
   prepare_directories();
   // Never destroyed; see exit_without_destructors().

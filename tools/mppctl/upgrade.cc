@@ -14,12 +14,24 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{200};
 
-// Calls `visit` with a session in each database that has the extension.
-void visit_databases(const ClusterConfig& config, const NodeConfig& node,
+constexpr char kUpdateStatement[] =
+    "SET synchronous_commit = on; ALTER EXTENSION pg_mpp UPDATE TO '" MPP_VERSION "'";
+
+// Calls `visit` with a session in each database that has the extension. Throws for a database that
+// allows no connections, unless `may_skip` is set.
+void visit_databases(const ClusterConfig& config, const NodeConfig& node, bool may_skip,
                      const std::function<void(Connection&)>& visit) {
-  for (const auto& row : connect_to_node(config, node)
-                             .execute_statement("SELECT datname FROM pg_database WHERE datname <> "
-                                                "'template0' AND datconnlimit <> -2")) {
+  for (const auto& row :
+       connect_to_node(config, node)
+           .execute_statement("SELECT datname, datallowconn FROM pg_database WHERE datname <> "
+                              "'template0' AND datconnlimit <> -2")) {
+    if (may_skip && row[1] == "f") {
+      fmt::print(stderr,
+                 "Database \"{}\" allows no connections; once it does, run ALTER EXTENSION pg_mpp "
+                 "UPDATE in it.\n",
+                 row[0]);
+      continue;
+    }
     Connection connection(node, config.password, row[0].c_str());
     if (!connection
              .execute_statement("SELECT FROM pg_catalog.pg_extension WHERE extname = 'pg_mpp'")
@@ -109,7 +121,8 @@ void recover_from_mirrors(const ClusterConfig& config, const fs::path& directory
 
 void upgrade_storages(const ClusterConfig& config, const NodeConfig& coordinator) {
   std::string descriptions;
-  visit_databases(config, coordinator, [&](Connection& connection) {
+  visit_databases(config, coordinator, false, [&](Connection& connection) {
+    connection.execute_statement(kUpdateStatement);
     descriptions += connection.fetch_value(
         "SELECT string_agg(encode(mpp.describe_storage(table_name), 'hex'), '') FROM mpp.tables");
   });
@@ -171,10 +184,8 @@ void install_extension(const Server& server, const ClusterConfig& config,
   const std::optional<std::string> version = read_file(marker);
   if (version == MPP_VERSION || is_replica(server)) return;
   if (version) {
-    visit_databases(config, server.get_node(), [](Connection& connection) {
-      connection.execute_statement(
-          "SET synchronous_commit = on; ALTER EXTENSION pg_mpp UPDATE TO '" MPP_VERSION "'");
-    });
+    visit_databases(config, server.get_node(), !version->empty(),
+                    [](Connection& connection) { connection.execute_statement(kUpdateStatement); });
   } else {
     for (const char* database : {"template1", "postgres"}) {
       Connection(server.get_node(), config.password, database)

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "common/free_ranges.h"
+#include "common/memory_headroom.h"
 #include "common/memory_pool.h"
 #include "common/mutex.h"
 #include "storage/io/segment_cache.h"
@@ -69,6 +70,7 @@ class BufferArena {
   }
 
   void reserve_region(size_t byte_count) MPP_REQUIRES(mutex_) {
+    check_memory_headroom(byte_count);
     void* region = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE,
                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (region == MAP_FAILED) throw std::bad_alloc();

@@ -10,6 +10,7 @@
 #include "common/error.h"
 #include "common/fault_point.h"
 #include "common/log.h"
+#include "common/memory_headroom.h"
 #include "storage/io/segment_source.h"
 
 namespace mpp {
@@ -104,6 +105,8 @@ void SegmentFiles::remove_file(const std::string& file_name) const {
 }
 
 void SegmentFiles::check_free_space(uint64_t byte_count) const {
+  // Small segments stay in memory.
+  check_memory_headroom(byte_count);
   if (options_.reserved_disk_bytes == 0) return;
   // No disk can write kMarginByteCount within kMeasurementPeriod. If that much was free at the last
   // measurement, small writes therefore skip the system call for that period.
