@@ -4,11 +4,12 @@ import threading
 from contextlib import contextmanager
 
 import psycopg
+import pytest
 
 from harness import wait_until
 from harness.accounts import run_in_background
 from harness.cluster import run_mppctl
-from harness.shards import wait_for_removal
+from harness.shards import list_shards, wait_for_removal
 
 ROW_COUNT = 400000
 CREATE_PARCELS = (
@@ -74,6 +75,23 @@ def test_stop_waits_for_a_read_that_cannot_be_repeated(start_cluster):
     assert node.get_pid() is None
 
 
+def test_stop_refuses_to_take_the_last_replica(start_cluster):
+    cluster = start_cluster(3, has_mirrors=True)
+    cluster.execute(CREATE_PARCELS)
+    stale, last = cluster.data_nodes[:2]
+    stale.kill()
+    wait_for_removal(cluster, stale)
+    shards = list_shards(cluster, last)
+    result = run_mppctl(
+        "stop", "--dir", cluster.directory, "--node=data1", "--timeout=5", check=False
+    )
+    assert "no node was stopped" in result.stderr
+    assert list_shards(cluster, last) == shards
+    cluster.start(stale)
+    cluster.stop(last)
+    assert cluster.fetch_value("SELECT count(*) FROM parcels") == ROW_COUNT
+
+
 def test_shrinking_fails_no_cursor(start_cluster):
     cluster = start_cluster(3)
     cluster.execute(CREATE_PARCELS)
@@ -82,7 +100,7 @@ def test_shrinking_fails_no_cursor(start_cluster):
     rows = repeatable.execute("FETCH 10 FROM export").fetchall()
     unrepeatable = open_cursor(cluster, "TABLE parcels", 100000)
     arguments = ("resize", "--dir", cluster.directory, "--nodes=2", "--timeout=8")
-    wait_until(lambda: "reads from it" in run_mppctl(*arguments, check=False).stderr, timeout=20)
+    wait_until(lambda: "reads from it" in run_mppctl(*arguments, check=False).stderr)
     assert unrepeatable.execute("MOVE ALL IN export").rowcount == ROW_COUNT - 100000
     cluster.resize(2)
     rows += repeatable.execute("FETCH ALL FROM export").fetchall()
@@ -135,3 +153,21 @@ def test_write_to_a_replicated_table_waits_for_the_failover_of_its_source(start_
     wait_until(lambda: cluster.execute("SELECT 1 FROM mpp.nodes WHERE state = 'down'"))
     cluster.execute("INSERT INTO copies SELECT id FROM parcels")
     assert cluster.fetch_value("SELECT count(*) FROM copies") == ROW_COUNT
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="an open transaction's rows and locks exist only on its leaders, which so cannot change",
+)
+def test_returned_node_regains_its_leaderships_beside_an_open_writer(start_cluster):
+    cluster = start_cluster(2, has_mirrors=True)
+    node = cluster.data_nodes[0]
+    cluster.execute("CREATE TABLE scans (id int) WITH (mpp.distributed_by = 'id')")
+    cluster.stop(node)
+    writer = cluster.connect(autocommit=False)
+    writer.execute("INSERT INTO scans SELECT generate_series(1, 1000)")
+    cluster.start(node)
+    result = run_mppctl("rebalance", "--dir", cluster.directory, "--timeout=3", check=False)
+    writer.commit()
+    assert result.returncode == 0, result.stderr

@@ -287,7 +287,8 @@ def test_damaged_copy_does_not_replace_an_intact_one(cluster):
     flip_middle_bit(list_segment_files(damaged)[0])
     intact.kill()
     wait_for_removal(cluster, intact)
-    cluster.restart(damaged)
+    cluster.stop(damaged, is_immediate=True)
+    cluster.start(damaged)
     with pytest.raises(psycopg.errors.DataCorrupted):
         cluster.execute(BULK_SUM)
     cluster.start(intact)

@@ -26,6 +26,7 @@ struct Hello {
   NodeIndex node_index = 0;
   bool is_encryption_required = false;
   Digest nonce{};
+  // From a data node, that of its connected coordinator, or zeros.
   CoordinatorIdentity coordinator;
 };
 
@@ -34,11 +35,12 @@ std::string describe_node(NodeIndex node_index) {
                                          : fmt::format("data node {}", node_index);
 }
 
-Hello make_hello(const tcp::socket& socket, const MeshOptions& options) {
+Hello make_hello(const tcp::socket& socket, const MeshOptions& options,
+                 const HandshakeOptions& handshake_options) {
   Hello hello{.node_index = options.node_index,
               .is_encryption_required = options.is_loopback_encrypted ||
                                         !socket.remote_endpoint().address().is_loopback(),
-              .coordinator = options.coordinator};
+              .coordinator = handshake_options.connected_coordinator.value_or(options.coordinator)};
   if (RAND_bytes(hello.nonce.data(), hello.nonce.size()) != 1) {
     throw_error(sqlstate::kInternalError, "could not generate a random nonce");
   }
@@ -80,6 +82,12 @@ void validate_hello(const Hello& peer, const Hello& own, const HandshakeOptions&
   if (!expected_index && !may_connect) {
     throw_error(kCode, "the peer is {}, which does not connect to {}",
                 describe_node(peer.node_index), describe_node(own.node_index));
+  }
+  // A removed node that still runs must not displace the node that has taken its index.
+  if (!expected_index && peer.node_index != kCoordinatorIndex && own.coordinator.epoch_id != 0 &&
+      peer.coordinator.epoch_id == 0) {
+    throw_error(sqlstate::kConnectionFailure, "{} has no connection to a coordinator",
+                describe_node(peer.node_index));
   }
 }
 
@@ -160,7 +168,7 @@ asio::awaitable<HandshakeResult> run_handshake(tcp::socket& socket, const MeshOp
                                                HandshakeOptions handshake_options) {
   const bool is_client =
       handshake_options.expected_peer_index || options.node_index == kCandidateIndex;
-  const Hello own = make_hello(socket, options);
+  const Hello own = make_hello(socket, options, handshake_options);
   const std::string own_bytes = serialize(own);
   std::string peer_bytes(own_bytes.size(), '\0');
   co_await asio::async_write(socket, asio::buffer(own_bytes), use_awaitable);

@@ -216,6 +216,20 @@ TEST_P(MeshTest, OnlyAHigherTimelineDisplacesACoordinator) {
   coordinator.wait_for(&TestNode::disconnections);
 }
 
+TEST_P(MeshTest, NodeWithoutACoordinatorDoesNotDisplaceItsSuccessor) {
+  TestNode first(make_options(0));
+  const TestNode successor(make_options(1));
+  MeshOptions options = make_options(kCoordinatorIndex);
+  options.coordinator = {.timeline = 1, .epoch_id = 1};
+  const TestNode coordinator(options);
+  first.wait_for(&TestNode::connections, 2);
+  options = make_options(1);
+  options.data_nodes[1].port = 0;
+  TestNode removed(options);
+  removed.wait_for(&TestNode::failures, 3);
+  EXPECT_THAT(first.wait_for(&TestNode::disconnections, 0), testing::IsEmpty());
+}
+
 TEST_P(MeshTest, DeliversMessagesOfConcurrentThreadsInOrder) {
   constexpr size_t kThreadCount = 4;
   constexpr size_t kMessageCount = 300;

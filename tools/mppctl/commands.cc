@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "mppctl/activity.h"
+#include "mppctl/handover.h"
 #include "mppctl/shards.h"
 #include "mppctl/standby.h"
 #include "mppctl/upgrade.h"
@@ -88,6 +89,7 @@ void stop_cluster(const Options& options) {
   if (!options.is_immediate && std::ranges::none_of(servers, is_acting_coordinator)) {
     constexpr int kMaxHandoverSeconds = 30;
     hand_over_shards(update_node_list(read_stored_config(options), options), servers,
+                     /*keeps_last_replicas=*/!options.node_names.empty(),
                      Clock::now() + std::chrono::seconds(
                                         std::min(options.timeout_seconds, kMaxHandoverSeconds)));
   }

@@ -1,7 +1,5 @@
 #include "mppctl/shards.h"
 
-#include <absl/strings/str_join.h>
-
 #include <algorithm>
 #include <limits>
 #include <thread>
@@ -69,33 +67,6 @@ Rows CoordinatorClient::execute_statement(const std::string& statement,
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     if (std::optional<Rows> rows = try_execute(statement)) return std::move(*rows);
     if (Clock::now() >= deadline) throw_error("{}", last_error_);
-  }
-}
-
-void hand_over_shards(const ClusterConfig& config, const std::vector<Server>& servers,
-                      Clock::time_point deadline) {
-  const std::vector<size_t> indexes = list_data_indexes(servers);
-  if (indexes.empty() || config.mirror_count == 0) return;
-  const std::string query = fmt::format(
-      "SELECT bool_and(mpp.announce_node_stop(node_index)) FROM mpp.nodes WHERE state = 'up' AND "
-      "node_index IN ({})",
-      absl::StrJoin(indexes, ", "));
-  CoordinatorClient coordinator(config);
-  const auto is_complete = [&] {
-    try {
-      const std::optional<Rows> rows = coordinator.try_execute(query);
-      return rows ? rows != Rows{{"f"}} : !coordinator.has_answered();
-    } catch (const PasswordError& error) {
-      throw_error(
-          "{}No node was stopped, because their shards cannot be handed over. Pass the current "
-          "password with --config, or use --immediate.",
-          error.what());
-    }
-  };
-  if (!wait_until(is_complete, deadline)) {
-    fmt::print(stderr,
-               "Not all shards were handed over in time. Their open transactions will fail, and "
-               "those without another replica are unavailable until the next start.\n");
   }
 }
 

@@ -37,11 +37,6 @@ class CoordinatorClient {
 // Returns the indexes of the running data nodes among `servers`.
 std::vector<size_t> list_data_indexes(const std::vector<Server>& servers);
 
-// Moves the leaderships and votes of the data nodes among `servers` to other replicas, so that
-// their stop fails no transaction. Gives up at the deadline, or if no coordinator answers.
-void hand_over_shards(const ClusterConfig& config, const std::vector<Server>& servers,
-                      Clock::time_point deadline);
-
 // Prints progress until every shard has its planned size, replicas and leader, and no obsolete
 // replica is left. Throws if there is no progress for `timeout`.
 void wait_for_balance(const ClusterConfig& config, std::chrono::seconds timeout);

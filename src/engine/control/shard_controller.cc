@@ -525,6 +525,7 @@ ControlSummary ShardController::make_summary() const {
                        targets[0] == shard->get_leader_node() &&
                        is_fully_replicated(layout, *shard) && get_split_ranges(*shard).empty();
     for (const ReplicaLocation replica : shard->replicas) {
+      is_balanced &= is_healthy(shard->id, replica);
       summary.nodes[replica.node_index].has_replaceable_replica |= std::ranges::any_of(
           shard->replicas,
           [&](ReplicaLocation other) { return other != replica && is_healthy(shard->id, other); });

@@ -58,8 +58,9 @@ class Adoption {
     return true;
   }
 
-  void install_outputs(const SegmentBuilder& builder) {
-    if (outputs_.empty()) return;
+  // Returns false if cleanup has removed an input meanwhile.
+  bool try_install_outputs(const SegmentBuilder& builder) {
+    if (outputs_.empty()) return true;
     for (const auto& [segment_id, input] : inputs_) {
       const SegmentMetadata& metadata = input.stored->metadata;
       if (input.dead_positions.cardinality() == metadata.row_count) continue;
@@ -67,7 +68,8 @@ class Adoption {
                         std::back_inserter(outputs_));
     }
     const NodeStore::Lock lock = store_.acquire_lock();
-    if (Table* table = store_.find_table(table_id_)) table->install_merged_segments(outputs_);
+    Table* table = store_.find_table(table_id_);
+    return table == nullptr || table->install_merged_segments(outputs_);
   }
 
  private:
@@ -95,8 +97,7 @@ bool try_adopt_segments(NodeStore& store, const SegmentBuilder& builder, TableId
   for (const auto& stored : segments) {
     if (!adoption.try_add_output(stored)) return false;
   }
-  adoption.install_outputs(builder);
-  return true;
+  return adoption.try_install_outputs(builder);
 }
 
 }  // namespace mpp

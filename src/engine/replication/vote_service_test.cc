@@ -119,6 +119,20 @@ TEST_F(VoteServiceTest, FilesOfALoadReachTheFollowerBeforeTheCommit) {
   expect_same_rows(follower, take_snapshot());
 }
 
+TEST_F(VoteServiceTest, VoteWithoutWritesEndsWithoutAnOutcome) {
+  const TransactionContext empty = begin();
+  prepare_on_both(empty);
+  const TransactionContext writer = begin();
+  insert(writer, {{1, 0}});
+  prepare_on_both(writer);
+  for (const TransactionContext& transaction : {empty, writer}) settle(transaction, true);
+  follower.restart();
+  const auto reply = follower.call<SynchronizeNodeReply>(
+      SynchronizeNode{{.epoch_id = 1}, {.floor = take_snapshot()}});
+  ASSERT_EQ(reply.undecided_transactions.size(), 1);
+  EXPECT_EQ(reply.undecided_transactions[0].gxid, writer.gxid);
+}
+
 TEST_F(VoteServiceTest, FollowerReportsALostWriteSet) {
   const TransactionContext transaction = begin();
   insert(transaction, {{1, 0}});

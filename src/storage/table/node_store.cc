@@ -219,6 +219,14 @@ void NodeStore::shrink_coverage(const LiveSnapshots& live_snapshots) {
 void NodeStore::synchronize(const LiveSnapshots& live_snapshots) {
   shrink_coverage(live_snapshots);
   for (const Gxid gxid : participant_.find_abandoned(coverage_.floor)) settle(gxid, false);
+  // The outcome of a vote without writes changes nothing here. If the node was unlisted meanwhile,
+  // the coordinator may no longer know it.
+  std::vector<Gxid> empty_gxids;
+  for (const auto& [gxid, entry] : participant_.get_entries()) {
+    if (coverage_.floor.is_finished(gxid) && list_written_replicas(gxid).empty())
+      empty_gxids.push_back(gxid);
+  }
+  for (const Gxid gxid : empty_gxids) settle(gxid, false);
   participant_.synchronize(coverage_.floor);
   write_node_record();
 }

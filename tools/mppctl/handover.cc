@@ -1,0 +1,85 @@
+#include "mppctl/handover.h"
+
+#include <absl/strings/str_join.h>
+
+#include "mppctl/shards.h"
+
+namespace mppctl {
+namespace {
+
+// This host's stored configuration may be older than the cluster's mirrors.
+constexpr char kMirrorQuery[] = R"(
+    SELECT bool_and(replica_count > 1) FROM (
+        SELECT count(*) AS replica_count FROM mpp.shards
+        WHERE shard >= 0 AND state <> 'obsolete' GROUP BY shard))";
+
+constexpr char kAnnouncementQuery[] = R"(
+    SELECT bool_and(mpp.announce_node_stop(node_index)) FROM mpp.nodes
+    WHERE state = 'up' AND node_index IN ({}))";
+
+// For each shard that lists a stopped node: whether a remaining node has a synchronized replica,
+// whether one has or will have it, and whether a stopped node is a follower.
+constexpr char kListedShardsQuery[] = R"(
+    WITH replicas AS (
+        SELECT shards.*, node_index IN ({}) AS is_stopped,
+               shards.state IN ('synchronized', 'damaged') AS is_listed
+        FROM mpp.shards JOIN mpp.nodes ON name = node
+        WHERE nodes.state = 'up' AND shards.state <> 'obsolete' AND shard >= 0
+          AND (SELECT count(*) FROM mpp.nodes) > 1)
+    SELECT shard, bool_or(NOT is_stopped AND state = 'synchronized'), bool_or(NOT is_stopped),
+           bool_or(is_stopped AND is_listed AND NOT is_leader)
+    FROM replicas GROUP BY shard HAVING bool_or(is_stopped AND is_listed) ORDER BY shard)";
+
+[[noreturn]] void refuse_stop(const std::string& shard) {
+  throw_error(
+      "no node was stopped, because no other running node has a synchronized replica of shard {}; "
+      "start the nodes that mpp.shards shows as stale, stop the coordinator first, or use "
+      "--immediate",
+      shard);
+}
+
+void run_handover(const ClusterConfig& config, const std::string& index_list,
+                  bool keeps_last_replicas, Clock::time_point deadline) {
+  CoordinatorClient coordinator(config);
+  if (config.mirror_count == 0 && coordinator.try_execute(kMirrorQuery) != Rows{{"t"}}) return;
+  const auto list_guarded_shards = [&] {
+    if (!keeps_last_replicas) return Rows();
+    return coordinator.try_execute(fmt::format(kListedShardsQuery, index_list)).value_or(Rows());
+  };
+  // The announcement would already cost the other shards a replica.
+  for (const auto& row : list_guarded_shards()) {
+    if (row[2] == "f") refuse_stop(row[0]);
+  }
+  const auto is_complete = [&] {
+    const auto rows = coordinator.try_execute(fmt::format(kAnnouncementQuery, index_list));
+    return rows ? rows != Rows{{"f"}} && list_guarded_shards().empty()
+                : !coordinator.has_answered();
+  };
+  if (wait_until(is_complete, deadline)) return;
+  // A follower stays listed only if its leader is not usable, as when it is being stopped too.
+  for (const auto& row : list_guarded_shards()) {
+    if (row[1] == "f" || row[3] == "t") refuse_stop(row[0]);
+  }
+  fmt::print(stderr,
+             "Not all shards were handed over in time. Their open transactions will fail, and "
+             "those without another replica are unavailable until the next start.\n");
+}
+
+}  // namespace
+
+void hand_over_shards(const ClusterConfig& config, const std::vector<Server>& servers,
+                      bool keeps_last_replicas, Clock::time_point deadline) {
+  const std::vector<size_t> indexes = list_data_indexes(servers);
+  if (indexes.empty()) return;
+  try {
+    run_handover(config, absl::StrJoin(indexes, ", "), keeps_last_replicas, deadline);
+  } catch (const PasswordError& error) {
+    if (config.mirror_count == 0) return;
+    throw_error(
+        "{}No node was stopped, because their shards cannot be handed over. Pass the current "
+        "password with --config, or use --immediate.",
+        error.what());
+  }
+}
+
+}  // namespace mppctl
