@@ -75,6 +75,7 @@ def test_old_disk_does_not_serve_from_a_stale_replica(start_cluster, is_current_
     create_accounts(cluster)
     old_disk = coordinator.copy_disk()
     remove_node(cluster, stale_node)
+    coordinator.destroy()
     current_disk = coordinator.copy_disk("current_disk")
     coordinator.restore_disk(old_disk)
     if not is_current_node_running:
@@ -110,6 +111,19 @@ def test_standby_that_lacks_only_the_last_heap_commit_is_not_promoted(hosts):
     hosts.run("start", hosts.standby)
     refusal = hosts.run("promote", hosts.standby, "--timeout=3", check=False)
     assert "did not get enough votes" in refusal.stderr
+
+
+def test_disk_that_lacks_only_a_prepared_transaction_is_refused(start_cluster):
+    cluster = start_cluster(1, {"max_prepared_transactions": 1})
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; CREATE SCHEMA prepared")
+        cluster.execute("CREATE SCHEMA later")
+        stop_resolver(cluster.coordinator)
+        old_disk = cluster.coordinator.copy_disk()
+        connection.execute("PREPARE TRANSACTION 'schema'")
+    cluster.kill()
+    cluster.coordinator.restore_disk(old_disk)
+    assert "old copy" in run_mppctl("start", "--dir", cluster.directory, check=False).stderr
 
 
 @pytest.mark.parametrize("command", ["detach-standby", "stop"])

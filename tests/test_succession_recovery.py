@@ -1,5 +1,7 @@
 """From every stored state of the coordinator's pair, one command brings the cluster back."""
 
+from contextlib import ExitStack, closing, suppress
+
 import psycopg
 import pytest
 
@@ -74,7 +76,7 @@ def test_query_on_the_standby_does_not_delay_the_promotion(hosts):
     hosts.set_setting("max_standby_streaming_delay", "-1")
     hosts.set_setting("max_standby_archive_delay", "-1")
     wait_for_replay(hosts)
-    with hosts.connect(hosts.standby) as reader:
+    with closing(hosts.connect(hosts.standby)) as reader:
         reader.execute("BEGIN; TABLE notes")
         hosts.execute("ALTER TABLE notes ADD COLUMN body text")
         hosts.coordinator.kill()
@@ -83,9 +85,11 @@ def test_query_on_the_standby_does_not_delay_the_promotion(hosts):
     assert hosts.execute("SELECT body FROM notes") == []
 
 
-@pytest.mark.parametrize("is_coordinator_lost", [False, True])
-def test_standby_starts_after_a_checkpoint_with_many_savepoints(hosts, is_coordinator_lost):
-    with hosts.connect() as loader:
+@pytest.mark.parametrize("remedy", ["coordinator_start", "command", "delay"])
+def test_standby_starts_after_a_checkpoint_with_many_savepoints(hosts, remedy):
+    if remedy == "delay":
+        hosts.execute("ALTER SYSTEM SET mpp.promotion_delay = '500ms'", hosts.standby)
+    with closing(hosts.connect()) as loader:
         loader.execute("BEGIN" + "; SAVEPOINT batch; INSERT INTO notes VALUES (1)" * 100)
         hosts.execute("CHECKPOINT")
         wait_for_replay(hosts)
@@ -93,8 +97,10 @@ def test_standby_starts_after_a_checkpoint_with_many_savepoints(hosts, is_coordi
         hosts.coordinator.kill()
         hosts.standby.kill()
     hosts.run("start", hosts.standby, "--timeout=1", check=False)
-    if is_coordinator_lost:
+    if remedy == "command":
         hosts.promote()
+    elif remedy == "delay":
+        swap_roles(hosts)
     else:
         hosts.run("start", hosts.coordinator, "--timeout=60")
         hosts.wait_for_attachment()
@@ -166,3 +172,31 @@ def test_coordinator_whose_succession_worker_hangs_redirects_new_clients(hosts):
     with hosts.coordinator.pause("pg_mpp succession"):
         wait_until(is_reported_as_standby)
     wait_until(lambda: not is_reported_as_standby())
+
+
+def test_other_replicas_leave_the_standby_its_wal_senders(hosts):
+    hosts.standby.kill()
+    coordinator = hosts.coordinator
+    parameters = f"host=127.0.0.1 port={coordinator.port} user=postgres password=password"
+    with ExitStack() as connections:
+        with pytest.raises(psycopg.OperationalError, match="reserved for the standby"):
+            for _ in range(8):
+                connections.enter_context(psycopg.connect(f"{parameters} replication=database"))
+        hosts.run("start", hosts.standby)
+        hosts.execute(DEPOSIT)
+    assert hosts.fetch_balance() == 2
+
+
+def test_standby_is_attached_without_alter_system(start_cluster):
+    cluster = start_cluster(1, {"allow_alter_system": "off"})
+    cluster.add_standby()
+    assert cluster.fetch_value("SELECT state FROM mpp.standby") == "attached"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a commit does not await the replay")
+def test_query_on_the_standby_sees_every_acknowledged_commit(hosts):
+    wait_for_replay(hosts)
+    with hosts.connect(hosts.standby) as reader, hosts.standby.pause("startup"):
+        hosts.execute("INSERT INTO notes VALUES (1)")
+        with suppress(psycopg.OperationalError):
+            assert reader.execute("SELECT id FROM notes").fetchall() == [(1,)]

@@ -4,7 +4,7 @@
 - **Symptom:** It never accepted connections, and could not be promoted.
 - **Cause:** It needed more WAL to accept sessions, and the coordinator sent none before a session
   had answered.
-- **Fix:** The stream's own connection carries the comparison. If the coordinator is lost, `mppctl
-  promote` ends the recovery and then holds the election.
+- **Fix:** The stream's own connection carries the comparison. If the coordinator is lost, `mppctl promote`, or the WAL receiver after the
+  promotion delay, ends the recovery and then holds the election.
 - **Test:** `tests/test_succession_recovery.py`,
   `test_standby_starts_after_a_checkpoint_with_many_savepoints`.

@@ -264,6 +264,20 @@ void check_replacement(const Server& server, const NodeConfig& source, Connectio
   }
 }
 
+// Does nothing for the address that the coordinator already uses, because its configuration may
+// forbid ALTER SYSTEM.
+void set_standby_address(Connection& connection, const NodeConfig& standby) {
+  const std::string address = fmt::format("host={} port={}", standby.host, standby.port);
+  std::string current = connection.fetch_value(fmt::format("SHOW {}", mpp::kStandbyAddressSetting));
+  if (current.empty()) current = connection.fetch_value("SHOW primary_conninfo");
+  if ((current + " ").starts_with(address + " ")) return;
+  const std::optional<std::string> statement =
+      connection.fetch_bytes("SELECT format('ALTER SYSTEM SET %s = %L', $1::text, $2::text)",
+                             {mpp::kStandbyAddressSetting, address});
+  connection.execute_statement(statement.value().c_str());
+  connection.execute_statement("SELECT pg_reload_conf()");
+}
+
 // Ends the standby's replication, and the retention of WAL for it.
 void drop_replication_slot(Connection& connection, Clock::time_point deadline) {
   const std::string statements = fmt::format(
@@ -414,12 +428,7 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
   // If either has been promoted meanwhile, the source loses, and nothing is overwritten.
   win_election(config, source, *connection, is_forced, context.deadline);
   check_replacement(server, source, *connection, context.deadline);
-  const std::optional<std::string> address_statement = connection->fetch_bytes(
-      "SELECT format('ALTER SYSTEM SET %s = %L', $1::text, $2::text)",
-      {mpp::kStandbyAddressSetting,
-       fmt::format("host={} port={}", server.get_node().host, server.get_node().port)});
-  connection->execute_statement(address_statement.value().c_str());
-  connection->execute_statement("SELECT pg_reload_conf()");
+  set_standby_address(*connection, server.get_node());
   fs::remove(server.get_data_directory() / kAttachedFileName);
   server.stop(true, context.deadline);
   server.check_ports();

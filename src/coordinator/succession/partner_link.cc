@@ -21,9 +21,6 @@ constexpr int kMaxSilentIntervalCount = 15;
 // The same for the TCP handshake. TCP would repeat it only after a second, which is all that the
 // default mpp.promotion_delay leaves after a partition of 10 s.
 constexpr int kMaxConnectIntervalCount = 4;
-// Without the timeout, each loss of this machine would leave the partner an idle WAL sender.
-constexpr char kLinkParameters[] =
-    " replication=true application_name=mpp_link options='-c idle_session_timeout=5s'";
 
 using Result = std::unique_ptr<PGresult, decltype(&PQclear)>;
 
@@ -82,8 +79,12 @@ void PartnerLink::keep_connected() {
 }
 
 void PartnerLink::poll_partner(const std::string& connection_string) {
-  const std::unique_ptr<PGconn, decltype(&PQfinish)> connection(
-      PQconnectStart((connection_string + kLinkParameters).c_str()), PQfinish);
+  // Without the timeout, each loss of this machine would leave the partner an idle WAL sender.
+  const std::string parameters =
+      fmt::format("{} replication=true application_name={} options='-c idle_session_timeout=5s'",
+                  connection_string, kLinkName);
+  const std::unique_ptr<PGconn, decltype(&PQfinish)> connection(PQconnectStart(parameters.c_str()),
+                                                                PQfinish);
   for (auto step = PGRES_POLLING_WRITING; step != PGRES_POLLING_OK;
        step = PQconnectPoll(connection.get())) {
     check_connection(PQstatus(connection.get()) != CONNECTION_BAD, connection.get());

@@ -10,6 +10,9 @@ struct pg_conn;
 
 namespace mpp {
 
+// The application_name of the link.
+inline constexpr char kLinkName[] = "mpp_link";
+
 // A thread that reads the partner's status ten times a second, and once per confirmation round.
 class PartnerLink {
  public:

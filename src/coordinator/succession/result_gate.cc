@@ -199,7 +199,10 @@ void request_utility_confirmation(PlannedStmt* plan) {
   const Node* statement = plan->utilityStmt;
   if (IsA(statement, TransactionStmt)) {
     const TransactionStmtKind kind = reinterpret_cast<const TransactionStmt*>(statement)->kind;
-    if (kind != TRANS_STMT_COMMIT_PREPARED && kind != TRANS_STMT_ROLLBACK_PREPARED) return;
+    // In a transaction block, PostgreSQL refuses both.
+    if ((kind != TRANS_STMT_COMMIT_PREPARED && kind != TRANS_STMT_ROLLBACK_PREPARED) ||
+        IsTransactionBlock())
+      return;
     track_commit_phase(true);
     return call_cpp(prepare_two_phase_decision);
   }

@@ -2,11 +2,13 @@
 
 #include <absl/strings/strip.h>
 
+#include <algorithm>
 #include <cinttypes>
 #include <csignal>
 #include <span>
 
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/succession/partner_link.h"
 #include "coordinator/succession/wal_fingerprint.h"
 #include "postgres/error_boundary.h"
 #include "postgres/replication_queue.h"
@@ -27,11 +29,15 @@ namespace {
 
 // The standby's token, and the position and checksum of its last record.
 constexpr char kOriginSetting[] = "mpp.stream_origin";
+// For the standby's stream and its status link.
+constexpr int kReservedSenderCount = 2;
 
 struct Stream {
   std::atomic<pid_t> pid;
   // 0 for a connection that is not a standby's stream.
   std::atomic<uint64_t> token;
+  // Whether it is neither such a stream nor the partner's status link.
+  std::atomic<bool> is_foreign;
 };
 
 uint64_t own_token;
@@ -41,6 +47,7 @@ std::span<Stream> streams;
 ClientAuthentication_hook_type previous_client_authentication;
 WalReceiverFunctionsType receiver_functions;
 walrcv_connect_fn connect_receiver;
+void (*report_connection_failure)();
 
 // The startup process requests a stream only after it has replayed all WAL that the standby has.
 WalReceiverConn* connect_with_origin(const char* parameters, bool is_replication, bool is_logical,
@@ -50,8 +57,10 @@ WalReceiverConn* connect_with_origin(const char* parameters, bool is_replication
     parameters = psprintf("%s options='-c %s=%" PRIu64 ",%" PRIu64 ",%u'", parameters,
                           kOriginSetting, own_token, record.position, record.checksum);
   }
-  return connect_receiver(parameters, is_replication, is_logical, needs_password, name,
-                          error_message);
+  WalReceiverConn* connection =
+      connect_receiver(parameters, is_replication, is_logical, needs_password, name, error_message);
+  if (connection == nullptr && AmWalReceiverProcess()) call_cpp(report_connection_failure);
+  return connection;
 }
 
 // Returns the stream's token, or 0. Throws if the connection must be refused.
@@ -78,15 +87,39 @@ uint64_t check_stream_origin(const Port& port) {
               record.position >> 32, static_cast<uint32_t>(record.position));
 }
 
+std::span<WalSnd> list_wal_senders() {
+  return {WalSndCtl->walsnds, static_cast<size_t>(max_wal_senders)};
+}
+
+// Without a WAL sender for its status link, the standby would replace a healthy coordinator.
+void check_reserved_senders() {
+  const auto is_running_foreign = [](const Stream& stream) {
+    return stream.is_foreign &&
+           std::ranges::count(list_wal_senders(), stream.pid.load(), &WalSnd::pid) > 0;
+  };
+  if (std::ranges::count_if(streams, is_running_foreign) + kReservedSenderCount < max_wal_senders)
+    return;
+  ereport(
+      FATAL, errcode(ERRCODE_TOO_MANY_CONNECTIONS),
+      errmsg("the remaining %d of max_wal_senders (%d) are reserved for the standby coordinator",
+             kReservedSenderCount, max_wal_senders));
+}
+
 void register_stream(Port* port, int status) {
   if (previous_client_authentication != nullptr) previous_client_authentication(port, status);
   if (status != STATUS_OK || !am_walsender) return;
   // The WAL senders have the last process numbers.
   Stream& stream = streams[MaxBackends - 1 - MyProcNumber];
+  for (Stream& other : streams) {
+    if (other.pid == MyProcPid) other.pid = 0;
+  }
   stream.token = 0;
   stream.pid = MyProcPid;
-  if (am_db_walsender || RecoveryInProgress()) return;
-  stream.token = call_cpp([&] { return check_stream_origin(*port); });
+  if (!am_db_walsender && !RecoveryInProgress())
+    stream.token = call_cpp([&] { return check_stream_origin(*port); });
+  stream.is_foreign = stream.token == 0 && (port->application_name == nullptr ||
+                                            strcmp(port->application_name, kLinkName) != 0);
+  if (stream.is_foreign) check_reserved_senders();
 }
 
 uint64_t find_stream_token(pid_t pid) {
@@ -96,13 +129,10 @@ uint64_t find_stream_token(pid_t pid) {
   return 0;
 }
 
-std::span<WalSnd> list_wal_senders() {
-  return {WalSndCtl->walsnds, static_cast<size_t>(max_wal_senders)};
-}
-
 }  // namespace
 
-void initialize_stream_gate() {
+void initialize_stream_gate(void (*on_connection_failure)()) {
+  report_connection_failure = on_connection_failure;
   static char* unused_value;
   DefineCustomStringVariable(kOriginSetting, "Identity of a standby coordinator's WAL stream.",
                              nullptr, &unused_value, "", PGC_BACKEND,

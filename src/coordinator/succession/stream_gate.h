@@ -15,8 +15,9 @@
 
 namespace mpp {
 
-// Called from _PG_init.
-void initialize_stream_gate();
+// Called from _PG_init. A standby's WAL receiver calls `on_connection_failure` if it cannot
+// connect.
+void initialize_stream_gate(void (*on_connection_failure)());
 
 // Returns the token of this run of the server.
 uint64_t get_stream_token();

@@ -41,6 +41,7 @@ extern "C" {
 #include "storage/ipc.h"
 #include "utils/fmgrprotos.h"
 #include "utils/guc.h"
+#include "utils/timestamp.h"
 }
 
 namespace mpp {
@@ -135,6 +136,23 @@ std::unique_ptr<CandidateClient> start_requests(const std::vector<Voter>& voters
     options.data_nodes.push_back({.host = voter.host, .port = voter.port});
   }
   return std::make_unique<CandidateClient>(std::move(options), serialize(request));
+}
+
+void request_promotion() {
+  call_postgres([] { DirectFunctionCall2(pg_promote, BoolGetDatum(false), Int32GetDatum(1)); });
+}
+
+// After a checkpoint during a transaction with many savepoints, PostgreSQL starts neither sessions
+// nor the worker until the coordinator has sent more WAL. If the coordinator is lost, the recovery
+// must therefore end before the election.
+void end_recovery_without_sessions() {
+  const int64_t elapsed_ms = TimestampDifferenceMilliseconds(PgStartTime, GetCurrentTimestamp());
+  if (HotStandbyActive() || promotion_delay_ms == 0 ||
+      elapsed_ms < int64_t{promotion_delay_ms} * kStartupDelayFactor)
+    return;
+  const std::vector<ElectionRecord> records = read_state(true).records;
+  if (!records.empty() && records.back().voters.size() >= kMinAutomaticVoterCount)
+    request_promotion();
 }
 
 // An old disk may not know the partner as its standby, and the nodes refuse its connections.
@@ -245,8 +263,7 @@ class SuccessionWorker final : SuccessionEnvironment {
         get_history_state() != HistoryState::kConfirmed)
       return false;
     const std::optional<uint64_t> standby_position = select_confirming_stream(standby_token_);
-    // An attached standby has every acknowledged commit, and this server has all its WAL.
-    if (standby_position && is_attached) confirm_history();
+    if (standby_position && is_attached) note_standby_agreement();
     has_compared_wal_ |= standby_position.has_value();
     monitor_.take_sample(standby_position.value_or(0));
     return true;
@@ -292,7 +309,7 @@ class SuccessionWorker final : SuccessionEnvironment {
     // PostgreSQL first replays all the WAL that it has received.
     if (!std::exchange(has_requested_promotion_, true)) {
       get_control_state().is_newly_promoted = true;
-      call_postgres([] { DirectFunctionCall2(pg_promote, BoolGetDatum(false), Int32GetDatum(1)); });
+      request_promotion();
     }
     // Otherwise the startup process sleeps for wal_retrieve_retry_interval before it notices.
     call_postgres(WakeupRecovery);
@@ -382,7 +399,7 @@ void initialize_succession() {
   if (has_standby_signal()) raise_standby_limits();
   initialize_read_confirmation();
   initialize_shared_status();
-  initialize_stream_gate();
+  initialize_stream_gate(end_recovery_without_sessions);
   register_worker("pg_mpp succession", "mpp_run_succession_worker", true);
 }
 

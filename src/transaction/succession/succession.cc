@@ -4,13 +4,6 @@
 #include <utility>
 
 namespace mpp {
-namespace {
-
-// A partner that has not answered since this server started, or that was shut down, is probably
-// about to start. It gets this multiple of the delay.
-constexpr int kStartupDelayFactor = 5;
-
-}  // namespace
 
 // Votes are counted and acted on in one tick, so no record is written or confirmed in between.
 void Succession::run_tick(const SuccessionObservation& observation, SuccessionDelays delays) {

@@ -8,6 +8,9 @@ namespace mpp {
 
 // With fewer voters, an old disk on a single node can give both candidates a majority.
 inline constexpr size_t kMinAutomaticVoterCount = 3;
+// A partner that has not answered since this server started, or that was shut down, is probably
+// about to start. It gets this multiple of the delay.
+inline constexpr int kStartupDelayFactor = 5;
 
 // Whether a server's disk is known not to be an old copy.
 enum class HistoryState : uint8_t { kUnconfirmed, kConfirmed, kOutdated };

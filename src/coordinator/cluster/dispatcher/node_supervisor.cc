@@ -154,6 +154,8 @@ void NodeSupervisor::schedule_heartbeat() {
   heartbeat_timer_.expires_after(kDispatcherHeartbeatInterval);
   heartbeat_timer_.async_wait([this](const asio::error_code& error) {
     if (error) return;
+    if (has_standby_agreed() && std::chrono::steady_clock::now() >= objection_deadline_)
+      confirm_history();
     run_deferred_activations();
     schedule_heartbeat();
   });

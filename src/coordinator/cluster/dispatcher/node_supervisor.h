@@ -86,6 +86,9 @@ class NodeSupervisor {
   const uint64_t first_vote_number_;
   const ClusterHistory history_;
   const std::function<void()> wake_main_thread_;
+  // The nodes that are up have answered by then.
+  const std::chrono::steady_clock::time_point objection_deadline_ =
+      std::chrono::steady_clock::now() + std::chrono::seconds(1);
   std::atomic<uint64_t> next_request_id_ = generate_random_id();
   std::atomic<bool> is_superseded_ = false;
   std::vector<Node> nodes_{kMaxNodeCount};

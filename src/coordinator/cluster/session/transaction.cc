@@ -47,6 +47,7 @@ struct TransactionState {
   bool has_voted = false;
   // Whether the transaction ends with a record that is flushed, also on a required standby.
   bool is_synchronous = false;
+  bool is_preparing = false;
 };
 
 TransactionState state;
@@ -196,6 +197,12 @@ void run_phase_two(Gxid gxid, std::vector<NodeIndex> participants, bool is_commi
   }
 }
 
+// After PREPARE TRANSACTION, PostgreSQL keeps only the start of its record.
+bool is_last_record_durable() {
+  return !RecoveryInProgress() && GetFlushRecPtr(nullptr) > ProcLastRecPtr &&
+         wait_for_standby(ProcLastRecPtr + 1, std::chrono::milliseconds(0));
+}
+
 bool is_in_commit_callback = false;
 
 // If the postmaster dies, a wait in the commit callback exits the process. PostgreSQL's exit
@@ -308,7 +315,8 @@ void set_write_callbacks(void (*flush)(), void (*send_final)()) {
 
 void refuse_prepare_transaction() {
   flush_writes();
-  if (state.participants.empty()) return begin_commit_replication();
+  state.is_preparing = state.participants.empty();
+  if (state.is_preparing) return begin_commit_replication();
   throw Error(sqlstate::kFeatureNotSupported,
               "cannot PREPARE a transaction that has changed or locked rows of distributed tables",
               {}, "Use COMMIT, which is atomic across all nodes.");
@@ -335,9 +343,12 @@ void end_transaction(bool is_committed) noexcept {
   if (is_replicated) run_phase_two(finished.context.gxid, finished.participants, is_committed);
   release_shard_locks();
   // Only a client or a publisher receives an acknowledgement.
-  if (is_committed && is_replicated && finished.is_synchronous &&
-      (AmRegularBackendProcess() || IsLogicalWorker()) && !proc_exit_inprogress) {
-    store_commit_position(XactLastCommitEnd, finished.participants);
+  if ((AmRegularBackendProcess() || IsLogicalWorker()) && !proc_exit_inprogress) {
+    if (is_committed && is_replicated && finished.is_synchronous) {
+      store_commit_position(XactLastCommitEnd, finished.participants);
+    } else if (finished.is_preparing && is_last_record_durable()) {
+      store_commit_position(ProcLastRecPtr + 1, {});
+    }
   }
   is_in_commit_callback = false;
 }

@@ -23,6 +23,7 @@ constexpr std::chrono::seconds kFirstConnectionTimeout{2};
 
 struct HistoryCheck {
   std::atomic<HistoryState> state = HistoryState::kUnconfirmed;
+  std::atomic<bool> has_standby_agreed = false;
   // Null-terminated, and constant once the state is kOutdated.
   std::array<char, 320> rejection{};
 };
@@ -63,6 +64,10 @@ void confirm_history() {
   HistoryState expected = HistoryState::kUnconfirmed;
   check->state.compare_exchange_strong(expected, HistoryState::kConfirmed);
 }
+
+void note_standby_agreement() { check->has_standby_agreed = true; }
+
+bool has_standby_agreed() { return check->has_standby_agreed; }
 
 void reject_history(std::string_view reason) {
   if (check->state == HistoryState::kOutdated) return;

@@ -19,6 +19,10 @@ void initialize_history_check();
 // These call no PostgreSQL function.
 HistoryState get_history_state();
 void confirm_history();
+// Whether this server has all WAL of its attached standby. That standby may have been detached
+// since the disk was copied, so the dispatcher first asks the data nodes that it can reach.
+void note_standby_agreement();
+bool has_standby_agreed();
 // For the dispatcher's network thread.
 void reject_history(std::string_view reason);
 std::string_view get_history_rejection();
