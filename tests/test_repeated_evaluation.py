@@ -175,3 +175,36 @@ def test_locking_subquery_locks_only_the_rows_that_are_read(connect):
             "SELECT id FROM workers UNION ALL SELECT * FROM (TABLE jobs FOR UPDATE) LIMIT 1"
         )
         assert second.execute("TABLE jobs FOR UPDATE SKIP LOCKED").rowcount == 10
+
+
+FIRST_ROW_QUERIES = [
+    "SELECT id FROM events WHERE key = $1 LIMIT 1",
+    "SELECT id + 0 FROM events WHERE key = $1",
+    "SELECT max(id) FROM (SELECT DISTINCT ON (key) * FROM events WHERE key = $1) firsts",
+    "SELECT id FROM events WHERE key = $1 AND ctid IS NOT NULL ORDER BY version LIMIT 1",
+]
+
+
+@pytest.fixture
+def events(oracle):
+    oracle.execute(
+        """
+        CREATE TABLE events (id int PRIMARY KEY, key int, version int);
+        INSERT INTO events SELECT n, n % 60, 1 FROM generate_series(1, 6000) n;
+        ANALYZE events;
+        """
+    )
+    return oracle
+
+
+@pytest.mark.parametrize("order", ["", "ORDER BY version"])
+def test_correlated_limit_has_one_row_for_equal_parameters(events, order):
+    first_row = f"SELECT ctid FROM events other WHERE other.key = events.key {order} LIMIT 1"
+    events.execute(f"DELETE FROM events WHERE key < 3 AND ctid <> ({first_row})")
+    events.assert_same_result("SELECT count(*), count(DISTINCT key) FROM events")
+
+
+@pytest.mark.parametrize("body", FIRST_ROW_QUERIES)
+def test_stable_function_has_one_result_for_equal_arguments(events, body):
+    events.execute(f"CREATE FUNCTION find_first(int) RETURNS int STABLE LANGUAGE sql AS '{body}'")
+    events.assert_same_result("SELECT count(DISTINCT find_first(key)) FROM events WHERE key < 2")

@@ -23,6 +23,7 @@
 #include "coordinator/modify/modify_planner.h"
 #include "coordinator/modify/modify_scan.h"
 #include "coordinator/query/executor/engine_scan.h"
+#include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/planning/planner_hook.h"
 #include "coordinator/succession/read_confirmation.h"
 #include "coordinator/succession/result_gate.h"
@@ -139,7 +140,9 @@ void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
   avoid_workers_after_write(query);
   run_with_statement_snapshot([&] {
     run_as_modification(query, [&] {
-      get_hook_or(previous_hooks.run_executor, standard_ExecutorRun)(query, direction, row_limit);
+      track_statement_run(query->snapshot, [&] {
+        get_hook_or(previous_hooks.run_executor, standard_ExecutorRun)(query, direction, row_limit);
+      });
     });
   });
 }

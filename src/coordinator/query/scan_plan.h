@@ -35,6 +35,8 @@ enum TableScanField {
   // NIL, or the fields of a query scan that emits those attributes for a subset of the rows. Its
   // Query implies the filters in custom_exprs.
   kReductionField,
+  // A Boolean: the order of the rows cannot affect the result.
+  kIsOrderUnusedField,
 };
 
 template <typename T>

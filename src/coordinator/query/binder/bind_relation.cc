@@ -2,6 +2,7 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/binder/binder.h"
+#include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/partition_pruning.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/postgres_objects.h"
@@ -323,6 +324,11 @@ BoundSelect Binder::bind_table_scan(Oid relation_oid, List* attribute_numbers, L
   }
   bind_filter(as<List>(folder_.fold_expression(filters)), scope);
   select.node = std::move(scope.node);
+  if (execution_ && execution_->is_order_repeatable) {
+    std::vector<SortKey> order;
+    append_value_order(order, select.node, select.columns);
+    restore_order(select.node, order);
+  }
   return select;
 }
 

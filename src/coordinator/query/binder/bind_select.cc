@@ -250,6 +250,18 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
       std::ranges::mismatch(order, scope.row_order).in1 == order.end()) {
     order = scope.row_order;
   }
+  LimitOperator limit{bind_row_count(query.limitCount, "LIMIT"),
+                      bind_row_count(query.limitOffset, "OFFSET").value_or(0)};
+  if (execution_ && ((execution_->is_selection_repeatable &&
+                      (limit.row_limit || limit.offset != 0 || query.hasDistinctOn)) ||
+                     (execution_->is_order_repeatable && &query == root_))) {
+    if (order.empty() && (query.hasDistinctOn || distinct_keys.empty())) order = scope.row_order;
+    std::vector<ColumnId> columns = select.columns;
+    for (const NamedExpression& named : final_projection) {
+      visit_column_references(named.expression, [&](ColumnId id) { columns.push_back(id); });
+    }
+    append_value_order(order, node, columns);
+  }
   if (query.hasDistinctOn) {
     // Without ORDER BY, PostgreSQL keeps the first rows of a sorted subquery.
     std::vector<SortKey> row_order = order.empty() ? scope.row_order : order;
@@ -263,8 +275,6 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
     filter_by_rank(node, rank, {1});
   }
 
-  LimitOperator limit{bind_row_count(query.limitCount, "LIMIT"),
-                      bind_row_count(query.limitOffset, "OFFSET").value_or(0)};
   if (query.limitOption == LIMIT_OPTION_WITH_TIES && limit.row_limit > 0) {
     const Expression rank = add_ranking(plan_, node, WindowFunctionKind::kRank, {}, stated_order);
     filter_by_rank(node, rank,

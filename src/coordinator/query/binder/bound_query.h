@@ -86,6 +86,10 @@ struct ExecutionBinding {
   // Supplies the values of parameters.
   PlanState* plan_state = nullptr;
   bool are_names_requested = false;
+  // LIMIT and DISTINCT ON select the same rows in every execution with one snapshot.
+  bool is_selection_repeatable = false;
+  // The rows of the result also have the same order.
+  bool is_order_repeatable = false;
 };
 
 // A Var of ctid with type bigint stands for the row locator. tableoid may have that type too.

@@ -127,6 +127,17 @@ std::vector<SortKey> define_row_order(QueryPlan& plan, PlanNode& node, OrderLeve
   return get_output_order(node);
 }
 
+void append_value_order(std::vector<SortKey>& order, const PlanNode& node,
+                        std::span<const ColumnId> columns) {
+  const ColumnSet available_columns = get_available_columns(node);
+  for (const ColumnId column_id : columns) {
+    if (available_columns.contains(column_id) &&
+        std::ranges::count(order, column_id, &SortKey::column_id) == 0) {
+      order.push_back({column_id});
+    }
+  }
+}
+
 void restore_order(PlanNode& node, const std::vector<SortKey>& order) {
   if (order.empty() || get_output_order(node) == order) return;
   node = make_node(SortOperator{order}, std::move(node));

@@ -166,11 +166,20 @@ void EngineScan::run_reached_initplans() {
   set_node_filter_count(count_ready_filters());
 }
 
+// A correlated subquery or a stable function runs again for equal arguments, and a statement such
+// as DELETE ... WHERE id <> (SELECT id ... LIMIT 1) relies on getting the same row each time.
+bool EngineScan::needs_repeatable_order() const {
+  if (!is_table_scan()) return may_stop_early_ && is_in_stable_function();
+  if (boolVal(list_nth(node_->custom_private, kIsOrderUnusedField))) return false;
+  return is_in_stable_function() || have_parameters_changed_;
+}
+
 BoundQuery EngineScan::bind_plan() {
   const EState& executor = *state_->ss.ps.state;
   const ExecutionBinding execution{
       &state_->ss.ps,
-      executor.es_instrument != 0 || (executor.es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) != 0};
+      executor.es_instrument != 0 || (executor.es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) != 0,
+      is_in_stable_function(), needs_repeatable_order()};
   if (query_fields_ == NIL) {
     List* filters =
         call_postgres([&] { return list_copy_head(node_->custom_exprs, node_filter_count_); });

@@ -110,6 +110,7 @@ class EngineScan {
   // Returns the number of filters before the first one that needs an initplan which has not run.
   [[nodiscard]] int count_ready_filters() const;
   void run_reached_initplans();
+  [[nodiscard]] bool needs_repeatable_order() const;
   BoundQuery bind_plan();
   void add_locator_filter();
   // Returns false if binding has failed, and repeat_in_postgres() has taken over.

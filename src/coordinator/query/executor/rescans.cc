@@ -10,6 +10,13 @@ extern "C" {
 namespace mpp {
 namespace {
 
+struct RunningStatement {
+  Snapshot snapshot = nullptr;
+  bool is_in_stable_function = false;
+};
+
+RunningStatement running_statement;
+
 // Searches the descendants of `plan` that run at most once if `plan` does.
 bool find_single_run(const PlannedStmt& statement, Plan* plan, const Plan* node) {
   if (plan == nullptr || plan == node) return plan == node;
@@ -60,6 +67,22 @@ bool find_single_run(const PlannedStmt& statement, Plan* plan, const Plan* node)
 }
 
 }  // namespace
+
+void track_statement_run(Snapshot snapshot, absl::FunctionRef<void()> run) {
+  const RunningStatement enclosing_statement = running_statement;
+  running_statement = {snapshot, snapshot == enclosing_statement.snapshot};
+  PG_TRY();
+  {
+    run();
+  }
+  PG_FINALLY();
+  {
+    running_statement = enclosing_statement;
+  }
+  PG_END_TRY();
+}
+
+bool is_in_stable_function() { return running_statement.is_in_stable_function; }
 
 bool is_scanned_once(const EState& executor, const Plan* node) {
   const PlannedStmt& statement = *executor.es_plannedstmt;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "postgres/server.h"
 
 extern "C" {
@@ -11,5 +13,11 @@ namespace mpp {
 // Returns whether PostgreSQL reads the rows of `node` at most once in the statement of `executor`.
 // It may read any other node again, in a rescan or in EvalPlanQual's copy. C-style code.
 bool is_scanned_once(const EState& executor, const Plan* node);
+
+// Calls `run`, which executes a statement with `snapshot`. C-style code.
+void track_statement_run(Snapshot snapshot, absl::FunctionRef<void()> run);
+// Returns whether the running statement has the snapshot of an enclosing one, as in a stable
+// function. That statement may call the function again, and expects the same result.
+bool is_in_stable_function();
 
 }  // namespace mpp

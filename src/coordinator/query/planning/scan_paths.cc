@@ -92,6 +92,20 @@ List* sort_restrictions(List* restrictions, Oid relation_oid, Relids relids) {
   return sorted;
 }
 
+// Returns whether `root` plans the subquery of EXISTS, ANY or ALL, and no level selects rows by
+// their position. Among subqueries without a limit, only those are planned for a fraction of their
+// rows.
+bool is_order_unused(const PlannerInfo* root) {
+  for (const PlannerInfo* level = root; level != nullptr; level = level->parent_root) {
+    const Query& query = *level->parse;
+    if (query.limitCount != nullptr || query.limitOffset != nullptr || query.hasDistinctOn ||
+        query.hasWindowFuncs) {
+      return false;
+    }
+  }
+  return root->parent_root != nullptr && root->tuple_fraction > 0 && !root->parse->hasAggs;
+}
+
 // `restrictions` are in the order of their security levels.
 Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path, List* targets,
                       List* restrictions, List* /*child_plans*/) {
@@ -123,7 +137,8 @@ Plan* plan_table_scan(PlannerInfo* root, RelOptInfo* relation, CustomPath* path,
   List* expressions = list_concat_copy(relation->reltarget->exprs, scan->scan.plan.qual);
   List* attribute_numbers = collect_attribute_numbers(expressions, relation->relid, entry->relid);
   scan->custom_private = make_list({linitial(path->custom_private), attribute_numbers,
-                                    make_reduction_fields(*entry, attribute_numbers)});
+                                    make_reduction_fields(*entry, attribute_numbers),
+                                    makeBoolean(is_order_unused(root))});
   return &scan->scan.plan;
 }
 
