@@ -95,6 +95,19 @@ def test_transaction_sees_one_ctid_for_each_row(cluster):
         assert session.execute("SELECT count(DISTINCT ctid) FROM scans").fetchall() == [(1000,)]
 
 
+def test_partition_has_the_ctids_that_were_read_through_its_parent(cluster):
+    cluster.execute("""
+        CREATE TABLE scans (day int, code int) PARTITION BY LIST (day);
+        CREATE TABLE scans_1 PARTITION OF scans FOR VALUES IN (1);
+        CREATE TABLE scans_2 PARTITION OF scans FOR VALUES IN (2);
+        INSERT INTO scans SELECT 1 + code % 2, code FROM generate_series(1, 1000) code""")
+    session = cluster.connect(autocommit=False)
+    ctids = [ctid for (ctid,) in session.execute("SELECT min(ctid) FROM scans GROUP BY day, code")]
+    cluster.resize(3)
+    with pytest.raises(SerializationFailure, match="split"):
+        session.execute("DELETE FROM scans_2 WHERE ctid <> ALL (%s::tid[])", [ctids])
+
+
 def test_statement_sees_one_ctid_for_each_row(cluster):
     cluster.execute("CREATE TABLE scans AS SELECT generate_series(1, 1000) AS code")
     statement = f"""

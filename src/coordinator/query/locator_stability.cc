@@ -36,27 +36,35 @@ std::vector<ShardId> list_sorted_shard_ids(const ShardMap& map) {
   return shard_ids;
 }
 
+void check_shards_existed(const ShardAssignment& routes, const std::vector<ShardId>& shard_ids) {
+  for (const ShardRoute& route : routes) {
+    if (std::ranges::binary_search(shard_ids, route.replica.shard_id)) continue;
+    throw Error(sqlstate::kSerializationFailure,
+                fmt::format("could not serialize access due to a concurrent split into shard {}",
+                            route.replica.shard_id),
+                "The split has changed the ctid of rows that the transaction has read.",
+                "Retry the transaction.");
+  }
+}
+
 }  // namespace
 
 void check_locator_stability(const QueryPlan& plan, const ShardMap& map) {
   if (reads.transaction_id != MyProc->vxid.lxid) reads = {MyProc->vxid.lxid};
   std::shared_ptr<const std::vector<ShardId>> current_ids;
-  const auto check_scan = [&](const PlanNode& node) {
-    const auto* scan = std::get_if<ScanOperator>(&node.operation);
-    if (scan == nullptr || !reads_locators(*scan)) return;
+  const auto check_storage = [&](StorageId storage_id) {
     if (!current_ids)
       current_ids = std::make_shared<std::vector<ShardId>>(list_sorted_shard_ids(map));
     const auto& first_ids =
-        *reads.first_shard_ids.try_emplace(scan->storage_id, current_ids).first->second;
-    if (first_ids.size() == map.shards.size()) return;
-    for (const ShardRoute& route : plan.shards) {
-      if (std::ranges::binary_search(first_ids, route.replica.shard_id)) continue;
-      throw Error(sqlstate::kSerializationFailure,
-                  fmt::format("could not serialize access due to a concurrent split into shard {}",
-                              route.replica.shard_id),
-                  "The split has changed the ctid of rows that the transaction has read.",
-                  "Retry the transaction.");
-    }
+        reads.first_shard_ids.try_emplace(storage_id, current_ids).first->second;
+    // The number of shards only grows.
+    if (first_ids->size() != map.shards.size()) check_shards_existed(plan.shards, *first_ids);
+  };
+  const auto check_scan = [&](const PlanNode& node) {
+    const auto* scan = std::get_if<ScanOperator>(&node.operation);
+    if (scan == nullptr || !reads_locators(*scan)) return;
+    if (scan->partition_storage_ids.empty()) check_storage(scan->storage_id);
+    std::ranges::for_each(scan->partition_storage_ids, check_storage);
   };
   visit_roots(plan, [&](const PlanNode& root) { visit_plan(root, check_scan); });
 }
