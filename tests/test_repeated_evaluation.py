@@ -179,6 +179,8 @@ def test_locking_subquery_locks_only_the_rows_that_are_read(connect):
 
 FIRST_ROW_QUERIES = [
     "SELECT id FROM events WHERE key = $1 LIMIT 1",
+    "SELECT max(id) FROM (SELECT id, row_number() OVER (ORDER BY version) AS position"
+    " FROM events WHERE key = $1) numbered WHERE position = 1",
     "SELECT id + 0 FROM events WHERE key = $1",
     "SELECT max(id) FROM (SELECT DISTINCT ON (key) * FROM events WHERE key = $1) firsts",
     "SELECT id FROM events WHERE key = $1 AND ctid IS NOT NULL ORDER BY version LIMIT 1",
@@ -208,3 +210,15 @@ def test_correlated_limit_has_one_row_for_equal_parameters(events, order):
 def test_stable_function_has_one_result_for_equal_arguments(events, body):
     events.execute(f"CREATE FUNCTION find_first(int) RETURNS int STABLE LANGUAGE sql AS '{body}'")
     events.assert_same_result("SELECT count(DISTINCT find_first(key)) FROM events WHERE key < 2")
+
+
+def test_stable_function_keeps_the_order_of_values_and_functions(events):
+    for rows in ["(VALUES (3), (9), (1))", "unnest(ARRAY[3, 9, 1])"]:
+        events.execute(
+            f"""CREATE OR REPLACE FUNCTION list_values() RETURNS TABLE (a int, b bigint, c int)
+                STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY
+                    SELECT (SELECT * FROM {rows} v (value) LIMIT 1), position, value
+                    FROM (SELECT value, row_number() OVER () AS position FROM {rows} v (value)) n
+                    JOIN events ON id = value; END $$"""
+        )
+        events.assert_same_result("SELECT * FROM list_values()")

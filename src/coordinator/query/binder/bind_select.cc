@@ -139,7 +139,8 @@ BoundSelect Binder::bind_select(Query* query, Scope* parent) {
     scope.node = std::move(rows.node);
     if (query->sortClause == NIL) {
       scope.row_order = define_row_order(
-          plan_, scope.node, query->limitCount != nullptr ? OrderLevel::kAll : OrderLevel::kSorts);
+          plan_, scope.node,
+          raise_order_level(query->limitCount != nullptr ? OrderLevel::kAll : OrderLevel::kSorts));
     }
     // The targets are the columns of the result, written as Vars of the leftmost operand.
     foreach_node(TargetEntry, target, targets) {

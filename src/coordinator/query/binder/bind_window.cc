@@ -147,6 +147,15 @@ void Binder::bind_windows(List* targets, Scope& scope) {
   }
   sort_window_clauses(clauses);
   WindowSequence sequence(plan_, scope.row_order, scope.query->limitCount != nullptr);
+  if (execution_ && execution_->is_selection_repeatable) {
+    std::vector<ColumnId> columns;
+    visit_descendants(targets, [&](Node* node, Index depth) {
+      if (!IsA(node, Var) || as<Var>(node)->varlevelsup != depth) return;
+      const auto entry = scope.columns.find({as<Var>(node)->varno, as<Var>(node)->varattno});
+      if (entry != scope.columns.end()) columns.push_back(entry->second);
+    });
+    sequence.set_tie_columns(std::move(columns));
+  }
   std::vector<ColumnId> partition_keys;
   // Windows with equal keys get equal columns.
   absl::flat_hash_map<Index, ColumnId> partition_key_by_reference;

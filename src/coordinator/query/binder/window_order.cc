@@ -1,6 +1,7 @@
 #include "coordinator/query/binder/window_order.h"
 
 #include "coordinator/query/binder/bound_query.h"
+#include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/plan_copy.h"
 
 namespace mpp {
@@ -103,6 +104,10 @@ std::vector<SortKey> WindowSequence::find_peer_order(const WindowOperator& windo
 void WindowSequence::add_window(PlanNode& node, WindowOperator window, bool is_last) {
   const bool is_first = std::exchange(is_first_, false);
   std::vector<SortKey> peer_order = find_peer_order(window);
+  if (!tie_columns_.empty() && has_positional_function(window)) {
+    if (peer_order.empty()) peer_order = window.order_keys;
+    append_value_order(peer_order, node, tie_columns_);
+  }
   if (peer_order.empty() || peer_order == window.order_keys) {
     return add_operator(node, std::move(window), is_last);
   }

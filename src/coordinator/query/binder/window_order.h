@@ -19,6 +19,8 @@ class WindowSequence {
   WindowSequence(QueryPlan& plan, std::vector<SortKey>& row_order, bool has_limit)
       : plan_(plan), row_order_(row_order), full_order_(row_order), has_limit_(has_limit) {}
 
+  // Makes the windows order the peers that remain tied by the values of `columns`.
+  void set_tie_columns(std::vector<ColumnId> columns) { tie_columns_ = std::move(columns); }
   // Throws UnsupportedQuery if a function reads both the peer groups and the order within them.
   void add_window(PlanNode& node, WindowOperator window, bool is_last);
 
@@ -32,6 +34,7 @@ class WindowSequence {
   std::vector<SortKey> full_order_;
   const bool has_limit_;
   bool is_first_ = true;
+  std::vector<ColumnId> tie_columns_;
 };
 
 }  // namespace mpp
