@@ -51,7 +51,7 @@ def test_known_x21_export_mixes_versions(start_cluster, directory):
     # The program of node 1 fails after that of node 0 has published its part.
     program = (
         f"cat > {path}.tmp; if test {{node_index}} = 0; then mv {path}.tmp {path};"
-        f" else while test -e {directory}/accounts.0.tmp; do sleep 0.05; done; exit 1; fi"
+        f" else until grep -q 1 {directory}/accounts.0; do sleep 0.05; done; exit 1; fi"
     )
     with pytest.raises(psycopg.errors.ExternalRoutineException):
         cluster.execute(f"COPY accounts (amount) TO PROGRAM '{program}' (ON_NODES)")
