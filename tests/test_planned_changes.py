@@ -145,6 +145,23 @@ def test_held_back_writer_passes_the_stop_if_it_blocks_an_earlier_one(start_clus
     assert cluster.fetch_value("SELECT count(*) FROM scans") == 2000
 
 
+def test_stop_waits_for_a_write_that_has_chosen_its_source_nodes(start_cluster):
+    cluster = start_cluster(3, has_mirrors=True)
+    cluster.execute(f"{CREATE_PARCELS}; ANALYZE parcels")
+    cluster.execute("CREATE TABLE copies (id int) WITH (mpp.replicated)")
+    node = cluster.data_nodes[2]
+    # The node has not opened its replicas yet, as for a statement in the admission queue.
+    node.arm_fault("query_start", "pause")
+    write = run_in_background(cluster.execute, "INSERT INTO copies SELECT id FROM parcels")
+    node.wait_for_fault("query_start")
+    stop = run_in_background(cluster.stop, node)
+    wait_until(lambda: "is still open" in cluster.coordinator.read_log())
+    node.disarm_fault("query_start")
+    write.result(60)
+    stop.result(60)
+    assert cluster.fetch_value("SELECT count(*) FROM copies") == ROW_COUNT
+
+
 def test_write_to_a_replicated_table_waits_for_the_failover_of_its_source(start_cluster):
     cluster = start_cluster(3, has_mirrors=True)
     cluster.execute(f"{CREATE_PARCELS}; ANALYZE parcels")

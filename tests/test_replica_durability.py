@@ -1,6 +1,7 @@
 """The cluster gives up no intact replica, and repairs a shard from any that has its rows."""
 
 import shutil
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -9,7 +10,6 @@ from harness import wait_until
 from harness.cluster import run_mppctl
 from harness.shards import (
     flip_middle_bit,
-    list_copy_counts,
     list_segment_files,
     list_shards,
     wait_for_balance,
@@ -97,36 +97,51 @@ def test_copy_reports_its_damaged_source(start_cluster):
     assert cluster.execute(READ_NOTES.format("notes")) == [(300000, 45000150000)]
 
 
-@pytest.mark.parametrize("is_other_damaged", [False, True])
-def test_damaged_file_is_rebuilt_from_differently_merged_ones(start_cluster, is_other_damaged):
-    settings = {**SETTINGS, "mpp.segment_file_min_rows": 1000}
-    cluster = start_cluster(2, settings, has_mirrors=True)
-    damaged, other = cluster.data_nodes
-    for table, batch_row_count in (("notes", 900), ("drafts", 600)):
-        cluster.execute(CREATE_NOTES.format(table))
-        for last_id in range(batch_row_count, 5 * batch_row_count, batch_row_count):
-            cluster.execute(INSERT_NOTES.format(table, last_id - batch_row_count + 1, last_id))
-        cluster.execute(f"DELETE FROM {table} WHERE id % 500 = 1")
-    # Each node makes its own file of each table's records.
-    cluster.execute("VACUUM notes, drafts")
-    wait_until(lambda: [len(list_segment_files(node)) for node in cluster.data_nodes] == [2, 2])
-    expected = {table: cluster.execute(READ_NOTES.format(table)) for table in ("notes", "drafts")}
-    cluster.stop()
-    flip_middle_bit(list_segment_files(damaged)[0])
-    if is_other_damaged:
-        flip_middle_bit(list_segment_files(other)[1])
-    cluster.start()
-    cluster.stop(other)
+def insert_small_batches(cluster):
+    """Each batch is stored in a record, and VACUUM merges them into a file."""
+    cluster.execute(CREATE_NOTES.format("notes"))
+    for first_id in (1, 901, 1801):
+        cluster.execute(INSERT_NOTES.format("notes", first_id, first_id + 899))
+    cluster.execute("DELETE FROM notes WHERE id % 500 = 1")
+
+
+def check_repair_from_stale_replica(cluster, damage_file):
+    """Precondition: the second node is stopped, and the first has one file."""
+    damaged, stale = cluster.data_nodes
     cluster.execute(INSERT_NOTES.format("notes", 0, 0))
-    expected["notes"] = [(row_count + 1, total) for row_count, total in expected["notes"]]
-    cluster.start(other)
-    wait_until(lambda: "because it is damaged" in cluster.coordinator.read_log())
-    wait_until(lambda: list_copy_counts(cluster) == [2] * 8)
-    for node in cluster.data_nodes:
-        with node.pause():
-            assert {
-                table: cluster.execute(READ_NOTES.format(table)) for table in expected
-            } == expected
+    expected = cluster.execute(READ_NOTES.format("notes"))
+    cluster.stop()
+    (path,) = list_segment_files(damaged)
+    damage_file(path)
+    cluster.start()
+    assert 0 in list_shards(cluster, stale)
+    destroy_disk(damaged)
+    assert cluster.execute(READ_NOTES.format("notes")) == expected
+
+
+def test_damaged_file_is_rebuilt_from_differently_merged_rows(start_cluster):
+    cluster = start_cluster(2, {**SETTINGS, "mpp.segment_file_min_rows": 2000}, has_mirrors=True)
+    insert_small_batches(cluster)
+    cluster.stop(cluster.data_nodes[1])
+    cluster.execute("VACUUM notes")
+    check_repair_from_stale_replica(cluster, flip_middle_bit)
+
+
+def test_lost_file_of_a_small_merge_is_taken_from_a_stale_replica(start_cluster):
+    cluster = start_cluster(2, {**SETTINGS, "mpp.segment_file_min_rows": 2000}, has_mirrors=True)
+    insert_small_batches(cluster)
+    cluster.execute("VACUUM notes")
+
+    def have_same_file():
+        first, second = (
+            [path.name.partition(".")[0] for path in list_segment_files(node)]
+            for node in cluster.data_nodes
+        )
+        return len(first) == 1 and first == second
+
+    wait_until(have_same_file)
+    cluster.stop(cluster.data_nodes[1])
+    check_repair_from_stale_replica(cluster, Path.unlink)
 
 
 def test_follower_reclaims_deleted_wide_rows(start_cluster):

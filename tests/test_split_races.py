@@ -95,6 +95,21 @@ def test_transaction_sees_one_ctid_for_each_row(cluster):
         assert session.execute("SELECT count(DISTINCT ctid) FROM scans").fetchall() == [(1000,)]
 
 
+def test_key_lookup_finds_no_row_under_a_second_ctid(cluster):
+    cluster.execute("CREATE TABLE parcels (id int PRIMARY KEY, weight int)")
+    cluster.execute("INSERT INTO parcels SELECT generate_series(1, 20000), 0; ANALYZE parcels")
+    statements = {
+        "SELECT ctid FROM parcels WHERE id = 5 FOR UPDATE": cluster.connect(autocommit=False),
+        "DELETE FROM parcels WHERE id = 5 RETURNING ctid": cluster.connect(autocommit=False),
+    }
+    for session in statements.values():
+        session.execute("SELECT ctid FROM parcels WHERE id = 5")
+    cluster.resize(3)
+    for statement, session in statements.items():
+        with pytest.raises(SerializationFailure, match="split"):
+            session.execute(statement)
+
+
 def test_partition_has_the_ctids_that_were_read_through_its_parent(cluster):
     cluster.execute("""
         CREATE TABLE scans (day int, code int) PARTITION BY LIST (day);

@@ -11,10 +11,14 @@ UPDATE, DELETE or MERGE skipped rows that another transaction had updated.
 reads the shard map anew. A bulk modification compared the locators of its first rows, read before
 the split, with those of its deferred rows.
 
-**Fix.** `check_locator_stability` records the shards at a transaction's first read of a table's
+**Fix.** `note_locator_reads` records the shards at a transaction's first read of a table's
 locators, and raises 40001 if a later such read uses another shard. A transaction that only reads
 can now fail too, if it reads `ctid` or samples the same table before and after a split. A shard
 lock for readers was rejected, because a long report would then block the resize.
 
 **Test.** `test_transaction_sees_one_ctid_for_each_row`, `test_statement_sees_one_ctid_for_each_row`
 and `test_bulk_modification_across_a_split_skips_no_row` in `tests/test_split_races.py`.
+
+The review of the fix found that a lookup by unique key, which runs no plan, still showed a second
+`ctid` (`key_path_shows_second_ctid`). `route_keys` now makes the same check; see
+`test_key_lookup_finds_no_row_under_a_second_ctid`.

@@ -89,8 +89,8 @@ struct SegmentListCursor {
   RecordId next_segment_id = 0;
 };
 
-// Follower to leader. Lists the committed segments from the cursor on that are too large for a
-// small merge.
+// Follower to leader. Lists the committed segments from the cursor on that are files, or too
+// large for a small merge.
 struct ListLargeSegments {
   ShardReplica replica;
   SegmentListCursor cursor;

@@ -72,13 +72,13 @@ class RunningQuery final : public DistributedQuery {
   RunningQuery(std::shared_ptr<const QueryPlan> plan, TransactionContext transaction,
                std::vector<ExternalSource> external_sources, bool is_analyzed, bool is_read_only)
       : is_analyzed_(is_analyzed) {
-    grant_.emplace(make_admission_request(*plan));
     node_indexes_ = list_participants(*plan);
+    use_.emplace(node_indexes_);
+    grant_.emplace(make_admission_request(*plan));
     const bool shares_packets = is_read_only &&
                                 node_indexes_.size() >= get_packet_sharing_node_count() &&
                                 estimate_running_query_count() >= kMinSharingQueryCount;
     const Urgency urgency = shares_packets ? Urgency::kDelayable : Urgency::kImmediate;
-    use_.emplace(node_indexes_);
     registration_.emplace(node_indexes_);
     SessionSettings settings = capture_session_settings();
     if (!node_indexes_.empty()) {

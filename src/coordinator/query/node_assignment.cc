@@ -4,13 +4,14 @@
 #include <cmath>
 
 #include "common/error.h"
+#include "coordinator/cluster/session/locator_stability.h"
 #include "coordinator/cluster/session/node_choice.h"
 #include "coordinator/cluster/session/node_requests.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/session/vote_collector.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
-#include "coordinator/query/locator_stability.h"
 #include "coordinator/query/query_settings.h"
+#include "coordinator/write/shard_routing.h"
 #include "planner/node_placeholders.h"
 #include "planner/plan_tree.h"
 
@@ -40,12 +41,26 @@ void choose_relay_groups(PlanNode& node) {
   exchange->relay_group_count = static_cast<uint16_t>(exchange->senders.size() / group_size);
 }
 
+void note_locator_scan(const PlanNode& node, const QueryPlan& plan, const ShardMap& map) {
+  const auto* scan = std::get_if<ScanOperator>(&node.operation);
+  const auto is_locator = [](const ScanColumn& column) {
+    return column.schema.column_number == kRowLocatorColumn;
+  };
+  if (scan == nullptr || scan->is_replicated || std::ranges::none_of(scan->columns, is_locator))
+    return;
+  const std::span<const StorageId> partition_ids = scan->partition_storage_ids;
+  note_locator_reads(partition_ids.empty() ? std::span(&scan->storage_id, 1) : partition_ids,
+                     plan.shards, map);
+}
+
 // Precondition: plan.shards has the routes of all shards that the plan uses.
 void assign_nodes(QueryPlan& plan, const ShardMap& map,
                   absl::FunctionRef<NodeIndex()> choose_any_node) {
   // A replica that was copied after the transaction's writes lacks them, even on the same node.
   check_written_leaders(map);
-  check_locator_stability(plan, map);
+  visit_roots(plan, [&](PlanNode& root) {
+    visit_plan(root, [&](PlanNode& node) { note_locator_scan(node, plan, map); });
+  });
   const std::vector<NodeIndex> shard_nodes = list_assigned_nodes(plan.shards);
   if (plan.node_count == 1 && shard_nodes.size() > 1) {
     throw Error(sqlstate::kSerializationFailure,
@@ -68,15 +83,18 @@ bool is_failover_pending(const Shard& shard) {
   return !is_up(shard.replicas.front()) && std::ranges::any_of(shard.get_followers(), is_up);
 }
 
-// A plan that writes is not repeated, so it waits for new leaders of the shards that it reads.
-std::shared_ptr<const ShardMap> wait_for_leaders(const QueryPlan& plan) {
+// A plan that writes is not repeated. It therefore locks the shards that it only reads too, so that
+// no planned change takes their leaders, and waits for the successors of the leaders that are down.
+std::shared_ptr<const ShardMap> lock_leaders(const QueryPlan& plan) {
   const std::vector<NodeIndex> participants = list_participants(plan);
-  const size_t any_node_count = std::ranges::count(participants, kAnyNode);
+  const bool uses_any_node = std::ranges::binary_search(participants, kAnyNode);
+  const bool uses_shards = participants.size() > (uses_any_node ? 1 : 0);
+  if (uses_any_node) list_table_shards(/*is_replicated=*/true);
+  if (uses_shards) list_table_shards(/*is_replicated=*/false);
   for (FailoverWait wait;; FailoverWait::wait_for_next_poll()) {
     std::shared_ptr<const ShardMap> map = get_shard_map();
-    const bool is_pending = (any_node_count > 0 && is_failover_pending(map->replicated_shard)) ||
-                            (participants.size() > any_node_count &&
-                             std::ranges::any_of(map->shards, is_failover_pending));
+    const bool is_pending = (uses_any_node && is_failover_pending(map->replicated_shard)) ||
+                            (uses_shards && std::ranges::any_of(map->shards, is_failover_pending));
     if (!is_pending || wait.has_timed_out()) return map;
   }
 }
@@ -103,7 +121,7 @@ void assign_plan_to_replicas(QueryPlan& plan) {
 }
 
 void assign_plan_to_leaders(QueryPlan& plan) {
-  const std::shared_ptr<const ShardMap> map = wait_for_leaders(plan);
+  const std::shared_ptr<const ShardMap> map = lock_leaders(plan);
   plan.shards = assign_shards_to_leaders(*map);
   plan.replicated_replica_ids = list_replica_ids_by_node(map->replicated_shard);
   assign_nodes(plan, *map, [&] { return map->replicated_shard.get_leader_node(); });

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "common/hash.h"
+#include "coordinator/cluster/session/locator_stability.h"
 #include "coordinator/cluster/session/node_requests.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/shard_locks.h"
@@ -107,7 +108,10 @@ std::vector<ShardId> route_keys(const TableDescriptor& table, const UniqueKey& k
     distribution_key.push_back(
         keys.columns.at(std::ranges::find(key.columns, column) - key.columns.begin()));
   }
-  return route_by_hash(distribution_key);
+  std::vector<ShardId> shard_ids = route_by_hash(distribution_key);
+  // The caller gets the locators of the rows with these keys.
+  for (const ShardId shard_id : shard_ids) check_locator_shard(table.schema.storage_id, shard_id);
+  return shard_ids;
 }
 
 std::vector<ShardId> list_table_shards(bool is_replicated) {

@@ -19,6 +19,13 @@ constexpr int kMaxAttemptCount = 20;
 // separately, the remaining rows of its inputs would be rewritten after each.
 constexpr size_t kMaxBatchSegmentCount = 16;
 
+// A lost file can be fetched from another replica, even a stale one, only if that has the same
+// file.
+bool is_adopted(const SegmentMetadata& metadata) {
+  return !metadata.file_name.empty() ||
+         !is_small_merge(metadata.row_count, metadata.decoded_byte_count);
+}
+
 }  // namespace
 
 ListLargeSegmentsReply list_large_segments(NodeStore& store, SegmentExporter& exporter,
@@ -37,8 +44,7 @@ ListLargeSegmentsReply list_large_segments(NodeStore& store, SegmentExporter& ex
     for (const auto& [segment_id, segment] :
          std::ranges::subrange(segments.lower_bound(first_id), segments.end())) {
       next_id = std::max(next_id, segment_id + 1);
-      const SegmentMetadata& metadata = segment.stored->metadata;
-      if (is_small_merge(metadata.row_count, metadata.decoded_byte_count)) continue;
+      if (!is_adopted(segment.stored->metadata)) continue;
       if (segment.versions.get_owner() != kInvalidGxid) {
         first_undecided_id = std::min(first_undecided_id, segment_id);
       } else {
@@ -103,8 +109,7 @@ void MergeFollower::poll_leader(ShardReplica replica, ReplicaLocation leader) {
     lock.unlock();
     std::set<std::string> local_keys;
     for (const auto& stored : local_segments) {
-      if (!is_small_merge(stored->metadata.row_count, stored->metadata.decoded_byte_count))
-        local_keys.insert(get_content_key(*stored));
+      if (is_adopted(stored->metadata)) local_keys.insert(get_content_key(*stored));
     }
     std::erase_if(reply.segments,
                   [&](const auto& each) { return local_keys.contains(each.second.content_key); });
