@@ -39,6 +39,12 @@ def test_cursor_raises_no_error_for_a_row_after_a_large_result(items, settings):
     assert items.assert_same_error("FETCH wide") == "22012"
 
 
+def test_random_rows_raise_no_error_after_a_large_result(items):
+    query = WIDE_ROWS.format("share, (SELECT random())")
+    items.execute(f"BEGIN; DECLARE wide CURSOR FOR {query}")
+    items.assert_same_result(f"MOVE {ROW_COUNT - 1} wide")
+
+
 def test_copy_returns_each_row_once_after_a_late_error(items):
     query = WIDE_ROWS.format("CASE WHEN divisor <> 0 THEN share END")
     with items.mpp.cursor().copy(f"COPY ({query}) TO STDOUT") as copy:

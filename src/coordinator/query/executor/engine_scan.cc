@@ -13,6 +13,7 @@
 #include "coordinator/query/executor/key_read.h"
 #include "coordinator/query/executor/rescans.h"
 #include "coordinator/query/planning/planner_hook.h"
+#include "coordinator/query/planning/scan_reduction.h"
 #include "coordinator/query/query_settings.h"
 #include "coordinator/query/scan_plan.h"
 #include "coordinator/query/shared_broadcast_history.h"
@@ -354,11 +355,11 @@ bool EngineScan::hold_back_batches(size_t byte_count) {
   return held_batches_->get_byte_count() >= byte_count;
 }
 
-// A repetition can skip only the rows that are remembered in the form in which it emits them.
-// Before the scan returns any others, it holds back the whole rest of the result.
+// A repetition can skip only the rows that are remembered. Before the scan returns any others, it
+// holds back the whole rest of the result.
 void EngineScan::hold_back_next_batch() {
-  const bool can_remember = !is_plan_adapted_ && returned_row_count_ * kFingerprintBytes <
-                                                     get_session_memory_limit_bytes();
+  const bool can_remember =
+      can_match_rows_ && returned_row_count_ * kFingerprintBytes < get_session_memory_limit_bytes();
   if (can_remember && held_batches_) return;
   const std::optional<Error> error = run_speculatively(
       [&] {
@@ -415,7 +416,7 @@ void EngineScan::repeat_in_postgres(const Error& error) {
   read_repetition_ = repetition_->create_reader(may_stop_early_ ? 1 : kBatchRowCount);
 }
 
-// Raises `error` if the repetition does not have all `rows`, as with random values.
+// Raises `error` if the repetition does not have all `rows`.
 void EngineScan::skip_returned_rows(ReturnedRows& rows, const Error& error) {
   BatchStore new_batches(kMaxHeldBytes);
   rows.start_matching();
@@ -445,6 +446,9 @@ void EngineScan::start_engine_query() {
   if (hold_back_batches(may_restart_late_ ? SIZE_MAX : kMaxHeldBytes) && has_speculative_errors_) {
     returned_rows_ = std::make_unique<ReturnedRows>(SIZE_MAX);
     returned_row_count_ = 0;
+    can_match_rows_ = !is_plan_adapted_ && !call_postgres([&] {
+      return has_arbitrary_result(get_field<Query>(query_fields_, kQueryField));
+    });
   }
 }
 

@@ -186,6 +186,8 @@ class EngineScan {
   // Set while the scan returns rows of a query that can still raise a speculative error.
   std::unique_ptr<ReturnedRows> returned_rows_;
   size_t returned_row_count_ = 0;
+  // A repetition would have the same rows, in the same form.
+  bool can_match_rows_ = false;
   // Set instead of `query_` while PostgreSQL repeats the query.
   std::unique_ptr<PostgresStatement> repetition_;
   ExternalSource read_repetition_;
