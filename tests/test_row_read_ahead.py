@@ -167,6 +167,59 @@ def test_rows_are_locked_in_a_repeatable_order(connection, statement):
     assert sorted(orders.pop()) == [(n,) for n in range(1, 81)]
 
 
+VOLATILE_IDENTITY = """
+    CREATE FUNCTION copy_value(bigint) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'"""
+
+
+@pytest.mark.parametrize("is_partitioned", [False, True])
+@pytest.mark.parametrize(
+    "clause", ["", "WHERE id IN (TABLE staging)", "FROM generate_series(1, 80) n WHERE n = id"]
+)
+def test_volatile_update_locks_in_the_order_of_other_updates(connection, is_partitioned, clause):
+    partitions = """PARTITION BY RANGE (id);
+        CREATE TABLE other PARTITION OF t DEFAULT;
+        CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (30)"""
+    connection.execute(f"""{VOLATILE_IDENTITY};
+        SET mpp.bulk_modification_rows = -1;
+        CREATE TABLE t (id int PRIMARY KEY, total bigint) {partitions * is_partitioned};
+        INSERT INTO t SELECT n, n FROM generate_series(1, 80) n;
+        CREATE TABLE staging AS SELECT generate_series(1, 800) AS id;
+        ANALYZE t, staging""")
+    expected = connection.execute("UPDATE t SET total = total RETURNING id, total + id").fetchall()
+    update = f"UPDATE t SET total = copy_value(total) + id {clause} RETURNING id, total"
+    assert connection.execute(update).fetchall() == expected
+
+
+def test_volatile_update_with_a_join_rechecks_a_changed_row(connect):
+    holder, connection = connect(), connect()
+    holder.execute(f"{COUNTERS}; {VOLATILE_IDENTITY}")
+    holder.execute("BEGIN; UPDATE counters SET total = 1000 WHERE id IN (7, 8)")
+    with ThreadPoolExecutor(1) as executor:
+        update = executor.submit(
+            connection.execute,
+            """WITH changed AS (
+                UPDATE counters SET total = copy_value(total + n) FROM generate_series(1, 80) n
+                WHERE n = id RETURNING total)
+            SELECT sum(total) FROM changed""",
+        )
+        wait_until_blocked(connect(), connection)
+        holder.execute("COMMIT")
+        assert update.result().fetchone() == (2000 + 80 * 81 // 2,)
+
+
+def test_upserts_from_two_tables_lock_their_keys_in_one_order(connection):
+    connection.execute("""
+        CREATE TABLE t (id bigserial, code int PRIMARY KEY, amount int);
+        CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
+        CREATE TRIGGER keep_row BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION keep_row();
+        CREATE TABLE a AS SELECT n AS amount, n AS code FROM generate_series(1, 60) n;
+        CREATE TABLE b AS SELECT -n AS amount, n AS code FROM generate_series(1, 60) n""")
+    upsert = """INSERT INTO t (amount, code) SELECT amount, code FROM {}
+        ON CONFLICT (code) DO UPDATE SET amount = excluded.amount RETURNING code"""
+    first, second = (connection.execute(upsert.format(name)).fetchall() for name in "ab")
+    assert first == second
+
+
 def test_upsert_does_not_wait_for_an_update_that_a_trigger_has_skipped(connect):
     holder, connection = connect(), connect()
     holder.execute(f"""{COUNTERS};

@@ -45,6 +45,8 @@ struct LockPlan {
   AttrNumber table_oid_column = InvalidAttrNumber;
   absl::flat_hash_map<Oid, TargetTable> targets;
   bool is_merge = false;
+  // If false, the rows are only sorted and read, because a function runs before each lock.
+  bool locks_ahead = true;
   // The statement updates every row that it locks.
   bool is_update = false;
   // Set if the source is a scan for one key.
@@ -137,6 +139,7 @@ class RowLockPrefetcher : public Prefetcher {
   void prepare_row(size_t row_index) override {
     const PendingRow& row = rows_[row_index];
     if (row.table == nullptr) return;
+    if (!plan_.locks_ahead) return read_missing_rows(row_index);
     if (row.target != nullptr && row_index >= prefetched_count_) {
       lock_window(row_index);
     } else if (row.target != nullptr && find_cached_row(row) == nullptr) {
@@ -273,9 +276,10 @@ bool has_only_constants(const List* targets) {
   return true;
 }
 
-void prefetch_for_modification(ModifyTableState* node) {
+void prefetch_for_modification(ModifyTableState* node, PlanState* source) {
   LockPlan plan{.table_oid_column = static_cast<AttrNumber>(node->mt_resultOidAttno),
                 .is_merge = node->operation == CMD_MERGE,
+                .locks_ahead = source == outerPlanState(node),
                 .is_update = node->operation == CMD_UPDATE};
   for (ResultRelInfo& table : std::span(node->resultRelInfo, node->mt_nrels)) {
     if (!is_distributed_table(table.ri_RelationDesc)) continue;
@@ -284,11 +288,10 @@ void prefetch_for_modification(ModifyTableState* node) {
     plan.targets[RelationGetRelid(table.ri_RelationDesc)] = make_target_table(node, &table);
   }
   if (plan.targets.empty()) return;
-  find_key_condition(outerPlanState(node), plan);
+  find_key_condition(source, plan);
   // The source of a MERGE may have an order on which the application relies.
-  const RowOrder order = plan.is_merge ? choose_row_order(outerPlanState(node)) : RowOrder::kSorted;
-  install_read_ahead(outerPlanState(node), std::make_unique<RowLockPrefetcher>(std::move(plan)),
-                     order);
+  const RowOrder order = plan.is_merge ? choose_row_order(source) : RowOrder::kSorted;
+  install_read_ahead(source, std::make_unique<RowLockPrefetcher>(std::move(plan)), order);
 }
 
 // Rows are locked ahead only if the query locks one table, because doing so for one of several
@@ -380,6 +383,22 @@ bool refers_to_ctid(Node* node, void* context) {
   return expression_tree_walker(node, refers_to_ctid, context);
 }
 
+// Returns whether the source is a projection that keeps the positions of the junk columns, and
+// whose own input has no effect. See separate_volatile_targets().
+bool has_separate_targets(ModifyTableState* node) {
+  PlanState* source = outerPlanState(node);
+  if (node->operation != CMD_UPDATE || !IsA(source, ResultState) ||
+      outerPlanState(source) == nullptr || IsA(outerPlanState(source), CustomScanState)) {
+    return false;
+  }
+  foreach_node(TargetEntry, target, source->plan->targetlist) {
+    if (target->resjunk &&
+        !(IsA(target->expr, Var) && castNode(Var, target->expr)->varattno == target->resno))
+      return false;
+  }
+  return find_source_effect(source) == Effect::kNone;
+}
+
 // Returns whether `node` locks rows of distributed tables in the order of its unchanged source.
 bool prepare_modification(ModifyTableState* node, PlanState* root, bool is_run_to_completion) {
   if (refers_to_ctid(reinterpret_cast<Node*>(castNode(ModifyTable, node->ps.plan)->returningLists),
@@ -387,21 +406,38 @@ bool prepare_modification(ModifyTableState* node, PlanState* root, bool is_run_t
     get_write_buffers().require_final_ctids(node->ps.state->es_output_cid);
   }
   if (has_read_ahead(outerPlanState(node)) || !locks_distributed_rows(node)) return false;
-  if (!can_read_ahead(&node->ps, root)) return true;
+  if (!can_read_ahead(&node->ps, root)) {
+    if (!has_separate_targets(node)) return true;
+    prefetch_for_modification(node, outerPlanState(outerPlanState(node)));
+    return false;
+  }
   if (node->operation == CMD_INSERT) {
     install_upsert_prefetch(
         node, is_run_to_completion && find_consumer_effect(&node->ps, root) != Effect::kAny);
   } else {
-    prefetch_for_modification(node);
+    prefetch_for_modification(node, outerPlanState(node));
   }
   return !has_read_ahead(outerPlanState(node));
+}
+
+// Returns the columns of the first key that an upsert checks.
+std::vector<ColumnNumber> list_arbiter_columns(const ModifyTableState& node) {
+  if (node.operation != CMD_INSERT) return {};
+  const List* arbiter_oids = node.resultRelInfo->ri_onConflictArbiterIndexes;
+  const std::shared_ptr<const TableDescriptor> table =
+      describe_table(node.resultRelInfo->ri_RelationDesc);
+  for (const UniqueKey& key : table->schema.unique_keys) {
+    if (arbiter_oids == NIL || list_member_oid(arbiter_oids, key.key_id)) return key.columns;
+  }
+  return {};
 }
 
 void prepare_statement(const QueryDesc& query, bool is_run_to_completion) {
   PlanState* root = query.planstate;
   const auto prepare = [&](PlanState* node, bool is_complete) {
     if (prepare_modification(castNode(ModifyTableState, node), root, is_complete))
-      install_scan_order(outerPlanState(node));
+      install_scan_order(outerPlanState(node),
+                         list_arbiter_columns(*castNode(ModifyTableState, node)));
   };
   if (IsA(root, ModifyTableState)) prepare(root, is_run_to_completion);
   foreach_ptr(PlanState, node, query.estate->es_auxmodifytables) prepare(node, true);

@@ -1,6 +1,8 @@
 #include "coordinator/access/scan_order.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <algorithm>
+#include <span>
 
 #include <vector>
 
@@ -13,7 +15,9 @@
 #include "coordinator/write/lock_order.h"
 
 extern "C" {
+#include "common/hashfn.h"
 #include "executor/executor.h"
+#include "utils/datum.h"
 }
 
 namespace mpp {
@@ -30,8 +34,11 @@ absl::flat_hash_map<PlanState*, SortedScan*> instances;
 // The methods other than the constructor are C-style code.
 class SortedScan {
  public:
-  explicit SortedScan(ScanState* scan)
-      : scan_(scan), read_scan_(scan->ps.ExecProcNodeReal), sorter_(scan->ps.state) {
+  SortedScan(ScanState* scan, std::vector<ColumnNumber> key_columns)
+      : scan_(scan),
+        key_columns_(std::move(key_columns)),
+        read_scan_(scan->ps.ExecProcNodeReal),
+        sorter_(scan->ps.state) {
     instances[&scan->ps] = this;
   }
   SortedScan(const SortedScan&) = delete;
@@ -59,6 +66,11 @@ class SortedScan {
     for (TupleTableSlot* slot = read_scan_(&scan_->ps); !TupIsNull(slot);
          slot = read_scan_(&scan_->ps), ++row_count) {
       MinimalTuple row = ExecCopySlotMinimalTuple(slot);
+      if (!key_columns_.empty()) {
+        sorter_.add_row({.value = hash_key(slot)}, get_locator(slot), row);
+        pfree(row);
+        continue;
+      }
       call_cpp([&] {
         rows_.push_back(row);
         if (ItemPointerIsValid(&slot->tts_tid)) locators_.push_back(get_row_locator(slot->tts_tid));
@@ -76,6 +88,25 @@ class SortedScan {
     is_sorted_ = true;
     // PostgreSQL calls this before a rescan, and when the executor ends.
     RegisterExprContextCallback(scan_->ps.ps_ExprContext, reset_scan, PointerGetDatum(this));
+  }
+
+  static int64_t get_locator(const TupleTableSlot* slot) {
+    return ItemPointerIsValid(&slot->tts_tid)
+               ? call_cpp([&] { return get_row_locator(slot->tts_tid); })
+               : kNoLocator;
+  }
+
+  int64_t hash_key(TupleTableSlot* slot) const {
+    uint64 hash = 0;
+    for (const ColumnNumber column : key_columns_) {
+      bool is_null = false;
+      const Datum value = slot_getattr(slot, column, &is_null);
+      const FormData_pg_attribute& attribute =
+          *TupleDescAttr(slot->tts_tupleDescriptor, column - 1);
+      if (!is_null)
+        hash = hash_combine64(hash, datum_image_hash(value, attribute.attbyval, attribute.attlen));
+    }
+    return static_cast<int64_t>(hash);
   }
 
   void add_batch(bool needs_origins) {
@@ -100,6 +131,8 @@ class SortedScan {
   }
 
   ScanState* scan_;
+  // In the scan tuple.
+  std::vector<ColumnNumber> key_columns_;
   ExecProcNodeMtd read_scan_;
   RowSorter sorter_;
   bool is_sorted_ = false;
@@ -119,21 +152,57 @@ bool is_unordered_scan(PlanState* node) {
               SourceOrder::kArbitrary);
 }
 
+// Returns the user columns of `child`, or of the scan tuple, from which `node` computes `columns`.
+std::vector<ColumnNumber> trace_columns(PlanState* node, const std::vector<ColumnNumber>& columns,
+                                        const PlanState* child = nullptr) {
+  const bool is_inner = child != nullptr && child == innerPlanState(node);
+  std::vector<ColumnNumber> input_columns;
+  for (const ColumnNumber column : columns) {
+    visit_descendants(list_nth(node->plan->targetlist, column - 1), [&](Node* part, Index) {
+      const auto* input = as<Var>(part);
+      if (IsA(part, Var) && input->varattno > 0 && (input->varno == INNER_VAR) == is_inner)
+        input_columns.push_back(input->varattno);
+    });
+  }
+  return input_columns;
+}
+
+// Partitions are locked in the order of their OIDs. Pruning at run time relies on their positions.
+void sort_partitions(AppendState* append) {
+  const std::span children(append->appendplans, append->as_nplans);
+  const auto is_table_scan = [](PlanState* node) {
+    return is_unordered_scan(node) && as<ScanState>(node)->ss_currentRelation != nullptr;
+  };
+  // The branches of a UNION ALL keep their order.
+  const int parent_index = bms_next_member(as<Append>(append->ps.plan)->apprelids, -1);
+  if (!append->as_valid_subplans_identified || parent_index <= 0 ||
+      exec_rt_fetch(parent_index, append->ps.state)->rtekind != RTE_RELATION ||
+      !std::ranges::all_of(children, is_table_scan)) {
+    return;
+  }
+  std::ranges::sort(children, {},
+                    [](PlanState* node) { return as<ScanState>(node)->ss_currentRelation->rd_id; });
+}
+
 }  // namespace
 
-void install_scan_order(PlanState* source) {
+void install_scan_order(PlanState* source, const std::vector<ColumnNumber>& key_columns) {
   // A sort has its own order, and a limit would not spare the scans any row.
   if (IsA(source, SortState) || IsA(source, LimitState) || IsA(source, ModifyTableState) ||
       has_read_ahead(source) || instances.contains(source)) {
     return;
   }
-  if (IsA(source, CteScanState)) return install_scan_order(as<CteScanState>(source)->cteplanstate);
-  if (!is_unordered_scan(source)) {
-    for (PlanState* child : list_children(source)) install_scan_order(child);
-    return;
+  if (is_unordered_scan(source)) {
+    make_in_context<SortedScan>(source->state->es_query_cxt, as<ScanState>(source),
+                                trace_columns(source, key_columns));
+    return ExecSetExecProcNode(source, [](PlanState* node) { return instances[node]->emit_row(); });
   }
-  make_in_context<SortedScan>(source->state->es_query_cxt, as<ScanState>(source));
-  ExecSetExecProcNode(source, [](PlanState* node) { return instances[node]->emit_row(); });
+  if (IsA(source, AppendState)) sort_partitions(as<AppendState>(source));
+  for (PlanState* child : IsA(source, CteScanState)
+                              ? std::vector{as<CteScanState>(source)->cteplanstate}
+                              : list_children(source)) {
+    install_scan_order(child, trace_columns(source, key_columns, child));
+  }
 }
 
 }  // namespace mpp

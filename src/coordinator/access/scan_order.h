@@ -4,13 +4,18 @@
 // scans below its functions, triggers and joins emit their rows in that order instead, as those of
 // heap tables do.
 
+#include <vector>
+
+#include "storage/schema.h"
+
 struct PlanState;
 
 namespace mpp {
 
 // Sorts the scans of distributed tables at or below `source` that decide the order of its rows: by
-// the lock order if they emit ctids, and otherwise by content. A scan's own filter and target list
-// are still evaluated one row at a time. Idempotent. Throws Error or PostgresError.
-void install_scan_order(PlanState* source);
+// the values that they supply for its output columns `key_columns`, or else by the lock order if
+// they emit ctids, and then by content. A scan's own filter and target list are still evaluated one
+// row at a time. Idempotent. Throws Error or PostgresError.
+void install_scan_order(PlanState* source, const std::vector<ColumnNumber>& key_columns = {});
 
 }  // namespace mpp

@@ -7,6 +7,7 @@
 #include "coordinator/modify/change_query.h"
 #include "coordinator/modify/modify_scan.h"
 #include "coordinator/modify/supported_statements.h"
+#include "coordinator/modify/volatile_targets.h"
 #include "coordinator/query/binder/table_statistics.h"
 #include "coordinator/query/planning/distributed_subplan.h"
 #include "coordinator/query/query_settings.h"
@@ -276,7 +277,9 @@ void invalidate_cached_plans(int new_value, void* /*extra*/) {
 PlannedStmt* plan_modification(PlannerCall call, PlannerStage next_stage) {
   Query* query = call.query;
   if (query->resultRelation == 0) {
-    return next_stage(call);
+    PlannedStmt* planned = next_stage(call);
+    if (planned->hasModifyingCTE) separate_volatile_targets(planned);
+    return planned;
   }
   Relation target = table_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
   // PostgreSQL's planner changes its input.
@@ -291,6 +294,7 @@ PlannedStmt* plan_modification(PlannerCall call, PlannerStage next_stage) {
     }
   }
   table_close(target, NoLock);
+  separate_volatile_targets(planned);
   return planned;
 }
 
