@@ -40,7 +40,7 @@ def test_cursor_raises_no_error_for_a_row_after_a_large_result(items, settings):
 
 
 def test_random_rows_raise_no_error_after_a_large_result(items):
-    query = WIDE_ROWS.format("share, (SELECT random())")
+    query = WIDE_ROWS.format("share + random()")
     items.execute(f"BEGIN; DECLARE wide CURSOR FOR {query}")
     items.assert_same_result(f"MOVE {ROW_COUNT - 1} wide")
 
