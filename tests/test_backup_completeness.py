@@ -139,7 +139,8 @@ def test_killed_backup_leaves_no_copy_running(start_cluster, backup):
     except TimeoutError:
         send_signal(copy_pids, signal.SIGKILL)
         raise
-    run_mppctl(*make_backup_command(cluster, backup))
+    if not (backup / "manifest.json").exists():
+        run_mppctl(*make_backup_command(cluster, backup))
     run_mppctl("verify-backup", "--from", backup)
 
 
@@ -149,9 +150,10 @@ def test_killed_restore_is_repeated(start_cluster, backup, restored, entry):
     create_accounts(cluster)
     run_mppctl(*make_backup_command(cluster, backup))
     command = make_restore_command(backup, restored)
-    with spawn_mppctl(*command):
+    with spawn_mppctl(*command) as process:
         wait_until(lambda: any((restored.directory / name).exists() for name in (entry, "logs")))
-    run_mppctl(*command)
+    if process.returncode != 0:
+        run_mppctl(*command)
     assert restored.fetch_value(BALANCE) == 0
     assert "not empty" in get_mppctl_error(*command)
 

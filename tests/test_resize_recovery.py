@@ -102,9 +102,8 @@ def test_second_data_host_adds_a_second_copy(tmp_path):
 
 
 def test_resize_ends_if_the_coordinator_is_paused(start_cluster):
-    cluster = start_cluster(1, max_node_count=2)
+    cluster = start_cluster(2)
     create_accounts(cluster)
-    cluster.set_node_count(2)
-    arguments = ("--dir", cluster.directory, "--nodes=2", "--timeout=20")
-    with hold_resize(cluster, 2, *arguments) as (resize, _), cluster.coordinator.pause():
+    arguments = ("--dir", cluster.directory, "--nodes=1", "--timeout=10")
+    with hold_resize(cluster, 1, *arguments) as (resize, _), cluster.coordinator.pause():
         assert resize.wait(120) == 1

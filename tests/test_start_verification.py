@@ -41,7 +41,10 @@ def test_start_waits_for_a_node_that_was_given_up(start_hosts):
     hosts.run("stop", node)
     wait_until(lambda: not hosts.execute(f"SELECT 1 FROM mpp.shards WHERE node = '{node.name}'"))
     node.arm_fault("replica_before_install", "pause")
-    assert "has not caught up" in get_mppctl_error("start", *hosts.get_layout(node), "--timeout=15")
+    command = ("start", *hosts.get_layout(node), "--timeout=3")
+    get_mppctl_error(*command)
+    node.wait_for_fault("replica_before_install")
+    assert "has not caught up" in get_mppctl_error(*command)
     node.disarm_all_faults()
     hosts.run("start", node)
     assert len(list_shards(hosts, node)) == 9
@@ -90,7 +93,7 @@ def test_commands_use_the_changed_password_of_the_file(start_hosts, tmp_path):
     with hosts.connect(autocommit=False) as session:
         session.execute("UPDATE accounts SET balance = 1")
         stop = run_in_background(hosts.run, "stop", node)
-        query = "SELECT 1 FROM pg_stat_activity WHERE query ~ '^SELECT bool_and.mpp.announce'"
+        query = "SELECT 1 FROM pg_stat_activity WHERE query ~ 'mpp[.]announce_node_stop'"
         wait_until(lambda: stop.done() or hosts.execute(query))
     stop.result()
     assert hosts.fetch_balance() == 1

@@ -50,6 +50,26 @@ def test_node_with_a_damaged_record_page_is_copied_again(start_cluster, content)
     assert cluster.execute(TOTALS) == totals
 
 
+@pytest.mark.parametrize("is_missing", [False, True], ids=["zeroed", "missing"])
+def test_node_with_a_damaged_toast_index_is_copied_again(start_cluster, is_missing):
+    cluster = start_cluster(2, has_mirrors=True)
+    cluster.execute("CREATE TABLE shipments AS SELECT hashint4(generate_series(1, 14000)) amount")
+    totals, node = cluster.execute(TOTALS), cluster.data_nodes[0]
+    query = """SELECT pg_relation_filepath(indexrelid) FROM pg_index JOIN pg_class
+               ON indrelid = reltoastrelid WHERE oid = 'mpp_internal.records'::regclass"""
+    path = node.data_directory / cluster.fetch_value(query, node)
+    cluster.stop()
+    if is_missing:
+        path.unlink()
+    else:
+        overwrite_bytes(path, PAGE_BYTES, bytes(PAGE_BYTES))
+    cluster.start()
+    assert "mpp_internal.records is corrupt" in node.read_log()
+    wait_for_balance(cluster)
+    cluster.stop(cluster.data_nodes[1])
+    assert cluster.execute(TOTALS) == totals
+
+
 def test_only_replica_with_a_zeroed_record_page_is_refused(start_cluster):
     cluster = start_cluster(1)
     damage_record_page(cluster, bytes(PAGE_BYTES))

@@ -46,6 +46,10 @@ constexpr char kCreateTableStatement[] = R"(
 // restore get both at the first start. The mark is in the catalog, so it survives the record.
 constexpr char kDigestComment[] = "The record with key 3 is a checksum of the others";
 
+// A damaged page, a damaged index of the TOAST table, a missing file and a read error.
+constexpr std::string_view kDamageErrorCodes[] = {sqlstate::kDataCorrupted, "XX002", "58P01",
+                                                  sqlstate::kIoError};
+
 Oid find_record_table() {
   return RangeVarGetRelid(makeRangeVar(pstrdup("mpp_internal"), pstrdup("records"), -1), NoLock,
                           true);
@@ -155,7 +159,7 @@ class HeapStore final : public DurableStore {
         digest_ = check.get_digest();
       });
     } catch (const Error& error) {
-      if (error.get_info().sqlstate != sqlstate::kDataCorrupted) throw;
+      if (std::ranges::count(kDamageErrorCodes, error.get_info().sqlstate) == 0) throw;
       write_log(
           fmt::format("table mpp_internal.records is corrupt, so this node presents an empty "
                       "disk: {}",

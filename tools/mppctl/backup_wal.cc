@@ -17,7 +17,8 @@ bool has_wal_record(const fs::path& backup_directory, const std::string& filter)
   // Without a match, the program fails at the end of the WAL.
   return run_command({.arguments = {find_runtime().server_prefix / "bin/pg_waldump", "--limit=1",
                                     "--path", directory / "pg_wal", "--start", match.str(1),
-                                    "--timeline", "0x" + match.str(2), filter}})
+                                    "--timeline", "0x" + match.str(2), filter},
+                      .is_killed_with_caller = true})
              .output.find("rmgr: ") != std::string::npos;
 }
 

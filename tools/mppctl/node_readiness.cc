@@ -122,9 +122,7 @@ class NodeWait {
   void wait_for_catch_up(const std::vector<size_t>& indexes) {
     const std::string query = fmt::format(kCatchUpQuery, absl::StrJoin(indexes, ", "));
     Rows rows;
-    if (!wait_until(
-            [&] { return (rows = coordinator_.execute_statement(query, deadline_)).empty(); },
-            deadline_)) {
+    if (!wait_until([&] { return (rows = execute_query(query)).empty(); }, deadline_)) {
       throw CatchUpTimeout(fmt::format(
           "node \"{}\" is running, but has not caught up within --timeout ({} s); its copies go "
           "on, and \"mppctl rebalance\" waits for them",
