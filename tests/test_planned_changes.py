@@ -188,3 +188,22 @@ def test_returned_node_regains_its_leaderships_beside_an_open_writer(start_clust
     result = run_mppctl("rebalance", "--dir", cluster.directory, "--timeout=3", check=False)
     writer.commit()
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a node list that is edited back equals the outdated setting of a standby",
+)
+def test_configuration_can_return_to_the_list_that_a_resize_has_replaced(start_cluster):
+    cluster = start_cluster(2)
+    query = "SELECT name, host, port FROM mpp.nodes ORDER BY name"
+    configured_nodes = cluster.execute(query)
+    # As two resizes do that replace a node by one with another address.
+    node_list = cluster.fetch_value("SHOW mpp.data_nodes").replace(
+        "data1=127.0.0.1", "data1=localhost"
+    )
+    cluster.execute(f"SELECT mpp.set_data_nodes('{node_list}', '')")
+    cluster.stop()
+    run_mppctl("start", "--dir", cluster.directory, "--timeout=30", check=False)
+    assert cluster.execute(query) == configured_nodes

@@ -102,10 +102,14 @@ def insert_small_batches(cluster):
     cluster.execute(CREATE_NOTES.format("notes"))
     for first_id in (1, 901, 1801):
         cluster.execute(INSERT_NOTES.format("notes", first_id, first_id + 899))
-    cluster.execute("DELETE FROM notes WHERE id % 500 = 1")
+        # The aborted row leaves a gap in the row ids.
+        cluster.execute(
+            f"BEGIN; {INSERT_NOTES.format('notes', 0, 0)}; TABLE notes LIMIT 1; ROLLBACK"
+        )
+    cluster.execute("DELETE FROM notes WHERE id % 500 = 2")
 
 
-def check_repair_from_stale_replica(cluster, damage_file):
+def check_repair_from_stale_replica(cluster, damage_file, timeout=120):
     """Precondition: the second node is stopped, and the first has one file."""
     damaged, stale = cluster.data_nodes
     cluster.execute(INSERT_NOTES.format("notes", 0, 0))
@@ -113,7 +117,8 @@ def check_repair_from_stale_replica(cluster, damage_file):
     cluster.stop()
     (path,) = list_segment_files(damaged)
     damage_file(path)
-    cluster.start()
+    run_mppctl("start", "--dir", cluster.directory, f"--timeout={timeout}", check=False)
+    cluster.wait_until_available()
     assert 0 in list_shards(cluster, stale)
     destroy_disk(damaged)
     assert cluster.execute(READ_NOTES.format("notes")) == expected
@@ -125,6 +130,17 @@ def test_damaged_file_is_rebuilt_from_differently_merged_rows(start_cluster):
     cluster.stop(cluster.data_nodes[1])
     cluster.execute("VACUUM notes")
     check_repair_from_stale_replica(cluster, flip_middle_bit)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the lost file tells which rows it had"
+)
+def test_lost_file_is_rebuilt_from_differently_merged_rows(start_cluster):
+    cluster = start_cluster(2, {**SETTINGS, "mpp.segment_file_min_rows": 2000}, has_mirrors=True)
+    insert_small_batches(cluster)
+    cluster.stop(cluster.data_nodes[1])
+    cluster.execute("VACUUM notes")
+    check_repair_from_stale_replica(cluster, Path.unlink, timeout=10)
 
 
 def test_lost_file_of_a_small_merge_is_taken_from_a_stale_replica(start_cluster):

@@ -18,3 +18,8 @@ no commit. The cost is one more transfer for a small merge of over 512 kB.
 **Test.** `test_damaged_file_is_rebuilt_from_differently_merged_rows` and
 `test_lost_file_of_a_small_merge_is_taken_from_a_stale_replica` in
 `tests/test_replica_durability.py`.
+
+**Still open.** A file that was merged after the other replica had left, and is then lost with its row
+ids, is not rebuilt. Taking the stale rows in its range of row ids proves nothing: an update that has
+committed meanwhile replaces rows without changing their number.
+`test_lost_file_is_rebuilt_from_differently_merged_rows` is expected to fail.

@@ -12,3 +12,6 @@ may still have one as its setting. They were never removed.
 without any other edit in between still equals an outdated setting, and is ignored.
 
 **Test.** `ClusterLayoutTest.ReplacedNodeListIsIgnoredUntilTheConfigurationChanges`.
+
+**Still open.** `test_configuration_can_return_to_the_list_that_a_resize_has_replaced` in
+`tests/test_planned_changes.py` is expected to fail for that remaining case.
