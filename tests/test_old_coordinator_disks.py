@@ -82,6 +82,9 @@ def test_old_disk_does_not_serve_from_a_stale_replica(start_cluster, is_current_
         current_node.kill()
     selection = ("--node", "coordinator", "--node", stale_node.name)
     run_mppctl("start", "--dir", cluster.directory, *selection, check=False)
+    state = "refused" if is_current_node_running else "connecting"
+    query = f"SELECT state FROM mpp.nodes WHERE name = '{stale_node.name}'"
+    wait_until(lambda: cluster.fetch_value(query) == state)
     with pytest.raises(psycopg.OperationalError, match="disk is"):
         cluster.execute(BALANCE)
     coordinator.restore_disk(current_disk)
