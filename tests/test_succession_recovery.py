@@ -156,6 +156,21 @@ def test_start_skips_the_local_coordinator_after_an_automatic_promotion(start_cl
     assert cluster.fetch_value(BALANCE, standby) == 0
 
 
+def test_forced_start_accepts_only_a_coordinator_that_was_not_replaced(hosts):
+    """Release 0.2.0 could mark a healthy coordinator as replaced."""
+    old = hosts.coordinator
+    arguments = ("--force", "--node", old.name, "--timeout=30")
+    old.kill()
+    (old.data_directory / "mpp_superseded").touch()
+    hosts.run("start", old, *arguments)
+    assert hosts.fetch_balance() == 1
+    old.kill()
+    hosts.promote()
+    hosts.execute(DEPOSIT)
+    assert "was replaced" in hosts.run("start", old, *arguments, check=False).stderr
+    assert hosts.fetch_balance() == 2
+
+
 def test_status_link_of_a_silent_standby_frees_its_wal_sender(hosts):
     query = "SELECT 1 FROM pg_stat_replication WHERE application_name = 'mpp_link'"
     wait_until(lambda: hosts.execute(query))

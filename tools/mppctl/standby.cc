@@ -386,6 +386,9 @@ std::optional<Server> extract_unattached_standby(const ClusterConfig& config,
     if (!server.get_node().is_coordinator() || !config.find_partner(server.get_node())) {
       return false;
     }
+    // The election and the data nodes still refuse a server that was really replaced.
+    if (options.is_forced && !options.is_attaching_standby && !options.node_names.empty())
+      fs::remove(server.get_data_directory() / mpp::kSupersededFileName);
     if (!options.is_attaching_standby && is_superseded(config, server)) {
       const Server partner(*config.find_partner(server.get_node()), directory);
       if (!options.node_names.empty() || has_file(partner, mpp::kSupersededFileName))
