@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import subprocess
 import time
 from threading import Event
 
@@ -73,7 +74,10 @@ def test_old_disk_does_not_serve_from_a_stale_replica(start_cluster, is_current_
     cluster = start_cluster(2, has_mirrors=True)
     coordinator, (stale_node, current_node) = cluster.coordinator, cluster.data_nodes
     create_accounts(cluster)
-    old_disk = coordinator.copy_disk()
+    # The node learns nothing after the copy, whose map still lists it.
+    with coordinator.pause():
+        stale_node.kill()
+        old_disk = coordinator.copy_disk()
     remove_node(cluster, stale_node)
     coordinator.destroy()
     current_disk = coordinator.copy_disk("current_disk")
@@ -202,6 +206,76 @@ def test_old_disk_that_has_written_more_wal_does_not_overwrite_the_standbys(host
     assert hosts.execute(NOTES, hosts.standby) == [(1,)]
     hosts.promote()
     assert hosts.fetch_balance() == 1
+
+
+def test_lost_standby_does_not_confirm_an_old_disk(hosts):
+    hosts.set_setting("mpp.detachment_delay", "500ms")
+    hosts.standby.kill()
+    hosts.wait_for_state("lost")
+    old_disk = hosts.coordinator.copy_disk()
+    hosts.execute("INSERT INTO notes VALUES (1)")
+    for node in hosts.data_nodes:
+        node.kill()
+    start_with_disk(hosts, hosts.coordinator, old_disk)
+    start_with_disk(hosts, hosts.standby)
+    streams = "SELECT 1 FROM pg_stat_replication WHERE state = 'streaming'"
+    wait_until(lambda: hosts.execute(streams), ignored_errors=(psycopg.Error,))
+    for statement in (NOTES, "INSERT INTO notes VALUES (2)"):
+        with pytest.raises(psycopg.OperationalError, match="have not confirmed"):
+            hosts.execute(statement)
+
+
+def test_standby_that_has_followed_an_old_disk_does_not_stop_the_current_one(hosts):
+    coordinator, standby = hosts.coordinator, hosts.standby
+    old_standby_disk, old_disk = standby.copy_disk(), coordinator.copy_disk()
+    hosts.execute(DEPOSIT)
+    coordinator.destroy()
+    current_disk = coordinator.copy_disk("current_disk")
+    start_with_disk(hosts, standby, old_standby_disk)
+    start_with_disk(hosts, coordinator, old_disk)
+    wait_until(lambda: "old copy" in coordinator.read_log())
+    start_with_disk(hosts, coordinator, current_disk)
+    wait_until(lambda: "lacks the standby's WAL record" in coordinator.read_log())
+    hosts.run("attach-standby", standby)
+    assert hosts.fetch_balance() == 1
+
+
+@pytest.mark.needs_release_build
+def test_old_disk_that_has_run_apart_from_the_cluster_is_refused(start_cluster):
+    cluster = start_cluster(1)
+    coordinator, directory = cluster.coordinator, cluster.coordinator.data_directory
+    create_accounts(cluster)
+    old_disk = coordinator.copy_disk()
+    cluster.execute(DEPOSIT)
+    coordinator.restore_disk(old_disk)
+    (directory / "postmaster.pid").unlink(missing_ok=True)
+    program = (directory / "postmaster.opts").read_text().partition(' "')[0]
+    command = [program, "-D", "/proc/self/cwd", "--mpp.role=none"]
+    with subprocess.Popen(command, cwd=directory, user=directory.stat().st_uid) as server:
+        try:
+            wait_until(lambda: cluster.execute("SELECT 1"), ignored_errors=(psycopg.Error,))
+            for index in range(30):
+                cluster.execute(f"CREATE TABLE check_{index} (id int) USING heap")
+        finally:
+            server.send_signal(signal.SIGINT)
+    assert "old copy" in run_mppctl("start", "--dir", cluster.directory, check=False).stderr
+
+
+def test_failed_commit_prepared_stores_no_asynchronous_position(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    stop_resolver(cluster.coordinator)
+    connection = cluster.connect()
+    with cluster.coordinator.pause("walwriter"):
+        connection.execute("BEGIN; SAVEPOINT s")
+        with pytest.raises(psycopg.errors.ActiveSqlTransaction):
+            connection.execute("COMMIT PREPARED 'x'")
+        connection.execute("ROLLBACK TO s; SET LOCAL synchronous_commit = off")
+        connection.execute("INSERT INTO notes VALUES (1); COMMIT")
+        cluster.coordinator.kill()
+    cluster.coordinator.disarm_all_faults()
+    cluster.start()
+    assert cluster.fetch_value("SELECT state FROM mpp.nodes") == "up"
 
 
 def test_local_promotion_checks_the_standbys_disk(start_cluster):

@@ -53,7 +53,9 @@ def test_detachment_needs_no_checkpointer(hosts):
 def test_detachment_needs_no_catalog(hosts):
     hosts.set_setting("mpp.detachment_delay", "500ms")
     with hosts.connect() as connection:
-        connection.execute("BEGIN; INSERT INTO notes VALUES (1); ALTER ROLE postgres CREATEDB")
+        # This removes the role from each process's cache.
+        connection.execute("ALTER ROLE postgres CREATEDB")
+        connection.execute("BEGIN; INSERT INTO notes VALUES (1)")
         connection.execute("LOCK pg_authid")
         hosts.standby.kill()
         run_in_background(connection.execute, "COMMIT").result(timeout=60)

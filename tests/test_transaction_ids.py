@@ -74,18 +74,36 @@ def test_drop_database_keeps_the_storage_that_an_orphaned_file_shares(start_clus
     assert cluster.fetch_value(make_balance_query()) == 0
 
 
-def test_vacuum_ends_the_stop_limit_of_transaction_ids(start_cluster):
+def restart_before_wraparound(cluster, remaining_id_count):
     """pg_resetwal stands in for two billion transactions."""
-    cluster = start_cluster(2)
-    cluster.execute("ALTER DATABASE template0 ALLOW_CONNECTIONS true")
-    create_accounts(cluster)
     bin_directory = cluster.fetch_value("SELECT setting FROM pg_config WHERE name = 'BINDIR'")
     cluster.stop()
     directory = cluster.coordinator.data_directory
-    # PostgreSQL assigns no id within 3 million ids of the wraparound.
-    command = [f"{bin_directory}/pg_resetwal", f"-x{(1 << 31) - 2 * IDS_PER_STATUS_FILE}", "."]
+    command = [f"{bin_directory}/pg_resetwal", f"-x{(1 << 31) - remaining_id_count}", "."]
     subprocess.run(command, cwd=directory, user=directory.stat().st_uid, check=True)
     run_mppctl("start", "--dir", cluster.directory, "--timeout=60")
+
+
+def test_savepoint_gets_an_id_during_the_wraparound_warning(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    # This keeps autovacuum from ending the warning, which begins 40 million ids before the limit.
+    cluster.execute("ALTER SYSTEM SET autovacuum_vacuum_cost_limit = 1")
+    restart_before_wraparound(cluster, 30 * IDS_PER_STATUS_FILE)
+    connection = stop_background_flushes(cluster)
+    warnings = []
+    connection.add_notice_handler(warnings.append)
+    for _ in range(IDS_PER_BLOCK):
+        connection.execute("BEGIN; SAVEPOINT s; INSERT INTO notes VALUES (1); ROLLBACK")
+    assert warnings
+
+
+def test_vacuum_ends_the_stop_limit_of_transaction_ids(start_cluster):
+    cluster = start_cluster(2)
+    cluster.execute("ALTER DATABASE template0 ALLOW_CONNECTIONS true")
+    create_accounts(cluster)
+    # PostgreSQL assigns no id within 3 million ids of the wraparound.
+    restart_before_wraparound(cluster, 2 * IDS_PER_STATUS_FILE)
     assert cluster.fetch_value(make_balance_query()) == 0
 
     def vacuum_and_deposit():

@@ -7,4 +7,7 @@ namespace mpp {
 void initialize_cluster();
 void initialize_statements();
 
+// The part of initialize_cluster() that a coordinator's directory also needs with mpp.role=none.
+void track_server_starts();
+
 }  // namespace mpp

@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include "coordinator/cluster/dispatcher/dispatcher.h"
 #include "coordinator/cluster/session/transaction.h"
 #include "coordinator/cluster/session/transaction_wait.h"
@@ -5,15 +7,26 @@
 #include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/gxid_block.h"
 #include "coordinator/cluster/shared/history_check.h"
+#include "coordinator/cluster/shared/logged_file.h"
 #include "coordinator/cluster/shared/outcome_queue.h"
 #include "coordinator/cluster/shared/read_routing.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/snapshot_registry.h"
+#include "coordinator/cluster/shared/start_positions.h"
 #include "coordinator/coordinator.h"
 #include "postgres/resource_manager.h"
+#include "postgres/settings.h"
 
 namespace mpp {
+
+void track_server_starts() {
+  if (get_node_role() == NodeRole::kNone &&
+      access(psprintf("global/%u", kClusterFileNumber), F_OK) != 0)
+    return;
+  note_start_without_recovery();
+  register_gxid_block_skip();
+}
 
 void initialize_cluster() {
   initialize_shared_state();
@@ -25,7 +38,7 @@ void initialize_cluster() {
   initialize_read_routing();
   initialize_snapshot_registry();
   initialize_transaction_waits();
-  register_gxid_block_skip();
+  track_server_starts();
   register_dispatcher();
   register_resource_manager({});
 }

@@ -36,6 +36,8 @@ void _PG_init() {
   } else {
     // Lets a data node's directory recover without joining the cluster.
     mpp::register_segment_resource_manager();
+    // A coordinator's directory may join it later.
+    mpp::track_server_starts();
   }
 }
 }

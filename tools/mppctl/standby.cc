@@ -453,8 +453,21 @@ void confirm_coordinator_disk(const ClusterConfig& config, const std::vector<Ser
   for (const Server& server : servers) {
     if (!is_acting_coordinator(server)) continue;
     Connection connection = connect_to_node(config, server.get_node(), kConnectTimeoutSeconds);
-    run_succession_command(connection, "confirm_disk", Clock::now());
+    // A new cluster has no extension yet, and needs no confirmation.
+    if (connection.fetch_value("SELECT to_regproc('mpp.run_succession_command') IS NULL") == "f")
+      run_succession_command(connection, "confirm_disk", Clock::now());
   }
+}
+
+void wait_for_disk_check(const ClusterConfig& config, const Server& server,
+                         Clock::time_point deadline) {
+  if (!server.get_node().is_coordinator() || !config.has_standby()) return;
+  Connection connection = connect_to_node(config, server.get_node(), kConnectTimeoutSeconds);
+  const auto is_checked = [&] {
+    const std::optional<mpp::PartnerStatus> status = fetch_status(connection);
+    return status && status->history_state != mpp::HistoryState::kUnconfirmed;
+  };
+  wait_until(is_checked, deadline);
 }
 
 void wait_for_attachment(const ClusterConfig& config, const std::vector<Server>& servers,

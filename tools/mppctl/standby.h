@@ -35,6 +35,11 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
 // not confirmed its disk.
 void confirm_coordinator_disk(const ClusterConfig& config, const std::vector<Server>& servers);
 
+// Waits until the data nodes have checked the disk of a started coordinator that has a partner. It
+// refuses statements before that.
+void wait_for_disk_check(const ClusterConfig& config, const Server& server,
+                         Clock::time_point deadline);
+
 // If one of the started `servers` is a standby, waits briefly until its coordinator has attached it
 // again, and warns otherwise.
 void wait_for_attachment(const ClusterConfig& config, const std::vector<Server>& servers,

@@ -183,6 +183,7 @@ void install_extension(const Server& server, const ClusterConfig& config,
   const fs::path marker = server.get_data_directory() / kExtensionMarkerName;
   const std::optional<std::string> version = read_file(marker);
   if (version == MPP_VERSION || is_replica(server)) return;
+  wait_for_disk_check(config, server, context.deadline);
   if (version) {
     visit_databases(config, server.get_node(), !version->empty(),
                     [](Connection& connection) { connection.execute_statement(kUpdateStatement); });

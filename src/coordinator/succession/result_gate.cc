@@ -124,7 +124,11 @@ int put_message(char type, const char* body, size_t byte_count) {
       // then.
       if (!INTERRUPTS_CAN_BE_PROCESSED()) break;
       if (pending_round_number) call_cpp(confirm_pending_round);
-      if (type != PqMsg_CommandComplete) protect_assigned_gxid();
+      // The protection assigns the subtransaction's id, which a notice may be interrupting.
+      if (type == PqMsg_NoticeResponse ? TransactionIdIsValid(GetCurrentTransactionIdIfAny())
+                                       : type != PqMsg_CommandComplete) {
+        protect_assigned_gxid();
+      }
       break;
     case PqMsg_BackendKeyData:
       call_cpp(redirect_new_client);

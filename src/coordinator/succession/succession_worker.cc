@@ -16,6 +16,7 @@
 #include "coordinator/cluster/shared/history_check.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/standby.h"
+#include "coordinator/cluster/shared/start_positions.h"
 #include "coordinator/succession/client_redirection.h"
 #include "coordinator/succession/partner_link.h"
 #include "coordinator/succession/read_confirmation.h"
@@ -123,8 +124,11 @@ CommitProgress read_replayed_progress() {
 }
 
 CommitProgress read_start_progress() {
-  const auto stored = RecoveryInProgress() ? std::nullopt : read_unreplicated_start();
-  return stored ? *stored : read_replayed_progress();
+  if (RecoveryInProgress()) return read_replayed_progress();
+  // The dispatcher writes the second of these files before it removes the first.
+  const auto first_start = read_start_positions(StartKind::kFirstWithoutEpoch);
+  return read_start_positions(StartKind::kFirstUnreplicated)
+      .value_or(first_start.value_or(read_replayed_progress()));
 }
 
 std::unique_ptr<CandidateClient> start_requests(const std::vector<Voter>& voters,
@@ -137,6 +141,8 @@ std::unique_ptr<CandidateClient> start_requests(const std::vector<Voter>& voters
   }
   return std::make_unique<CandidateClient>(std::move(options), serialize(request));
 }
+
+bool is_history_confirmed() { return get_history_state() == HistoryState::kConfirmed; }
 
 void request_promotion() {
   call_postgres([] { DirectFunctionCall2(pg_promote, BoolGetDatum(false), Int32GetDatum(1)); });
@@ -178,7 +184,8 @@ class SuccessionWorker final : SuccessionEnvironment {
         return false;
       }
       observation.is_replication_stalled = monitor_.is_replication_stalled();
-      observation.is_replica_current = monitor_.is_replica_current();
+      // A standby that an old disk has attached would prove nothing about that disk.
+      observation.is_replica_current = monitor_.is_replica_current() && is_history_confirmed();
       observation.voters = list_voters();
     }
     const uint64_t wal_position =
@@ -251,7 +258,19 @@ class SuccessionWorker final : SuccessionEnvironment {
     return 2 * silent_count < probed_nodes_.size();
   }
 
-  // Returns false if this coordinator lacks WAL of its attached standby.
+  // Returns whether a voter has reported a commit that this server's disk lacks.
+  bool is_disk_rejected(const SuccessionState& state) {
+    if (!disk_check_) {
+      disk_check_ =
+          start_requests(state.records.empty() ? list_voters() : state.records.back().voters,
+                         {.disk_progress = disk_progress_});
+    }
+    return std::ranges::any_of(disk_check_->get_replies(), [](const auto& reply) {
+      return reply && deserialize<bool>(*reply);
+    });
+  }
+
+  // Returns false if this coordinator's disk is an old copy, and its standby has other WAL.
   bool check_standby_stream(const std::optional<PartnerStatus>& partner) {
     const SuccessionState state = succession_.get_status().state;
     if (partner && partner->state.role == SuccessionRole::kStandby) {
@@ -259,9 +278,12 @@ class SuccessionWorker final : SuccessionEnvironment {
       if (standby_token_ != 0) terminate_other_streams(standby_token_);
     }
     const bool is_attached = state.role == SuccessionRole::kPrimary;
-    if (is_attached && has_standby_diverged(standby_token_) &&
-        get_history_state() != HistoryState::kConfirmed)
+    // The standby may be the one that has followed an old disk, so the data nodes decide.
+    if (!is_attached || !has_standby_diverged(standby_token_) || is_history_confirmed()) {
+      disk_check_.reset();
+    } else if (is_disk_rejected(state)) {
       return false;
+    }
     const std::optional<uint64_t> standby_position = select_confirming_stream(standby_token_);
     if (standby_position && is_attached) note_standby_agreement();
     has_compared_wal_ |= standby_position.has_value();
@@ -334,7 +356,9 @@ class SuccessionWorker final : SuccessionEnvironment {
     return votes;
   }
 
-  bool has_standby_all_commits() override { return monitor_.has_standby_all_commits(); }
+  bool has_standby_all_commits() override {
+    return is_history_confirmed() && monitor_.has_standby_all_commits();
+  }
 
   Succession succession_{*this, load_state()};
   ReplicationMonitor monitor_;
@@ -344,6 +368,7 @@ class SuccessionWorker final : SuccessionEnvironment {
   std::map<uint64_t, std::unique_ptr<CandidateClient>> previous_elections_;
   std::vector<Voter> probed_nodes_;
   std::unique_ptr<CandidateClient> probe_;
+  std::unique_ptr<CandidateClient> disk_check_;
   std::optional<CommitProgress> disk_progress_ = read_start_progress();
   std::optional<uint64_t> first_partner_position_;
   // The token that this coordinator's standby last reported, or 0.

@@ -113,10 +113,10 @@ class NodeEngine final : public Engine {
 
   [[nodiscard]] std::string answer_candidate(std::string_view request) {
     const auto vote_request = deserialize<VoteRequest>(request);
-    if (vote_request.election_id == 0) return {};
     const EpochPosition epoch = store_.get_epoch_position();
-    const Candidate candidate =
-        cast_vote(kVoteFileName, vote_request, {epoch.position, epoch.commit_position});
+    const CommitProgress progress{epoch.position, epoch.commit_position};
+    if (vote_request.election_id == 0) return serialize(has_old_disk(vote_request, progress));
+    const Candidate candidate = cast_vote(kVoteFileName, vote_request, progress);
     return serialize(VoteReply{candidate, store_.get_incarnation()});
   }
 

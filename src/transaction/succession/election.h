@@ -39,7 +39,7 @@ struct CommitProgress {
 };
 
 struct VoteRequest {
-  // 0 only tests whether the node answers.
+  // 0 casts no vote. The reply is then a bool that tells whether the requester's disk is old.
   uint64_t election_id = 0;
   Candidate candidate = Candidate::kCoordinator;
   // What the candidate's disk contains. Absent if the candidate has been in sync with its partner

@@ -15,6 +15,7 @@
 #include "coordinator/cluster/shared/outcome_queue.h"
 #include "coordinator/cluster/shared/shard_locks.h"
 #include "coordinator/cluster/shared/standby.h"
+#include "coordinator/cluster/shared/start_positions.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 
@@ -88,14 +89,16 @@ void run_dispatcher() {
   ClusterLayout layout = load_layout();
   ClusterHistory history = begin_epoch();
   if (const Epoch& epoch = history.epochs.back(); is_standby_required())
-    store_unreplicated_start({epoch.start_position, epoch.start_wal_position});
+    store_start_positions(StartKind::kFirstUnreplicated,
+                          {epoch.start_position, epoch.start_wal_position});
+  remove_start_positions(StartKind::kFirstWithoutEpoch);
   // No data node has followed a new coordinator yet.
   if (history.epochs.size() == 1) confirm_history();
   layout.first_vote_number = choose_first_vote_number(layout.first_vote_number);
   flush_layout(layout);
   call_postgres([] { CommitTransactionCommand(); });
   wait_until_epoch_is_replicated();
-  remove_unreplicated_start();
+  remove_start_positions(StartKind::kFirstUnreplicated);
   publish_shard_map(layout.map, layout.nodes);
   release_all_exclusive_shard_locks();
   ++get_shared_state().dispatcher_start_count;

@@ -154,8 +154,6 @@ void NodeSupervisor::schedule_heartbeat() {
   heartbeat_timer_.expires_after(kDispatcherHeartbeatInterval);
   heartbeat_timer_.async_wait([this](const asio::error_code& error) {
     if (error) return;
-    if (has_standby_agreed() && std::chrono::steady_clock::now() >= objection_deadline_)
-      confirm_history();
     run_deferred_activations();
     schedule_heartbeat();
   });
@@ -192,7 +190,17 @@ void NodeSupervisor::send_handshake_request(NodeIndex node_index, ControlBody re
   mesh_.send(encode_control_message({node_index}, {request_id, std::move(request)}));
 }
 
+// Each commit is stored by half of the nodes before it is acknowledged, and by more than half if
+// the server has a standby.
 void NodeSupervisor::run_deferred_activations() {
+  if (get_history_state() == HistoryState::kUnconfirmed) {
+    const std::set<NodeIndex> listed_nodes = list_nodes_with_replicas();
+    const size_t answer_count = std::ranges::count_if(
+        listed_nodes, [&](NodeIndex index) { return nodes_[index].has_answered; });
+    const bool is_half_enough =
+        has_standby_agreed() && std::chrono::steady_clock::now() >= objection_deadline_;
+    if (2 * answer_count + (is_half_enough ? 1 : 0) > listed_nodes.size()) confirm_history();
+  }
   for (NodeIndex index = 0; index < get_data_nodes().size(); ++index) {
     if (const auto is_disk_outdated = std::exchange(nodes_[index].deferred_activation, {}))
       activate_node(index, *is_disk_outdated);
@@ -217,8 +225,8 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
   node.is_released = false;
   get_node_status(node_index).incarnation = state.incarnation;
   const std::optional<DiskMismatch> mismatch = find_disk_mismatch(history_, node_index, state);
-  const std::set<NodeIndex> listed_nodes = list_nodes_with_replicas();
-  if (mismatch && mismatch->is_coordinator_outdated && listed_nodes.contains(node_index)) {
+  if (mismatch && mismatch->is_coordinator_outdated &&
+      list_nodes_with_replicas().contains(node_index)) {
     reject_history(mismatch->reason);
   }
   if (get_history_state() == HistoryState::kOutdated) {
@@ -227,10 +235,6 @@ void NodeSupervisor::check_node_state(NodeIndex node_index, const GetNodeStateRe
     }
     return;
   }
-  // Each commit is stored by half of the nodes before it is acknowledged.
-  const size_t answer_count = std::ranges::count_if(
-      listed_nodes, [&](NodeIndex index) { return nodes_[index].has_answered; });
-  if (2 * answer_count > listed_nodes.size()) confirm_history();
   run_deferred_activations();
   if (!mismatch) {
     activate_node(node_index, false);

@@ -6,6 +6,12 @@
 #include "coordinator/cluster/shared/standby.h"
 #include "postgres/settings.h"
 
+#include "postgres/server.h"
+
+extern "C" {
+#include "access/xlog.h"
+}
+
 namespace mpp {
 namespace {
 
@@ -30,8 +36,8 @@ void request_flushes(uint64_t position, std::span<const NodeIndex> participants)
   for (NodeIndex index = 0; index < nodes.size(); ++index) {
     if (!nodes[index].is_drained) candidates.push_back(index);
   }
-  // A start needs more than half of the nodes, but half of them can decide an election.
-  const size_t required_count = (candidates.size() + (is_standby_required() ? 2 : 1)) / 2;
+  // A start needs more than half of the nodes, but with a standby half of them can suffice.
+  const size_t required_count = (candidates.size() + (is_standby_configured() ? 2 : 1)) / 2;
   std::ranges::stable_partition(
       candidates, [&](NodeIndex index) { return std::ranges::count(participants, index) > 0; });
   std::vector<PendingReply> replies;
@@ -59,6 +65,10 @@ void request_flushes(uint64_t position, std::span<const NodeIndex> participants)
 }  // namespace
 
 void store_commit_position(uint64_t position, std::span<const NodeIndex> participants) noexcept {
+  // A position that a crash or a promotion can lose would make the nodes reject the current disk.
+  if (RecoveryInProgress() || GetFlushRecPtr(nullptr) < position ||
+      !wait_for_standby(position, std::chrono::milliseconds(0)))
+    return;
   try {
     request_flushes(position, participants);
   } catch (const std::exception&) {

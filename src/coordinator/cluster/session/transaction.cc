@@ -197,12 +197,6 @@ void run_phase_two(Gxid gxid, std::vector<NodeIndex> participants, bool is_commi
   }
 }
 
-// After PREPARE TRANSACTION, PostgreSQL keeps only the start of its record.
-bool is_last_record_durable() {
-  return !RecoveryInProgress() && GetFlushRecPtr(nullptr) > ProcLastRecPtr &&
-         wait_for_standby(ProcLastRecPtr + 1, std::chrono::milliseconds(0));
-}
-
 bool is_in_commit_callback = false;
 
 // If the postmaster dies, a wait in the commit callback exits the process. PostgreSQL's exit
@@ -344,9 +338,10 @@ void end_transaction(bool is_committed) noexcept {
   release_shard_locks();
   // Only a client or a publisher receives an acknowledgement.
   if ((AmRegularBackendProcess() || IsLogicalWorker()) && !proc_exit_inprogress) {
-    if (is_committed && is_replicated && finished.is_synchronous) {
+    if (is_committed && finished.is_synchronous) {
       store_commit_position(XactLastCommitEnd, finished.participants);
-    } else if (finished.is_preparing && is_last_record_durable()) {
+    } else if (finished.is_preparing) {
+      // PostgreSQL keeps only the start of that record.
       store_commit_position(ProcLastRecPtr + 1, {});
     }
   }

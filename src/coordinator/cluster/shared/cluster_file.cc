@@ -6,6 +6,7 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/logged_file.h"
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/start_positions.h"
 #include "postgres/error_boundary.h"
 #include "postgres/settings.h"
 
@@ -49,21 +50,26 @@ VotePage load_vote_page() {
   return result;
 }
 
-// Returns all epochs, including `new_epoch`.
-std::vector<Epoch> append_epoch(Epoch new_epoch) {
+// Returns all epochs, including `new_epoch`. That gets the positions of `first_start`, unless an
+// earlier epoch has got them, and the server crashed before it removed their file.
+std::vector<Epoch> append_epoch(Epoch new_epoch, std::optional<CommitProgress> first_start) {
   std::vector<Epoch> epochs;
   bool is_appended = false;
   for (BlockNumber block_number = 1; !is_appended; ++block_number) {
     epochs.reserve(epochs.size() + BLCKSZ / sizeof(Epoch));
     update_block(kClusterFileNumber, block_number, true, [&](Page page) {
       auto* end = reinterpret_cast<Epoch*>(page + get_used_bytes(page));
-      is_appended = PageGetExactFreeSpace(page) >= sizeof(Epoch);
-      if (is_appended) {
-        *end++ = new_epoch;
-        get_used_bytes(page) += sizeof(Epoch);
-      }
       epochs.insert(epochs.end(), reinterpret_cast<Epoch*>(PageGetContents(page)), end);
-      return is_appended;
+      is_appended = PageGetExactFreeSpace(page) >= sizeof(Epoch);
+      if (!is_appended) return false;
+      if (first_start && !epochs.empty() &&
+          first_start->wal_position > epochs.back().start_wal_position) {
+        new_epoch.start_position = first_start->next_gxid;
+        new_epoch.start_wal_position = first_start->wal_position;
+      }
+      epochs.push_back(*end = new_epoch);
+      get_used_bytes(page) += sizeof(Epoch);
+      return true;
     });
   }
   return epochs;
@@ -98,7 +104,8 @@ ClusterHistory begin_epoch() {
     raise_atomic(get_node_status(index).logged_vote_number, page.vote_numbers[index]);
   }
   ClusterHistory history{page.cluster_id, GetWALInsertionTimeLine(),
-                         append_epoch({generate_random_id(), next_gxid, get_previous_epoch_end()})};
+                         append_epoch({generate_random_id(), next_gxid, get_previous_epoch_end()},
+                                      read_start_positions(StartKind::kFirstWithoutEpoch))};
   call_postgres([] { XLogFlush(XactLastRecEnd); });
   return history;
 }

@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "coordinator/cluster/shared/shared_state.h"
+#include "coordinator/cluster/shared/start_positions.h"
+#include "postgres/settings.h"
+
 #include "postgres/server.h"
 
 extern "C" {
@@ -25,9 +28,11 @@ constexpr uint64_t kIdsPerCommitTimePage = BLCKSZ / (sizeof(TimestampTz) + sizeo
 // The startup process calls this after the last record, in crash recovery and at a promotion. After
 // a clean shutdown, the checkpoint has the exact next id.
 void skip_rest_of_block() {
+  note_end_of_recovery();
   LWLockAcquire(XidGenLock, LW_EXCLUSIVE);
   FullTransactionId& next_xid = TransamVariables->nextXid;
-  get_shared_state().replayed_next_gxid = U64FromFullTransactionId(next_xid);
+  if (get_node_role() == NodeRole::kCoordinator)
+    get_shared_state().replayed_next_gxid = U64FromFullTransactionId(next_xid);
   // Otherwise the ids have just wrapped around, and none of this block was assigned.
   if (XidFromFullTransactionId(next_xid) != FirstNormalTransactionId) {
     next_xid =

@@ -6,8 +6,6 @@
 #include <array>
 #include <atomic>
 
-#include "common/serialization.h"
-#include "common/small_file.h"
 #include "coordinator/cluster/shared/current_shard_map.h"
 #include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/cluster/shared/standby.h"
@@ -17,7 +15,6 @@
 namespace mpp {
 namespace {
 
-constexpr char kUnreplicatedStartFileName[] = "mpp_unreplicated_start";
 constexpr int kPollMicroseconds = 5'000;
 constexpr std::chrono::seconds kFirstConnectionTimeout{2};
 
@@ -94,20 +91,6 @@ void require_current_history() {
                 "most data nodes have not confirmed this coordinator's disk since its start", {},
                 "The view mpp.nodes shows the state of every node.");
   }
-}
-
-void store_unreplicated_start(CommitProgress progress) {
-  if (!read_unreplicated_start()) write_small_file(kUnreplicatedStartFileName, serialize(progress));
-}
-
-std::optional<CommitProgress> read_unreplicated_start() {
-  const std::optional<std::string> content = read_small_file(kUnreplicatedStartFileName);
-  if (!content) return std::nullopt;
-  return deserialize<CommitProgress>(*content, sqlstate::kDataCorrupted);
-}
-
-void remove_unreplicated_start() {
-  if (std::filesystem::remove(kUnreplicatedStartFileName)) flush_path(".");
 }
 
 }  // namespace mpp

@@ -3,9 +3,6 @@
 // Whether this coordinator's disk is known to have every acknowledged commit. A server that has
 // started cannot tell that by itself, because its disk may be an old copy. README.md has the rules.
 
-#include <chrono>
-#include <cstdint>
-#include <optional>
 #include <string_view>
 
 #include "transaction/succession/succession.h"
@@ -20,7 +17,7 @@ void initialize_history_check();
 HistoryState get_history_state();
 void confirm_history();
 // Whether this server has all WAL of its attached standby. That standby may have been detached
-// since the disk was copied, so the dispatcher first asks the data nodes that it can reach.
+// since the disk was copied, so half of the data nodes must still answer.
 void note_standby_agreement();
 bool has_standby_agreed();
 // For the dispatcher's network thread.
@@ -31,12 +28,5 @@ std::string_view get_history_rejection();
 // data nodes. Without their confirmation it then throws only if the server has a partner, which may
 // have replaced it.
 void require_current_history();
-
-// Recovery and sessions advance the positions of an old disk too. An election must therefore judge
-// the disk by its positions at the first start that has not reached the standby. These functions
-// keep them in a file, and throw Error.
-void store_unreplicated_start(CommitProgress progress);
-std::optional<CommitProgress> read_unreplicated_start();
-void remove_unreplicated_start();
 
 }  // namespace mpp
