@@ -10,7 +10,7 @@ REWRITES = [
     "ALTER TABLE rates ADD PRIMARY KEY (id)",
     "ALTER TABLE rates SET (mpp.order_by = 'amount')",
     "SECURITY LABEL FOR mpp ON TABLE rates IS 'replicated'",
-    "ALTER TABLE rates ALTER id TYPE oid",
+    "ALTER TABLE rates SET (mpp.replicated); ALTER TABLE rates ADD UNIQUE (id), ADD note text",
 ]
 RATES = """
     CREATE TABLE rates (id int, amount int);
@@ -18,19 +18,53 @@ RATES = """
 WIDE_VALUE = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 1000) n)"
 
 
-@pytest.mark.parametrize("rewrite", REWRITES)
-def test_older_snapshot_of_the_transaction_is_refused(connection, rewrite):
+def open_cursor_of_sums(connection):
     connection.execute(f"""{RATES};
-        CREATE FUNCTION sum_rates() RETURNS bigint STABLE LANGUAGE plpgsql AS
-            'BEGIN RETURN (SELECT sum(amount) FROM rates); END'""")
-    connection.execute(
-        "BEGIN; DECLARE sums CURSOR FOR SELECT sum_rates() FROM generate_series(1, 2)"
-    )
-    assert connection.execute("FETCH sums").fetchone() == (100,)
-    connection.execute(rewrite)
-    assert connection.execute("SELECT sum_rates()").fetchone() == (100,)
+        CREATE FUNCTION sum_rates() RETURNS bigint STABLE LANGUAGE plpgsql AS $$ BEGIN
+            RETURN (SELECT sum(a.amount) FROM rates a JOIN rates b USING (id))
+                + (SELECT amount FROM rates WHERE id = 7);
+        END $$""")
+    connection.execute("BEGIN; DECLARE sums CURSOR FOR SELECT sum_rates() FROM (VALUES (1), (2))")
+    assert connection.execute("FETCH sums").fetchone() == (101,)
+
+
+@pytest.mark.parametrize("pushdown", ["on", "off"])
+@pytest.mark.parametrize("rewrite", REWRITES)
+def test_older_snapshot_of_the_transaction_keeps_its_rows(connection, rewrite, pushdown):
+    connection.execute(f"SET mpp.enable_query_pushdown = {pushdown}")
+    open_cursor_of_sums(connection)
+    connection.execute(f"UPDATE rates SET amount = 2; {rewrite}; UPDATE rates SET amount = 3")
+    assert connection.execute("SELECT sum_rates()").fetchone() == (303,)
+    assert connection.execute("FETCH sums").fetchone() == (101,)
+
+
+def test_older_snapshot_is_refused_after_a_change_of_type(connection):
+    open_cursor_of_sums(connection)
+    connection.execute("ALTER TABLE rates ALTER id TYPE oid")
     with pytest.raises(psycopg.errors.SerializationFailure):
         connection.execute("FETCH sums")
+
+
+def test_older_snapshot_cannot_lock_rewritten_rows(connection):
+    connection.execute(f"""{RATES};
+        CREATE FUNCTION add_key() RETURNS int LANGUAGE plpgsql AS
+            'BEGIN ALTER TABLE rates ADD UNIQUE (id); RETURN 50; END';
+        PREPARE lock_rates (int) AS SELECT FROM rates WHERE id < $1 FOR UPDATE""")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        connection.execute("EXECUTE lock_rates (add_key())")
+
+
+def test_cascade_keeps_a_later_row_after_a_rewrite(connect):
+    connection = connect()
+    connection.execute(f"""{RATES};
+        CREATE TABLE amounts (id int PRIMARY KEY);
+        INSERT INTO amounts VALUES (1);
+        ALTER TABLE rates ADD FOREIGN KEY (amount) REFERENCES amounts ON DELETE CASCADE""")
+    connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
+    connect().execute("INSERT INTO rates VALUES (999, 1)")
+    connection.execute("ALTER TABLE rates ADD UNIQUE (id)")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        connection.execute("DELETE FROM amounts")
 
 
 @pytest.mark.parametrize(
@@ -64,20 +98,37 @@ def test_repeatable_read_continues_if_only_other_tables_have_changed(connect):
     assert connection.execute("SELECT sum(amount) FROM rates").fetchone() == (198,)
 
 
-@pytest.mark.parametrize(
-    "use",
-    ["INSERT INTO part VALUES (1000, 1, 999)", "DECLARE parts CURSOR FOR TABLE part"],
-)
-def test_attached_table_is_not_rewritten_while_in_use(connection, use):
+ATTACHMENT = "ALTER TABLE whole ATTACH PARTITION part FOR VALUES IN (1)"
+PENDING_CHECK = "INSERT INTO part VALUES (1000, 1, 999)"
+
+
+def create_attachable_table(connection):
     connection.execute("""
         CREATE TABLE carriers (id int PRIMARY KEY);
         CREATE TABLE whole (id int, year int, carrier_id int, UNIQUE (id, year))
             PARTITION BY LIST (year);
         CREATE TABLE part (id int, year int, carrier_id int REFERENCES carriers INITIALLY DEFERRED);
         INSERT INTO part SELECT n, 1 FROM generate_series(1, 100) n""")
+
+
+@pytest.mark.parametrize("use", [PENDING_CHECK, "DECLARE parts CURSOR FOR TABLE part"])
+def test_attached_table_is_not_rewritten_while_in_use(connection, use):
+    create_attachable_table(connection)
     connection.execute(f"BEGIN; {use}")
     with pytest.raises(psycopg.errors.ObjectInUse):
-        connection.execute("ALTER TABLE whole ATTACH PARTITION part FOR VALUES IN (1)")
+        connection.execute(ATTACHMENT)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the new key needs a rewrite, which the ctids of queued trigger events do not survive",
+)
+def test_attachment_keeps_a_pending_check(oracle):
+    create_attachable_table(oracle)
+    oracle.execute(f"BEGIN; {PENDING_CHECK}")
+    oracle.assert_same_result(ATTACHMENT)
+    assert oracle.assert_same_error("COMMIT") == "23503"
 
 
 @pytest.mark.parametrize(
@@ -185,8 +236,11 @@ def test_table_that_is_emptied_at_commit_cannot_become_distributed(connection):
 UNLOGGED_TABLES = [
     "CREATE UNLOGGED TABLE {0} (id int GENERATED ALWAYS AS IDENTITY)",
     "CREATE UNLOGGED TABLE {0} (id serial)",
-    "CREATE TABLE {0} (id serial); ALTER TABLE {0} SET UNLOGGED",
-    "CREATE UNLOGGED TABLE {0} (id serial) USING heap; ALTER TABLE {0} SET ACCESS METHOD mpp",
+    "CREATE TABLE {0} (id serial); SELECT nextval('{0}_id_seq'); ALTER TABLE {0} SET UNLOGGED",
+    "CREATE UNLOGGED TABLE {0} (id serial); SELECT nextval('{0}_id_seq');"
+    " ALTER TABLE {0} SET LOGGED",
+    "CREATE UNLOGGED TABLE {0} (id serial) USING heap; SELECT nextval('{0}_id_seq');"
+    " ALTER TABLE {0} SET ACCESS METHOD mpp",
     "CREATE UNLOGGED TABLE {0} (note text); ALTER TABLE {0} ADD id serial",
     "CREATE UNLOGGED SEQUENCE {0}_id; CREATE UNLOGGED TABLE {0} (id int DEFAULT nextval('{0}_id'));"
     " ALTER SEQUENCE {0}_id OWNED BY {0}.id",
@@ -240,9 +294,23 @@ def test_sequence_of_an_unlogged_table_survives_a_crash(start_cluster):
         ),
     ],
 )
-def test_distributed_table_cannot_reference_an_unlogged_heap_table(
-    connection, parent, child, statement
-):
-    connection.execute(f"CREATE {parent}; CREATE UNLOGGED TABLE child {child}")
-    with pytest.raises(psycopg.errors.FeatureNotSupported):
-        connection.execute(f"ALTER TABLE {statement}")
+def test_referenced_heap_table_becomes_logged(connection, parent, child, statement):
+    connection.execute(f"""
+        CREATE {parent};
+        CREATE UNLOGGED TABLE child {child};
+        ALTER TABLE {statement}""")
+    query = "SELECT relpersistence FROM pg_class WHERE oid = 'parent'::regclass"
+    assert connection.execute(query).fetchone() == ("p",)
+
+
+def test_chain_of_unlogged_tables_survives_a_crash(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute("""
+        CREATE UNLOGGED TABLE a (id int PRIMARY KEY REFERENCES a) USING heap;
+        CREATE UNLOGGED TABLE b (id int PRIMARY KEY REFERENCES a) USING heap;
+        INSERT INTO a VALUES (1);
+        INSERT INTO b VALUES (1)""")
+    cluster.execute("CREATE UNLOGGED TABLE c (id int REFERENCES b); INSERT INTO c VALUES (1)")
+    cluster.coordinator.kill()
+    cluster.start()
+    assert cluster.execute("SELECT * FROM a, b, c") == [(1, 1, 1)]

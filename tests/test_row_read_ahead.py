@@ -190,6 +190,22 @@ def test_volatile_update_locks_in_the_order_of_other_updates(connection, is_part
     assert connection.execute(update).fetchall() == expected
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a volatile condition must see the earlier changes, so the join cannot be sorted",
+)
+def test_volatile_join_condition_locks_in_the_order_of_other_updates(connection):
+    connection.execute(f"""{COUNTERS}; {VOLATILE_IDENTITY};
+        SET enable_hashjoin = off;
+        ANALYZE counters""")
+    expected = connection.execute("UPDATE counters SET total = 0 RETURNING id").fetchall()
+    actual = connection.execute("""
+        UPDATE counters SET total = 0 FROM generate_series(1, 80) n
+        WHERE n = id AND copy_value(n + id) > 0 RETURNING id""").fetchall()
+    assert actual == expected
+
+
 def test_volatile_update_with_a_join_rechecks_a_changed_row(connect):
     holder, connection = connect(), connect()
     holder.execute(f"{COUNTERS}; {VOLATILE_IDENTITY}")
@@ -218,6 +234,16 @@ def test_upserts_from_two_tables_lock_their_keys_in_one_order(connection):
         ON CONFLICT (code) DO UPDATE SET amount = excluded.amount RETURNING code"""
     first, second = (connection.execute(upsert.format(name)).fetchall() for name in "ab")
     assert first == second
+
+
+def test_first_row_of_a_window_partition_wins_in_the_second_key(oracle):
+    oracle.execute("""
+        CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE) WITH (mpp.replicated);
+        CREATE TABLE s AS SELECT n AS id, n % 7 AS code FROM generate_series(1, 60) n""")
+    oracle.assert_same_result("""
+        INSERT INTO t SELECT 1000 * row_number() OVER (PARTITION BY code ORDER BY id) + id, code
+        FROM s ON CONFLICT DO NOTHING""")
+    oracle.assert_same_result("TABLE t")
 
 
 def test_upsert_does_not_wait_for_an_update_that_a_trigger_has_skipped(connect):

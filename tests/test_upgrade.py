@@ -294,9 +294,10 @@ def test_sequence_of_an_unlogged_table_becomes_logged(upgraded, release):
     upgraded.execute(f"CREATE UNLOGGED TABLE staged (id serial); {insert}")
     run_previous_mppctl(upgraded, "stop", release=release)
     upgraded.start()
+    last_id = upgraded.fetch_value(insert)
     upgraded.coordinator.kill()
     upgraded.start()
-    assert upgraded.fetch_value(insert) > 1
+    assert upgraded.fetch_value(insert) > last_id > 1
 
 
 @pytest.mark.previous_release

@@ -5,7 +5,7 @@
 - **Symptom:** After CREATE UNIQUE INDEX, REPEATABLE READ saw and overwrote later commits, and older
   cursors saw an empty table.
 - **Cause:** The copy of the latest rows counts as the transaction's own insertion.
-- **Fix:** Snapshots of earlier commands get 40001 for the table, as other transactions' do. So does the
-  REPEATABLE READ snapshot if it saw other row ids; the DDL itself succeeds. Cost: two scans of the row
-  ids at that level.
+- **Fix:** Snapshots of earlier commands read the old storage, which the nodes keep until the commit. The
+  REPEATABLE READ snapshot gets 40001 for the table if it saw other row ids, as other transactions' snapshots
+  do; the DDL itself succeeds. Cost: two scans of the row ids at that level.
 - **Test:** `tests/test_hidden_rewrites.py`.

@@ -3,6 +3,6 @@
 - **Found by:** The follow-up of cluster leads.
 - **Symptom:** All rows of an unlogged distributed table violated their foreign key.
 - **Cause:** PostgreSQL allows a key between unlogged tables because it empties both.
-- **Fix:** A key from a distributed table to an unlogged heap table is refused, as PostgreSQL refuses one
-  from a permanent table. Emptying the distributed table would lose commits.
+- **Fix:** The referenced heap table becomes logged, with a notice. Emptying the distributed table would
+  lose commits, and refusing the key made restores lose it.
 - **Test:** `tests/test_hidden_rewrites.py`.

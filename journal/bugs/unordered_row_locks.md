@@ -8,4 +8,5 @@
   different statements, so partitions are scanned in the lock order, a join is sorted below its volatile
   SET expressions, and an upsert's scans are sorted by its key. Cost: a locking cursor reads its table at
   the first fetch.
+- **Open:** A join with a volatile condition or subquery locks in the order of its plan, as in PostgreSQL.
 - **Test:** `tests/test_row_read_ahead.py`.

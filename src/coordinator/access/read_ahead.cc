@@ -20,32 +20,35 @@ namespace {
 constexpr size_t kMaxBatchRowCount = 8192;
 constexpr size_t kMaxBatchBytes = size_t{8} << 20;
 
-bool has_arrival_order(PlanState* node) {
+bool has_arrival_order(PlanState* node, bool needs_partial_order) {
+  const auto is_unordered = [&](PlanState* child) {
+    return child != nullptr && has_arrival_order(child, needs_partial_order);
+  };
   switch (nodeTag(node)) {
     case T_CustomScanState: {
       const auto* scan = castNode(CustomScan, node->plan);
       return scan->methods == &kTableScanMethods ||
              (scan->methods == &kQueryScanMethods &&
-              find_source_order(get_field<Query>(scan->custom_private, kQueryField)) !=
-                  SourceOrder::kDefined);
+              find_source_order(get_field<Query>(scan->custom_private, kQueryField)) <
+                  (needs_partial_order ? SourceOrder::kPartial : SourceOrder::kDefined));
     }
     case T_SeqScanState:
       return is_distributed_table(castNode(SeqScanState, node)->ss.ss_currentRelation);
     case T_AppendState: {
       const AppendState* append = castNode(AppendState, node);
-      return std::ranges::all_of(std::span(append->appendplans, append->as_nplans),
-                                 has_arrival_order);
+      return !needs_partial_order &&
+             std::ranges::all_of(std::span(append->appendplans, append->as_nplans), is_unordered);
     }
     case T_SubqueryScanState:
-      return has_arrival_order(castNode(SubqueryScanState, node)->subplan);
+      return is_unordered(castNode(SubqueryScanState, node)->subplan);
     case T_CteScanState:
-      return has_arrival_order(castNode(CteScanState, node)->cteplanstate);
+      return is_unordered(castNode(CteScanState, node)->cteplanstate);
     case T_AggState:
     case T_HashJoinState:
     case T_MaterialState:
     case T_NestLoopState:
     case T_ResultState:
-      return outerPlanState(node) != nullptr && has_arrival_order(outerPlanState(node));
+      return is_unordered(outerPlanState(node));
     default:
       return false;
   }
@@ -168,8 +171,8 @@ class ReadAhead {
 
 }  // namespace
 
-RowOrder choose_row_order(PlanState* source) {
-  return has_arrival_order(source) ? RowOrder::kSorted : RowOrder::kSource;
+RowOrder choose_row_order(PlanState* source, bool needs_partial_order) {
+  return has_arrival_order(source, needs_partial_order) ? RowOrder::kSorted : RowOrder::kSource;
 }
 
 bool has_read_ahead(PlanState* source) { return instances.contains(source); }

@@ -42,7 +42,8 @@ enum class RowOrder : uint8_t { kSource, kSorted };
 
 // Returns kSorted if the rows of `source` come in the order of their arrival from the data nodes.
 // That order differs between two executions, which would deadlock if they locked the rows in it.
-RowOrder choose_row_order(PlanState* source);
+// `needs_partial_order` also keeps the order of UNION ALL branches and of window partitions.
+RowOrder choose_row_order(PlanState* source, bool needs_partial_order = false);
 
 bool has_read_ahead(PlanState* source);
 

@@ -129,6 +129,7 @@ TM_Result lock_version(Relation relation, RowCache& cache, int64_t& locator,
 // Locks the version for an UPDATE or DELETE. On success the caller must buffer its removal.
 TM_Result claim_version(Relation relation, RowCache& cache, int64_t locator, RowLockMode mode,
                         CommandId command_id, Snapshot crosscheck, TM_FailureData& failure) {
+  if (crosscheck != InvalidSnapshot) check_storage_is_visible(relation, crosscheck);
   const TM_Result result = lock_version(
       relation, cache, locator,
       {.mode = mode, .command_id = command_id, .expects_recheck = !IsolationUsesXactSnapshot()},

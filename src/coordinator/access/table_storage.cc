@@ -255,7 +255,8 @@ void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels)
   call_postgres([&] { RelationSetNewRelfilenumber(relation, relation->rd_rel->relpersistence); });
   change_labels();
   call_postgres(CommandCounterIncrement);
-  note_own_rewrite(describe_table(relation)->schema.storage_id, outdated_snapshot);
+  note_own_rewrite(describe_table(relation)->schema.storage_id, outdated_snapshot,
+                   {{source->schema.storage_id, source->placement == Placement::kReplicated}});
   const double row_count = copy_rows(*source, estimated_row_count, relation);
   call_postgres([&] {
     CommandCounterIncrement();

@@ -436,7 +436,11 @@ void install_upsert_prefetch(ModifyTableState* node, bool may_insert_ahead) {
           ? !has_before_insert_trigger(relation)
           : choose_preparation(node, *node->resultRelInfo, may_insert_ahead) !=
                 Preparation::kNone) {
-    const RowOrder order = choose_row_order(outerPlanState(node));
+    // The sort keeps the order of the rows that share the first key, but not of those that share
+    // another.
+    const bool has_several_arbiters = node->resultRelInfo->ri_onConflictArbiterIndexes == NIL &&
+                                      describe_table(relation)->schema.unique_keys.size() > 1;
+    const RowOrder order = choose_row_order(outerPlanState(node), has_several_arbiters);
     install_read_ahead(outerPlanState(node),
                        std::make_unique<UpsertPrefetcher>(node, order, may_insert_ahead), order);
   }

@@ -18,6 +18,7 @@ struct Rewrite {
   CommandId command_id;
   // Its arrays are not valid.
   std::optional<SnapshotData> outdated_snapshot;
+  std::optional<ReplacedStorage> source;
 };
 
 // May also have the entries of the last transaction that made a rewrite.
@@ -29,17 +30,27 @@ bool is_own_storage(StorageId storage_id) {
 
 }  // namespace
 
-void note_own_rewrite(StorageId storage_id, const SnapshotData* outdated_snapshot) {
+void note_own_rewrite(StorageId storage_id, const SnapshotData* outdated_snapshot,
+                      std::optional<ReplacedStorage> source) {
   if (!rewrites.empty() && !is_own_storage(rewrites.begin()->first)) rewrites.clear();
   Rewrite& rewrite = rewrites[storage_id];
   rewrite.command_id = call_postgres([] { return GetCurrentCommandId(true); });
+  rewrite.source = source;
   if (outdated_snapshot != nullptr) rewrite.outdated_snapshot = *outdated_snapshot;
+}
+
+std::optional<ReplacedStorage> find_replaced_storage(StorageId storage_id,
+                                                     const SnapshotData* snapshot) {
+  const auto entry = rewrites.find(storage_id);
+  const bool is_earlier = entry != rewrites.end() && is_own_storage(storage_id) &&
+                          snapshot->curcid <= entry->second.command_id;
+  return is_earlier ? entry->second.source : std::nullopt;
 }
 
 bool is_older_than_own_rewrite(StorageId storage_id, const SnapshotData* snapshot) {
   const auto entry = rewrites.find(storage_id);
   if (entry == rewrites.end() || !is_own_storage(storage_id)) return false;
-  const auto& [command_id, outdated_snapshot] = entry->second;
+  const auto& [command_id, outdated_snapshot, source] = entry->second;
   return snapshot->curcid <= command_id ||
          (outdated_snapshot && have_same_commits(*snapshot, *outdated_snapshot));
 }

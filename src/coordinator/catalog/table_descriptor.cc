@@ -169,6 +169,20 @@ void check_storage_is_visible(Relation relation, Snapshot snapshot) {
               "Retry the transaction.");
 }
 
+std::shared_ptr<const TableDescriptor> describe_visible_table(Relation relation,
+                                                              Snapshot snapshot) {
+  std::shared_ptr<const TableDescriptor> table = describe_table(relation);
+  while (const auto source = find_replaced_storage(table->schema.storage_id, snapshot)) {
+    table = std::make_shared<const TableDescriptor>(TableDescriptor{
+        .schema = {.storage_id = source->storage_id, .columns = table->schema.columns},
+        .placement = choose_placement(source->is_replicated, {}),
+        .relation_oid = table->relation_oid});
+  }
+  if (!is_storage_visible(table->schema.storage_id, snapshot))
+    check_storage_is_visible(relation, snapshot);
+  return table;
+}
+
 ItemPointerData make_item_pointer(int64_t row_locator) {
   static_assert(LocatorDictionary::kCodeBits == 32 + kOffsetBits);
   const int64_t code = locator_dictionary.encode_locator(row_locator);

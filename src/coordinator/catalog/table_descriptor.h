@@ -65,6 +65,10 @@ std::vector<ColumnSchema> describe_columns(TupleDesc tuple_descriptor);
 // `snapshot`.
 void check_storage_is_visible(Relation relation, Snapshot snapshot);
 bool is_storage_visible(StorageId storage_id, Snapshot snapshot);
+// As describe_table() and check_storage_is_visible(), for a read. If the transaction has since
+// moved the rows that `snapshot` sees, describes their old storage, without its keys and
+// distribution.
+std::shared_ptr<const TableDescriptor> describe_visible_table(Relation relation, Snapshot snapshot);
 
 // Returns whether `snapshot` sees the transaction as finished, or it is the current transaction.
 bool is_finished_in_snapshot(Gxid gxid, Snapshot snapshot);

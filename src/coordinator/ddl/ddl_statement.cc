@@ -140,7 +140,10 @@ void DdlStatement::note_created_relation(Oid relation_oid) {
   if (const Oid original_oid = relation->rd_rel->relrewrite; original_oid != InvalidOid) {
     TableChange& change = table_changes_[original_oid];
     change.is_rewritten = true;
-    change.was_distributed = is_distributed_table(OpenRelation(original_oid, NoLock).get());
+    const OpenRelation original(original_oid, NoLock);
+    change.was_distributed = is_distributed_table(original.get());
+    change.has_new_persistence =
+        relation->rd_rel->relpersistence != original->rd_rel->relpersistence;
   } else if (expected_table_ && expected_table_->name == RelationGetRelationName(relation.get())) {
     note_created_table(relation.get());
   }
@@ -203,7 +206,7 @@ void DdlStatement::inspect_altered_index(Oid index_oid) {
 }
 
 void DdlStatement::apply_change(Relation table, const TableChange& change) {
-  if (change.is_rewritten) check_foreign_key_persistence(table);
+  if (change.has_new_persistence) reset_owned_sequence_logs(table->rd_id);
   const bool is_distributed = is_distributed_table(table);
   if (!is_distributed && !is_partitioned(table)) {
     if (change.was_distributed) write_placement_labels(table, {});
@@ -249,13 +252,17 @@ void DdlStatement::finish() {
   if (may_publish_table_ || !table_changes_.empty()) check_publications();
   std::map<Oid, std::set<Oid>> changed_objects = std::exchange(changed_objects_, {});
   std::ranges::for_each(changed_objects[IndexRelationId], inspect_altered_index);
-  std::ranges::for_each(changed_objects[ConstraintRelationId], check_referenced_persistence);
   std::ranges::for_each(changed_objects[RelationRelationId], make_owned_sequences_logged);
   for (const Oid index_oid : std::exchange(new_index_oids_, {})) inspect_new_index(index_oid);
   for (const auto& [table_oid, change] : std::exchange(table_changes_, {})) {
     if (!can_have_placement(get_relation_kind(table_oid))) continue;
-    apply_change(OpenRelation(table_oid, AccessShareLock).get(), change);
+    const OpenRelation table(table_oid, AccessShareLock);
+    apply_change(table.get(), change);
+    if (!change.is_rewritten) continue;
+    for (const Oid constraint_oid : list_foreign_key_constraints(table.get()))
+      changed_objects[ConstraintRelationId].insert(constraint_oid);
   }
+  std::ranges::for_each(changed_objects[ConstraintRelationId], make_referenced_table_logged);
   increment_command_counter();
 }
 

@@ -46,6 +46,7 @@ class DdlStatement {
     // PostgreSQL has copied the rows into a storage that has all current keys.
     bool is_rewritten = false;
     bool was_distributed = false;
+    bool has_new_persistence = false;
     // ALTER COLUMN TYPE creates these keys anew, although the rows already satisfy them.
     std::vector<UniqueKey> old_keys;
     // The columns before the statement first altered one of them.

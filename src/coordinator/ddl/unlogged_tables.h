@@ -4,6 +4,8 @@
 // distributed table keeps its rows. Those rows must therefore depend on neither. Functions throw
 // Error or PostgresError.
 
+#include <vector>
+
 #include "postgres/postgres_objects.h"
 
 namespace mpp {
@@ -12,8 +14,14 @@ namespace mpp {
 // sequences logged that belong to an unlogged distributed table.
 void make_owned_sequences_logged(Oid relation_oid);
 
-// These two throw if a foreign key leads from a distributed table to an unlogged heap table.
-void check_referenced_persistence(Oid constraint_oid);
-void check_foreign_key_persistence(Relation table);
+// Called after PostgreSQL has changed the persistence of the table, and with it of its sequences.
+void reset_owned_sequence_logs(Oid table_oid);
+
+// If the constraint is a foreign key from a distributed table to an unlogged heap table, makes that
+// one logged. The caller must not have it open.
+void make_referenced_table_logged(Oid constraint_oid);
+
+// Returns the foreign keys from and to the table.
+std::vector<Oid> list_foreign_key_constraints(Relation table);
 
 }  // namespace mpp

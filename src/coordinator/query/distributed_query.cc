@@ -316,8 +316,7 @@ std::unique_ptr<DistributedQuery> DistributedQuery::start(
 std::unique_ptr<DistributedQuery> DistributedQuery::start_table_scan(
     Relation relation, Snapshot snapshot, std::vector<ColumnSchema> columns, double sample_fraction,
     bool emits_distinct_samples) {
-  check_storage_is_visible(relation, snapshot);
-  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
+  const std::shared_ptr<const TableDescriptor> table = describe_visible_table(relation, snapshot);
   auto plan = std::make_shared<QueryPlan>();
   ScanOperator scan{.storage_id = table->schema.storage_id,
                     .sample_fraction = sample_fraction,

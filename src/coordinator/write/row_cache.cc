@@ -45,9 +45,8 @@ bool is_creation_visible(const RowResult& row, Snapshot snapshot) {
 RowCache& RowCaches::get_cache(Relation relation) {
   std::shared_ptr<const TableDescriptor> table = describe_table(relation);
   const StorageId storage_id = table->schema.storage_id;
-  // The versions of such a storage do not show that another transaction has changed them.
-  if (ActiveSnapshotSet() && IsolationUsesXactSnapshot() &&
-      is_older_than_own_rewrite(storage_id, GetActiveSnapshot())) {
+  // Such a snapshot has other locators, or cannot tell that another transaction has changed a row.
+  if (ActiveSnapshotSet() && is_older_than_own_rewrite(storage_id, GetActiveSnapshot())) {
     check_storage_is_visible(relation, GetActiveSnapshot());
   }
   RowCache& cache = caches_.try_emplace(storage_id, *this, table).first->second;

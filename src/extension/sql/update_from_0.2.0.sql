@@ -19,5 +19,7 @@ BEGIN
         WHERE s.relkind = 'S' AND s.relpersistence = 'u' AND t.relpersistence = 'u' AND amname = 'mpp'
     LOOP
         EXECUTE format('ALTER SEQUENCE %s SET LOGGED', sequence_name);
+        -- The next value then writes a WAL record.
+        EXECUTE format('SELECT setval(tableoid, last_value, is_called) FROM %s', sequence_name);
     END LOOP;
 END $$;

@@ -12,6 +12,7 @@ extern "C" {
 #include "access/sysattr.h"
 #include "catalog/pg_inherits.h"
 #include "common/pg_prng.h"
+#include "nodes/execnodes.h"
 #include "optimizer/optimizer.h"
 #include "rewrite/rewriteHandler.h"
 #include "rewrite/rewriteManip.h"
@@ -53,13 +54,25 @@ bool has_distributed_table(List* relation_oids) {
   return false;
 }
 
+std::shared_ptr<const TableDescriptor> describe_scanned_storage(
+    Relation relation, const std::optional<ExecutionBinding>& execution) {
+  const EState* executor = execution ? execution->plan_state->state : nullptr;
+  if (executor == nullptr || executor->es_snapshot == InvalidSnapshot)
+    return describe_table(relation);
+  // The locators of a replaced storage would name other rows.
+  if (executor->es_plannedstmt->resultRelations != NIL)
+    check_storage_is_visible(relation, executor->es_snapshot);
+  return describe_visible_table(relation, executor->es_snapshot);
+}
+
 }  // namespace
 
 // Sets `columns`, by attribute number minus one.
 PlanNode Binder::bind_stored_table(Relation relation, const char* alias,
                                    std::vector<ColumnId>& columns) {
   check_plan_size(plan_);
-  const std::shared_ptr<const TableDescriptor> table = describe_table(relation);
+  const std::shared_ptr<const TableDescriptor> table =
+      describe_scanned_storage(relation, execution_);
   ScanOperator scan{table->schema.storage_id, static_cast<uint32_t>(bound_.tables.size())};
   bound_.tables.push_back({RelationGetRelid(relation), RelationGetRelid(relation), alias});
   columns.assign(RelationGetNumberOfAttributes(relation), kUnboundColumn);
@@ -248,7 +261,8 @@ std::optional<PlanNode> Binder::bind_relation(int index, Scope& scope) {
     }
     const AttrMap* map = map_attributes(member.get(), parent.get());
     if (can_merge && map == nullptr) {
-      const std::shared_ptr<const TableDescriptor> table = describe_table(member.get());
+      const std::shared_ptr<const TableDescriptor> table =
+          describe_scanned_storage(member.get(), execution_);
       if (!merged_table) {
         merged_table = table;
         merged_index = scans.size();

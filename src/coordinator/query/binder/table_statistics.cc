@@ -130,8 +130,10 @@ double estimate_joined_table_rows(Relation relation) {
   return static_cast<double>(measure_table(relation).row_count);
 }
 
-TableInfo describe_scanned_table(Relation relation, const BoundTable& table, bool is_joined) {
-  const std::shared_ptr<const TableDescriptor> descriptor = describe_table(relation);
+TableInfo describe_scanned_table(Relation relation, const BoundTable& table, Snapshot snapshot,
+                                 bool is_joined) {
+  const std::shared_ptr<const TableDescriptor> descriptor =
+      describe_visible_table(relation, snapshot);
   TableInfo info{.placement = descriptor->placement,
                  .distribution_columns = descriptor->distribution_columns,
                  .row_count = is_joined ? estimate_joined_table_rows(relation)
@@ -171,7 +173,6 @@ TableInfo describe_partitions(BoundTable& table, Snapshot snapshot) {
   double row_count = 0;
   for (const Oid partition_oid : table.partition_oids) {
     const OpenRelation partition(partition_oid, NoLock);
-    check_storage_is_visible(partition.get(), snapshot);
     cumulative_counts.push_back(row_count += estimate_table_rows(partition.get()));
   }
   std::vector<Oid> sample;
@@ -183,7 +184,7 @@ TableInfo describe_partitions(BoundTable& table, Snapshot snapshot) {
   table.relation_oid = sample[kSampleCount / 2];
   table.partition_oids = std::move(sample);
   const OpenRelation partition(table.relation_oid, NoLock);
-  TableInfo info = describe_scanned_table(partition.get(), table, false);
+  TableInfo info = describe_scanned_table(partition.get(), table, snapshot, false);
   // The partitions have different values in the columns of their bounds.
   Bitmapset* key_columns = nullptr;
   call_postgres(
@@ -354,9 +355,8 @@ void optimize_bound_query(BoundQuery& bound, Snapshot snapshot, OptimizerOptions
     const OpenRelation named_table(table.named_oid);
     table.has_hidden_rows = call_postgres(
         [&] { return has_hidden_rows(named_table.get(), bound.has_security_barrier_view); });
-    check_storage_is_visible(relation.get(), snapshot);
     input.tables.push_back(table.partition_oids.empty()
-                               ? describe_scanned_table(relation.get(), table, is_joined)
+                               ? describe_scanned_table(relation.get(), table, snapshot, is_joined)
                                : describe_partitions(table, snapshot));
   }
   PostgresSelectivityEstimator estimator(bound.tables, input.tables);

@@ -83,7 +83,8 @@ std::optional<std::vector<Batch>> try_read_by_key(const Query& query, PlanState*
       !is_distributed_table(relation.get())) {
     return std::nullopt;
   }
-  const std::shared_ptr<const TableDescriptor> table = describe_table(relation.get());
+  const std::shared_ptr<const TableDescriptor> table =
+      describe_visible_table(relation.get(), node->state->es_snapshot);
   ReadByKey request{.storage_id = table->schema.storage_id};
   if (!collect_columns(query.targetList, table->schema, request.columns)) return std::nullopt;
   int64_t row_limit = INT64_MAX;
@@ -95,7 +96,6 @@ std::optional<std::vector<Batch>> try_read_by_key(const Query& query, PlanState*
       evaluate_key_filters(node, *table, {&query.jointree->quals, 1});
   if (!filter) return std::nullopt;
 
-  check_storage_is_visible(relation.get(), node->state->es_snapshot);
   request.transaction = make_read_context(node->state->es_snapshot);
   request.key_column = table->schema.columns[table->get_column_index(filter->key.columns[0])];
   encode_batch(filter->values, request.key);
