@@ -27,6 +27,18 @@ def test_commands_call_no_function_of_the_database_owner(start_cluster, tmp_path
     assert session.execute("TABLE calls").fetchall() == []
 
 
+def test_commands_fire_no_event_trigger(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute(
+        """CREATE TABLE logins (role_name text) USING heap;
+           CREATE FUNCTION log_login() RETURNS event_trigger LANGUAGE plpgsql
+           AS 'BEGIN INSERT INTO logins VALUES (current_user); END';
+           CREATE EVENT TRIGGER audit ON login EXECUTE FUNCTION log_login()"""
+    )
+    cluster.restart()
+    assert cluster.fetch_value("SELECT count(*) FROM logins") == 1
+
+
 def test_default_privileges_do_not_reach_the_extension(start_cluster):
     cluster = start_cluster(1)
     cluster.execute("CREATE ROLE analyst")

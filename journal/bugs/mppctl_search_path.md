@@ -12,5 +12,6 @@ only from PUBLIC.
 
 **Fix.** Every session overrides those settings. The script, and the update script, end by revoking what
 `pg_init_privs` shows to come from default privileges; the extension therefore needs PL/pgSQL.
+The fixed path broke users' event triggers, as the review of the fix found, so the sessions also turn those off.
 
 **Test.** `tests/test_mppctl_privileges.py`.

@@ -36,9 +36,11 @@ Connection::Connection(const NodeConfig& node, const std::string& password, cons
       {"gssencmode", "disable"},
       {"connect_timeout", timeout.c_str()},
       {"application_name", "mppctl"},
-      // These override the settings of the database, which its owner controls.
+      // These override the settings of the database, which its owner controls. Users' event
+      // triggers would fail under this search path.
       {"options",
        "-c search_path=pg_catalog,pg_temp -c role=none -c client_encoding=SQL_ASCII "
+       "-c event_triggers=off "
        "-c standard_conforming_strings=on -c quote_all_identifiers=off -c array_nulls=on "
        "-c default_table_access_method=heap -c client_min_messages=error -c statement_timeout=0 "
        "-c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed "

@@ -415,9 +415,12 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
   const auto is_source_ready = [&] {
     try {
       connection = connect_to_node(config, source, kConnectTimeoutSeconds);
-      const std::string version = connection->fetch_value(
-          fmt::format("SELECT pg_read_file('{}'), pg_current_wal_lsn()", kExtensionMarkerName));
-      if (version != MPP_VERSION) throw_error("its extension is not updated to {}", MPP_VERSION);
+      connection->fetch_value(
+          fmt::format("SELECT pg_stat_file('{}'), pg_current_wal_lsn()", kExtensionMarkerName));
+      if (connection->fetch_value("SELECT extversion FROM pg_extension WHERE extname = 'pg_mpp'") !=
+          MPP_VERSION) {
+        throw_error("\"mppctl start\" has not yet updated its extension to {}", MPP_VERSION);
+      }
       return true;
     } catch (const std::runtime_error& error) {
       last_error = error.what();

@@ -14,8 +14,23 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{200};
 
-constexpr char kUpdateStatement[] =
-    "SET synchronous_commit = on; ALTER EXTENSION pg_mpp UPDATE TO '" MPP_VERSION "'";
+// Does not wait for a standby. One that lacks the update runs it at its first start as coordinator.
+void update_extension(Connection& connection, Clock::time_point deadline) {
+  const auto timeout = std::chrono::ceil<std::chrono::seconds>(deadline - Clock::now());
+  const std::string statement = fmt::format(
+      "SET synchronous_commit = local; SET lock_timeout = '{}s'; ALTER EXTENSION pg_mpp UPDATE TO "
+      "'{}'",
+      std::max<int64_t>(timeout.count(), 5), MPP_VERSION);
+  const std::string context = connection.fetch_value(
+      "SELECT format('in database \"%s\"', current_database()) || coalesce(', where prepared "
+      "transactions may hold locks (' || string_agg(gid, ', ') || ')', '') "
+      "FROM pg_prepared_xacts WHERE database = current_database()");
+  try {
+    connection.execute_statement(statement.c_str());
+  } catch (const std::runtime_error& error) {
+    throw_error("could not update the extension {}: {}", context, error.what());
+  }
+}
 
 // Calls `visit` with a session in each database that has the extension. Throws for a database that
 // allows no connections, unless `may_skip` is set.
@@ -119,10 +134,11 @@ void recover_from_mirrors(const ClusterConfig& config, const fs::path& directory
   }
 }
 
-void upgrade_storages(const ClusterConfig& config, const NodeConfig& coordinator) {
+void upgrade_storages(const ClusterConfig& config, const NodeConfig& coordinator,
+                      Clock::time_point deadline) {
   std::string descriptions;
   visit_databases(config, coordinator, false, [&](Connection& connection) {
-    connection.execute_statement(kUpdateStatement);
+    update_extension(connection, deadline);
     descriptions += connection.fetch_value(
         "SELECT string_agg(encode(mpp.describe_storage(table_name), 'hex'), '') FROM mpp.tables");
   });
@@ -185,8 +201,9 @@ void install_extension(const Server& server, const ClusterConfig& config,
   if (version == MPP_VERSION || is_replica(server)) return;
   wait_for_disk_check(config, server, context.deadline);
   if (version) {
-    visit_databases(config, server.get_node(), !version->empty(),
-                    [](Connection& connection) { connection.execute_statement(kUpdateStatement); });
+    visit_databases(config, server.get_node(), !version->empty(), [&](Connection& connection) {
+      update_extension(connection, context.deadline);
+    });
   } else {
     for (const char* database : {"template1", "postgres"}) {
       Connection(server.get_node(), config.password, database)
@@ -236,7 +253,7 @@ bool finish_upgrade(ClusterConfig config, const fs::path& directory, const Optio
   }
   if (!must_upgrade_storages && config.former_mirrors.empty()) return false;
   recover_from_mirrors(config, directory, context, timeout);
-  if (must_upgrade_storages) upgrade_storages(config, coordinator->get_node());
+  if (must_upgrade_storages) upgrade_storages(config, coordinator->get_node(), context.deadline);
   if (config.former_mirrors.empty()) return true;
 
   const std::vector<Server> mirrors = list_former_mirrors(config, directory);

@@ -1,0 +1,15 @@
+# The update from 0.2.0 could wait for ever, or block a new standby
+
+Found by the review of the upgrade.
+
+**Symptom.** A prepared transaction that had used a sequence made `start` wait without a message, and so did a
+standby that was down. After an upgrade and a promotion, `attach-standby` always failed (`attach_after_upgrade_and_promotion`).
+
+**Cause.** The update ran with `lock_timeout = 0` and a synchronous commit.
+The attachment waited for a marker file that only a server
+which ran the update itself has.
+
+**Fix.** The update commits locally, obeys `--timeout`, and names the prepared transactions.
+The attachment reads `pg_extension`.
+
+**Test.** `tests/test_upgrade_recovery.py`.

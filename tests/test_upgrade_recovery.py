@@ -1,0 +1,53 @@
+"""An update from release 0.2.0 ends within --timeout, and leaves the standby usable."""
+
+import pytest
+
+from harness import BIN_DIRECTORY, wait_until
+from harness.commands import get_mppctl_error, spawn_mppctl
+from harness.hosts import Hosts
+from test_upgrade import get_previous_bin_directory
+
+pytestmark = pytest.mark.previous_release
+
+
+@pytest.fixture
+def hosts(tmp_path):
+    with Hosts(tmp_path / "hosts", settings={"max_prepared_transactions": "2"}) as hosts:
+        hosts.bin_directory = get_previous_bin_directory("0.2.0")
+        hosts.start()
+        hosts.wait_for_attachment()
+        yield hosts
+
+
+def stop_previous_release(hosts):
+    for node in (hosts.coordinator, hosts.standby, *hosts.data_nodes):
+        hosts.run("stop", node)
+    hosts.bin_directory = BIN_DIRECTORY
+
+
+def test_prepared_transaction_ends_the_update_with_an_error(hosts):
+    hosts.execute("CREATE UNLOGGED TABLE events (id serial)")
+    hosts.execute("BEGIN; SELECT nextval('events_id_seq'); PREPARE TRANSACTION 'pending'")
+    stop_previous_release(hosts)
+    for node in (*hosts.data_nodes, hosts.standby):
+        hosts.run("start", node)
+    command = ("start", *hosts.get_layout(hosts.coordinator), "--timeout=3")
+    wait_until(lambda: "may hold locks (pending)" in get_mppctl_error(*command))
+    hosts.execute("COMMIT PREPARED 'pending'")
+    hosts.start()
+
+
+def test_update_does_not_wait_for_a_standby_that_is_down(hosts):
+    stop_previous_release(hosts)
+    with spawn_mppctl("start", *hosts.get_layout(hosts.coordinator), "--timeout=5") as start:
+        assert start.wait(90) == 1
+    hosts.start()
+
+
+def test_standby_is_attached_after_the_update_and_a_promotion(hosts):
+    stop_previous_release(hosts)
+    hosts.start()
+    hosts.coordinator.kill()
+    hosts.promote()
+    hosts.run("attach-standby", hosts.standby, "--timeout=60")
+    hosts.wait_for_attachment()
