@@ -99,7 +99,7 @@ def test_repeatable_read_continues_if_only_other_tables_have_changed(connect):
 
 
 ATTACHMENT = "ALTER TABLE whole ATTACH PARTITION part FOR VALUES IN (1)"
-PENDING_CHECK = "INSERT INTO part VALUES (1000, 1, 999)"
+PENDING_CHECK = "UPDATE part SET carrier_id = 999 WHERE id = 1"
 
 
 def create_attachable_table(connection):
@@ -109,6 +109,29 @@ def create_attachable_table(connection):
             PARTITION BY LIST (year);
         CREATE TABLE part (id int, year int, carrier_id int REFERENCES carriers INITIALLY DEFERRED);
         INSERT INTO part SELECT n, 1 FROM generate_series(1, 100) n""")
+
+
+@pytest.mark.parametrize(
+    ("later_statement", "sqlstate"),
+    [
+        ("SELECT", "23503"),
+        ("INSERT INTO carriers VALUES (999)", None),
+        ("INSERT INTO carriers VALUES (999); INSERT INTO part VALUES (0, 1, 998)", "23503"),
+        ("ROLLBACK TO attaching", "23503"),
+        ("ROLLBACK TO attaching; DELETE FROM part WHERE carrier_id = 999", None),
+    ],
+)
+def test_attachment_keeps_the_pending_checks_of_new_rows(oracle, later_statement, sqlstate):
+    create_attachable_table(oracle)
+    oracle.execute(f"""BEGIN;
+        INSERT INTO carriers VALUES (1);
+        INSERT INTO part SELECT n, 1, CASE n WHEN 150 THEN 999 ELSE 1 END
+            FROM generate_series(101, 200) n;
+        SAVEPOINT attaching;
+        {ATTACHMENT};
+        {later_statement}""")
+    assert oracle.assert_same_outcome("COMMIT").sqlstate == sqlstate
+    oracle.assert_same_result("TABLE part")
 
 
 @pytest.mark.parametrize("use", [PENDING_CHECK, "DECLARE parts CURSOR FOR TABLE part"])
@@ -122,9 +145,9 @@ def test_attached_table_is_not_rewritten_while_in_use(connection, use):
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="the new key needs a rewrite, which the ctids of queued trigger events do not survive",
+    reason="the new key needs a rewrite, which the queued events of an UPDATE do not survive",
 )
-def test_attachment_keeps_a_pending_check(oracle):
+def test_attachment_keeps_the_pending_check_of_an_update(oracle):
     create_attachable_table(oracle)
     oracle.execute(f"BEGIN; {PENDING_CHECK}")
     oracle.assert_same_result(ATTACHMENT)

@@ -3,8 +3,9 @@
 - **Found by:** The independent test of writes, constraints and DDL.
 - **Symptom:** A foreign key violation committed, and an open cursor returned no rows.
 - **Cause:** The rewrite for the new key left queued ctids without their rows.
-- **Fix:** Every rewrite makes ALTER TABLE's check that the table is not in use. Cost: this ATTACH fails
-  with 55006, whereas PostgreSQL, which needs no rewrite, accepts it.
-  That remains open: a queued ctid does not say which storage it means, a check that is fired early may
-  fail for a row that is yet to be inserted, and a postponed rewrite would leave the new key unenforced.
-- **Test:** `tests/test_hidden_rewrites.py`.
+- **Fix:** The events of inserted rows have provisional ctids, which tell their storage, so they read the old
+  one. Any other use of the table gets ALTER TABLE's error 55006.
+- **Open:** PostgreSQL also accepts an open cursor and the events of updates, and skips the check of a row
+  that is corrected after the ATTACH. A check that is fired early may fail for a row that is yet to be
+  inserted, and a postponed rewrite would leave the new key unenforced.
+- **Test:** `tests/test_hidden_rewrites.py`, `tests/sql_cases/attach_partition_pending_checks.sql`.

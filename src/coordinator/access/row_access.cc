@@ -126,6 +126,12 @@ TM_Result lock_version(Relation relation, RowCache& cache, int64_t& locator,
   }
 }
 
+// A trigger event has a final ctid for an old version, and for a row that was written at once.
+void note_final_event_ctid(Relation relation) {
+  if (relation->trigdesc != nullptr)
+    get_transaction_writes().final_event_table_oids.insert(relation->rd_id);
+}
+
 // Locks the version for an UPDATE or DELETE. On success the caller must buffer its removal.
 TM_Result claim_version(Relation relation, RowCache& cache, int64_t locator, RowLockMode mode,
                         CommandId command_id, Snapshot crosscheck, TM_FailureData& failure) {
@@ -142,6 +148,7 @@ TM_Result claim_version(Relation relation, RowCache& cache, int64_t locator, Row
   row.status = RowStatus::kSelfModified;
   row.command_id = command_id;
   if (mode == RowLockMode::kExclusive) cache.forget_key_holders();
+  note_final_event_ctid(relation);
   return TM_Ok;
 }
 
@@ -205,10 +212,23 @@ void read_new_rows_ahead(RowCache& cache, const ItemPointerData& item_pointer) {
     cache.request_rows(locators.first(std::min(locators.size(), kRowCount)), {});
 }
 
+// Returns the cache of the replaced storage to which a queued trigger event refers, or null.
+RowCache* find_event_cache(Relation relation, const ItemPointerData& item_pointer) {
+  TransactionWrites& writes = get_transaction_writes();
+  for (const auto& [range, table] : writes.event_storages) {
+    const int64_t locator = get_row_locator(item_pointer);
+    if (table->relation_oid == relation->rd_id && locator >= range.first && locator < range.second)
+      return &writes.row_caches.get_cache(table);
+  }
+  return nullptr;
+}
+
 bool fetch_row_version(Relation relation, ItemPointer item_pointer, Snapshot snapshot,
                        TupleTableSlot* slot) {
   return call_cpp([&] {
-    RowCache& cache = get_row_cache(relation);
+    RowCache* event_cache = find_event_cache(relation, *item_pointer);
+    RowCache& cache = event_cache != nullptr ? *event_cache : get_row_cache(relation);
+    const ItemPointerData requested_version = *item_pointer;
     const int64_t locator =
         get_write_buffers().resolve_item_pointer(cache.get_table(), *item_pointer);
     if (cache.find_row(locator) == nullptr) read_new_rows_ahead(cache, *item_pointer);
@@ -216,6 +236,7 @@ bool fetch_row_version(Relation relation, ItemPointer item_pointer, Snapshot sna
       return false;
     }
     cache.store_row(cache.load_row(locator), locator, slot);
+    if (event_cache != nullptr) slot->tts_tid = requested_version;
     if (std::exchange(get_transaction_writes().last_deleted_locator, std::nullopt) == locator) {
       set_slot_deleter(slot, GetTopTransactionIdIfAny());
     }
@@ -227,7 +248,8 @@ bool satisfies_snapshot(Relation relation, TupleTableSlot* slot, Snapshot snapsh
   // See run_foreign_key_trigger().
   if (!ItemPointerIsValid(&slot->tts_tid)) return true;
   return call_cpp([&] {
-    RowCache& cache = get_row_cache(relation);
+    RowCache* event_cache = find_event_cache(relation, slot->tts_tid);
+    RowCache& cache = event_cache != nullptr ? *event_cache : get_row_cache(relation);
     const int64_t locator =
         get_write_buffers().resolve_item_pointer(cache.get_table(), slot->tts_tid);
     // Only ON CONFLICT passes an MVCC snapshot, and it is the transaction's. The row was cached
@@ -265,6 +287,9 @@ void insert_row(Relation relation, TupleTableSlot* slot, CommandId command_id, i
   call_cpp([&] {
     get_write_buffers().buffer_row(relation, command_id, slot);
     note_pending_references(relation, slot);
+    // RETURNING ctid needs the final one.
+    if (get_locator_shard(get_row_locator(slot->tts_tid)) != kInvalidShardId)
+      note_final_event_ctid(relation);
   });
   pgstat_count_heap_insert(relation, 1);
 }
@@ -291,6 +316,7 @@ void insert_speculatively(Relation relation, TupleTableSlot* slot, CommandId com
                           int /*options*/, BulkInsertStateData* /*state*/, uint32 /*token*/) {
   intercept_indexes(relation);
   describe_new_row(relation, slot, InvalidTransactionId);
+  call_cpp([&] { note_final_event_ctid(relation); });
   if (const auto prepared = take_prepared_upsert(relation, true)) {
     slot->tts_tid = call_cpp([&] { return make_item_pointer(prepared->locator); });
     return;

@@ -23,6 +23,7 @@ extern "C" {
 #include "access/multixact.h"
 #include "catalog/storage.h"
 #include "commands/tablecmds.h"
+#include "commands/trigger.h"
 #include "commands/vacuum.h"
 #include "optimizer/plancat.h"
 #include "pgstat.h"
@@ -109,6 +110,20 @@ Snapshot find_outdated_snapshot(Relation relation) {
       (is_storage_visible(describe_table(relation)->schema.storage_id, snapshot) &&
        list_visible_locators(relation, snapshot) == list_visible_locators(relation, latest.get()));
   return is_current ? nullptr : snapshot;
+}
+
+// Open scans and queued trigger events refer to the old storage. Lets the events of inserted rows
+// read it, and raises ALTER TABLE's error for any other use.
+void preserve_trigger_events(Relation relation) {
+  TransactionWrites& writes = get_transaction_writes();
+  if (relation->rd_refcnt == 1 && AfterTriggerPendingOnRel(relation->rd_id) &&
+      !writes.final_event_table_oids.contains(relation->rd_id)) {
+    writes.buffers.flush_all();
+    writes.event_storages.push_back(
+        {writes.buffers.get_provisional_range(), describe_table(relation)});
+  } else {
+    call_postgres([&] { CheckTableNotInUse(relation, "rewrite"); });
+  }
 }
 
 void create_storage(Relation relation, const RelFileLocator* locator, char persistence,
@@ -243,11 +258,8 @@ void drop_database_storages(Oid database_oid) {
 }
 
 void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels) {
-  call_postgres([&] {
-    LockRelation(relation, AccessExclusiveLock);
-    // Open scans and queued trigger events refer to the old storage.
-    CheckTableNotInUse(relation, "rewrite");
-  });
+  call_postgres([&] { LockRelation(relation, AccessExclusiveLock); });
+  preserve_trigger_events(relation);
   Snapshot outdated_snapshot = find_outdated_snapshot(relation);
   const std::shared_ptr<const TableDescriptor> source = describe_table(relation);
   const double estimated_row_count = relation->rd_rel->reltuples;

@@ -49,7 +49,11 @@ RowCache& RowCaches::get_cache(Relation relation) {
   if (ActiveSnapshotSet() && is_older_than_own_rewrite(storage_id, GetActiveSnapshot())) {
     check_storage_is_visible(relation, GetActiveSnapshot());
   }
-  RowCache& cache = caches_.try_emplace(storage_id, *this, table).first->second;
+  return get_cache(std::move(table));
+}
+
+RowCache& RowCaches::get_cache(std::shared_ptr<const TableDescriptor> table) {
+  RowCache& cache = caches_.try_emplace(table->schema.storage_id, *this, table).first->second;
   if (&cache.get_table() != table.get()) cache = RowCache(*this, std::move(table));
   return cache;
 }

@@ -116,6 +116,7 @@ class RowCaches {
   explicit RowCaches(const WriteBuffers& buffers) : buffers_(buffers) {}
 
   RowCache& get_cache(Relation relation);
+  RowCache& get_cache(std::shared_ptr<const TableDescriptor> table);
   // Does not throw.
   void clear();
 

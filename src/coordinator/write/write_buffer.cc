@@ -292,6 +292,10 @@ std::span<const int64_t> WriteBuffers::list_following_locators(
   throw_error(sqlstate::kInternalError, "the ctid of a buffered row cannot be resolved");
 }
 
+std::pair<int64_t, int64_t> WriteBuffers::get_provisional_range() const {
+  return {kUntrackedLocator + 1, kUntrackedLocator + 1 + provisional_locators_.reserved_count};
+}
+
 void WriteBuffers::flush_new_keys(const TableDescriptor& table) {
   const auto found = buffers_.find(table.schema.storage_id);
   if (found != buffers_.end() && !found->second->has_sent_last_request())

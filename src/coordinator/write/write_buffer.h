@@ -52,6 +52,8 @@ class WriteBuffers {
   std::span<const int64_t> list_following_locators(const TableDescriptor& table,
                                                    const ItemPointerData& item_pointer);
 
+  // Returns the provisional locators that have been given to rows so far, as a half-open range.
+  [[nodiscard]] std::pair<int64_t, int64_t> get_provisional_range() const;
   // Returns once the nodes have all rows that a lookup by key in the table could find.
   void flush_new_keys(const TableDescriptor& table);
   // Checks the keys of the table's buffered rows, before a later change can free one of them.
