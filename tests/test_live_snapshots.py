@@ -275,6 +275,7 @@ def test_nested_computation_stops_cleanup(cluster):
     session.execute("""
         CREATE FUNCTION pg_temp.compute() RETURNS int LANGUAGE plpgsql
             AS 'DECLARE x int; BEGIN RAISE NOTICE $$started$$; LOOP x := 1; END LOOP; END'""")
+    pid = session.info.backend_pid
     notices = []
     session.add_notice_handler(notices.append)
     run_in_background(session.execute, "DO 'DECLARE x int; BEGIN x := pg_temp.compute(); END'")
@@ -282,4 +283,4 @@ def test_nested_computation_stops_cleanup(cluster):
         assert wait_until(lambda: notices)
         update_and_clean(cluster, 1, timeout=10)
     finally:
-        session.cancel_safe()
+        os.kill(pid, signal.SIGTERM)

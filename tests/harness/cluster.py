@@ -1,6 +1,8 @@
 import os
+import socket
 import subprocess
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -32,6 +34,20 @@ def run_mppctl(
     if check and result.returncode != 0:
         raise RuntimeError(f"{' '.join(command)} failed:\n{result.stderr}")
     return result
+
+
+def close_connection(connection: psycopg.Connection[TupleRow]) -> None:
+    """psycopg crashes if a connection is closed while another thread runs a statement on it."""
+    if connection.lock.locked():
+        with (
+            suppress(OSError, psycopg.OperationalError),
+            socket.socket(fileno=os.dup(connection.fileno())) as stream,
+        ):
+            stream.shutdown(socket.SHUT_RDWR)
+    # A suspended generator of the same thread may hold the lock for good.
+    if connection.lock.acquire(timeout=10):
+        connection.lock.release()
+    connection.close()
 
 
 class Cluster:
@@ -110,7 +126,7 @@ class Cluster:
 
     def close_connections(self) -> None:
         while self._connections:
-            self._connections.pop().close()
+            close_connection(self._connections.pop())
 
     def wait_until_available(self) -> None:
         """Waits until the coordinator accepts sessions and all data nodes are up."""
