@@ -108,6 +108,26 @@ def test_forced_start_continues_with_half_of_the_nodes(start_cluster):
     assert cluster.fetch_value(BALANCE) == 1
 
 
+def test_minority_of_the_nodes_continues_only_when_forced(start_cluster):
+    """The stale majority would otherwise confirm a coordinator disk that still lists it."""
+    cluster = start_cluster(3, {"mpp.failover_delay": "100ms", "mpp.peer_timeout": "2s"})
+    cluster.execute("CREATE TABLE rates (rate int) WITH (mpp.replicated = true)")
+    with cluster.coordinator.pause():
+        for node in cluster.data_nodes[1:]:
+            node.kill()
+    wait_until(
+        lambda: cluster.fetch_value("SELECT count(*) FROM mpp.nodes WHERE state = 'up'") == 1
+    )
+    with pytest.raises(psycopg.OperationalError):
+        cluster.execute("INSERT INTO rates VALUES (1)")
+    run_mppctl("start", "--dir", cluster.directory, "--node", "coordinator", "--force")
+    wait_until(
+        lambda: cluster.execute("INSERT INTO rates VALUES (2)") == [],
+        ignored_errors=(psycopg.Error,),
+    )
+    assert cluster.execute("TABLE rates") == [(2,)]
+
+
 def test_standby_that_lacks_only_the_last_heap_commit_is_not_promoted(hosts):
     stop_resolver(hosts.coordinator)
     hosts.execute("CREATE SCHEMA later")

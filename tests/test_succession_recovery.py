@@ -87,10 +87,7 @@ def test_query_on_the_standby_does_not_delay_the_promotion(hosts):
     assert hosts.execute("SELECT body FROM notes") == []
 
 
-@pytest.mark.parametrize("remedy", ["coordinator_start", "command", "delay"])
-def test_standby_starts_after_a_checkpoint_with_many_savepoints(hosts, remedy):
-    if remedy == "delay":
-        hosts.execute("ALTER SYSTEM SET mpp.promotion_delay = '500ms'", hosts.standby)
+def crash_after_checkpoint_with_savepoints(hosts):
     with closing(hosts.connect()) as loader:
         loader.execute("BEGIN" + "; SAVEPOINT batch; INSERT INTO notes VALUES (1)" * 100)
         hosts.execute("CHECKPOINT")
@@ -98,6 +95,29 @@ def test_standby_starts_after_a_checkpoint_with_many_savepoints(hosts, remedy):
         hosts.execute("CHECKPOINT", hosts.standby)
         hosts.coordinator.kill()
         hosts.standby.kill()
+
+
+def test_standby_without_sessions_stays_in_recovery_without_the_votes(hosts):
+    hosts.execute("ALTER SYSTEM SET mpp.promotion_delay = '100ms'", hosts.standby)
+    crash_after_checkpoint_with_savepoints(hosts)
+    for node in hosts.data_nodes:
+        node.kill()
+    log_length = len(hosts.standby.read_log())
+    hosts.run("start", hosts.standby, "--timeout=1", check=False)
+
+    def has_decided():
+        log = hosts.standby.read_log()[log_length:]
+        return "promote request" in log or log.count("could not connect to the primary") >= 3
+
+    wait_until(has_decided)
+    assert "promote request" not in hosts.standby.read_log()
+
+
+@pytest.mark.parametrize("remedy", ["coordinator_start", "command", "delay"])
+def test_standby_starts_after_a_checkpoint_with_many_savepoints(hosts, remedy):
+    if remedy == "delay":
+        hosts.execute("ALTER SYSTEM SET mpp.promotion_delay = '500ms'", hosts.standby)
+    crash_after_checkpoint_with_savepoints(hosts)
     hosts.run("start", hosts.standby, "--timeout=1", check=False)
     if remedy == "command":
         hosts.promote()

@@ -2,8 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "coordinator/cluster/shared/control_state.h"
 #include "coordinator/cluster/shared/history_check.h"
-#include "coordinator/cluster/shared/shared_state.h"
 #include "coordinator/succession/shared_status.h"
 #include "coordinator/succession/voters.h"
 #include "datanode/worker.h"
@@ -102,8 +102,7 @@ Datum mpp_run_succession_command(PG_FUNCTION_ARGS) {
   const std::chrono::seconds timeout(PG_GETARG_INT32(1));
   if (strcmp(name, "confirm_disk") == 0) {
     mpp::call_cpp([] {
-      // Throws on a data node.
-      mpp::get_shared_state();
+      mpp::get_control_state().is_minority_accepted = true;
       mpp::confirm_history();
     });
     PG_RETURN_TEXT_P(cstring_to_text("complete"));

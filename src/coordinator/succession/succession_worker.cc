@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <map>
+#include <thread>
 
 #include "common/backup_and_standby.h"
 #include "common/fault_point.h"
@@ -42,7 +43,6 @@ extern "C" {
 #include "storage/ipc.h"
 #include "utils/fmgrprotos.h"
 #include "utils/guc.h"
-#include "utils/timestamp.h"
 }
 
 namespace mpp {
@@ -142,6 +142,14 @@ std::unique_ptr<CandidateClient> start_requests(const std::vector<Voter>& voters
   return std::make_unique<CandidateClient>(std::move(options), serialize(request));
 }
 
+std::vector<std::optional<VoteReply>> list_votes(CandidateClient& client) {
+  std::vector<std::optional<VoteReply>> votes;
+  for (const std::optional<std::string>& reply : client.get_replies()) {
+    votes.push_back(reply ? std::optional(deserialize<VoteReply>(*reply)) : std::nullopt);
+  }
+  return votes;
+}
+
 bool is_history_confirmed() { return get_history_state() == HistoryState::kConfirmed; }
 
 void request_promotion() {
@@ -150,15 +158,24 @@ void request_promotion() {
 
 // After a checkpoint during a transaction with many savepoints, PostgreSQL starts neither sessions
 // nor the worker until the coordinator has sent more WAL. If the coordinator is lost, the recovery
-// must therefore end before the election.
+// must therefore end first. That cannot be undone, so the WAL receiver collects the votes before,
+// and the worker later gets the same ones.
 void end_recovery_without_sessions() {
-  const int64_t elapsed_ms = TimestampDifferenceMilliseconds(PgStartTime, GetCurrentTimestamp());
+  // A standby has no dispatcher, so this is the time since its shared memory was created.
+  const auto uptime = get_node_status(0).get_downtime();
   if (HotStandbyActive() || promotion_delay_ms == 0 ||
-      elapsed_ms < int64_t{promotion_delay_ms} * kStartupDelayFactor)
+      uptime < std::chrono::milliseconds(promotion_delay_ms) * kStartupDelayFactor)
     return;
   const std::vector<ElectionRecord> records = read_state(true).records;
-  if (!records.empty() && records.back().voters.size() >= kMinAutomaticVoterCount)
-    request_promotion();
+  if (records.empty() || records.back().voters.size() < kMinAutomaticVoterCount) return;
+  const ElectionRecord& record = records.back();
+  const auto client =
+      start_requests(record.voters, {record.id, Candidate::kStandby, read_replayed_progress()});
+  for (auto elapsed = kTickInterval; elapsed <= kVoteTimeout; elapsed += kTickInterval) {
+    std::this_thread::sleep_for(kTickInterval);
+    if (count_votes(record, list_votes(*client), Candidate::kStandby) == ElectionResult::kWon)
+      return request_promotion();
+  }
 }
 
 // An old disk may not know the partner as its standby, and the nodes refuse its connections.
@@ -349,11 +366,7 @@ class SuccessionWorker final : SuccessionEnvironment {
     elections_.insert(previous_elections_.extract(record.id));
     std::unique_ptr<CandidateClient>& client = elections_[record.id];
     if (!client) client = start_requests(record.voters, {record.id, candidate, disk_progress_});
-    std::vector<std::optional<VoteReply>> votes;
-    for (const std::optional<std::string>& reply : client->get_replies()) {
-      votes.push_back(reply ? std::optional(deserialize<VoteReply>(*reply)) : std::nullopt);
-    }
-    return votes;
+    return list_votes(*client);
   }
 
   bool has_standby_all_commits() override {

@@ -38,6 +38,9 @@ struct NodeConnection {
   bool is_partitioned = false;
   // The same, but also before that verdict is confirmed.
   bool is_partition_suspected = false;
+  // Too few nodes are up to go on without this one: the others could later confirm a disk of the
+  // coordinator that still lists them.
+  bool is_needed_for_quorum = false;
 };
 
 struct ControlOptions {

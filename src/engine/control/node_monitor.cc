@@ -169,8 +169,9 @@ bool NodeMonitor::should_remove_replicas(NodeIndex node_index,
   const Node& node = nodes_[node_index];
   if (node.connection.is_up) return false;
   const ControlTime outage = now_ - node.down_time;
-  if (outage >= kMinorityDelayFactor * options.removal_delay) return true;
   if (node.connection.has_invalid_disk) return true;
+  if (node.connection.is_needed_for_quorum) return false;
+  if (outage >= kMinorityDelayFactor * options.removal_delay) return true;
   if (!has_half_answered_since(node.down_time, options)) return false;
   if (node.down_time <= minority_time_) {
     return now_ - minority_time_ >=

@@ -41,17 +41,6 @@ std::vector<ShardId> list_initial_shards(NodeIndex node_index) {
   return shard_ids;
 }
 
-std::set<NodeIndex> list_nodes_with_replicas() {
-  const std::shared_ptr<const ShardMap> map = get_shard_map();
-  std::set<NodeIndex> node_indexes;
-  const auto add_nodes = [&](const Shard& shard) {
-    for (const ReplicaLocation replica : shard.replicas) node_indexes.insert(replica.node_index);
-  };
-  add_nodes(map->replicated_shard);
-  std::ranges::for_each(map->shards, add_nodes);
-  return node_indexes;
-}
-
 bool is_node_redundant(NodeIndex node_index) {
   return std::ranges::none_of(get_shard_map()->shards, [&](const Shard& shard) {
     return shard.replicas.size() == 1 && shard.get_leader_node() == node_index;

@@ -65,6 +65,7 @@ std::chrono::milliseconds ShardControl::run_due_work() {
   controller_time_ += std::min(elapsed, kMaxStepDuration);
 
   apply_session_requests();
+  update_quorum();
   controller_.run_step(controller_time_);
   update_nodes();
   if (has_request || last_step_time_ >= next_summary_time_) {
@@ -87,6 +88,17 @@ void ShardControl::apply_session_requests() {
       controller_.try_set_options(make_options(state.requested_nodes.read_value()))) {
     applied_nodes_version_ = version;
   }
+}
+
+void ShardControl::update_quorum() {
+  const std::set<NodeIndex> listed_nodes = list_nodes_with_replicas();
+  const size_t up_count = std::ranges::count_if(listed_nodes, [](NodeIndex index) {
+    return get_node_status(index).get_state() == NodeState::kUp;
+  });
+  std::atomic<bool>& is_minority_accepted = get_control_state().is_minority_accepted;
+  const bool is_minority = 2 * up_count < listed_nodes.size();
+  if (!is_minority) is_minority_accepted = false;
+  lacks_quorum_ = is_minority && !is_minority_accepted;
 }
 
 void ShardControl::update_nodes() {
@@ -121,7 +133,8 @@ NodeConnection ShardControl::get_connection(NodeIndex node_index) {
           .flush_latency = status.flush_latency,
           .has_slow_network = reason == AvoidanceReason::kSlowNetwork,
           .is_partitioned = reason == AvoidanceReason::kPartitioned,
-          .is_partition_suspected = routing.is_partition_suspected};
+          .is_partition_suspected = routing.is_partition_suspected,
+ .is_needed_for_quorum = lacks_quorum_};
 }
 
 uint64_t ShardControl::send_request(NodeIndex node_index, uint32_t generation,

@@ -29,6 +29,7 @@ class ShardControl final : private ControlEnvironment {
   void log_event(const std::string& message) override;
 
   void apply_session_requests();
+  void update_quorum();
   void update_nodes();
 
   NodeSupervisor& supervisor_;
@@ -41,6 +42,7 @@ class ShardControl final : private ControlEnvironment {
   // The end of the unpublished layout in the WAL; 0 while a backup's pause delays its write.
   uint64_t layout_position_ = 0;
   // Makes run_due_work() run the controller before the next regular step.
+  bool lacks_quorum_ = false;
   bool has_event_ = true;
   ControlTime controller_time_{};
   std::chrono::steady_clock::time_point last_step_time_ = std::chrono::steady_clock::now();

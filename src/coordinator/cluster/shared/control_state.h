@@ -31,6 +31,8 @@ struct ControlState {
   std::atomic<uint64_t> request_count = 0;
   SharedMessage<std::vector<ClusterNode>> requested_nodes;
   std::atomic<bool> is_retry_requested = false;
+  // The operator lets fewer than half of the listed nodes continue. Reset by the dispatcher.
+  std::atomic<bool> is_minority_accepted = false;
   std::atomic<bool> are_storages_upgraded = false;
   // By node index, the number of sessions that have a NodeUse of it. Needs no request.
   std::array<std::atomic<uint32_t>, kMaxNodeCount> node_user_counts{};

@@ -1,5 +1,7 @@
 #include "coordinator/cluster/shared/current_shard_map.h"
 
+#include <algorithm>
+
 #include <list>
 
 #include "common/mutex.h"
@@ -62,6 +64,17 @@ const std::vector<ClusterNode>& get_cluster_nodes() { return *read_cache().nodes
 void publish_shard_map(const ShardMap& map, const std::vector<ClusterNode>& nodes) {
   get_control_state().published_map.write_value({map, nodes});
   read_cache();
+}
+
+std::set<NodeIndex> list_nodes_with_replicas() {
+  const std::shared_ptr<const ShardMap> map = get_shard_map();
+  std::set<NodeIndex> node_indexes;
+  const auto add_nodes = [&](const Shard& shard) {
+    for (const ReplicaLocation replica : shard.replicas) node_indexes.insert(replica.node_index);
+  };
+  add_nodes(map->replicated_shard);
+  std::ranges::for_each(map->shards, add_nodes);
+  return node_indexes;
 }
 
 }  // namespace mpp

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "engine/control/cluster_layout.h"
 
@@ -10,6 +11,8 @@ namespace mpp {
 // sessions and for all threads of the dispatcher. After a start of the server, a session waits for
 // the first map, and throws Error or PostgresError if there is none.
 std::shared_ptr<const ShardMap> get_shard_map();
+// Returns the nodes that it lists.
+std::set<NodeIndex> list_nodes_with_replicas();
 
 // Returns the newest published node list, or the configured one before the first map. After a call
 // of any of these three functions, get_data_nodes() has every node of the result.
