@@ -89,6 +89,7 @@ def test_commands_use_the_changed_password_of_the_file(start_hosts, tmp_path):
     hosts.edit_config('password = "password"', 'password = "changed"')
     for server in hosts.data_nodes:
         wait_until(lambda node=server: hosts.execute("SELECT 1", node), ignored_errors=(Exception,))
+    hosts.run("attach-standby", hosts.standby)
     hosts.run("backup", hosts.coordinator, "--to", tmp_path / "backup")
     with hosts.connect(autocommit=False) as session:
         session.execute("UPDATE accounts SET balance = 1")

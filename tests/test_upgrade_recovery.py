@@ -1,8 +1,10 @@
 """An update from release 0.2.0 ends within --timeout, and leaves the standby usable."""
 
+import psycopg
 import pytest
 
 from harness import BIN_DIRECTORY, wait_until
+from harness.accounts import run_in_background
 from harness.commands import get_mppctl_error, spawn_mppctl
 from harness.hosts import Hosts
 from test_upgrade import get_previous_bin_directory
@@ -42,6 +44,31 @@ def test_update_does_not_wait_for_a_standby_that_is_down(hosts):
     with spawn_mppctl("start", *hosts.get_layout(hosts.coordinator), "--timeout=5") as start:
         assert start.wait(90) == 1
     hosts.start()
+
+
+def test_update_waits_for_a_standby_that_starts_late(hosts):
+    stop_previous_release(hosts)
+    start = run_in_background(hosts.run, "start", hosts.coordinator)
+    # The command's own first statement has failed by the time that two of these have.
+    for _ in range(2):
+        session = wait_until(hosts.connect, ignored_errors=(psycopg.OperationalError,))
+        with session, pytest.raises(psycopg.OperationalError, match="did not confirm"):
+            session.execute("SELECT 1 FROM pg_database")
+    for node in (hosts.standby, *hosts.data_nodes):
+        hosts.run("start", node)
+    start.result()
+
+
+def test_update_leaves_the_users_grants_to_pg_dump(hosts):
+    hosts.execute(
+        """CREATE ROLE analyst; CREATE ROLE auditor; DROP EXTENSION pg_mpp;
+           ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO analyst;
+           CREATE EXTENSION pg_mpp; GRANT SELECT ON mpp.nodes TO auditor"""
+    )
+    stop_previous_release(hosts)
+    hosts.start()
+    query = "SELECT initprivs::text FROM pg_init_privs WHERE objoid = 'mpp.nodes'::regclass"
+    assert "auditor" not in hosts.execute(query)[0][0]
 
 
 def test_standby_is_attached_after_the_update_and_a_promotion(hosts):

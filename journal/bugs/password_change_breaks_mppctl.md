@@ -3,6 +3,7 @@
 Found by the independent test of the operator's tools.
 
 **Symptom.** `backup` failed, and `stop --node` skipped the handover without a word.
+`attach-standby` failed too (`attach_after_password_change`).
 
 **Cause.** Only `start` read the password of `--config`, and an error counted as a completed handover.
 

@@ -11,5 +11,8 @@ which ran the update itself has.
 
 **Fix.** The update commits locally, obeys `--timeout`, and names the prepared transactions.
 The attachment reads `pg_extension`.
+It first waits for a standby that starts late (`upgrade_with_late_standby`). It revokes no default SELECT
+privilege, because that hid the users' own grants from `pg_dump` (`upgrade_hides_privileges_from_dump`); a view
+that default privileges had made writable still has that effect.
 
 **Test.** `tests/test_upgrade_recovery.py`.

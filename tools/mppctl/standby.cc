@@ -602,6 +602,8 @@ void attach_standby(const Options& options) {
                (!candidate.has_data_directory() || is_replica(candidate) ||
                 is_superseded(config, candidate, kAttachProbeTimeoutSeconds));
       });
+  // The start below reads no configuration file.
+  store_password(config, directory);
   Options start_options = options;
   start_options.is_attaching_standby = true;
   start_options.directory = directory;

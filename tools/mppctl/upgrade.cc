@@ -201,6 +201,17 @@ void install_extension(const Server& server, const ClusterConfig& config,
   if (version == MPP_VERSION || is_replica(server)) return;
   wait_for_disk_check(config, server, context.deadline);
   if (version) {
+    // A coordinator returns no result until its standby has connected, or is detached.
+    const auto does_answer = [&] {
+      Connection connection = connect_to_node(config, server.get_node());
+      try {
+        connection.execute_statement("SELECT FROM pg_database");
+        return true;
+      } catch (const std::runtime_error&) {
+        return false;
+      }
+    };
+    wait_until(does_answer, context.deadline);
     visit_databases(config, server.get_node(), !version->empty(), [&](Connection& connection) {
       update_extension(connection, context.deadline);
     });

@@ -17,8 +17,10 @@ BEGIN
     JOIN pg_depend ON (classid, objid) = (classoid, objoid) AND deptype = 'e'
     JOIN pg_extension ON pg_extension.oid = refobjid AND extname = 'pg_mpp',
     pg_identify_object(classoid, objoid, 0) AS object, aclexplode(initprivs)
-    WHERE grantee <> grantor
-      AND NOT (grantee = 0 AND privilege_type IN ('SELECT', 'USAGE', 'EXECUTE'))
+    -- A needless REVOKE would record the users' own grants as initial, and pg_dump would omit them.
+    WHERE grantee <> grantor AND privilege_type NOT IN ('SELECT', 'USAGE')
+      AND NOT (privilege_type = 'EXECUTE' AND
+               aclcontains(initprivs, makeaclitem(0, grantor, 'EXECUTE', false)))
   LOOP
     EXECUTE statement;
   END LOOP;
