@@ -115,6 +115,21 @@ def test_cancel_acknowledges_no_two_phase_statement(hosts, statement):
         assert connection.broken
 
 
+def test_cancelled_commit_succeeds_if_the_standby_returns_within_the_timeout(tmp_path):
+    with ManualHosts(tmp_path / "hosts", settings={"mpp.peer_timeout": "120s"}) as hosts:
+        hosts.start()
+        hosts.execute("CREATE TABLE notes (id int) USING heap")
+        with hosts.connect() as connection:
+            connection.execute("BEGIN; INSERT INTO notes VALUES (1)")
+            with hosts.standby.pause("walreceiver"):
+                commit = run_in_background(connection.execute, "COMMIT")
+                wait_until(lambda: hosts.execute(WAITERS))
+                connection.cancel_safe()
+                assert hosts.execute(WAITERS)
+            assert commit.result(timeout=60).statusmessage == "COMMIT"
+            assert connection.execute(NOTES).fetchall() == [(1,)]
+
+
 def test_volatile_functions_need_a_confirmation(hosts):
     hosts.execute("CREATE SEQUENCE numbers; SELECT lo_from_bytea(77777, 'text')")
     ((xid,),) = hosts.execute("SELECT pg_current_xact_id()")

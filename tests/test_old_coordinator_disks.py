@@ -69,6 +69,17 @@ def test_disk_that_lacks_only_the_last_commit_is_refused(start_cluster, statemen
             cluster.execute(query)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no data node has seen the commit")
+def test_disk_that_lacks_a_commit_from_an_outage_of_all_nodes_is_refused(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE TABLE notes (id int) USING heap")
+    cluster.data_nodes[0].kill()
+    old_disk = cluster.coordinator.copy_disk()
+    cluster.execute("INSERT INTO notes VALUES (1)")
+    cluster.coordinator.restore_disk(old_disk)
+    assert "old copy" in run_mppctl("start", "--dir", cluster.directory, check=False).stderr
+
+
 @pytest.mark.parametrize("is_current_node_running", [True, False])
 def test_old_disk_does_not_serve_from_a_stale_replica(start_cluster, is_current_node_running):
     cluster = start_cluster(2, has_mirrors=True)

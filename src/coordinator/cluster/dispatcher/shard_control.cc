@@ -134,7 +134,7 @@ NodeConnection ShardControl::get_connection(NodeIndex node_index) {
           .has_slow_network = reason == AvoidanceReason::kSlowNetwork,
           .is_partitioned = reason == AvoidanceReason::kPartitioned,
           .is_partition_suspected = routing.is_partition_suspected,
- .is_needed_for_quorum = lacks_quorum_};
+          .is_needed_for_quorum = lacks_quorum_};
 }
 
 uint64_t ShardControl::send_request(NodeIndex node_index, uint32_t generation,
