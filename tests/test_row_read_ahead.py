@@ -206,6 +206,14 @@ def test_volatile_join_condition_locks_in_the_order_of_other_updates(connection)
     assert actual == expected
 
 
+def test_assignment_sees_the_effect_of_an_earlier_one_in_a_join(oracle):
+    oracle.execute(f"{COUNTERS}; ALTER TABLE counters ADD tag text, ADD tag_copy text")
+    oracle.assert_same_result("""
+        UPDATE counters SET tag = set_config('app.tag', n::text, true),
+            tag_copy = current_setting('app.tag', true)
+        FROM generate_series(1, 80) n WHERE n = id RETURNING id, tag, tag_copy""")
+
+
 def test_volatile_update_with_a_join_rechecks_a_changed_row(connect):
     holder, connection = connect(), connect()
     holder.execute(f"{COUNTERS}; {VOLATILE_IDENTITY}")

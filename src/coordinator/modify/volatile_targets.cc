@@ -37,7 +37,8 @@ Plan* add_volatile_projection(Plan* join) {
   };
   foreach_node(TargetEntry, target, result->targetlist) {
     auto* input = list_nth_node(TargetEntry, join->targetlist, target->resno - 1);
-    if (has_effect(target)) {
+    // A stable expression, such as current_setting(), may depend on the effect of an earlier one.
+    if (!target->resjunk) {
       target->expr = as<Expr>(replace_values(as_node(target->expr), export_column));
       input->expr = as<Expr>(make_int4(0));
     } else {
