@@ -297,6 +297,8 @@ def test_failed_commit_prepared_stores_no_asynchronous_position(start_cluster):
     cluster.execute("CREATE TABLE notes (id int) USING heap")
     stop_resolver(cluster.coordinator)
     connection = cluster.connect()
+    # The WAL writer must not be paused within a flush.
+    connection.execute("CHECKPOINT")
     with cluster.coordinator.pause("walwriter"):
         connection.execute("BEGIN; SAVEPOINT s")
         with pytest.raises(psycopg.errors.ActiveSqlTransaction):

@@ -13,10 +13,11 @@ IDS_PER_STATUS_FILE = 1 << 20
 
 
 def stop_background_flushes(cluster):
-    """Returns a session after which no process makes an id durable by itself."""
+    """Stops the resolver's ids, and leaves the WAL writer nothing to flush. Returns a session."""
     connection = cluster.connect()
     cluster.coordinator.arm_fault("resolver_before_round", "pause")
     cluster.coordinator.wait_for_fault("resolver_before_round")
+    connection.execute("CHECKPOINT")
     return connection
 
 
@@ -33,8 +34,8 @@ def restart_after_crash(cluster):
 
 def test_id_that_a_client_has_seen_is_not_assigned_again(start_cluster):
     cluster = start_cluster(1)
-    with cluster.coordinator.pause("walwriter"), cluster.coordinator.pause("background writer"):
-        connection = stop_background_flushes(cluster)
+    connection = stop_background_flushes(cluster)
+    with cluster.coordinator.pause("walwriter"):
         consume_block_of_ids(connection)
         connection.execute("BEGIN")
         ((lost_id,),) = connection.execute("SELECT txid_current()").fetchall()
@@ -45,8 +46,8 @@ def test_id_that_a_client_has_seen_is_not_assigned_again(start_cluster):
 
 def test_id_in_the_file_of_a_table_is_not_assigned_again(start_cluster):
     cluster = start_cluster(1)
-    with cluster.coordinator.pause("walwriter"), cluster.coordinator.pause("background writer"):
-        connection = stop_background_flushes(cluster)
+    connection = stop_background_flushes(cluster)
+    with cluster.coordinator.pause("walwriter"):
         consume_block_of_ids(connection)
         connection.execute("BEGIN; CREATE TABLE lost (id int)")
         query = (
@@ -74,22 +75,22 @@ def test_drop_database_keeps_the_storage_that_an_orphaned_file_shares(start_clus
     assert cluster.fetch_value(make_balance_query()) == 0
 
 
-def restart_before_wraparound(cluster, remaining_id_count):
+def restart_before_wraparound(cluster, remaining_id_count, *start_arguments):
     """pg_resetwal stands in for two billion transactions."""
     bin_directory = cluster.fetch_value("SELECT setting FROM pg_config WHERE name = 'BINDIR'")
     cluster.stop()
     directory = cluster.coordinator.data_directory
     command = [f"{bin_directory}/pg_resetwal", f"-x{(1 << 31) - remaining_id_count}", "."]
     subprocess.run(command, cwd=directory, user=directory.stat().st_uid, check=True)
-    run_mppctl("start", "--dir", cluster.directory, "--timeout=60")
+    run_mppctl("start", "--dir", cluster.directory, "--timeout=60", *start_arguments)
 
 
 def test_savepoint_gets_an_id_during_the_wraparound_warning(start_cluster):
     cluster = start_cluster(1)
     cluster.execute("CREATE TABLE notes (id int) USING heap")
-    # This keeps autovacuum from ending the warning, which begins 40 million ids before the limit.
-    cluster.execute("ALTER SYSTEM SET autovacuum_vacuum_cost_limit = 1")
-    restart_before_wraparound(cluster, 30 * IDS_PER_STATUS_FILE)
+    # The warning begins 40 million ids before the wraparound. While the data node is down, the hold
+    # on pg_xact keeps autovacuum from ending it.
+    restart_before_wraparound(cluster, 30 * IDS_PER_STATUS_FILE, "--node", "coordinator")
     connection = stop_background_flushes(cluster)
     warnings = []
     connection.add_notice_handler(warnings.append)
