@@ -417,8 +417,13 @@ void create_standby(const ClusterConfig& config, const Server& server, const Lau
       connection = connect_to_node(config, source, kConnectTimeoutSeconds);
       connection->fetch_value(
           fmt::format("SELECT pg_stat_file('{}'), pg_current_wal_lsn()", kExtensionMarkerName));
-      if (connection->fetch_value("SELECT extversion FROM pg_extension WHERE extname = 'pg_mpp'") !=
-          MPP_VERSION) {
+      // A coordinator that waits for a lost standby answers no query of a catalog.
+      const std::optional<mpp::PartnerStatus> status = fetch_status(*connection);
+      const char* query = status && status->state.role == SuccessionRole::kAlone
+                              ? "SELECT extversion = '" MPP_VERSION
+                                "' FROM pg_extension WHERE extname = 'pg_mpp'"
+                              : "SELECT to_regproc('mpp.run_succession_command') IS NOT NULL";
+      if (connection->fetch_value(query) != "t") {
         throw_error("\"mppctl start\" has not yet updated its extension to {}", MPP_VERSION);
       }
       return true;
