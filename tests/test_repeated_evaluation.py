@@ -222,3 +222,26 @@ def test_stable_function_keeps_the_order_of_values_and_functions(events):
                     JOIN events ON id = value; END $$"""
         )
         events.assert_same_result("SELECT * FROM list_values()")
+
+
+def test_stable_function_keeps_the_order_of_the_elements_of_a_row(oracle):
+    oracle.execute(
+        """
+        CREATE TABLE routes (id int PRIMARY KEY, stops text[]);
+        INSERT INTO routes SELECT n, '{Oslo,Bergen,Aarhus}' FROM generate_series(1, 3) n;
+        CREATE FUNCTION run_query(query text) RETURNS SETOF text STABLE LANGUAGE plpgsql AS $$
+            DECLARE result record;
+            BEGIN FOR result IN EXECUTE query LOOP RETURN NEXT result::text; END LOOP; END $$;
+        """
+    )
+    for query in [
+        "SELECT unnest(stops) FROM routes WHERE id = 1 LIMIT 1",
+        "SELECT unnest(stops) FROM routes",
+        "SELECT upper(stop) FROM routes, unnest(stops) stop LIMIT 5",
+        "SELECT stop FROM (SELECT unnest(stops) AS stop FROM routes WHERE id = 2) s OFFSET 1",
+        "SELECT stop, row_number() OVER () FROM routes, unnest(stops) stop",
+        "SELECT letter FROM routes, unnest(stops) stop, string_to_table(stop, NULL) letter",
+        "SELECT stop, (SELECT count(*) FROM routes WHERE id < length(stop))"
+        " FROM routes, unnest(stops) stop WHERE id = 1 LIMIT 2",
+    ]:
+        oracle.assert_same_result(f"SELECT run_query('{query}')", is_ordered=True)

@@ -340,7 +340,7 @@ BoundSelect Binder::bind_table_scan(Oid relation_oid, List* attribute_numbers, L
   select.node = std::move(scope.node);
   if (execution_ && execution_->is_order_repeatable) {
     std::vector<SortKey> order;
-    append_value_order(order, select.node, select.columns);
+    append_value_order(plan_, select.node, select.columns, order);
     restore_order(select.node, order);
   }
   return select;

@@ -261,7 +261,7 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
     for (const NamedExpression& named : final_projection) {
       visit_column_references(named.expression, [&](ColumnId id) { columns.push_back(id); });
     }
-    append_value_order(order, node, columns);
+    append_value_order(plan_, node, std::move(columns), order);
   }
   if (query.hasDistinctOn) {
     // Without ORDER BY, PostgreSQL keeps the first rows of a sorted subquery.

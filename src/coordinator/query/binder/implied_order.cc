@@ -127,14 +127,30 @@ std::vector<SortKey> define_row_order(QueryPlan& plan, PlanNode& node, OrderLeve
   return get_output_order(node);
 }
 
-void append_value_order(std::vector<SortKey>& order, const PlanNode& node,
-                        std::span<const ColumnId> columns) {
+void append_value_order(QueryPlan& plan, PlanNode& node, std::vector<ColumnId> columns,
+                        std::vector<SortKey>& order) {
+  const auto has_key = [&](ColumnId column_id) {
+    return std::ranges::count(order, column_id, &SortKey::column_id) > 0;
+  };
+  std::vector<ColumnId> input_columns = columns;
+  for (PlanNode* part = &node; !part->children.empty() && passes_child_columns(part->operation, 0);
+       part = &part->children[0]) {
+    visit_column_references(part->operation, [&](ColumnId id) { input_columns.push_back(id); });
+    const auto* unnest = get_operator<UnnestOperator>(*part);
+    if (unnest == nullptr) continue;
+    if (has_key(unnest->columns.back())) break;
+    std::vector<SortKey> input_order = get_output_order(part->children[0]);
+    append_value_order(plan, part->children[0], std::move(input_columns), input_order);
+    break_ties(plan, part->children[0], input_order);
+    input_order.push_back({unnest->columns.back()});
+    for (const SortKey& key : input_order) {
+      if (!has_key(key.column_id)) order.push_back(key);
+    }
+    break;
+  }
   const ColumnSet available_columns = get_available_columns(node);
   for (const ColumnId column_id : columns) {
-    if (available_columns.contains(column_id) &&
-        std::ranges::count(order, column_id, &SortKey::column_id) == 0) {
-      order.push_back({column_id});
-    }
+    if (available_columns.contains(column_id) && !has_key(column_id)) order.push_back({column_id});
   }
 }
 

@@ -34,8 +34,9 @@ void break_ties(QueryPlan& plan, PlanNode& node, std::vector<SortKey>& order);
 
 // Extends `order` by those of `columns` that `node` has, so that only rows that are equal in all of
 // them tie. The order is the same in every execution, but has no meaning in SQL.
-void append_value_order(std::vector<SortKey>& order, const PlanNode& node,
-                        std::span<const ColumnId> columns);
+// The rows that a function returns for one input row stay together and keep their order.
+void append_value_order(QueryPlan& plan, PlanNode& node, std::vector<ColumnId> columns,
+                        std::vector<SortKey>& order);
 
 // Adds a sort to `node` unless `order` is empty or is its order already.
 void restore_order(PlanNode& node, const std::vector<SortKey>& order);

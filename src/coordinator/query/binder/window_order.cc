@@ -106,7 +106,7 @@ void WindowSequence::add_window(PlanNode& node, WindowOperator window, bool is_l
   std::vector<SortKey> peer_order = find_peer_order(window);
   if (!tie_columns_.empty() && has_positional_function(window)) {
     if (peer_order.empty()) peer_order = window.order_keys;
-    append_value_order(peer_order, node, tie_columns_);
+    append_value_order(plan_, node, tie_columns_, peer_order);
   }
   if (peer_order.empty() || peer_order == window.order_keys) {
     return add_operator(node, std::move(window), is_last);

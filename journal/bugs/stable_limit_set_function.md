@@ -1,0 +1,9 @@
+# A stable function returned the least element instead of the first
+
+- **Found by:** The independent review of the fix for `correlated_limit_deletes_whole_groups`, which had
+  introduced it. No release has it.
+- **Symptom:** `SELECT unnest(stops) FROM routes WHERE id = $1 LIMIT 1` returned the least stop.
+- **Cause:** The order that makes a stable function repeatable sorted the elements by value.
+- **Fix:** It sorts the function's input rows by value, and their elements by position.
+- **Test:** `test_stable_function_keeps_the_order_of_the_elements_of_a_row` in
+  `tests/test_repeated_evaluation.py`.
