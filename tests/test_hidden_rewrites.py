@@ -54,6 +54,22 @@ def test_older_snapshot_cannot_lock_rewritten_rows(connection):
         connection.execute("EXECUTE lock_rates (add_key())")
 
 
+@pytest.mark.parametrize("isolation", ["READ COMMITTED", "REPEATABLE READ"])
+def test_rewrite_validates_a_foreign_key_row_by_row(oracle, isolation):
+    oracle.execute("""
+        CREATE TABLE rates (id int4range, valid daterange, PRIMARY KEY (id, valid WITHOUT OVERLAPS))
+            WITH (mpp.replicated);
+        INSERT INTO rates VALUES ('[1,2)', '[2020-01-01,2030-01-01)');
+        CREATE TABLE charges (amount int, rate_id int4range, valid daterange);
+        INSERT INTO charges VALUES (1, '[1,2)', '[2021-01-01,2022-01-01)')""")
+    oracle.execute(f"BEGIN ISOLATION LEVEL {isolation}")
+    oracle.assert_same_result("""
+        ALTER TABLE charges ALTER amount TYPE bigint,
+            ADD FOREIGN KEY (rate_id, PERIOD valid) REFERENCES rates""")
+    oracle.assert_same_result("ALTER TABLE rates ADD weight float DEFAULT 0 * random()")
+    oracle.assert_same_result("TABLE charges")
+
+
 def test_cascade_keeps_a_later_row_after_a_rewrite(connect):
     connection = connect()
     connection.execute(f"""{RATES};

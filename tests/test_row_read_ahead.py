@@ -266,6 +266,21 @@ def test_upsert_does_not_wait_for_an_update_that_a_trigger_has_skipped(connect):
     )
 
 
+def test_trigger_finds_its_row_by_ctid(oracle):
+    oracle.execute("""
+        CREATE TABLE parcels (id int PRIMARY KEY, marks text DEFAULT '');
+        CREATE FUNCTION mark_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE parcels SET marks = marks || tg_op
+                WHERE ctid = new.ctid AND tableoid = new.tableoid;
+            RETURN NULL;
+        END $$;
+        CREATE TRIGGER mark_row AFTER INSERT OR UPDATE OF id ON parcels
+            FOR EACH ROW EXECUTE FUNCTION mark_row();
+        INSERT INTO parcels SELECT generate_series(1, 20);
+        UPDATE parcels SET id = -id WHERE id < 10""")
+    assert ("-1", "INSERTUPDATE") in oracle.assert_same_result("TABLE parcels")
+
+
 def test_sorted_scan_is_rescanned(oracle):
     oracle.execute(COUNTERS)
     oracle.assert_same_result("""

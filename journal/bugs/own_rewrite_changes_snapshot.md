@@ -8,4 +8,5 @@
 - **Fix:** Snapshots of earlier commands read the old storage, which the nodes keep until the commit. The
   REPEATABLE READ snapshot gets 40001 for the table if it saw other row ids, as other transactions' snapshots
   do; the DDL itself succeeds. Cost: two scans of the row ids at that level.
+  A review found that the first guard also refused ALTER TABLE's own validation of a foreign key.
 - **Test:** `tests/test_hidden_rewrites.py`.

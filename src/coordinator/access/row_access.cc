@@ -223,11 +223,19 @@ RowCache* find_event_cache(Relation relation, const ItemPointerData& item_pointe
   return nullptr;
 }
 
+// The active snapshot matters only to a caller that passes an MVCC snapshot. That of ALTER TABLE is
+// older than its own rewrite, whose rows it validates.
+RowCache& get_fetch_cache(Relation relation, Snapshot snapshot) {
+  return IsMVCCSnapshot(snapshot)
+             ? get_row_cache(relation)
+             : get_transaction_writes().row_caches.get_cache(describe_table(relation));
+}
+
 bool fetch_row_version(Relation relation, ItemPointer item_pointer, Snapshot snapshot,
                        TupleTableSlot* slot) {
   return call_cpp([&] {
     RowCache* event_cache = find_event_cache(relation, *item_pointer);
-    RowCache& cache = event_cache != nullptr ? *event_cache : get_row_cache(relation);
+    RowCache& cache = event_cache != nullptr ? *event_cache : get_fetch_cache(relation, snapshot);
     const ItemPointerData requested_version = *item_pointer;
     const int64_t locator =
         get_write_buffers().resolve_item_pointer(cache.get_table(), *item_pointer);
@@ -249,7 +257,7 @@ bool satisfies_snapshot(Relation relation, TupleTableSlot* slot, Snapshot snapsh
   if (!ItemPointerIsValid(&slot->tts_tid)) return true;
   return call_cpp([&] {
     RowCache* event_cache = find_event_cache(relation, slot->tts_tid);
-    RowCache& cache = event_cache != nullptr ? *event_cache : get_row_cache(relation);
+    RowCache& cache = event_cache != nullptr ? *event_cache : get_fetch_cache(relation, snapshot);
     const int64_t locator =
         get_write_buffers().resolve_item_pointer(cache.get_table(), slot->tts_tid);
     // Only ON CONFLICT passes an MVCC snapshot, and it is the transaction's. The row was cached

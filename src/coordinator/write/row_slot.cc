@@ -5,6 +5,7 @@
 #include "postgres/error_boundary.h"
 
 extern "C" {
+#include "access/htup_details.h"
 #include "access/sysattr.h"
 #include "access/xact.h"
 }
@@ -31,6 +32,14 @@ void copy_slot(TupleTableSlot* destination, TupleTableSlot* source) {
   TTSOpsVirtual.copyslot(destination, source);
   // As with heap slots, a subscription locks a row by the ctid of a copy of the scan's slot.
   if (source->tts_ops == destination->tts_ops) destination->tts_tid = source->tts_tid;
+}
+
+// A trigger reads the system columns of OLD and NEW from this copy.
+HeapTuple copy_heap_tuple(TupleTableSlot* slot) {
+  HeapTuple tuple = TTSOpsVirtual.copy_heap_tuple(slot);
+  tuple->t_self = slot->tts_tid;
+  tuple->t_tableOid = slot->tts_tableOid;
+  return tuple;
 }
 
 Datum get_system_column(TupleTableSlot* slot, int column_number, bool* is_null) {
@@ -67,6 +76,7 @@ const TupleTableSlotOps* get_row_slot_operations() {
     operations.base_slot_size = sizeof(RowSlot);
     operations.clear = clear_slot;
     operations.copyslot = copy_slot;
+    operations.copy_heap_tuple = copy_heap_tuple;
     operations.getsysattr = get_system_column;
     operations.is_current_xact_tuple = is_created_by_current_transaction;
     return operations;
