@@ -278,9 +278,12 @@ TEST(ShardControllerTest, SlowNodesAreReplacedUntilTheyRecover) {
   cluster.run_with_all_copies(25s);
   EXPECT_EQ(cluster.count_replicas(1), 0);
   EXPECT_EQ(cluster.count_replicas(2), 0);
+  // The two nodes had 16 replicas, and are evicted one after the other, so the plan changes twice.
+  EXPECT_EQ(cluster.full_copy_count, 18);
   for (ModelCluster::Node& node : cluster.nodes) node.connection.flush_latency = 5ms;
   cluster.run_with_all_copies(60s);
   EXPECT_EQ(cluster.count_replicas(1), 8);
+  EXPECT_EQ(cluster.full_copy_count, 18 + 16);
   cluster.expect_balanced();
 }
 
@@ -301,7 +304,8 @@ TEST(ShardControllerTest, SlowNodesWithoutACommonShardAreEvictedTogether) {
   for (const NodeIndex index : {0, 6, 11}) cluster.nodes[index].connection.flush_latency = 400ms;
   cluster.run_for(25s);
   EXPECT_EQ(cluster.count_replicas(0) + cluster.count_replicas(6), 0);
-  EXPECT_GE(cluster.count_replicas(11), 8);
+  // It shares shards with the stopped node, so it is not evicted, and gets one replacement too.
+  EXPECT_EQ(cluster.count_replicas(11), 9);
 }
 
 TEST(ShardControllerTest, PartitionedNodesAreEvictedTogetherAndReturnSoon) {
