@@ -101,6 +101,14 @@ def test_second_data_host_adds_a_second_copy(tmp_path):
         assert list_copy_counts(hosts) == [2] * 8
 
 
+def test_third_copy_needs_a_restart(tmp_path):
+    with Hosts(tmp_path / "hosts", has_mirrors=True, node_count=3) as hosts:
+        hosts.start()
+        hosts.edit_config("mirrors = true", "mirrors = 2")
+        assert "when the cluster is restarted" in hosts.run("resize", hosts.coordinator).stderr
+        assert list_copy_counts(hosts) == [2] * 12
+
+
 def test_resize_ends_if_the_coordinator_is_paused(start_cluster):
     cluster = start_cluster(2)
     create_accounts(cluster)

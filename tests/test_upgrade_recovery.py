@@ -71,6 +71,18 @@ def test_update_leaves_the_users_grants_to_pg_dump(hosts):
     assert "auditor" not in hosts.execute(query)[0][0]
 
 
+def test_update_advances_a_sequence_that_a_crash_has_reset(hosts):
+    hosts.execute(
+        "CREATE UNLOGGED TABLE events (id serial); CREATE UNLOGGED TABLE idle (id serial)"
+    )
+    hosts.execute("INSERT INTO events SELECT FROM generate_series(1, 5)")
+    hosts.coordinator.kill()
+    stop_previous_release(hosts)
+    hosts.start()
+    for table, next_id in (("events", 6), ("idle", 1)):
+        assert hosts.execute(f"INSERT INTO {table} DEFAULT VALUES RETURNING id") == [(next_id,)]
+
+
 def test_standby_is_attached_after_the_update_and_a_promotion(hosts):
     stop_previous_release(hosts)
     hosts.start()

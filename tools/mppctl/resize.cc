@@ -29,9 +29,12 @@ ClusterConfig resolve_target(const Options& options, const ClusterConfig& stored
   } else {
     target = update_node_list(stored, options);
     check_same_nodes(stored, target);
-    // For example, a second data host implies a second copy.
-    target.mirror_count =
-        std::max(stored.mirror_count, read_config(options.config_path).mirror_count);
+    // A second data host implies a second copy. A promoted standby would keep no further ones
+    // without the setting, so those need a restart of both servers.
+    const size_t mirror_count = read_config(options.config_path).mirror_count;
+    target.mirror_count = std::max(stored.mirror_count, std::min<size_t>(mirror_count, 1));
+    if (mirror_count > target.mirror_count)
+      fmt::print(stderr, "\"mirrors = {}\" applies when the cluster is restarted.\n", mirror_count);
   }
   validate_config(target);
   if (const size_t zone_count = count_zones(target);

@@ -14,6 +14,51 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{200};
 
+// In earlier releases, a crash or a restore reset the sequences of an unlogged distributed table,
+// but kept its rows. Fails while such a table cannot be read.
+constexpr char kSequenceRepairStatement[] = R"(
+  DO $$
+  DECLARE
+    owned record;
+    is_pending boolean;
+    is_used boolean;
+  BEGIN
+    IF to_regclass('mpp.balance') IS NULL THEN RETURN; END IF;
+    FOR owned IN
+      SELECT seqrelid::regclass AS sequence_name, attrelid::regclass AS table_name, attname, seqmin, seqmax,
+             CASE WHEN seqincrement > 0 THEN 'max' ELSE 'min' END AS aggregate
+      FROM pg_sequence
+      JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = seqrelid AND refclassid = classid
+      JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+      JOIN pg_class ON pg_class.oid = attrelid JOIN pg_am ON pg_am.oid = relam
+      WHERE amname = 'mpp' AND relpersistence = 'u' AND attgenerated = ''
+        AND atttypid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype)
+    LOOP
+      EXECUTE format('SELECT is_called FROM %s', owned.sequence_name) INTO is_used;
+      CONTINUE WHEN is_used;
+      SELECT is_upgrade_pending INTO STRICT is_pending FROM mpp.balance;
+      EXIT WHEN is_pending;
+      EXECUTE format('SELECT setval($1, (SELECT %s(%I) FROM ONLY %s WHERE %2$I BETWEEN $2 AND $3))',
+                     owned.aggregate, owned.attname, owned.table_name)
+        USING owned.sequence_name, owned.seqmin, owned.seqmax;
+    END LOOP;
+  END $$)";
+
+// Repeats the statement while the nodes or the standby may still be connecting.
+void execute_until_deadline(Connection& connection, const char* statement,
+                            Clock::time_point deadline) {
+  const auto try_execute = [&] {
+    try {
+      connection.execute_statement(statement);
+      return true;
+    } catch (const std::runtime_error&) {
+      if (Clock::now() >= deadline) throw;
+      return false;
+    }
+  };
+  while (!try_execute()) std::this_thread::sleep_for(kPollInterval);
+}
+
 // Does not wait for a standby. One that lacks the update runs it at its first start as coordinator.
 void update_extension(Connection& connection, Clock::time_point deadline) {
   const auto timeout = std::chrono::ceil<std::chrono::seconds>(deadline - Clock::now());
@@ -27,6 +72,7 @@ void update_extension(Connection& connection, Clock::time_point deadline) {
       "FROM pg_prepared_xacts WHERE database = current_database()");
   try {
     connection.execute_statement(statement.c_str());
+    execute_until_deadline(connection, kSequenceRepairStatement, deadline);
   } catch (const std::runtime_error& error) {
     throw_error("could not update the extension {}: {}", context, error.what());
   }
@@ -144,6 +190,9 @@ void upgrade_storages(const ClusterConfig& config, const NodeConfig& coordinator
   });
   connect_to_node(config, coordinator)
       .fetch_bytes("SELECT mpp.upgrade_storages(decode($1, 'hex'))", {descriptions});
+  visit_databases(config, coordinator, false, [&](Connection& connection) {
+    execute_until_deadline(connection, kSequenceRepairStatement, deadline);
+  });
 }
 
 void remove_directory(const fs::path& path) {
@@ -202,16 +251,8 @@ void install_extension(const Server& server, const ClusterConfig& config,
   wait_for_disk_check(config, server, context.deadline);
   if (version) {
     // A coordinator returns no result until its standby has connected, or is detached.
-    const auto does_answer = [&] {
-      Connection connection = connect_to_node(config, server.get_node());
-      try {
-        connection.execute_statement("SELECT FROM pg_database");
-        return true;
-      } catch (const std::runtime_error&) {
-        return false;
-      }
-    };
-    wait_until(does_answer, context.deadline);
+    Connection probe = connect_to_node(config, server.get_node());
+    execute_until_deadline(probe, "SELECT FROM pg_database", context.deadline);
     visit_databases(config, server.get_node(), !version->empty(), [&](Connection& connection) {
       update_extension(connection, context.deadline);
     });
