@@ -353,3 +353,15 @@ def test_chain_of_unlogged_tables_survives_a_crash(start_cluster):
     cluster.coordinator.kill()
     cluster.start()
     assert cluster.execute("SELECT * FROM a, b, c") == [(1, 1, 1)]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="PostgreSQL cannot make a table logged that references an unlogged one",
+)
+def test_cycle_of_foreign_keys_with_an_unlogged_heap_table(oracle):
+    oracle.execute("""
+        CREATE UNLOGGED TABLE a (id int PRIMARY KEY);
+        CREATE UNLOGGED TABLE b (id int PRIMARY KEY REFERENCES a) USING heap""")
+    oracle.assert_same_result("ALTER TABLE a ADD FOREIGN KEY (id) REFERENCES b")

@@ -8,4 +8,5 @@
 - **Open:** PostgreSQL also accepts an open cursor and the events of updates, and skips the check of a row
   that is corrected after the ATTACH. A check that is fired early may fail for a row that is yet to be
   inserted, and a postponed rewrite would leave the new key unenforced.
+  A trigger that fires after the rewrite finds no row by `NEW.ctid`.
 - **Test:** `tests/test_hidden_rewrites.py`, `tests/sql_cases/attach_partition_pending_checks.sql`.

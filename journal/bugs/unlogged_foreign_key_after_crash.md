@@ -5,4 +5,6 @@
 - **Cause:** PostgreSQL allows a key between unlogged tables because it empties both.
 - **Fix:** The referenced heap table becomes logged, with a notice. Emptying the distributed table would
   lose commits, and refusing the key made restores lose it.
+- **Open:** The statement fails where `SET LOGGED` does: for a role that does not own the heap table, beside
+  an open cursor on it, and in a cycle of foreign keys.
 - **Test:** `tests/test_hidden_rewrites.py`.
