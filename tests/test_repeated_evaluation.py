@@ -224,7 +224,7 @@ def test_stable_function_keeps_the_order_of_values_and_functions(events):
         events.assert_same_result("SELECT * FROM list_values()")
 
 
-def test_stable_function_keeps_the_order_of_the_elements_of_a_row(oracle):
+def test_stable_function_keeps_the_order_of_elements_and_branches(oracle):
     oracle.execute(
         """
         CREATE TABLE routes (id int PRIMARY KEY, stops text[]);
@@ -237,6 +237,12 @@ def test_stable_function_keeps_the_order_of_the_elements_of_a_row(oracle):
     for query in [
         "SELECT unnest(stops) FROM routes WHERE id = 1 LIMIT 1",
         "SELECT unnest(stops) FROM routes",
+        "SELECT id FROM routes WHERE id = 3 UNION ALL SELECT id FROM routes WHERE id = 1",
+        "SELECT * FROM (SELECT id FROM routes WHERE id = 3"
+        " UNION ALL SELECT id FROM routes WHERE id = 1) ids LIMIT 1",
+        "SELECT unnest(stops) FROM routes WHERE id = 3 UNION ALL SELECT stops[2] FROM routes",
+        "SELECT n FROM generate_series(4, 1, -1) n LEFT JOIN routes ON id = n"
+        " WHERE n <> 4 LIMIT 1",
         "SELECT upper(stop) FROM routes, unnest(stops) stop LIMIT 5",
         "SELECT stop FROM (SELECT unnest(stops) AS stop FROM routes WHERE id = 2) s OFFSET 1",
         "SELECT stop, row_number() OVER () FROM routes, unnest(stops) stop",

@@ -2,8 +2,10 @@
 
 - **Found by:** The independent review of the fix for `correlated_limit_deletes_whole_groups`, which had
   introduced it. No release has it.
-- **Symptom:** `SELECT unnest(stops) FROM routes WHERE id = $1 LIMIT 1` returned the least stop.
+- **Symptom:** `SELECT unnest(stops) FROM routes WHERE id = $1 LIMIT 1` returned the least stop. A
+  UNION ALL without LIMIT likewise lost the order of its branches (`stable_union_fallback`).
 - **Cause:** The order that makes a stable function repeatable sorted the elements by value.
-- **Fix:** It sorts the function's input rows by value, and their elements by position.
-- **Test:** `test_stable_function_keeps_the_order_of_the_elements_of_a_row` in
+- **Fix:** It sorts the function's input rows by value, and their elements by position. The
+  orders of UNION ALL and of the left input of a join precede the values.
+- **Test:** `test_stable_function_keeps_the_order_of_elements_and_branches` in
   `tests/test_repeated_evaluation.py`.

@@ -116,8 +116,11 @@ PlanNode Binder::bind_from_item(Node* item, Scope& scope) {
   }
   scope.node = std::move(node);
   const std::optional<OrderLevel> level = get_visible_order_level(*scope.query, scope.node);
-  scope.row_order = level ? define_row_order(plan_, scope.node, raise_order_level(*level))
-                          : get_output_order(scope.node);
+  scope.row_order =
+      level ? define_row_order(
+                  plan_, scope.node,
+                  is_selection_repeatable() ? std::max(*level, OrderLevel::kJoins) : *level)
+            : get_output_order(scope.node);
   bind_filter(folder_.fold_predicate(from->quals), scope);
   return std::move(scope.node);
 }

@@ -138,9 +138,9 @@ BoundSelect Binder::bind_select(Query* query, Scope* parent) {
     BoundSelect rows = bind_set_operation(query->setOperations, scope);
     scope.node = std::move(rows.node);
     if (query->sortClause == NIL) {
-      scope.row_order = define_row_order(
-          plan_, scope.node,
-          raise_order_level(query->limitCount != nullptr ? OrderLevel::kAll : OrderLevel::kSorts));
+      const bool is_order_needed = query->limitCount != nullptr || is_selection_repeatable();
+      scope.row_order = define_row_order(plan_, scope.node,
+                                         is_order_needed ? OrderLevel::kAll : OrderLevel::kSorts);
     }
     // The targets are the columns of the result, written as Vars of the leftmost operand.
     foreach_node(TargetEntry, target, targets) {
@@ -253,9 +253,18 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
   }
   LimitOperator limit{bind_row_count(query.limitCount, "LIMIT"),
                       bind_row_count(query.limitOffset, "OFFSET").value_or(0)};
-  if (execution_ && ((execution_->is_selection_repeatable &&
-                      (limit.row_limit || limit.offset != 0 || query.hasDistinctOn)) ||
-                     (execution_->is_order_repeatable && &query == root_))) {
+  // The order of UNION ALL can include that of a function's rows only if its branch has keys for
+  // it.
+  bool is_function_branch = false;
+  if (is_selection_repeatable() && scope.parent != nullptr &&
+      scope.parent->query->setOperations != nullptr) {
+    visit_plan(node, [&](PlanNode& part) {
+      is_function_branch |= get_operator<UnnestOperator>(part) != nullptr;
+    });
+  }
+  if (is_selection_repeatable() &&
+      (limit.row_limit || limit.offset != 0 || query.hasDistinctOn || is_function_branch ||
+       (execution_ && execution_->is_order_repeatable && &query == root_))) {
     if (order.empty() && (query.hasDistinctOn || distinct_keys.empty())) order = scope.row_order;
     std::vector<ColumnId> columns = select.columns;
     for (const NamedExpression& named : final_projection) {

@@ -8,7 +8,6 @@
 
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/binder/constant_folder.h"
-#include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/plan_builder.h"
 #include "coordinator/query/binder/ranked_aggregates.h"
 
@@ -99,11 +98,9 @@ class Binder {
   };
 
   [[nodiscard]] bool is_analyzing() const { return !execution_; }
-  // Returns `level`, or a higher one if ties are broken by values, which must not override an
-  // order.
-  [[nodiscard]] OrderLevel raise_order_level(OrderLevel level) const {
-    return execution_ && execution_->is_selection_repeatable ? std::max(level, OrderLevel::kSources)
-                                                             : level;
+  // Whether ties are broken by values. Every order that PostgreSQL would keep must precede those.
+  [[nodiscard]] bool is_selection_repeatable() const {
+    return execution_ && execution_->is_selection_repeatable;
   }
   ColumnId add_column(Type type, const char* qualifier, const char* name);
   // Like define_column(), but also copies a column of an enclosing query.
