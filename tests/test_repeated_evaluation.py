@@ -234,15 +234,20 @@ def test_stable_function_keeps_the_order_of_elements_and_branches(oracle):
             BEGIN FOR result IN EXECUTE query LOOP RETURN NEXT result::text; END LOOP; END $$;
         """
     )
+    oracle.execute("SET statement_timeout = '60s'")
     for query in [
         "SELECT unnest(stops) FROM routes WHERE id = 1 LIMIT 1",
         "SELECT unnest(stops) FROM routes",
+        "SELECT stop FROM routes, LATERAL (VALUES (stops[4]), (stops[1]), (stops[3])) v (stop)"
+        " WHERE id = 1 AND stop IS NOT NULL LIMIT 1",
+        "SELECT n FROM routes, unnest(ARRAY[3, 1, 2]) n WHERE id = 1 LIMIT 1",
+        # The whole series would exceed the timeout.
+        "SELECT generate_series(id, 1e15::bigint) FROM routes WHERE id = 2 LIMIT 1",
         "SELECT id FROM routes WHERE id = 3 UNION ALL SELECT id FROM routes WHERE id = 1",
         "SELECT * FROM (SELECT id FROM routes WHERE id = 3"
         " UNION ALL SELECT id FROM routes WHERE id = 1) ids LIMIT 1",
         "SELECT unnest(stops) FROM routes WHERE id = 3 UNION ALL SELECT stops[2] FROM routes",
-        "SELECT n FROM generate_series(4, 1, -1) n LEFT JOIN routes ON id = n"
-        " WHERE n <> 4 LIMIT 1",
+        "SELECT n FROM generate_series(4, 1, -1) n LEFT JOIN routes ON id = n WHERE n <> 4 LIMIT 1",
         "SELECT upper(stop) FROM routes, unnest(stops) stop LIMIT 5",
         "SELECT stop FROM (SELECT unnest(stops) AS stop FROM routes WHERE id = 2) s OFFSET 1",
         "SELECT stop, row_number() OVER () FROM routes, unnest(stops) stop",
@@ -251,3 +256,11 @@ def test_stable_function_keeps_the_order_of_elements_and_branches(oracle):
         " FROM routes, unnest(stops) stop WHERE id = 1 LIMIT 2",
     ]:
         oracle.assert_same_result(f"SELECT run_query('{query}')", is_ordered=True)
+
+
+def test_stable_function_raises_no_error_for_a_row_that_it_does_not_read(events):
+    events.execute(
+        """CREATE FUNCTION get_first_share() RETURNS int STABLE LANGUAGE sql AS
+           'SELECT 6000 / (6000 - id) FROM (SELECT id FROM events ORDER BY id) sorted'"""
+    )
+    events.assert_same_result("SELECT get_first_share()")

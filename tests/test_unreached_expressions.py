@@ -110,3 +110,9 @@ def test_unreached_function_without_a_used_column_raises_no_error(items):
         f"SELECT count(*) FROM items WHERE id > 0 OR EXISTS (SELECT FROM {elements})",
     ]:
         items.assert_same_result(query)
+
+
+def test_element_after_the_fetched_one_raises_no_error(items):
+    query = "SELECT 1 / n FROM items, generate_series(id, 0, -1) n WHERE id = 1"
+    items.execute(f"BEGIN; DECLARE shares CURSOR FOR {query}")
+    items.assert_same_result("FETCH shares")

@@ -189,9 +189,10 @@ class DemandAnalysis {
   bool is_below_limited_sort_ = false;
 };
 
-bool has_sort(const PlanNode& node) {
+bool has_row_order(const PlanNode& node) {
   return std::holds_alternative<SortOperator>(node.operation) ||
-         std::ranges::any_of(node.children, has_sort);
+         std::holds_alternative<UnnestOperator>(node.operation) ||
+         std::ranges::any_of(node.children, has_row_order);
 }
 
 }  // namespace
@@ -199,7 +200,7 @@ bool has_sort(const PlanNode& node) {
 bool has_speculative_errors(const QueryPlan& plan, bool may_stop_early) {
   // Without an order, any row may be the first. Such a result streams instead of being held back.
   const RowDemand rows =
-      may_stop_early && has_sort(plan.root) ? RowDemand::kPrefix : RowDemand::kAll;
+      may_stop_early && has_row_order(plan.root) ? RowDemand::kPrefix : RowDemand::kAll;
   return DemandAnalysis(plan, rows, plan.root.output_columns).is_speculative(plan.root) ||
          std::ranges::any_of(plan.shared_plans, [&](const SharedPlan& shared) {
            return DemandAnalysis(plan, RowDemand::kUnknown, {}).is_speculative(shared.root);

@@ -271,6 +271,7 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
       visit_column_references(named.expression, [&](ColumnId id) { columns.push_back(id); });
     }
     append_value_order(plan_, node, std::move(columns), order);
+    bound_.has_value_order = true;
   }
   if (query.hasDistinctOn) {
     // Without ORDER BY, PostgreSQL keeps the first rows of a sorted subquery.
@@ -291,10 +292,10 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
                    {*limit.row_limit + std::min(limit.offset, INT64_MAX - *limit.row_limit)});
     limit.row_limit.reset();
   }
-  if (!order.empty()) {
+  if (!stated_order.empty()) {
     node = make_node(SortOperator{std::move(order)}, std::move(node));
-  } else if (distinct_keys.empty()) {
-    restore_order(node, scope.row_order);
+  } else if (!order.empty() || distinct_keys.empty()) {
+    restore_order(node, order.empty() ? scope.row_order : order);
   }
   if (has_limit) {
     // OFFSET 0 is the customary way to keep filters out of a subquery.

@@ -155,6 +155,7 @@ void Binder::bind_windows(List* targets, Scope& scope) {
       if (entry != scope.columns.end()) columns.push_back(entry->second);
     });
     sequence.set_tie_columns(std::move(columns));
+    bound_.has_value_order = true;
   }
   std::vector<ColumnId> partition_keys;
   // Windows with equal keys get equal columns.

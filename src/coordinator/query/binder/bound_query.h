@@ -79,6 +79,8 @@ struct BoundQuery {
   std::vector<std::string> column_names;
   // An exchange of an earlier plan has exceeded its row limit.
   bool is_replanned = false;
+  // The plan may sort by values that PostgreSQL would not compute, to make its rows repeatable.
+  bool has_value_order = false;
   bool has_security_barrier_view = false;
 };
 

@@ -132,21 +132,39 @@ void append_value_order(QueryPlan& plan, PlanNode& node, std::vector<ColumnId> c
   const auto has_key = [&](ColumnId column_id) {
     return std::ranges::count(order, column_id, &SortKey::column_id) > 0;
   };
+  const auto append_keys = [&](const std::vector<SortKey>& keys) {
+    for (const SortKey& key : keys) {
+      if (!has_key(key.column_id)) order.push_back(key);
+    }
+  };
   std::vector<ColumnId> input_columns = columns;
+  bool are_rows_unchanged = true;
   for (PlanNode* part = &node; !part->children.empty() && passes_child_columns(part->operation, 0);
        part = &part->children[0]) {
     visit_column_references(part->operation, [&](ColumnId id) { input_columns.push_back(id); });
-    const auto* unnest = get_operator<UnnestOperator>(*part);
-    if (unnest == nullptr) continue;
-    if (has_key(unnest->columns.back())) break;
-    std::vector<SortKey> input_order = get_output_order(part->children[0]);
-    append_value_order(plan, part->children[0], std::move(input_columns), input_order);
-    break_ties(plan, part->children[0], input_order);
-    input_order.push_back({unnest->columns.back()});
-    for (const SortKey& key : input_order) {
-      if (!has_key(key.column_id)) order.push_back(key);
+    if (const auto* unnest = get_operator<UnnestOperator>(*part)) {
+      if (!has_key(unnest->columns.back())) {
+        std::vector<SortKey> input_order = get_output_order(part->children[0]);
+        append_value_order(plan, part->children[0], std::move(input_columns), input_order);
+        break_ties(plan, part->children[0], input_order);
+        input_order.push_back({unnest->columns.back()});
+        append_keys(input_order);
+      }
+      // No rows tie, and further keys would keep a LIMIT from stopping the function.
+      if (are_rows_unchanged && order == get_output_order(*part)) return;
+      break;
     }
-    break;
+    // As in a nested loop, such as that of LATERAL (VALUES ...).
+    if (get_operator<JoinOperator>(*part) && passes_child_columns(part->operation, 1)) {
+      const std::vector<SortKey> inner_order =
+          define_row_order(plan, part->children[1], OrderLevel::kAll);
+      if (!inner_order.empty()) {
+        append_value_order(plan, part->children[0], std::move(input_columns), order);
+        append_keys(inner_order);
+        break;
+      }
+    }
+    are_rows_unchanged &= is_order_preserving(*part) || get_operator<SortOperator>(*part);
   }
   const ColumnSet available_columns = get_available_columns(node);
   for (const ColumnId column_id : columns) {

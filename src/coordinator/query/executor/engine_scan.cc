@@ -258,8 +258,9 @@ bool EngineScan::prepare_plan() {
                  !list_cached_broadcasts(bound_.plan).empty();
   may_restart_late_ = may_restart_ && may_emit_rows_early(bound_.plan);
   // The filters of a plain table scan run in PostgreSQL's order.
-  has_speculative_errors_ =
-      query_fields_ != NIL && has_speculative_errors(bound_.plan, may_stop_early_ && !destination_);
+  has_speculative_errors_ = query_fields_ != NIL &&
+                            (bound_.has_value_order ||
+                             has_speculative_errors(bound_.plan, may_stop_early_ && !destination_));
   if (destination_ && !destination_->redirect_plan(bound_.plan)) {
     unused_destination_ = std::move(destination_);
   }
