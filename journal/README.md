@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their measurements, and the wrong
 guesses. Entries describe the code of their time; [the manual](../README.md#documentation) describes today's.
-[bugs/](bugs) has one entry for each bug: the check that found it, its symptom, cause, fix and test.
+[bugs/](bugs/README.md) has one entry for each bug: the check that found it, its symptom, cause, fix and test.
 
 ## Architecture and operation
 

@@ -1,0 +1,220 @@
+# Bugs
+
+Each entry has the check that found the bug, its symptom, cause, fix and test. The open ones are the README's
+[known issues](../../README.md#known-issues).
+
+- [A sum overflowed for excluded rows](aggregate_overflow_excluded_rows.md)
+- [A failed allocation left a commit half applied](allocation_failure_in_commit.md)
+- [A long array took 400 bytes per element on every node](array_parameter_memory.md)
+- [A correlated min or max ignored its collation](as_of_extremum_collation.md)
+- [A statement saw a partition that was attached meanwhile](attach_during_statement.md)
+- [ATTACH PARTITION discarded pending checks](attach_partition_pending_checks.md)
+- [An attached temporary table was not converted to heap](attach_temporary_expression_index.md)
+- [A backup filled its node's disk](backup_fills_node_disk.md)
+- [A resumed backup raced with the first one's pg_basebackup](backup_resumed_beside_orphan.md)
+- [A restore wrote to the original's tablespace](backup_tablespace_race.md)
+- [A backup lacked shards of its own map](backup_unpublished_split.md)
+- [One faulty replica failed or hung every backup](backup_with_faulty_replica.md)
+- [RETURNING of a whole row or `tableoid` described the old version](bulk_returning_whole_row.md)
+- [A bulk UPDATE cancelled a pending foreign key check](bulk_update_cancels_foreign_key_check.md)
+- [A cascade deleted rows that its snapshot did not see](cascade_ignores_snapshot.md)
+- [min and max skipped rows by bytewise bounds](collated_min_max_pruning.md)
+- [A commit never returned if its leader lost the write set in a restart](commit_hangs_after_leader_restart.md)
+- [A timeout acknowledged COMMIT PREPARED](commit_prepared_timeout.md)
+- [Two resizes stopped nodes that held shards](concurrent_resizes.md)
+- [An upsert took its own new rows for existing ones](concurrent_upsert_batches.md)
+- [A detachment needed a reload, a catalog and the checkpointer](configuration_error_blocks_failover.md)
+- [Sampling methods that choose blocks were refused](contrib_sampling_refused.md)
+- [The coordinator could not start during a resize](coordinator_restart_during_resize.md)
+- [COPY succeeded despite a duplicate key](copy_reports_duplicate_late.md)
+- [COPY WHERE dropped the rows that matched a stable expression](copy_where_drops_rows.md)
+- [A correlated LIMIT had other rows for equal parameters](correlated_limit_deletes_whole_groups.md)
+- [count(*) with a FILTER counted distinct operands](count_rows_coordinator_filter.md)
+- [mppctl misjudged the servers after an unusual promotion](crash_during_promotion.md)
+- [A password file stayed readable](credential_files_stay_readable.md)
+- [WHERE CURRENT OF was copied into a subquery](current_of_with_subquery.md)
+- [A cursor inlined functions at its first fetch](cursor_search_path_at_fetch.md)
+- [A damaged file could not be repaired from a replica that had merged its rows differently](damaged_merged_file_unrepairable.md)
+- [A damaged small segment makes its whole node unusable](damaged_small_segment.md)
+- [Functions without a collation used the nodes' locale](database_locale.md)
+- [A deferrable key was accepted and checked at once](deferrable_using_index.md)
+- [A source that locks rows was evaluated twice](deferred_row_locking_source.md)
+- [A cursor had the privileges of the role that fetched from it](definer_cursor_refused.md)
+- [DISTINCT merged two rows with one primary key](distinct_reinserted_key.md)
+- [A repeated DROP DATABASE left the rows on the nodes](drop_database_leak.md)
+- [A duplicate key was described with another role's privileges](duplicate_key_detail_role.md)
+- [A node list that a resize had replaced was ignored for ever](earlier_node_list_ignored.md)
+- [SET ACCESS METHOD bypassed the refusal of ON COMMIT DELETE ROWS](emptied_table_becomes_distributed.md)
+- [An empty coordinator was created beside used data nodes](empty_coordinator_beside_data_nodes.md)
+- [A vote without writes stayed prepared for ever](empty_vote_stays_prepared.md)
+- [Nested enum comparisons took gigabytes](enum_comparison_memory.md)
+- [An event trigger's rows stayed on the wrong shards](event_trigger_inserts_into_new_table.md)
+- [A segment file with another's content was read](exchanged_segment_file.md)
+- [Errors of class 54 and 42501 were never speculative](excluded_row_limit_error.md)
+- [EXPLAIN ANALYZE counted the rows behind a security barrier](explain_counts_hidden_rows.md)
+- [EXPLAIN printed the result of a view's stable function](explain_prints_function_result.md)
+- [EXPLAIN printed values of hidden rows](explain_prints_hidden_values.md)
+- [An export's program saw a normal end of partial input](export_program_sees_end.md)
+- [The nodes stored the position of an asynchronous commit](failed_commit_prepared.md)
+- [FETCH 0 crashed the coordinator](fetch_zero_crash.md)
+- [A follower never reclaimed deleted wide rows](follower_keeps_dead_rows.md)
+- [A commit removed an intact follower for a full disk or for its leader's damaged file](full_disks_remove_replicas.md)
+- [A node that restarted with a full disk never rejoined](full_node_never_rejoins.md)
+- [A function body called a revoked built-in function](function_body_execute_privilege.md)
+- [An expression failed before any row reached it](guarded_stable_expression.md)
+- [An initplan ran although no row reached it](guarded_uncorrelated_subquery.md)
+- [A replaced coordinator with a hanging disk kept new clients](hanging_coordinator_keeps_clients.md)
+- [A table that became a heap had no TOAST table](heap_conversion_lacks_toast.md)
+- [An index check passed existing rows to the caller's function](index_function_reads_hidden_rows.md)
+- [A subscription's initial copy stopped all cleanup](initial_copy_blocks_cleanup.md)
+- [An INSERT lost the order of its source](insert_returning_function_order.md)
+- [An old disk was accepted after a run with mpp.role=none](inspected_old_disk_is_accepted.md)
+- [A cursor got a cached row that its snapshot did not see](key_share_cursor_own_insert.md)
+- [An UPDATE of the distribution key dropped other transactions' locks](key_share_lock_lost.md)
+- [An old coordinator disk overwrote the standby's WAL](known_old_disk_overwrites_standby.md)
+- [An old disk that lacked only the last commits passed all checks](known_old_disk_undetected.md)
+- [A planned stop took the last synchronized replica of a shard](known_x12_stop_takes_last_replica.md)
+- [An open writing transaction keeps a returned node from leading its shards (open)](known_x12_transaction_postpones_repair.md)
+- [A speculative error was reported after 64 MB of result](known_x14_error_after_large_result.md)
+- [A failed export can leave files of two snapshots](known_x21_export_mixes_versions.md)
+- [An eviction left shards with one copy](known_x2_slow_node_then_lost_disk.md)
+- [COMMIT ignored a cancel while the standby was lost](known_x6_commit_ignores_cancel.md)
+- [A server exited when redo filled its disk](known_x8_redo_on_full_disk.md)
+- [A paused session stopped all cleanup](known_x9_paused_session_stops_cleanup.md)
+- [A large PostgreSQL source lost its order](large_source_order_with_subquery.md)
+- [A local promotion skipped the disk check](local_promotion_of_old_disk.md)
+- [A zeroed layout header was taken for release 0.1.0](lost_layout_header.md)
+- [A lost standby confirmed an old coordinator disk](lost_standby_confirms_old_disk.md)
+- [merge_action() was folded outside its MERGE](merge_action_in_subquery.md)
+- [mode() counted each spelling of a citext value](mode_of_citext.md)
+- [Running nodes kept a moved node's old address](moved_node_unreachable_by_peers.md)
+- [mppctl ran other roles' functions as the superuser](mppctl_search_path.md)
+- [A long computation in a nested PL/pgSQL call stops cleanup](nested_computation_stops_cleanup.md)
+- [A nested function was translated for its first search path only](nested_function_search_path.md)
+- [ON_NODES used an outdated node list](node_count_after_shrink.md)
+- [A volatile function was not called for rows that OFFSET skips](offset_evaluates_skipped_rows.md)
+- [An old disk can lack a commit from an outage of most data nodes](old_disk_after_node_outage.md)
+- [An old disk from a time without the standby kept serving](old_disk_from_before_attachment.md)
+- [An old coordinator disk won a detachment](old_disk_started_twice.md)
+- [A standby that had followed an old disk stopped the current one](old_disk_with_old_standby.md)
+- [An old coordinator disk served from a stale replica](old_disk_with_stale_replica.md)
+- [ON_NODES inputs with different line ends failed](on_nodes_mixed_line_ends.md)
+- [An unreadable base failed a backup](on_nodes_with_central_base.md)
+- [An open cursor let a session pass admission](open_cursor_bypasses_admission.md)
+- [Many cursors of one snapshot stopped all cleanup](open_cursors_stop_cleanup.md)
+- [A subquery in the select list lost the order of a window or of UNION ALL](order_below_scalar_subquery.md)
+- [A transaction's own rewrite changed its snapshots](own_rewrite_changes_snapshot.md)
+- [Parallel apply deadlocked on every attempt](parallel_apply_deadlock_loop.md)
+- [A parallel restore omitted unique indexes](parallel_restore_drops_unique_index.md)
+- [A parallel worker refused to read after a write](parallel_worker_after_write.md)
+- [A partition got its table's generated value](partition_generation_expression.md)
+- [A partition ignored the policy of its parent](partition_statistics_visible.md)
+- [Loads skipped a trigger that only the partition enabled](partition_trigger_enabled_separately.md)
+- [A load into many partitions exceeds the write buffer](partitioned_load_memory.md)
+- [A changed password broke backup and stop](password_change_breaks_mppctl.md)
+- [A query waited for ever for a paused evaluator](paused_evaluator_hang.md)
+- [An extension's settings did not reach the nodes](pgcrypto_builtin_crypto_setting.md)
+- [A planned stop or a resize failed running reads](planned_stop_fails_reads.md)
+- [A domain variable was not checked for its initial NULL](plpgsql_domain_variable_null.md)
+- [A function's handler caught the cast of its own result](plpgsql_return_cast_in_handler.md)
+- [Unreached PL/pgSQL statements ran calls and took locks](plpgsql_unreached_statement.md)
+- [A cached plan outlived the partitions on which it relied](prepared_insert_new_partition_trigger.md)
+- [A promotion dropped a third copy that a resize had added](promotion_drops_added_mirror.md)
+- [A promoted standby dropped the second copies](promotion_drops_mirrors.md)
+- [A subscriber received a commit that the promotion aborted](publication_sends_aborted_commit.md)
+- [Different limits on the two servers stopped the standby](raised_setting_blocks_promotion.md)
+- [A recheck ran a subquery again](recheck_repeats_limit_subquery.md)
+- [A refused coordinator kept the data nodes](refused_coordinator_keeps_nodes.md)
+- [Alternations of letters matched the Kelvin sign](regex_alternation_case_folding.md)
+- [A half-dropped unique index was not enforced](reindex_invalid_unique_index.md)
+- [A log message revealed a hidden row](repetition_log_prints_hidden_value.md)
+- [A removed node that ran again displaced its successor](replaced_node_returns.md)
+- [INSERT ... SELECT stored rows twice](replanned_insert_duplicates_rows.md)
+- [A write to a replicated table failed if it read a shard whose leader was lost](replicated_write_fails.md)
+- [A rescanned LIMIT had other rows](rescanned_limit_subquery.md)
+- [A reload acknowledged a commit that the standby lacked](reset_all_acknowledges_commit.md)
+- [A resize that was interrupted in initdb could not be repeated](resize_interrupted_in_initdb.md)
+- [A resize stored the settings that it had read at its start](resize_reverts_stored_config.md)
+- [Overlapping transactions kept a resize or a planned stop from moving any leader](resize_starved_by_writers.md)
+- [A resize onto several hosts kept one copy](resize_to_several_hosts_one_copy.md)
+- [A query failed with 54M02 instead of restarting](restart_after_large_result.md)
+- [A restore removed U+FEFF from a table's first value](restore_drops_byte_order_mark.md)
+- [A killed restore could be neither repeated nor started](restore_interrupted_in_initdb.md)
+- [A restored node stayed drained](restore_keeps_drained_node.md)
+- [After a restore, replicas that did not exist were shown as synchronized](restore_returns_before_usable.md)
+- [A restored copy consumed the original's subscription](restored_subscription.md)
+- [A restored backup of 0.2.0 repeated a sequence's values](restored_unlogged_sequence.md)
+- [DROP DATABASE emptied the tables of another database](reused_storage_id.md)
+- [Root read a linked file for the servers' user](root_follows_symbolic_link.md)
+- [A slow COPY or a procedure stopped all cleanup](running_statement_stops_cleanup.md)
+- [A standby did not start after a checkpoint with many savepoints](savepoints_block_standby_start.md)
+- [An untyped literal with COLLATE failed in a set operation](set_operation_collated_literal.md)
+- [--set was lost at the next start --config](set_option_lost_with_config.md)
+- [mpp.shards showed sizes that other views hide](shard_sizes_visible.md)
+- [The size functions report one page outside a planned query](size_function_outside_plans.md)
+- [The size functions ignored REVOKE](size_functions_ignore_revoke.md)
+- [The size functions reported one page in functions and defaults](size_functions_not_redirected.md)
+- [DO NOTHING waited for an UPDATE that a trigger had skipped](skipped_update_blocks_upsert.md)
+- [The snapshot of a new replication slot was not protected](slot_snapshot_too_old.md)
+- [One slow row occupied a node's only background evaluator](slow_row_blocks_queries.md)
+- [Slow string kernels blocked a node and ignored cancellation](slow_string_kernel.md)
+- [A split lost and duplicated rows of a table whose distribution column was dropped](split_after_dropped_key.md)
+- [A split changed the ctids within a transaction](split_changes_ctid.md)
+- [After a split, an UPDATE took concurrently updated rows for deleted](split_loses_update.md)
+- [A CHECK with a stable expression was not enforced](stable_check_not_enforced.md)
+- [A CTE with a stable function was computed twice](stable_function_in_copied_plan.md)
+- [A stable function failed for a row that it did not read](stable_into_unreached_error.md)
+- [A stable function returned the least element instead of the first](stable_limit_set_function.md)
+- [A stable function with LIMIT was two sources](stable_source_evaluated_twice.md)
+- [A stale majority confirmed an old coordinator disk](stale_majority_confirms_old_disk.md)
+- [A deleted row could still be referenced](stale_referenced_key.md)
+- [A copy of the standby confirmed commits](standby_copy_confirms_commits.md)
+- [A standby without sessions ended its recovery without an election](standby_ends_recovery_unelected.md)
+- [A query on the standby delayed its promotion](standby_query_delays_promotion.md)
+- [A query on the standby can miss an acknowledged commit](standby_reads_are_stale.md)
+- [start succeeded for a node that the coordinator refused](start_accepts_refused_node.md)
+- [start returned before its node had caught up](start_returns_before_catch_up.md)
+- [Rows were routed to subpartitions by the wrong column](subpartition_route_wrong_column.md)
+- [A subscription could not search a domain over an enum](subscription_enum_domain_index.md)
+- [A promotion lost rows of a subscription](subscription_heap_rows_lost.md)
+- [A subtransaction in a parallel plan crashed the coordinator](subtransaction_in_parallel_mode.md)
+- [A local standby truncated the coordinator's files](tablespace_shared_with_standby.md)
+- [An orphaned temporary table blocked temporary heap tables](temporary_orphan_blocks_heap.md)
+- [Ties lost the order of a sorted subquery](ties_of_sorted_subquery.md)
+- [A trigger's NEW had no ctid](trigger_new_ctid.md)
+- [An overflowing list of snapshots lost an old one](truncated_list_drops_old_snapshot.md)
+- [A two-phase subscription stalled at its first prepared transaction](two_phase_subscription_stalls.md)
+- [One call that cannot be interrupted blocks other queries](uninterruptible_call_blocks_queries.md)
+- [A crash emptied the referenced table, but not the referencing one](unlogged_foreign_key_after_crash.md)
+- [The sequence of an unlogged table started again](unlogged_table_sequence.md)
+- [An unmatched quote took gigabytes on a node](unmatched_quote_memory.md)
+- [A function's elements were interleaved between tied rows](unnest_order_tied_rows.md)
+- [Identical statements deadlocked](unordered_row_locks.md)
+- [A window without keys interleaved its runs](unordered_window_many_runs.md)
+- [An unreached function failed if none of its columns was read](unreached_source_without_columns.md)
+- [A function ran although the query did not reach it](unreached_volatile_function.md)
+- [An UPDATE can exchange two keys (open)](update_exchanges_keys.md)
+- [A bulk UPDATE skipped a foreign key whose insert trigger was disabled](update_with_disabled_insert_trigger.md)
+- [The upgrade did not use the mirror of a lost node](upgrade_after_machine_replacement.md)
+- [An upgrade hashed for the configured node count](upgrade_other_node_count.md)
+- [A premature start made the upgrade impossible](upgrade_started_before_stop.md)
+- [The update from 0.2.0 could wait for ever, or block a new standby](upgrade_waits_without_timeout.md)
+- [An upsert ignored a CHECK that only its partition enforced](upsert_check_enforced_on_partition.md)
+- [A function in an upsert saw the statement's later rows](upsert_function_sees_later_rows.md)
+- [An upsert was overtaken forever](upsert_starves.md)
+- [An upsert took a key that only a later row freed](upsert_takes_key_of_later_row.md)
+- [An upsert stored the first of two set-returning functions twice](upsert_values_set_functions.md)
+- [An upsert reported updated rows as inserted](upsert_xmax_after_trigger.md)
+- [User operator classes of built-in types were missing on the nodes](user_operator_class_builtin_type.md)
+- [Volatile functions ran ahead of their rows](volatile_function_in_join.md)
+- [Lost status links used up the WAL senders](wal_senders_exhausted.md)
+- [A healthy coordinator stopped as an old copy](wal_switch_stops_coordinator.md)
+- [A whole-row unique index accepted duplicates](whole_row_unique_index.md)
+- [Row locks returned unbounded replies](wide_row_locks_memory.md)
+- [A ranking function made its window lose a subquery's order](window_order_beside_rank.md)
+- [Windows with equal keys ordered their peers differently](windows_share_peer_order.md)
+- [VACUUM could not end the stop limit of transaction ids](wraparound_limit_is_permanent.md)
+- [The protection of transaction ids recursed in a warning](wraparound_warning_panics.md)
+- [pg_xact_status described another transaction](xact_status_of_reused_id.md)
+- [A cut-off coordinator reported a lost commit as committed](xact_status_reports_lost_commit.md)
+- [A zeroed page of the record table removed rows from both copies](zeroed_record_page.md)
