@@ -120,7 +120,7 @@ def test_part_does_not_fill_the_disk_of_its_node(start_cluster):
     cluster.restart()
     node = cluster.data_nodes[0]
     name = next(node.data_directory.glob("mpp_segments/*.segment")).name
-    cluster.execute("COPY (SELECT) TO PROGRAM 'mkdir -p part/mpp_segments'", node)
+    cluster.execute("COPY (SELECT) TO PROGRAM 'mkdir -p part/mpp_segments && cat'", node)
     with pytest.raises(psycopg.errors.DiskFull):
         cluster.execute(f"SELECT mpp.store_backup_file('part', '', 'mpp_segments/{name}')", node)
 

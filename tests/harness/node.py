@@ -58,6 +58,10 @@ class Node:
         with suppress(OSError, ValueError):
             pid = int((self.data_directory / "postmaster.pid").read_text().partition("\n")[0])
             if is_process_alive(pid) and Path(f"/proc/{pid}/comm").read_text() == "postgres\n":
+                # A killed server's pid may belong to a process of another cluster by now.
+                with suppress(PermissionError):
+                    if not self.data_directory.samefile(f"/proc/{pid}/cwd"):
+                        return None
                 return pid
         return None
 

@@ -41,8 +41,8 @@ class ShardControl final : private ControlEnvironment {
   std::vector<std::pair<uint32_t, ReplicaId>> announcements_{kMaxNodeCount};
   // The end of the unpublished layout in the WAL; 0 while a backup's pause delays its write.
   uint64_t layout_position_ = 0;
-  // Makes run_due_work() run the controller before the next regular step.
   bool lacks_quorum_ = false;
+  // Makes run_due_work() run the controller before the next regular step.
   bool has_event_ = true;
   ControlTime controller_time_{};
   std::chrono::steady_clock::time_point last_step_time_ = std::chrono::steady_clock::now();
