@@ -120,14 +120,32 @@ def test_wait_for_a_paused_node_fails_while_the_dispatcher_is_paused(cluster):
     ) == [(0,)]
 
 
-def test_open_cursor_never_returns_a_partial_result(cluster):
+def open_cursor_and_kill_node(cluster):
     cluster.execute("CREATE TABLE wide AS SELECT md5(n::text) FROM generate_series(1, 400000) AS n")
     connection = cluster.connect(autocommit=False)
-    connection.execute("DECLARE rows NO SCROLL CURSOR FOR TABLE wide; FETCH 1 FROM rows")
+    connection.execute("DECLARE rows NO SCROLL CURSOR FOR TABLE wide")
+    first_rows = connection.execute("FETCH 1 FROM rows").fetchall()
     cluster.data_nodes[0].kill()
+    return connection, first_rows
+
+
+def test_open_cursor_never_returns_a_partial_result(start_cluster):
+    # Keeps the shard map, however long the restart takes.
+    cluster = start_cluster(2, {"mpp.peer_timeout": "2s", "mpp.failover_delay": "10min"})
+    connection, _ = open_cursor_and_kill_node(cluster)
     cluster.start()
     with pytest.raises(psycopg.OperationalError, match="data0"):
         connection.execute("MOVE ALL FROM rows")
+
+
+def test_open_cursor_that_is_repeated_on_a_new_shard_map_returns_every_row(cluster):
+    log_size = len(cluster.coordinator.read_log())
+    connection, rows = open_cursor_and_kill_node(cluster)
+    wait_until(lambda: "removing the replica" in cluster.coordinator.read_log()[log_size:])
+    cluster.start()
+    rows += connection.execute("FETCH ALL FROM rows").fetchall()
+    assert sorted(rows) == sorted(connection.execute("TABLE wide").fetchall())
+    assert len(rows) == 400000
 
 
 def test_only_the_owner_can_reach_the_dispatcher(cluster):
