@@ -49,6 +49,7 @@ double NodeProber::advance_clock() {
 
 void NodeProber::handle_reply(NodeIndex node_index, const ProbeNodeReply& reply) {
   detector_.handle_reply(node_index, reply, advance_clock());
+  answered_nodes_.set(node_index);
   balancer_.add_activity(node_index, reply.activity);
   ReadRouting::Node& node = get_read_routing().nodes[node_index];
   node.waiting_scan_count = reply.activity.waiting_scan_count;
@@ -109,6 +110,13 @@ bool NodeProber::detect_failures(double now) {
         fmt::format("reads avoid the data node with index {}: {}", index, get_reason_name(reason)));
     ++routing.avoidance_count;
     router_.wake_sessions_of_node(index);
+  }
+  bool is_round_complete = true;
+  for (size_t index = 0; index < inputs_.size(); ++index)
+    is_round_complete &= !inputs_[index].is_up || answered_nodes_[index];
+  if (is_round_complete) {
+    answered_nodes_.reset();
+    ++routing.probe_round_count;
   }
   return std::exchange(usable_nodes_, usable_nodes) != usable_nodes;
 }

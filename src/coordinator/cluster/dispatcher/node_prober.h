@@ -31,6 +31,8 @@ class NodeProber {
   FailureDetector detector_;
   ReadBalancer balancer_;
   std::vector<FailureDetector::NodeInput> inputs_;
+  // The nodes that have answered since ReadRouting::probe_round_count last increased.
+  std::bitset<kMaxNodeCount> answered_nodes_;
   std::vector<bool> usable_nodes_;
 
   std::chrono::steady_clock::time_point clock_update_time_;

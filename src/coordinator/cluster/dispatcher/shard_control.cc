@@ -76,11 +76,35 @@ std::chrono::milliseconds ShardControl::run_due_work() {
   return kStepInterval;
 }
 
+// In a partition, followers on both sides miss their votes. Removing them all would leave shards on
+// each side, and no query could reach them all. The controller must therefore know which side reads
+// avoid, and gets the requests only after new probes. The sessions repeat them until then.
+void ShardControl::report_missing_votes() {
+  // The probes of the first two rounds may have been sent before the first request.
+  constexpr uint64_t kAwaitedRoundCount = 3;
+  constexpr ControlTime kProbeTimeout{2000};
+  constexpr ControlTime kMaxRequestInterval{1000};
+  const auto requests = take_replica_removal_requests();
+  if (requests.empty()) return;
+  ReadRouting& routing = get_read_routing();
+  // Probes are rare while no read runs.
+  ++routing.read_count;
+  if (std::exchange(last_removal_request_time_, controller_time_) <
+      controller_time_ - kMaxRequestInterval) {
+    first_removal_request_time_ = controller_time_;
+    first_probe_round_ = routing.probe_round_count;
+  }
+  if (routing.probe_round_count < first_probe_round_ + kAwaitedRoundCount &&
+      controller_time_ < first_removal_request_time_ + kProbeTimeout) {
+    return;
+  }
+  for (const auto& [shard_id, replica] : requests)
+    controller_.report_missing_vote(shard_id, replica);
+}
+
 void ShardControl::apply_session_requests() {
   ControlState& state = get_control_state();
-  for (const auto& [shard_id, replica] : take_replica_removal_requests()) {
-    controller_.report_missing_vote(shard_id, replica);
-  }
+  report_missing_votes();
   if (state.are_storages_upgraded) controller_.finish_upgrade();
   if (state.is_retry_requested.exchange(false)) controller_.retry_jobs();
   if (const uint64_t version = state.requested_nodes.get_version();

@@ -29,6 +29,7 @@ class ShardControl final : private ControlEnvironment {
   void log_event(const std::string& message) override;
 
   void apply_session_requests();
+  void report_missing_votes();
   void update_quorum();
   void update_nodes();
 
@@ -42,6 +43,11 @@ class ShardControl final : private ControlEnvironment {
   // The end of the unpublished layout in the WAL; 0 while a backup's pause delays its write.
   uint64_t layout_position_ = 0;
   bool lacks_quorum_ = false;
+  // When the current series of removal requests began, and the latest of them.
+  ControlTime first_removal_request_time_{};
+  std::optional<ControlTime> last_removal_request_time_;
+  // ReadRouting::probe_round_count at the first of them.
+  uint64_t first_probe_round_ = 0;
   // Makes run_due_work() run the controller before the next regular step.
   bool has_event_ = true;
   ControlTime controller_time_{};

@@ -36,6 +36,8 @@ struct ReadRouting {
   std::atomic<uint64_t> avoidance_count = 0;
   // Each read increments this counter, and uses its value modulo kReadPhaseCount as the phase.
   std::atomic<uint32_t> read_count = 0;
+  // Increases when every node that is up has answered another probe, and the verdicts reflect that.
+  std::atomic<uint64_t> probe_round_count = 0;
   // The highest Node::waiting_scan_count among the nodes that reads use.
   std::atomic<uint32_t> max_waiting_scan_count = 0;
   // The multiple of mpp.memory_limit that the estimates of running queries may add up to.
