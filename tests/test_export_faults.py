@@ -66,3 +66,13 @@ def test_program_has_no_unknown_child(connection):
     program = "read -r pids < /proc/$$/task/$$/children; echo ${pids:-0} # {node_index}"
     connection.execute(f"COPY children FROM PROGRAM '{program}' (ON_NODES)")
     assert connection.execute("SELECT DISTINCT pid FROM children").fetchall() == [(0,)]
+
+
+def test_export_needs_no_readable_directory(connection, directory):
+    connection.execute("CREATE TABLE items AS SELECT 1 AS id")
+    directory.chmod(0o333)
+    try:
+        connection.execute(f"COPY items TO '{directory}/{{node_index}}' (ON_NODES)")
+    finally:
+        directory.chmod(0o777)
+    assert "".join(path.read_text() for path in directory.iterdir()) == "1\n"

@@ -3,8 +3,10 @@
 Each entry has the check that found the bug, its symptom, cause, fix and test. The open ones are the README's
 [known issues](../../README.md#known-issues).
 
+- [A query in the message of a cursor skipped admission](admission_cursor.md)
 - [A sum overflowed for excluded rows](aggregate_overflow_excluded_rows.md)
 - [A failed allocation left a commit half applied](allocation_failure_in_commit.md)
+- [ALTER TABLE could not validate its rewritten rows](alter_type_row_validation.md)
 - [A long array took 400 bytes per element on every node](array_parameter_memory.md)
 - [A correlated min or max ignored its collation](as_of_extremum_collation.md)
 - [A statement saw a partition that was attached meanwhile](attach_during_statement.md)
@@ -17,6 +19,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [One faulty replica failed or hung every backup](backup_with_faulty_replica.md)
 - [RETURNING of a whole row or `tableoid` described the old version](bulk_returning_whole_row.md)
 - [A bulk UPDATE cancelled a pending foreign key check](bulk_update_cancels_foreign_key_check.md)
+- [A cascade after a rewrite deleted a later row](cascade_after_own_rewrite.md)
 - [A cascade deleted rows that its snapshot did not see](cascade_ignores_snapshot.md)
 - [min and max skipped rows by bytewise bounds](collated_min_max_pruning.md)
 - [A commit never returned if its leader lost the write set in a restart](commit_hangs_after_leader_restart.md)
@@ -39,9 +42,11 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [Functions without a collation used the nodes' locale](database_locale.md)
 - [A deferrable key was accepted and checked at once](deferrable_using_index.md)
 - [A source that locks rows was evaluated twice](deferred_row_locking_source.md)
+- [Autovacuum leaked the rows of an orphaned temporary table](deferred_temporary_storage.md)
 - [A cursor had the privileges of the role that fetched from it](definer_cursor_refused.md)
 - [DISTINCT merged two rows with one primary key](distinct_reinserted_key.md)
 - [A repeated DROP DATABASE left the rows on the nodes](drop_database_leak.md)
+- [A dump with two wide values in a row did not restore](dump_long_line.md)
 - [A duplicate key was described with another role's privileges](duplicate_key_detail_role.md)
 - [A node list that a resize had replaced was ignored for ever](earlier_node_list_ignored.md)
 - [SET ACCESS METHOD bypassed the refusal of ON COMMIT DELETE ROWS](emptied_table_becomes_distributed.md)
@@ -49,12 +54,14 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A vote without writes stayed prepared for ever](empty_vote_stays_prepared.md)
 - [Nested enum comparisons took gigabytes](enum_comparison_memory.md)
 - [An event trigger's rows stayed on the wrong shards](event_trigger_inserts_into_new_table.md)
+- [Users' event triggers made mppctl fail](event_triggers_break_mppctl.md)
 - [A segment file with another's content was read](exchanged_segment_file.md)
 - [Errors of class 54 and 42501 were never speculative](excluded_row_limit_error.md)
 - [EXPLAIN ANALYZE counted the rows behind a security barrier](explain_counts_hidden_rows.md)
 - [EXPLAIN printed the result of a view's stable function](explain_prints_function_result.md)
 - [EXPLAIN printed values of hidden rows](explain_prints_hidden_values.md)
 - [An export's program saw a normal end of partial input](export_program_sees_end.md)
+- [An export to a write-only directory failed](export_unreadable_directory.md)
 - [The nodes stored the position of an asynchronous commit](failed_commit_prepared.md)
 - [FETCH 0 crashed the coordinator](fetch_zero_crash.md)
 - [A follower never reclaimed deleted wide rows](follower_keeps_dead_rows.md)
@@ -66,6 +73,8 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A replaced coordinator with a hanging disk kept new clients](hanging_coordinator_keeps_clients.md)
 - [A table that became a heap had no TOAST table](heap_conversion_lacks_toast.md)
 - [An index check passed existing rows to the caller's function](index_function_reads_hidden_rows.md)
+- [An expression index gave old and new rows different keys](index_search_path.md)
+- [A temporary domain received hidden rows](index_temporary_type.md)
 - [A subscription's initial copy stopped all cleanup](initial_copy_blocks_cleanup.md)
 - [An INSERT lost the order of its source](insert_returning_function_order.md)
 - [An old disk was accepted after a run with mpp.role=none](inspected_old_disk_is_accepted.md)
@@ -108,6 +117,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A parallel restore omitted unique indexes](parallel_restore_drops_unique_index.md)
 - [A parallel worker refused to read after a write](parallel_worker_after_write.md)
 - [A partition got its table's generated value](partition_generation_expression.md)
+- [A partition among the data nodes left shards on both sides](partition_leaves_shards_on_both_sides.md)
 - [A partition ignored the policy of its parent](partition_statistics_visible.md)
 - [Loads skipped a trigger that only the partition enabled](partition_trigger_enabled_separately.md)
 - [A load into many partitions exceeds the write buffer](partitioned_load_memory.md)
@@ -115,10 +125,12 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A query waited for ever for a paused evaluator](paused_evaluator_hang.md)
 - [An extension's settings did not reach the nodes](pgcrypto_builtin_crypto_setting.md)
 - [A planned stop or a resize failed running reads](planned_stop_fails_reads.md)
+- [Planning discarded a statement's batch of foreign key checks](planning_discards_foreign_key_batch.md)
 - [A domain variable was not checked for its initial NULL](plpgsql_domain_variable_null.md)
 - [A function's handler caught the cast of its own result](plpgsql_return_cast_in_handler.md)
 - [Unreached PL/pgSQL statements ran calls and took locks](plpgsql_unreached_statement.md)
 - [A cached plan outlived the partitions on which it relied](prepared_insert_new_partition_trigger.md)
+- [A program that waits for all its children never ended](program_watchdog.md)
 - [A promotion dropped a third copy that a resize had added](promotion_drops_added_mirror.md)
 - [A promoted standby dropped the second copies](promotion_drops_mirrors.md)
 - [A subscriber received a commit that the promotion aborted](publication_sends_aborted_commit.md)
@@ -141,6 +153,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A restore removed U+FEFF from a table's first value](restore_drops_byte_order_mark.md)
 - [A killed restore could be neither repeated nor started](restore_interrupted_in_initdb.md)
 - [A restored node stayed drained](restore_keeps_drained_node.md)
+- [A restore lost a foreign key between unlogged tables](restore_loses_unlogged_foreign_key.md)
 - [After a restore, replicas that did not exist were shown as synchronized](restore_returns_before_usable.md)
 - [A restored copy consumed the original's subscription](restored_subscription.md)
 - [A restored backup of 0.2.0 repeated a sequence's values](restored_unlogged_sequence.md)
@@ -186,6 +199,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A two-phase subscription stalled at its first prepared transaction](two_phase_subscription_stalls.md)
 - [One call that cannot be interrupted blocks other queries](uninterruptible_call_blocks_queries.md)
 - [A crash emptied the referenced table, but not the referencing one](unlogged_foreign_key_after_crash.md)
+- [A sequence that had become logged repeated 32 values](unlogged_sequence_repeats.md)
 - [The sequence of an unlogged table started again](unlogged_table_sequence.md)
 - [An unmatched quote took gigabytes on a node](unmatched_quote_memory.md)
 - [A function's elements were interleaved between tied rows](unnest_order_tied_rows.md)
@@ -194,6 +208,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [An unreached function failed if none of its columns was read](unreached_source_without_columns.md)
 - [A function ran although the query did not reach it](unreached_volatile_function.md)
 - [An UPDATE can exchange two keys (open)](update_exchanges_keys.md)
+- [A SET expression missed the effect of an earlier one](update_join_stable_target.md)
 - [A bulk UPDATE skipped a foreign key whose insert trigger was disabled](update_with_disabled_insert_trigger.md)
 - [The upgrade did not use the mirror of a lost node](upgrade_after_machine_replacement.md)
 - [An upgrade hashed for the configured node count](upgrade_other_node_count.md)
@@ -204,9 +219,12 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [An upsert was overtaken forever](upsert_starves.md)
 - [An upsert took a key that only a later row freed](upsert_takes_key_of_later_row.md)
 - [An upsert stored the first of two set-returning functions twice](upsert_values_set_functions.md)
+- [Upserts from two tables deadlocked](upsert_with_sequence_deadlocks.md)
+- [An upsert into a table with two keys kept later rows](upsert_with_two_keys_loses_order.md)
 - [An upsert reported updated rows as inserted](upsert_xmax_after_trigger.md)
 - [User operator classes of built-in types were missing on the nodes](user_operator_class_builtin_type.md)
 - [Volatile functions ran ahead of their rows](volatile_function_in_join.md)
+- [A volatile UPDATE deadlocked with a plain one](volatile_update_deadlocks.md)
 - [Lost status links used up the WAL senders](wal_senders_exhausted.md)
 - [A healthy coordinator stopped as an old copy](wal_switch_stops_coordinator.md)
 - [A whole-row unique index accepted duplicates](whole_row_unique_index.md)
