@@ -6,6 +6,7 @@ statements.
 
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 from harness import wait_until
@@ -241,6 +242,8 @@ def test_stable_function_keeps_the_order_of_elements_and_branches(oracle):
         "SELECT stop FROM routes, LATERAL (VALUES (stops[4]), (stops[1]), (stops[3])) v (stop)"
         " WHERE id = 1 AND stop IS NOT NULL LIMIT 1",
         "SELECT n FROM routes, unnest(ARRAY[3, 1, 2]) n WHERE id = 1 LIMIT 1",
+        "SELECT later FROM routes r, LATERAL (SELECT id AS later FROM routes"
+        " WHERE stops = r.stops ORDER BY id DESC LIMIT 2) latest WHERE id = 1",
         # The whole series would exceed the timeout.
         "SELECT generate_series(id, 1e15::bigint) FROM routes WHERE id = 2 LIMIT 1",
         "SELECT id FROM routes WHERE id = 3 UNION ALL SELECT id FROM routes WHERE id = 1",
@@ -264,3 +267,37 @@ def test_stable_function_raises_no_error_for_a_row_that_it_does_not_read(events)
            'SELECT 6000 / (6000 - id) FROM (SELECT id FROM events ORDER BY id) sorted'"""
     )
     events.assert_same_result("SELECT get_first_share()")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a branch's order stops at its join")
+def test_stable_function_keeps_the_lateral_order_in_a_branch(oracle):
+    oracle.execute(
+        """CREATE TABLE routes AS SELECT 30 AS first_stop, 10 AS last_stop;
+           CREATE FUNCTION get_first_stop() RETURNS int STABLE LANGUAGE sql AS
+               'SELECT stop FROM routes, LATERAL (VALUES (first_stop), (last_stop)) stops (stop)
+                UNION ALL SELECT 0'"""
+    )
+    oracle.assert_same_result("SELECT get_first_stop()")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=psycopg.OperationalError,
+    reason="the rows are sorted or held back before the first one is returned",
+)
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DECLARE shares CURSOR FOR SELECT 10 / n, random() < 2"
+        " FROM starts, generate_series(id, 1e15::bigint) n; FETCH 2 FROM shares",
+        "CREATE FUNCTION get_first_id() RETURNS bigint STABLE LANGUAGE sql AS"
+        " 'SELECT generate_series(id, 1e15::bigint) FROM starts UNION ALL SELECT 0 LIMIT 1';"
+        " SELECT get_first_id()",
+    ],
+    ids=["cursor", "stable_function"],
+)
+def test_partly_read_series_is_not_expanded(connection, statement):
+    connection.execute("CREATE TABLE starts AS SELECT 1 AS id")
+    with connection.transaction():
+        connection.execute("SET LOCAL statement_timeout = '1s'")
+        connection.execute(statement)

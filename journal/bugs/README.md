@@ -121,6 +121,7 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A partition ignored the policy of its parent](partition_statistics_visible.md)
 - [Loads skipped a trigger that only the partition enabled](partition_trigger_enabled_separately.md)
 - [A load into many partitions exceeds the write buffer](partitioned_load_memory.md)
+- [A series is expanded although only its first rows are read](partly_read_series.md)
 - [A changed password broke backup and stop](password_change_breaks_mppctl.md)
 - [A query waited for ever for a paused evaluator](paused_evaluator_hang.md)
 - [An extension's settings did not reach the nodes](pgcrypto_builtin_crypto_setting.md)
@@ -177,8 +178,10 @@ Each entry has the check that found the bug, its symptom, cause, fix and test. T
 - [A CHECK with a stable expression was not enforced](stable_check_not_enforced.md)
 - [A CTE with a stable function was computed twice](stable_function_in_copied_plan.md)
 - [A stable function failed for a row that it did not read](stable_into_unreached_error.md)
+- [A lateral subquery with LIMIT lost its order in a stable function](stable_lateral_top_n.md)
 - [A stable function returned the least element instead of the first](stable_limit_set_function.md)
 - [A stable function with LIMIT was two sources](stable_source_evaluated_twice.md)
+- [A join in a branch of UNION ALL is sorted by value in a stable function](stable_union_branch_order.md)
 - [A stale majority confirmed an old coordinator disk](stale_majority_confirms_old_disk.md)
 - [A deleted row could still be referenced](stale_referenced_key.md)
 - [A copy of the standby confirmed commits](standby_copy_confirms_commits.md)

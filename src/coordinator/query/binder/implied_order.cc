@@ -77,6 +77,24 @@ bool is_row_number(PlanNode& node, ColumnId column_id) {
   return node.children.size() == 1 && is_row_number(node.children[0], column_id);
 }
 
+// Decorrelation replaces the sort and the LIMIT of a lateral subquery by a filter on a row number.
+std::vector<SortKey> find_rank_order(PlanNode& node) {
+  if (is_order_preserving(node) || get_operator<JoinOperator>(node)) {
+    return passes_child_columns(node.operation, 0) ? find_rank_order(node.children[0])
+                                                   : std::vector<SortKey>{};
+  }
+  const auto* window = get_operator<WindowOperator>(node);
+  if (window == nullptr || window->order_keys.empty() || window->functions.size() != 1 ||
+      (window->functions[0].kind != WindowFunctionKind::kRowNumber &&
+       window->functions[0].kind != WindowFunctionKind::kRank)) {
+    return {};
+  }
+  std::vector<SortKey> order;
+  for (const ColumnId key : window->partition_keys) order.push_back({key});
+  order.insert(order.end(), window->order_keys.begin(), window->order_keys.end());
+  return order;
+}
+
 }  // namespace
 
 void break_ties(QueryPlan& plan, PlanNode& node, std::vector<SortKey>& order) {
@@ -156,8 +174,9 @@ void append_value_order(QueryPlan& plan, PlanNode& node, std::vector<ColumnId> c
     }
     // As in a nested loop, such as that of LATERAL (VALUES ...).
     if (get_operator<JoinOperator>(*part) && passes_child_columns(part->operation, 1)) {
-      const std::vector<SortKey> inner_order =
+      std::vector<SortKey> inner_order =
           define_row_order(plan, part->children[1], OrderLevel::kAll);
+      if (inner_order.empty()) inner_order = find_rank_order(part->children[1]);
       if (!inner_order.empty()) {
         append_value_order(plan, part->children[0], std::move(input_columns), order);
         append_keys(inner_order);
