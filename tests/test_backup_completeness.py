@@ -14,11 +14,12 @@ from harness.accounts import create_accounts, make_balance_query
 from harness.commands import edit_manifest, get_mppctl_error, spawn_mppctl
 from harness.hosts import Hosts
 from harness.node import is_process_alive, send_signal, stop_processes
-from harness.shards import flip_middle_bit, list_copy_counts
+from harness.shards import flip_middle_bit, list_copy_counts, list_shards
 
 BALANCE = make_balance_query()
 RETENTION_LOCK = "SELECT pg_advisory_lock(x'6d7070'::integer)"
 RETENTION_WAIT = "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+STORED_MAP_SIZE = "SELECT length(mpp.read_shard_map())"
 
 
 @pytest.fixture
@@ -44,27 +45,45 @@ def make_backup_command(cluster, backup):
     return ("backup", "--dir", cluster.directory, "--to", backup)
 
 
+def store_next_map(coordinator):
+    """Moves the dispatcher from its pause before one write of the map to that before the next."""
+    coordinator.arm_fault("shard_map_after_flush", "pause")
+    coordinator.disarm_fault("shard_map_before_flush")
+    coordinator.wait_for_fault("shard_map_after_flush")
+    coordinator.arm_fault("shard_map_before_flush", "pause")
+    coordinator.disarm_fault("shard_map_after_flush")
+
+
 def test_stored_but_unpublished_split_fails_the_backup(start_cluster, backup):
     cluster = start_cluster(1, max_node_count=2)
     standby = cluster.add_standby()
     create_accounts(cluster)
     cluster.set_node_count(2)
-    node = cluster.data_nodes[0]
-    node.arm_fault("replica_before_install", "pause")
+    coordinator, (node, new_node) = cluster.coordinator, cluster.data_nodes
+    # Unlike the last round of a split, the rounds before it have no timeout.
+    node.arm_fault("replica_after_round", "pause")
     with spawn_mppctl("resize", "--dir", cluster.directory, "--nodes=2"):
-        node.wait_for_fault("replica_before_install")
+        node.wait_for_fault("replica_after_round")
+    # After the copy of the replicated shard, the next change of the map's size is a split.
+    wait_until(lambda: list_shards(cluster, new_node))
+    unsplit_size = cluster.fetch_value(STORED_MAP_SIZE)
     holder = cluster.connect(node)
     holder.execute(RETENTION_LOCK)
     with spawn_mppctl(*make_backup_command(cluster, backup)) as command:
         wait_until(lambda: cluster.execute(RETENTION_WAIT, node))
-        with standby.pause():
-            cluster.coordinator.arm_fault("shard_map_after_flush", "pause")
-            node.disarm_all_faults()
-            cluster.coordinator.wait_for_fault("shard_map_after_flush")
-            cluster.coordinator.disarm_all_faults()
-            holder.close()
-            error = command.communicate()[1]
+        coordinator.arm_fault("shard_map_before_flush", "pause")
+        node.disarm_all_faults()
+        # The start or the retry of a job also stores a map, which the standby must confirm.
+        while command.returncode is None:
+            coordinator.wait_for_fault("shard_map_before_flush")
+            with standby.pause():
+                store_next_map(coordinator)
+                if cluster.fetch_value(STORED_MAP_SIZE) > unsplit_size:
+                    coordinator.disarm_all_faults()
+                    holder.close()
+                    error = command.communicate()[1]
     assert command.returncode == 1, error
+    assert "the stored shard map is not yet in use" in error
     assert not (backup / "manifest.json").exists()
 
 
