@@ -5,6 +5,7 @@
 - **Cause:** PostgreSQL allows a key between unlogged tables because it empties both.
 - **Fix:** The referenced heap table becomes logged, with a notice. Emptying the distributed table would
   lose commits, and refusing the key made restores lose it.
-- **Open:** The statement fails where `SET LOGGED` does: for a role that does not own the heap table, beside
-  an open cursor on it, and in a cycle of foreign keys.
+- **Tried:** Running `SET LOGGED` failed for a role that does not own the heap table, beside an open cursor or
+  pending triggers, and in a cycle of foreign keys. It also made the table look empty to older snapshots.
+  The table is now copied as by `VACUUM FULL`, at the commit if it is in use.
 - **Test:** `tests/test_hidden_rewrites.py`.

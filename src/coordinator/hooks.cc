@@ -16,6 +16,7 @@
 #include "coordinator/ddl/concurrent_refresh.h"
 #include "coordinator/ddl/dump_restore.h"
 #include "coordinator/ddl/temporary_tables.h"
+#include "coordinator/ddl/unlogged_tables.h"
 #include "coordinator/ddl/utility_statement.h"
 #include "coordinator/load/copy_output.h"
 #include "coordinator/load/copy_statement.h"
@@ -212,6 +213,7 @@ void observe_object(ObjectAccessType access, Oid class_oid, Oid object_oid, int 
 }
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
+  if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) finish_ddl_transaction();
   track_commit_phase(event == XACT_EVENT_PRE_COMMIT);
   switch (event) {
     case XACT_EVENT_PRE_COMMIT:
@@ -228,6 +230,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
     default:
       if (event == XACT_EVENT_COMMIT) note_confirmed_commit();
       discard_transaction_writes();
+      discard_postponed_tables();
       discard_index_checks();
       discard_distinct_counts();
       end_transaction(event == XACT_EVENT_COMMIT);

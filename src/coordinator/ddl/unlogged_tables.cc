@@ -3,17 +3,26 @@
 #include <set>
 #include <vector>
 
+#include "coordinator/access/event_rewrite.h"
+#include "coordinator/catalog/logical_decoding.h"
 #include "coordinator/catalog/table_descriptor.h"
-#include "coordinator/ddl/statement_attempt.h"
 
 extern "C" {
 #include "access/htup_details.h"
+#include "access/tableam.h"
 #include "access/xact.h"
 #include "catalog/dependency.h"
+#include "catalog/pg_authid_d.h"
 #include "catalog/pg_constraint.h"
 #include "catalog/pg_sequence.h"
+#include "commands/cluster.h"
 #include "commands/sequence.h"
+#include "commands/tablecmds.h"
+#include "miscadmin.h"
 #include "nodes/makefuncs.h"
+#include "storage/lmgr.h"
+#include "storage/predicate.h"
+#include "storage/procarray.h"
 #include "utils/lsyscache.h"
 #include "utils/reltrigger.h"
 #include "utils/syscache.h"
@@ -62,23 +71,94 @@ Form_pg_constraint find_foreign_key(Oid constraint_oid) {
   return key->contype == CONSTRAINT_FOREIGN && key->conenforced ? key : nullptr;
 }
 
-// A logged table may reference only logged ones, so PostgreSQL raises an error for a cycle.
-void make_table_logged(Oid table_oid, std::set<Oid>& visited_oids) {
-  if (!is_unlogged(table_oid) || !visited_oids.insert(table_oid).second) return;
-  const std::vector<Oid> constraint_oids =
-      list_foreign_key_constraints(OpenRelation(table_oid, AccessShareLock).get());
-  for (const Oid constraint_oid : constraint_oids) {
-    if (const auto* key = find_foreign_key(constraint_oid);
-        key != nullptr && key->conrelid == table_oid)
-      make_table_logged(key->confrelid, visited_oids);
+// The constraints whose tables were in use when their statement ended.
+std::set<Oid> postponed_constraint_oids;
+
+// The table need not be the current role's.
+void make_sequences_logged(Oid table_oid) {
+  foreach_oid(sequence_oid, call_postgres([&] { return getOwnedSequences(table_oid); })) {
+    if (!is_unlogged(sequence_oid)) continue;
+    call_postgres([&] {
+      SequenceChangePersistence(sequence_oid, RELPERSISTENCE_PERMANENT);
+      CommandCounterIncrement();
+      Oid role_oid = InvalidOid;
+      int context = 0;
+      GetUserIdAndSecContext(&role_oid, &context);
+      SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, context | SECURITY_LOCAL_USERID_CHANGE);
+      reset_sequence_log(sequence_oid);
+      SetUserIdAndSecContext(role_oid, context);
+    });
   }
-  call_postgres([&] {
-    ereport(NOTICE,
-            errmsg("table \"%s\" becomes logged, because a distributed table depends on its rows",
-                   get_rel_name(table_oid)),
-            errdetail("A crash empties an unlogged heap table, but not a distributed one."));
-    alter_table(table_oid, "SET LOGGED");
-  });
+}
+
+// Locks and adds the table if it is unlogged, and then the unlogged tables that it references: the
+// dump of a logged table with such a key could not be restored. Returns whether any is in use.
+bool collect_unlogged_tables(Oid table_oid, std::set<Oid>& table_oids) {
+  if (!is_unlogged(table_oid) || table_oids.contains(table_oid)) return false;
+  const OpenRelation table(table_oid, AccessExclusiveLock);
+  if (!is_unlogged(table_oid)) return false;
+  table_oids.insert(table_oid);
+  bool is_in_use = table->rd_refcnt > 1 || has_queued_events(table.get());
+  List* keys = call_postgres(
+      [&] { return static_cast<List*>(copyObjectImpl(RelationGetFKeyList(table.get()))); });
+  foreach_node(ForeignKeyCacheInfo, key, keys) {
+    is_in_use |= collect_unlogged_tables(key->confrelid, table_oids);
+  }
+  return is_in_use;
+}
+
+// C-style code. Unlike SET LOGGED, this accepts a cycle of foreign keys and another role's table,
+// and keeps the row versions of a heap table that older snapshots see.
+void rewrite_as_logged(Oid table_oid) {
+  Relation table = table_open(table_oid, NoLock);
+  CheckTableNotInUse(table, "SET LOGGED");
+  const FormData_pg_class entry = *table->rd_rel;
+  // Autovacuum must not remove the values of the dead versions that are copied.
+  if (entry.reltoastrelid != InvalidOid) LockRelationOid(entry.reltoastrelid, AccessExclusiveLock);
+  TransferPredicateLocksToHeapRelation(table);
+  const Oid copy_oid = make_new_heap(table_oid, entry.reltablespace, entry.relam,
+                                     RELPERSISTENCE_PERMANENT, AccessExclusiveLock);
+  Relation copy = table_open(copy_oid, NoLock);
+  TransactionId frozen_xid = entry.relfrozenxid;
+  MultiXactId min_multixact = entry.relminmxid;
+  double row_count = 0;
+  double removed_row_count = 0;
+  double dead_row_count = 0;
+  table_relation_copy_for_cluster(table, copy, nullptr, false,
+                                  GetOldestNonRemovableTransactionId(table), &frozen_xid,
+                                  &min_multixact, &row_count, &removed_row_count, &dead_row_count);
+  table_close(copy, NoLock);
+  table_close(table, NoLock);
+  finish_heap_swap(table_oid, copy_oid, false, false, false, true, frozen_xid, min_multixact,
+                   RELPERSISTENCE_PERMANENT);
+  CommandCounterIncrement();
+}
+
+void convert_referenced_tables(Oid constraint_oid, bool may_postpone) {
+  const auto* key = find_foreign_key(constraint_oid);
+  if (key == nullptr || !may_be_distributed(key->conrelid, false) ||
+      may_be_distributed(key->confrelid, false)) {
+    return;
+  }
+  std::set<Oid> table_oids;
+  if (collect_unlogged_tables(key->confrelid, table_oids) && may_postpone) {
+    postponed_constraint_oids.insert(constraint_oid);
+    return;
+  }
+  for (const Oid table_oid : table_oids) {
+    call_postgres([&] {
+      ereport(NOTICE,
+              errmsg("table \"%s\" becomes logged, because a distributed table depends on its rows",
+                     get_rel_name(table_oid)),
+              errdetail("A crash empties an unlogged heap table, but not a distributed one."));
+      // The expressions of an index may run queries.
+      PushActiveSnapshot(GetTransactionSnapshot());
+      rewrite_as_logged(table_oid);
+      PopActiveSnapshot();
+    });
+    make_sequences_logged(table_oid);
+  }
+  if (!table_oids.empty()) check_publications();
 }
 
 }  // namespace
@@ -89,15 +169,8 @@ void make_owned_sequences_logged(Oid relation_oid) {
     return get_rel_relkind(relation_oid) == RELKIND_SEQUENCE ? find_owning_table(relation_oid)
                                                              : relation_oid;
   });
-  if (!may_be_distributed(table_oid, false) || !is_unlogged(table_oid)) return;
-  foreach_oid(sequence_oid, call_postgres([&] { return getOwnedSequences(table_oid); })) {
-    if (!is_unlogged(sequence_oid)) continue;
-    call_postgres([&] {
-      SequenceChangePersistence(sequence_oid, RELPERSISTENCE_PERMANENT);
-      CommandCounterIncrement();
-      reset_sequence_log(sequence_oid);
-    });
-  }
+  if (may_be_distributed(table_oid, false) && is_unlogged(table_oid))
+    make_sequences_logged(table_oid);
 }
 
 void reset_owned_sequence_logs(Oid table_oid) {
@@ -107,14 +180,15 @@ void reset_owned_sequence_logs(Oid table_oid) {
 }
 
 void make_referenced_table_logged(Oid constraint_oid) {
-  const auto* key = find_foreign_key(constraint_oid);
-  if (key == nullptr || !may_be_distributed(key->conrelid, false) ||
-      may_be_distributed(key->confrelid, false)) {
-    return;
-  }
-  std::set<Oid> visited_oids;
-  make_table_logged(key->confrelid, visited_oids);
+  convert_referenced_tables(constraint_oid, true);
 }
+
+void convert_postponed_tables() {
+  for (const Oid constraint_oid : std::exchange(postponed_constraint_oids, {}))
+    convert_referenced_tables(constraint_oid, false);
+}
+
+void discard_postponed_tables() { postponed_constraint_oids.clear(); }
 
 std::vector<Oid> list_foreign_key_constraints(Relation table) {
   std::vector<Oid> constraint_oids;

@@ -18,8 +18,12 @@ void make_owned_sequences_logged(Oid relation_oid);
 void reset_owned_sequence_logs(Oid table_oid);
 
 // If the constraint is a foreign key from a distributed table to an unlogged heap table, makes that
-// one logged. The caller must not have it open.
+// one logged. If it has an open cursor or queued trigger events, that is postponed to the commit.
 void make_referenced_table_logged(Oid constraint_oid);
+// Called before the commit, when the transaction's triggers have fired and its cursors are closed.
+void convert_postponed_tables();
+// Called when the transaction ends. Does not throw.
+void discard_postponed_tables();
 
 // Returns the foreign keys from and to the table.
 std::vector<Oid> list_foreign_key_constraints(Relation table);

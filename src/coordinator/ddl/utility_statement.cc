@@ -1,5 +1,7 @@
 #include "coordinator/ddl/utility_statement.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <list>
 #include <set>
 
@@ -9,6 +11,7 @@
 #include "coordinator/ddl/column_type_change.h"
 #include "coordinator/ddl/ddl_statement.h"
 #include "coordinator/ddl/subscriptions.h"
+#include "coordinator/ddl/unlogged_tables.h"
 #include "postgres/postgres_objects.h"
 
 extern "C" {
@@ -263,6 +266,15 @@ void run_ddl_statement(UtilityCall call, UtilityStage next_stage) {
     running_statements.resize(outer_statement_count);
   }
   PG_END_TRY();
+}
+
+void finish_ddl_transaction() {
+  call_cpp([] {
+    // The changes do not belong to the procedure that may be committing.
+    running_statements.emplace_back();
+    const absl::Cleanup end_statement = [] { running_statements.pop_back(); };
+    convert_postponed_tables();
+  });
 }
 
 void note_object_access(ObjectAccessType access, Oid class_oid, Oid object_oid, int column_number) {

@@ -13,6 +13,8 @@ namespace mpp {
 // Removes the mpp options from the statement, runs it, and then makes the data nodes' storage agree
 // with the catalog.
 void run_ddl_statement(UtilityCall call, UtilityStage next_stage);
+// Applies the changes that the transaction's statements have postponed to its commit.
+void finish_ddl_transaction();
 // Called for each object that a statement creates, alters or drops.
 void note_object_access(ObjectAccessType access, Oid class_oid, Oid object_oid, int column_number);
 // Called from _PG_init.
