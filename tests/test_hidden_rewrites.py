@@ -150,23 +150,90 @@ def test_attachment_keeps_the_pending_checks_of_new_rows(oracle, later_statement
     oracle.assert_same_result("TABLE part")
 
 
-@pytest.mark.parametrize("use", [PENDING_CHECK, "DECLARE parts CURSOR FOR TABLE part"])
-def test_attached_table_is_not_rewritten_while_in_use(connection, use):
+def test_attached_table_is_not_rewritten_while_in_use(connection):
     create_attachable_table(connection)
-    connection.execute(f"BEGIN; {use}")
+    connection.execute("BEGIN; DECLARE parts CURSOR FOR TABLE part")
     with pytest.raises(psycopg.errors.ObjectInUse):
         connection.execute(ATTACHMENT)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the new key needs a rewrite, which the queued events of an UPDATE do not survive",
+@pytest.mark.parametrize("change", [PENDING_CHECK, "INSERT INTO part VALUES (0, 1, 999)"])
+@pytest.mark.parametrize(
+    ("later_statement", "sqlstate"),
+    [
+        ("SELECT", "23503"),
+        ("DELETE FROM part WHERE carrier_id IS NULL", "23503"),
+        ("DELETE FROM part WHERE carrier_id = 999", None),
+        ("UPDATE whole SET carrier_id = NULL", None),
+        ("UPDATE part SET id = -id", "23503"),
+    ],
 )
-def test_attachment_keeps_the_pending_check_of_an_update(oracle):
+def test_pending_check_follows_its_row(oracle, change, later_statement, sqlstate):
     create_attachable_table(oracle)
-    oracle.execute(f"BEGIN; {PENDING_CHECK}")
-    oracle.assert_same_result(ATTACHMENT)
+    oracle.execute(f"BEGIN; {change}; {ATTACHMENT}; {later_statement}")
+    assert oracle.assert_same_outcome("COMMIT").sqlstate == sqlstate
+    oracle.assert_same_result("TABLE part")
+
+
+SECOND_ATTACHMENT = """
+    ALTER TABLE whole DETACH PARTITION part;
+    CREATE TABLE other (LIKE part, UNIQUE (id, year, carrier_id)) PARTITION BY LIST (year);
+    ALTER TABLE other ATTACH PARTITION part FOR VALUES IN (1)"""
+LATER_CHANGES = """
+    INSERT INTO part SELECT n, 1 FROM generate_series(301, 600) n;
+    UPDATE part SET carrier_id = 2 WHERE id % 3 = 0;
+    DELETE FROM part WHERE id % 7 = 0"""
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        ATTACHMENT,
+        f"{ATTACHMENT}; {LATER_CHANGES}",
+        f"{ATTACHMENT}; {SECOND_ATTACHMENT}; {LATER_CHANGES}",
+        f"{ATTACHMENT}; {LATER_CHANGES}; {SECOND_ATTACHMENT}",
+        f"SAVEPOINT s; {ATTACHMENT}; DELETE FROM part; ROLLBACK TO s; {LATER_CHANGES}",
+        f"SAVEPOINT s; {ATTACHMENT}; ROLLBACK TO s; {LATER_CHANGES}; {ATTACHMENT}",
+    ],
+    ids=["alone", "changes", "twice", "changes_between", "rollback", "repeated"],
+)
+@pytest.mark.parametrize("options", ["", "WITH (mpp.replicated)"])
+def test_deferred_trigger_finds_its_rows_after_an_attachment(oracle, statements, options):
+    oracle.execute(f"""
+        CREATE TABLE whole (id int, year int, carrier_id int, UNIQUE (id, year))
+            PARTITION BY LIST (year);
+        CREATE TABLE part (id int UNIQUE, year int, carrier_id int) {options};
+        INSERT INTO part SELECT n, 1 FROM generate_series(1, 100) n;
+        CREATE TABLE events (old_row text, new_row text, current_row text);
+        CREATE FUNCTION log_event() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO events VALUES (old, new, (SELECT part FROM part WHERE ctid = new.ctid));
+            RETURN NULL;
+        END $$;
+        CREATE CONSTRAINT TRIGGER log_event AFTER INSERT OR UPDATE OR DELETE ON part
+            INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION log_event()""")
+    oracle.execute(f"""BEGIN;
+        INSERT INTO part VALUES (101, 1, 0), (NULL, 1, 0), (102, 1, 0);
+        UPDATE part SET carrier_id = 1 WHERE id BETWEEN 90 AND 101;
+        INSERT INTO part SELECT n, 1 FROM generate_series(100, 110) n
+            ON CONFLICT (id) DO UPDATE SET carrier_id = 5;
+        DELETE FROM part WHERE id < 10 OR id = 110;
+        {statements};
+        COMMIT""")
+    oracle.assert_same_result("TABLE events")
+    oracle.assert_same_result("TABLE part")
+
+
+def test_pending_check_of_a_moved_row_survives_a_new_key(oracle):
+    oracle.execute("""
+        CREATE TABLE parent (id int PRIMARY KEY, note int) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF parent FOR VALUES FROM (0) TO (1000);
+        CREATE TABLE high PARTITION OF parent DEFAULT;
+        CREATE TABLE child (id int REFERENCES parent INITIALLY DEFERRED);
+        INSERT INTO parent SELECT generate_series(1, 100);
+        INSERT INTO child VALUES (7)""")
+    oracle.execute("""BEGIN;
+        UPDATE parent SET id = 1007 WHERE id = 7;
+        CREATE UNIQUE INDEX ON low (id, note)""")
     assert oracle.assert_same_error("COMMIT") == "23503"
 
 
@@ -355,13 +422,56 @@ def test_chain_of_unlogged_tables_survives_a_crash(start_cluster):
     assert cluster.execute("SELECT * FROM a, b, c") == [(1, 1, 1)]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="PostgreSQL cannot make a table logged that references an unlogged one",
-)
-def test_cycle_of_foreign_keys_with_an_unlogged_heap_table(oracle):
-    oracle.execute("""
-        CREATE UNLOGGED TABLE a (id int PRIMARY KEY);
-        CREATE UNLOGGED TABLE b (id int PRIMARY KEY REFERENCES a) USING heap""")
-    oracle.assert_same_result("ALTER TABLE a ADD FOREIGN KEY (id) REFERENCES b")
+UNLOGGED_CYCLE = f"""
+    CREATE UNLOGGED TABLE a (id int PRIMARY KEY);
+    CREATE UNLOGGED TABLE b (id serial PRIMARY KEY REFERENCES a INITIALLY DEFERRED, body text)
+        USING heap;
+    INSERT INTO a VALUES (1);
+    INSERT INTO b (body) VALUES ({WIDE_VALUE})"""
+CLOSING_KEY = "ALTER TABLE a ADD FOREIGN KEY (id) REFERENCES b"
+
+
+def test_tables_that_cannot_be_set_logged_survive_a_crash(start_cluster):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE ROLE referencing")
+    scripts = [
+        CLOSING_KEY,
+        f"DECLARE c CURSOR FOR TABLE b; {CLOSING_KEY}; FETCH c",
+        f"DECLARE c CURSOR WITH HOLD FOR TABLE b; {CLOSING_KEY}",
+        """UPDATE b SET id = 2; UPDATE b SET id = 1;
+            CREATE UNLOGGED TABLE c (id int REFERENCES b); INSERT INTO c VALUES (1)""",
+        "SET ROLE referencing; CREATE UNLOGGED TABLE c (id int REFERENCES b)",
+        """SET ROLE referencing; DO $$ BEGIN FOR n IN 1..2 LOOP
+            EXECUTE format('CREATE UNLOGGED TABLE c%s (id int REFERENCES b)', n);
+            END LOOP; END $$""",
+    ]
+    for index, script in enumerate(scripts):
+        connection = cluster.connect()
+        connection.execute(f"""
+            CREATE SCHEMA s{index}; SET search_path = s{index}; {UNLOGGED_CYCLE};
+            GRANT ALL ON SCHEMA s{index} TO referencing; GRANT REFERENCES ON b TO referencing""")
+        connection.execute(f"BEGIN; {script}; COMMIT")
+    cluster.coordinator.kill()
+    cluster.start()
+    for index in range(len(scripts)):
+        assert cluster.execute(f"""
+            SELECT id, body = {WIDE_VALUE}, nextval('s{index}.b_id_seq') > 1
+            FROM s{index}.a JOIN s{index}.b USING (id) WHERE id = 1""") == [(1, True, True)]
+
+
+def test_procedure_commits_a_postponed_conversion(connection):
+    connection.execute(UNLOGGED_CYCLE)
+    connection.execute(f"""
+        DO $$ DECLARE entry record; BEGIN
+            FOR entry IN SELECT FROM b LOOP {CLOSING_KEY}; COMMIT; END LOOP;
+        END $$""")
+    query = "SELECT relpersistence FROM pg_class WHERE oid = 'b'::regclass"
+    assert connection.execute(query).fetchone() == ("p",)
+
+
+def test_older_snapshot_reads_a_heap_table_that_has_become_logged(connect):
+    reader, connection = connect(), connect()
+    connection.execute(UNLOGGED_CYCLE)
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
+    connection.execute("UPDATE b SET body = ''; CREATE UNLOGGED TABLE c (id int REFERENCES b)")
+    assert reader.execute(f"SELECT body = {WIDE_VALUE} FROM b").fetchall() == [(True,)]

@@ -27,6 +27,8 @@ struct WriteRows {
   std::string rows;
   // Empty, or per row the origin of the version that it replaces (kInvalidRowId for a new row).
   std::vector<RowId> origins;
+  // The rows of this and later requests get no lower row id.
+  RowId min_row_id = kInvalidRowId;
 };
 
 // Adds new rows to the command's buffer for the shard, from which the node builds large segments.

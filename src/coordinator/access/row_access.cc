@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <ranges>
+
 #include "common/fault_point.h"
 #include "coordinator/access/index_checks.h"
 #include "coordinator/access/index_interception.h"
@@ -126,10 +128,11 @@ TM_Result lock_version(Relation relation, RowCache& cache, int64_t& locator,
   }
 }
 
-// A trigger event has a final ctid for an old version, and for a row that was written at once.
-void note_final_event_ctid(Relation relation) {
-  if (relation->trigdesc != nullptr)
-    get_transaction_writes().final_event_table_oids.insert(relation->rd_id);
+// A trigger event has a final ctid for an old version, and for the new row of an upsert.
+void note_event_version(Relation relation, int64_t locator) {
+  if (relation->trigdesc == nullptr) return;
+  get_transaction_writes().event_rows.add_version(describe_table(relation)->schema.storage_id,
+                                                  locator);
 }
 
 // Locks the version for an UPDATE or DELETE. On success the caller must buffer its removal.
@@ -148,7 +151,7 @@ TM_Result claim_version(Relation relation, RowCache& cache, int64_t locator, Row
   row.status = RowStatus::kSelfModified;
   row.command_id = command_id;
   if (mode == RowLockMode::kExclusive) cache.forget_key_holders();
-  note_final_event_ctid(relation);
+  note_event_version(relation, locator);
   return TM_Ok;
 }
 
@@ -206,21 +209,15 @@ void describe_new_row(Relation relation, TupleTableSlot* slot, TransactionId xma
 // AFTER triggers fetch a statement's new rows in the order in which they were written.
 void read_new_rows_ahead(RowCache& cache, const ItemPointerData& item_pointer) {
   constexpr size_t kRowCount = 1024;
-  const std::span<const int64_t> locators =
-      get_write_buffers().list_following_locators(cache.get_table(), item_pointer);
-  if (!locators.empty())
-    cache.request_rows(locators.first(std::min(locators.size(), kRowCount)), {});
-}
-
-// Returns the cache of the replaced storage to which a queued trigger event refers, or null.
-RowCache* find_event_cache(Relation relation, const ItemPointerData& item_pointer) {
-  TransactionWrites& writes = get_transaction_writes();
-  for (const auto& [range, table] : writes.event_storages) {
-    const int64_t locator = get_row_locator(item_pointer);
-    if (table->relation_oid == relation->rd_id && locator >= range.first && locator < range.second)
-      return &writes.row_caches.get_cache(table);
+  const TableDescriptor& table = cache.get_table();
+  std::vector<int64_t> locators;
+  for (const int64_t locator : get_write_buffers().list_following_locators(table, item_pointer) |
+                                   std::views::take(kRowCount)) {
+    const EventRow row =
+        get_transaction_writes().event_rows.find_version(table.schema.storage_id, locator);
+    if (!row.replaced_table) locators.push_back(row.locator);
   }
-  return nullptr;
+  if (!locators.empty()) cache.request_rows(locators, {});
 }
 
 // The active snapshot matters only to a caller that passes an MVCC snapshot. That of ALTER TABLE is
@@ -231,20 +228,30 @@ RowCache& get_fetch_cache(Relation relation, Snapshot snapshot) {
              : get_transaction_writes().row_caches.get_cache(describe_table(relation));
 }
 
+// Returns the cache and the locator of a version. The ctid of a queued trigger event may be from
+// before a rewrite.
+std::pair<RowCache&, int64_t> locate_version(Relation relation, const ItemPointerData& item_pointer,
+                                             Snapshot snapshot) {
+  TransactionWrites& writes = get_transaction_writes();
+  RowCache& cache = get_fetch_cache(relation, snapshot);
+  const TableDescriptor& table = cache.get_table();
+  const EventRow row = writes.event_rows.find_version(
+      table.schema.storage_id, writes.buffers.resolve_item_pointer(table, item_pointer));
+  return {row.replaced_table ? writes.row_caches.get_cache(row.replaced_table) : cache,
+          row.locator};
+}
+
 bool fetch_row_version(Relation relation, ItemPointer item_pointer, Snapshot snapshot,
                        TupleTableSlot* slot) {
   return call_cpp([&] {
-    RowCache* event_cache = find_event_cache(relation, *item_pointer);
-    RowCache& cache = event_cache != nullptr ? *event_cache : get_fetch_cache(relation, snapshot);
-    const ItemPointerData requested_version = *item_pointer;
-    const int64_t locator =
-        get_write_buffers().resolve_item_pointer(cache.get_table(), *item_pointer);
-    if (cache.find_row(locator) == nullptr) read_new_rows_ahead(cache, *item_pointer);
+    const auto [cache, locator] = locate_version(relation, *item_pointer, snapshot);
+    if (cache.find_row(locator) == nullptr &&
+        cache.get_table().schema.storage_id == describe_table(relation)->schema.storage_id)
+      read_new_rows_ahead(cache, *item_pointer);
     if (snapshot->snapshot_type != SNAPSHOT_ANY && !is_row_visible(cache, locator, snapshot)) {
       return false;
     }
     cache.store_row(cache.load_row(locator), locator, slot);
-    if (event_cache != nullptr) slot->tts_tid = requested_version;
     if (std::exchange(get_transaction_writes().last_deleted_locator, std::nullopt) == locator) {
       set_slot_deleter(slot, GetTopTransactionIdIfAny());
     }
@@ -256,10 +263,7 @@ bool satisfies_snapshot(Relation relation, TupleTableSlot* slot, Snapshot snapsh
   // See run_foreign_key_trigger().
   if (!ItemPointerIsValid(&slot->tts_tid)) return true;
   return call_cpp([&] {
-    RowCache* event_cache = find_event_cache(relation, slot->tts_tid);
-    RowCache& cache = event_cache != nullptr ? *event_cache : get_fetch_cache(relation, snapshot);
-    const int64_t locator =
-        get_write_buffers().resolve_item_pointer(cache.get_table(), slot->tts_tid);
+    const auto [cache, locator] = locate_version(relation, slot->tts_tid, snapshot);
     // Only ON CONFLICT passes an MVCC snapshot, and it is the transaction's. The row was cached
     // after that was taken, so it does not see a later deletion.
     const CachedRow* row = cache.find_row(locator);
@@ -295,9 +299,6 @@ void insert_row(Relation relation, TupleTableSlot* slot, CommandId command_id, i
   call_cpp([&] {
     get_write_buffers().buffer_row(relation, command_id, slot);
     note_pending_references(relation, slot);
-    // RETURNING ctid needs the final one.
-    if (get_locator_shard(get_row_locator(slot->tts_tid)) != kInvalidShardId)
-      note_final_event_ctid(relation);
   });
   pgstat_count_heap_insert(relation, 1);
 }
@@ -324,7 +325,6 @@ void insert_speculatively(Relation relation, TupleTableSlot* slot, CommandId com
                           int /*options*/, BulkInsertStateData* /*state*/, uint32 /*token*/) {
   intercept_indexes(relation);
   describe_new_row(relation, slot, InvalidTransactionId);
-  call_cpp([&] { note_final_event_ctid(relation); });
   if (const auto prepared = take_prepared_upsert(relation, true)) {
     slot->tts_tid = call_cpp([&] { return make_item_pointer(prepared->locator); });
     return;
@@ -336,10 +336,12 @@ void insert_speculatively(Relation relation, TupleTableSlot* slot, CommandId com
 }
 
 // A speculative insertion with a conflict was never stored, so there is nothing to undo.
-void complete_speculation(Relation relation, TupleTableSlot* /*slot*/, uint32 /*token*/,
+void complete_speculation(Relation relation, TupleTableSlot* slot, uint32 /*token*/,
                           bool has_succeeded) {
   get_transaction_writes().speculative_conflict.reset();
-  if (has_succeeded) pgstat_count_heap_insert(relation, 1);
+  if (!has_succeeded) return;
+  call_cpp([&] { note_event_version(relation, get_row_locator(slot->tts_tid)); });
+  pgstat_count_heap_insert(relation, 1);
 }
 
 TM_Result delete_row(Relation relation, ItemPointer item_pointer, CommandId command_id,

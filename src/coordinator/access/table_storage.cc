@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <roaring/roaring64map.hh>
 
+#include "coordinator/access/event_rewrite.h"
 #include "coordinator/catalog/own_rewrites.h"
 #include "coordinator/catalog/pending_drops.h"
 #include "coordinator/catalog/placement_labels.h"
@@ -23,7 +24,6 @@ extern "C" {
 #include "access/multixact.h"
 #include "catalog/storage.h"
 #include "commands/tablecmds.h"
-#include "commands/trigger.h"
 #include "commands/vacuum.h"
 #include "optimizer/plancat.h"
 #include "pgstat.h"
@@ -110,20 +110,6 @@ Snapshot find_outdated_snapshot(Relation relation) {
       (is_storage_visible(describe_table(relation)->schema.storage_id, snapshot) &&
        list_visible_locators(relation, snapshot) == list_visible_locators(relation, latest.get()));
   return is_current ? nullptr : snapshot;
-}
-
-// Open scans and queued trigger events refer to the old storage. Lets the events of inserted rows
-// read it, and raises ALTER TABLE's error for any other use.
-void preserve_trigger_events(Relation relation) {
-  TransactionWrites& writes = get_transaction_writes();
-  if (relation->rd_refcnt == 1 && AfterTriggerPendingOnRel(relation->rd_id) &&
-      !writes.final_event_table_oids.contains(relation->rd_id)) {
-    writes.buffers.flush_all();
-    writes.event_storages.push_back(
-        {writes.buffers.get_provisional_range(), describe_table(relation)});
-  } else {
-    call_postgres([&] { CheckTableNotInUse(relation, "rewrite"); });
-  }
 }
 
 void create_storage(Relation relation, const RelFileLocator* locator, char persistence,
@@ -259,7 +245,10 @@ void drop_database_storages(Oid database_oid) {
 
 void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels) {
   call_postgres([&] { LockRelation(relation, AccessExclusiveLock); });
-  preserve_trigger_events(relation);
+  // An open scan refers to the old storage, and gets ALTER TABLE's error.
+  if (relation->rd_refcnt != 1) call_postgres([&] { CheckTableNotInUse(relation, "rewrite"); });
+  const bool has_events = has_queued_events(relation);
+  if (has_events) get_write_buffers().flush_all();
   Snapshot outdated_snapshot = find_outdated_snapshot(relation);
   const std::shared_ptr<const TableDescriptor> source = describe_table(relation);
   const double estimated_row_count = relation->rd_rel->reltuples;
@@ -269,7 +258,8 @@ void rewrite_storage(Relation relation, absl::FunctionRef<void()> change_labels)
   call_postgres(CommandCounterIncrement);
   note_own_rewrite(describe_table(relation)->schema.storage_id, outdated_snapshot,
                    {{source->schema.storage_id, source->placement == Placement::kReplicated}});
-  const double row_count = copy_rows(*source, estimated_row_count, relation);
+  const double row_count = has_events ? copy_rows_with_events(source, relation)
+                                      : copy_rows(*source, estimated_row_count, relation);
   call_postgres([&] {
     CommandCounterIncrement();
     if (row_count == 0) return;

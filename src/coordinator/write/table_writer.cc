@@ -101,6 +101,18 @@ void TableWriter::write(RowChanges changes) {
   }
 }
 
+void TableWriter::skip_row_ids(RowId min_row_id) {
+  finish();
+  for (const ShardId shard_id : list_table_shards(table_->placement == Placement::kReplicated)) {
+    const ShardRoute leader = register_written_shard(shard_id);
+    PendingWrite& write = last_writes_[shard_id];
+    write = {
+        leader.node_index,
+        WriteRows{.replica = leader.replica, .schema = table_->schema, .min_row_id = min_row_id}};
+    send_request(write);
+  }
+}
+
 void TableWriter::start_flush(std::span<const NodeIndex> node_indexes) {
   for (auto& [shard_id, write] : last_writes_) await_reply(write);
   last_writes_.clear();

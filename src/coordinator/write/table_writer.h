@@ -59,6 +59,8 @@ class TableWriter {
   void set_command_id(CommandId command_id) { command_id_ = command_id; }
   // Returns without waiting for the reply; may report a conflict of earlier changes.
   void write(RowChanges changes);
+  // Makes all shards number the table's later rows from at least `min_row_id`.
+  void skip_row_ids(RowId min_row_id);
   // Waits until the nodes have applied all changes.
   void finish();
   // Starts to insert the rows that this writer, and the command's WriteOperator on `node_indexes`,

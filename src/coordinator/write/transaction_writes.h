@@ -6,6 +6,7 @@
 
 #include "coordinator/catalog/table_size.h"
 #include "coordinator/catalog/triggers.h"
+#include "coordinator/write/event_rows.h"
 #include "coordinator/write/row_cache.h"
 #include "coordinator/write/write_buffer.h"
 
@@ -16,13 +17,6 @@ struct PendingReferences {
   ForeignKey key;
   RowConverter converter;
   BatchBuilder values;
-};
-
-// The old storage of a table that was rewritten while trigger events were queued for its new rows.
-struct EventStorage {
-  // Contains the ctids of those events.
-  std::pair<int64_t, int64_t> provisional_range;
-  std::shared_ptr<const TableDescriptor> table;
 };
 
 // All that the session keeps about rows of distributed tables during one transaction.
@@ -36,11 +30,7 @@ struct TransactionWrites {
 
   // The tables and partitions to which the transaction may have written.
   std::set<Oid> written_table_oids;
-  // The tables whose trigger events may have a ctid that is not provisional. Such a ctid does not
-  // tell its storage.
-  std::set<Oid> final_event_table_oids;
-  // In the order of the rewrites.
-  std::vector<EventStorage> event_storages;
+  EventRows event_rows;
   // The row locks that the transaction has requested. The modes are indexed by RowLockMode.
   size_t requested_lock_count = 0;
   std::bitset<4> requested_lock_modes;

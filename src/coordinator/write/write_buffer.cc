@@ -37,7 +37,8 @@ class WriteBuffer {
   // `provisional_locators` is null if no ctid of the new rows will be resolved.
   WriteBuffer(Relation relation, const std::shared_ptr<const TableDescriptor>& table,
               CommandId command_id, ProvisionalLocators* provisional_locators)
-      : command_id_(command_id),
+      : storage_id_(table->schema.storage_id),
+        command_id_(command_id),
         subtransaction_id_(GetCurrentSubTransactionId()),
         max_row_count_(kRowsPerNode * get_node_count()),
         provisional_locators_(provisional_locators),
@@ -163,10 +164,12 @@ class WriteBuffer {
       first_provisional_locator_ = kUntrackedLocator + 1 + provisional_locators_->reserved_count;
       provisional_locators_->reserved_count += static_cast<int64_t>(max_row_count_ + kRowsPerNode);
       provisional_locators_->batches[first_provisional_locator_] = changes_.new_locators;
+      provisional_locators_->storage_batches[storage_id_].push_back(first_provisional_locator_);
     }
     return first_provisional_locator_ + builder_.get_row_count();
   }
 
+  StorageId storage_id_;
   CommandId command_id_;
   SubTransactionId subtransaction_id_;
   size_t max_row_count_;
@@ -292,8 +295,11 @@ std::span<const int64_t> WriteBuffers::list_following_locators(
   throw_error(sqlstate::kInternalError, "the ctid of a buffered row cannot be resolved");
 }
 
-std::pair<int64_t, int64_t> WriteBuffers::get_provisional_range() const {
-  return {kUntrackedLocator + 1, kUntrackedLocator + 1 + provisional_locators_.reserved_count};
+void WriteBuffers::visit_tracked_rows(StorageId storage_id,
+                                      absl::FunctionRef<void(int64_t)> visit) {
+  flush_storage(storage_id);
+  for (const int64_t first_locator : provisional_locators_.storage_batches[storage_id])
+    std::ranges::for_each(*provisional_locators_.batches.at(first_locator), visit);
 }
 
 void WriteBuffers::flush_new_keys(const TableDescriptor& table) {

@@ -3,6 +3,8 @@
 // Collects the rows that PostgreSQL writes one at a time. All functions throw Error or
 // PostgresError.
 
+#include <absl/functional/function_ref.h>
+
 #include <list>
 #include <map>
 #include <optional>
@@ -21,6 +23,8 @@ class WriteBuffer;
 struct ProvisionalLocators {
   // By the provisional locator of a batch's first row: the locators of all its rows.
   std::map<int64_t, std::shared_ptr<std::vector<int64_t>>> batches;
+  // The keys of `batches`, by the storage of their rows.
+  std::map<StorageId, std::vector<int64_t>> storage_batches;
   int64_t reserved_count = 0;
 };
 
@@ -52,8 +56,8 @@ class WriteBuffers {
   std::span<const int64_t> list_following_locators(const TableDescriptor& table,
                                                    const ItemPointerData& item_pointer);
 
-  // Returns the provisional locators that have been given to rows so far, as a half-open range.
-  [[nodiscard]] std::pair<int64_t, int64_t> get_provisional_range() const;
+  // Passes the final locator of each row of the storage that has a resolvable provisional ctid.
+  void visit_tracked_rows(StorageId storage_id, absl::FunctionRef<void(int64_t)> visit);
   // Returns once the nodes have all rows that a lookup by key in the table could find.
   void flush_new_keys(const TableDescriptor& table);
   // Checks the keys of the table's buffered rows, before a later change can free one of them.

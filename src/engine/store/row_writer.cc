@@ -51,6 +51,10 @@ WriteRowsReply RowWriter::write_rows(const WriteRows& request) {
   Batch rows = request.rows.empty() ? Batch() : decode_batch(request.rows);
   if (rows.row_count > 0) rows = add_origins(request.schema, std::move(rows), request.origins);
   admit_write(environment_, request.transaction, table_id, rows);
+  if (request.min_row_id != kInvalidRowId) {
+    const NodeStore::Lock lock = environment_.store.acquire_lock();
+    environment_.store.open_table(request.transaction, table_id).skip_row_ids(request.min_row_id);
+  }
 
   RowDeleter deleter(environment_.store, request.transaction, table_id, RowDeleter::Role::kLeader);
   Gxid blocking_gxid = deleter.delete_rows(request.deleted_row_ids, false);

@@ -71,6 +71,10 @@ class Table {
   void add_writer(Gxid gxid) { writers_.try_emplace(gxid); }
   // Returns the first of `row_count` unused row ids.
   RowId allocate_row_ids(uint32_t row_count);
+  // Later allocations return at least `min_row_id`.
+  void skip_row_ids(RowId min_row_id) {
+    record_.next_row_id = std::max(record_.next_row_id, min_row_id);
+  }
   // No snapshot will see the rows at `dead_positions`.
   void insert_segment(const TransactionContext& transaction,
                       std::shared_ptr<const StoredSegment> stored, PositionSet dead_positions = {});
