@@ -11,11 +11,12 @@ from harness.commands import get_mppctl_error
 from harness.shards import list_copy_counts, list_segment_files, wait_for_balance
 
 PAGE_BYTES = 8192
+RECORD_TABLES = ("records", "record_copies")
 TOTALS = "SELECT count(*), sum(amount) FROM shipments"
 # Byte 1 of a value is its kind, and 4 is a segment. Losing key 1 also lowers the vote number.
 PAGE_QUERY = """
-    SELECT pg_relation_filepath('mpp_internal.records'), (ctid::text::point)[0]::int
-    FROM mpp_internal.records GROUP BY 2
+    SELECT pg_relation_filepath('mpp_internal.{0}'), (ctid::text::point)[0]::int
+    FROM mpp_internal.{0} GROUP BY 2
     HAVING bool_or(get_byte(value, 1) = 4) ORDER BY bool_or(key = 1), 2"""
 
 
@@ -24,23 +25,34 @@ def overwrite_bytes(path, offset, content):
         os.pwrite(file.fileno(), content, offset)
 
 
-def damage_record_page(cluster, content):
-    """Stops the cluster, and overwrites the end of a page that has a segment."""
+def create_shipments(cluster):
     # Each shard's rows take most of a page.
     row_count = 7000 * len(cluster.data_nodes)
     rows = f"SELECT hashint4(generate_series(1, {row_count})) AS amount"
     cluster.execute(f"CREATE TABLE shipments WITH (mpp.distributed_by = 'amount') AS {rows}")
-    totals, node = cluster.execute(TOTALS), cluster.data_nodes[0]
-    path, page = cluster.execute(PAGE_QUERY, node)[0]
+    return cluster.execute(TOTALS)
+
+
+def damage_record_pages(cluster, content, tables=RECORD_TABLES):
+    """Stops the cluster, and overwrites the end of a page that has a segment in each table."""
+    node = cluster.data_nodes[0]
+    pages = [cluster.execute(PAGE_QUERY.format(table), node)[0] for table in tables]
     cluster.stop()
-    overwrite_bytes(node.data_directory / path, (page + 1) * PAGE_BYTES - len(content), content)
-    return totals
+    for path, page in pages:
+        overwrite_bytes(node.data_directory / path, (page + 1) * PAGE_BYTES - len(content), content)
+
+
+def get_record_file(cluster, table):
+    node = cluster.data_nodes[0]
+    query = f"SELECT pg_relation_filepath('mpp_internal.{table}')"
+    return node.data_directory / cluster.fetch_value(query, node)
 
 
 @pytest.mark.parametrize("content", [bytes(PAGE_BYTES), b"damaged"], ids=["zeroed", "changed"])
 def test_node_with_a_damaged_record_page_is_copied_again(start_cluster, content):
     cluster = start_cluster(2, has_mirrors=True)
-    totals = damage_record_page(cluster, content)
+    totals = create_shipments(cluster)
+    damage_record_pages(cluster, content)
     cluster.start()
     wait_for_balance(cluster)
     assert list_copy_counts(cluster) == [2] * 8
@@ -56,13 +68,14 @@ def test_node_with_a_damaged_toast_index_is_copied_again(start_cluster, is_missi
     cluster.execute("CREATE TABLE shipments AS SELECT hashint4(generate_series(1, 14000)) amount")
     totals, node = cluster.execute(TOTALS), cluster.data_nodes[0]
     query = """SELECT pg_relation_filepath(indexrelid) FROM pg_index JOIN pg_class
-               ON indrelid = reltoastrelid WHERE oid = 'mpp_internal.records'::regclass"""
-    path = node.data_directory / cluster.fetch_value(query, node)
+               ON indrelid = reltoastrelid WHERE oid = 'mpp_internal.{}'::regclass"""
+    paths = [cluster.fetch_value(query.format(table), node) for table in RECORD_TABLES]
     cluster.stop()
-    if is_missing:
-        path.unlink()
-    else:
-        overwrite_bytes(path, PAGE_BYTES, bytes(PAGE_BYTES))
+    for path in paths:
+        if is_missing:
+            (node.data_directory / path).unlink()
+        else:
+            overwrite_bytes(node.data_directory / path, PAGE_BYTES, bytes(PAGE_BYTES))
     cluster.start()
     assert "mpp_internal.records is corrupt" in node.read_log()
     wait_for_balance(cluster)
@@ -72,11 +85,13 @@ def test_node_with_a_damaged_toast_index_is_copied_again(start_cluster, is_missi
 
 def test_only_replica_with_a_zeroed_record_page_is_refused(start_cluster):
     cluster = start_cluster(1)
-    damage_record_page(cluster, bytes(PAGE_BYTES))
+    create_shipments(cluster)
+    damage_record_pages(cluster, bytes(PAGE_BYTES))
     assert "is refused" in get_mppctl_error("start", "--dir", cluster.directory)
     with pytest.raises(psycopg.OperationalError):
         cluster.execute(TOTALS)
-    assert cluster.execute(PAGE_QUERY, cluster.data_nodes[0])
+    for table in RECORD_TABLES:
+        assert cluster.execute(PAGE_QUERY.format(table), cluster.data_nodes[0])
 
 
 def test_backup_refuses_records_that_are_lost_while_the_node_runs(start_cluster, tmp_path):
@@ -120,12 +135,35 @@ def test_zeroed_layout_header_is_not_taken_for_an_upgrade(start_cluster):
     assert cluster.execute(TOTALS) == [(1000, 500500)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="one damaged record makes the whole node unusable"
-)
-def test_damaged_small_segment_without_a_mirror_affects_only_its_table(start_cluster):
+@pytest.mark.parametrize("content", [bytes(PAGE_BYTES), b"damaged"], ids=["zeroed", "changed"])
+def test_damaged_small_segment_without_a_mirror_affects_no_table(start_cluster, content):
     cluster = start_cluster(1)
     cluster.execute("CREATE TABLE rates AS SELECT generate_series(1, 20000) AS rate")
-    damage_record_page(cluster, b"damaged")
-    assert run_mppctl("start", "--dir", cluster.directory, check=False).returncode == 0
-    assert cluster.fetch_value("SELECT count(*) FROM rates") == 20000
+    totals = create_shipments(cluster)
+    # Each start must repair the table from which the next one reads.
+    for index, table in enumerate([*RECORD_TABLES, "records"], 1):
+        cluster.execute(f"DELETE FROM rates WHERE rate = {index}")
+        damage_record_pages(cluster, content, [table])
+        cluster.start()
+        assert cluster.data_nodes[0].read_log().count(" is corrupt") == index
+        assert cluster.fetch_value("SELECT count(*) FROM rates") == 20000 - index
+        assert cluster.execute(TOTALS) == totals
+
+
+@pytest.mark.parametrize("damage", ["older", "truncated", "missing"])
+def test_record_file_without_the_latest_changes_is_replaced(start_cluster, damage):
+    cluster = start_cluster(1)
+    cluster.execute("CREATE TABLE shipments AS SELECT 1 AS amount")
+    for row_count, table in enumerate(RECORD_TABLES, 2):
+        path = get_record_file(cluster, table)
+        cluster.stop()
+        old_content = path.read_bytes() if damage == "older" else b""
+        cluster.start()
+        cluster.execute("INSERT INTO shipments VALUES (1)")
+        cluster.stop()
+        if damage == "missing":
+            path.unlink()
+        else:
+            path.write_bytes(old_content)
+        cluster.start()
+        assert cluster.execute(TOTALS) == [(row_count, row_count)]

@@ -1,13 +1,21 @@
-# A damaged small segment makes its whole node unusable
+# A damaged small segment made its whole node unusable
 
-Found by the independent test of the operator's tools. Open without mirrors.
+Found by the independent test of the operator's tools.
 
 **Symptom.** One flipped bit in a segment that is stored in its record kept the engine from starting.
+After the first fix (`zeroed_record_page.md`), a node with mirrors was copied again, but one without was refused.
 
 **Cause.** The page checksum fails the scan of the record table, and a damaged page does not tell which
 records it held. A lost deletion or vote record would change results in any table.
 
-**Fix.** With mirrors, the node is copied again (`zeroed_record_page.md`). Without them, it is refused, and a
-backup must be restored. Confining the damage needs a checksum for each table's records.
+**Fix.** Each transaction of the engine writes its records to two tables. A start reads the newest one that
+matches its checksum, and replaces the other after the node's activation, so no table loses a row.
 
-**Test.** `test_damaged_small_segment_without_a_mirror_affects_only_its_table`, expected to fail.
+A checksum for each table's records was rejected. A page holds records of many tables, and the loss of a
+node, replica or prepared record would still have affected all of them.
+
+**Cost.** Records take twice the disk space and WAL, and a start scans one more table. A commit still
+needs one flush.
+
+**Test.** `test_damaged_small_segment_without_a_mirror_affects_no_table` and
+`test_record_file_without_the_latest_changes_is_replaced` in `tests/test_store_damage.py`.

@@ -28,11 +28,13 @@ struct RecordDigest {
   }
   [[nodiscard]] std::string encode_value() const {
     constexpr uint8_t kKind = 255;
-    return serialize(std::tuple(kRecordFormatVersion, kKind, record_count, hash_sum));
+    return serialize(std::tuple(kRecordFormatVersion, kKind, record_count, hash_sum, generation));
   }
 
   uint64_t record_count = 0;
   uint64_t hash_sum = 0;
+  // Increases with each change of the set, and so tells which of two copies is the newer one.
+  uint64_t generation = 0;
 };
 
 // Compares the records of a table with the digest that is among them.
@@ -41,6 +43,8 @@ class DigestCheck {
   void add_record(RecordId record_id, std::string_view value) {
     if (record_id == kDigestRecordId) {
       stored_value_ = value;
+      if (constexpr size_t kSize = sizeof digest_.generation; value.size() >= kSize)
+        digest_.generation = deserialize<uint64_t>(value.substr(value.size() - kSize));
     } else {
       digest_.add_hash(hash_record(record_id, value));
     }
