@@ -1,6 +1,8 @@
 """The cluster gives up no intact replica, and repairs a shard from any that has its rows."""
 
+import os
 import shutil
+from functools import partial
 from pathlib import Path
 
 import psycopg
@@ -109,7 +111,7 @@ def insert_small_batches(cluster):
     cluster.execute("DELETE FROM notes WHERE id % 500 = 2")
 
 
-def check_repair_from_stale_replica(cluster, damage_file, timeout=120):
+def check_repair_from_stale_replica(cluster, damage_file):
     """Precondition: the second node is stopped, and the first has one file."""
     damaged, stale = cluster.data_nodes
     cluster.execute(INSERT_NOTES.format("notes", 0, 0))
@@ -117,7 +119,7 @@ def check_repair_from_stale_replica(cluster, damage_file, timeout=120):
     cluster.stop()
     (path,) = list_segment_files(damaged)
     damage_file(path)
-    run_mppctl("start", "--dir", cluster.directory, f"--timeout={timeout}", check=False)
+    run_mppctl("start", "--dir", cluster.directory, "--timeout=120", check=False)
     cluster.wait_until_available()
     assert 0 in list_shards(cluster, stale)
     destroy_disk(damaged)
@@ -132,15 +134,27 @@ def test_damaged_file_is_rebuilt_from_differently_merged_rows(start_cluster):
     check_repair_from_stale_replica(cluster, flip_middle_bit)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the lost file tells which rows it had"
+@pytest.mark.parametrize(
+    "damage_file", [Path.unlink, partial(os.truncate, length=10)], ids=["missing", "truncated"]
 )
-def test_lost_file_is_rebuilt_from_differently_merged_rows(start_cluster):
+def test_lost_file_is_rebuilt_from_differently_merged_rows(start_cluster, damage_file):
     cluster = start_cluster(2, {**SETTINGS, "mpp.segment_file_min_rows": 2000}, has_mirrors=True)
     insert_small_batches(cluster)
     cluster.stop(cluster.data_nodes[1])
     cluster.execute("VACUUM notes")
-    check_repair_from_stale_replica(cluster, Path.unlink, timeout=10)
+    # Only the positions in the lost file tell which rows these are.
+    cluster.execute("DELETE FROM notes WHERE id % 100 = 7")
+    check_repair_from_stale_replica(cluster, damage_file)
+
+
+def test_row_id_file_is_removed_with_its_segment_file(start_cluster):
+    cluster = start_cluster(1, {**SETTINGS, "mpp.segment_file_min_rows": 2000})
+    directory = cluster.data_nodes[0].data_directory / "mpp_row_ids"
+    insert_small_batches(cluster)
+    cluster.execute("VACUUM notes")
+    wait_until(lambda: any(directory.iterdir()))
+    cluster.execute("DROP TABLE notes")
+    wait_until(lambda: not any(directory.iterdir()))
 
 
 def test_lost_file_of_a_small_merge_is_taken_from_a_stale_replica(start_cluster):

@@ -10,16 +10,23 @@ planned. Its copy failed for ever, and the table raised XX001, although that nod
 copy reused local files only by that key.
 
 **Fix.** Followers adopt every file of their leader, also that of a small merge, so the keys soon
-agree. For a file that is newer, the source sends its row ids if they are consecutive or still
-readable, and the target rebuilds the segment from the rows with those ids in its old replica.
-Taking whole tables from the stale replica was rejected, because no record proves that it has missed
-no commit. The cost is one more transfer for a small merge of over 512 kB.
+agree. For a file that is newer, the source sends its row ids, and the target rebuilds the segment
+from the rows with those ids in its old replica. The first fix read the ids from the damaged file, so
+it failed for a missing or truncated one. A file whose ids are not consecutive now has a second copy
+of them in `mpp_row_ids`.
 
-**Test.** `test_damaged_file_is_rebuilt_from_differently_merged_rows` and
+Rejected:
+
+- Taking whole tables, or a range of row ids, from the stale replica. No record proves that it has missed
+  no commit, and an update replaces rows without changing their number.
+- Suspending merges while a replica is stale. A long outage would stop all compaction, and a merge just
+  before the outage would still be exposed.
+- Keeping the ids in the segment's record, which stays in memory.
+
+**Cost.** One more transfer for a small merge of over 512 kB. A merged or split file needs two more
+fsync calls, and its row id column once more on the disk.
+
+**Test.** `test_damaged_file_is_rebuilt_from_differently_merged_rows`,
+`test_lost_file_is_rebuilt_from_differently_merged_rows` and
 `test_lost_file_of_a_small_merge_is_taken_from_a_stale_replica` in
 `tests/test_replica_durability.py`.
-
-**Still open.** A file that was merged after the other replica had left, and is then lost with its row
-ids, is not rebuilt. Taking the stale rows in its range of row ids proves nothing: an update that has
-committed meanwhile replaces rows without changing their number.
-`test_lost_file_is_rebuilt_from_differently_merged_rows` is expected to fail.

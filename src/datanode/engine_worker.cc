@@ -48,6 +48,7 @@ void exit_without_destructors(int exit_code, Datum /*argument*/) { _exit(exit_co
 
 // Enough for the hash tables of the queries that run at one time on a small node.
 constexpr size_t kMaxBlockCacheBytes = 1 << 30;
+constexpr char kRowIdDirectory[] = "mpp_row_ids";
 // Its files can be rebuilt, and base backups skip names with this prefix.
 constexpr char kKeyFileDirectory[] = "pgsql_tmp_mpp_keys";
 
@@ -55,6 +56,7 @@ void prepare_directories() {
   std::filesystem::remove_all(kTemporaryDirectory);
   std::filesystem::create_directory(kTemporaryDirectory);
   std::filesystem::create_directory(kSegmentDirectory);
+  std::filesystem::create_directory(kRowIdDirectory);
   std::filesystem::create_directory(kKeyFileDirectory);
   call_postgres([] { fsync_fname(".", true); });
 }
@@ -69,6 +71,7 @@ EngineOptions make_engine_options() {
                       .streams = get_stream_options(),
                       .is_join_cache_enabled = is_join_cache_enabled()},
           .segment_directory = kSegmentDirectory,
+          .row_id_directory = kRowIdDirectory,
           .key_file_directory = kKeyFileDirectory,
           .segment_file_min_rows = get_segment_file_min_rows(),
           .write_buffer_bytes = get_write_buffer_bytes(),

@@ -19,6 +19,8 @@ struct EngineOptions {
   QueryManagerOptions queries;
   // Exists, and holds only segment files.
   std::filesystem::path segment_directory;
+  // Exists, and holds only row id files. If it is empty, none are written.
+  std::filesystem::path row_id_directory;
   // Exists, and holds only the files of key directories. If it is empty, they stay in memory.
   std::filesystem::path key_file_directory;
   // A statement that writes at least this many rows to the node writes a segment file.

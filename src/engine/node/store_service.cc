@@ -40,6 +40,7 @@ StoreService::StoreService(const EngineOptions& options, DurableStore& durable_s
       group_commit_(durable_store, options.wake_main_thread),
       replies_(options.mesh.data_nodes.at(options.mesh.node_index).name, transport, group_commit_),
       files_({.directory = options.segment_directory,
+              .row_id_directory = options.row_id_directory,
               .incarnation = generate_incarnation(),
               .reserved_disk_bytes = options.reserved_disk_bytes,
               .release_file = std::bind_front(&GroupCommit::release_file, &group_commit_),

@@ -78,7 +78,7 @@ void ReplicaService::handle(const Requester& requester, ReadSegmentBytes request
     if (!stored || stored->metadata.file_name.empty() ||
         is_file_intact(environment_.files, *stored))
       return ReadSegmentBytesReply{};
-    return ReadSegmentBytesReply{.row_ids = salvage_row_ids(*stored)};
+    return ReadSegmentBytesReply{.row_ids = salvage_row_ids(environment_.files, *stored)};
   });
 }
 

@@ -6,6 +6,7 @@
 
 #include "common/vector_builder.h"
 #include "engine/store/row_lookup.h"
+#include "storage/table/row_id_file.h"
 
 namespace mpp {
 namespace {
@@ -37,19 +38,21 @@ bool is_file_intact(const SegmentFiles& files, const StoredSegment& stored) {
   }
 }
 
-std::vector<RowId> salvage_row_ids(const StoredSegment& stored) {
-  std::vector<RowId> row_ids(stored.metadata.row_count);
+std::vector<RowId> salvage_row_ids(const SegmentFiles& files, const StoredSegment& stored) {
   if (stored.metadata.has_consecutive_row_ids) {
+    std::vector<RowId> row_ids(stored.metadata.row_count);
     std::iota(row_ids.begin(), row_ids.end(), stored.metadata.min_row_id);
     return row_ids;
   }
   try {
-    const Vector column =
-        flatten_vector(stored.segment->read_column(get_hidden_column(kRowIdColumn)));
-    std::copy_n(column.get_values<RowId>(), row_ids.size(), row_ids.begin());
-    return row_ids;
+    return files.load_row_ids(stored.metadata.file_name);
   } catch (const Error&) {
-    return {};
+    // A segment file of an earlier release or of a backup has no row id file.
+    try {
+      return read_row_ids(*stored.segment);
+    } catch (const Error&) {
+      return {};
+    }
   }
 }
 

@@ -12,7 +12,7 @@ namespace mpp {
 bool is_file_intact(const SegmentFiles& files, const StoredSegment& stored);
 
 // Returns the row id at each position of a damaged segment, or nothing if they cannot be read.
-std::vector<RowId> salvage_row_ids(const StoredSegment& stored);
+std::vector<RowId> salvage_row_ids(const SegmentFiles& files, const StoredSegment& stored);
 
 // Builds a segment of those of `row_ids` that `table` has in readable segments, in the same order.
 // SegmentPart::positions are their indexes in `row_ids`. Throws Error if it cannot be written.

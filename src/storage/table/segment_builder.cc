@@ -253,6 +253,7 @@ std::shared_ptr<const StoredSegment> SegmentBuilder::store_segment(SegmentMetada
   } else {
     stored->metadata.file_name = add_checksum_to_file_name(stored->metadata.file_name, bytes);
     stored->segment = files_.create_file(stored->metadata.file_name, bytes);
+    if (!stored->metadata.has_consecutive_row_ids) files_.save_row_ids(stored->metadata.file_name);
   }
   return stored;
 }

@@ -12,6 +12,7 @@
 #include "common/log.h"
 #include "common/memory_headroom.h"
 #include "storage/io/segment_source.h"
+#include "storage/table/row_id_file.h"
 
 namespace mpp {
 namespace {
@@ -97,8 +98,30 @@ std::vector<std::string> SegmentFiles::list_other_files(
   return other_names;
 }
 
+std::filesystem::path SegmentFiles::get_row_id_path(const std::string& file_name) const {
+  return (options_.row_id_directory / file_name).replace_extension(".rowids");
+}
+
+void SegmentFiles::save_row_ids(const std::string& file_name) const {
+  if (options_.row_id_directory.empty()) return;
+  try {
+    write_and_sync(get_row_id_path(file_name), O_WRONLY | O_CREAT | O_TRUNC,
+                   encode_row_id_file(options_.directory / file_name));
+    write_and_sync(options_.row_id_directory, O_RDONLY | O_DIRECTORY, {});
+  } catch (const Error& error) {
+    write_log(fmt::format("could not save the row ids of \"{}\": {}", file_name, error.what()));
+  }
+}
+
+std::vector<RowId> SegmentFiles::load_row_ids(const std::string& file_name) const {
+  return read_row_id_file(get_row_id_path(file_name), file_name);
+}
+
 void SegmentFiles::remove_file(const std::string& file_name) const {
   std::error_code error;
+  // This order leaves no row id file behind: a start finds only orphaned segment files.
+  if (!options_.row_id_directory.empty())
+    std::filesystem::remove(get_row_id_path(file_name), error);
   std::filesystem::remove(options_.directory / file_name, error);
   // The next start tries again.
   if (error) write_log(fmt::format("could not remove \"{}\": {}", file_name, error.message()));

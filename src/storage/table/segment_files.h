@@ -18,6 +18,8 @@ namespace mpp {
 
 struct SegmentFileOptions {
   std::filesystem::path directory;
+  // See row_id_file.h. If it is empty, no such files are written.
+  std::filesystem::path row_id_directory;
   // Makes file names differ from those of earlier runs.
   uint64_t incarnation = 0;
   // New rows are refused while less is free, because PostgreSQL cannot survive a full WAL disk.
@@ -43,6 +45,11 @@ class SegmentFiles {
   // Returns the segment files that are not in `file_names`.
   [[nodiscard]] std::vector<std::string> list_other_files(
       const std::set<std::string>& file_names) const;
+  // Writes the row id file of an existing segment file. A failure is only logged.
+  void save_row_ids(const std::string& file_name) const;
+  // Returns the row id at each position, as save_row_ids() has stored it. Throws Error.
+  [[nodiscard]] std::vector<RowId> load_row_ids(const std::string& file_name) const;
+  // Also removes the row id file.
   void remove_file(const std::string& file_name) const;
   // Throws Error(kDiskFull) unless `byte_count` more bytes leave the reserve free.
   void check_free_space(uint64_t byte_count) const;
@@ -55,6 +62,8 @@ class SegmentFiles {
   [[nodiscard]] std::string read_verified_file(const std::string& file_name) const;
 
  private:
+  [[nodiscard]] std::filesystem::path get_row_id_path(const std::string& file_name) const;
+
   SegmentFileOptions options_;
   mutable DamageReport damage_report_;
   Scrubber scrubber_;
