@@ -147,6 +147,8 @@ void run_with_statement_snapshot(absl::FunctionRef<void()> run) {
   PG_END_TRY();
 }
 
+bool is_statement_running() { return statement_depth > 0; }
+
 void register_held_snapshots() { publish_held_snapshots(); }
 
 void unregister_transaction_snapshots() {

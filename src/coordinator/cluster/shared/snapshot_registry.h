@@ -34,7 +34,7 @@ void ensure_snapshot_is_registered(const std::vector<TransactionId>& snapshot_id
 // Asks the session to renew its list. It may be unable to do so at this moment.
 void request_snapshot_registration(int process_number);
 
-// The next three functions are stages of PostgreSQL's hooks, and report errors with ereport.
+// The next four functions are stages of PostgreSQL's hooks, and report errors with ereport.
 
 // Publishes all snapshots that PostgreSQL holds in this process.
 void register_held_snapshots();
@@ -42,6 +42,8 @@ void register_held_snapshots();
 // computes, the session cannot safely list its snapshots in a signal handler, but this lets the
 // handler confirm that the published list is still complete.
 void run_with_statement_snapshot(absl::FunctionRef<void()> run);
+// Returns whether the caller is nested in such a call.
+bool is_statement_running();
 // Called when a transaction has ended.
 void unregister_transaction_snapshots();
 
