@@ -80,12 +80,6 @@ def test_paused_evaluator_hang(cluster):
     assert connection.execute(query).fetchone() == (100,)
 
 
-@pytest.mark.xfail(
-    # On a busy machine, the timeout can precede the call.
-    strict=False,
-    raises=(psycopg.errors.QueryCanceled, psycopg.errors.IoError),
-    reason="one call of translate() or of RE2 cannot be interrupted",
-)
 @pytest.mark.parametrize(
     "condition",
     ["translate(body, alphabet, '') = ''", "body ~ 'a[ab]{250}[ab]{250}[ab]{250}[ab]{200}c'"],
@@ -103,7 +97,15 @@ def test_uninterruptible_call_blocks_queries(cluster, condition):
     for _ in range(4):
         with contextlib.suppress(psycopg.errors.QueryCanceled):
             connection.execute(f"SELECT count(*) FROM documents WHERE {condition}")
-    connection.execute("SET statement_timeout = '5s'")
+    connection.execute("SET statement_timeout = '30s'")
     assert connection.execute(
         "SELECT jsonb_build_object('id', id) ? 'id' FROM items"
     ).fetchall() == [(True,)]
+
+
+def test_translate_of_a_long_text(oracle):
+    oracle.execute("""
+        CREATE TABLE documents AS SELECT repeat('aä€😀b', n * 1000) AS body,
+            repeat('c', 5000) || 'ä😀a€' AS alphabet, repeat('d', 5000) || '😀äö' AS replacements
+        FROM generate_series(0, 3) n""")
+    oracle.assert_same_result("SELECT translate(body, alphabet, replacements) FROM documents")

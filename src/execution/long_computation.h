@@ -5,6 +5,9 @@
 
 #include <atomic>
 #include <cstddef>
+#include <optional>
+
+#include "execution/time_slice.h"
 
 namespace mpp {
 
@@ -23,5 +26,18 @@ class CancellationScope {
 // Accounts for `step_count` steps of about a nanosecond. Every few milliseconds, it yields the time
 // slice, and throws if the query is cancelled. The caller must hold no mutex.
 void count_steps(size_t step_count);
+
+// Surrounds library calls that cannot yield and that take up to `max_step_count` steps. If that is
+// many, other queries run on another thread meanwhile. The caller must hold no mutex.
+class UninterruptibleScope {
+ public:
+  explicit UninterruptibleScope(size_t max_step_count);
+  UninterruptibleScope(const UninterruptibleScope&) = delete;
+  UninterruptibleScope& operator=(const UninterruptibleScope&) = delete;
+  ~UninterruptibleScope();
+
+ private:
+  std::optional<BlockingScope> blocking_scope_;
+};
 
 }  // namespace mpp

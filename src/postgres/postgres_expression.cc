@@ -9,6 +9,7 @@
 #include "execution/expression/time_zone.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/error_boundary.h"
+#include "postgres/interruptible_expression.h"
 #include "postgres/postgres_objects.h"
 #include "postgres/routine_interpreter.h"
 #include "postgres/set_function_call.h"
@@ -76,7 +77,7 @@ class CompiledCall {
       if (IsA(expression, FuncExpr) && castNode(FuncExpr, expression)->funcretset) {
         set_function_ = reinterpret_cast<Expr*>(expression);
       } else {
-        state_ = ExecInitExpr(reinterpret_cast<Expr*>(expression), nullptr);
+        state_ = compile_interruptible_expression(reinterpret_cast<Expr*>(expression));
       }
       context_ = CreateStandaloneExprContext();
       context_->ecxt_param_list_info = makeParamList(static_cast<int>(argument_count));

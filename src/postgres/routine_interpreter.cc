@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "postgres/interruptible_expression.h"
+
 extern "C" {
 #include "access/xact.h"
 #include "executor/executor.h"
@@ -70,8 +72,9 @@ using Variable = RoutineState::Variable;
 using Statement = RoutineState::Statement;
 
 ExprState* prepare_expression(const std::string& text) {
-  return text.empty() ? nullptr
-                      : ExecInitExpr(static_cast<Expr*>(stringToNode(text.c_str())), nullptr);
+  return text.empty()
+             ? nullptr
+             : compile_interruptible_expression(static_cast<Expr*>(stringToNode(text.c_str())));
 }
 
 std::span<Statement> prepare_statements(std::span<const RoutineStatement> definitions) {

@@ -32,12 +32,12 @@ std::optional<Flags> parse_flags(const Expression& call, size_t index) {
   return Flags{letters->find('i') != std::string::npos, letters->find('g') != std::string::npos};
 }
 
-// Not thread-safe.
 // A search takes at most one step per byte and instruction.
-void count_search_steps(const RE2& regex, size_t byte_count) {
-  count_steps(byte_count * regex.ProgramSize());
+size_t get_max_step_count(const RE2& regex, size_t byte_count) {
+  return byte_count * regex.ProgramSize();
 }
 
+// Not thread-safe.
 class Matcher {
  public:
   // Returns null unless the first `submatch_count` submatches are those of PostgreSQL.
@@ -71,8 +71,9 @@ class Matcher {
   void visit_matches(Text text, bool is_global, Visitor visit) {
     if (text.empty()) text = "";
     const RE2& regex = choose_regex(text);
+    const UninterruptibleScope scope(get_max_step_count(regex, text.size()));
     for (size_t offset = 0; offset <= text.size();) {
-      count_search_steps(regex, text.size() - offset);
+      count_steps(get_max_step_count(regex, text.size() - offset));
       if (!regex.Match(text, offset, text.size(), RE2::UNANCHORED, submatches_.data(),
                        submatch_count_))
         return;

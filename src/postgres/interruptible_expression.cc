@@ -1,0 +1,66 @@
+#include "postgres/interruptible_expression.h"
+
+#include <algorithm>
+#include <span>
+
+extern "C" {
+#include "executor/execExpr.h"
+#include "executor/executor.h"
+#include "mb/pg_wchar.h"
+#include "utils/builtins.h"
+#include "utils/memutils.h"
+#include "varatt.h"
+}
+
+namespace mpp {
+namespace {
+
+// The comparisons of characters between two checks for interrupts.
+constexpr size_t kMaxStepCount = size_t{1} << 22;
+
+// translate() maps each character by itself, so it can run on one part of the text at a time.
+Datum translate_in_parts(FunctionCallInfo call) {
+  text* source = DatumGetTextPP(call->args[0].value);
+  text* alphabet = DatumGetTextPP(call->args[1].value);
+  const size_t max_part_bytes =
+      std::max<size_t>(kMaxStepCount / (VARSIZE_ANY_EXHDR(alphabet) + 1), MAX_MULTIBYTE_CHAR_LEN);
+  size_t remaining_bytes = VARSIZE_ANY_EXHDR(source);
+  // translate() refuses a text whose result could be too large.
+  if (remaining_bytes <= max_part_bytes ||
+      !AllocSizeIsValid(remaining_bytes * pg_database_encoding_max_length() + VARHDRSZ)) {
+    return translate(call);
+  }
+  StringInfoData result;
+  initStringInfo(&result);
+  appendStringInfoSpaces(&result, VARHDRSZ);
+  for (const char* position = VARDATA_ANY(source); remaining_bytes > 0;) {
+    CHECK_FOR_INTERRUPTS();
+    const int part_bytes =
+        pg_mbcliplen(position, static_cast<int>(remaining_bytes), static_cast<int>(max_part_bytes));
+    text* part = cstring_to_text_with_len(position, part_bytes);
+    text* translated = DatumGetTextPP(DirectFunctionCall3(
+        translate, PointerGetDatum(part), PointerGetDatum(alphabet), call->args[2].value));
+    appendBinaryStringInfo(&result, VARDATA_ANY(translated),
+                           static_cast<int>(VARSIZE_ANY_EXHDR(translated)));
+    if (translated != part) pfree(translated);
+    pfree(part);
+    position += part_bytes;
+    remaining_bytes -= part_bytes;
+  }
+  SET_VARSIZE(result.data, result.len);
+  return PointerGetDatum(result.data);
+}
+
+}  // namespace
+
+ExprState* compile_interruptible_expression(Expr* expression) {
+  ExprState* state = ExecInitExpr(expression, nullptr);
+  for (ExprEvalStep& step : std::span(state->steps, state->steps_len)) {
+    if (ExecEvalStepOp(state, &step) == EEOP_FUNCEXPR_STRICT && step.d.func.fn_addr == translate) {
+      step.d.func.fn_addr = translate_in_parts;
+    }
+  }
+  return state;
+}
+
+}  // namespace mpp

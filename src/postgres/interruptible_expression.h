@@ -1,0 +1,15 @@
+#pragma once
+
+#include "postgres/server.h"
+
+extern "C" {
+#include "nodes/execnodes.h"
+}
+
+namespace mpp {
+
+// As ExecInitExpr() without a parent. The result also checks for interrupts within a call of
+// translate(), whose time is the product of its arguments' lengths. C-style code.
+ExprState* compile_interruptible_expression(Expr* expression);
+
+}  // namespace mpp
