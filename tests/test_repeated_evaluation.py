@@ -6,7 +6,6 @@ statements.
 
 from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
 import pytest
 
 from harness import wait_until
@@ -252,6 +251,12 @@ def test_stable_function_keeps_the_order_of_elements_and_branches(oracle):
         "SELECT unnest(stops) FROM routes WHERE id = 3 UNION ALL SELECT stops[2] FROM routes",
         "SELECT n FROM generate_series(4, 1, -1) n LEFT JOIN routes ON id = n WHERE n <> 4 LIMIT 1",
         "SELECT upper(stop) FROM routes, unnest(stops) stop LIMIT 5",
+        "SELECT id, stop FROM routes, unnest(stops) stop ORDER BY id",
+        "SELECT stop FROM routes, LATERAL (SELECT * FROM unnest(stops) stop ORDER BY 1 DESC) sorted"
+        " WHERE id = 1",
+        "WITH latest AS (SELECT later FROM routes r, LATERAL (SELECT id AS later FROM routes"
+        " WHERE stops = r.stops ORDER BY id DESC LIMIT 2) l WHERE id = 1)"
+        " TABLE latest UNION ALL TABLE latest",
         "SELECT stop FROM (SELECT unnest(stops) AS stop FROM routes WHERE id = 2) s OFFSET 1",
         "SELECT stop, row_number() OVER () FROM routes, unnest(stops) stop",
         "SELECT letter FROM routes, unnest(stops) stop, string_to_table(stop, NULL) letter",
@@ -269,7 +274,6 @@ def test_stable_function_raises_no_error_for_a_row_that_it_does_not_read(events)
     events.assert_same_result("SELECT get_first_share()")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a branch's order stops at its join")
 def test_stable_function_keeps_the_lateral_order_in_a_branch(oracle):
     oracle.execute(
         """CREATE TABLE routes AS SELECT 30 AS first_stop, 10 AS last_stop;
@@ -280,24 +284,87 @@ def test_stable_function_keeps_the_lateral_order_in_a_branch(oracle):
     oracle.assert_same_result("SELECT get_first_stop()")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=psycopg.OperationalError,
-    reason="the rows are sorted or held back before the first one is returned",
-)
 @pytest.mark.parametrize(
-    "statement",
+    "query",
     [
-        "DECLARE shares CURSOR FOR SELECT 10 / n, random() < 2"
-        " FROM starts, generate_series(id, 1e15::bigint) n; FETCH 2 FROM shares",
-        "CREATE FUNCTION get_first_id() RETURNS bigint STABLE LANGUAGE sql AS"
-        " 'SELECT generate_series(id, 1e15::bigint) FROM starts UNION ALL SELECT 0 LIMIT 1';"
-        " SELECT get_first_id()",
+        "SELECT id FROM events WHERE key = $1",
+        "SELECT any_value(id) FROM events WHERE key = $1",
+        "SELECT any_value(id ORDER BY version) FROM events WHERE key = $1 GROUP BY ROLLUP (key)",
+        "SELECT any_value(id) OVER () FROM events WHERE key = $1",
+        "SELECT array_agg(id) FROM events WHERE key = $1",
+        "SELECT string_agg(id::text, ',' ORDER BY version) FROM events WHERE key = $1",
+        "SELECT json_agg(events) FROM events WHERE key = $1",
+        "SELECT lead(events) OVER () FROM events WHERE key = $1",
+        "SELECT generate_series(id, id + 1) FROM"
+        " (SELECT * FROM events WHERE key = $1 ORDER BY version) sorted",
     ],
-    ids=["cursor", "stable_function"],
 )
-def test_partly_read_series_is_not_expanded(connection, statement):
-    connection.execute("CREATE TABLE starts AS SELECT 1 AS id")
+def test_stable_function_repeats_the_result_of_a_whole_query(events, query):
+    events.execute(
+        f"""CREATE FUNCTION find_first(int) RETURNS text STABLE LANGUAGE plpgsql AS $$
+            DECLARE result record;
+            BEGIN EXECUTE $query$ {query} $query$ INTO result USING $1; RETURN result; END $$"""
+    )
+    events.assert_same_result("SELECT count(DISTINCT find_first(key)) FROM events WHERE key < 2")
+
+
+def test_stable_set_function_repeats_the_order_of_its_rows(events):
+    events.execute(
+        """CREATE FUNCTION list_ids(int) RETURNS SETOF int STABLE LANGUAGE plpgsql AS
+           'BEGIN RETURN QUERY SELECT id FROM events WHERE key = $1; END';
+           DELETE FROM events WHERE key < 3 AND id <> (SELECT * FROM list_ids(key) LIMIT 1)"""
+    )
+    events.assert_same_result("SELECT count(*), count(DISTINCT key) FROM events")
+
+
+def test_aggregates_of_a_stable_function_share_their_order(events):
+    events.execute(
+        """CREATE FUNCTION are_aligned() RETURNS bool STABLE LANGUAGE sql AS $$
+           SELECT any_value(id) = -any_value(-id) AND array_agg(id) = array_agg(-(-id))
+               AND (array_agg(-id))[1] = -(array_agg(id))[1] FROM events $$"""
+    )
+    events.assert_same_result("SELECT are_aligned()")
+
+
+def test_partition_pruning_gets_the_result_of_the_filter(events):
+    events.execute(
+        """
+        CREATE FUNCTION find_first(int) RETURNS int STABLE LANGUAGE sql AS
+            'SELECT id / 60 % 4 FROM events WHERE key = $1 LIMIT 1';
+        CREATE TABLE regions (id int) PARTITION BY LIST (id);
+        CREATE TABLE regions_0 PARTITION OF regions FOR VALUES IN (0) USING heap;
+        CREATE TABLE regions_1 PARTITION OF regions DEFAULT USING heap;
+        INSERT INTO regions SELECT generate_series(0, 3);
+        """
+    )
+    for key in range(30):
+        events.assert_same_result(f"SELECT count(*) FROM regions WHERE id = find_first({key})")
+
+
+# Each whole result would exceed the timeout.
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT generate_series(id, 1e15::bigint) FROM starts UNION ALL SELECT 0 LIMIT 1",
+        "SELECT n FROM (SELECT generate_series(id, 1e15::bigint) n FROM starts) series"
+        " WHERE n IN (SELECT id + 2 FROM starts)",
+        "SELECT id FROM starts, generate_series(1, 1e5::int) a, generate_series(1, 1e5::int) b",
+    ],
+)
+def test_partly_read_series_is_not_expanded(oracle, query):
+    oracle.execute(
+        f"""CREATE TABLE starts AS SELECT 1 AS id;
+            CREATE FUNCTION get_first() RETURNS bigint STABLE LANGUAGE sql AS '{query}';
+            SET statement_timeout = '60s'"""
+    )
+    oracle.assert_same_result("SELECT get_first()")
+
+
+def test_cursor_with_random_values_does_not_expand_its_series(connection):
+    connection.execute("CREATE TABLE starts AS SELECT 1 AS id; SET statement_timeout = '120s'")
     with connection.transaction():
-        connection.execute("SET LOCAL statement_timeout = '1s'")
-        connection.execute(statement)
+        connection.execute(
+            """DECLARE shares CURSOR FOR SELECT 10 / n, random() < 2
+               FROM (SELECT generate_series(id, 1e15::bigint) AS n FROM starts) series"""
+        )
+        assert connection.execute("FETCH 2 FROM shares").fetchall() == [(10, True), (5, True)]

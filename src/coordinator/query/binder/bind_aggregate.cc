@@ -5,6 +5,7 @@
 #include "coordinator/query/binder/list_aggregates.h"
 #include "coordinator/query/binder/opaque_types.h"
 #include "coordinator/query/binder/ranked_aggregates.h"
+#include "coordinator/query/binder/repeatable_order.h"
 #include "planner/aggregate_lowering.h"
 #include "planner/value_identity.h"
 #include "postgres/datum_conversion.h"
@@ -233,11 +234,13 @@ RankedCall Binder::bind_ranked_call(Aggref* aggregate, std::span<const RankedCal
     call.order.push_back(
         make_sort_key(plan_, scope.node, *clause, as_node(key->expr), columns[key->resno - 1]));
   }
-  if (call.order.empty()) {
+  if (aggregate->aggfnoid == F_ANY_VALUE && is_order_repeatable()) {
+    append_keys(call.order, scope.row_order);
+  } else if (call.order.empty()) {
     call.order = {make_sort_key(plan_, scope.node, get_extremum_order(*aggregate),
                                 as_node(linitial(arguments)), columns[0])};
   }
-  if (columns.size() == 1) {
+  if (columns.size() == 1 && aggregate->aggfnoid != F_ANY_VALUE) {
     call.order[0].are_nulls_first = false;
   } else {
     const Expression is_absent = make_is_null(make_column(plan_, columns[0]));
@@ -245,6 +248,24 @@ RankedCall Binder::bind_ranked_call(Aggref* aggregate, std::span<const RankedCal
                       SortKey{project_expression(plan_, scope.node, is_absent)});
   }
   return call;
+}
+
+// All those aggregates get one order, because their results correspond to each other by position.
+void Binder::define_aggregate_order(std::span<Node* const> functions, Scope& scope) {
+  List* positional_calls = NIL;
+  for (Node* function : functions) {
+    const auto* aggregate = as<Aggref>(function);
+    if (IsA(function, Aggref) &&
+        (aggregate->aggfnoid == F_ANY_VALUE ||
+         (is_list_aggregate(aggregate->aggfnoid) && aggregate->aggdistinct == NIL))) {
+      positional_calls = call_postgres([&] { return lappend(positional_calls, function); });
+    }
+  }
+  if (positional_calls == NIL) return;
+  scope.row_order.clear();
+  append_repeatable_order(plan_, scope.node, list_read_columns(positional_calls, scope),
+                          scope.row_order);
+  bound_.has_value_order = true;
 }
 
 void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
@@ -293,6 +314,7 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
   for (List* expressions : {targets, having}) {
     if (expressions != NIL) collect_references(as_node(expressions), 0, query, references);
   }
+  if (is_order_repeatable()) define_aggregate_order(references.functions, scope);
   GroupPrimitiveBuilder primitives(plan_, scope.node, grouping, define);
   // A parameter's value can change the plan's shape, but must not change whether it is supported.
   const bool is_input_ordered = is_analyzing() && has_implied_order(scope.node);
@@ -322,7 +344,8 @@ void Binder::bind_aggregation(List* targets, List* having, Scope& scope) {
                                         *aggregate, std::move(is_preceding), calls_, primitives));
       continue;
     }
-    if (is_ranked_aggregate(*aggregate)) {
+    if (is_ranked_aggregate(*aggregate) ||
+        (aggregate->aggfnoid == F_ANY_VALUE && is_order_repeatable())) {
       ranked_calls.push_back(bind_ranked_call(aggregate, ranked_calls, scope));
       continue;
     }
@@ -396,9 +419,10 @@ Expression Binder::bind_list_position(Aggref* aggregate, const AggregateOperator
                                       std::optional<Expression>& filter, Scope& scope) {
   // The DISTINCT list starts with the ORDER BY keys.
   List* clauses = aggregate->aggdistinct != NIL ? aggregate->aggdistinct : aggregate->aggorder;
-  if (clauses == NIL) return make_int64(0);
+  if (clauses == NIL && !is_order_repeatable()) return make_int64(0);
   if ((!grouping.grouping_sets.empty() && aggregate->aggdistinct != NIL) ||
-      call_postgres([&] { return contain_volatile_functions(as_node(aggregate->args)); })) {
+      (clauses != NIL &&
+       call_postgres([&] { return contain_volatile_functions(as_node(aggregate->args)); }))) {
     refuse_aggregate(aggregate->aggfnoid);
   }
   const auto add_key_column = [&](Expression value) {
@@ -421,6 +445,8 @@ Expression Binder::bind_list_position(Aggref* aggregate, const AggregateOperator
   if (aggregate->aggdistinct == NIL &&
       std::ranges::mismatch(order, scope.row_order).in1 == order.end()) {
     order = scope.row_order;
+  } else if (aggregate->aggdistinct == NIL && is_order_repeatable()) {
+    append_keys(order, scope.row_order);
   }
   // Positions must be comparable within every group of every grouping set.
   std::vector<ColumnId> common_keys = grouping.keys;

@@ -4,6 +4,7 @@
 #include "coordinator/query/binder/decorrelation.h"
 #include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/plan_copy.h"
+#include "coordinator/query/binder/repeatable_order.h"
 #include "postgres/datum_conversion.h"
 
 extern "C" {
@@ -116,11 +117,9 @@ PlanNode Binder::bind_from_item(Node* item, Scope& scope) {
   }
   scope.node = std::move(node);
   const std::optional<OrderLevel> level = get_visible_order_level(*scope.query, scope.node);
-  scope.row_order =
-      level ? define_row_order(
-                  plan_, scope.node,
-                  is_selection_repeatable() ? std::max(*level, OrderLevel::kJoins) : *level)
-            : get_output_order(scope.node);
+  // A repeatable order includes this one, and is defined where it is needed.
+  scope.row_order = level && !is_order_repeatable() ? define_row_order(plan_, scope.node, *level)
+                                                    : get_output_order(scope.node);
   bind_filter(folder_.fold_predicate(from->quals), scope);
   return std::move(scope.node);
 }
@@ -322,6 +321,7 @@ BoundSelect Binder::bind_cte(RangeTblEntry* entry, Scope& scope) {
         throw UnsupportedQuery("a CTE with several references that cannot be computed twice");
       }
       if (is_shareable) {
+        if (is_order_repeatable()) sort_repeatably(plan_, select.node, select.columns);
         share_rows(plan_, select.node);
         return shared_ctes_[cte] = select;
       }

@@ -2,8 +2,8 @@
 
 #include "coordinator/catalog/table_descriptor.h"
 #include "coordinator/query/binder/binder.h"
-#include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/partition_pruning.h"
+#include "coordinator/query/binder/repeatable_order.h"
 #include "postgres/datum_conversion.h"
 #include "postgres/postgres_objects.h"
 
@@ -338,11 +338,7 @@ BoundSelect Binder::bind_table_scan(Oid relation_oid, List* attribute_numbers, L
   }
   bind_filter(as<List>(folder_.fold_expression(filters)), scope);
   select.node = std::move(scope.node);
-  if (execution_ && execution_->is_order_repeatable) {
-    std::vector<SortKey> order;
-    append_value_order(plan_, select.node, select.columns, order);
-    restore_order(select.node, order);
-  }
+  if (is_order_repeatable()) sort_repeatably(plan_, select.node, select.columns);
   return select;
 }
 

@@ -2,6 +2,7 @@
 #include "coordinator/query/binder/function_shippability.h"
 #include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/opaque_types.h"
+#include "coordinator/query/binder/repeatable_order.h"
 #include "postgres/datum_conversion.h"
 
 extern "C" {
@@ -117,6 +118,28 @@ Node* get_clause_expression(const SortGroupClause& clause, List* targets) {
       call_postgres([&] { return get_sortgroupref_tle(clause.tleSortGroupRef, targets); })->expr);
 }
 
+std::vector<ColumnId> list_read_columns(List* expressions, const Scope& scope) {
+  std::vector<ColumnId> columns;
+  visit_descendants(expressions, [&](Node* node, Index depth) {
+    const auto* variable = as<Var>(node);
+    if (!IsA(node, Var) || variable->varlevelsup != depth) return;
+    const auto* entry = list_nth_node(RangeTblEntry, scope.query->rtable, variable->varno - 1);
+    const bool is_whole_row = variable->varattno == InvalidAttrNumber;
+    const int last_number = is_whole_row ? list_length(entry->eref->colnames) : variable->varattno;
+    for (int number = is_whole_row ? 1 : last_number; number <= last_number; ++number) {
+      if (const auto column = scope.columns.find({variable->varno, number});
+          column != scope.columns.end()) {
+        append_unique(columns, column->second);
+      } else if (entry->rtekind == RTE_JOIN) {
+        List* alias =
+            call_postgres([&] { return lappend(NIL, list_nth(entry->joinaliasvars, number - 1)); });
+        for (const ColumnId id : list_read_columns(alias, scope)) append_unique(columns, id);
+      }
+    }
+  });
+  return columns;
+}
+
 BoundSelect Binder::bind_select(Query* query, Scope* parent) {
   const NestingGuard guard(*this);
   if (query->commandType != CMD_SELECT || query->hasModifyingCTE) {
@@ -137,10 +160,9 @@ BoundSelect Binder::bind_select(Query* query, Scope* parent) {
   if (query->setOperations != nullptr) {
     BoundSelect rows = bind_set_operation(query->setOperations, scope);
     scope.node = std::move(rows.node);
-    if (query->sortClause == NIL) {
-      const bool is_order_needed = query->limitCount != nullptr || is_selection_repeatable();
-      scope.row_order = define_row_order(plan_, scope.node,
-                                         is_order_needed ? OrderLevel::kAll : OrderLevel::kSorts);
+    if (query->sortClause == NIL && !is_order_repeatable()) {
+      scope.row_order = define_row_order(
+          plan_, scope.node, query->limitCount != nullptr ? OrderLevel::kAll : OrderLevel::kSorts);
     }
     // The targets are the columns of the result, written as Vars of the leftmost operand.
     foreach_node(TargetEntry, target, targets) {
@@ -245,6 +267,7 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
     order.push_back(make_sort_key(plan_, node, *clause, get_clause_expression(*clause, targets),
                                   column_by_reference.at(clause->tleSortGroupRef)));
   }
+  if (is_order_repeatable()) scope.row_order.clear();
   // PostgreSQL does not sort rows that are sorted already, so their ties keep their order.
   const std::vector<SortKey> stated_order = order;
   if (!order.empty() && (query.hasDistinctOn || distinct_keys.empty()) &&
@@ -253,25 +276,21 @@ BoundSelect Binder::bind_output(List* targets, Scope& scope) {
   }
   LimitOperator limit{bind_row_count(query.limitCount, "LIMIT"),
                       bind_row_count(query.limitOffset, "OFFSET").value_or(0)};
-  // The order of UNION ALL can include that of a function's rows only if its branch has keys for
-  // it.
-  bool is_function_branch = false;
-  if (is_selection_repeatable() && scope.parent != nullptr &&
-      scope.parent->query->setOperations != nullptr) {
-    visit_plan(node, [&](PlanNode& part) {
-      is_function_branch |= get_operator<UnnestOperator>(part) != nullptr;
-    });
-  }
-  if (is_selection_repeatable() &&
-      (limit.row_limit || limit.offset != 0 || query.hasDistinctOn || is_function_branch ||
-       (execution_ && execution_->is_order_repeatable && &query == root_))) {
-    if (order.empty() && (query.hasDistinctOn || distinct_keys.empty())) order = scope.row_order;
+  if (is_order_repeatable() &&
+      (limit.row_limit || limit.offset != 0 || query.hasDistinctOn || &query == root_)) {
     std::vector<ColumnId> columns = select.columns;
     for (const NamedExpression& named : final_projection) {
       visit_column_references(named.expression, [&](ColumnId id) { columns.push_back(id); });
     }
-    append_value_order(plan_, node, std::move(columns), order);
-    bound_.has_value_order = true;
+    const bool needs_streaming =
+        stated_order.empty() && !query.hasDistinctOn &&
+        (limit.row_limit || (&query == root_ && execution_->may_stop_early)) &&
+        multiplies_rows(node);
+    append_repeatable_order(plan_, node, columns, order);
+    if (needs_streaming && order != get_output_order(node)) {
+      throw UnsupportedQuery("the first rows of a series or a cross join in a stable function");
+    }
+    bound_.has_value_order |= order != stated_order;
   }
   if (query.hasDistinctOn) {
     // Without ORDER BY, PostgreSQL keeps the first rows of a sorted subquery.

@@ -118,6 +118,8 @@ Expression Binder::bind_target_set_function(FuncExpr* function, Scope& scope) {
   if (!scope.set_function_value) {
     UnnestOperator unnest = bind_set_function(function, scope);
     scope.set_function_value = make_column(plan_, unnest.columns[0]);
+    // break_ties() numbers tied rows arbitrarily.
+    if (is_order_repeatable()) scope.row_order.clear();
     break_ties(plan_, scope.node, scope.row_order);
     if (!scope.row_order.empty()) scope.row_order.push_back({unnest.columns.back()});
     scope.node = make_node(std::move(unnest), std::move(scope.node));

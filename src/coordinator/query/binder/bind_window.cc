@@ -147,14 +147,11 @@ void Binder::bind_windows(List* targets, Scope& scope) {
   }
   sort_window_clauses(clauses);
   WindowSequence sequence(plan_, scope.row_order, scope.query->limitCount != nullptr);
-  if (execution_ && execution_->is_selection_repeatable) {
-    std::vector<ColumnId> columns;
-    visit_descendants(targets, [&](Node* node, Index depth) {
-      if (!IsA(node, Var) || as<Var>(node)->varlevelsup != depth) return;
-      const auto entry = scope.columns.find({as<Var>(node)->varno, as<Var>(node)->varattno});
-      if (entry != scope.columns.end()) columns.push_back(entry->second);
-    });
-    sequence.set_tie_columns(std::move(columns));
+  if (is_order_repeatable()) {
+    if (contains(functions | std::views::transform(&WindowFunc::winfnoid), Oid{F_ANY_VALUE})) {
+      throw UnsupportedQuery("any_value over a window in a stable function");
+    }
+    sequence.set_tie_columns(list_read_columns(targets, scope));
     bound_.has_value_order = true;
   }
   std::vector<ColumnId> partition_keys;

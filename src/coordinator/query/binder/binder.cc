@@ -1,5 +1,6 @@
 #include "coordinator/query/binder/binder.h"
 
+#include "coordinator/query/binder/repeatable_order.h"
 #include "coordinator/query/query_settings.h"
 #include "planner/shared_plans.h"
 #include "planner/value_identity.h"
@@ -130,7 +131,9 @@ BoundQuery Binder::finish_query(BoundSelect select) {
   if (root_ != nullptr && allows_deduplication(*root_) && !select.columns.empty()) {
     select.node =
         group_identical_rows(plan_, std::move(select.node), select.columns, {.is_partial = true});
+    if (is_order_repeatable()) sort_repeatably(plan_, select.node, select.columns);
   }
+  bound_.has_multiplied_rows = execution_->may_stop_early && multiplies_rows(select.node);
   plan_.root = std::move(select.node);
   plan_.root.output_columns = std::move(select.columns);
   const ColumnSet used_columns = collect_used_columns(plan_);

@@ -98,9 +98,8 @@ class Binder {
   };
 
   [[nodiscard]] bool is_analyzing() const { return !execution_; }
-  // Whether ties are broken by values. Every order that PostgreSQL would keep must precede those.
-  [[nodiscard]] bool is_selection_repeatable() const {
-    return execution_ && execution_->is_selection_repeatable;
+  [[nodiscard]] bool is_order_repeatable() const {
+    return execution_ && execution_->is_order_repeatable;
   }
   ColumnId add_column(Type type, const char* qualifier, const char* name);
   // Like define_column(), but also copies a column of an enclosing query.
@@ -188,6 +187,9 @@ class Binder {
   // Appends the arguments of an aggregate or window function to `values`, and returns its FILTER.
   std::optional<Expression> bind_call_arguments(const List* arguments, Expr* filter_clause,
                                                 std::vector<Expression>& values, Scope& scope);
+  // Sets scope.row_order to a repeatable order for the list aggregates and any_value in
+  // `functions`.
+  void define_aggregate_order(std::span<Node* const> functions, Scope& scope);
   void bind_aggregation(List* targets, List* having, Scope& scope);
   // Returns the sort position of a row in a string_agg or array_agg. For DISTINCT, extends
   // `filter`.
@@ -275,6 +277,9 @@ List* resolve_grouping_targets(const Query& query);
 
 // Returns whether `query` has a LIMIT that PostgreSQL can reach without reading all its input.
 bool can_stop_early(const Query& query);
+
+// Returns the columns of `scope` that `expressions` read.
+std::vector<ColumnId> list_read_columns(List* expressions, const Scope& scope);
 
 // Returns the expression of the entry of `targets` that `clause` refers to.
 Node* get_clause_expression(const SortGroupClause& clause, List* targets);

@@ -82,16 +82,18 @@ struct BoundQuery {
   // The plan may sort by values that PostgreSQL would not compute, to make its rows repeatable.
   bool has_value_order = false;
   bool has_security_barrier_view = false;
+  // multiplies_rows() holds for the root. Set only if the reader may stop early.
+  bool has_multiplied_rows = false;
 };
 
 struct ExecutionBinding {
   // Supplies the values of parameters.
   PlanState* plan_state = nullptr;
   bool are_names_requested = false;
-  // LIMIT and DISTINCT ON select the same rows in every execution with one snapshot.
-  bool is_selection_repeatable = false;
-  // The rows of the result also have the same order.
+  // Every execution with one snapshot has the same rows in the same order; see repeatable_order.h.
   bool is_order_repeatable = false;
+  // The reader may need only the first rows.
+  bool may_stop_early = false;
 };
 
 // A Var of ctid with type bigint stands for the row locator. tableoid may have that type too.

@@ -75,6 +75,11 @@ bool has_large_table(PlanNode& node) {
          node.estimated_row_count > kMaxSmallRowCount;
 }
 
+bool is_sorted_without_limit(PlanNode& node) {
+  if (get_operator<FilterOperator>(node)) return is_sorted_without_limit(node.children[0]);
+  return get_operator<SortOperator>(node) != nullptr;
+}
+
 class Decorrelator {
  public:
   Decorrelator(QueryPlan& plan, PlanNode& outer, PlanNode& inner)
@@ -125,7 +130,13 @@ class Decorrelator {
         return;
       }
     }
+    // The join keeps no order, but those who restore one take it from this sort.
+    const std::vector<SortKey> order =
+        is_correlated() && passes_child_columns(join, 1) && is_sorted_without_limit(inner)
+            ? get_output_order(inner)
+            : std::vector<SortKey>{};
     UnnestedPlan unnested = unnest(std::move(inner));
+    restore_order(unnested.node, order);
     append_all(unnested.conditions, std::move(join.conditions));
     join.conditions = std::move(unnested.conditions);
     outer_ = make_node(std::move(join), std::move(outer_), std::move(unnested.node));

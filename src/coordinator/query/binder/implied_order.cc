@@ -22,37 +22,6 @@ bool has_source_order(PlanNode& node, OrderLevel level) {
          (level >= OrderLevel::kSources && get_operator<ExternalScanOperator>(node));
 }
 
-// The keys are the number of the branch, and then the keys of each branch, which are NULL in the
-// other branches.
-std::vector<SortKey> define_branch_order(QueryPlan& plan, PlanNode& node) {
-  auto& append = std::get<AppendOperator>(node.operation);
-  std::vector<std::vector<NamedExpression>> projections(node.children.size());
-  std::vector<SortKey> order;
-  const auto add_key = [&](SortKey key, absl::FunctionRef<Expression(size_t)> get_value) {
-    key.column_id = append.columns.emplace_back(plan.add_column(get_value(0).type));
-    order.push_back(std::move(key));
-    for (size_t index = 0; index < node.children.size(); ++index) {
-      append.child_columns[index].push_back(
-          define_column(plan, get_value(index), projections[index]));
-    }
-  };
-  add_key({}, [](size_t index) { return make_int64(static_cast<int64_t>(index)); });
-  for (size_t branch_index = 0; branch_index < node.children.size(); ++branch_index) {
-    check_plan_size(plan);
-    for (const SortKey& key :
-         define_row_order(plan, node.children[branch_index], OrderLevel::kSources)) {
-      const Expression value = make_column(plan, key.column_id);
-      add_key(key,
-              [&](size_t index) { return index == branch_index ? value : make_null(value.type); });
-    }
-  }
-  for (size_t index = 0; index < node.children.size(); ++index) {
-    node.children[index] =
-        add_projection(std::move(node.children[index]), std::move(projections[index]));
-  }
-  return order;
-}
-
 std::vector<SortKey> number_values(QueryPlan& plan, ValuesOperator& values) {
   if (values.rows.size() < 2) return {};
   int64_t row_number = 0;
@@ -77,24 +46,6 @@ bool is_row_number(PlanNode& node, ColumnId column_id) {
   return node.children.size() == 1 && is_row_number(node.children[0], column_id);
 }
 
-// Decorrelation replaces the sort and the LIMIT of a lateral subquery by a filter on a row number.
-std::vector<SortKey> find_rank_order(PlanNode& node) {
-  if (is_order_preserving(node) || get_operator<JoinOperator>(node)) {
-    return passes_child_columns(node.operation, 0) ? find_rank_order(node.children[0])
-                                                   : std::vector<SortKey>{};
-  }
-  const auto* window = get_operator<WindowOperator>(node);
-  if (window == nullptr || window->order_keys.empty() || window->functions.size() != 1 ||
-      (window->functions[0].kind != WindowFunctionKind::kRowNumber &&
-       window->functions[0].kind != WindowFunctionKind::kRank)) {
-    return {};
-  }
-  std::vector<SortKey> order;
-  for (const ColumnId key : window->partition_keys) order.push_back({key});
-  order.insert(order.end(), window->order_keys.begin(), window->order_keys.end());
-  return order;
-}
-
 }  // namespace
 
 void break_ties(QueryPlan& plan, PlanNode& node, std::vector<SortKey>& order) {
@@ -110,6 +61,35 @@ std::vector<SortKey> get_output_order(PlanNode& node) {
   std::vector<SortKey> order = get_output_order(node.children[0]);
   if (unnest != nullptr && (!order.empty() || has_single_row_source(node.children[0]))) {
     order.push_back({unnest->columns.back()});
+  }
+  return order;
+}
+
+std::vector<SortKey> define_branch_order(
+    QueryPlan& plan, PlanNode& node, absl::FunctionRef<std::vector<SortKey>(size_t)> define_keys) {
+  auto& append = std::get<AppendOperator>(node.operation);
+  std::vector<std::vector<NamedExpression>> projections(node.children.size());
+  std::vector<SortKey> order;
+  const auto add_key = [&](SortKey key, absl::FunctionRef<Expression(size_t)> get_value) {
+    key.column_id = append.columns.emplace_back(plan.add_column(get_value(0).type));
+    order.push_back(std::move(key));
+    for (size_t index = 0; index < node.children.size(); ++index) {
+      append.child_columns[index].push_back(
+          define_column(plan, get_value(index), projections[index]));
+    }
+  };
+  add_key({}, [](size_t index) { return make_int64(static_cast<int64_t>(index)); });
+  for (size_t branch_index = 0; branch_index < node.children.size(); ++branch_index) {
+    check_plan_size(plan);
+    for (const SortKey& key : define_keys(branch_index)) {
+      const Expression value = make_column(plan, key.column_id);
+      add_key(key,
+              [&](size_t index) { return index == branch_index ? value : make_null(value.type); });
+    }
+  }
+  for (size_t index = 0; index < node.children.size(); ++index) {
+    node.children[index] =
+        add_projection(std::move(node.children[index]), std::move(projections[index]));
   }
   return order;
 }
@@ -130,7 +110,9 @@ std::vector<SortKey> define_row_order(QueryPlan& plan, PlanNode& node, OrderLeve
          return has_single_row_source(branch) || !get_output_order(branch).empty() ||
                 has_source_order(branch, level);
        }))) {
-    return define_branch_order(plan, node);
+    return define_branch_order(plan, node, [&](size_t index) {
+      return define_row_order(plan, node.children[index], OrderLevel::kSources);
+    });
   }
   if (level >= OrderLevel::kSources) {
     if (auto* values = get_operator<ValuesOperator>(node)) return number_values(plan, *values);
@@ -143,52 +125,6 @@ std::vector<SortKey> define_row_order(QueryPlan& plan, PlanNode& node, OrderLeve
     return define_row_order(plan, node.children[0], level);
   }
   return get_output_order(node);
-}
-
-void append_value_order(QueryPlan& plan, PlanNode& node, std::vector<ColumnId> columns,
-                        std::vector<SortKey>& order) {
-  const auto has_key = [&](ColumnId column_id) {
-    return std::ranges::count(order, column_id, &SortKey::column_id) > 0;
-  };
-  const auto append_keys = [&](const std::vector<SortKey>& keys) {
-    for (const SortKey& key : keys) {
-      if (!has_key(key.column_id)) order.push_back(key);
-    }
-  };
-  std::vector<ColumnId> input_columns = columns;
-  bool are_rows_unchanged = true;
-  for (PlanNode* part = &node; !part->children.empty() && passes_child_columns(part->operation, 0);
-       part = &part->children[0]) {
-    visit_column_references(part->operation, [&](ColumnId id) { input_columns.push_back(id); });
-    if (const auto* unnest = get_operator<UnnestOperator>(*part)) {
-      if (!has_key(unnest->columns.back())) {
-        std::vector<SortKey> input_order = get_output_order(part->children[0]);
-        append_value_order(plan, part->children[0], std::move(input_columns), input_order);
-        break_ties(plan, part->children[0], input_order);
-        input_order.push_back({unnest->columns.back()});
-        append_keys(input_order);
-      }
-      // No rows tie, and further keys would keep a LIMIT from stopping the function.
-      if (are_rows_unchanged && order == get_output_order(*part)) return;
-      break;
-    }
-    // As in a nested loop, such as that of LATERAL (VALUES ...).
-    if (get_operator<JoinOperator>(*part) && passes_child_columns(part->operation, 1)) {
-      std::vector<SortKey> inner_order =
-          define_row_order(plan, part->children[1], OrderLevel::kAll);
-      if (inner_order.empty()) inner_order = find_rank_order(part->children[1]);
-      if (!inner_order.empty()) {
-        append_value_order(plan, part->children[0], std::move(input_columns), order);
-        append_keys(inner_order);
-        break;
-      }
-    }
-    are_rows_unchanged &= is_order_preserving(*part) || get_operator<SortOperator>(*part);
-  }
-  const ColumnSet available_columns = get_available_columns(node);
-  for (const ColumnId column_id : columns) {
-    if (available_columns.contains(column_id) && !has_key(column_id)) order.push_back({column_id});
-  }
 }
 
 void restore_order(PlanNode& node, const std::vector<SortKey>& order) {

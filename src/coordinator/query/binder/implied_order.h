@@ -28,15 +28,14 @@ enum class OrderLevel : uint8_t {
 // `level` applies. Adds the columns that these keys need to `node`.
 std::vector<SortKey> define_row_order(QueryPlan& plan, PlanNode& node, OrderLevel level);
 
+// Returns the order of the UNION ALL `node`: the number of the branch, and then the keys that
+// `define_keys` returns for each branch's index, which are NULL in the other branches.
+std::vector<SortKey> define_branch_order(
+    QueryPlan& plan, PlanNode& node, absl::FunctionRef<std::vector<SortKey>(size_t)> define_keys);
+
 // Extends `order`, unless it is empty, so that no two rows of `node` tie. Call this before an
 // operator makes several rows of each, which must stay together.
 void break_ties(QueryPlan& plan, PlanNode& node, std::vector<SortKey>& order);
-
-// Extends `order` by those of `columns` that `node` has, so that only rows that are equal in all of
-// them tie. The order is the same in every execution, but has no meaning in SQL.
-// The rows that a function returns for one input row stay together and keep their order.
-void append_value_order(QueryPlan& plan, PlanNode& node, std::vector<ColumnId> columns,
-                        std::vector<SortKey>& order);
 
 // Adds a sort to `node` unless `order` is empty or is its order already.
 void restore_order(PlanNode& node, const std::vector<SortKey>& order);

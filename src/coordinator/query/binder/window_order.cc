@@ -3,6 +3,7 @@
 #include "coordinator/query/binder/bound_query.h"
 #include "coordinator/query/binder/implied_order.h"
 #include "coordinator/query/binder/plan_copy.h"
+#include "coordinator/query/binder/repeatable_order.h"
 
 namespace mpp {
 namespace {
@@ -106,7 +107,7 @@ void WindowSequence::add_window(PlanNode& node, WindowOperator window, bool is_l
   std::vector<SortKey> peer_order = find_peer_order(window);
   if (!tie_columns_.empty() && has_positional_function(window)) {
     if (peer_order.empty()) peer_order = window.order_keys;
-    append_value_order(plan_, node, tie_columns_, peer_order);
+    append_repeatable_order(plan_, node, tie_columns_, peer_order);
   }
   if (peer_order.empty() || peer_order == window.order_keys) {
     return add_operator(node, std::move(window), is_last);

@@ -170,7 +170,7 @@ void EngineScan::run_reached_initplans() {
 // A correlated subquery or a stable function runs again for equal arguments, and a statement such
 // as DELETE ... WHERE id <> (SELECT id ... LIMIT 1) relies on getting the same row each time.
 bool EngineScan::needs_repeatable_order() const {
-  if (!is_table_scan()) return may_stop_early_ && is_in_stable_function();
+  if (!is_table_scan()) return is_in_stable_function();
   if (boolVal(list_nth(node_->custom_private, kIsOrderUnusedField))) return false;
   return is_in_stable_function() || have_parameters_changed_;
 }
@@ -180,7 +180,7 @@ BoundQuery EngineScan::bind_plan() {
   const ExecutionBinding execution{
       &state_->ss.ps,
       executor.es_instrument != 0 || (executor.es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) != 0,
-      is_in_stable_function(), needs_repeatable_order()};
+      needs_repeatable_order(), may_stop_early_ && !destination_};
   if (query_fields_ == NIL) {
     List* filters =
         call_postgres([&] { return list_copy_head(node_->custom_exprs, node_filter_count_); });
@@ -385,6 +385,8 @@ bool EngineScan::can_repeat_after(const Error& error) const {
 
 void EngineScan::repeat_in_postgres(const Error& error) {
   call_postgres([&] {
+    // The binder can refuse a query in each call of a stable function.
+    if (error.get_info().sqlstate == sqlstate::kFeatureNotSupported) return;
     // The message may have a value of a row that the client must not see.
     ereport(LOG_SERVER_ONLY,
             errmsg("repeating a query on the coordinator after error: %s", error.what()));
@@ -450,6 +452,11 @@ void EngineScan::start_engine_query() {
     can_match_rows_ = !is_plan_adapted_ && !call_postgres([&] {
       return has_arbitrary_result(get_field<Query>(query_fields_, kQueryField));
     });
+    if (!can_match_rows_ && bound_.has_multiplied_rows) {
+      query_.reset();
+      returned_rows_.reset();
+      throw UnsupportedQuery("the first rows of a series or a cross join that must be held back");
+    }
   }
 }
 
