@@ -189,11 +189,37 @@ def test_size_functions_not_redirected(connection):
         assert connection.execute(statement).fetchone()[0] > 1_000_000, statement
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no hook sees these expressions")
-def test_size_function_outside_plans(connection):
-    connection.execute("PREPARE echo (bigint) AS SELECT $1")
-    (size,) = connection.execute("EXECUTE echo (pg_table_size('public.accounts'))").fetchone()
-    assert size > 8192
+@pytest.mark.parametrize("name", ["pg_relation_size", "pg_catalog.pg_table_size"])
+def test_size_function_outside_plans(connection, name):
+    size = f"{name}('shipments')"
+    connection.execute(f"""
+        CREATE TABLE shipments AS SELECT md5(n::text) FROM generate_series(1, 100000) n;
+        PREPARE echo (bigint) AS SELECT $1 AS executed;
+        CREATE TABLE sizes USING heap AS EXECUTE echo ({size});
+        CREATE FUNCTION get_size(size bigint = {size}) RETURNS bigint RETURN size;
+        CREATE DOMAIN table_size AS bigint DEFAULT {size};
+        ALTER TABLE sizes ADD added bigint DEFAULT {size}, ADD typed table_size, ADD converted int;
+        ALTER TABLE sizes ALTER converted TYPE bigint USING {size};
+        CREATE TABLE history (id int, size bigint DEFAULT {size}, altered bigint,
+                              CHECK ({size} > 1000000));
+        ALTER TABLE history ALTER altered SET DEFAULT {size}""")
+    with connection.cursor().copy(f"COPY history (id) FROM STDIN WHERE {size} > 1000000") as copy:
+        copy.write_row([1])
+    for statement in [
+        f"EXECUTE echo (coalesce({size}, 0))",
+        "SELECT get_size()",
+        "TABLE sizes",
+        "SELECT size, altered FROM history",
+    ]:
+        assert min(connection.execute(statement).fetchone()) > 1_000_000, statement
+
+
+def test_users_size_function_is_not_redirected(connection):
+    connection.execute("""
+        CREATE FUNCTION public.pg_table_size(regclass) RETURNS bigint RETURN -1;
+        SET search_path = public, pg_catalog;
+        PREPARE echo (bigint) AS SELECT $1""")
+    assert connection.execute("EXECUTE echo (pg_table_size('pg_class'))").fetchone() == (-1,)
 
 
 def test_index_function_keeps_its_schemas(owner, analyst):

@@ -70,8 +70,7 @@ void call_if_set(auto hook, auto... arguments) {
 
 void analyze_query(ParseState* state, Query* query, JumbleState* jumble) {
   call_if_set(previous_hooks.analyze_query, state, query, jumble);
-  if (query->utilityStmt != nullptr && IsA(query->utilityStmt, CallStmt))
-    redirect_size_functions(as_node(castNode(CallStmt, query->utilityStmt)->funcexpr));
+  redirect_utility_size_functions(query->utilityStmt);
 }
 
 bool needs_function_hook(Oid function_oid) {
@@ -111,7 +110,10 @@ void set_relation_paths(PlannerInfo* root, RelOptInfo* relation, Index index,
 void start_executor(QueryDesc* query, int flags) {
   request_query_confirmation(*query->plannedstmt);
   register_held_snapshots();
-  get_hook_or(previous_hooks.start_executor, standard_ExecutorStart)(query, flags);
+  // Partition pruning calls stable functions.
+  track_statement_run(query->snapshot, [&] {
+    get_hook_or(previous_hooks.start_executor, standard_ExecutorStart)(query, flags);
+  });
   call_cpp([&] { lock_checked_tables(*query->estate); });
   redirect_stored_rows(query);
   redirect_copied_rows(query);
@@ -162,8 +164,11 @@ void complete_statement_writes(const QueryDesc* query) {
 // statement's WITH queries.
 void finish_executor(QueryDesc* query) {
   complete_statement_writes(query);
-  run_as_modification(
-      query, [&] { get_hook_or(previous_hooks.finish_executor, standard_ExecutorFinish)(query); });
+  run_as_modification(query, [&] {
+    track_statement_run(query->snapshot, [&] {
+      get_hook_or(previous_hooks.finish_executor, standard_ExecutorFinish)(query);
+    });
+  });
   complete_statement_writes(query);
 }
 

@@ -12,6 +12,7 @@ extern "C" {
 #include "catalog/namespace.h"
 #include "catalog/pg_authid_d.h"
 #include "catalog/pg_language_d.h"
+#include "catalog/pg_namespace_d.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type_d.h"
 #include "nodes/nodeFuncs.h"
@@ -141,9 +142,90 @@ bool has_size_function(Node* node, void* context) {
          expression_tree_walker(node, has_size_function, context);
 }
 
+// `node` is an expression before parse analysis.
+bool qualify_size_functions(Node* node, void* context) {
+  if (node == nullptr || IsA(node, SubLink)) return false;
+  if (IsA(node, FuncCall)) {
+    auto* call = castNode(FuncCall, node);
+    char* name = strVal(llast(call->funcname));
+    FuncCandidateList candidate =
+        std::string_view(name).ends_with("_size") && list_length(call->args) == 1
+            ? FuncnameGetCandidates(call->funcname, 1, NIL, true, true, false, true)
+            : nullptr;
+    if (candidate != nullptr && candidate->next == nullptr &&
+        OidIsValid(find_replacement(candidate->oid)) &&
+        object_aclcheck(NamespaceRelationId, get_namespace_oid("mpp", false), GetUserId(),
+                        ACL_USAGE) == ACLCHECK_OK) {
+      call->funcname = lappend(lappend(NIL, makeString(pstrdup("mpp"))), makeString(name));
+    }
+  }
+  return raw_expression_tree_walker(node, qualify_size_functions, context);
+}
+
 }  // namespace
 
 void redirect_size_functions(Node* node) { replace_size_functions(node, nullptr); }
+
+void redirect_utility_size_functions(Node* statement) {
+  if (statement == nullptr) return;
+  const auto visit_part = [](void* part) {
+    redirect_utility_size_functions(static_cast<Node*>(part));
+  };
+  const auto visit_expression = [](void* expression) {
+    qualify_size_functions(static_cast<Node*>(expression), nullptr);
+  };
+  switch (nodeTag(statement)) {
+    case T_List:
+      foreach_ptr(Node, part, castNode(List, statement)) visit_part(part);
+      return;
+    case T_Query:
+      return visit_part(castNode(Query, statement)->utilityStmt);
+    case T_CallStmt:
+      return redirect_size_functions(
+          reinterpret_cast<Node*>(castNode(CallStmt, statement)->funcexpr));
+    case T_ExplainStmt:
+      return visit_part(castNode(ExplainStmt, statement)->query);
+    case T_CreateTableAsStmt:
+      return visit_part(castNode(CreateTableAsStmt, statement)->query);
+    case T_CreateSchemaStmt:
+      return visit_part(castNode(CreateSchemaStmt, statement)->schemaElts);
+    case T_CreateStmt:
+      return visit_part(castNode(CreateStmt, statement)->tableElts);
+    case T_CreateForeignTableStmt:
+      return visit_part(castNode(CreateForeignTableStmt, statement)->base.tableElts);
+    case T_CreateDomainStmt:
+      return visit_part(castNode(CreateDomainStmt, statement)->constraints);
+    case T_CreateFunctionStmt:
+      return visit_part(castNode(CreateFunctionStmt, statement)->parameters);
+    case T_AlterTableStmt:
+      return visit_part(castNode(AlterTableStmt, statement)->cmds);
+    case T_AlterTableCmd: {
+      const auto* command = castNode(AlterTableCmd, statement);
+      if (command->subtype == AT_ColumnDefault) return visit_expression(command->def);
+      return visit_part(command->def);
+    }
+    case T_AlterDomainStmt: {
+      Node* definition = castNode(AlterDomainStmt, statement)->def;
+      if (definition != nullptr && IsA(definition, Constraint)) return visit_part(definition);
+      return visit_expression(definition);
+    }
+    case T_ColumnDef:
+      visit_expression(castNode(ColumnDef, statement)->raw_default);
+      return visit_part(castNode(ColumnDef, statement)->constraints);
+    case T_Constraint:
+      return visit_expression(castNode(Constraint, statement)->raw_expr);
+    case T_FunctionParameter:
+      return visit_expression(castNode(FunctionParameter, statement)->defexpr);
+    case T_CreateTrigStmt:
+      return visit_expression(castNode(CreateTrigStmt, statement)->whenClause);
+    case T_CopyStmt:
+      return visit_expression(castNode(CopyStmt, statement)->whereClause);
+    case T_ExecuteStmt:
+      return visit_expression(castNode(ExecuteStmt, statement)->params);
+    default:
+      return;
+  }
+}
 
 bool may_call_size_function(Oid function_oid) {
   if (function_oid < FirstNormalObjectId) return false;

@@ -10,6 +10,11 @@ namespace mpp {
 // pg_total_relation_size, because PostgreSQL's measure only the coordinator's files. C-style code.
 void redirect_size_functions(::Node* node);
 
+// The same for the expressions of a utility statement, which PostgreSQL analyzes and evaluates
+// without a hook. Defaults and conditions are then stored with the extension's functions. C-style
+// code.
+void redirect_utility_size_functions(::Node* statement);
+
 // Returns whether the body of a SQL function may call one of those. The planner must not inline
 // such a function, because an inlined body passes no hook. C-style code.
 bool may_call_size_function(Oid function_oid);
