@@ -15,17 +15,20 @@ namespace {
 constexpr std::chrono::milliseconds kPollInterval{200};
 
 // In earlier releases, a crash or a restore reset the sequences of an unlogged distributed table,
-// but kept its rows. Fails while such a table cannot be read.
+// but kept its rows. Only values that the sequence has yet to return count, so it never moves back.
+// Fails while such a table cannot be read.
 constexpr char kSequenceRepairStatement[] = R"(
   DO $$
   DECLARE
     owned record;
     is_pending boolean;
     is_used boolean;
+    next_value bigint;
   BEGIN
     IF to_regclass('mpp.balance') IS NULL THEN RETURN; END IF;
     FOR owned IN
-      SELECT seqrelid::regclass AS sequence_name, attrelid::regclass AS table_name, attname, seqmin, seqmax,
+      SELECT seqrelid::regclass AS sequence_name, attrelid::regclass AS table_name, attname,
+             CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END AS final_value,
              CASE WHEN seqincrement > 0 THEN 'max' ELSE 'min' END AS aggregate
       FROM pg_sequence
       JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = seqrelid AND refclassid = classid
@@ -34,13 +37,13 @@ constexpr char kSequenceRepairStatement[] = R"(
       WHERE amname = 'mpp' AND relpersistence = 'u' AND attgenerated = ''
         AND atttypid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype)
     LOOP
-      EXECUTE format('SELECT is_called FROM %s', owned.sequence_name) INTO is_used;
+      EXECUTE format('SELECT is_called, last_value FROM %s', owned.sequence_name) INTO is_used, next_value;
       CONTINUE WHEN is_used;
       SELECT is_upgrade_pending INTO STRICT is_pending FROM mpp.balance;
       EXIT WHEN is_pending;
-      EXECUTE format('SELECT setval($1, (SELECT %s(%I) FROM ONLY %s WHERE %2$I BETWEEN $2 AND $3))',
+      EXECUTE format('SELECT setval($1, (SELECT %s(%I) FROM ONLY %s WHERE %2$I BETWEEN SYMMETRIC $2 AND $3))',
                      owned.aggregate, owned.attname, owned.table_name)
-        USING owned.sequence_name, owned.seqmin, owned.seqmax;
+        USING owned.sequence_name, next_value, owned.final_value;
     END LOOP;
   END $$)";
 
